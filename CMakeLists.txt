@@ -1,0 +1,51 @@
+cmake_minimum_required(VERSION 3.25)
+project(atsfs VERSION 0.1.0 LANGUAGES C CXX)
+
+if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
+  message(FATAL_ERROR "atsfs needs clang 19 or later: GCC 12 miscompiles coroutines. Run ./dev build.")
+endif()
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
+option(ATSFS_TEST_HOOKS "Let tests remove guards and count rare paths (src/base/hooks.h)" OFF)
+option(ATSFS_FUZZ "Build the libFuzzer targets" OFF)
+set(ATSFS_SANITIZE "" CACHE STRING "Value for -fsanitize=")
+
+add_compile_options(-Wall -Wextra -Werror -Wshadow -Wno-missing-designated-field-initializers
+                    -Wno-missing-field-initializers -fno-omit-frame-pointer -fdebug-default-version=4
+                    -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
+add_link_options(-fuse-ld=lld-19)
+if(ATSFS_TEST_HOOKS)
+  add_compile_definitions(ATSFS_TEST_HOOKS)
+endif()
+if(ATSFS_SANITIZE)
+  add_compile_options(-fsanitize=${ATSFS_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${ATSFS_SANITIZE})
+endif()
+if(ATSFS_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
+
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(GTest REQUIRED)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+
+enable_testing()
+include(cmake/targets.cmake)
+
+# Each layer may include only those before it.
+foreach(directory src/base src/device src/layout src/claim src/cluster src/redo src/space src/image
+                  src/names src/volume src/check src/serve src/cli san tests bench)
+  if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()

@@ -1,0 +1,31 @@
+# A library of every source in the calling directory, except tests and main.cc. Its *_test.cc files
+# become one GoogleTest program, <name>_test.
+#
+#   atsfs_library(<name> [LINK <library>...] [TEST_LINK <library>...])
+function(atsfs_library name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "LINK;TEST_LINK")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|_fuzz|/main)\\.cc$")
+  add_library(${name} STATIC ${sources})
+  target_include_directories(${name} PUBLIC ${CMAKE_SOURCE_DIR}/src ${CMAKE_SOURCE_DIR})
+  target_link_libraries(${name} PUBLIC ${arg_LINK})
+
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  if(tests)
+    add_executable(${name}_test ${tests})
+    target_link_libraries(${name}_test PRIVATE ${name} ${arg_TEST_LINK} GTest::gmock_main)
+    set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+
+  file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzz.cc)
+  if(ATSFS_FUZZ)
+    foreach(source ${fuzzers})
+      get_filename_component(fuzzer ${source} NAME_WE)
+      add_executable(${fuzzer} ${source})
+      target_link_libraries(${fuzzer} PRIVATE ${name} ${arg_TEST_LINK})
+      target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+      set_target_properties(${fuzzer} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/fuzz)
+    endforeach()
+  endif()
+endfunction()

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_base LINK fmt::fmt spdlog::spdlog PkgConfig::xxhash Threads::Threads)

@@ -1,0 +1,85 @@
+// The one way to report an expected failure. A message names the cause and, where there is one,
+// the next step; it is written for the operator.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <expected>
+#include <string>
+#include <utility>
+
+namespace atsfs {
+
+enum class Code {
+  io,            // the array failed the command
+  fenced,        // this incarnation has ended, for good
+  damaged,       // metadata failed its checks
+  no_space,      // the volume, a table or the array itself is full
+  not_ready,     // a bounded wait ran out; trying again may work
+  busy,          // another host holds the file
+  superseded,    // another host has written since this handle gave the image up
+  stale,         // the file has been deleted
+  not_found,     // no such name or host
+  no_attribute,  // no such extended attribute
+  no_more_data,  // a seek past the last data
+  exists,
+  not_empty,
+  not_directory,
+  is_directory,
+  name_too_long,
+  too_large,
+  denied,
+  invalid,
+  unsupported,
+};
+
+struct Error {
+  Code code;
+  std::string message;
+};
+
+int to_errno(Code code);
+
+template <typename T>
+using Result = std::expected<T, Error>;
+using Status = Result<void>;
+inline Status ok() { return {}; }
+
+template <typename... Arguments>
+[[nodiscard]] std::unexpected<Error> fail(Code code, fmt::format_string<Arguments...> format,
+                                          Arguments&&... arguments) {
+  return std::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+[[nodiscard]] inline std::unexpected<Error> fail(Error error) {
+  return std::unexpected(std::move(error));
+}
+
+template <typename T>
+bool failed_with(const Result<T>& result, Code code) {
+  return !result && result.error().code == code;
+}
+
+}  // namespace atsfs
+
+#define ATSFS_JOIN_(a, b) a##b
+#define ATSFS_JOIN(a, b) ATSFS_JOIN_(a, b)
+#define ATSFS_TRY_(leave, result, ...) \
+  auto result = (__VA_ARGS__);         \
+  if (!result) leave std::unexpected(std::move(result).error())
+#define ATSFS_TRY_ASSIGN_(leave, result, target, ...) \
+  ATSFS_TRY_(leave, result, __VA_ARGS__);             \
+  target = *std::move(result)
+
+// Pass a failure on to the caller:   CO_TRY(co_await flush());   CO_ASSIGN(auto size, parse(text));
+#define TRY(...)                                                       \
+  do {                                                                 \
+    ATSFS_TRY_(return, ATSFS_JOIN(result_, __COUNTER__), __VA_ARGS__); \
+  } while (false)
+#define CO_TRY(...)                                                       \
+  do {                                                                    \
+    ATSFS_TRY_(co_return, ATSFS_JOIN(result_, __COUNTER__), __VA_ARGS__); \
+  } while (false)
+#define ASSIGN(target, ...) \
+  ATSFS_TRY_ASSIGN_(return, ATSFS_JOIN(result_, __COUNTER__), target, __VA_ARGS__)
+#define CO_ASSIGN(target, ...) \
+  ATSFS_TRY_ASSIGN_(co_return, ATSFS_JOIN(result_, __COUNTER__), target, __VA_ARGS__)

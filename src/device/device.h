@@ -1,0 +1,113 @@
+// The shared LUN, as one incarnation of one host sees it.
+//
+// Invariants, which every layer above relies on:
+// - A call returns only when no copy of its command can still reach the medium. There are no
+//   timeouts: a stall, a lost path or a reset costs time, and the command is sent again only once
+//   the old copy is known to be dead. The one exception is Code::fenced.
+// - Code::fenced is final. The key was preempted, the reservation is gone, or abandon() was
+//   called. Every waiting and later call fails with it, and nothing more is sent.
+// - flush() never vouches for a write that the array's cache may have lost: such writes are sent
+//   again first, and no read overtakes them.
+// - By the time a Device is open, every command of an earlier Device with the same path identity
+//   is dead, on every path that this one will register.
+// - Any other failure (io, no_space) leaves the sectors concerned old, new or torn.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/buffers.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "base/units.h"
+
+namespace atsfs {
+
+// A persistent reservation key, one for each incarnation. Its top byte says what kind of atsfs
+// program registered it. Its low byte is zero: a Device may use that to tell its paths apart.
+using Key = Number<struct KeyTag, uint64_t>;
+
+enum class KeyKind : uint8_t { host = 0xA7, observer = 0xA8 };
+
+constexpr Key make_key(KeyKind kind, uint64_t random) {
+  return {uint64_t(kind) << 56 | (random & 0x00FF'FFFF'FFFF'FF00)};
+}
+constexpr bool is_kind(Key key, KeyKind kind) { return key.value >> 56 == uint64_t(kind); }
+
+// A command never waits on this host behind one of a later lane.
+enum class Lane {
+  control,     // heartbeats and fencing
+  metadata,    // the journal, claims and map pages that a request is waiting for
+  data,        // guest I/O
+  background,  // zeroing, checkpoints, scans
+};
+
+struct Extent {
+  Sector first;
+  uint64_t sectors = 0;
+};
+
+struct DeviceInfo {
+  uint64_t sectors = 0;
+  bool volatile_cache = true;   // true unless the LUN says that it has no write cache to lose
+  bool zeroing_unmaps = false;  // zero() is cheap, and gives a thin array its space back
+  std::string description;      // vendor, product and serial number, for messages
+};
+
+struct PathState {
+  std::string name;
+  bool usable = false;
+};
+
+enum class Preemption {
+  drained,      // the key is gone, and every command sent under it has ended
+  key_missing,  // someone else removed it, so its commands may still be running
+};
+
+class Device {
+ public:
+  virtual ~Device() = default;
+
+  virtual const DeviceInfo& info() const = 0;
+  virtual std::vector<PathState> paths() const = 0;
+  virtual Task<Status> refresh_info() = 0;  // after the LUN was enlarged
+
+  // Whole sectors, any number of them, at any alignment in memory.
+  virtual Task<Status> read(Sector first, Buffers into, Lane lane) = 0;
+  virtual Task<Status> write(Sector first, Buffers from, Lane lane) = 0;
+  // Like a write of zeros, by the cheapest means that this LUN can be trusted with.
+  virtual Task<Status> zero(std::span<const Extent> extents, Lane lane) = 0;
+  // Makes durable every write and zero that had returned, on any host, before this call.
+  virtual Task<Status> flush(Lane lane) = 0;
+
+  // True if it won, and then durably. False does not prove that it lost: an earlier copy whose
+  // reply went missing may have won. claim/ settles that.
+  virtual Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
+                                               const SectorBytes& desired, Lane lane) = 0;
+
+  // Registers `key` on every path, with APTPL, in place of any key that the path still carries.
+  // At most once. Until then a reservation conflict is Code::denied, and not final.
+  virtual Task<Status> register_key(Key key) = 0;
+  // For observers only: a host leaves its key behind, so that the reservation never lapses.
+  virtual Task<Status> unregister_key() = 0;
+  virtual Task<Result<std::vector<Key>>> registered_keys() = 0;  // sorted, each once
+
+  // Exclusive Access, All Registrants. A reservation of any other type is Code::unsupported.
+  virtual Task<Result<bool>> is_reserved() = 0;
+  virtual Task<Status> reserve() = 0;
+
+  // PREEMPT AND ABORT, on all of the victim's paths. A key that register_key() replaced on all of
+  // its paths counts as drained, because logging in ended its sessions.
+  virtual Task<Result<Preemption>> preempt(Key victim) = 0;
+  // LOGICAL UNIT RESET: when it returns, every command that the array had accepted has ended.
+  virtual Task<Status> reset() = 0;
+
+  // Fails every waiting and later call with Code::fenced and `reason`. Buffers of those calls are
+  // not touched once they have returned.
+  virtual void abandon(std::string reason) = 0;
+  // Abandons, and waits for the Device's own tasks. It must be called before destruction.
+  virtual Task<> close() = 0;
+};
+
+}  // namespace atsfs

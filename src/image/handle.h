@@ -1,0 +1,89 @@
+// One opening of a regular file. Its requests may run in parallel.
+//
+// Opening takes no lease. The writer lease is taken by the first change or by set_access(), and is
+// given up when no handle on this host needs it. While another host holds it, changes wait for a
+// moment (its close may be on its way) and then fail with Code::busy.
+//
+// A handle that was open when this host gave the lease up is refused changes and exclusive access,
+// with Code::superseded, once another host has written.
+#pragma once
+
+#include <memory>
+
+#include "base/buffers.h"
+#include "base/files.h"
+#include "base/result.h"
+#include "base/task.h"
+
+namespace atsfs {
+
+class Image;
+
+enum class Access {
+  none,       // reads may lag another host's writes by 2 s
+  shared,     // a reader lease: no host can write
+  exclusive,  // the writer lease
+};
+
+enum class ZeroMode {
+  punch,    // whole blocks are given back
+  reserve,  // the range ends up allocated
+};
+
+// Changes whenever a new holder of the lease first writes.
+struct WriteMark {
+  uint32_t count = 0;
+  Incarnation writer;
+
+  bool operator==(const WriteMark&) const = default;
+};
+
+// What one host did to one image while it was open.
+struct ImageCounters {
+  uint64_t reads = 0, writes = 0, syncs = 0, first_writes = 0;
+  uint64_t read_bytes = 0, written_bytes = 0;
+};
+
+class Handle {
+ public:
+  explicit Handle(std::shared_ptr<Image> image);
+  Handle(const Handle&) = delete;
+  // Without close(), only after the volume has been fenced or unmounted.
+  ~Handle();
+
+  FileId id() const;
+  // As of the last request; exact while this host has a lease.
+  uint64_t size() const;
+  WriteMark write_mark() const;
+  const ImageCounters& counters() const;
+
+  // Any offset, length and alignment. A read is short only at the end of the file.
+  Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
+  Task<Status> write(uint64_t offset, Buffers from);
+  // Writes at the end of the file as the holder of the lease knows it, and returns that offset.
+  Task<Result<uint64_t>> append(Buffers from);
+  // Makes durable every change to this file that has returned on this host.
+  Task<Status> sync();
+
+  Task<Status> truncate(uint64_t size);
+  Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size);
+  Task<Status> reserve(uint64_t offset, uint64_t length, bool keep_size);
+  Task<Result<uint64_t>> seek_data(uint64_t offset);
+  Task<Result<uint64_t>> seek_hole(uint64_t offset);
+
+  // Lowering the access also drops the hold that earlier changes gave this handle. If no other
+  // handle needs the lease, it has been released when this returns. On failure nothing changes.
+  Task<Status> set_access(Access access);
+
+  // Lets every host see the data and the size. For close(2), which may come many times.
+  Task<Status> publish();
+  // Publishes, and drops the handle's leases. No other request may be running or follow.
+  Task<Status> close();
+
+ private:
+  friend Image;
+
+  std::shared_ptr<Image> image_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,28 @@
+// Makes a LUN an empty volume. It writes only metadata, and the superblock last.
+#pragma once
+
+#include <string>
+
+#include "base/runtime.h"
+#include "device/device.h"
+
+namespace atsfs {
+
+// A zero means "choose from the size of the LUN".
+struct FormatOptions {
+  std::string label;
+  bool force = false;  // overwrite data; never a volume that is in use
+  Duration stale_window = 15s;
+  bool timed_fencing = false;
+  Duration max_io_delay = 0s;  // timed fencing only
+  uint64_t region_bytes = 0;
+  uint64_t journal_bytes = 0;  // for each host
+  uint64_t max_bytes = 0;      // how far `grow` can take it
+  uint32_t max_hosts = 0;
+  uint32_t max_files = 0;
+};
+
+// `device` is open and has no key yet.
+Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions options);
+
+}  // namespace atsfs

@@ -1,0 +1,127 @@
+// One incarnation of one host on one volume: everything that a front end can ask for.
+//
+// Once fenced, a Volume and its handles fail every request with Code::fenced, for good. To rejoin,
+// stop() it, close its Device, open a new one with the same path identity, and mount again. File
+// ids stay valid across that.
+//
+// Nothing about names or attributes is cached: every answer is current. Permissions are stored
+// here and enforced by the front end.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/files.h"
+#include "base/runtime.h"
+#include "device/device.h"
+#include "image/handle.h"
+
+namespace atsfs {
+
+struct MountOptions {
+  std::string host_name;  // at most 63 bytes
+  // The caller vouches that no other daemon with this name is running on this machine, which lets
+  // it recover its predecessor without waiting.
+  uint64_t machine_id = 0;
+  uint64_t map_cache_bytes = 128 * MiB;
+  uint32_t pool_blocks = 0;  // zeroed blocks to keep ready at rest; 0 chooses
+  // The operator has confirmed that no host kept running while the array had no reservation.
+  bool restore_reservation = false;
+};
+
+struct SpaceUsage {
+  uint64_t total_bytes = 0;
+  uint64_t used_bytes = 0;  // lags other hosts by a heartbeat or two
+  uint64_t max_files = 0;
+};
+
+// Totals since the mount, then present levels.
+struct VolumeCounters {
+  uint64_t first_writes = 0, pool_waits = 0, blocks_zeroed = 0, blocks_freed = 0;
+  uint64_t region_claims_won = 0, region_claims_lost = 0;
+  uint64_t journal_writes = 0, checkpoints = 0, takeovers = 0;
+
+  Duration heartbeat_age{};
+  uint64_t pool_blocks = 0, owned_regions = 0, blocks_waiting_to_be_freed = 0;
+  uint64_t journal_used_bytes = 0, journal_bytes = 0, map_cache_bytes = 0, open_images = 0;
+};
+
+struct OpenedFile {
+  Attributes attributes;
+  std::unique_ptr<Handle> handle;
+};
+
+enum class RenameMode { replace, no_replace };
+enum class XattrMode { any, create, replace };
+
+enum class HandoffMode {
+  // If this host holds the image only because it wrote to it, release it now. A hold by
+  // Access::exclusive lasts until its handle gives it up.
+  release,
+  name_only,
+};
+
+class Volume {
+ public:
+  // `device` is open, has no key yet, and outlives the Volume.
+  static Task<Result<std::unique_ptr<Volume>>> mount(Runtime& runtime, Device& device,
+                                                     MountOptions options);
+  // Only after unmount() or stop(), when every request has returned and every Handle is gone.
+  ~Volume();
+
+  // Gives back every lease and region and the slot, so that peers have nothing to recover. Then
+  // stops, even if that failed. Handles that are still open fail from here on.
+  Task<Status> unmount();
+  // Fences this incarnation without touching the LUN, as a crash would, and waits for its tasks.
+  Task<> stop(std::string reason);
+  // Returns the reason, once this incarnation has ended in any way.
+  Task<Error> wait_until_fenced();
+  bool is_fenced() const;
+
+  Incarnation incarnation() const;
+  // This host's previous incarnation, if it left cleanly or this mount recovered it; none if a
+  // peer took it over.
+  Incarnation undisturbed_predecessor() const;
+  uint64_t volume_id() const;
+  SpaceUsage space_usage() const;
+  VolumeCounters counters() const;
+
+  Task<Result<Attributes>> lookup(FileId directory, std::string name);
+  Task<Result<Attributes>> attributes(FileId file);
+  Task<Result<Attributes>> change_attributes(FileId file, AttributeChanges changes);
+  Task<Result<std::vector<DirectoryEntry>>> list(FileId directory);  // without "." and ".."
+  Task<Result<FileId>> parent(FileId file);
+
+  Task<Result<std::unique_ptr<Handle>>> open(FileId file);
+  // Code::exists if the name is taken. The new handle holds the writer lease, as if it had written.
+  Task<Result<OpenedFile>> create(FileId directory, std::string name, Ownership ownership);
+  // A file with no name, which is freed at its last close or after a crash unless link() names it.
+  Task<Result<OpenedFile>> create_unnamed(Ownership ownership);
+  Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode);
+  Task<Result<Attributes>> make_directory(FileId directory, std::string name, Ownership ownership);
+  Task<Status> unlink(FileId directory, std::string name);
+  Task<Status> remove_directory(FileId directory, std::string name);
+  Task<Status> rename(FileId from_directory, std::string from_name, FileId to_directory,
+                      std::string to_name, RenameMode mode);
+
+  Task<Result<std::string>> get_xattr(FileId file, std::string name);
+  Task<Result<std::vector<std::string>>> list_xattrs(FileId file);
+  Task<Status> set_xattr(FileId file, std::string name, std::string value, XattrMode mode);
+  Task<Status> remove_xattr(FileId file, std::string name);
+
+  // Keeps the image for `host` for a minute after its next release. An empty name cancels that.
+  Task<Status> handoff(FileId file, std::string host, HandoffMode mode);
+  // Takes `host` over now, stale or not, and returns once it has been recovered.
+  Task<Status> evict(std::string host);
+  // Takes in an enlarged LUN, and returns the bytes gained.
+  Task<Result<uint64_t>> grow();
+
+ private:
+  struct Parts;
+  explicit Volume(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace atsfs
