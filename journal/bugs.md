@@ -1,0 +1,4 @@
+# Bugs found, and the layer that found each
+
+| What went wrong | Found by | Fix |
+|---|---|---|
