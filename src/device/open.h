@@ -1,0 +1,41 @@
+// From what an operator types to an open Device.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "device/device.h"
+#include "device/open_paths.h"
+#include "device/path.h"
+
+namespace atsfs {
+
+struct OpenOptions {
+  // iscsi://[USER@]HOST[:PORT]/TARGET/LUN, or several of them with commas: one for each path.
+  std::string url;
+  // A host's path identity follows from host_name and machine_id, so opening it again ends every
+  // command of its predecessor. An observer (format, status, check, qualify) gets an identity
+  // that nothing else has ever had.
+  KeyKind role = KeyKind::observer;
+  std::string host_name;
+  uint64_t machine_id = 0;
+  // For arrays that admit only known initiators. The default is iqn.2027-01.dev.atsfs:HOST:ID.
+  // An observer adds ":observer" to it, because some arrays bind a registration to the name.
+  std::string initiator_name;
+  // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.
+  std::string chap_secret_file;
+  DeviceOptions device;
+};
+
+// Whether `text` names a LUN, and not a mount point.
+bool is_device_url(std::string_view text);
+
+// Fails within seconds if no path can log in. Once open, a Device waits out any outage.
+Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options);
+
+// The same paths, not yet connected, for tools that send their own commands.
+Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options);
+
+}  // namespace atsfs

@@ -1,0 +1,69 @@
+// One I_T nexus to the LUN, under an identity that stays the same across sessions and restarts.
+// A path only carries commands: it never retries one, and never reconnects by itself.
+//
+// Invariants:
+// - A reply other than Outcome::lost means that the command has ended in the array.
+// - After Outcome::lost the path is disconnected, and the command may still land. Its buffers are
+//   no longer touched.
+// - When connect() succeeds, every command sent earlier under this identity is dead, whichever
+//   process sent it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "base/buffers.h"
+#include "base/result.h"
+#include "base/task.h"
+
+namespace atsfs {
+
+struct Command {
+  std::array<uint8_t, 16> cdb{};
+  uint8_t cdb_bytes = 0;
+  Buffers data_out;  // at most one of these two has any bytes
+  Buffers data_in;
+};
+
+enum class Outcome : uint8_t {
+  good,
+  check_condition,
+  reservation_conflict,
+  busy,     // BUSY or TASK SET FULL: it did not run
+  aborted,  // TASK ABORTED: it may have run, in part or in full
+  lost,
+};
+
+struct Sense {
+  uint8_t key = 0;
+  uint16_t code = 0;  // the additional sense code in the high byte, its qualifier in the low
+};
+
+struct Reply {
+  Outcome outcome = Outcome::good;
+  Sense sense;                 // with check_condition
+  uint32_t missing_bytes = 0;  // how much of data_in the array did not fill
+};
+
+class Path {
+ public:
+  virtual ~Path() = default;
+
+  virtual std::string name() const = 0;  // for messages; never holds a secret
+
+  // Drops any present session and logs in. It gives up within seconds if the array is silent.
+  virtual Task<Status> connect() = 0;
+  // Makes a waiting connect() fail, and every waiting and later command return Outcome::lost,
+  // through the run queue. Once they have returned, the path may be destroyed.
+  virtual void disconnect() = 0;
+  virtual bool is_connected() const = 0;
+
+  // Waits for as long as the session lasts. `command` and its buffers outlive the call.
+  virtual Task<Reply> execute(const Command& command) = 0;
+  // LOGICAL UNIT RESET: good, lost, or check_condition if the array refused. This path's own
+  // commands return too, as aborted or lost, even if the array drops them in silence.
+  virtual Task<Reply> reset_unit() = 0;
+};
+
+}  // namespace atsfs
