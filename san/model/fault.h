@@ -1,0 +1,65 @@
+// The ways in which the array can misbehave. A command passes three places, and can wait in each:
+//
+//   sender -> [fabric] -> reservation check -> [inside] -> medium -> [reply] -> sender
+//
+// Only an abort stops a command that is inside. No abort by another session reaches the fabric.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "san/model/command.h"
+
+namespace atsfs::san {
+
+enum class Effect : uint8_t {
+  hold_in_fabric,
+  hold_inside,
+  hold_reply,
+  lose_reply,    // the command executes, and then its connection drops
+  tear,          // a WRITE lands on a random subset of its sectors, and fails (ABORTED COMMAND)
+  tear_aborted,  // a WRITE that is aborted inside the array lands on a random subset
+  medium_error,  // a command that reads or changes the medium fails, and changes nothing
+  flip_bit,      // one bit of a READ's data, or of what a WRITE stores, is wrong; status is GOOD
+  no_space,      // WRITE, WRITE SAME of data and COMPARE AND WRITE fail as on a full thin array
+  busy,          // status BUSY
+  slow_abort,    // aborting these hosts' commands takes `delay`, and they land at the end of it
+  cut_off,       // connections drop and logins are refused; commands already sent live on
+};
+
+// Empty fields match everything.
+struct Scope {
+  std::string host;
+  std::optional<uint16_t> portal;
+  std::vector<Operation> operations;
+  std::optional<SectorRange> sectors;
+};
+
+using FaultId = Number<struct FaultIdTag, uint64_t>;
+
+struct Fault {
+  Effect effect = Effect::hold_in_fabric;
+  Scope scope;
+  std::optional<Duration> duration;  // until clear() if empty
+  std::optional<uint64_t> count;     // only the next so many commands
+  bool garbage = false;              // tear, tear_aborted: one sector gets random bytes
+  Duration delay{};                  // slow_abort
+};
+
+// What an interceptor wants done to one command. A hold lasts until Array::release().
+struct Treatment {
+  std::optional<Effect> effect;  // any but slow_abort and cut_off
+  bool garbage = false;
+  // For a tear: bit i % 64 says whether sector i lands. Random if empty.
+  std::optional<uint64_t> landing_sectors;
+};
+
+struct PowerCut {
+  enum class Loss { random, everything, nothing };
+  Loss loss = Loss::random;  // of what was not flushed; random picks among writes and sectors
+  bool garbage = false;      // one sector that a plain WRITE was changing may get random bytes
+  Duration outage{};         // logins are refused for this long
+};
+
+}  // namespace atsfs::san

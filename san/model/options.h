@@ -1,0 +1,46 @@
+// What kind of array to be. Every choice here is one that some real array makes.
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace atsfs::san {
+
+inline constexpr uint64_t max_lun_bytes = PiB;
+inline constexpr uint64_t max_transfer_bytes = 8 * MiB;
+inline constexpr uint64_t max_zeroing_bytes = 64 * GiB;  // in one UNMAP or WRITE SAME
+inline constexpr uint32_t max_unmap_descriptors = 4095;
+inline constexpr uint64_t unmap_granularity_bytes = 4 * KiB;
+
+// Uniform between the two, drawn for each command, which is what reorders commands.
+struct Delay {
+  Duration least{};
+  Duration most{};
+};
+
+enum class Reservations {
+  by_nexus,  // a registration belongs to initiator name, ISID and portal, as SPC says
+  by_name,   // the ISID is ignored, as on Linux LIO: an old session shares a new registration
+  none,      // PERSISTENT RESERVE IN and OUT are unknown commands
+};
+
+struct Options {
+  uint64_t bytes = 200 * TiB;
+  uint64_t serial = 1;
+  bool volatile_cache = true;
+  uint64_t cache_bytes = 256 * MiB;  // beyond this, the oldest unflushed writes become durable
+
+  Delay fabric_delay, service_delay, reply_delay;
+
+  Reservations reservations = Reservations::by_nexus;
+  uint32_t max_registrations = 4096;
+  bool compare_and_write = true;  // if false it is still advertised, as on tgt
+  bool unmap_zeroes = true;       // if false LBPRZ is 0, and UNMAP leaves the old data in place
+  bool strict_unmap = false;      // UNMAP ignores whatever is not a whole, aligned granule
+  Duration zeroing_per_mib{};     // added service time of UNMAP and WRITE SAME
+  bool silent_aborts = false;     // TAS=0: a command that another session aborted gets no status
+  bool login_attention = true;    // a new session hears of the power-on or of its lost nexus
+};
+
+}  // namespace atsfs::san
