@@ -1,0 +1,35 @@
+// The (URL | MOUNTPOINT) argument of the commands that look at a volume.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/event_loop.h"
+#include "device/device.h"
+#include "serve/control.h"
+
+namespace atsfs::cli {
+
+struct Target {
+  std::string url;
+  // For a mountpoint whose daemon answered: {"host", "url", "mountpoint", "pid", "state" (mounted
+  // or rejoining), "slot", "incarnation", "rejoins", "last_fence", "paths": [{"name", "usable"}],
+  // "counters": {...}}.
+  std::optional<Json> daemon;
+  // For a mountpoint whose daemon did not: why.
+  std::optional<std::string> daemon_problem;
+};
+
+bool is_mountpoint_argument(const std::string& argument);
+Result<Target> resolve_target(const std::string& argument);
+
+// Runs `work` on a Device with a path identity and an observer's key of its own, so that no host's
+// registration is disturbed. The key is removed afterwards, also after SIGINT or SIGTERM.
+using ObserverWork = std::function<Task<Result<int>>(Runtime&, Device&)>;
+Result<int> observe(const std::string& url, const ObserverWork& work);
+
+// Likewise, but the Device has no key.
+Result<int> with_device(const std::string& url, const ObserverWork& work);
+
+}  // namespace atsfs::cli

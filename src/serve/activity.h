@@ -1,0 +1,67 @@
+// Counts and times guests' requests, for `atsfs top` and the metrics. Recording is a few additions.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <string_view>
+
+#include "base/files.h"
+
+namespace atsfs {
+
+enum class Operation { read, write, sync, discard };
+inline constexpr std::array<std::string_view, 4> operation_names = {"read", "write", "sync",
+                                                                    "discard"};
+
+struct Tally {
+  uint64_t requests = 0, failures = 0, bytes = 0;
+  Duration time{};
+
+  void add(uint64_t request_bytes, Duration took, bool succeeded);
+};
+
+struct LatencyHistogram {
+  // From 32 us to 134 s, and one more for the rest.
+  static constexpr size_t bounded_buckets = 23;
+  static constexpr Duration upper_bound(size_t bucket) { return 32us * (int64_t(1) << bucket); }
+
+  void add(Duration took);
+
+  std::array<uint64_t, bounded_buckets + 1> counts{};
+};
+
+template <typename T>
+using ByOperation = std::array<T, operation_names.size()>;
+
+class Activity {
+ public:
+  // One image's share. It is listed for as long as anyone holds it.
+  class Meter {
+   public:
+    Meter(Activity& activity, FileId file) : activity_(activity), file_(file) {}
+    Meter(const Meter&) = delete;
+    ~Meter() { activity_.meters_.erase(file_); }
+
+    void record(Operation operation, uint64_t bytes, Duration took, bool succeeded);
+    const ByOperation<Tally>& tallies() const { return tallies_; }
+
+   private:
+    Activity& activity_;
+    FileId file_;
+    ByOperation<Tally> tallies_;
+  };
+
+  std::shared_ptr<Meter> meter(FileId file);
+
+  const std::map<FileId, std::weak_ptr<Meter>>& meters() const { return meters_; }
+  const ByOperation<Tally>& totals() const { return totals_; }
+  const ByOperation<LatencyHistogram>& latencies() const { return latencies_; }
+
+ private:
+  std::map<FileId, std::weak_ptr<Meter>> meters_;
+  ByOperation<Tally> totals_;
+  ByOperation<LatencyHistogram> latencies_;
+};
+
+}  // namespace atsfs

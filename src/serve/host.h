@@ -1,0 +1,42 @@
+// What a front end, such as FUSE or vhost-user-blk, sees of the daemon that it runs in.
+// All of it belongs to the thread of the event loop.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "base/event_loop.h"
+#include "serve/activity.h"
+#include "serve/control.h"
+#include "volume/volume.h"
+
+namespace atsfs {
+
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual EventLoop& loop() = 0;
+  // The present incarnation. Never null, but fenced while the daemon is rejoining. Keep the pointer
+  // for as long as a request or a Handle uses it; Volume::wait_until_fenced() tells of its end.
+  virtual std::shared_ptr<Volume> volume() = 0;
+  // Private to this host name and volume on this machine. It outlasts the daemon, not a reboot.
+  virtual const std::filesystem::path& run_directory() const = 0;
+  virtual Activity& activity() = 0;
+  virtual void add_command(std::string name, ControlCommand command) = 0;
+};
+
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // After the mount, before the daemon says that it is ready. A failure ends the daemon.
+  virtual Task<Status> start() = 0;
+  // Takes no more requests, waits for those that are running, and drops its Handles. Called once
+  // if start() succeeded, before the volume is unmounted. If it takes too long, the daemon fences
+  // the volume, which ends every request.
+  virtual Task<> stop() = 0;
+};
+
+}  // namespace atsfs
