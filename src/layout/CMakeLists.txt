@@ -1,0 +1,1 @@
+atsfs_library(atsfs_layout LINK atsfs_base)

@@ -1,0 +1,45 @@
+#include "layout/envelope.h"
+
+#include <xxhash.h>
+
+namespace atsfs {
+namespace {
+
+uint64_t checksum_of(std::span<const uint8_t> bytes) {
+  auto covered = bytes.subspan(sizeof(Envelope::checksum));
+  return XXH3_64bits(covered.data(), covered.size());
+}
+
+}  // namespace
+
+void seal(std::span<uint8_t> bytes) {
+  const uint64_t checksum = checksum_of(bytes);
+  Encoder{bytes}(checksum);
+}
+
+std::optional<Envelope> open_envelope(std::span<const uint8_t> bytes) {
+  Envelope envelope;
+  Decoder{bytes}(envelope);
+  if (envelope.checksum != checksum_of(bytes)) return std::nullopt;
+  return envelope;
+}
+
+Result<Stamp> verify_envelope(std::span<const uint8_t> bytes, Magic magic, const char* title,
+                              uint64_t volume_id, Sector address) {
+  auto envelope = open_envelope(bytes);
+  if (!envelope) return fail(damaged_record(title, address, "has a bad checksum"));
+  if (envelope->volume_id != volume_id) {
+    return fail(damaged_record(title, address, "belongs to another volume"));
+  }
+  if (envelope->magic != magic || envelope->address != address) {
+    return fail(damaged_record(title, address, "holds a record that belongs elsewhere"));
+  }
+  return envelope->stamp;
+}
+
+Error damaged_record(const char* title, Sector address, const char* what) {
+  return {Code::damaged,
+          fmt::format("the {} at sector {} {}; run 'atsfs check'", title, address, what)};
+}
+
+}  // namespace atsfs

@@ -1,0 +1,103 @@
+// The compare-and-write records of one file. The lease decides which generation of the index is
+// current; any other record that carries an older generation counts as blank.
+//
+// A file that is in use and not linked is an orphan. Whoever holds or can take its lease frees it.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "layout/envelope.h"
+
+namespace atsfs {
+
+// A reader is recorded as one byte of its incarnation number, so that a slot's next incarnation
+// inherits nothing. A match by chance, 255 lives later, only delays a writer until a sweep.
+constexpr uint8_t reader_mark(uint32_t number) { return uint8_t(number % 255 + 1); }
+
+struct LeaseRecord {
+  static constexpr Magic magic{'L', 'E', 'A', 'S'};
+  static constexpr const char* title = "lease";
+  static constexpr bool may_be_blank = true;
+
+  uint32_t generation = 0;
+  bool in_use = false;
+  Incarnation writer;
+  Tenure tenure;
+  // The writer is only giving back discarded blocks. It changes no content, so readers may stay,
+  // and it is brief, so others wait for it.
+  bool background = false;
+  // Raised before a block that a published map once showed is freed. See image/image.h.
+  uint32_t reuse_count = 0;
+  bool tidy_due = false;  // it was released with blocks still to be given back
+  bool damaged = false;   // a replay could not read its map, so the map is incomplete
+
+  // From a release until the successor's slot shows `successor_deadline` beats, only the successor
+  // may take the lease, or `released_by` if it asks outright. The deadline is 0 before the release.
+  Incarnation successor;
+  uint64_t successor_deadline = 0;
+  Incarnation released_by;
+
+  std::array<uint8_t, max_host_slots> readers{};  // by slot: 0, or reader_mark
+
+  static void fields(auto& codec, auto& self) {
+    codec(self.generation, self.in_use, self.writer, self.tenure, self.background, self.reuse_count,
+          self.tidy_due, self.damaged, self.successor, self.successor_deadline, self.released_by,
+          self.readers);
+  }
+  bool is_valid(const Geometry& geometry) const {
+    return geometry.has_slot(writer) && geometry.has_slot(successor) &&
+           is_all_zeros(std::span(readers).subspan(geometry.host_slots));
+  }
+};
+
+// A file's one name, and what any host may change without the lease.
+struct InodeRecord {
+  static constexpr Magic magic{'I', 'N', 'O', 'D'};
+  static constexpr const char* title = "inode";
+  static constexpr bool may_be_blank = true;
+
+  uint32_t generation = 0;
+  FileKind kind = FileKind::regular;
+  bool linked = false;
+  FileId parent;
+  Ownership ownership;
+  WallTime accessed, changed;
+  // `modified` holds for as long as the root page's written_at equals `modified_basis`.
+  WallTime modified, modified_basis;
+  std::string name;
+
+  static void fields(auto& codec, auto& self) {
+    codec(self.generation, self.kind, self.linked, self.parent, self.ownership, self.accessed,
+          self.changed, self.modified, self.modified_basis, self.name);
+  }
+  bool is_valid(const Geometry& geometry) const {
+    return kind <= FileKind::directory && parent.index.value < geometry.files &&
+           ownership.mode <= 07777 && name.size() <= max_name_bytes &&
+           name.find_first_of(std::string_view("/\0", 2)) == std::string::npos;
+  }
+};
+
+struct Xattr {
+  std::string name, value;
+
+  static void fields(auto& codec, auto& self) { codec(self.name, self.value); }
+};
+
+// One of a file's xattr sectors. The hash of an attribute's name chooses which.
+struct XattrRecord {
+  static constexpr Magic magic{'X', 'A', 'T', 'R'};
+  static constexpr const char* title = "xattr record";
+  static constexpr bool may_be_blank = true;
+
+  uint32_t generation = 0;
+  std::vector<Xattr> xattrs;
+
+  static void fields(auto& codec, auto& self) { codec(self.generation, self.xattrs); }
+  bool is_valid(const Geometry&) const { return true; }
+};
+
+Sector xattr_address(const Geometry& geometry, FileIndex file, std::string_view name);
+
+}  // namespace atsfs

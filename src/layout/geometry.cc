@@ -1,0 +1,34 @@
+#include "layout/geometry.h"
+
+namespace atsfs {
+
+bool Shape::is_valid() const {
+  bool in_range = host_slots >= 1 && host_slots <= max_host_slots &&
+                  journal_capacity >= min_journal_capacity &&
+                  journal_capacity <= max_journal_capacity && files >= 2 &&
+                  files <= max_file_count && region_blocks >= 1 &&
+                  region_blocks <= max_region_blocks && regions >= 1 && regions <= max_regions;
+  return in_range &&
+         Geometry(0, *this).first_data_block.value + uint64_t(max_regions) * region_blocks <=
+             max_blocks;
+}
+
+Geometry::Geometry(uint64_t id, Shape shape) : Shape(shape), volume_id(id) {
+  constexpr uint64_t table_alignment = 64 * KiB / sector_bytes;
+  uint64_t next = table_alignment;
+  auto place = [&](uint64_t sectors) {
+    return Sector{std::exchange(next, round_up(next + sectors, table_alignment))};
+  };
+  slot_table = place(slot_count());
+  event_table = place(slot_count() * events_per_slot);
+  journal_area = place(2 * uint64_t(host_slots) * journal_capacity);
+  region_table = place(max_regions);
+  file_table = place(2 * uint64_t(files));
+  root_table = place(2 * page_sectors * files);
+  directory_table = place(files);
+  name_table = place(name_buckets());
+  xattr_table = place(uint64_t(files) * xattr_sectors_per_file);
+  first_data_block = {uint32_t(divide_up(next, block_sectors))};
+}
+
+}  // namespace atsfs

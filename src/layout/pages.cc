@@ -1,0 +1,76 @@
+#include "layout/pages.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+bool entries_are_valid(std::span<const MapEntry> entries, const Geometry& geometry) {
+  return std::ranges::all_of(entries, [&](MapEntry entry) {
+    return entry.is_hole() || geometry.is_data_block(entry.block());
+  });
+}
+
+template <typename Page>
+Result<Stamped<Page>> decode_copy(std::span<const uint8_t> bytes, const Geometry& geometry,
+                                  Sector address, FileId file) {
+  if (bytes.empty()) {
+    return fail(Code::io, "the array cannot read the {} at sector {}", Page::title, address);
+  }
+  ASSIGN(auto stamped, decode<Page>(bytes, geometry, address));
+  if (stamped.stamp.version != 0 && stamped.record.file == file) return stamped;
+  // A root's place is handed down from file to file. A leaf's block was zeroed for this one.
+  if (stamped.stamp.version != 0 && std::is_same_v<Page, LeafPage>) {
+    return fail(damaged_record(Page::title, address, "belongs to another file"));
+  }
+  return Stamped<Page>{.record = {.file = file}};
+}
+
+}  // namespace
+
+bool RootPage::is_valid(const Geometry& geometry) const {
+  return size <= max_file_bytes && mapped_end <= logical_end &&
+         entries_are_valid(entries, geometry) && std::ranges::all_of(map_blocks, [&](Block block) {
+           return block == Block{} || geometry.is_data_block(block);
+         });
+}
+
+bool LeafPage::is_valid(const Geometry& geometry) const {
+  return entries_are_valid(entries, geometry);
+}
+
+PageAddress root_address(const Geometry& geometry, FileIndex file) {
+  Sector first = geometry.root_table + file.value * page_sectors;
+  return {{first, first + geometry.files * page_sectors}};
+}
+
+PageAddress leaf_address(Block map_block, LeafIndex leaf) {
+  Sector first = first_sector(map_block) + leaf.value % leaves_per_map_block * page_sectors;
+  return {{first, first + block_sectors / 2}};
+}
+
+template <typename Page>
+Result<ChosenPage<Page>> choose_copy(const std::array<std::span<const uint8_t>, 2>& copies,
+                                     const Geometry& geometry, PageAddress address, FileId file) {
+  auto first = decode_copy<Page>(copies[0], geometry, address.copies[0], file);
+  if (first && std::ranges::equal(copies[0], copies[1])) {
+    return ChosenPage<Page>{first->record, first->stamp.version, 0};
+  }
+  auto second = decode_copy<Page>(copies[1], geometry, address.copies[0], file);
+  if (!first && !second) return fail(first.error());
+  reached("page_copies_differ");
+  if (first && (!second || first->stamp.version > second->stamp.version)) {
+    uint8_t spare_copy = guard("spare_page_copy_first") ? 1 : 0;
+    return ChosenPage<Page>{first->record, first->stamp.version, spare_copy};
+  }
+  return ChosenPage<Page>{second->record, second->stamp.version, 0};
+}
+
+template Result<ChosenPage<RootPage>> choose_copy(const std::array<std::span<const uint8_t>, 2>&,
+                                                  const Geometry&, PageAddress, FileId);
+template Result<ChosenPage<LeafPage>> choose_copy(const std::array<std::span<const uint8_t>, 2>&,
+                                                  const Geometry&, PageAddress, FileId);
+
+}  // namespace atsfs

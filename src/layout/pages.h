@@ -1,0 +1,117 @@
+// A file's block map: a root page at a fixed address, and leaves in map blocks that the root names.
+// Map blocks come zeroed from the pool, and a page of zeros is an empty leaf, so a leaf needs no
+// allocation of its own.
+//
+// Every page has two copies with the same bytes, written one after the other with a flush between.
+// A crash can tear only one, and at rest either can stand in for the other.
+#pragma once
+
+#include <array>
+
+#include "layout/envelope.h"
+
+namespace atsfs {
+
+// A hole, a live block, or a discarded block: one that reads as a hole, but that the file keeps
+// until it has been given back to its region.
+struct MapEntry {
+  static constexpr uint32_t discarded_flag = max_blocks;
+  uint32_t bits = 0;
+
+  static MapEntry live(Block block) { return {block.value}; }
+  static MapEntry discarded(Block block) { return {block.value | discarded_flag}; }
+
+  bool operator==(const MapEntry&) const = default;
+  bool is_hole() const { return bits == 0; }
+  bool is_discarded() const { return bits & discarded_flag; }
+  bool is_live() const { return !is_hole() && !is_discarded(); }
+  Block block() const { return {bits & ~discarded_flag}; }
+};
+
+using LeafIndex = Number<struct LeafIndexTag, uint32_t>;
+
+inline constexpr uint32_t direct_entries = 256;
+inline constexpr uint32_t leaf_entries = 1000;
+inline constexpr uint32_t leaves_per_map_block = block_bytes / page_bytes / 2;
+inline constexpr LogicalBlock logical_end{max_file_bytes / block_bytes};
+inline constexpr uint32_t max_map_blocks =
+    divide_up(logical_end.value - direct_entries, leaf_entries* leaves_per_map_block);
+
+constexpr bool is_direct(LogicalBlock logical) { return logical.value < direct_entries; }
+constexpr LeafIndex leaf_of(LogicalBlock logical) {
+  return {(logical.value - direct_entries) / leaf_entries};
+}
+constexpr LogicalBlock first_logical(LeafIndex leaf) {
+  return {direct_entries + leaf.value * leaf_entries};
+}
+constexpr uint32_t map_block_of(LeafIndex leaf) { return leaf.value / leaves_per_map_block; }
+// Just past the last entry that shares a page with `logical`.
+constexpr LogicalBlock page_end(LogicalBlock logical) {
+  return first_logical(is_direct(logical) ? LeafIndex{0} : leaf_of(logical) + 1);
+}
+
+struct RootPage {
+  static constexpr Magic magic{'R', 'O', 'O', 'T'};
+  static constexpr const char* title = "root page";
+  static constexpr bool may_be_blank = true;
+
+  FileId file;  // a root of another generation counts as blank
+  uint64_t size = 0;
+  uint32_t live_blocks = 0;
+  uint32_t discarded_blocks = 0;
+  LogicalBlock mapped_end;  // no entry from here on is live
+  WallTime written_at;
+  uint32_t write_count = 0;  // tenures that have changed the file
+  Incarnation last_writer;
+  // Set from a tenure's first change to its orderly end. After a crash, what lies past the end of
+  // the file may not be zeros, and the next writer scrubs it.
+  bool unclean = false;
+  // The fields above reflect this tenure's journal records before this sequence.
+  Tenure applied_tenure;
+  Sequence applied_sequence;
+  std::array<MapEntry, direct_entries> entries{};
+  std::array<Block, max_map_blocks> map_blocks{};
+
+  static void fields(auto& codec, auto& self) {
+    codec(self.file, self.size, self.live_blocks, self.discarded_blocks, self.mapped_end,
+          self.written_at, self.write_count, self.last_writer, self.unclean, self.applied_tenure,
+          self.applied_sequence, self.entries, self.map_blocks);
+  }
+  bool is_valid(const Geometry& geometry) const;
+  LogicalBlock size_in_blocks() const { return {uint32_t(divide_up(size, block_bytes))}; }
+};
+
+struct LeafPage {
+  static constexpr Magic magic{'L', 'E', 'A', 'F'};
+  static constexpr const char* title = "map page";
+  static constexpr bool may_be_blank = true;
+
+  FileId file;
+  std::array<MapEntry, leaf_entries> entries{};
+
+  static void fields(auto& codec, auto& self) { codec(self.file, self.entries); }
+  bool is_valid(const Geometry& geometry) const;
+};
+
+// Both copies carry the address of copies[0].
+struct PageAddress {
+  std::array<Sector, 2> copies;
+};
+
+PageAddress root_address(const Geometry& geometry, FileIndex file);
+PageAddress leaf_address(Block map_block, LeafIndex leaf);
+
+template <typename Page>
+struct ChosenPage {
+  Page page;
+  uint64_t version = 0;
+  // The copy to overwrite first: never the only one that holds `version`.
+  uint8_t spare_copy = 0;
+};
+
+// The newer of the intact copies. An empty span stands for a copy that could not be read.
+template <typename Page>
+Result<ChosenPage<Page>> choose_copy(const std::array<std::span<const uint8_t>, 2>& copies,
+                                     const Geometry& geometry, PageAddress address, FileId file);
+
+}  // namespace atsfs

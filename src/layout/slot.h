@@ -1,0 +1,96 @@
+// A host's slot in the registry. Rewriting it is the heartbeat, and it is also the only way in
+// which a host tells the others anything.
+//
+//   empty, left, recovered --join--> live --unmount--> left
+//                                     '--stale or evicted--> fencing --replayed--> recovered
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "layout/envelope.h"
+
+namespace atsfs {
+
+inline constexpr size_t max_host_name_bytes = 63;
+inline constexpr size_t max_wanted_regions = 64;
+
+enum class SlotState : uint8_t { empty, live, fencing, recovered, left };
+enum class TakeoverReason : uint8_t { stale, evicted, restarted };
+
+// What a host announces with each heartbeat.
+struct Bulletin {
+  // Replay starts here. It may be overwritten only below the value that is on the disk.
+  Sequence journal_tail;
+  // Blocks allocated less blocks freed by all of this slot's incarnations, by the records before
+  // the tail and by all records. The sum over the slots is the volume's used space.
+  int64_t used_at_tail = 0;
+  int64_t used = 0;
+  uint64_t held_blocks = 0;         // free, in regions that it owns
+  uint64_t pending_frees = 0;       // discarded blocks that it means to free, as far as it knows
+  bool tidying = false;             // it has space to give back that pending_frees may not count
+  bool hungry = false;              // it can find no space: please give back regions that have some
+  std::vector<RegionIndex> wanted;  // it has blocks to free in these: please give them back
+
+  bool operator==(const Bulletin&) const = default;
+  static void fields(auto& codec, auto& self) {
+    codec(self.journal_tail, self.used_at_tail, self.used, self.held_blocks, self.pending_frees,
+          self.tidying, self.hungry, self.wanted);
+  }
+};
+
+struct SlotRecord {
+  static constexpr Magic magic{'S', 'L', 'O', 'T'};
+  static constexpr const char* title = "host slot";
+  static constexpr bool may_be_blank = false;
+
+  SlotState state = SlotState::empty;
+  uint32_t number = 0;  // of the incarnation
+  uint64_t key = 0;     // its reservation key
+  uint64_t machine_id = 0;
+  WallTime joined;
+  uint64_t beats = 0;  // heartbeat intervals that it has lived through
+
+  // While fencing. Only `recoverer` may replay, and none means that the job is open.
+  Incarnation recoverer;
+  bool drained = false;  // no command of the victim can land any more
+  TakeoverReason reason = TakeoverReason::stale;
+
+  // An ended incarnation may have left files half deleted; someone has yet to look.
+  bool sweep_due = false;
+  std::string name;
+  Bulletin bulletin;
+
+  static void fields(auto& codec, auto& self) {
+    codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beats,
+          self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
+  }
+  bool is_valid(const Geometry& geometry) const {
+    return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&
+           geometry.has_slot(recoverer) && reason <= TakeoverReason::restarted &&
+           name.size() <= max_host_name_bytes && bulletin.wanted.size() <= max_wanted_regions;
+  }
+  bool is_reusable() const { return state != SlotState::live && state != SlotState::fencing; }
+};
+
+// A finished takeover, for operators. Nothing depends on it.
+struct EventRecord {
+  static constexpr Magic magic{'E', 'V', 'N', 'T'};
+  static constexpr const char* title = "event";
+  static constexpr bool may_be_blank = true;
+
+  Incarnation victim, recoverer;
+  TakeoverReason reason = TakeoverReason::stale;
+  WallTime time;
+  Duration took{};
+  uint64_t records_replayed = 0;
+  std::string victim_name, recoverer_name;
+
+  static void fields(auto& codec, auto& self) {
+    codec(self.victim, self.recoverer, self.reason, self.time, self.took, self.records_replayed,
+          self.victim_name, self.recoverer_name);
+  }
+  bool is_valid(const Geometry&) const { return reason <= TakeoverReason::restarted; }
+};
+
+}  // namespace atsfs
