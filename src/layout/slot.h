@@ -49,6 +49,7 @@ struct SlotRecord {
   uint64_t key = 0;     // its reservation key
   uint64_t machine_id = 0;
   WallTime joined;
+  WallTime beat_at;    // its own clock at its last heartbeat; only for display
   uint64_t beats = 0;  // heartbeat intervals that it has lived through
 
   // While fencing. Only `recoverer` may replay, and none means that the job is open.
@@ -62,7 +63,7 @@ struct SlotRecord {
   Bulletin bulletin;
 
   static void fields(auto& codec, auto& self) {
-    codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beats,
+    codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
           self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
   }
   bool is_valid(const Geometry& geometry) const {

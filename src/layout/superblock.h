@@ -23,11 +23,12 @@ struct Superblock {
   bool timed_fencing = false;
   Duration max_io_delay{};
   WallTime created;
+  bool under_repair = false;  // 'check --repair' has begun and not finished: nobody may mount
   std::string label;
 
   static void fields(auto& codec, auto& self) {
     codec(self.format, self.shape, self.stale_window, self.timed_fencing, self.max_io_delay,
-          self.created, self.label);
+          self.created, self.under_repair, self.label);
   }
   bool is_valid(const Geometry&) const;
 };

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_check LINK atsfs_layout nlohmann_json::nlohmann_json)
