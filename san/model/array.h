@@ -3,7 +3,8 @@
 //
 // - Time and chance come only from the Runtime, so a run replays from its seed. Give the array a
 //   Runtime that no host's pause or death affects, and run none of its timers after ~Array.
-// - Each completion is called exactly once, possibly before the call that took it returns.
+// - Each completion is called exactly once (~Array drops those still owed), possibly before the
+//   call that took it returns.
 // - No callback may call the Array, except peek(): post a coroutine or schedule a timer instead.
 // - Any thread may call, if the Runtime and the Store allow that.
 #pragma once
@@ -94,5 +95,7 @@ class Array {
  private:
   std::unique_ptr<Engine> engine_;
 };
+
+Status check_lun_size(uint64_t bytes, uint64_t present_bytes);
 
 }  // namespace atsfs::san

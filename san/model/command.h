@@ -1,11 +1,14 @@
 // What passes between an initiator and the array: raw SCSI, with no transport around it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/buffers.h"
 #include "base/units.h"
@@ -34,7 +37,19 @@ struct SectorRange {
   bool operator==(const SectorRange&) const = default;
   uint64_t end() const { return first + count; }
   bool overlaps(SectorRange other) const { return first < other.end() && other.first < end(); }
+  SectorRange clipped_to(SectorRange limit) const {
+    uint64_t start = std::max(first, limit.first);
+    return {start, std::max(start, std::min(end(), limit.end())) - start};
+  }
+  // Given the bytes of this range, those of `part` of it.
+  template <typename Byte>
+  std::span<Byte> bytes_of(SectorRange part, std::span<Byte> whole) const {
+    return whole.subspan((part.first - first) * sector_bytes, part.count * sector_bytes);
+  }
 };
+
+// Appends `range` unless it is empty, as part of the last one if they touch.
+void append_joined(std::vector<SectorRange>& ranges, SectorRange range);
 
 struct Request {
   Cdb cdb{};

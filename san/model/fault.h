@@ -28,6 +28,8 @@ enum class Effect : uint8_t {
   cut_off,       // connections drop and logins are refused; commands already sent live on
 };
 
+constexpr bool is_hold(Effect effect) { return effect <= Effect::hold_reply; }
+
 // Empty fields match everything.
 struct Scope {
   std::string host;

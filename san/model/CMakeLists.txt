@@ -1,0 +1,1 @@
+atsfs_library(atsfs_san_model LINK atsfs_base)

@@ -1,0 +1,212 @@
+// Everything that ends other commands: PREEMPT AND ABORT, task management, a new login, a power
+// cut. None of them completes while a command that it aborted can still reach the medium.
+#include <algorithm>
+
+#include "san/model/engine.h"
+#include "san/model/sense.h"
+
+namespace atsfs::san {
+namespace {
+
+constexpr size_t max_remembered_sessions = 8192;
+
+std::vector<JobHandle> jobs_of(const Session& session) {
+  std::vector<JobHandle> jobs;
+  for (const auto& [id, job] : session.jobs) jobs.push_back(job);
+  return jobs;
+}
+
+bool is_named_by(const Job& job, const Job& request) {
+  if (request.decoded.operation != Operation::management) return &job != &request;
+  if (job.decoded.operation == Operation::management) return false;
+  if (job.session == request.session && job.id > request.id) return false;  // sent after it
+  return request.function != Management::abort_task || job.request.tag == request.request.tag;
+}
+
+}  // namespace
+
+void Engine::abort_jobs(Session& session, Aborter aborter, const Job* request, Drain& drain) {
+  using enum Job::Stage;
+  bool at_once = aborter == Aborter::power_cut;
+  const auto* slow = at_once ? nullptr : faults.take(Effect::slow_abort, session.nexus);
+  Duration delay = slow ? slow->fault.delay : Duration::zero();
+  if (request) drain.delay = std::max(drain.delay, delay);
+
+  for (const JobHandle& job : jobs_of(session)) {
+    if (request && !is_named_by(*job, *request)) continue;
+    bool is_inside = job->stage == inside || job->stage == aborting;
+    if (aborter != Aborter::other_session) {
+      job->complete({.delivered = false});
+    } else if (!is_inside) {
+      continue;
+    } else if (options.silent_aborts) {
+      session.raise(sense::commands_cleared);
+    }
+    if (job->stage == inside && slow) {
+      job->stage = aborting;
+      job->held.reset();
+      job->abort_due = runtime.now() + delay;
+    }
+    if (job->stage == aborting && !at_once) {
+      drain.victims.push_back(job);
+      drain.delay = std::max(drain.delay, job->abort_due - runtime.now());
+    } else {
+      finish_abort(job, false);
+    }
+  }
+}
+
+void Engine::finish_abort(const JobHandle& job, bool lands) {
+  using enum Job::Stage;
+  bool is_inside = job->stage == inside || job->stage == aborting;
+  std::optional<Treatment> tearing;
+  if (is_inside && job->decoded.operation == Operation::write) {
+    tearing = suffers(*job, Effect::tear_aborted);
+  }
+  if (tearing) {
+    record(EventKind::aborted, *job, tear(*job, *tearing), true);
+  } else if (lands && job->decoded.need == Need::writing) {
+    run(*job);
+  } else if (job->stage != executed) {
+    record(EventKind::aborted, *job);
+  }
+  job->held.reset();
+  if (options.silent_aborts && job->done) {
+    job->stage = executed;  // it stays on the books, unanswered, until its sender gives up on it
+    return;
+  }
+  if (job->done) ++job->session->counters[size_t(job->decoded.operation)].failed;
+  job->complete({.status = ScsiStatus::task_aborted});
+  end(job);
+}
+
+void Engine::once_drained(Drain drain, std::function<void()> then) {
+  Duration delay = drain.delay;
+  auto finish = [this, victims = std::move(drain.victims), then = std::move(then)] {
+    for (const JobHandle& job : victims) {
+      if (job->stage == Job::Stage::aborting) finish_abort(job, true);
+    }
+    then();
+  };
+  if (delay == Duration::zero()) return finish();
+  runtime.schedule(delay, [this, finish = std::move(finish)] {
+    std::lock_guard exclusive(lock);
+    finish();
+  });
+}
+
+void Engine::reply_once_drained(const JobHandle& job, Drain drain) {
+  once_drained(std::move(drain), [this, job] {
+    record(EventKind::drained, *job);
+    if (job->stage != Job::Stage::ended) make_durable(job);
+  });
+}
+
+void Engine::reserve_out(const JobHandle& job) {
+  ReservationTable::Outcome outcome = reservations.reserve_out(job->session->nexus, job->request);
+  job->reply = std::move(outcome.reply);
+  record(EventKind::executed, *job);
+  if (!job->reply.good()) return send_reply(job);
+  if (!medium.store().save_reservations(reservations)) job->reply = refusal(sense::write_error);
+
+  Drain drain;
+  for (auto& [nexus, session] : sessions) {
+    session->access = reservations.access(nexus);
+    if (outcome.attentions.empty() && outcome.to_abort.empty()) continue;
+    Nexus registrant = reservations.registrant(nexus);
+    for (const auto& [whom, attention] : outcome.attentions) {
+      if (whom == registrant) session->raise(attention);
+    }
+    if (std::ranges::count(outcome.to_abort, registrant) > 0) {
+      abort_jobs(*session, Aborter::other_session, job.get(), drain);
+    }
+  }
+  if (outcome.to_abort.empty()) return make_durable(job);
+  reply_once_drained(job, std::move(drain));
+}
+
+void Engine::manage(const JobHandle& job) {
+  job->stage = Job::Stage::executed;
+  record(EventKind::executed, *job);
+  bool everyone = job->function == Management::clear_task_set || job->function == Management::reset;
+  Drain drain;
+  for (auto& [nexus, session] : sessions) {
+    bool own = session == job->session;
+    if (!own && !everyone) continue;
+    abort_jobs(*session, own ? Aborter::own_request : Aborter::other_session, job.get(), drain);
+    if (job->function == Management::reset) session->raise(sense::logical_unit_reset);
+  }
+  reply_once_drained(job, std::move(drain));
+}
+
+void Engine::login(Login request) {
+  if (runtime.now() < powered_at_ || faults.take(Effect::cut_off, request.nexus)) {
+    return request.done(nullptr);
+  }
+  auto earlier = sessions.find(request.nexus);
+  if (earlier == sessions.end()) return start_session(std::move(request));
+  Drain drain;
+  disconnect(*earlier->second, true);
+  abort_jobs(*earlier->second, Aborter::lost_nexus, nullptr, drain);
+  if (drain.victims.empty()) return start_session(std::move(request));
+  // From the top again, since another login may have come first meanwhile.
+  once_drained(std::move(drain), [this, request] { login(request); });
+}
+
+void Engine::start_session(Login request) {
+  if (sessions.size() >= max_remembered_sessions) {
+    std::erase_if(sessions, [&](const auto& entry) {
+      bool idle = !entry.second->connected && entry.second->jobs.empty();
+      if (idle) add_counters(retired_counters, *entry.second);
+      return idle;
+    });
+  }
+  auto session = std::make_shared<Session>();
+  session->id = ++last_session_;
+  session->nexus = request.nexus;
+  session->dropped = std::move(request.dropped);
+  session->access = reservations.access(request.nexus);
+  SessionHandle earlier = std::exchange(sessions[request.nexus], session);
+  if (earlier) {
+    add_counters(retired_counters, *earlier);
+    session->attentions = earlier->attentions;
+  }
+  if (options.login_attention && std::ranges::count(session->attentions, sense::power_on) == 0) {
+    session->raise(earlier ? sense::nexus_loss : sense::power_on);
+  }
+  record(EventKind::login, session.get());
+  request.done(session);
+}
+
+void Engine::disconnect(Session& session, bool tell_sender) {
+  if (!std::exchange(session.connected, false)) return;
+  record(EventKind::disconnect, &session);
+  for (const auto& [id, job] : session.jobs) job->complete({.delivered = false});
+  std::function<void()> dropped = std::exchange(session.dropped, nullptr);
+  if (tell_sender && dropped) dropped();
+}
+
+void Engine::power_cut(const PowerCut& cut) {
+  Drain none;
+  for (auto& [nexus, session] : sessions) {
+    disconnect(*session, true);
+    abort_jobs(*session, Aborter::power_cut, nullptr, none);
+    add_counters(retired_counters, *session);
+  }
+  sessions.clear();
+  medium.lose_power(cut, runtime);
+  reservations.lose_power();
+  powered_at_ = runtime.now() + cut.outage;
+  record(EventKind::power_cut, nullptr);
+}
+
+void add_counters(Counters& totals, const Session& session) {
+  HostCounters& total = totals[std::string(session.nexus.host())];
+  for (size_t i = 0; i < operation_count; ++i) {
+    total[i].commands += session.counters[i].commands;
+    total[i].sectors += session.counters[i].sectors;
+    total[i].failed += session.counters[i].failed;
+  }
+}
+
+}  // namespace atsfs::san

@@ -1,0 +1,119 @@
+// The state behind an Array, and the steps that move a command through it.
+//
+// Locking: a step that touches only its own session and the medium shares `lock` and holds that
+// session's mutex, so sessions run in parallel. Everything else takes `lock` exclusively. An abort
+// therefore never finds a command half executed: each one is before the medium or past it.
+//
+// Array and the timers take the locks. Every other function here expects them to be held.
+#pragma once
+
+#include <atomic>
+
+#include "san/model/array_lock.h"
+#include "san/model/fault_table.h"
+#include "san/model/medium.h"
+#include "san/model/session.h"
+
+namespace atsfs::san {
+
+class Engine {
+ public:
+  Engine(Runtime& clock, Options chosen, std::unique_ptr<Store> store);
+  ~Engine();
+
+  template <typename Action>
+  void locked_for(const Job& job, Action action) {
+    Operation operation = job.decoded.operation;
+    if (operation == Operation::reserve_out || operation == Operation::management) {
+      std::lock_guard exclusive(lock);
+      return action();
+    }
+    std::shared_lock shared(lock);
+    std::lock_guard own(job.session->mutex);
+    action();
+  }
+
+  // pipeline.cc
+  void arrive(const JobHandle& job);
+  void release(const JobHandle& job);
+  void release_all(std::optional<FaultId> held_by);
+  std::vector<JobHandle> held_jobs() const;
+
+  // aborts.cc
+  struct Login {
+    Nexus nexus;
+    std::function<void(SessionHandle)> done;
+    std::function<void()> dropped;
+  };
+  void login(Login request);
+  void disconnect(Session& session, bool tell_sender);
+  void power_cut(const PowerCut& cut);
+
+  Runtime& runtime;
+  Options options;
+  ArrayLock lock;
+  std::atomic<uint64_t> last_command = 0;
+  ReservationTable reservations;
+  FaultTable faults;
+  std::map<Nexus, SessionHandle> sessions;
+  Counters retired_counters;  // of sessions that are no longer in `sessions`
+  std::function<Treatment(const CommandView&)> interceptor;
+  std::function<void(const AuditEvent&)> observer;
+  Medium medium;  // last, because its Store's threads call into all of the above
+
+ private:
+  using Step = void (Engine::*)(const JobHandle&);
+
+  // The commands that one abort has to outlive.
+  struct Drain {
+    std::vector<JobHandle> victims;
+    Duration delay{};
+  };
+  enum class Aborter { own_request, other_session, lost_nexus, power_cut };
+
+  // pipeline.cc, in the order that a command meets them
+  void leave_fabric(const JobHandle& job);
+  void accept(const JobHandle& job);
+  void leave_queue(const JobHandle& job);
+  void execute(const JobHandle& job);
+  void make_durable(const JobHandle& job);
+  void send_reply(const JobHandle& job);
+  void leave_array(const JobHandle& job);
+  void deliver(const JobHandle& job);
+  void end(const JobHandle& job);
+
+  std::optional<Reply> reason_to_refuse(Job& job);
+  void after(Duration delay, const JobHandle& job, Step next);
+  Duration draw(Delay delay);
+  bool hold(Job& job, Effect place);
+  std::optional<Treatment> suffers(Job& job, Effect effect);
+  void record(EventKind kind, const Job& job, bool changed = false, bool torn = false) const;
+  void record(EventKind kind, const Session* session) const;
+
+  // execution.cc: each sets the job's reply, and records it
+  void run(Job& job);
+  void read(Job& job);
+  void write(Job& job);
+  void compare_and_write(Job& job);
+  bool unmap(Job& job);
+  bool write_same(Job& job);
+  bool tear(Job& job, const Treatment& how);
+  bool refused_by_medium(Job& job, bool allocates);
+  void flip_one_bit(std::span<uint8_t> bytes);
+
+  // aborts.cc
+  void reserve_out(const JobHandle& job);
+  void manage(const JobHandle& job);
+  void abort_jobs(Session& session, Aborter aborter, const Job* request, Drain& drain);
+  void finish_abort(const JobHandle& job, bool lands);
+  void once_drained(Drain drain, std::function<void()> then);
+  void reply_once_drained(const JobHandle& job, Drain drain);
+  void start_session(Login request);
+
+  SessionId last_session_;
+  Instant powered_at_{};
+};
+
+void add_counters(Counters& totals, const Session& session);
+
+}  // namespace atsfs::san

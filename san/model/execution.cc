@@ -1,0 +1,159 @@
+// What each command does to the medium, and how a fault bends that.
+#include "san/model/describe.h"
+#include "san/model/engine.h"
+#include "san/model/sense.h"
+
+namespace atsfs::san {
+namespace {
+
+Reply reply_to_change(const Status& outcome) {
+  if (outcome) return {};
+  return refusal(failed_with(outcome, Code::no_space) ? sense::space_allocation_failed
+                                                      : sense::write_error);
+}
+
+Reply request_sense(Job& job) {
+  Sense pending = job.request.lun != 0 ? sense::logical_unit_not_supported
+                                       : job.session->take_attention().value_or(Sense{});
+  return answer(refusal(pending).sense_bytes(), job.request.cdb[4]);
+}
+
+SectorRange whole_granules(SectorRange range) {
+  constexpr uint64_t granule = unmap_granularity_bytes / sector_bytes;
+  uint64_t first = round_up(range.first, granule);
+  return {first, std::max(first, round_down(range.end(), granule)) - first};
+}
+
+}  // namespace
+
+void Engine::run(Job& job) {
+  bool changed = false;
+  switch (job.decoded.operation) {
+    case Operation::read:
+      return read(job);
+    case Operation::write:
+      return write(job);
+    case Operation::compare_and_write:
+      return compare_and_write(job);
+    case Operation::unmap:
+      changed = unmap(job);
+      break;
+    case Operation::write_same:
+      changed = write_same(job);
+      break;
+    case Operation::flush:
+      if (!refused_by_medium(job, false)) medium.flush();
+      break;
+    case Operation::reserve_in:
+      job.reply = reservations.reserve_in(job.request.cdb);
+      break;
+    default:
+      job.reply = opcode_of(job.request.cdb) == Opcode::request_sense
+                      ? request_sense(job)
+                      : describe(job.request, options, job.session->nexus.portal, medium.store());
+  }
+  record(EventKind::executed, job, changed);
+}
+
+bool Engine::refused_by_medium(Job& job, bool allocates) {
+  if (suffers(job, Effect::medium_error)) {
+    bool reads = job.decoded.operation == Operation::read;
+    job.reply = refusal(reads ? sense::unrecovered_read_error : sense::write_error);
+  } else if (allocates && suffers(job, Effect::no_space)) {
+    job.reply = refusal(sense::space_allocation_failed);
+  }
+  return !job.reply.good();
+}
+
+void Engine::flip_one_bit(std::span<uint8_t> bytes) {
+  if (bytes.empty()) return;
+  uint64_t bit = runtime.random() % (bytes.size() * 8);
+  bytes[bit / 8] ^= uint8_t(1 << bit % 8);
+}
+
+void Engine::read(Job& job) {
+  SectorRange range = *job.decoded.range;
+  Medium::RangeLock held(medium, range, true);
+  if (!refused_by_medium(job, false)) {
+    job.reply.data.resize(range.count * sector_bytes);
+    if (!medium.store().read(range.first, job.reply.data)) {
+      job.reply = refusal(sense::unrecovered_read_error);
+    }
+    if (suffers(job, Effect::flip_bit)) flip_one_bit(job.reply.data);
+  }
+  record(EventKind::executed, job);
+}
+
+void Engine::write(Job& job) {
+  SectorRange range = *job.decoded.range;
+  Medium::RangeLock held(medium, range, false);
+  if (refused_by_medium(job, true) || range.count == 0) return record(EventKind::executed, job);
+  if (std::optional<Treatment> how = suffers(job, Effect::tear)) {
+    job.reply = refusal(sense::aborted_command);
+    return record(EventKind::executed, job, tear(job, *how), true);
+  }
+  std::span data = std::span(job.request.data).first(range.count * sector_bytes);
+  if (suffers(job, Effect::flip_bit)) flip_one_bit(data);
+  auto kind = job.decoded.force_unit_access ? Medium::Write::durable : Medium::Write::plain;
+  job.reply = reply_to_change(medium.write(range.first, data, kind));
+  record(EventKind::executed, job, true);
+}
+
+// Says whether anything landed. The caller holds the range.
+bool Engine::tear(Job& job, const Treatment& how) {
+  SectorRange range = *job.decoded.range;
+  std::vector<SectorRange> landing;
+  for (uint64_t i = 0, mask = 0; i < range.count; ++i) {
+    if (i % 64 == 0) mask = how.landing_sectors ? *how.landing_sectors : runtime.random();
+    if (mask >> i % 64 & 1) append_joined(landing, {range.first + i, 1});
+  }
+  bool changed = false;
+  for (SectorRange part : landing) {
+    std::span data = range.bytes_of(part, std::span(job.request.data));
+    changed |= medium.write(part.first, data, Medium::Write::plain).has_value();
+  }
+  if (how.garbage && range.count > 0) {
+    uint64_t sector = range.first + runtime.random() % range.count;
+    changed |= medium.write(sector, random_sector(runtime), Medium::Write::plain).has_value();
+  }
+  return changed;
+}
+
+void Engine::compare_and_write(Job& job) {
+  SectorRange range = *job.decoded.range;
+  Medium::RangeLock held(medium, range, false);
+  if (refused_by_medium(job, true) || range.count == 0) return record(EventKind::executed, job);
+  SectorBytes current;
+  std::span data(job.request.data);
+  if (!medium.store().read(range.first, current)) {
+    job.reply = refusal(sense::unrecovered_read_error);
+  } else if (auto differing = std::ranges::mismatch(current, data).in1;
+             differing != current.end()) {
+    job.reply = refusal(sense::miscompare);
+    job.reply.miscompare_offset = uint32_t(differing - current.begin());
+  } else {
+    auto kind = job.decoded.force_unit_access ? Medium::Write::durable : Medium::Write::atomic;
+    job.reply = reply_to_change(medium.write(range.first, data.last(sector_bytes), kind));
+  }
+  record(EventKind::executed, job, job.reply.good());
+}
+
+bool Engine::unmap(Job& job) {
+  if (refused_by_medium(job, false) || !options.unmap_zeroes) return false;
+  for (SectorRange range : job.decoded.ranges()) {
+    job.reply = reply_to_change(medium.zero(options.strict_unmap ? whole_granules(range) : range));
+    if (!job.reply.good()) break;
+  }
+  return !job.decoded.ranges().empty();
+}
+
+// Like any thin array, this one stores no zeros, with or without the UNMAP bit.
+bool Engine::write_same(Job& job) {
+  bool zeros = is_all_zeros(job.request.data);
+  if (refused_by_medium(job, !zeros)) return false;
+  SectorRange range = *job.decoded.range;
+  job.reply = reply_to_change(zeros ? medium.zero(range) : medium.fill(range, job.request.data));
+  return true;
+}
+
+}  // namespace atsfs::san

@@ -1,0 +1,64 @@
+#include "san/model/fault_table.h"
+
+#include <algorithm>
+
+namespace atsfs::san {
+namespace {
+
+bool covers(const Scope& scope, const Decoded& command) {
+  if (!scope.operations.empty() && std::ranges::count(scope.operations, command.operation) == 0) {
+    return false;
+  }
+  return !scope.sectors || std::ranges::any_of(command.ranges(), [&](SectorRange range) {
+    return range.overlaps(*scope.sectors);
+  });
+}
+
+bool use_one(std::atomic<uint64_t>& remaining) {
+  uint64_t seen = remaining;
+  while (seen > 0 && !remaining.compare_exchange_weak(seen, seen - 1)) {
+  }
+  return seen > 0;
+}
+
+}  // namespace
+
+bool covers(const Scope& scope, const Nexus& nexus) {
+  return (scope.host.empty() || scope.host == nexus.host()) &&
+         (!scope.portal || scope.portal == nexus.portal);
+}
+
+FaultId FaultTable::add(Fault fault) {
+  // A spent hold stays, because clearing it is what releases its commands.
+  std::erase_if(entries_, [](const auto& entry) {
+    return entry.second.remaining == 0 && !is_hold(entry.second.fault.effect);
+  });
+  Entry& entry = entries_[++last_id_];
+  entry.id = last_id_;
+  entry.remaining = fault.count.value_or(UINT64_MAX);
+  entry.fault = std::move(fault);
+  return entry.id;
+}
+
+std::vector<std::pair<FaultId, Fault>> FaultTable::list() const {
+  std::vector<std::pair<FaultId, Fault>> faults;
+  for (const auto& [id, entry] : entries_) {
+    Fault& copy = faults.emplace_back(id, entry.fault).second;
+    if (copy.count) copy.count = entry.remaining.load();
+  }
+  return faults;
+}
+
+const FaultTable::Entry* FaultTable::take(Effect effect, const Nexus& nexus,
+                                          const Decoded* command) {
+  for (auto& [id, entry] : entries_) {
+    const Scope& scope = entry.fault.scope;
+    if (entry.fault.effect == effect && covers(scope, nexus) &&
+        (!command || covers(scope, *command)) && use_one(entry.remaining)) {
+      return &entry;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace atsfs::san

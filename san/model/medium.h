@@ -1,0 +1,88 @@
+// The LUN's sectors behind a volatile write cache.
+//
+// A write goes to the Store at once, and the cache remembers what it replaced. A flush forgets
+// that, and a power cut puts some of it back. So reads never consult the cache, and a flush costs
+// nothing here however much is dirty.
+//
+// Invariant: after a power cut each sector holds what it held at its last flush or FUA write, or
+// what some later write put there (or garbage, if the cut asks for it).
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
+
+#include "san/model/store.h"
+
+namespace atsfs::san {
+
+class Medium {
+ public:
+  // Holds a range of at most max_transfer_bytes. Only readers share.
+  class [[nodiscard]] RangeLock {
+   public:
+    RangeLock(Medium& medium, SectorRange range, bool shared);
+    RangeLock(const RangeLock&) = delete;
+    ~RangeLock();
+
+   private:
+    template <typename Action>
+    void for_each_stripe(Action action);
+
+    Medium& medium_;
+    uint64_t first_stripe_, stripes_;
+    bool shared_;
+  };
+
+  enum class Write {
+    plain,
+    atomic,   // may be lost, but never garbled
+    durable,  // FUA
+  };
+
+  Medium(std::unique_ptr<Store> store, const Options& options);
+
+  Store& store() { return *store_; }
+
+  // The caller holds the range.
+  Status write(uint64_t first, std::span<const uint8_t> from, Write kind);
+  // These lock a piece at a time, so that a huge range holds nobody up.
+  Status zero(SectorRange range);
+  Status fill(SectorRange range, std::span<const uint8_t> sector);
+
+  void flush();
+  void lose_power(const PowerCut& cut, Runtime& runtime);  // while nothing else runs
+
+ private:
+  static constexpr uint64_t stripe_sectors = MiB / sector_bytes;
+  // A prime, because callers' strides are powers of two.
+  static constexpr uint64_t stripe_count = 1021;
+
+  struct Change {
+    SectorRange range;
+    Write kind;
+    Bytes replaced;  // empty for zeros
+    uint64_t footprint() const { return sizeof(Change) + replaced.size(); }
+  };
+
+  template <typename Action>
+  Status change(SectorRange range, Write kind, Action action);
+  template <typename Action>
+  Status for_each_piece(SectorRange range, Action action);
+  void undo(const Change& change, uint64_t sector);
+
+  std::unique_ptr<Store> store_;
+  const bool volatile_cache_;
+  const uint64_t cache_limit_bytes_;
+  std::array<std::shared_mutex, stripe_count> stripes_;
+
+  std::mutex cache_mutex_;
+  std::deque<Change> unflushed_;  // oldest first
+  uint64_t cached_bytes_ = 0;
+};
+
+Bytes random_sector(Runtime& runtime);
+
+}  // namespace atsfs::san

@@ -1,0 +1,217 @@
+// A command's way from the fabric to its reply. Each step passes to the next, at once or by timer.
+#include "san/model/engine.h"
+#include "san/model/sense.h"
+
+namespace atsfs::san {
+namespace {
+
+constexpr size_t max_jobs_per_session = 4096;
+
+uint64_t sectors_of(const Decoded& command) {
+  uint64_t sectors = 0;
+  for (SectorRange range : command.ranges()) sectors += range.count;
+  return sectors;
+}
+
+bool ignores_attentions(Opcode opcode) {
+  return opcode == Opcode::inquiry || opcode == Opcode::report_luns ||
+         opcode == Opcode::request_sense;
+}
+
+}  // namespace
+
+Engine::Engine(Runtime& clock, Options chosen, std::unique_ptr<Store> store)
+    : runtime(clock),
+      options(chosen),
+      reservations(options, store->saved_reservations()),
+      medium(std::move(store), options) {}
+
+Engine::~Engine() {
+  std::lock_guard exclusive(lock);
+  for (auto& [nexus, session] : sessions) {
+    for (auto& [id, job] : session->jobs) job->stage = Job::Stage::ended;
+    session->jobs.clear();  // each points back at the session
+  }
+}
+
+void Engine::arrive(const JobHandle& job) {
+  Session& session = *job->session;
+  if (!session.connected) return job->complete({.delivered = false});
+  Counter& counter = session.counters[size_t(job->decoded.operation)];
+  ++counter.commands;
+  counter.sectors += sectors_of(job->decoded);
+  if (session.jobs.size() >= max_jobs_per_session &&
+      job->decoded.operation != Operation::management) {
+    ++counter.failed;
+    return job->complete({.status = ScsiStatus::task_set_full});
+  }
+  session.jobs.emplace_hint(session.jobs.end(), job->id, job);
+  job->key_when_sent = session.access.key;
+  if (interceptor) job->treatment = interceptor(job->view());
+  after(draw(options.fabric_delay), job, &Engine::leave_fabric);
+}
+
+void Engine::leave_fabric(const JobHandle& job) {
+  if (!hold(*job, Effect::hold_in_fabric)) accept(job);
+}
+
+std::optional<Reply> Engine::reason_to_refuse(Job& job) {
+  bool always_answered = ignores_attentions(opcode_of(job.request.cdb));
+  if (suffers(job, Effect::busy)) return Reply{.status = ScsiStatus::busy};
+  if (!always_answered) {
+    if (job.request.lun != 0) return refusal(sense::logical_unit_not_supported);
+    if (auto attention = job.session->take_attention()) return refusal(*attention);
+  }
+  if (!job.session->access.allows(job.decoded.need)) return conflict();
+  if (job.decoded.error) return refusal(*job.decoded.error);
+  return {};
+}
+
+// The only place where the reservation is checked.
+void Engine::accept(const JobHandle& job) {
+  Operation operation = job->decoded.operation;
+  job->key_when_accepted = job->session->access.key;
+  if (operation == Operation::management) return manage(job);
+  if (std::optional<Reply> refused = reason_to_refuse(*job)) {
+    job->stage = Job::Stage::executed;
+    job->reply = std::move(*refused);
+    record(EventKind::refused, *job);
+    return send_reply(job);
+  }
+  job->stage = Job::Stage::inside;
+  Duration service = draw(options.service_delay);
+  if (operation == Operation::unmap || operation == Operation::write_same) {
+    uint64_t sectors = std::min(sectors_of(job->decoded), options.bytes / sector_bytes);
+    service += options.zeroing_per_mib * int64_t(divide_up(sectors * sector_bytes, MiB));
+  }
+  after(service, job, &Engine::leave_queue);
+}
+
+void Engine::leave_queue(const JobHandle& job) {
+  if (!hold(*job, Effect::hold_inside)) execute(job);
+}
+
+void Engine::execute(const JobHandle& job) {
+  job->stage = Job::Stage::executed;
+  if (job->decoded.operation == Operation::reserve_out) return reserve_out(job);
+  run(*job);
+  make_durable(job);
+}
+
+void Engine::make_durable(const JobHandle& job) {
+  Operation operation = job->decoded.operation;
+  bool promises = operation == Operation::flush || operation == Operation::reserve_out ||
+                  (job->decoded.force_unit_access && operation != Operation::read);
+  if (!promises || !job->reply.good() || !options.volatile_cache || !medium.store().needs_sync()) {
+    return send_reply(job);
+  }
+  medium.store().sync([this, job](bool succeeded) {
+    locked_for(*job, [&] {
+      if (job->stage == Job::Stage::ended) return;
+      if (!succeeded) job->reply = refusal(sense::write_error);
+      send_reply(job);
+    });
+  });
+}
+
+void Engine::send_reply(const JobHandle& job) {
+  after(draw(options.reply_delay), job, &Engine::leave_array);
+}
+
+void Engine::leave_array(const JobHandle& job) {
+  if (!hold(*job, Effect::hold_reply)) deliver(job);
+}
+
+void Engine::deliver(const JobHandle& job) {
+  Session& session = *job->session;
+  if (session.connected && suffers(*job, Effect::lose_reply)) disconnect(session, true);
+  if (!job->reply.good()) ++session.counters[size_t(job->decoded.operation)].failed;
+  job->complete(std::move(job->reply));
+  end(job);
+}
+
+void Engine::end(const JobHandle& job) {
+  job->stage = Job::Stage::ended;
+  job->held.reset();
+  job->session->jobs.erase(job->id);
+}
+
+// An abort changes the job's stage, and so disarms the timer.
+void Engine::after(Duration delay, const JobHandle& job, Step next) {
+  if (delay == Duration::zero()) return (this->*next)(job);
+  runtime.schedule(delay, [this, job, next, stage = job->stage] {
+    locked_for(*job, [&] {
+      if (job->stage == stage) (this->*next)(job);
+    });
+  });
+}
+
+Duration Engine::draw(Delay delay) {
+  if (delay.most <= delay.least) return delay.least;
+  return delay.least +
+         Duration(runtime.random() % uint64_t((delay.most - delay.least).count() + 1));
+}
+
+bool Engine::hold(Job& job, Effect place) {
+  if (job.treatment.effect == place) {
+    job.treatment.effect.reset();
+    job.held_by = {};
+  } else if (const auto* entry = faults.take(place, job.session->nexus, &job.decoded)) {
+    job.held_by = entry->id;
+  } else {
+    return false;
+  }
+  job.held = place;
+  return true;
+}
+
+std::optional<Treatment> Engine::suffers(Job& job, Effect effect) {
+  if (job.treatment.effect == effect) return job.treatment;
+  const auto* entry = faults.take(effect, job.session->nexus, &job.decoded);
+  if (!entry) return {};
+  return Treatment{.effect = effect, .garbage = entry->fault.garbage};
+}
+
+void Engine::release(const JobHandle& job) {
+  Effect place = *std::exchange(job->held, std::nullopt);
+  if (place == Effect::hold_in_fabric) return accept(job);
+  if (place == Effect::hold_inside) return execute(job);
+  deliver(job);
+}
+
+void Engine::release_all(std::optional<FaultId> held_by) {
+  std::vector<JobHandle> jobs = held_jobs();
+  std::erase_if(jobs, [&](const JobHandle& job) { return held_by && job->held_by != held_by; });
+  for (size_t left = jobs.size(); left > 0; --left) {
+    std::swap(jobs[runtime.random() % left], jobs[left - 1]);
+    const JobHandle& job = jobs[left - 1];
+    // One that was released earlier may have aborted this one, and another stall may want it.
+    if (job->held && !hold(*job, *job->held)) release(job);
+  }
+}
+
+std::vector<JobHandle> Engine::held_jobs() const {
+  std::vector<JobHandle> jobs;
+  for (const auto& [nexus, session] : sessions) {
+    for (const auto& [id, job] : session->jobs) {
+      if (job->held) jobs.push_back(job);
+    }
+  }
+  return jobs;
+}
+
+void Engine::record(EventKind kind, const Job& job, bool changed, bool torn) const {
+  if (!observer) return;
+  CommandView command = job.view();
+  bool answered = kind == EventKind::executed || kind == EventKind::refused;
+  observer({kind, &command, answered ? &job.reply : nullptr, changed, torn, job.session->id,
+            &job.session->nexus});
+}
+
+void Engine::record(EventKind kind, const Session* session) const {
+  if (!observer) return;
+  if (!session) return observer({.kind = kind});
+  observer({.kind = kind, .session = session->id, .nexus = &session->nexus});
+}
+
+}  // namespace atsfs::san

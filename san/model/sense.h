@@ -1,0 +1,48 @@
+// Every CHECK CONDITION that the array gives, under its name in SPC-4.
+#pragma once
+
+#include <algorithm>
+
+#include "san/model/command.h"
+
+namespace atsfs::san {
+namespace sense {
+
+inline constexpr Sense write_error{0x03, 0x0C00};
+inline constexpr Sense unrecovered_read_error{0x03, 0x1100};
+
+inline constexpr Sense parameter_list_length_error{0x05, 0x1A00};
+inline constexpr Sense invalid_operation_code{0x05, 0x2000};
+inline constexpr Sense address_out_of_range{0x05, 0x2100};
+inline constexpr Sense invalid_field_in_cdb{0x05, 0x2400};
+inline constexpr Sense logical_unit_not_supported{0x05, 0x2500};
+inline constexpr Sense invalid_field_in_parameter_list{0x05, 0x2600};
+inline constexpr Sense invalid_release{0x05, 0x2604};
+inline constexpr Sense saving_not_supported{0x05, 0x3900};
+inline constexpr Sense insufficient_registration_resources{0x05, 0x5504};
+
+inline constexpr uint8_t unit_attention = 0x06;
+inline constexpr Sense power_on{unit_attention, 0x2901};
+inline constexpr Sense logical_unit_reset{unit_attention, 0x2903};
+inline constexpr Sense nexus_loss{unit_attention, 0x2907};
+inline constexpr Sense reservations_preempted{unit_attention, 0x2A03};
+inline constexpr Sense reservations_released{unit_attention, 0x2A04};
+inline constexpr Sense registrations_preempted{unit_attention, 0x2A05};
+inline constexpr Sense capacity_changed{unit_attention, 0x2A09};
+inline constexpr Sense commands_cleared{unit_attention, 0x2F00};
+
+inline constexpr Sense space_allocation_failed{0x07, 0x2707};
+inline constexpr Sense aborted_command{0x0B, 0x0000};
+inline constexpr Sense miscompare{0x0E, 0x1D00};
+
+}  // namespace sense
+
+inline Reply refusal(Sense why) { return {.status = ScsiStatus::check_condition, .sense = why}; }
+inline Reply conflict() { return {.status = ScsiStatus::reservation_conflict}; }
+
+inline Reply answer(Bytes data, uint64_t allocation_length) {
+  data.resize(std::min<uint64_t>(data.size(), allocation_length));
+  return {.data = std::move(data)};
+}
+
+}  // namespace atsfs::san

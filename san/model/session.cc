@@ -1,0 +1,32 @@
+#include "san/model/session.h"
+
+#include <algorithm>
+
+namespace atsfs::san {
+
+CommandView Job::view() const {
+  return {id,
+          session->id,
+          session->nexus,
+          decoded.operation,
+          request,
+          decoded.ranges(),
+          decoded.force_unit_access,
+          key_when_sent,
+          key_when_accepted};
+}
+
+void Session::raise(Sense attention) {
+  if (std::ranges::count(attentions, attention) > 0) return;
+  bool is_reset = attention.code >> 8 == 0x29;  // SAM puts these before all others
+  attentions.insert(is_reset ? attentions.begin() : attentions.end(), attention);
+}
+
+std::optional<Sense> Session::take_attention() {
+  if (attentions.empty()) return {};
+  Sense first = attentions.front();
+  attentions.erase(attentions.begin());
+  return first;
+}
+
+}  // namespace atsfs::san
