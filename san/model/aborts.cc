@@ -28,7 +28,7 @@ bool is_named_by(const Job& job, const Job& request) {
 void Engine::abort_jobs(Session& session, Aborter aborter, const Job* request, Drain& drain) {
   using enum Job::Stage;
   bool at_once = aborter == Aborter::power_cut;
-  const auto* slow = at_once ? nullptr : faults.take(Effect::slow_abort, session.nexus);
+  const auto* slow = at_once ? nullptr : faults.take(Effect::slow_abort, session.nexus, session.id);
   Duration delay = slow ? slow->fault.delay : Duration::zero();
   if (request) drain.delay = std::max(drain.delay, delay);
 
@@ -140,7 +140,8 @@ void Engine::manage(const JobHandle& job) {
 }
 
 void Engine::login(Login request) {
-  if (runtime.now() < powered_at_ || faults.take(Effect::cut_off, request.nexus)) {
+  if (runtime.now() < powered_at_ ||
+      faults.take(Effect::cut_off, request.nexus, last_session + 1)) {
     return request.done(nullptr);
   }
   auto earlier = sessions.find(request.nexus);
@@ -162,7 +163,7 @@ void Engine::start_session(Login request) {
     });
   }
   auto session = std::make_shared<Session>();
-  session->id = ++last_session_;
+  session->id = ++last_session;
   session->nexus = request.nexus;
   session->dropped = std::move(request.dropped);
   session->access = reservations.access(request.nexus);

@@ -18,7 +18,7 @@ JobHandle new_job(Engine& engine, const SessionHandle& session, Completion done)
 
 void drop(Engine& engine, const Scope& scope) {
   for (auto& [nexus, session] : engine.sessions) {
-    if (covers(scope, nexus)) engine.disconnect(*session, true);
+    if (covers(scope, nexus, session->id)) engine.disconnect(*session, true);
   }
 }
 
@@ -123,6 +123,11 @@ void Array::drop_connections(const Scope& scope) {
 void Array::power_cut(PowerCut cut) {
   std::lock_guard lock(engine_->lock);
   engine_->power_cut(cut);
+}
+
+SessionId Array::newest_session() const {
+  std::shared_lock lock(engine_->lock);
+  return engine_->last_session;
 }
 
 Status Array::grow(uint64_t bytes) {

@@ -77,6 +77,7 @@ class Array {
   void drop_connections(const Scope& scope);
   // Ends every session and command, and forgets registrations that were made without APTPL.
   void power_cut(PowerCut cut = {});
+  SessionId newest_session() const;
   Status grow(uint64_t bytes);
 
   // --- For checkers.

@@ -20,6 +20,7 @@ struct CommandView {
   bool force_unit_access = false;
   uint64_t key_when_sent = 0;      // the path's registration as the command entered the fabric
   uint64_t key_when_accepted = 0;  // and as it passed the reservation check; 0 for none
+  Instant sent_at;
 };
 
 enum class EventKind {

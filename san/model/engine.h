@@ -53,6 +53,7 @@ class Engine {
   Options options;
   ArrayLock lock;
   std::atomic<uint64_t> last_command = 0;
+  SessionId last_session;
   ReservationTable reservations;
   FaultTable faults;
   std::map<Nexus, SessionHandle> sessions;
@@ -110,7 +111,6 @@ class Engine {
   void reply_once_drained(const JobHandle& job, Drain drain);
   void start_session(Login request);
 
-  SessionId last_session_;
   Instant powered_at_{};
 };
 

@@ -36,6 +36,7 @@ struct Scope {
   std::optional<uint16_t> portal;
   std::vector<Operation> operations;
   std::optional<SectorRange> sectors;
+  std::optional<SessionId> newest_session;  // spares later logins; see Array::newest_session()
 };
 
 using FaultId = Number<struct FaultIdTag, uint64_t>;
@@ -45,6 +46,7 @@ struct Fault {
   Scope scope;
   std::optional<Duration> duration;  // until clear() if empty
   std::optional<uint64_t> count;     // only the next so many commands
+  uint64_t skip = 0;                 // let so many commands pass first
   bool garbage = false;              // tear, tear_aborted: one sector gets random bytes
   Duration delay{};                  // slow_abort
 };

@@ -23,9 +23,10 @@ bool use_one(std::atomic<uint64_t>& remaining) {
 
 }  // namespace
 
-bool covers(const Scope& scope, const Nexus& nexus) {
+bool covers(const Scope& scope, const Nexus& nexus, SessionId session) {
   return (scope.host.empty() || scope.host == nexus.host()) &&
-         (!scope.portal || scope.portal == nexus.portal);
+         (!scope.portal || scope.portal == nexus.portal) &&
+         (!scope.newest_session || session <= scope.newest_session);
 }
 
 FaultId FaultTable::add(Fault fault) {
@@ -35,6 +36,7 @@ FaultId FaultTable::add(Fault fault) {
   });
   Entry& entry = entries_[++last_id_];
   entry.id = last_id_;
+  entry.to_skip = fault.skip;
   entry.remaining = fault.count.value_or(UINT64_MAX);
   entry.fault = std::move(fault);
   return entry.id;
@@ -49,12 +51,13 @@ std::vector<std::pair<FaultId, Fault>> FaultTable::list() const {
   return faults;
 }
 
-const FaultTable::Entry* FaultTable::take(Effect effect, const Nexus& nexus,
+const FaultTable::Entry* FaultTable::take(Effect effect, const Nexus& nexus, SessionId session,
                                           const Decoded* command) {
   for (auto& [id, entry] : entries_) {
     const Scope& scope = entry.fault.scope;
-    if (entry.fault.effect == effect && covers(scope, nexus) &&
-        (!command || covers(scope, *command)) && use_one(entry.remaining)) {
+    if (entry.fault.effect == effect && covers(scope, nexus, session) &&
+        (!command || covers(scope, *command)) && !use_one(entry.to_skip) &&
+        use_one(entry.remaining)) {
       return &entry;
     }
   }

@@ -9,14 +9,14 @@
 
 namespace atsfs::san {
 
-bool covers(const Scope& scope, const Nexus& nexus);
+bool covers(const Scope& scope, const Nexus& nexus, SessionId session);
 
 class FaultTable {
  public:
   struct Entry {
     FaultId id;
     Fault fault;
-    std::atomic<uint64_t> remaining;
+    std::atomic<uint64_t> to_skip, remaining;
   };
 
   FaultId add(Fault fault);
@@ -26,7 +26,8 @@ class FaultTable {
 
   // The oldest fault that applies, which uses up one of its count. Without a command, only the
   // path is matched. Unlike the calls above, this may run on several threads at once.
-  const Entry* take(Effect effect, const Nexus& nexus, const Decoded* command = nullptr);
+  const Entry* take(Effect effect, const Nexus& nexus, SessionId session,
+                    const Decoded* command = nullptr);
 
  private:
   std::map<FaultId, Entry> entries_;

@@ -46,6 +46,7 @@ void Engine::arrive(const JobHandle& job) {
     return job->complete({.status = ScsiStatus::task_set_full});
   }
   session.jobs.emplace_hint(session.jobs.end(), job->id, job);
+  job->sent_at = runtime.now();
   job->key_when_sent = session.access.key;
   if (interceptor) job->treatment = interceptor(job->view());
   after(draw(options.fabric_delay), job, &Engine::leave_fabric);
@@ -156,7 +157,8 @@ bool Engine::hold(Job& job, Effect place) {
   if (job.treatment.effect == place) {
     job.treatment.effect.reset();
     job.held_by = {};
-  } else if (const auto* entry = faults.take(place, job.session->nexus, &job.decoded)) {
+  } else if (const auto* entry =
+                 faults.take(place, job.session->nexus, job.session->id, &job.decoded)) {
     job.held_by = entry->id;
   } else {
     return false;
@@ -167,7 +169,7 @@ bool Engine::hold(Job& job, Effect place) {
 
 std::optional<Treatment> Engine::suffers(Job& job, Effect effect) {
   if (job.treatment.effect == effect) return job.treatment;
-  const auto* entry = faults.take(effect, job.session->nexus, &job.decoded);
+  const auto* entry = faults.take(effect, job.session->nexus, job.session->id, &job.decoded);
   if (!entry) return {};
   return Treatment{.effect = effect, .garbage = entry->fault.garbage};
 }

@@ -13,7 +13,8 @@ CommandView Job::view() const {
           decoded.ranges(),
           decoded.force_unit_access,
           key_when_sent,
-          key_when_accepted};
+          key_when_accepted,
+          sent_at};
 }
 
 void Session::raise(Sense attention) {

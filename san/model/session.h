@@ -32,7 +32,7 @@ struct Job {
   Treatment treatment;
   std::optional<Effect> held;
   FaultId held_by;  // 0 for the interceptor
-  Instant abort_due;
+  Instant sent_at, abort_due;
   uint64_t key_when_sent = 0, key_when_accepted = 0;
 
   CommandView view() const;
