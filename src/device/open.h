@@ -22,7 +22,8 @@ struct OpenOptions {
   std::string host_name;
   uint64_t machine_id = 0;
   // For arrays that admit only known initiators. The default is iqn.2027-01.dev.atsfs:HOST:ID.
-  // An observer adds ":observer" to it, because some arrays bind a registration to the name.
+  // Some arrays bind a registration to the name alone, so an observer adds ":observer" to it, and
+  // each path after the first adds ":path2", ":path3" and so on.
   std::string initiator_name;
   // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.
   std::string chap_secret_file;

@@ -2,6 +2,7 @@
 // the Runtime, so it runs unchanged in the simulation.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct DeviceOptions {
   Duration failover_after = 4s;
   // On a LUN with a volatile cache, the most unflushed data to keep for sending again.
   uint64_t unflushed_limit_bytes = 64 * MiB;
+  // Called with true while only this process knows that acknowledged writes may have been lost,
+  // before any login can consume the array's notice; and with false once they have been resent.
+  std::function<void(bool)> on_cache_doubt;
 };
 
 // `paths` are not yet connected, and all lead to one LUN. This fails at once if none of them

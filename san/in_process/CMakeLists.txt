@@ -1,0 +1,1 @@
+atsfs_library(atsfs_san_in_process LINK atsfs_san_model atsfs_device)

@@ -1,0 +1,160 @@
+#include "san/in_process/in_process_path.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/signal.h"
+
+namespace atsfs::san {
+namespace {
+
+atsfs::Reply translate(const Reply& reply, Buffers data_in) {
+  switch (reply.status) {
+    case ScsiStatus::good: {
+      uint64_t wanted = total_bytes(data_in), got = std::min<uint64_t>(reply.data.size(), wanted);
+      if (got == wanted) {
+        scatter(std::span(reply.data).first(got), data_in);
+      } else {
+        scatter(reply.data, slice(data_in, 0, got));
+      }
+      return {.missing_bytes = uint32_t(wanted - got)};
+    }
+    case ScsiStatus::check_condition:
+      return {Outcome::check_condition, {reply.sense.key, reply.sense.code}};
+    case ScsiStatus::reservation_conflict:
+      return {Outcome::reservation_conflict};
+    case ScsiStatus::busy:
+    case ScsiStatus::task_set_full:
+      return {Outcome::busy};
+    case ScsiStatus::task_aborted:
+      return {Outcome::aborted};
+  }
+}
+
+}  // namespace
+
+struct InProcessPath::Call : std::suspend_always {
+  Buffers data_in;
+  std::coroutine_handle<> waiter;
+  std::optional<atsfs::Reply> reply;
+
+  // An answer from inside submit() still goes through the run queue.
+  Runtime& runtime;
+  void await_suspend(std::coroutine_handle<> self) {
+    waiter = self;
+    if (reply) runtime.post(self);
+  }
+  void finish(atsfs::Reply result) {
+    reply = result;
+    if (waiter) runtime.post(waiter);
+  }
+};
+
+// The array's callbacks share it, because they may come after the path is gone.
+struct InProcessPath::Connection {
+  explicit Connection(Runtime& runtime) : login_ended(runtime) {}
+
+  static Completion expect(const std::shared_ptr<Connection>& self, Call& call) {
+    uint64_t number = ++self->last_call;
+    self->calls[number] = &call;
+    return [self, number](Reply reply) {
+      // A command that was ended in silence goes on waiting, as it would on a wire.
+      if (!reply.delivered) return;
+      if (auto entry = self->calls.extract(number)) {
+        entry.mapped()->finish(translate(reply, entry.mapped()->data_in));
+      }
+    };
+  }
+
+  void close() {
+    closed = true;
+    for (auto [number, call] : std::exchange(calls, {})) call->finish({Outcome::lost});
+    login_ended.notify_all();
+  }
+
+  SessionHandle session;
+  bool closed = false;
+  Signal login_ended;
+  std::map<uint64_t, Call*> calls;
+  uint64_t last_call = 0;
+};
+
+InProcessPath::InProcessPath(Runtime& runtime, Array& array, Nexus nexus)
+    : runtime_(runtime), array_(array), nexus_(std::move(nexus)) {}
+
+std::string InProcessPath::name() const {
+  return fmt::format("{}/{}", nexus_.host(), nexus_.portal);
+}
+
+void InProcessPath::crash() {
+  crashed_ = true;
+  disconnect();
+}
+
+Task<Status> InProcessPath::connect() {
+  disconnect();
+  if (crashed_) co_return fail(Code::not_ready, "the host has crashed");
+  auto connection = connection_ = std::make_shared<Connection>(runtime_);
+  std::weak_ptr<Connection> weak = connection;
+  auto logged_in = [weak](SessionHandle session) {
+    auto self = weak.lock();
+    if (!self || self->closed) return;
+    self->session = std::move(session);
+    self->closed = !self->session;
+    self->login_ended.notify_all();
+  };
+  auto dropped = [weak] {
+    if (auto self = weak.lock()) self->close();
+  };
+  array_.login(nexus_, logged_in, dropped);
+  if (!connection->session && !connection->closed) co_await connection->login_ended.wait_for(5s);
+  if (is_connected()) co_return ok();
+  disconnect();
+  co_return fail(Code::not_ready, "cannot log in");
+}
+
+void InProcessPath::disconnect() {
+  auto connection = std::exchange(connection_, nullptr);
+  if (!connection) return;
+  bool was_open = connection->session && !connection->closed;
+  connection->close();
+  SessionHandle session = std::move(connection->session);
+  if (was_open) array_.disconnect(session);
+}
+
+bool InProcessPath::is_connected() const {
+  return connection_ && connection_->session && !connection_->closed;
+}
+
+Task<atsfs::Reply> InProcessPath::execute(const Command& command) {
+  if (!is_connected()) co_return atsfs::Reply{Outcome::lost};
+  Request request{.cdb = command.cdb, .data = Bytes(total_bytes(command.data_out))};
+  gather(command.data_out, request.data);
+  Call call{.data_in = command.data_in, .runtime = runtime_};
+  array_.submit(connection_->session, std::move(request), Connection::expect(connection_, call));
+  co_await call;
+  co_return *call.reply;
+}
+
+Task<atsfs::Reply> InProcessPath::reset_unit() {
+  if (!is_connected()) co_return atsfs::Reply{Outcome::lost};
+  auto connection = connection_;
+  Call call{.runtime = runtime_};
+  array_.manage(connection->session, Management::reset, 0, Connection::expect(connection, call));
+  co_await call;
+  // As on iSCSI: the commands that the reset ended get no reply on this session.
+  if (connection == connection_ && !connection->calls.empty()) disconnect();
+  co_return *call.reply;
+}
+
+std::vector<std::unique_ptr<Path>> in_process_paths(Runtime& runtime, Array& array,
+                                                    const std::string& host, uint16_t count) {
+  std::vector<std::unique_ptr<Path>> paths;
+  for (uint16_t portal = 1; portal <= count; ++portal) {
+    Nexus nexus{fmt::format("iqn.2027-01.dev.atsfs:{}:{}", host, portal), 1, portal};
+    paths.push_back(std::make_unique<InProcessPath>(runtime, array, std::move(nexus)));
+  }
+  return paths;
+}
+
+}  // namespace atsfs::san

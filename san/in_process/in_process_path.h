@@ -1,0 +1,50 @@
+// A Path straight into the simulated array, so that the Device that ships runs in virtual time.
+#pragma once
+
+#include <memory>
+
+#include "device/open_paths.h"
+#include "san/model/array.h"
+
+namespace atsfs::san {
+
+class InProcessPath final : public Path {
+ public:
+  // `runtime` is the host's. It and the array outlive the path.
+  InProcessPath(Runtime& runtime, Array& array, Nexus nexus);
+  ~InProcessPath() override { disconnect(); }
+
+  // As when the host dies: nothing more is sent, and what was sent lives on in the array. The
+  // Device waits for the path to return until it is abandoned.
+  void crash();
+
+  std::string name() const override;
+  Task<Status> connect() override;
+  void disconnect() override;
+  bool is_connected() const override;
+  Task<atsfs::Reply> execute(const Command& command) override;
+  Task<atsfs::Reply> reset_unit() override;
+
+ private:
+  struct Connection;
+  struct Call;
+
+  Runtime& runtime_;
+  Array& array_;
+  const Nexus nexus_;
+  std::shared_ptr<Connection> connection_;
+  bool crashed_ = false;
+};
+
+// The paths of `host`, through portals 1 to `count`. The same name gives the same identities.
+std::vector<std::unique_ptr<Path>> in_process_paths(Runtime& runtime, Array& array,
+                                                    const std::string& host, uint16_t count = 1);
+
+inline Task<Result<std::unique_ptr<Device>>> open_in_process(Runtime& runtime, Array& array,
+                                                             const std::string& host,
+                                                             uint16_t paths = 1,
+                                                             DeviceOptions options = {}) {
+  return open_paths(runtime, in_process_paths(runtime, array, host, paths), std::move(options));
+}
+
+}  // namespace atsfs::san

@@ -1,0 +1,41 @@
+// A Path, with what its host knows about it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "device/path.h"
+
+namespace atsfs {
+
+using Session = Number<struct SessionTag, uint64_t>;  // counts a path's logins, from 1
+
+struct Link {
+  Link(std::unique_ptr<Path> its_path, size_t its_index)
+      : path(std::move(its_path)), index(its_index) {}
+
+  std::unique_ptr<Path> path;
+  size_t index;
+
+  Session session;
+  Session dead_through;  // no command of this session or an earlier one can land
+  Session burying;       // the last session that a task is making sure of
+  bool usable = false;
+
+  uint64_t attempts = 0;  // to make it usable, that have ended
+  Status last_attempt;
+
+  // Its key was shown to be rightly registered, and has not been found missing since.
+  bool established = false;
+  // Preemptions of its key by this host that may explain the key's absence.
+  uint32_t preemptions_in_doubt = 0;
+
+  // For spreading load and noticing stalls.
+  uint32_t outstanding = 0;
+  std::map<uint64_t, uint32_t> outstanding_by_tick;
+  uint64_t answered_at_tick = 0;
+  uint32_t silent_ticks = 0;  // in a row, in which it held commands and answered none
+};
+
+}  // namespace atsfs

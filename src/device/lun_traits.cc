@@ -1,0 +1,137 @@
+#include "device/lun_traits.h"
+
+#include <algorithm>
+
+#include "device/scsi.h"
+
+namespace atsfs {
+namespace {
+
+using scsi::get_number;
+
+constexpr uint8_t serial_page = 0x80, designators_page = 0x83, limits_page = 0xB0,
+                  provisioning_page = 0xB2;
+
+// No bytes if the array does not have the page, or keeps it from a path without a key.
+Task<Result<Bytes>> read_optional(Runtime& runtime, Path& path, const scsi::OwnedCommand& command) {
+  Reply reply = co_await execute_patiently(runtime, path, command);
+  if (scsi::is_rejected(reply) || reply.outcome == Outcome::reservation_conflict) co_return Bytes();
+  CO_TRY(scsi::to_status(reply, "identify the LUN"));
+  auto data = command.received(reply);
+  co_return Bytes(data.begin(), data.end());
+}
+
+std::string text_at(std::span<const uint8_t> data, size_t offset, size_t length) {
+  std::string text;
+  for (size_t i = offset; i < std::min(data.size(), offset + length); ++i) {
+    if (data[i] > ' ' ? data[i] < 0x7F : data[i] == ' ' && !text.empty()) text += char(data[i]);
+  }
+  return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
+// The page also names the port that was asked, which differs from path to path.
+Bytes unit_designators(std::span<const uint8_t> page) {
+  Bytes designators;
+  for (size_t at = 4; at + 4 <= page.size(); at += 4 + page[at + 3]) {
+    bool names_unit = (page[at + 1] & 0x30) == 0;
+    auto name = page.subspan(at + 4, std::min<size_t>(page[at + 3], page.size() - at - 4));
+    if (names_unit) designators.insert(designators.end(), name.begin(), name.end());
+  }
+  return designators;
+}
+
+void lower_to(uint64_t& ours, uint64_t theirs) {
+  if (theirs != 0) ours = std::min(ours, theirs);
+}
+
+void apply_limits(LunTraits& traits, std::span<const uint8_t> page) {
+  lower_to(traits.max_transfer_sectors, get_number(page, 8, 4));
+  lower_to(traits.max_write_same_sectors, get_number(page, 36, 8));
+  // Our own bounds keep one command short enough not to look like a stall.
+  traits.max_unmap_sectors = std::min(get_number(page, 20, 4), GiB / sector_bytes);
+  traits.max_unmap_extents = std::min<uint64_t>(get_number(page, 24, 4), 255);
+  traits.unmap_granule_sectors = std::max<uint64_t>(get_number(page, 28, 4), 1);
+  uint64_t alignment = get_number(page, 32, 4);
+  bool alignment_valid = alignment >> 31;
+  if (alignment_valid) {
+    traits.unmap_alignment_sectors = (alignment & 0x7FFF'FFFF) % traits.unmap_granule_sectors;
+  }
+}
+
+void apply_provisioning(LunTraits& traits, std::span<const uint8_t> capacity,
+                        std::span<const uint8_t> page) {
+  bool unmapped_reads_zeros = (get_number(capacity, 14, 1) & 0xC0) == 0xC0;
+  uint64_t commands = unmapped_reads_zeros ? get_number(page, 5, 1) : 0;
+  traits.write_same_unmaps = commands & 0x40;
+  traits.unmap_zeros = (commands & 0x80) && traits.max_unmap_extents > 0 &&
+                       traits.max_unmap_sectors >= traits.unmap_granule_sectors;
+}
+
+Status apply_caching(LunTraits& traits, std::span<const uint8_t> mode) {
+  size_t page = 8 + get_number(mode, 6, 2);
+  if (mode.size() < page + 3 || (mode[page] & 0x3F) != 0x08) return ok();
+  traits.write_cache = bool(mode[page + 2] & 0x04);
+  traits.force_unit_access = mode[3] & 0x10;
+  if (*traits.write_cache && !traits.force_unit_access) {
+    return fail(Code::unsupported,
+                "the LUN has a write cache but no FUA, so a power loss could undo a claim; turn "
+                "the cache off");
+  }
+  return ok();
+}
+
+}  // namespace
+
+Task<Reply> execute_patiently(Runtime& runtime, Path& path, const Command& command) {
+  constexpr int max_attempts = 16;
+  for (int attempt = 1;; ++attempt) {
+    Reply reply = co_await path.execute(command);
+    bool news = scsi::is_unit_attention(reply);
+    bool again = news || scsi::remedy_for(reply) == scsi::Remedy::retry;
+    if (!again || attempt == max_attempts) co_return reply;
+    if (!news) co_await runtime.sleep(attempt * 2ms);
+  }
+}
+
+Task<Result<LunIdentity>> read_identity(Runtime& runtime, Path& path) {
+  CO_ASSIGN(Bytes standard, co_await read_optional(runtime, path, scsi::inquiry()));
+  if (standard.empty() || standard[0] != 0) {
+    co_return fail(Code::unsupported, "that LUN is not a disk; check its number in the URL");
+  }
+  CO_ASSIGN(Bytes serial, co_await read_optional(runtime, path, scsi::inquiry_page(serial_page)));
+  CO_ASSIGN(Bytes designators,
+            co_await read_optional(runtime, path, scsi::inquiry_page(designators_page)));
+  co_return LunIdentity{fmt::format("{} {} {}", text_at(standard, 8, 8), text_at(standard, 16, 16),
+                                    text_at(serial, 4, get_number(serial, 2, 2))),
+                        unit_designators(designators)};
+}
+
+Result<uint64_t> parse_capacity(std::span<const uint8_t> data) {
+  uint64_t sector_size = get_number(data, 8, 4);
+  if (sector_size != sector_bytes) {
+    return fail(Code::unsupported,
+                "the LUN has {}-byte sectors, and atsfs needs 512-byte ones; create it with "
+                "512-byte emulation (512e)",
+                sector_size);
+  }
+  return get_number(data, 0, 8) + 1;
+}
+
+Task<Result<LunTraits>> read_traits(Runtime& runtime, Path& path) {
+  CO_ASSIGN(Bytes capacity, co_await read_optional(runtime, path, scsi::read_capacity()));
+  CO_ASSIGN(Bytes limits, co_await read_optional(runtime, path, scsi::inquiry_page(limits_page)));
+  CO_ASSIGN(Bytes provisioning,
+            co_await read_optional(runtime, path, scsi::inquiry_page(provisioning_page)));
+  CO_ASSIGN(Bytes caching, co_await read_optional(runtime, path, scsi::read_caching_mode()));
+
+  LunTraits traits;
+  if (!capacity.empty()) {
+    CO_ASSIGN(traits.sectors, parse_capacity(capacity));
+  }
+  apply_limits(traits, limits);
+  apply_provisioning(traits, capacity, provisioning);
+  CO_TRY(apply_caching(traits, caching));
+  co_return traits;
+}
+
+}  // namespace atsfs

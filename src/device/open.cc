@@ -1,0 +1,81 @@
+#include "device/open.h"
+
+#include <xxhash.h>
+
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include "base/hooks.h"
+#include "device/iscsi_path.h"
+
+namespace atsfs {
+namespace {
+
+std::string as_part_of_iscsi_name(std::string text) {
+  for (char& letter : text) {
+    letter = char(std::tolower(uint8_t(letter)));
+    if (!std::isalnum(uint8_t(letter)) && letter != '.' && letter != '_') letter = '-';
+  }
+  return text;
+}
+
+uint64_t identity_of(EventLoop& loop, const OpenOptions& options) {
+  if (options.role == KeyKind::observer) return loop.random();
+  return XXH3_64bits_withSeed(options.host_name.data(), options.host_name.size(),
+                              options.machine_id);
+}
+
+std::string initiator_name(const OpenOptions& options, uint64_t identity, size_t path) {
+  std::string name = options.initiator_name;
+  if (name.empty()) {
+    std::string host = options.host_name.empty() ? "observer" : options.host_name;
+    name = fmt::format("iqn.2027-01.dev.atsfs:{}:{:016x}", as_part_of_iscsi_name(host), identity);
+  } else if (options.role == KeyKind::observer && guard("observer_has_own_name")) {
+    name += ":observer";
+  }
+  return path == 0 ? name : fmt::format("{}:path{}", name, path + 1);
+}
+
+Result<std::string> read_secret(const std::string& file) {
+  constexpr size_t max_secret_bytes = 255;
+  if (file.empty()) return "";
+  std::ifstream stream(file);
+  if (!stream) return fail(Code::invalid, "cannot read {}: {}", file, std::strerror(errno));
+  std::string secret;
+  std::getline(stream, secret);
+  if (secret.empty() || secret.size() > max_secret_bytes) {
+    return fail(Code::invalid, "the first line of {} must be a CHAP secret of 1 to {} bytes", file,
+                max_secret_bytes);
+  }
+  return secret;
+}
+
+}  // namespace
+
+bool is_device_url(std::string_view text) { return text.contains("://"); }
+
+Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options) {
+  ASSIGN(std::string secret, read_secret(options.chap_secret_file));
+  uint64_t identity = identity_of(loop, options);
+  std::vector<std::unique_ptr<Path>> paths;
+  std::istringstream urls(options.url);
+  for (std::string url; std::getline(urls, url, ',');) {
+    ASSIGN(IscsiLogin login, parse_iscsi_url(url));
+    login.initiator = initiator_name(options, identity, paths.size());
+    login.session_id = identity + paths.size();
+    login.chap_secret = secret;
+    if (login.chap_user.empty()) {
+      login.chap_user = options.initiator_name.empty() ? login.initiator : options.initiator_name;
+    }
+    paths.push_back(std::make_unique<IscsiPath>(loop, std::move(login)));
+  }
+  return paths;
+}
+
+Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options) {
+  CO_ASSIGN(auto paths, make_paths(loop, options));
+  co_return co_await open_paths(loop, std::move(paths), options.device);
+}
+
+}  // namespace atsfs

@@ -1,0 +1,84 @@
+// The SCSI commands that atsfs sends, and what their replies mean. Nothing here does I/O.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "device/device.h"
+#include "device/path.h"
+
+namespace atsfs::scsi {
+
+inline constexpr uint8_t exclusive_access_all_registrants = 8;
+
+// SCSI's numbers are big-endian, and of any width up to eight bytes.
+uint64_t get_number(std::span<const uint8_t> bytes, size_t offset, size_t width);
+void put_number(std::span<uint8_t> bytes, size_t offset, size_t width, uint64_t value);
+
+// A command that owns its data.
+class OwnedCommand {
+ public:
+  enum class Direction { in, out };
+
+  OwnedCommand(Command command, Direction direction, Bytes data);
+  OwnedCommand(const OwnedCommand&) = delete;
+
+  operator const Command&() const { return command_; }
+  std::span<const uint8_t> received(const Reply& reply) const;
+
+ private:
+  Command command_;
+  Bytes data_;
+  iovec piece_;
+};
+
+enum class ReservationAction : uint8_t {
+  register_key = 0,
+  reserve = 1,
+  release = 2,
+  preempt_and_abort = 5,
+  register_over_any_key = 6,
+};
+
+Command test_unit_ready();
+Command read(Sector first, Buffers into);
+Command write(Sector first, Buffers from);
+Command synchronize_cache();
+Command write_zeros(Extent extent, bool may_unmap);  // WRITE SAME
+OwnedCommand unmap(std::span<const Extent> extents);
+OwnedCommand compare_and_write(Sector sector, const SectorBytes& expected,
+                               const SectorBytes& desired, bool force_unit_access);
+OwnedCommand inquiry();
+OwnedCommand inquiry_page(uint8_t page);
+OwnedCommand read_capacity();
+OwnedCommand read_caching_mode();
+OwnedCommand read_keys();
+OwnedCommand read_reservation();
+OwnedCommand report_reservation_capabilities();
+// Registrations always ask to persist through power loss; reservations are always of our type.
+OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_t action_key);
+
+bool is_reservation_out(const Command& command);
+void set_own_key(const Command& reservation_out, uint64_t key);
+// Whether a stray copy of the command could do harm.
+bool changes_state(const Command& command);
+
+Result<std::vector<uint64_t>> parse_keys(std::span<const uint8_t> data);
+Result<bool> parse_is_reserved(std::span<const uint8_t> data);
+
+enum class Remedy {
+  none,       // the reply is the command's result
+  retry,      // the array is busy, or had news that changes nothing
+  reconnect,  // our commands, key, reservation or cached writes may be gone
+};
+Remedy remedy_for(const Reply& reply);
+
+bool is_unit_attention(const Reply& reply);
+bool is_power_on_notice(const Reply& reply);
+bool is_miscompare(const Reply& reply);
+bool is_rejected(const Reply& reply);  // ILLEGAL REQUEST
+// `action` completes "cannot ...".
+Status to_status(const Reply& reply, std::string_view action);
+
+}  // namespace atsfs::scsi

@@ -1,0 +1,205 @@
+#include "device/scsi_device.h"
+
+#include <algorithm>
+#include <climits>
+
+#include "base/hooks.h"
+#include "device/path_keys.h"
+#include "device/scsi.h"
+
+namespace atsfs {
+namespace {
+
+constexpr size_t max_commands_per_request = 8;
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
+                                                 std::vector<std::unique_ptr<Path>> paths,
+                                                 DeviceOptions options) {
+  if (paths.empty() || paths.size() > max_paths) {
+    co_return fail(Code::invalid, "give from 1 to {} paths to the LUN", max_paths);
+  }
+  auto device = std::make_unique<ScsiDevice>(runtime, std::move(paths), options);
+  Status status = co_await device->open();
+  if (status) co_return std::move(device);
+  co_await device->close();
+  co_return fail(status.error());
+}
+
+// Together the later lanes stay below 128 commands on a path, the command window of most arrays.
+ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
+                       DeviceOptions options)
+    : runtime_(runtime),
+      budgets_{{{runtime, UINT64_MAX, UINT64_MAX},
+                {runtime, 32 * paths.size(), 4 * MiB * paths.size()},
+                {runtime, 72 * paths.size(), 16 * MiB * paths.size()},
+                {runtime, 16, 4 * MiB}}},
+      paths_(runtime, std::move(paths), options.failover_after, [this] { note_disturbance(); }),
+      options_(options),
+      caught_up_(runtime),
+      tasks_(runtime) {}
+
+Task<> ScsiDevice::close() {
+  abandon("the device was closed");
+  std::ignore = co_await tasks_.join();
+  co_await paths_.join();
+}
+
+Task<Status> ScsiDevice::refresh_info() {
+  auto command = scsi::read_capacity();
+  CO_ASSIGN(Reply reply, co_await paths_.send(command));
+  CO_TRY(scsi::to_status(reply, "read the size of the LUN"));
+  CO_ASSIGN(uint64_t sectors, parse_capacity(command.received(reply)));
+  paths_.set_size(sectors);
+  co_return ok();
+}
+
+Task<Result<std::vector<Key>>> ScsiDevice::registered_keys() {
+  CO_ASSIGN(auto present, co_await paths_.read_keys());
+  std::set<Key> owners;
+  for (uint64_t key : present) owners.insert(owner_of(key));
+  co_return std::vector(owners.begin(), owners.end());
+}
+
+Task<Result<Reply>> ScsiDevice::run(const Command& command, std::optional<Lane> lane, Order order) {
+  if (!lane) co_return co_await paths_.send(command);
+  LaneBudget& budget = budgets_[size_t(*lane)];
+  uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
+  if (!budget.try_take(bytes)) co_await budget.take(bytes);
+  for (;;) {
+    while (resending_ && order != Order::any) co_await caught_up_.wait();
+    uint64_t disturbances = disturbances_;
+    Result<Reply> reply = co_await paths_.send(command);
+    if (!reply || disturbances == disturbances_ || order == Order::any) {
+      budget.give_back(bytes);
+      co_return reply;
+    }
+    reached("command_straddled_disturbance");
+  }
+}
+
+bool ScsiDevice::fits_one_command(Buffers buffers) const {
+  uint64_t bytes = total_bytes(buffers);
+  ATSFS_ASSERT(bytes % sector_bytes == 0);
+  return bytes > 0 && bytes <= paths_.traits().max_transfer_sectors * sector_bytes &&
+         buffers.size() <= IOV_MAX;
+}
+
+Task<Status> ScsiDevice::read(Sector first, Buffers into, Lane lane) {
+  if (fits_one_command(into)) return read_once(first, into, lane);
+  return transfer_in_parts(Direction::read, first, into, lane);
+}
+
+Task<Status> ScsiDevice::write(Sector first, Buffers from, Lane lane) {
+  if (fits_one_command(from)) return write_once(first, from, lane);
+  return transfer_in_parts(Direction::write, first, from, lane);
+}
+
+Task<Status> ScsiDevice::transfer_in_parts(Direction direction, Sector first, Buffers buffers,
+                                           Lane lane) {
+  uint64_t bytes = total_bytes(buffers), most = paths_.traits().max_transfer_sectors * sector_bytes;
+  TaskGroup parts(runtime_);
+  for (uint64_t done = 0; done < bytes; done += most) {
+    co_await parts.wait_until_fewer_than(max_commands_per_request);
+    parts.spawn(transfer_part(direction, first + done / sector_bytes,
+                              slice(buffers, done, std::min(most, bytes - done)), lane));
+  }
+  CO_TRY(co_await parts.join());
+  co_return paths_.check_not_ended();
+}
+
+Task<Status> ScsiDevice::transfer_part(Direction direction, Sector first, std::vector<iovec> part,
+                                       Lane lane) {
+  // More pieces than one system call takes go through a single buffer.
+  Bytes joined(part.size() > IOV_MAX ? total_bytes(part) : 0);
+  iovec whole = as_iovec(joined);
+  Buffers buffers = joined.empty() ? Buffers(part) : Buffers(&whole, 1);
+  if (direction == Direction::write) {
+    if (!joined.empty()) gather(part, joined);
+    co_return co_await write_once(first, buffers, lane);
+  }
+  CO_TRY(co_await read_once(first, buffers, lane));
+  if (!joined.empty()) scatter(joined, part);
+  co_return ok();
+}
+
+Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Lane lane) {
+  bool may_overtake =
+      lane == Lane::control && !unflushed_.touches({first, total_bytes(into) / sector_bytes});
+  Order order = may_overtake || !guard("reads_wait_for_resent_writes") ? Order::any
+                                                                       : Order::after_resent_writes;
+  CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), lane, order));
+  CO_TRY(scsi::to_status(reply, "read from the LUN"));
+  if (reply.missing_bytes > 0) co_return fail(Code::io, "the array sent less than was read");
+  co_return ok();
+}
+
+Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Lane lane) {
+  if (log_is_full()) CO_TRY(co_await make_room_in_log(lane));
+  CO_ASSIGN(Reply reply, co_await run(scsi::write(first, from), lane, Order::after_resent_writes));
+  CO_TRY(scsi::to_status(reply, "write to the LUN"));
+  if (info().volatile_cache) {
+    unflushed_.add_write(first, from);
+    flush_early_if_due();
+  }
+  co_return ok();
+}
+
+Task<Status> ScsiDevice::zero(std::span<const Extent> extents, Lane lane) {
+  return zero_extents(extents, lane);
+}
+
+Task<Status> ScsiDevice::zero_extents(std::span<const Extent> extents, std::optional<Lane> lane) {
+  TaskGroup steps(runtime_);
+  for (ZeroingStep& step : plan_zeroing(extents, paths_.traits())) {
+    co_await steps.wait_until_fewer_than(max_commands_per_request);
+    steps.spawn(zero_step(std::move(step), lane));
+  }
+  CO_TRY(co_await steps.join());
+  co_return paths_.check_not_ended();
+}
+
+Task<Status> ScsiDevice::zero_step(ZeroingStep step, std::optional<Lane> lane) {
+  static const Bytes zeros(MiB);
+  if (lane && log_is_full()) CO_TRY(co_await make_room_in_log(*lane));
+
+  Extent extent = step.extents.front();
+  Reply reply;
+  if (step.means == ZeroingStep::Means::unmap) {
+    CO_ASSIGN(reply, co_await run(scsi::unmap(step.extents), lane, Order::after_resent_writes));
+  } else if (step.means == ZeroingStep::Means::write_same) {
+    Command command = scsi::write_zeros(extent, paths_.traits().write_same_unmaps);
+    CO_ASSIGN(reply, co_await run(command, lane, Order::after_resent_writes));
+    if (failed_with(scsi::to_status(reply, "zero"), Code::unsupported)) {
+      reached("write_same_rejected");
+      paths_.note_write_same_rejected();
+      co_return co_await zero_extents(step.extents, lane);
+    }
+  } else {
+    iovec piece = as_iovec(std::span(zeros).first(extent.sectors * sector_bytes));
+    Command command = scsi::write(extent.first, {&piece, 1});
+    CO_ASSIGN(reply, co_await run(command, lane, Order::after_resent_writes));
+  }
+  CO_TRY(scsi::to_status(reply, "zero part of the LUN"));
+  if (lane && info().volatile_cache) {
+    for (Extent zeroed : step.extents) unflushed_.add_zeros(zeroed);
+    flush_early_if_due();
+  }
+  co_return ok();
+}
+
+Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorBytes& expected,
+                                                 const SectorBytes& desired, Lane lane) {
+  auto command = scsi::compare_and_write(sector, expected, desired, info().volatile_cache);
+  // Otherwise a plain write to this sector could be sent again, over the result.
+  if (unflushed_.touches({sector, 1}) && guard("claim_flushes_plain_write")) {
+    CO_TRY(co_await flush(lane));
+  }
+  CO_ASSIGN(Reply reply, co_await run(command, lane, Order::any));
+  if (scsi::is_miscompare(reply)) co_return false;
+  CO_TRY(scsi::to_status(reply, "compare and write"));
+  co_return true;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,81 @@
+// The Device over a PathSet: it cuts requests into commands, keeps the lanes apart, and hides the
+// loss of the array's cache.
+//
+// Invariants:
+// - A read, write or flush counts only if nothing disturbed the array between its sending and its
+//   reply. Otherwise it is sent again, after the unflushed writes have been.
+// - So the log of unflushed writes does not change while they are being sent again.
+#pragma once
+
+#include <array>
+
+#include "device/lane_budget.h"
+#include "device/path_set.h"
+#include "device/unflushed_log.h"
+#include "device/zeroing.h"
+
+namespace atsfs {
+
+class ScsiDevice final : public Device {
+ public:
+  ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, DeviceOptions options);
+  Task<Status> open() { return paths_.open(); }
+
+  const DeviceInfo& info() const override { return paths_.info(); }
+  std::vector<PathState> paths() const override { return paths_.states(); }
+  Task<Status> refresh_info() override;
+
+  Task<Status> read(Sector first, Buffers into, Lane lane) override;
+  Task<Status> write(Sector first, Buffers from, Lane lane) override;
+  Task<Status> zero(std::span<const Extent> extents, Lane lane) override;
+  Task<Status> flush(Lane lane) override;
+  Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
+                                       const SectorBytes& desired, Lane lane) override;
+
+  Task<Status> register_key(Key key) override { return paths_.register_key(key); }
+  Task<Status> unregister_key() override { return paths_.unregister_key(); }
+  Task<Result<std::vector<Key>>> registered_keys() override;
+  Task<Result<bool>> is_reserved() override { return paths_.is_reserved(); }
+  Task<Status> reserve() override { return paths_.reserve(); }
+  Task<Result<Preemption>> preempt(Key victim) override { return paths_.preempt(victim); }
+  Task<Status> reset() override { return paths_.reset(); }
+
+  void abandon(std::string reason) override { paths_.end(std::move(reason)); }
+  Task<> close() override;
+
+ private:
+  enum class Direction { read, write };
+  enum class Order { after_resent_writes, any };
+
+  bool fits_one_command(Buffers buffers) const;
+  Task<Status> transfer_in_parts(Direction direction, Sector first, Buffers buffers, Lane lane);
+  Task<Status> transfer_part(Direction direction, Sector first, std::vector<iovec> part, Lane lane);
+  Task<Status> read_once(Sector first, Buffers into, Lane lane);
+  Task<Status> write_once(Sector first, Buffers from, Lane lane);
+  // With no lane, these are part of a resend: they wait for nothing and are not logged.
+  Task<Status> zero_extents(std::span<const Extent> extents, std::optional<Lane> lane);
+  Task<Status> zero_step(ZeroingStep step, std::optional<Lane> lane);
+  Task<Result<Reply>> run(const Command& command, std::optional<Lane> lane, Order order);
+
+  // scsi_device_cache.cc
+  void note_disturbance();
+  Task<> resend_unflushed();
+  Task<Status> resend(UnflushedLog::Piece piece);
+  bool log_is_full() const { return unflushed_.memory_bytes() >= options_.unflushed_limit_bytes; }
+  Task<Status> make_room_in_log(Lane lane);
+  void flush_early_if_due();
+  Task<> flush_early();
+
+  Runtime& runtime_;
+  std::array<LaneBudget, 4> budgets_;
+  PathSet paths_;
+
+  const DeviceOptions options_;
+  UnflushedLog unflushed_;
+  uint64_t disturbances_ = 0;
+  bool resending_ = false, flushing_early_ = false;
+  Signal caught_up_;
+  TaskGroup tasks_;
+};
+
+}  // namespace atsfs

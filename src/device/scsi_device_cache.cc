@@ -1,0 +1,96 @@
+// How a ScsiDevice keeps its acknowledged writes when the array loses its cache.
+#include "base/hooks.h"
+#include "device/scsi.h"
+#include "device/scsi_device.h"
+
+namespace atsfs {
+
+Task<Status> ScsiDevice::flush(Lane lane) {
+  if (!info().volatile_cache) co_return paths_.check_not_ended();
+  UnflushedLog::Mark covered = unflushed_.end();
+  CO_ASSIGN(Reply reply, co_await run(scsi::synchronize_cache(), lane, Order::after_resent_writes));
+  Status status = scsi::to_status(reply, "flush the array's cache");
+  if (status) {
+    unflushed_.forget_before(covered);
+  } else {
+    note_disturbance();  // the array may have dropped what it could not save
+  }
+  co_return status;
+}
+
+void ScsiDevice::note_disturbance() {
+  if (!info().volatile_cache || !guard("lost_writes_are_resent")) return;
+  ++disturbances_;
+  if (!unflushed_.empty() && !std::exchange(resending_, true)) tasks_.spawn(resend_unflushed());
+}
+
+Task<> ScsiDevice::resend_unflushed() {
+  constexpr size_t max_commands = 32;
+  reached("unflushed_writes_resent");
+  if (options_.on_cache_doubt) options_.on_cache_doubt(true);
+  co_await runtime_.yield();  // the PathSet is in the middle of a change
+
+  Status status;
+  uint64_t disturbances = 0;
+  do {
+    disturbances = disturbances_;
+    TaskGroup resends(runtime_);
+    std::vector<Extent> zeroed;
+    for (UnflushedLog::Piece piece : unflushed_.newest_content()) {
+      co_await resends.wait_until_fewer_than(max_commands);
+      if (disturbances != disturbances_) break;
+      if (piece.data) {
+        resends.spawn(resend(piece));
+      } else {
+        zeroed.push_back(piece.extent);
+      }
+    }
+    resends.spawn(zero_extents(zeroed, std::nullopt));
+    status = co_await resends.join();
+  } while (status && disturbances != disturbances_);
+
+  if (!status) {
+    abandon(fmt::format("the array may have lost writes, and refuses to take them again: {}",
+                        status.error().message));
+  } else if (options_.on_cache_doubt) {
+    options_.on_cache_doubt(false);
+  }
+  resending_ = false;
+  caught_up_.notify_all();
+}
+
+Task<Status> ScsiDevice::resend(UnflushedLog::Piece piece) {
+  iovec data = as_iovec({piece.data, piece.extent.sectors * sector_bytes});
+  CO_ASSIGN(Reply reply, co_await paths_.send(scsi::write(piece.extent.first, {&data, 1})));
+  co_return scsi::to_status(reply, "write to the LUN");
+}
+
+// Flushing at half of the limit means that writers seldom meet the limit.
+void ScsiDevice::flush_early_if_due() {
+  if (unflushed_.memory_bytes() >= options_.unflushed_limit_bytes / 2 &&
+      !std::exchange(flushing_early_, true)) {
+    tasks_.spawn(flush_early());
+  }
+}
+
+Task<> ScsiDevice::flush_early() {
+  // On failure the log stays as it is, and a writer that finds it full meets the error itself.
+  std::ignore = co_await flush(Lane::metadata);
+  flushing_early_ = false;
+  caught_up_.notify_all();
+}
+
+Task<Status> ScsiDevice::make_room_in_log(Lane lane) {
+  if (lane == Lane::control) co_return ok();
+  reached("unflushed_log_full");
+  while (log_is_full()) {
+    if (flushing_early_) {
+      co_await caught_up_.wait();
+    } else {
+      CO_TRY(co_await flush(lane));
+    }
+  }
+  co_return ok();
+}
+
+}  // namespace atsfs

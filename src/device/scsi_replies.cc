@@ -1,0 +1,141 @@
+#include "device/scsi.h"
+
+namespace atsfs::scsi {
+namespace {
+
+enum SenseKey : uint8_t {
+  recovered_error = 0x1,
+  not_ready = 0x2,
+  illegal_request = 0x5,
+  unit_attention = 0x6,
+  aborted_command = 0xB,
+  miscompare = 0xE,
+};
+
+enum SenseCode : uint16_t {
+  space_allocation_in_progress = 0x0414,
+  sector_out_of_range = 0x2100,
+  no_such_unit = 0x2500,
+  space_allocation_failed = 0x2707,
+  power_on_or_reset = 0x2900,
+  power_on = 0x2901,
+  internal_reset = 0x2904,
+  access_state_changed = 0x2A06,
+  capacity_changed = 0x2A09,
+  space_running_low = 0x3807,
+  list_of_units_changed = 0x3F0E,
+  no_room_for_registration = 0x5504,
+};
+
+bool has_sense(const Reply& reply, SenseKey key) {
+  return reply.outcome == Outcome::check_condition && reply.sense.key == key;
+}
+
+Remedy remedy_for(Sense sense) {
+  switch (sense.key) {
+    case unit_attention: {
+      bool harmless = sense.code == access_state_changed || sense.code == capacity_changed ||
+                      sense.code == space_running_low || sense.code == list_of_units_changed;
+      return harmless ? Remedy::retry : Remedy::reconnect;
+    }
+    case not_ready:
+      if (sense.code == space_allocation_in_progress) return Remedy::retry;
+      // 04h is a port that is starting or on standby. LIO reports failed I/O as not ready too.
+      return sense.code >> 8 == 0x04 ? Remedy::reconnect : Remedy::none;
+    case illegal_request:
+      return sense.code == no_such_unit ? Remedy::reconnect : Remedy::none;
+    case aborted_command:
+      return Remedy::retry;
+    default:
+      return Remedy::none;
+  }
+}
+
+Status sense_to_status(Sense sense, std::string_view action) {
+  if (sense.key == recovered_error) return ok();
+  std::string detail =
+      fmt::format("sense {:X}/{:02X}/{:02X}", sense.key, sense.code >> 8, sense.code & 0xFF);
+  switch (sense.code) {
+    case space_allocation_failed:
+      return fail(Code::no_space, "cannot {}: the array is out of space; give its pool more",
+                  action);
+    case no_room_for_registration:
+      return fail(Code::no_space, "cannot {}: the LUN has no room for another key; use fewer paths",
+                  action);
+    case no_such_unit:
+      return fail(Code::not_found, "cannot {}: the target shows this initiator no such LUN",
+                  action);
+    case sector_out_of_range:
+      return fail(Code::io, "cannot {}: that is past the end of the LUN", action);
+    default:
+      if (sense.key == illegal_request) {
+        return fail(Code::unsupported, "cannot {}: the array rejects the command ({})", action,
+                    detail);
+      }
+      return fail(Code::io, "cannot {}: the array reports {}", action, detail);
+  }
+}
+
+}  // namespace
+
+Result<std::vector<uint64_t>> parse_keys(std::span<const uint8_t> data) {
+  uint64_t length = get_number(data, 4, 4);
+  // A partial list could hide the key of a host that is being fenced.
+  if (data.size() < 8 + length) return fail(Code::io, "the array's list of keys is cut short");
+  std::vector<uint64_t> keys;
+  for (size_t offset = 8; offset + 8 <= 8 + length; offset += 8) {
+    keys.push_back(get_number(data, offset, 8));
+  }
+  return keys;
+}
+
+Result<bool> parse_is_reserved(std::span<const uint8_t> data) {
+  if (data.size() < 8) return fail(Code::io, "the array's account of its reservation is cut short");
+  if (get_number(data, 4, 4) == 0) return false;
+  uint64_t type = get_number(data, 21, 1) & 0x0F;
+  if (type == exclusive_access_all_registrants) return true;
+  return fail(Code::unsupported,
+              "the LUN has a reservation of type {}, so other software is using it", type);
+}
+
+Remedy remedy_for(const Reply& reply) {
+  switch (reply.outcome) {
+    case Outcome::good:
+    case Outcome::reservation_conflict:
+      return Remedy::none;
+    case Outcome::busy:
+    case Outcome::aborted:
+      return Remedy::retry;
+    case Outcome::lost:
+      return Remedy::reconnect;
+    case Outcome::check_condition:
+      return remedy_for(reply.sense);
+  }
+}
+
+bool is_unit_attention(const Reply& reply) { return has_sense(reply, unit_attention); }
+bool is_miscompare(const Reply& reply) { return has_sense(reply, miscompare); }
+bool is_rejected(const Reply& reply) { return has_sense(reply, illegal_request); }
+bool is_power_on_notice(const Reply& reply) {
+  uint16_t code = reply.sense.code;
+  return is_unit_attention(reply) &&
+         (code == power_on_or_reset || code == power_on || code == internal_reset);
+}
+
+Status to_status(const Reply& reply, std::string_view action) {
+  switch (reply.outcome) {
+    case Outcome::good:
+      return ok();
+    case Outcome::check_condition:
+      return sense_to_status(reply.sense, action);
+    case Outcome::reservation_conflict:
+      return fail(Code::denied, "cannot {}: the LUN is reserved", action);
+    case Outcome::busy:
+    case Outcome::aborted:
+      return fail(Code::not_ready, "cannot {}: the array is busy", action);
+    case Outcome::lost:
+      return fail(Code::not_ready, "cannot {}: the connection was lost", action);
+  }
+}
+
+}  // namespace atsfs::scsi
