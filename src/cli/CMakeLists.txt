@@ -1,8 +1,14 @@
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
+pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
+
 # Commands register themselves from static objects, which a linker would drop from a library.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(atsfs ${sources})
 target_compile_definitions(atsfs PRIVATE ATSFS_VERSION="${PROJECT_VERSION}")
-target_link_libraries(atsfs PRIVATE atsfs_base CLI11::CLI11 nlohmann_json::nlohmann_json)
-foreach(library atsfs_device atsfs_volume atsfs_check atsfs_serve atsfs_vhost)
+target_link_libraries(atsfs PRIVATE atsfs_fuse CLI11::CLI11 PkgConfig::systemd PkgConfig::toml)
+foreach(library atsfs_check atsfs_vhost)
   target_link_libraries(atsfs PRIVATE $<TARGET_NAME_IF_EXISTS:${library}>)
 endforeach()
+if(NOT TARGET atsfs_volume)
+  target_link_options(atsfs PRIVATE LINKER:--unresolved-symbols=ignore-all)
+endif()

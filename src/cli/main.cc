@@ -6,6 +6,8 @@
 #include <map>
 
 #include "cli/commands.h"
+#include "cli/config.h"
+#include "cli/target.h"
 
 namespace atsfs::cli {
 namespace {
@@ -17,6 +19,17 @@ int run(int argument_count, char** arguments) {
   app.set_version_flag("--version", "atsfs " ATSFS_VERSION);
   app.require_subcommand(0, 1);
   app.footer("`atsfs COMMAND --help` has the options and examples of a command.");
+  app.fallthrough();
+  std::string config_file;
+  app.add_option("--config", config_file,
+                 fmt::format("Settings that come before those of {}", default_config_file))
+      ->type_name("FILE");
+  app.add_option("--initiator-name", login_options().initiator_name,
+                 "The iSCSI name to log in with, for arrays that admit only known ones")
+      ->type_name("IQN");
+  app.add_option("--chap-secret-file", login_options().chap_secret_file,
+                 "A file whose first line is the CHAP secret")
+      ->type_name("FILE");
 
   std::ranges::sort(all_commands(), {}, &Command::name);
   std::map<std::string, Action> actions;
@@ -36,7 +49,8 @@ int run(int argument_count, char** arguments) {
   }
 
   std::string name = app.get_subcommands().front()->get_name();
-  Result<int> code = actions[name]();
+  Status configured = apply_config(app, config_file);
+  Result<int> code = configured ? actions[name]() : fail(configured.error());
   if (!code) fmt::print(stderr, "atsfs {}: {}\n", name, code.error().message);
   return code.value_or(exit_failure);
 }

@@ -6,8 +6,9 @@
 #include <string>
 
 #include "base/event_loop.h"
-#include "device/device.h"
+#include "device/open.h"
 #include "serve/control.h"
+#include "volume/volume.h"
 
 namespace atsfs::cli {
 
@@ -21,7 +22,10 @@ struct Target {
   std::optional<std::string> daemon_problem;
 };
 
-bool is_mountpoint_argument(const std::string& argument);
+// How this run of the program logs in: what the global options and the configuration file say, or
+// else what the daemon behind a resolved mountpoint uses. It has no URL.
+OpenOptions& login_options();
+
 Result<Target> resolve_target(const std::string& argument);
 
 // Runs `work` on a Device with a path identity and an observer's key of its own, so that no host's
@@ -31,5 +35,9 @@ Result<int> observe(const std::string& url, const ObserverWork& work);
 
 // Likewise, but the Device has no key.
 Result<int> with_device(const std::string& url, const ObserverWork& work);
+
+// Runs `work` as a host of its own that joins for just that long.
+using MemberWork = std::function<Task<Result<int>>(Volume&)>;
+Result<int> as_member(const std::string& url, const MemberWork& work);
 
 }  // namespace atsfs::cli

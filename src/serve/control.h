@@ -28,6 +28,8 @@ Result<T> field(const Json& request, const char* name) {
   }
 }
 
+std::string to_line(const Json& message);
+
 // Asks the daemon that serves `path`, which is a mountpoint or anything below one. It blocks.
 // A file is named to the daemon by its inode number; see file_at().
 Result<Json> call_daemon(const std::filesystem::path& path, const Json& request,

@@ -8,6 +8,7 @@
 
 #include "base/event_loop.h"
 #include "serve/activity.h"
+#include "serve/byte_locks.h"
 #include "serve/control.h"
 #include "volume/volume.h"
 
@@ -23,7 +24,11 @@ class Host {
   virtual std::shared_ptr<Volume> volume() = 0;
   // Private to this host name and volume on this machine. It outlasts the daemon, not a reboot.
   virtual const std::filesystem::path& run_directory() const = 0;
+  virtual const DeviceInfo& device_info() const = 0;  // of the present incarnation
   virtual Activity& activity() = 0;
+  // Front ends share a host's leases, so they keep each other off an image through these locks.
+  // A file's locks last for as long as anyone holds the pointer.
+  virtual std::shared_ptr<ByteLocks> locks(FileId file) = 0;
   virtual void add_command(std::string name, ControlCommand command) = 0;
 };
 

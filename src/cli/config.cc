@@ -1,0 +1,54 @@
+#include "cli/config.h"
+
+#include <toml++/toml.h>
+
+#include <filesystem>
+#include <sstream>
+
+namespace atsfs::cli {
+namespace {
+
+CLI::Option* find_option(CLI::App& app, const std::string& key) {
+  if (CLI::Option* global = app.get_option_no_throw("--" + key)) return global;
+  CLI::App& mount = *app.get_subcommand("mount");
+  if (CLI::Option* option = mount.get_option_no_throw("--" + key)) return option;
+  std::string positional = key;
+  std::ranges::transform(positional, positional.begin(), toupper);
+  return mount.get_option_no_throw(positional);
+}
+
+std::string to_text(const toml::node& value) {
+  if (value.is_string()) return value.as_string()->get();
+  std::ostringstream text;
+  text << toml::node_view(value);
+  return text.str();
+}
+
+Status apply_file(CLI::App& app, const std::string& file) {
+  try {
+    for (const auto& [key, value] : toml::parse_file(file)) {
+      CLI::Option* option = find_option(app, std::string(key.str()));
+      if (!option) {
+        return fail(Code::invalid, "{}: there is no setting \"{}\". See `atsfs mount --help`", file,
+                    key.str());
+      }
+      if (option->count() == 0) option->add_result(to_text(value))->run_callback();
+    }
+  } catch (const toml::parse_error& error) {
+    return fail(Code::invalid, "{}, line {}: {}", file, error.source().begin.line, error.what());
+  } catch (const CLI::Error& error) {
+    return fail(Code::invalid, "{}: {}", file, error.what());
+  }
+  return ok();
+}
+
+}  // namespace
+
+Status apply_config(CLI::App& app, const std::string& chosen_file) {
+  if (!chosen_file.empty()) TRY(apply_file(app, chosen_file));
+  std::error_code ignored;
+  if (!std::filesystem::exists(default_config_file, ignored)) return ok();
+  return apply_file(app, default_config_file);
+}
+
+}  // namespace atsfs::cli

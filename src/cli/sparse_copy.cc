@@ -1,0 +1,99 @@
+#include "cli/sparse_copy.h"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <cstring>
+#include <future>
+#include <mutex>
+
+#include "base/buffers.h"
+#include "base/files.h"
+
+namespace atsfs::cli {
+namespace {
+
+constexpr int copier_threads = 8;
+
+std::unexpected<Error> failure_to(std::string_view action) {
+  return fail(Code::io, "cannot {}: {}", action, std::strerror(errno));
+}
+
+class SparseCopy {
+ public:
+  SparseCopy(int from, int to, uint64_t size) : from_(from), to_(to), size_(size) {}
+
+  Status work() {
+    Status status = copy_blocks();
+    if (!status) failed_ = true;
+    return status;
+  }
+
+  CopyProgress progress() const { return {std::min<uint64_t>(position_, size_), size_, written_}; }
+
+ private:
+  // The offset of the next block that holds data, or the size.
+  Result<uint64_t> next_block() {
+    std::lock_guard lock(mutex_);
+    if (failed_ || position_ >= size_) return size_;
+    if (position_ >= data_end_) {
+      off_t data = lseek(from_, off_t(position_.load()), SEEK_DATA);
+      if (data < 0 && errno == ENXIO) return position_ = size_;
+      // A block device may not know of holes.
+      off_t hole = data < 0 ? off_t(size_) : lseek(from_, data, SEEK_HOLE);
+      if (hole < 0 || (data < 0 && errno != EINVAL)) return failure_to("seek in the source");
+      if (data >= 0) position_ = round_down(data, block_bytes);
+      data_end_ = hole;
+    }
+    return position_.fetch_add(block_bytes);
+  }
+
+  Status copy_blocks() {
+    Bytes buffer(block_bytes);
+    while (true) {
+      ASSIGN(uint64_t offset, next_block());
+      if (offset >= size_) return ok();
+      std::span block(buffer.data(), std::min(block_bytes, size_ - offset));
+      TRY(transfer(pread, from_, block, offset, "read the source"));
+      if (is_all_zeros(block)) continue;
+      TRY(transfer(pwrite, to_, block, offset, "write the copy"));
+      written_ += block.size();
+    }
+  }
+
+  static Status transfer(auto call, int file, std::span<uint8_t> bytes, uint64_t offset,
+                         std::string_view action) {
+    for (size_t done = 0; done < bytes.size();) {
+      ssize_t count = call(file, &bytes[done], bytes.size() - done, off_t(offset + done));
+      if (count < 0) return failure_to(action);
+      if (count == 0) return fail(Code::io, "the source shrank during the copy");
+      done += count;
+    }
+    return ok();
+  }
+
+  int from_, to_;
+  uint64_t size_;
+  std::mutex mutex_;
+  uint64_t data_end_ = 0;
+  std::atomic<uint64_t> position_ = 0, written_ = 0;
+  std::atomic<bool> failed_ = false;
+};
+
+}  // namespace
+
+Result<CopyProgress> copy_sparsely(int from, int to, uint64_t size,
+                                   const std::function<void(CopyProgress)>& report) {
+  // First, because the kernel does not run writes past the end in parallel.
+  if (ftruncate(to, off_t(size)) != 0) return failure_to("set the size of the copy");
+  SparseCopy copy(from, to, size);
+  std::vector<std::future<Status>> copiers(copier_threads);
+  for (auto& copier : copiers) copier = std::async(std::launch::async, &SparseCopy::work, &copy);
+  for (auto& copier : copiers) {
+    while (copier.wait_for(200ms) != std::future_status::ready) report(copy.progress());
+  }
+  for (auto& copier : copiers) TRY(copier.get());
+  return copy.progress();
+}
+
+}  // namespace atsfs::cli

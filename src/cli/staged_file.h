@@ -1,0 +1,35 @@
+// A file that gets its name only when it is whole and durable.
+//
+// Until then it has no name at all, so a copy that is killed leaves nothing. Where the filesystem
+// or the kernel lacks O_TMPFILE, it has a hidden name beside the final one.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "base/result.h"
+
+namespace atsfs::cli {
+
+class StagedFile {
+ public:
+  static Result<std::unique_ptr<StagedFile>> create(const std::filesystem::path& path, mode_t mode);
+  StagedFile(const StagedFile&) = delete;
+  ~StagedFile();
+
+  int descriptor() const { return descriptor_; }
+  Status commit(bool replace);
+
+ private:
+  explicit StagedFile(const std::filesystem::path& path);
+  bool link_as(const std::filesystem::path& name) const;
+  bool take_name(bool replace);
+
+  std::filesystem::path path_, hidden_path_;
+  int descriptor_ = -1;
+  bool has_hidden_name_ = false;
+};
+
+}  // namespace atsfs::cli

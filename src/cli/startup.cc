@@ -1,0 +1,43 @@
+#include "cli/startup.h"
+
+#include <fcntl.h>
+#include <spdlog/sinks/syslog_sink.h>
+#include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
+#include <unistd.h>
+
+#include <cstring>
+
+namespace atsfs::cli {
+
+Result<std::optional<int>> Startup::go_into_background() {
+  int ends[2];
+  pid_t child = pipe2(ends, O_CLOEXEC) == 0 ? fork() : -1;
+  if (child < 0) return fail(Code::io, "cannot start the daemon: {}", std::strerror(errno));
+  if (child == 0) {
+    close(ends[0]);
+    pipe_to_parent_ = ends[1];
+    setsid();
+    spdlog::set_level(spdlog::level::warn);  // like any mount, it is quiet when all is well
+    return std::nullopt;
+  }
+  close(ends[1]);
+  char ready = 0;
+  return read(ends[0], &ready, 1) == 1 ? 0 : 1;  // a child that failed has said why
+}
+
+void Startup::announce_ready() {
+  sd_notify(0, "READY=1");
+  if (pipe_to_parent_ < 0) return;
+  spdlog::set_default_logger(spdlog::syslog_logger_mt("syslog", "atsfs", LOG_PID, LOG_DAEMON));
+  spdlog::set_level(spdlog::level::info);
+  int nowhere = open("/dev/null", O_RDWR | O_CLOEXEC);
+  for (int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(nowhere, standard);
+  close(nowhere);
+  if (chdir("/") != 0 || write(pipe_to_parent_, "", 1) != 1) {
+    spdlog::warn("cannot detach from the caller: {}", std::strerror(errno));
+  }
+  close(pipe_to_parent_);
+}
+
+}  // namespace atsfs::cli

@@ -1,0 +1,101 @@
+#include "cli/target.h"
+
+#include <unistd.h>
+
+#include <asio/signal_set.hpp>
+#include <functional>
+
+#include "serve/membership.h"
+#include "serve/mount_table.h"
+
+namespace atsfs::cli {
+namespace {
+
+constexpr Duration longest_wait_for_daemon = 5s;
+constexpr Duration longest_cleanup = 3s;
+
+OpenOptions options_for(const std::string& url) {
+  OpenOptions options = login_options();
+  options.url = url;
+  return options;
+}
+
+Task<Result<int>> open_and_run(EventLoop& loop, std::string url, const ObserverWork& work) {
+  CO_ASSIGN(std::unique_ptr<Device> device, co_await open_device(loop, options_for(url)));
+  Result<int> result = co_await work(loop, *device);
+  co_await device->close();
+  co_return result;
+}
+
+// Live hosts sweep a key that is left behind, so the cleanup need not wait for a stalled array.
+Task<> unregister_and_exit(Runtime& runtime, Device& device, int signal) {
+  runtime.schedule(longest_cleanup, [signal] { _exit(128 + signal); });
+  (void)co_await device.unregister_key();
+  _exit(128 + signal);
+}
+
+Task<Result<int>> register_and_run(const ObserverWork& work, Runtime& runtime, Device& device) {
+  CO_TRY(co_await device.register_key(make_key(KeyKind::observer, runtime.random())));
+  auto cleanup = std::make_shared<TaskGroup>(runtime);
+  asio::signal_set signals(static_cast<EventLoop&>(runtime).context(), SIGINT, SIGTERM);
+  signals.async_wait([&runtime, &device, cleanup](std::error_code cancelled, int signal) {
+    if (!cancelled) cleanup->spawn(unregister_and_exit(runtime, device, signal));
+  });
+  Result<int> result = co_await work(runtime, device);
+  signals.clear();
+  signals.cancel();
+  (void)co_await cleanup->join();
+  (void)co_await device.unregister_key();
+  co_return result;
+}
+
+Task<Result<int>> join_and_run(Membership& membership, const MemberWork& work) {
+  CO_TRY(co_await membership.join());
+  Result<int> result = co_await work(*membership.volume());
+  membership.stop_rejoining();
+  Status left = co_await membership.leave();
+  if (result) CO_TRY(left);
+  co_return result;
+}
+
+}  // namespace
+
+OpenOptions& login_options() {
+  static OpenOptions options;
+  return options;
+}
+
+Result<Target> resolve_target(const std::string& argument) {
+  if (is_device_url(argument)) return Target{.url = argument};
+  ASSIGN(MountEntry mount, find_mount(argument));
+  Result<Json> state = call_daemon(argument, {{"command", "state"}}, longest_wait_for_daemon);
+  if (failed_with(state, Code::denied)) return fail(state.error());
+  if (!state) return Target{.url = mount.source, .daemon_problem = state.error().message};
+
+  OpenOptions& login = login_options();
+  if (login.initiator_name.empty()) login.initiator_name = state->value("initiator_name", "");
+  if (login.chap_secret_file.empty()) login.chap_secret_file = state->value("chap_secret_file", "");
+  return Target{.url = state->value("url", mount.source), .daemon = *state};
+}
+
+Result<int> with_device(const std::string& url, const ObserverWork& work) {
+  EventLoop loop;
+  return loop.run(open_and_run(loop, url, work));
+}
+
+Result<int> observe(const std::string& url, const ObserverWork& work) {
+  return with_device(url, std::bind_front(register_and_run, std::cref(work)));
+}
+
+Result<int> as_member(const std::string& url, const MemberWork& work) {
+  EventLoop loop;
+  uint64_t identity = loop.random() | 1;
+  std::string name = fmt::format("atsfs-tool-{:06x}", identity >> 40);
+  OpenOptions options = options_for(url);
+  // Some arrays bind a registration to the name, which a daemon on this machine may be using.
+  if (!options.initiator_name.empty()) options.initiator_name += ":observer";
+  Membership membership(loop, options, {.host_name = name, .machine_id = identity});
+  return loop.run(join_and_run(membership, work));
+}
+
+}  // namespace atsfs::cli

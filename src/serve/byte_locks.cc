@@ -1,0 +1,54 @@
+#include "serve/byte_locks.h"
+
+#include <algorithm>
+
+namespace atsfs {
+
+std::optional<ByteLock> ByteLocks::conflict_with(const ByteLock& wanted) const {
+  for (const ByteLock& held : locks_) {
+    if (held.owner != wanted.owner && held.range.overlaps(wanted.range) &&
+        (held.exclusive || wanted.exclusive)) {
+      return held;
+    }
+  }
+  return std::nullopt;
+}
+
+void ByteLocks::lock(const ByteLock& wanted) {
+  unlock(wanted.owner, wanted.range);
+  locks_.push_back(wanted);
+}
+
+void ByteLocks::unlock(LockOwner owner, ByteRange range) {
+  std::vector<ByteLock> kept;
+  for (const ByteLock& held : locks_) {
+    auto keep = [&](ByteRange part) { kept.emplace_back(held).range = part; };
+    if (held.owner != owner || !held.range.overlaps(range)) {
+      keep(held.range);
+      continue;
+    }
+    if (held.range.first < range.first) keep({held.range.first, range.first - 1});
+    if (held.range.last > range.last) keep({range.last + 1, held.range.last});
+  }
+  locks_ = std::move(kept);
+}
+
+void ByteLocks::drop_opening(OpeningId opening) {
+  std::erase_if(locks_, [&](const ByteLock& held) { return held.opening == opening; });
+}
+
+bool ByteLocks::holds_any(LockOwner owner) const {
+  return std::ranges::any_of(locks_, [&](const ByteLock& held) { return held.owner == owner; });
+}
+
+bool ByteLocks::holds_exactly(OpeningId opening, ByteRange range) const {
+  return std::ranges::any_of(
+      locks_, [&](const ByteLock& held) { return held.opening == opening && held.range == range; });
+}
+
+Access ByteLocks::access_for(OpeningId opening) const {
+  if (holds_exactly(opening, qemu_writes)) return Access::exclusive;
+  return holds_exactly(opening, qemu_forbids_writers) ? Access::shared : Access::none;
+}
+
+}  // namespace atsfs

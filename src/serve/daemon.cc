@@ -1,0 +1,128 @@
+#include "serve/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "serve/mount_table.h"
+#include "serve/readings.h"
+
+namespace atsfs {
+namespace {
+
+// Longer than the stalls that arrays are expected to have.
+constexpr Duration longest_shutdown = 100s;
+
+}  // namespace
+
+Daemon::Daemon(EventLoop& loop, DaemonOptions options)
+    : loop_(loop),
+      options_(std::move(options)),
+      membership_(loop, options_.device, options_.mount),
+      control_(loop),
+      signals_(loop.context(), SIGTERM, SIGINT),
+      stop_requested_(loop) {
+  add_volume_commands(*this);
+}
+
+Task<Status> Daemon::run() {
+  watch_signals();
+  CO_TRY(co_await membership_.join());
+  TaskGroup rejoining(loop_);
+  rejoining.spawn(stay_joined());
+
+  Status started = co_await start();
+  if (started) {
+    spdlog::info("{} is mounted on {}", options_.device.url, options_.mountpoint.string());
+    options_.on_ready();
+    while (!stopping_) co_await stop_requested_.wait();
+  }
+  Status left = co_await shut_down();
+  CO_TRY(co_await rejoining.join());
+  CO_TRY(started);
+  if (!left) {
+    co_return fail(left.error().code,
+                   "could not give everything back: {}. A peer or the next mount will recover it",
+                   left.error().message);
+  }
+  spdlog::info("unmounted");
+  co_return ok();
+}
+
+void Daemon::request_stop(std::string_view why) {
+  if (std::exchange(stopping_, true)) return;
+  spdlog::info("stopping: {}", why);
+  membership_.stop_rejoining();
+  stop_requested_.notify_all();
+}
+
+void Daemon::watch_signals() {
+  signals_.async_wait([this](std::error_code cancelled, int number) {
+    if (cancelled) return;
+    request_stop(strsignal(number));
+    if (++signals_seen_ > 1) membership_.abandon("the daemon was told twice to stop");
+    watch_signals();
+  });
+}
+
+Task<Status> Daemon::start() {
+  for (const auto& service : services_) {
+    CO_TRY(co_await service->start());
+    ++started_services_;
+  }
+  CO_ASSIGN(MountEntry mount, find_mount(options_.mountpoint));
+  CO_TRY(make_own_directory(runtime_root(mount.owner)));
+  CO_TRY(make_own_directory(mount.control_socket().parent_path()));
+  co_return control_.listen(mount.control_socket());
+}
+
+Task<Status> Daemon::stay_joined() {
+  Status status = co_await membership_.stay_joined();
+  if (!status) request_stop("cannot rejoin");
+  co_return status;
+}
+
+Task<Status> Daemon::shut_down() {
+  membership_.stop_rejoining();
+  TimerId deadline = loop_.schedule(
+      longest_shutdown, [this] { membership_.abandon("the array did not answer in time"); });
+  co_await control_.stop();
+  while (started_services_ > 0) co_await services_[--started_services_]->stop();
+  Status left = co_await membership_.leave();
+  loop_.cancel(deadline);
+  co_return left;
+}
+
+std::shared_ptr<ByteLocks> Daemon::locks(FileId file) {
+  std::shared_ptr<ByteLocks> locks = locks_[file].lock();
+  auto forget = [this, file](ByteLocks* unused) {
+    locks_.erase(file);
+    delete unused;
+  };
+  if (!locks) locks_[file] = locks = std::shared_ptr<ByteLocks>(new ByteLocks, forget);
+  return locks;
+}
+
+Json Daemon::state() {
+  Json paths = Json::array(), counters;
+  for (const PathState& path : membership_.device().paths()) {
+    paths.push_back({{"name", path.name}, {"usable", path.usable}});
+  }
+  for (const Reading& reading : take_readings(membership_)) {
+    counters[reading.name] = reading.value;
+  }
+  return {{"host", options_.mount.host_name},
+          {"url", options_.device.url},
+          {"initiator_name", options_.device.initiator_name},
+          {"chap_secret_file", options_.device.chap_secret_file},
+          {"mountpoint", options_.mountpoint},
+          {"pid", getpid()},
+          {"state", volume()->is_fenced() ? "rejoining" : "mounted"},
+          {"slot", volume()->incarnation().slot.value},
+          {"incarnation", volume()->incarnation().number},
+          {"rejoins", membership_.rejoins()},
+          {"last_fence", membership_.last_fence()},
+          {"paths", paths},
+          {"counters", counters}};
+}
+
+}  // namespace atsfs

@@ -1,0 +1,70 @@
+// One host's daemon for one volume. A single thread runs the core, the device and every front end.
+//
+// It comes up in the order: lock, volume, services, control socket. It goes down in reverse, and
+// gives everything back unless the array is out of reach.
+#pragma once
+
+#include <asio/signal_set.hpp>
+#include <vector>
+
+#include "serve/control_server.h"
+#include "serve/host.h"
+#include "serve/membership.h"
+
+namespace atsfs {
+
+struct DaemonOptions {
+  OpenOptions device;
+  MountOptions mount;  // with the machine id of a HostLock that is held
+  std::filesystem::path mountpoint, run_directory;
+  std::function<void()> on_ready;
+};
+
+class Daemon final : public Host {
+ public:
+  Daemon(EventLoop& loop, DaemonOptions options);
+
+  // Services start in the order of their adding. One of them must mount the mountpoint.
+  void add_service(std::unique_ptr<Service> service) { services_.push_back(std::move(service)); }
+  // Until SIGTERM, SIGINT or request_stop().
+  Task<Status> run();
+  void request_stop(std::string_view why);
+
+  const Membership& membership() const { return membership_; }
+  // What the "state" command answers.
+  Json state();
+
+  EventLoop& loop() override { return loop_; }
+  std::shared_ptr<Volume> volume() override { return membership_.volume(); }
+  const std::filesystem::path& run_directory() const override { return options_.run_directory; }
+  const DeviceInfo& device_info() const override { return membership_.device().info(); }
+  Activity& activity() override { return activity_; }
+  std::shared_ptr<ByteLocks> locks(FileId file) override;
+  void add_command(std::string name, ControlCommand command) override {
+    control_.add_command(std::move(name), std::move(command));
+  }
+
+ private:
+  void watch_signals();
+  Task<Status> start();
+  Task<Status> stay_joined();
+  Task<Status> shut_down();
+
+  EventLoop& loop_;
+  DaemonOptions options_;
+  Membership membership_;
+  Activity activity_;
+  std::map<FileId, std::weak_ptr<ByteLocks>> locks_;
+  ControlServer control_;
+  std::vector<std::unique_ptr<Service>> services_;
+  size_t started_services_ = 0;
+  asio::signal_set signals_;
+  int signals_seen_ = 0;
+  bool stopping_ = false;
+  Signal stop_requested_;
+};
+
+// state, activity, handoff, evict and grow.
+void add_volume_commands(Daemon& daemon);
+
+}  // namespace atsfs

@@ -1,0 +1,64 @@
+#include "serve/fuse/copy_range.h"
+
+#include <algorithm>
+
+#include "base/task_group.h"
+
+namespace atsfs::fuse {
+namespace {
+
+constexpr uint64_t bytes_per_step = 16 * max_request_bytes;
+constexpr Duration longest_call = 2s;
+
+Task<Status> copy_piece(BufferPool& buffers, RangeCopy copy, uint64_t skip, uint64_t length) {
+  BufferPool::Buffer buffer = buffers.take();
+  iovec memory{buffer.get(), length};
+  CO_ASSIGN(memory.iov_len, co_await copy.from.read(copy.from_offset + skip, {&memory, 1}));
+  if (memory.iov_len < length) co_return fail(Code::not_ready, "the source shrank during a copy");
+  co_return co_await copy.to.write(copy.to_offset + skip, {&memory, 1});
+}
+
+// Copies one hole, or some data in parallel pieces. Returns 0 at the end of the source.
+Task<Result<uint64_t>> copy_step(Runtime& runtime, BufferPool& buffers, RangeCopy copy,
+                                 uint64_t limit) {
+  Result<uint64_t> hole = co_await copy.from.seek_hole(copy.from_offset);
+  if (failed_with(hole, Code::no_more_data)) co_return 0;
+  if (!hole) co_return hole;
+
+  if (*hole == copy.from_offset) {
+    Result<uint64_t> data = co_await copy.from.seek_data(copy.from_offset);
+    if (failed_with(data, Code::no_more_data)) data = std::max(copy.from.size(), copy.from_offset);
+    if (!data) co_return data;
+    uint64_t length = std::min(*data - copy.from_offset, limit);
+    if (length > 0) CO_TRY(co_await copy.to.zero(copy.to_offset, length, ZeroMode::punch, false));
+    co_return length;
+  }
+
+  uint64_t length = std::min({*hole - copy.from_offset, limit, bytes_per_step});
+  TaskGroup pieces(runtime);
+  for (uint64_t skip = 0; skip < length; skip += max_request_bytes) {
+    pieces.spawn(copy_piece(buffers, copy, skip, std::min(max_request_bytes, length - skip)));
+  }
+  CO_TRY(co_await pieces.join());
+  co_return length;
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> copy_range(Runtime& runtime, BufferPool& buffers, RangeCopy copy,
+                                  uint64_t length) {
+  Instant deadline = runtime.now() + longest_call;
+  uint64_t copied = 0;
+  while (copied < length) {
+    Result<uint64_t> step = co_await copy_step(runtime, buffers, copy, length - copied);
+    if (!step && copied == 0) co_return step;
+    if (step.value_or(0) == 0) break;
+    copied += *step;
+    copy.from_offset += *step;
+    copy.to_offset += *step;
+    if (runtime.now() > deadline) break;
+  }
+  co_return copied;
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,169 @@
+// Opening files, and their data. Reads, writes and syncs are the guests' path.
+#include <fcntl.h>
+
+#include "serve/fuse/copy_range.h"
+#include "serve/fuse/request.h"
+
+namespace atsfs::fuse {
+namespace {
+
+// Times one request.
+class Stopwatch {
+ public:
+  Stopwatch(Request request, Opening& opening)
+      : loop_(request.filesystem.host.loop()), meter_(*opening.file.meter), started_(loop_.now()) {}
+
+  void stop(Operation operation, uint64_t bytes, bool succeeded) {
+    meter_.record(operation, bytes, loop_.now() - started_, succeeded);
+  }
+
+ private:
+  EventLoop& loop_;
+  Activity::Meter& meter_;
+  Instant started_;
+};
+
+Task<Status> open(Request request, fuse_ino_t inode, fuse_file_info info) {
+  auto volume = co_await request.volume();
+  CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file_id(inode)));
+  if (info.flags & O_TRUNC) {
+    Status truncated = co_await handle->truncate(0);
+    if (!truncated) {
+      (void)co_await handle->close();
+      co_return truncated;
+    }
+  }
+  bool writable = (info.flags & O_ACCMODE) != O_RDONLY || (info.flags & O_TRUNC);
+  Opening& opening = request.filesystem.files.add(volume, std::move(handle), writable);
+  co_return co_await request.reply_opened(opening);
+}
+
+Task<> read(Request request, Opening& opening, uint64_t offset, size_t size) {
+  ATSFS_ASSERT(size <= max_request_bytes);
+  Stopwatch stopwatch(request, opening);
+  BufferPool::Buffer buffer = request.filesystem.buffers.take();
+  iovec memory{buffer.get(), size};
+  Result<uint64_t> length = co_await opening.handle->read(offset, {&memory, 1});
+  stopwatch.stop(Operation::read, length.value_or(0), length.has_value());
+  if (!length) co_return request.reply_error(length.error());
+  fuse_reply_buf(request.raw, reinterpret_cast<const char*>(buffer.get()), *length);
+}
+
+// `memory` lies in `buffer`.
+Task<> write(Request request, Opening& opening, uint64_t offset, iovec memory, int flags,
+             [[maybe_unused]] BufferPool::Buffer buffer) {
+  Stopwatch stopwatch(request, opening);
+  Status status;
+  if (flags & O_APPEND) {
+    // The kernel's idea of the end is old if another host has written since.
+    Result<uint64_t> appended = co_await opening.handle->append({&memory, 1});
+    if (!appended) status = fail(appended.error());
+  } else {
+    status = co_await opening.handle->write(offset, {&memory, 1});
+  }
+  // With direct_io, the kernel leaves O_SYNC and O_DSYNC to us.
+  if (status && (flags & O_DSYNC)) status = co_await opening.handle->sync();
+  stopwatch.stop(Operation::write, memory.iov_len, status.has_value());
+  if (!status) co_return request.reply_error(status.error());
+  fuse_reply_write(request.raw, memory.iov_len);
+}
+
+Task<> sync(Request request, Opening& opening) {
+  Stopwatch stopwatch(request, opening);
+  Status status = co_await opening.handle->sync();
+  stopwatch.stop(Operation::sync, 0, status.has_value());
+  if (!status) co_return request.reply_error(status.error());
+  fuse_reply_err(request.raw, 0);
+}
+
+// close(2) waits for this, but not for the release that follows it.
+Task<Status> flush(Request request, fuse_ino_t, fuse_file_info info) {
+  Opening& opening = Opening::from(info.fh);
+  opening.flushed = true;
+  Status published;
+  if (opening.writable) published = co_await opening.handle->publish();
+  CO_TRY(co_await drop_locks(opening.file, {info.lock_owner}));
+  CO_TRY(published);
+  co_return request.reply_done();
+}
+
+Task<Status> release(Request request, fuse_ino_t, fuse_file_info info) {
+  CO_TRY(co_await request.filesystem.files.close(Opening::from(info.fh)));
+  co_return request.reply_done();
+}
+
+Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t length,
+                      fuse_file_info info) {
+  Opening& opening = Opening::from(info.fh);
+  bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
+  int action = mode & ~FALLOC_FL_KEEP_SIZE;
+  if (action == 0) {
+    CO_TRY(co_await opening.handle->reserve(offset, length, keep_size));
+  } else if (action == FALLOC_FL_PUNCH_HOLE || action == FALLOC_FL_ZERO_RANGE) {
+    Stopwatch stopwatch(request, opening);
+    ZeroMode zero_mode = action == FALLOC_FL_PUNCH_HOLE ? ZeroMode::punch : ZeroMode::reserve;
+    Status status = co_await opening.handle->zero(offset, length, zero_mode, keep_size);
+    stopwatch.stop(Operation::discard, length, status.has_value());
+    CO_TRY(status);
+  } else {
+    co_return request.reply_errno(EOPNOTSUPP);
+  }
+  co_return request.reply_done();
+}
+
+// The kernel handles every other kind of seek.
+Task<Status> seek(Request request, fuse_ino_t, off_t offset, int whence, fuse_file_info info) {
+  if (offset < 0) co_return request.reply_errno(ENXIO);
+  Handle& handle = *Opening::from(info.fh).handle;
+  Task<Result<uint64_t>> search =
+      whence == SEEK_DATA ? handle.seek_data(offset) : handle.seek_hole(offset);
+  CO_ASSIGN(uint64_t found, co_await search);
+  fuse_reply_lseek(request.raw, off_t(found));
+  co_return ok();
+}
+
+Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info from, fuse_ino_t,
+                  off_t to_offset, fuse_file_info to, size_t length, int) {
+  Filesystem& filesystem = request.filesystem;
+  RangeCopy range{*Opening::from(from.fh).handle, uint64_t(from_offset),
+                  *Opening::from(to.fh).handle, uint64_t(to_offset)};
+  CO_ASSIGN(uint64_t copied,
+            co_await copy_range(filesystem.host.loop(), filesystem.buffers, range, length));
+  fuse_reply_write(request.raw, copied);
+  co_return ok();
+}
+
+void start_read(fuse_req_t raw, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
+  Request request(raw);
+  request.filesystem.requests.spawn(read(request, Opening::from(info->fh), offset, size));
+}
+
+void start_write(fuse_req_t raw, fuse_ino_t, const char* data, size_t size, off_t offset,
+                 fuse_file_info* info) {
+  Request request(raw);
+  Filesystem& filesystem = request.filesystem;
+  filesystem.requests.spawn(write(request, Opening::from(info->fh), offset,
+                                  {const_cast<char*>(data), size}, info->flags,
+                                  std::exchange(filesystem.incoming, filesystem.buffers.take())));
+}
+
+void start_sync(fuse_req_t raw, fuse_ino_t, int, fuse_file_info* info) {
+  Request request(raw);
+  request.filesystem.requests.spawn(sync(request, Opening::from(info->fh)));
+}
+
+}  // namespace
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = route<open>;
+  operations.read = start_read;
+  operations.write = start_write;
+  operations.fsync = start_sync;
+  operations.flush = route<flush>;
+  operations.release = route<release>;
+  operations.fallocate = route<allocate>;
+  operations.lseek = route<seek>;
+  operations.copy_file_range = route<copy>;
+}
+
+}  // namespace atsfs::fuse

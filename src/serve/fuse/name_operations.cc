@@ -1,0 +1,171 @@
+// Directories and the names in them. An inode number is the FileId itself, so the daemon keeps no
+// table of inodes, and the kernel's stay valid across a rejoin.
+#include <linux/fs.h>
+
+#include "serve/fuse/request.h"
+
+namespace atsfs::fuse {
+namespace {
+
+// How the front end passes O_TMPFILE on: as a create of the one name that no file can have.
+constexpr std::string_view no_name = "/";
+
+Task<Result<Ownership>> new_ownership(Request request, Volume& volume, FileId directory,
+                                      mode_t mode, FileKind kind) {
+  const fuse_ctx* caller = fuse_req_ctx(request.raw);
+  Ownership ownership{.mode = mode & 07777, .user = caller->uid, .group = caller->gid};
+  CO_ASSIGN(Attributes parent, co_await volume.attributes(directory));
+  if (parent.ownership.mode & S_ISGID) {
+    ownership.group = parent.ownership.group;
+    if (kind == FileKind::directory) ownership.mode |= S_ISGID;
+  }
+  co_return ownership;
+}
+
+Task<Result<OpenedFile>> create_file(Request request, Volume& volume, FileId directory,
+                                     std::string name, mode_t mode) {
+  CO_ASSIGN(Ownership ownership,
+            co_await new_ownership(request, volume, directory, mode, FileKind::regular));
+  if (name == no_name) co_return co_await volume.create_unnamed(ownership);
+  co_return co_await volume.create(directory, name, ownership);
+}
+
+Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
+  auto volume = co_await request.volume();
+  CO_ASSIGN(Attributes attributes, co_await volume->lookup(file_id(parent), name));
+  co_return request.reply_entry(attributes);
+}
+
+Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t mode,
+                    fuse_file_info info) {
+  auto volume = co_await request.volume();
+  auto created = co_await create_file(request, *volume, file_id(parent), name, mode);
+  if (failed_with(created, Code::exists) && !(info.flags & O_EXCL)) {
+    // Another host made it after the kernel's lookup. This answer makes the kernel look again, and
+    // open that file with the proper check of permissions.
+    co_return request.reply_errno(ESTALE);
+  }
+  if (!created) co_return fail(created.error());
+  Opening& opening = request.filesystem.files.add(volume, std::move(created->handle), true);
+  opening.unnamed = name == no_name;
+  co_return co_await request.reply_opened(opening, &created->attributes);
+}
+
+Task<Status> make_node(Request request, fuse_ino_t parent, std::string name, mode_t mode, dev_t) {
+  if (!S_ISREG(mode)) co_return request.reply_errno(EPERM);
+  auto volume = co_await request.volume();
+  CO_ASSIGN(OpenedFile created,
+            co_await create_file(request, *volume, file_id(parent), name, mode));
+  CO_TRY(co_await created.handle->close());
+  co_return request.reply_entry(created.attributes);
+}
+
+Task<Status> make_directory(Request request, fuse_ino_t parent, std::string name, mode_t mode) {
+  auto volume = co_await request.volume();
+  CO_ASSIGN(Ownership ownership,
+            co_await new_ownership(request, *volume, file_id(parent), mode, FileKind::directory));
+  CO_ASSIGN(Attributes made, co_await volume->make_directory(file_id(parent), name, ownership));
+  co_return request.reply_entry(made);
+}
+
+// A file has at most one name, so only a file from O_TMPFILE can be linked.
+Task<Status> link(Request request, fuse_ino_t inode, fuse_ino_t parent, std::string name) {
+  Opening* opening = request.filesystem.files.find_unnamed(file_id(inode));
+  if (!opening) co_return request.reply_errno(EPERM);
+  // The caller need not be the one who has it open, so this keeps the opening from closing.
+  auto permit = co_await opening->file.lock_changes.acquire();
+  Volume& volume = *opening->volume;
+  CO_TRY(co_await volume.link(*opening->handle, file_id(parent), name, RenameMode::no_replace));
+  opening->unnamed = false;
+  CO_ASSIGN(Attributes attributes, co_await volume.attributes(file_id(inode)));
+  co_return request.reply_entry(attributes);
+}
+
+Task<Status> unlink(Request request, fuse_ino_t parent, std::string name) {
+  auto volume = co_await request.volume();
+  CO_TRY(co_await volume->unlink(file_id(parent), name));
+  co_return request.reply_done();
+}
+
+Task<Status> remove_directory(Request request, fuse_ino_t parent, std::string name) {
+  auto volume = co_await request.volume();
+  CO_TRY(co_await volume->remove_directory(file_id(parent), name));
+  co_return request.reply_done();
+}
+
+Task<Status> rename(Request request, fuse_ino_t from_parent, std::string from_name,
+                    fuse_ino_t to_parent, std::string to_name, unsigned flags) {
+  if (flags & ~RENAME_NOREPLACE) co_return request.reply_errno(EINVAL);
+  RenameMode mode = flags ? RenameMode::no_replace : RenameMode::replace;
+  auto volume = co_await request.volume();
+  CO_TRY(
+      co_await volume->rename(file_id(from_parent), from_name, file_id(to_parent), to_name, mode));
+  co_return request.reply_done();
+}
+
+void open_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
+  info->fh = ++Request(raw).filesystem.last_listing;
+  fuse_reply_open(raw, info);
+}
+
+void release_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
+  Request(raw).filesystem.listings.erase(info->fh);
+  fuse_reply_err(raw, 0);
+}
+
+Task<Result<std::vector<DirectoryEntry>>> list_with_dots(Volume& volume, FileId directory) {
+  CO_ASSIGN(auto entries, co_await volume.list(directory));
+  FileId parent = directory;
+  if (directory != root_directory) {
+    CO_ASSIGN(parent, co_await volume.parent(directory));
+  }
+  entries.insert(entries.begin(),
+                 {{".", directory, FileKind::directory}, {"..", parent, FileKind::directory}});
+  co_return entries;
+}
+
+// One pass over a directory reads one listing, so no name is missed or repeated on the way.
+Task<Status> read_directory(Request request, fuse_ino_t inode, size_t size, off_t offset,
+                            fuse_file_info info) {
+  auto& listings = request.filesystem.listings;
+  if (offset == 0 || !listings.contains(info.fh)) {
+    auto volume = co_await request.volume();
+    CO_ASSIGN(listings[info.fh], co_await list_with_dots(*volume, file_id(inode)));
+  }
+  const std::vector<DirectoryEntry>& entries = listings[info.fh];
+  std::vector<char> answer(size);
+  size_t used = 0;
+  for (size_t index = offset; index < entries.size(); ++index) {
+    struct stat status{};
+    status.st_ino = entries[index].id.inode_number();
+    status.st_mode = entries[index].kind == FileKind::directory ? S_IFDIR : S_IFREG;
+    size_t needed = fuse_add_direntry(request.raw, answer.data() + used, size - used,
+                                      entries[index].name.c_str(), &status, off_t(index + 1));
+    if (needed > size - used) break;
+    used += needed;
+  }
+  fuse_reply_buf(request.raw, answer.data(), used);
+  co_return ok();
+}
+
+}  // namespace
+
+void add_name_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = route<lookup>;
+  operations.create = route<create>;
+  operations.mknod = route<make_node>;
+  operations.mkdir = route<make_directory>;
+  operations.link = route<link>;
+  operations.unlink = route<unlink>;
+  operations.rmdir = route<remove_directory>;
+  operations.rename = route<rename>;
+  operations.opendir = open_directory;
+  operations.readdir = route<read_directory>;
+  operations.releasedir = release_directory;
+  operations.symlink = [](fuse_req_t raw, const char*, fuse_ino_t, const char*) {
+    fuse_reply_err(raw, EPERM);
+  };
+  // There is no fsyncdir: a change of names is durable before it is answered.
+}
+
+}  // namespace atsfs::fuse

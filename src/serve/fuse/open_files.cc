@@ -1,0 +1,59 @@
+#include "serve/fuse/open_files.h"
+
+#include <vector>
+
+namespace atsfs::fuse {
+
+Opening& OpenFiles::add(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle,
+                        bool writable) {
+  OpenFile& file = files_.try_emplace(handle->id(), host_, handle->id()).first->second;
+  file.openings.push_back({file, std::move(volume), std::move(handle), writable});
+  return file.openings.back();
+}
+
+Task<Status> OpenFiles::close(Opening& opening) {
+  OpenFile& file = opening.file;
+  FileId id = opening.handle->id();
+  opening.closing = true;
+  file.locks->drop_opening(opening.id());
+  file.changed.notify_all();
+  {
+    // A change of locks through another opening may be using this one's handle.
+    auto permit = co_await file.lock_changes.acquire();
+  }
+  Status status = co_await opening.handle->close();
+
+  file.openings.remove_if([&](const Opening& other) { return &other == &opening; });
+  file.changed.notify_all();
+  if (file.openings.empty()) files_.erase(id);
+  co_return status;
+}
+
+Task<> OpenFiles::close_all() {
+  constexpr size_t parallel_closes = 32;
+  std::vector<Opening*> openings;
+  for (auto& [id, file] : files_) {
+    for (Opening& opening : file.openings) openings.push_back(&opening);
+  }
+  TaskGroup closes(host_.loop());
+  for (Opening* opening : openings) {
+    co_await closes.wait_until_fewer_than(parallel_closes);
+    closes.spawn(close(*opening));
+  }
+  (void)co_await closes.join();  // nobody is left to tell, and the unmount reports what matters
+}
+
+Opening* OpenFiles::find_unnamed(FileId id) {
+  auto found = files_.find(id);
+  if (found == files_.end()) return nullptr;
+  for (Opening& opening : found->second.openings) {
+    if (opening.unnamed && !opening.closing) return &opening;
+  }
+  return nullptr;
+}
+
+void OpenFiles::wake_lock_waiters() {
+  for (auto& [id, file] : files_) file.changed.notify_all();
+}
+
+}  // namespace atsfs::fuse

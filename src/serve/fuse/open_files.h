@@ -1,0 +1,69 @@
+// The files that this host's kernel has open.
+//
+// An Opening belongs for good to the incarnation that opened it: after a fence it keeps the dead
+// Volume alive, and so fails every request, while new openings go to the new one.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+
+#include "base/semaphore.h"
+#include "serve/byte_locks.h"
+#include "serve/host.h"
+
+namespace atsfs::fuse {
+
+struct OpenFile;
+
+// One open file description.
+struct Opening {
+  OpenFile& file;
+  std::shared_ptr<Volume> volume;
+  std::unique_ptr<Handle> handle;
+  bool writable = false;
+  bool unnamed = false;          // made by O_TMPFILE, and not linked yet
+  Access access = Access::none;  // what its locks have obtained
+  bool flushed = false;          // a descriptor of it was closed, so its RELEASE may be on the way
+  bool closing = false;
+
+  // What the kernel calls a file handle.
+  OpeningId id() const { return {reinterpret_cast<uintptr_t>(this)}; }
+  static Opening& from(uint64_t file_handle) {
+    return *reinterpret_cast<Opening*>(file_handle);  // NOLINT(performance-no-int-to-ptr)
+  }
+};
+
+struct OpenFile {
+  OpenFile(Host& host, FileId id)
+      : meter(host.activity().meter(id)),
+        locks(host.locks(id)),
+        lock_changes(host.loop()),
+        changed(host.loop()) {}
+
+  std::list<Opening> openings;
+  std::shared_ptr<Activity::Meter> meter;
+  std::shared_ptr<ByteLocks> locks;
+  Semaphore lock_changes;  // held while a change of locks waits for its lease
+  Signal changed;          // a lock or an opening has gone
+};
+
+class OpenFiles {
+ public:
+  explicit OpenFiles(Host& host) : host_(host) {}
+
+  Opening& add(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle, bool writable);
+  // Drops its locks at once, then its leases, then the Opening itself.
+  Task<Status> close(Opening& opening);
+  // Only when no request is running.
+  Task<> close_all();
+
+  Opening* find_unnamed(FileId id);
+  void wake_lock_waiters();
+
+ private:
+  Host& host_;
+  std::map<FileId, OpenFile> files_;
+};
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,116 @@
+#include "serve/fuse/request.h"
+
+#include <linux/fuse.h>
+#include <spdlog/spdlog.h>
+
+namespace atsfs::fuse {
+namespace {
+
+constexpr Duration longest_wait_for_rejoin = 10s;
+
+// Without this the kernel sends one write to a file at a time. libfuse 3.14.0 cannot ask for it,
+// which is why these answers are laid out here.
+constexpr uint32_t parallel_direct_writes = 1 << 6;
+
+void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
+  auto whole = std::chrono::floor<std::chrono::seconds>(time);
+  seconds = whole.time_since_epoch().count();
+  nanoseconds = (time - whole).count();
+}
+
+fuse_attr to_kernel(const Attributes& attributes) {
+  fuse_attr result{
+      .ino = attributes.id.inode_number(),
+      .size = attributes.size,
+      .blocks = divide_up(attributes.allocated_bytes, 512),
+      .mode =
+          attributes.ownership.mode | (attributes.kind == FileKind::directory ? S_IFDIR : S_IFREG),
+      .nlink = attributes.linked,  // for a directory, 1 means that subdirectories are not counted
+      .uid = attributes.ownership.user,
+      .gid = attributes.ownership.group,
+      .blksize = block_bytes,
+  };
+  split_time(attributes.accessed, result.atime, result.atimensec);
+  split_time(attributes.modified, result.mtime, result.mtimensec);
+  split_time(attributes.changed, result.ctime, result.ctimensec);
+  return result;
+}
+
+fuse_entry_out to_entry(const Attributes& attributes) {
+  return {.nodeid = attributes.id.inode_number(), .attr = to_kernel(attributes)};
+}
+
+template <typename Answer>
+bool send(fuse_req_t request, const Answer& answer) {
+  return fuse_reply_buf(request, reinterpret_cast<const char*>(&answer), sizeof answer) == 0;
+}
+
+bool needs_explaining(Code code) {
+  return code == Code::io || code == Code::damaged || code == Code::no_space ||
+         code == Code::not_ready || code == Code::busy || code == Code::superseded;
+}
+
+Task<> answer_failure(Request request, Task<Status> operation) {
+  Status status = co_await operation;
+  if (!status) request.reply_error(status.error());
+}
+
+}  // namespace
+
+void Filesystem::log_failure(const Error& error) {
+  if (!needs_explaining(error.code)) return;
+  // A guest may retry thousands of times a second.
+  auto& [message, when] = last_logged_[error.code];
+  Instant now = host.loop().now();
+  if (!message.empty() && now - when < (message == error.message ? 5s : 10ms)) return;
+  message = error.message;
+  when = now;
+  spdlog::warn("{}", message);
+}
+
+Task<std::shared_ptr<Volume>> Request::volume() const {
+  Host& host = filesystem.host;
+  Instant deadline = host.loop().now() + longest_wait_for_rejoin;
+  while (host.volume()->is_fenced() && !filesystem.stopping && host.loop().now() < deadline) {
+    co_await host.loop().sleep(20ms);
+  }
+  co_return host.volume();
+}
+
+Status Request::reply_errno(int number) const {
+  fuse_reply_err(raw, number);
+  return ok();
+}
+
+void Request::reply_error(const Error& error) const {
+  filesystem.log_failure(error);
+  fuse_reply_err(raw, to_errno(error.code));
+}
+
+Status Request::reply_entry(const Attributes& attributes) const {
+  send(raw, to_entry(attributes));
+  return ok();
+}
+
+Status Request::reply_attributes(const Attributes& attributes) const {
+  send(raw, fuse_attr_out{.attr = to_kernel(attributes)});
+  return ok();
+}
+
+Task<Status> Request::reply_opened(Opening& opening, const Attributes* created) const {
+  struct Created {
+    fuse_entry_out entry;
+    fuse_open_out open;
+  };
+  fuse_open_out open{.fh = opening.id().value,
+                     .open_flags = FOPEN_DIRECT_IO | parallel_direct_writes};
+  bool delivered = created ? send(raw, Created{to_entry(*created), open}) : send(raw, open);
+  if (!delivered) (void)co_await filesystem.files.close(opening);
+  co_return ok();
+}
+
+void Request::serve(Task<Status> operation) const {
+  filesystem.requests.spawn(answer_failure(*this, std::move(operation)));
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,87 @@
+// One request from the kernel, and how it reaches the coroutine that serves it.
+//
+// Every request is answered exactly once. An operation answers when it succeeds; if it returns an
+// error instead, that is the answer. No answer lets the kernel cache anything: another host may
+// change any name, size or byte the next moment.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <string>
+
+#include "serve/fuse/buffer_pool.h"
+#include "serve/fuse/open_files.h"
+
+namespace atsfs::fuse {
+
+// What all requests of one mount share.
+struct Filesystem {
+  explicit Filesystem(Host& daemon) : host(daemon), files(daemon), requests(daemon.loop()) {}
+
+  Host& host;
+  BufferPool buffers;
+  BufferPool::Buffer incoming = buffers.take();  // holds the request that is being dispatched
+  OpenFiles files;
+  std::map<uint64_t, std::vector<DirectoryEntry>> listings;  // by file handle
+  uint64_t last_listing = 0;
+  TaskGroup requests;
+  bool stopping = false;
+
+  // Tells the operator why a request failed, since an errno cannot name a holder or a remedy.
+  void log_failure(const Error& error);
+
+ private:
+  std::map<Code, std::pair<std::string, Instant>> last_logged_;
+};
+
+class Request {
+ public:
+  explicit Request(fuse_req_t request)
+      : filesystem(*static_cast<Filesystem*>(fuse_req_userdata(request))), raw(request) {}
+
+  // The present incarnation. While the daemon is rejoining, this waits a little for the next.
+  Task<std::shared_ptr<Volume>> volume() const;
+
+  Status reply_errno(int number) const;
+  Status reply_done() const { return reply_errno(0); }
+  void reply_error(const Error& error) const;
+  Status reply_entry(const Attributes& attributes) const;
+  Status reply_attributes(const Attributes& attributes) const;
+  // With the attributes of a file that was created. Closes the opening if the caller has gone.
+  Task<Status> reply_opened(Opening& opening, const Attributes* created = nullptr) const;
+
+  void serve(Task<Status> operation) const;
+
+  Filesystem& filesystem;
+  fuse_req_t raw;
+};
+
+inline FileId file_id(fuse_ino_t inode) { return FileId::from_inode_number(inode); }
+
+// What libfuse points to is gone after an operation's first wait, so operations get copies.
+inline std::string owned(const char* text) { return text; }
+template <typename T>
+T owned(T* pointer) {
+  return pointer ? *pointer : T{};
+}
+template <std::integral T>
+T owned(T number) {
+  return number;
+}
+
+// operations.lookup = route<lookup>;
+template <auto operation, typename... Arguments>
+void route(fuse_req_t raw, Arguments... arguments) {
+  Request request(raw);
+  request.serve(operation(request, owned(arguments)...));
+}
+
+void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_file_operations(fuse_lowlevel_ops& operations);
+void add_lock_operations(fuse_lowlevel_ops& operations);
+void add_name_operations(fuse_lowlevel_ops& operations);
+
+// For close(2), which drops all of a process's POSIX locks on the file.
+Task<Status> drop_locks(OpenFile& file, LockOwner owner);
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,32 @@
+// The local proof that this host's previous daemon is dead, which lets a restart skip the stale
+// window.
+//
+// The id that a daemon writes into its slot is made from a random token inside a file that it keeps
+// locked. Whoever comes up with the same id holds the same lock, so the last holder has gone. A
+// cloned machine, a container or a reboot gives another id, and so waits like any other host.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/result.h"
+
+namespace atsfs {
+
+class HostLock {
+ public:
+  // Blocks for a moment if the lock is held, since its holder may be exiting.
+  static Result<std::unique_ptr<HostLock>> acquire(const std::filesystem::path& run_directory);
+  HostLock(const HostLock&) = delete;
+  ~HostLock();
+
+  uint64_t machine_id() const { return machine_id_; }
+
+ private:
+  explicit HostLock(int descriptor) : descriptor_(descriptor) {}
+
+  int descriptor_;
+  uint64_t machine_id_ = 0;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,112 @@
+#include "serve/membership.h"
+
+#include <spdlog/spdlog.h>
+
+namespace atsfs {
+namespace {
+
+constexpr Duration first_rejoin_delay = 100ms, longest_rejoin_delay = 5s;
+
+}  // namespace
+
+Membership::Membership(EventLoop& loop, OpenOptions device, MountOptions mount)
+    : loop_(loop),
+      device_options_(std::move(device)),
+      mount_options_(std::move(mount)),
+      stop_requested_(loop) {
+  device_options_.role = KeyKind::host;
+  device_options_.host_name = mount_options_.host_name;
+  device_options_.machine_id = mount_options_.machine_id;
+}
+
+Task<Result<std::shared_ptr<Membership::Life>>> Membership::begin_life() {
+  auto life = std::make_shared<Life>();
+  CO_ASSIGN(life->device, co_await open_device(loop_, device_options_));
+  joining_ = life->device.get();
+  if (stopping_) stop_rejoining();
+  auto volume = co_await Volume::mount(loop_, *life->device, mount_options_);
+  joining_ = nullptr;
+  if (!volume) {
+    co_await life->device->close();
+    co_return fail(volume.error());
+  }
+  life->volume = std::move(*volume);
+  Incarnation incarnation = life->volume->incarnation();
+  spdlog::info("{} joined in slot {} as incarnation {}", mount_options_.host_name, incarnation.slot,
+               incarnation.number);
+  co_return life;
+}
+
+Task<Status> Membership::end_life(std::shared_ptr<Life> life, bool give_back) {
+  life->ended = true;
+  Status status;
+  if (give_back) {
+    status = co_await life->volume->unmount();
+  } else {
+    co_await life->volume->stop("this host was fenced");
+  }
+  co_await life->device->close();
+  co_return status;
+}
+
+Task<Status> Membership::join() {
+  CO_ASSIGN(life_, co_await begin_life());
+  // The operator vouched for the outage that is over, not for the next.
+  mount_options_.restore_reservation = false;
+  co_return ok();
+}
+
+Task<Status> Membership::stay_joined() {
+  while (!stopping_) {
+    Error reason = co_await life_->volume->wait_until_fenced();
+    if (stopping_) break;
+    ++fences_;
+    last_fence_ = reason.message;
+    spdlog::error("fenced: {}. Files that are open here now fail with EIO; restart their guests",
+                  reason.message);
+    (void)co_await end_life(life_, false);
+    CO_TRY(co_await rejoin());
+  }
+  co_return ok();
+}
+
+Task<Status> Membership::rejoin() {
+  for (Duration delay = first_rejoin_delay; !stopping_;
+       delay = std::min(2 * delay, longest_rejoin_delay)) {
+    auto life = co_await begin_life();
+    if (!life) {
+      if (stopping_) break;
+      spdlog::warn("cannot rejoin yet: {}", life.error().message);
+      co_await stop_requested_.wait_for(delay);
+      continue;
+    }
+    // The kernel still knows files by their ids on the old volume.
+    bool same_volume = (*life)->volume->volume_id() == life_->volume->volume_id();
+    if (same_volume && !stopping_) {
+      life_ = *life;
+      ++rejoins_;
+      break;
+    }
+    (void)co_await end_life(*life, true);
+    if (!same_volume) co_return fail(Code::invalid, "the LUN now holds another volume. Mount anew");
+  }
+  co_return ok();
+}
+
+void Membership::stop_rejoining() {
+  stopping_ = true;
+  stop_requested_.notify_all();
+  if (joining_) joining_->abandon("the daemon was told to stop");
+}
+
+Task<Status> Membership::leave() {
+  ATSFS_ASSERT(stopping_);
+  if (life_->ended) co_return ok();  // fenced, so there is nothing to give back
+  co_return co_await end_life(life_, true);
+}
+
+void Membership::abandon(const std::string& reason) {
+  if (life_) life_->device->abandon(reason);
+}
+
+}  // namespace atsfs

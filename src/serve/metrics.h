@@ -1,0 +1,18 @@
+// Prometheus metrics over HTTP. The server has threads of its own, which ask the event loop for a
+// snapshot, so that recording needs no lock.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "serve/daemon.h"
+
+namespace atsfs {
+
+inline constexpr std::string_view default_metrics_address = "127.0.0.1:9588";
+
+// `address` is ADDRESS:PORT, where port 0 picks a free one; the log tells which.
+// Only the default address may turn out to be taken without that being an error.
+std::unique_ptr<Service> make_metrics_service(Daemon& daemon, std::string address);
+
+}  // namespace atsfs

@@ -1,0 +1,36 @@
+// Finds a daemon from its mountpoint through the kernel's table of mounts, which works even while
+// the daemon is stalled or dead.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+
+#include "base/result.h"
+
+namespace atsfs {
+
+struct MountEntry {
+  std::filesystem::path mountpoint;
+  std::string device_number;  // like 0:53; no other mounted filesystem has the same
+  std::string source;
+  uid_t owner = 0;
+
+  std::filesystem::path control_socket() const;
+};
+
+// The atsfs mount that holds `path`.
+Result<MountEntry> find_mount(const std::filesystem::path& path);
+
+// Checks that `mountpoint` is a free directory, after detaching what a dead daemon left there.
+// Returns its canonical path.
+Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mountpoint);
+
+// Where a user's daemons keep their sockets and locks.
+std::filesystem::path runtime_root(uid_t user);
+
+// Creates it and its parents if need be, and checks that it is ours and closed to other writers.
+Status make_own_directory(const std::filesystem::path& directory);
+
+}  // namespace atsfs

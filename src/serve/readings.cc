@@ -1,0 +1,48 @@
+#include "serve/readings.h"
+
+#include <algorithm>
+
+namespace atsfs {
+
+std::vector<Reading> take_readings(const Membership& membership) {
+  auto total = [](const char* name, uint64_t value, const char* help) {
+    return Reading{name, Reading::Kind::total, double(value), help};
+  };
+  auto level = [](const char* name, auto value, const char* help) {
+    return Reading{name, Reading::Kind::level, double(value), help};
+  };
+  std::shared_ptr<Volume> volume = membership.volume();
+  VolumeCounters counters = volume->counters();
+  SpaceUsage space = volume->space_usage();
+  std::vector<PathState> paths = membership.device().paths();
+  return {
+      total("first_writes", counters.first_writes, "Writes into a block that was not mapped"),
+      total("pool_waits", counters.pool_waits, "First writes that waited for a zeroed block"),
+      total("blocks_zeroed", counters.blocks_zeroed, "Blocks zeroed for the pool"),
+      total("blocks_freed", counters.blocks_freed, "Blocks given back to their regions"),
+      total("region_claims_won", counters.region_claims_won, "Regions claimed"),
+      total("region_claims_lost", counters.region_claims_lost, "Claims lost to another host"),
+      total("journal_writes", counters.journal_writes, "Writes to this host's journal"),
+      total("checkpoints", counters.checkpoints, "Checkpoints of this host's journal"),
+      total("takeovers", counters.takeovers, "Other hosts that this host recovered"),
+      total("fences", membership.fences(), "Times that this host was fenced"),
+      level("fenced", volume->is_fenced(), "1 while this host is fenced and has not rejoined"),
+      level("heartbeat_age_seconds", std::chrono::duration<double>(counters.heartbeat_age).count(),
+            "Time since this host's last heartbeat"),
+      level("pool_blocks", counters.pool_blocks, "Zeroed blocks that are ready"),
+      level("owned_regions", counters.owned_regions, "Regions that this host owns"),
+      level("blocks_waiting_to_be_freed", counters.blocks_waiting_to_be_freed,
+            "Blocks on this host's lists of frees"),
+      level("journal_used_bytes", counters.journal_used_bytes, "Journal not yet checkpointed"),
+      level("journal_bytes", counters.journal_bytes, "Size of this host's journal"),
+      level("map_cache_bytes", counters.map_cache_bytes, "Memory that holds block maps"),
+      level("open_images", counters.open_images, "Files that are open on this host"),
+      level("volume_bytes", space.total_bytes, "Size of the volume"),
+      level("volume_used_bytes", space.used_bytes, "Space in use on the whole volume"),
+      level("paths", paths.size(), "Paths to the LUN"),
+      level("usable_paths", std::ranges::count(paths, true, &PathState::usable),
+            "Paths to the LUN that work"),
+  };
+}
+
+}  // namespace atsfs

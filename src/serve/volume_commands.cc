@@ -1,0 +1,60 @@
+// The control socket's commands that concern the volume as a whole.
+#include <functional>
+
+#include "serve/daemon.h"
+
+namespace atsfs {
+namespace {
+
+Task<Result<Json>> state(Daemon* daemon, Json) { co_return daemon->state(); }
+
+Task<Result<Json>> activity(Daemon* daemon, Json) {
+  Json images = Json::array();
+  for (const auto& [file, meter] : daemon->activity().meters()) {
+    Json image = {{"inode", file.inode_number()}};
+    for (size_t operation = 0; operation < operation_names.size(); ++operation) {
+      const Tally& tally = meter.lock()->tallies()[operation];
+      image[std::string(operation_names[operation])] = {{"requests", tally.requests},
+                                                        {"bytes", tally.bytes},
+                                                        {"nanoseconds", tally.time.count()}};
+    }
+    images.push_back(std::move(image));
+  }
+  co_return Json{{"nanoseconds", daemon->loop().now().time_since_epoch().count()},
+                 {"images", images}};
+}
+
+Task<Result<Json>> handoff(Daemon* daemon, Json request) {
+  CO_ASSIGN(uint64_t inode, field<uint64_t>(request, "inode"));
+  CO_ASSIGN(std::string host, field<std::string>(request, "to"));
+  CO_ASSIGN(bool name_only, field<bool>(request, "name_only"));
+  std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await volume->handoff(FileId::from_inode_number(inode), host,
+                                  name_only ? HandoffMode::name_only : HandoffMode::release));
+  co_return Json::object();
+}
+
+Task<Result<Json>> evict(Daemon* daemon, Json request) {
+  CO_ASSIGN(std::string host, field<std::string>(request, "host"));
+  std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await volume->evict(host));
+  co_return Json::object();
+}
+
+Task<Result<Json>> grow(Daemon* daemon, Json) {
+  std::shared_ptr<Volume> volume = daemon->volume();
+  CO_ASSIGN(uint64_t gained, co_await volume->grow());
+  co_return Json{{"gained_bytes", gained}};
+}
+
+}  // namespace
+
+void add_volume_commands(Daemon& daemon) {
+  daemon.add_command("state", std::bind_front(state, &daemon));
+  daemon.add_command("activity", std::bind_front(activity, &daemon));
+  daemon.add_command("handoff", std::bind_front(handoff, &daemon));
+  daemon.add_command("evict", std::bind_front(evict, &daemon));
+  daemon.add_command("grow", std::bind_front(grow, &daemon));
+}
+
+}  // namespace atsfs

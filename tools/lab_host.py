@@ -1,0 +1,167 @@
+"""One `atsfs mount` process, and the ways to hurt it."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+def program(name, bin_directory=None):
+    return str(Path(bin_directory or os.environ.get("ATSFS_BIN") or ROOT / "build/bin") / name)
+
+
+def wait_until(condition, what, seconds=60):
+    """Returns the first true value of `condition()`."""
+    deadline = time.monotonic() + seconds
+    pause = 0.002
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {seconds} s for {what}")
+        time.sleep(pause)
+        pause = min(pause * 2, 0.05)
+    return value
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def device_number(mountpoint):
+    """Like "0:53", or None if nothing is mounted there. It never touches the mount."""
+    escaped = str(mountpoint).replace(" ", "\\040")
+    rows = (line.split() for line in Path("/proc/self/mountinfo").read_text().splitlines())
+    return next((row[2] for row in reversed(list(rows)) if row[4] == escaped), None)
+
+
+class Host:
+    """Keeps its mountpoint, log and run directory in `directory`, as a machine of its own would."""
+
+    def __init__(self, name, url, directory, options=(), bin_directory=None):
+        self.name, self.url, self.options = name, url, [str(option) for option in options]
+        self.directory = Path(directory).resolve()
+        self.mount = self.directory / "mnt"
+        self.log = self.directory / "log"
+        self.run_directory = self.directory / "run"
+        self.program = program("atsfs", bin_directory)
+        self.environment = {}
+        self.process = None
+        self.pid = None
+
+    def start(self, wait=True):
+        self.directory.mkdir(parents=True, exist_ok=True)
+        if not device_number(self.mount):
+            self.mount.mkdir(exist_ok=True)
+        command = [self.program, "mount", self.url, self.mount, "--host", self.name]
+        command += ["--run-directory", self.run_directory, *self.options]
+        if "--metrics" not in self.options:
+            command += ["--metrics", "off"]
+        with self.log.open("a") as log:
+            self.process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                env=os.environ | self.environment, start_new_session=True,
+            )
+        self.pid = self.process.pid
+        if wait:
+            self.wait_until_mounted()
+        return self
+
+    def is_running(self):
+        if self.process:
+            return self.process.poll() is None
+        return self.pid is not None and is_running(self.pid)
+
+    def crashed(self):
+        """Whether its latest process died of a signal that no test sends."""
+        code = self.process.poll() if self.process else None
+        return code is not None and code < 0 and -code not in (signal.SIGKILL, signal.SIGTERM)
+
+    def is_mounted(self):
+        """Whether the daemon serves its mountpoint now, and is not fenced."""
+        try:
+            state = self.state()
+        except OSError:
+            return False
+        return state["pid"] == self.pid and state["state"] == "mounted"
+
+    def wait_until_mounted(self, seconds=120):
+        def mounted():
+            if not self.is_running():
+                raise RuntimeError(f"{self.name} did not mount:\n{self.log_tail()}")
+            return self.is_mounted()
+
+        wait_until(mounted, f"{self.name} to mount", seconds)
+
+    def wait_for_rejoin(self, rejoins=1, seconds=60):
+        """Until this process has been fenced and has joined again, `rejoins` times in all."""
+        wait_until(lambda: self.state()["rejoins"] >= rejoins, f"{self.name} to rejoin", seconds)
+
+    def call(self, command, **fields):
+        """One command of the control socket (src/serve/control.h)."""
+        root = "/run/atsfs" if os.geteuid() == 0 else f"/tmp/atsfs-{os.geteuid()}"
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(60)
+            connection.connect(f"{root}/control/{device_number(self.mount)}")
+            connection.sendall(json.dumps({"command": command, **fields}).encode() + b"\n")
+            line = connection.makefile().readline()
+        if not line:
+            raise ConnectionError(f"{self.name} closed its control socket")
+        answer = json.loads(line)
+        if "error" in answer:
+            raise RuntimeError(answer["error"])
+        return answer["result"]
+
+    def state(self):
+        return self.call("state")
+
+    def counters(self):
+        return self.state()["counters"]
+
+    def log_tail(self, lines=40):
+        text = self.log.read_text(errors="replace") if self.log.exists() else ""
+        return "\n".join(text.splitlines()[-lines:])
+
+    def signal(self, number):
+        if self.is_running():
+            os.kill(self.pid, number)
+
+    def pause(self):
+        self.signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.signal(signal.SIGCONT)
+
+    def wait_for_exit(self, seconds=120):
+        """Returns the exit code, or None for a process that another program started."""
+        wait_until(lambda: not self.is_running(), f"{self.name} to exit", seconds)
+        return self.process.returncode if self.process else None
+
+    def kill(self):
+        """As in a crash: the dead mount stays until start() or remove()."""
+        self.signal(signal.SIGKILL)
+        self.wait_for_exit()
+
+    def stop(self):
+        """An orderly unmount. Raises unless the daemon gave everything back."""
+        self.signal(signal.SIGTERM)
+        self.resume()
+        if code := self.wait_for_exit():
+            raise RuntimeError(f"{self.name} exited with {code}:\n{self.log_tail()}")
+
+    def restart(self):
+        """A crash, unless it has already stopped, and a new daemon."""
+        self.kill()
+        return self.start()
+
+    def remove(self):
+        """Leaves neither a process nor a mount."""
+        self.kill()
+        if device_number(self.mount):
+            subprocess.run(["fusermount3", "-uz", self.mount], check=True)
