@@ -1,0 +1,211 @@
+// Transfers, zeroing, lanes and the array's cache.
+#include <numeric>
+
+#include "device/device_test_fixture.h"
+#include "device/lun_traits.h"
+
+namespace atsfs {
+namespace {
+
+using san::Effect;
+using san::Operation;
+
+constexpr Key alpha_key = DeviceRig::key_of(1), beta_key = DeviceRig::key_of(2);
+constexpr san::PowerCut lose_everything{.loss = san::PowerCut::Loss::everything};
+
+TEST(Transfer, AnySizeInAnyPieces) {
+  DeviceRig rig;
+  Device& device = rig.open("alpha");
+  for (size_t piece_bytes : {5 * MiB, 4096UL, 100UL}) {
+    Bytes sent(5 * MiB), received(5 * MiB);
+    std::ranges::generate(sent, [&] { return uint8_t(rig.world.random()); });
+    auto pieces_of = [&](std::span<uint8_t> bytes) {
+      std::vector<iovec> pieces;
+      for (size_t at = 0; at < bytes.size(); at += piece_bytes) {
+        pieces.push_back(as_iovec(bytes.subspan(at, std::min(piece_bytes, bytes.size() - at))));
+      }
+      return pieces;
+    };
+    ASSERT_TRUE(rig.world.run(device.write({7}, pieces_of(sent), Lane::data)));
+    ASSERT_TRUE(rig.world.run(device.read({7}, pieces_of(received), Lane::data)));
+    EXPECT_TRUE(sent == received) << piece_bytes;
+  }
+}
+
+TEST(Transfer, ErrorsOfTheArrayAreNotFinal) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  rig.array.inject({.effect = Effect::no_space, .count = 1});
+  EXPECT_TRUE(failed_with(rig.write(device, 5, 1), Code::no_space));
+  rig.array.inject({.effect = Effect::medium_error, .count = 1});
+  EXPECT_TRUE(failed_with(rig.write(device, 5, 1), Code::io));
+  rig.array.inject({.effect = Effect::busy, .duration = 90s});
+  EXPECT_TRUE(rig.write(device, 5, 1));
+}
+
+TEST(Transfer, LargeSectorsAreRefused) {
+  Bytes capacity(32);
+  capacity[10] = 0x10;
+  auto sectors = parse_capacity(capacity);
+  ASSERT_TRUE(failed_with(sectors, Code::unsupported));
+  EXPECT_THAT(sectors.error().message, testing::HasSubstr("4096-byte sectors"));
+}
+
+TEST(Transfer, GrowthIsSeenAfterARefresh) {
+  DeviceRig rig({.bytes = GiB});
+  Device& device = rig.join("alpha", alpha_key);
+  ASSERT_TRUE(rig.array.grow(2 * GiB));
+  ASSERT_TRUE(rig.world.run(device.refresh_info()));
+  EXPECT_EQ(device.info().sectors, 2 * GiB / sector_bytes);
+}
+
+TEST(Lanes, ControlPassesAFullDataLane) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  rig.array.inject({.effect = Effect::hold_inside, .scope = {.operations = {Operation::write}}});
+  std::vector<Pending<Status>> writes;
+  for (uint64_t i = 0; i < 300; ++i) writes.push_back(rig.start(rig.fill(device, {{100 + i}, 1}, 1)));
+  EXPECT_LT(rig.count("alpha", Operation::write), 100u);
+  EXPECT_EQ(rig.world.run(rig.swap(device, 1, 0, 1), 10ms), true);
+  EXPECT_EQ(rig.world.run(rig.first_byte(device, 1, Lane::metadata), 10ms), 1);
+  rig.release_everything();
+  for (auto& write : writes) EXPECT_TRUE(write->value());
+}
+
+bool zeroes_exactly(san::Options options) {
+  DeviceRig rig(options);
+  Device& device = rig.open("alpha");
+  EXPECT_TRUE(rig.world.run(rig.fill(device, {{0}, 8192}, 9)));
+  std::vector<Extent> extents{{{4096}, 2048}, {{3}, 2050}, {{3000}, 1}};
+  EXPECT_TRUE(rig.world.run(device.zero(extents, Lane::background)));
+  for (uint64_t sector = 0; sector < 8192; ++sector) {
+    auto holds = [&](Extent extent) { return sector - extent.first.value < extent.sectors; };
+    if (rig.on_medium(sector) != (std::ranges::any_of(extents, holds) ? 0 : 9)) return false;
+  }
+  return true;
+}
+
+TEST(Zeroing, OnALunWhoseUnmapKeepsData) { EXPECT_TRUE(zeroes_exactly({.unmap_zeroes = false})); }
+
+TEST(Zeroing, OnALunThatIgnoresUnalignedUnmap) {
+  expect_guarded("unmap_only_whole_granules", [] { return zeroes_exactly({.strict_unmap = true}); });
+}
+
+TEST(Zeroing, ScatteredBlocksShareOneCommand) {
+  DeviceRig rig;
+  Device& device = rig.open("alpha");
+  std::vector<Extent> extents;
+  for (uint64_t block = 0; block < 200; ++block) extents.push_back({{block * 4096}, 2048});
+  ASSERT_TRUE(rig.world.run(device.zero(extents, Lane::background)));
+  EXPECT_EQ(rig.count("alpha", Operation::unmap), 1u);
+  EXPECT_EQ(rig.count("alpha", Operation::write_same), 0u);
+}
+
+TEST(Cache, AFlushNeverVouchesForLostWrites) {
+  expect_guarded("lost_writes_are_resent", [] {
+    DeviceRig rig;
+    Device& device = rig.join("alpha", alpha_key);
+    EXPECT_TRUE(rig.write(device, 6, 6));
+    EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
+    EXPECT_TRUE(rig.world.run(rig.fill(device, {{4}, 2}, 1)));
+    EXPECT_TRUE(rig.write(device, 5, 2));
+    Extent zeroed{{6}, 1};
+    EXPECT_TRUE(rig.world.run(device.zero({&zeroed, 1}, Lane::data)));
+    rig.array.power_cut(lose_everything);
+    EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
+    rig.array.power_cut(lose_everything);
+    return rig.on_medium(4) == 1 && rig.on_medium(5) == 2 && rig.on_medium(6) == 0;
+  });
+}
+
+TEST(Cache, NoReadOvertakesTheResentWrites) {
+  expect_guarded("reads_wait_for_resent_writes", [] {
+    DeviceRig rig;
+    Device& device = rig.join("alpha", alpha_key);
+    EXPECT_TRUE(rig.write(device, 5, 1));
+    rig.array.power_cut(lose_everything);
+    rig.hold_next(Operation::write, Effect::hold_in_fabric, "alpha");
+    auto read = rig.start(rig.first_byte(device, 5, Lane::control));
+    rig.world.run_for(1s);
+    EXPECT_EQ(rig.world.run(rig.swap(device, 1, 0, 1), 10ms), true) << "a heartbeat goes on";
+    rig.release_everything();
+    return read->value() == 1;
+  });
+}
+
+TEST(Cache, AResendNeverUndoesAClaim) {
+  expect_guarded("claim_flushes_plain_write", [] {
+    DeviceRig rig;
+    Device& device = rig.join("alpha", alpha_key);
+    EXPECT_TRUE(rig.write(device, 5, 1));
+    EXPECT_EQ(rig.world.run(rig.swap(device, 5, 1, 2)), true);
+    rig.array.power_cut(lose_everything);
+    EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
+    return rig.on_medium(5) == 2;
+  });
+}
+
+TEST(Cache, FlushedWritesAreNotResentOverAnotherHosts) {
+  DeviceRig rig;
+  Device &alpha = rig.join("alpha", alpha_key), &beta = rig.join("beta", beta_key);
+  ASSERT_TRUE(rig.write(alpha, 5, 1));
+  ASSERT_TRUE(rig.world.run(alpha.flush(Lane::data)));
+  ASSERT_TRUE(rig.write(beta, 5, 2));
+  rig.array.drop_connections({"alpha"});
+  ASSERT_TRUE(rig.world.run(alpha.flush(Lane::data)));
+  EXPECT_EQ(rig.on_medium(5), 2);
+}
+
+TEST(Cache, WritesThatCannotBeResentFence) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  ASSERT_TRUE(rig.write(device, 5, 1));
+  rig.array.power_cut(lose_everything);
+  rig.array.inject({.effect = Effect::no_space});
+  EXPECT_TRUE(failed_with(rig.world.run(device.flush(Lane::data)), Code::fenced));
+}
+
+TEST(Cache, TheCopyIsBounded) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key, 1, {.unflushed_limit_bytes = 4 * MiB});
+  rig.array.inject({.effect = Effect::hold_inside, .scope = {.operations = {Operation::flush}}});
+  for (uint64_t i = 0; i < 4; ++i) ASSERT_TRUE(rig.world.run(rig.fill(device, {{i * 2048}, 2048}, 1)));
+  auto write = rig.start(rig.fill(device, {{0}, 1}, 2));
+  EXPECT_FALSE(*write);
+  rig.release_everything();
+  EXPECT_TRUE(write->value());
+}
+
+TEST(Cache, AProtectedCacheCostsNothing) {
+  DeviceRig rig({.volatile_cache = false});
+  Device& device = rig.join("alpha", alpha_key);
+  ASSERT_TRUE(rig.write(device, 5, 1));
+  rig.array.power_cut();
+  ASSERT_TRUE(rig.world.run(device.flush(Lane::data)));
+  EXPECT_EQ(rig.world.run(rig.first_byte(device, 5)), 1);
+  EXPECT_EQ(rig.count("alpha", Operation::write), 1u);
+  EXPECT_EQ(rig.count("alpha", Operation::flush), 0u);
+}
+
+TEST(Cache, ASuccessorLearnsOfAPowerLoss) {
+  DeviceRig rig;
+  std::vector<bool> doubts;
+  Device& first = rig.join("alpha", alpha_key, 1,
+                           {.on_cache_doubt = [&](bool doubt) { doubts.push_back(doubt); }});
+  ASSERT_TRUE(rig.write(first, 5, 1));
+  rig.array.power_cut({.outage = 5s});
+  rig.world.run_for(2s);
+  EXPECT_THAT(doubts, testing::ElementsAre(true));
+  rig.world.run_for(5s);
+  EXPECT_THAT(doubts, testing::ElementsAre(true, false));
+  first.abandon("a crash");
+
+  Device& second = rig.open("alpha");
+  EXPECT_FALSE(second.info().cache_may_have_been_lost);
+  second.abandon("a crash");
+  rig.array.power_cut();
+  EXPECT_TRUE(rig.open("alpha").info().cache_may_have_been_lost);
+}
+
+}  // namespace
+}  // namespace atsfs
