@@ -176,8 +176,10 @@ TEST(Reservation, AHostThatFindsItGoneStops) {
     san::InProcessPath meddler(rig.world, rig.array, {"meddler"});
     EXPECT_TRUE(rig.world.run(meddler.connect()));
     using Action = scsi::ReservationAction;
-    rig.world.run(execute_patiently(rig.world, meddler, scsi::reservation_out(Action::register_key, 0, 7)));
-    rig.world.run(execute_patiently(rig.world, meddler, scsi::reservation_out(Action::release, 7, 0)));
+    rig.world.run(
+        execute_patiently(rig.world, meddler, scsi::reservation_out(Action::register_key, 0, 7)));
+    rig.world.run(
+        execute_patiently(rig.world, meddler, scsi::reservation_out(Action::release, 7, 0)));
     return failed_with(rig.write(alpha, 5, 1), Code::fenced);
   });
 }
@@ -187,7 +189,8 @@ TEST(Abandon, FailsEveryWaitingCall) {
   Device& device = rig.join("alpha", alpha_key);
   rig.array.inject({.effect = Effect::hold_inside});
   std::vector<Pending<Result<int>>> reads;
-  for (uint64_t sector = 0; sector < 100; ++sector) reads.push_back(rig.start(rig.first_byte(device, sector)));
+  for (uint64_t sector = 0; sector < 100; ++sector)
+    reads.push_back(rig.start(rig.first_byte(device, sector)));
   device.abandon("the slot is in other hands");
   rig.world.run_for(1ms);
   for (auto& read : reads) EXPECT_EQ(read->value().error().message, "the slot is in other hands");

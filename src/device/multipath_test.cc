@@ -120,6 +120,7 @@ TEST(Multipath, APathThatRegistersDuringATakeoverIsNotUsed) {
     rig.cut_off("alpha", 2);
     Device& alpha = rig.join("alpha", alpha_key, 2);
     rig.cut_off("alpha", 1);
+    rig.world.run_for(2s);
     rig.start(rig.fill(alpha, {{5}, 1}, 1));
     rig.hold_next(Operation::reserve_out, Effect::hold_in_fabric, "alpha");
     restore_portal(rig, 2);
@@ -184,9 +185,10 @@ void inject_random_fault(DeviceRig& rig, Device& peer, uint16_t paths) {
 
 TEST(Multipath, NoMixOfPathFaultsCostsAnErrorOrAWrite) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
-    DeviceRig rig({.reservations = seed % 5 ? san::Reservations::by_nexus : san::Reservations::by_name,
-                   .silent_aborts = seed % 2 == 0},
-                  seed);
+    DeviceRig rig(
+        {.reservations = seed % 5 ? san::Reservations::by_nexus : san::Reservations::by_name,
+         .silent_aborts = seed % 2 == 0},
+        seed);
     uint16_t paths = 1 + seed % 3;
     Device &alpha = rig.join("alpha", alpha_key, paths), &beta = rig.join("beta", beta_key);
     std::vector<Pending<Status>> writers;

@@ -64,7 +64,8 @@ TEST(Lanes, ControlPassesAFullDataLane) {
   Device& device = rig.join("alpha", alpha_key);
   rig.array.inject({.effect = Effect::hold_inside, .scope = {.operations = {Operation::write}}});
   std::vector<Pending<Status>> writes;
-  for (uint64_t i = 0; i < 300; ++i) writes.push_back(rig.start(rig.fill(device, {{100 + i}, 1}, 1)));
+  for (uint64_t i = 0; i < 300; ++i)
+    writes.push_back(rig.start(rig.fill(device, {{100 + i}, 1}, 1)));
   EXPECT_LT(rig.count("alpha", Operation::write), 100u);
   EXPECT_EQ(rig.world.run(rig.swap(device, 1, 0, 1), 10ms), true);
   EXPECT_EQ(rig.world.run(rig.first_byte(device, 1, Lane::metadata), 10ms), 1);
@@ -88,7 +89,8 @@ bool zeroes_exactly(san::Options options) {
 TEST(Zeroing, OnALunWhoseUnmapKeepsData) { EXPECT_TRUE(zeroes_exactly({.unmap_zeroes = false})); }
 
 TEST(Zeroing, OnALunThatIgnoresUnalignedUnmap) {
-  expect_guarded("unmap_only_whole_granules", [] { return zeroes_exactly({.strict_unmap = true}); });
+  expect_guarded("unmap_only_whole_granules",
+                 [] { return zeroes_exactly({.strict_unmap = true}); });
 }
 
 TEST(Zeroing, ScatteredBlocksShareOneCommand) {
@@ -169,7 +171,8 @@ TEST(Cache, TheCopyIsBounded) {
   DeviceRig rig;
   Device& device = rig.join("alpha", alpha_key, 1, {.unflushed_limit_bytes = 4 * MiB});
   rig.array.inject({.effect = Effect::hold_inside, .scope = {.operations = {Operation::flush}}});
-  for (uint64_t i = 0; i < 4; ++i) ASSERT_TRUE(rig.world.run(rig.fill(device, {{i * 2048}, 2048}, 1)));
+  for (uint64_t i = 0; i < 4; ++i)
+    ASSERT_TRUE(rig.world.run(rig.fill(device, {{i * 2048}, 2048}, 1)));
   auto write = rig.start(rig.fill(device, {{0}, 1}, 2));
   EXPECT_FALSE(*write);
   rig.release_everything();
