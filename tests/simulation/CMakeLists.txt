@@ -1,0 +1,10 @@
+add_subdirectory(checkers)
+if(NOT TARGET atsfs_volume)
+  return()
+endif()
+add_subdirectory(cluster)
+atsfs_library(atsfs_simulation LINK atsfs_simulated_cluster atsfs_check)
+
+file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.cc)
+add_executable(atsfs-sim main.cc ${scenarios})
+target_link_libraries(atsfs-sim PRIVATE atsfs_simulation CLI11::CLI11 nlohmann_json::nlohmann_json)

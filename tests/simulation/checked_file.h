@@ -1,0 +1,79 @@
+// A Handle that shows the referee every request and every answer.
+#pragma once
+
+#include "tests/simulation/referee.h"
+
+namespace atsfs::sim {
+
+// Requests on one host that may give up a file's lease.
+struct Releases {
+  uint64_t begun = 0, running = 0;
+};
+
+class CheckedFile {
+ public:
+  CheckedFile(Referee& referee, Life& life, std::unique_ptr<Handle> handle, Moment opened,
+              Releases& releases);
+  ~CheckedFile() { end_hold(); }
+
+  FileId id() const { return id_; }
+  Handle& handle() { return *handle_; }
+  const FileHistory& history() const { return history_; }
+  Access access() const { return access_; }
+
+  Task<Status> read(uint64_t offset, uint64_t length);
+  Task<Status> seek_data(uint64_t offset);
+  Task<Status> seek_hole(uint64_t offset);
+  // Reads the size, and the edges of everything that was ever written.
+  Task<Status> verify();
+
+  Task<Status> write(uint64_t offset, uint64_t length);
+  Task<Status> append(uint64_t length);
+  Task<Status> truncate(uint64_t size);
+  Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size);
+  Task<Status> reserve(uint64_t offset, uint64_t length, bool keep_size);
+  Task<Status> sync();
+  Task<Status> publish();
+
+  Task<Status> set_access(Access access);  // one at a time
+  Task<Status> close();
+
+  // The handle came from a create, so it holds the lease.
+  void note_created(Moment began) { note_granted(true, {began, referee_.now()}, *releases_); }
+  // A handoff is about to take the lease from handles that only wrote.
+  void note_handoff();
+
+ private:
+  Task<Status> apply(Edit& edit, Task<Status> request);
+  Task<Status> append_into(Edit& edit, Buffers from);
+  Edit& begin(Edit edit);
+  Reader reader(Moment began);
+  // Counts the answer. False if it is a failure, or one that a dead process would not have seen.
+  bool accept(const Error* error, std::string_view what);
+  void check_not_superseded(Interval request) const;
+  void note_granted(bool writable, Interval request, Releases before);
+  void end_hold();
+
+  Referee& referee_;
+  Life& life_;
+  std::unique_ptr<Handle> handle_;
+  FileId id_;
+  FileHistory& history_;
+  Moment opened_;
+  Releases* releases_;
+
+  Access access_ = Access::none;
+  Hold* hold_ = nullptr;
+  Moment first_held_;  // the writer lease
+  Moment sync_failed_;
+};
+
+template <typename T>
+const Error* error_of(const Result<T>& result) {
+  return result ? nullptr : &result.error();
+}
+
+// These say that the request changed nothing. After any other failure it may have.
+bool is_refusal(Code code);
+
+}  // namespace atsfs::sim

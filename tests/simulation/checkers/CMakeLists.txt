@@ -1,0 +1,1 @@
+atsfs_library(atsfs_checkers LINK atsfs_layout atsfs_san_model)

@@ -1,0 +1,92 @@
+// The checkers accept what is allowed, and no more.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/checkers/content_history.h"
+#include "tests/simulation/checkers/lease_history.h"
+#include "tests/simulation/checkers/name_history.h"
+
+namespace atsfs::sim {
+namespace {
+
+#define EXPECT_BREAKS(statement, promise) \
+  EXPECT_EXIT(statement, testing::ExitedWithCode(broken_promise_exit_code), "broken " promise " ")
+
+class Histories : public testing::Test {
+ protected:
+  Interval interval() { return {timeline.now(), timeline.now()}; }
+  Edit& write(uint64_t stamp) {
+    return content.begin({.last = 8,
+                          .size = 8,
+                          .stamp = stamp,
+                          .author = &writer,
+                          .when = interval(),
+                          .succeeded = true});
+  }
+  void read_back(const Edit& edit, bool leased) {
+    Bytes bytes(8);
+    for (size_t at = 0; at < bytes.size(); ++at) bytes[at] = edit.byte_at(at);
+    Moment opened = timeline.now();
+    content.check_read({&reader, interval(), opened, leased, 2s}, 0, 8, bytes);
+  }
+
+  VirtualTime world;
+  Timeline timeline{world};
+  Fate writer{"writer"}, reader{"reader"};
+  ContentHistory content{"file"};
+};
+
+TEST_F(Histories, APowerCutExcusesOnlyWhatWasNotSynced) {
+  Edit &older = write(1), &synced = write(2);
+  content.note_synced(writer, interval());
+  Edit& unsynced = write(3);
+  writer.saw_power_cut = true;
+  writer.deposed = timeline.now();
+  read_back(synced, true);
+  read_back(unsynced, true);
+  EXPECT_BREAKS(read_back(older, true), "P1");
+}
+
+TEST_F(Histories, OnlyAReaderWithNoLeaseMayLagAndOnlyUntilTheClose) {
+  Edit& older = write(1);
+  write(2);
+  read_back(older, false);
+  EXPECT_BREAKS(read_back(older, true), "P4");
+  content.note_published(writer, interval());
+  EXPECT_BREAKS(read_back(older, false), "P10");
+}
+
+TEST_F(Histories, ForeignAndDiscardedBytesAreNeverAllowed) {
+  Edit& discarded = write(1);
+  EXPECT_BREAKS(read_back({.stamp = 99}, false), "P6");
+  content.begin({Edit::Kind::zero, 0, 8, 0, 0, 0, &writer, interval(), true});
+  EXPECT_BREAKS(read_back(discarded, true), "P6");
+}
+
+TEST_F(Histories, AFileDoesNotShrinkByItself) {
+  write(1);
+  EXPECT_BREAKS(content.check_size({&reader, interval(), {}, true}, 4, 4), "P1");
+}
+
+TEST_F(Histories, ALeaseIsFreeOnlyOnceItsHolderIsRecovered) {
+  LeaseHistory leases("file");
+  leases.begin({&writer, true, {timeline.now()}});
+  EXPECT_BREAKS(leases.check_granted(reader, false, interval()), "P4");
+  writer.recovered = timeline.now();
+  leases.check_granted(reader, true, interval());
+}
+
+TEST_F(Histories, ARenameWithAnUnknownOutcomeMovesTheFileOrNot) {
+  NameHistory names;
+  Place from{{}, "from"}, to{{}, "to"};
+  names.begin(from, {.value = 7, .when = interval(), .succeeded = true});
+  EXPECT_BREAKS(names.check_value(from, interval(), absent), "P10");
+  names.begin(from, {.when{timeline.now()}});
+  names.begin(to, {.moved_from = from, .removes = true, .when{timeline.now()}});
+  names.check_value(from, interval(), 7);
+  names.check_value(to, interval(), 7);
+  EXPECT_BREAKS(names.check_value(to, interval(), 8), "P10");
+  EXPECT_EQ(names.files_that_must_exist(), std::set<Value>{7});
+}
+
+}  // namespace
+}  // namespace atsfs::sim

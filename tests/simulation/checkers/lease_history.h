@@ -1,0 +1,32 @@
+// Who held one file's leases, as far as clients can tell (P4).
+//
+// A hold is counted from the return of the request that proved it to the start of the first
+// request that might end it, so the true lease always covers it.
+#pragma once
+
+#include <deque>
+
+#include "tests/simulation/checkers/verdict.h"
+
+namespace atsfs::sim {
+
+struct Hold {
+  const Fate* life = nullptr;
+  bool writable = false;
+  Interval when;
+};
+
+class LeaseHistory {
+ public:
+  explicit LeaseHistory(std::string name) : name_(std::move(name)) {}
+
+  Hold& begin(Hold hold) { return holds_.emplace_back(hold); }
+  // `life` had the lease at some time during `request`.
+  void check_granted(const Fate& life, bool writable, Interval request) const;
+
+ private:
+  std::string name_;
+  std::deque<Hold> holds_;
+};
+
+}  // namespace atsfs::sim

@@ -1,0 +1,67 @@
+// What all checkers share: the order of events, what befell each life of a host, and the verdict.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/virtual_time.h"
+
+namespace atsfs::sim {
+
+// Events at one time still have an order. A default Moment has not come yet.
+struct Moment {
+  uint64_t order = UINT64_MAX;
+  Duration time = 1'000'000h;
+
+  auto operator<=>(const Moment&) const = default;
+  bool has_come() const { return order != UINT64_MAX; }
+};
+
+struct Interval {
+  Moment began, ended;
+};
+
+class Timeline {
+ public:
+  explicit Timeline(VirtualTime& world) : world_(world) {}
+  Moment now() { return {++events_, world_.elapsed()}; }
+
+ private:
+  VirtualTime& world_;
+  uint64_t events_ = 0;
+};
+
+// One life of one host, as seen from outside.
+struct Fate {
+  std::string name;
+  Moment ended;         // it crashed or began to unmount
+  Moment deposed;       // a peer moved its slot out of LIVE
+  Moment shut_out;      // its slot says that its commands have drained
+  Moment recovered;     // its slot says that its claims are free
+  Duration impaired{};  // how long faults aimed at this host alone have held it up
+  Duration impaired_until{};
+  bool has_slot = false;    // live, or being fenced
+  bool is_leaving = false;  // it has begun to unmount
+  bool saw_power_cut = false;
+};
+
+// Names the present run in the report of a broken promise, a broken invariant or a crash.
+void set_run_label(std::string label);
+const std::string& run_label();
+
+// Ends the process: a run that has broken a promise cannot be trusted to wind down.
+[[noreturn]] void report_broken(std::string_view promise, std::string_view evidence);
+
+template <typename... Arguments>
+void require(bool holds, std::string_view promise, fmt::format_string<Arguments...> evidence,
+             Arguments&&... arguments) {
+  if (!holds) report_broken(promise, fmt::format(evidence, std::forward<Arguments>(arguments)...));
+}
+
+inline constexpr int broken_promise_exit_code = 3;
+
+}  // namespace atsfs::sim

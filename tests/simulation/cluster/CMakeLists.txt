@@ -1,0 +1,1 @@
+atsfs_library(atsfs_simulated_cluster LINK atsfs_checkers atsfs_volume atsfs_san_in_process)

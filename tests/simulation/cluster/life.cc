@@ -1,0 +1,85 @@
+#include "tests/simulation/cluster/life.h"
+
+#include "tests/simulation/checkers/trace.h"
+
+namespace atsfs::sim {
+namespace {
+
+Task<> unmount_into(Volume& volume, Status& status) { status = co_await volume.unmount(); }
+
+}  // namespace
+
+std::unique_ptr<san::InProcessPath> make_path(Runtime& runtime, san::Array& array,
+                                              std::string_view host, uint16_t portal) {
+  san::Nexus nexus{fmt::format("iqn.2027-01.dev.atsfs:{}:sim", host), 1, portal};
+  return std::make_unique<san::InProcessPath>(runtime, array, nexus);
+}
+
+Life::Life(Machine& machine, san::Array& array, Timeline& timeline, std::string name)
+    : fate{.name = std::move(name)},
+      machine_(machine),
+      timeline_(timeline),
+      stopping_(machine.runtime),
+      running_(machine.runtime) {
+  running_.spawn(run(array));
+}
+
+Task<> Life::run(san::Array& array) {
+  co_await runtime().yield();
+  Status mounted = co_await mount(array);
+  if (mounted) {
+    trace("{} has mounted", fate.name);
+    if (has_crashed_) stop("crashed");
+    error_ = co_await volume_->wait_until_fenced();
+    stop("fenced");
+  } else {
+    error_ = mounted.error();
+  }
+  trace("{} ends: {}", fate.name, error_->message);
+  co_await stopping_.wait_until_fewer_than(1);
+  if (device_) co_await device_->close();
+  is_over_ = true;
+}
+
+Task<Status> Life::mount(san::Array& array) {
+  if (has_crashed_) co_return fail(Code::fenced, "crashed");
+  std::vector<std::unique_ptr<Path>> paths;
+  for (uint16_t portal = 1; portal <= machine_.paths; ++portal) {
+    auto path = make_path(runtime(), array, machine_.name, portal);
+    paths_.push_back(path.get());
+    paths.push_back(std::move(path));
+  }
+  auto device = co_await open_paths(runtime(), std::move(paths), machine_.device);
+  if (!device) paths_.clear();
+  CO_ASSIGN(device_, std::move(device));
+  if (has_crashed_) device_->abandon("crashed");
+  CO_ASSIGN(volume_, co_await Volume::mount(runtime(), *device_, machine_.mount));
+  co_return ok();
+}
+
+void Life::stop(std::string reason) {
+  if (volume_ && !std::exchange(is_stopping_, true)) stopping_.spawn(volume_->stop(reason));
+}
+
+void Life::crash() {
+  if (is_over_ || std::exchange(has_crashed_, true)) return;
+  trace("{} crashes", fate.name);
+  fate.ended = std::min(fate.ended, timeline_.now());
+  for (san::InProcessPath* path : paths_) path->crash();
+  if (device_) device_->abandon("crashed");
+  stop("crashed");
+  runtime().resume();
+}
+
+Task<Status> Life::unmount() {
+  if (!volume_ || std::exchange(is_stopping_, true)) co_return fail(Code::fenced, "not mounted");
+  trace("{} unmounts", fate.name);
+  fate.ended = timeline_.now();
+  fate.is_leaving = true;
+  Status status;
+  stopping_.spawn(unmount_into(*volume_, status));
+  co_await stopping_.wait_until_fewer_than(1);
+  co_return status;
+}
+
+}  // namespace atsfs::sim

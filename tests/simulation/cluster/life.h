@@ -1,0 +1,68 @@
+// One run of one host's daemon, from its login to its death: the shipping Device and Volume.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "device/open_paths.h"
+#include "san/in_process/in_process_path.h"
+#include "tests/simulation/checkers/verdict.h"
+#include "volume/volume.h"
+
+namespace atsfs::sim {
+
+// What outlasts a restart.
+struct Machine {
+  explicit Machine(VirtualTime& world) : runtime(world) {}
+
+  VirtualHost runtime;
+  std::string name;  // as the array knows it
+  uint16_t paths = 1;
+  DeviceOptions device;
+  MountOptions mount;
+  int evictions_running = 0;  // each may hit a life that has yet to begin
+};
+
+class Life {
+ public:
+  Life(Machine& machine, san::Array& array, Timeline& timeline, std::string name);
+
+  // The process is killed. Nothing more is sent, but what was sent may still land. Requests that
+  // were running do return, and whatever they return must be ignored.
+  void crash();
+  Task<Status> unmount();
+
+  bool is_mounting() const { return !volume_ && !is_over_; }
+  bool is_serving() const { return volume_ && !volume_->is_fenced() && !fate.ended.has_come(); }
+  bool has_crashed() const { return has_crashed_; }
+  // Its Device is closed. Requests may still be returning.
+  bool is_over() const { return is_over_; }
+  bool has_mounted() const { return volume_ != nullptr; }
+  // Why the mount failed, or the Volume was fenced.
+  const std::optional<Error>& error() const { return error_; }
+
+  Volume& volume() { return *volume_; }
+  Machine& machine() { return machine_; }
+  VirtualHost& runtime() { return machine_.runtime; }
+
+  Fate fate;
+
+ private:
+  Task<> run(san::Array& array);
+  Task<Status> mount(san::Array& array);
+  void stop(std::string reason);
+
+  Machine& machine_;
+  Timeline& timeline_;
+  std::vector<san::InProcessPath*> paths_;
+  std::unique_ptr<Device> device_;
+  std::unique_ptr<Volume> volume_;
+  std::optional<Error> error_;
+  bool has_crashed_ = false, is_stopping_ = false, is_over_ = false;
+  TaskGroup stopping_, running_;
+};
+
+std::unique_ptr<san::InProcessPath> make_path(Runtime& runtime, san::Array& array,
+                                              std::string_view host, uint16_t portal);
+
+}  // namespace atsfs::sim

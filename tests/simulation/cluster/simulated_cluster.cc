@@ -1,0 +1,130 @@
+#include "tests/simulation/cluster/simulated_cluster.h"
+
+#include <algorithm>
+
+#include "layout/superblock.h"
+
+namespace atsfs::sim {
+namespace {
+
+void require_setup(const Status& status, std::string_view step) {
+  if (!status) report_broken("progress", fmt::format("{}: {}", step, status.error().message));
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(ClusterOptions options)
+    : options_(std::move(options)),
+      world_(options_.seed),
+      array_(world_, options_.array),
+      latest_(options_.hosts) {
+  for (size_t host = 0; host < options_.hosts; ++host) {
+    Machine& machine = machines_.emplace_back(world_);
+    machine.name = fmt::format("h{}", host);
+    machine.paths = options_.paths;
+    machine.device = options_.device;
+    machine.mount = options_.mount;
+    machine.mount.host_name = machine.name;
+    machine.mount.machine_id = host + 1;
+  }
+  array_.audit([this](const san::AuditEvent& event) { observe(event); });
+  array_.intercept([this](const san::CommandView& command) {
+    Life* sender = sender_of(command.session, command.nexus);
+    return sender && intercept ? intercept(*sender, command) : san::Treatment{};
+  });
+  format();
+  if (options_.mount_all) require_setup(mount_all(), "mount");
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  intercept = nullptr;
+  audit = nullptr;
+  for (Life& life : lives_) life.crash();
+  bool all_over = world_.run_until([&] { return std::ranges::all_of(lives_, &Life::is_over); }, 1h);
+  require(all_over, "progress", "a host that was stopped never ended");
+  for (auto& device : tools_) run(device->close());
+  run_for(1ms);
+}
+
+void SimulatedCluster::format() {
+  Device& device = open_device("format");
+  require_setup(run(format_volume(world_, device, options_.format)), "format");
+  close_device(device);
+  SectorBytes bytes;
+  array_.peek(superblock_address, bytes);
+  geometry_ = decode_superblock(bytes, superblock_address).value().geometry;
+}
+
+Device& SimulatedCluster::open_device(std::string_view name) {
+  std::vector<std::unique_ptr<Path>> paths;
+  paths.push_back(make_path(world_, array_, name, 1));
+  auto device = run(open_paths(world_, std::move(paths)));
+  if (!device) require_setup(fail(device.error()), name);
+  return *tools_.emplace_back(*std::move(device));
+}
+
+void SimulatedCluster::close_device(Device& device) {
+  run(device.close());
+  std::erase_if(tools_, [&](const auto& tool) { return tool.get() == &device; });
+}
+
+Life& SimulatedCluster::start(size_t host) {
+  if (has_started(host)) crash(host);
+  Machine& machine = machines_[host];
+  auto name = fmt::format("{}/{}", machine.name, lives_.size());
+  trace("{} starts", name);
+  Fate previous = has_started(host) ? life(host).fate : Fate{};
+  latest_[host] = &lives_.emplace_back(machine, array_, timeline_, name);
+  // A fault that is aimed at the machine does not end with the process.
+  life(host).fate.impaired_until = previous.impaired_until;
+  life(host).fate.impaired = std::max(previous.impaired_until - world_.elapsed(), Duration(0));
+  return life(host);
+}
+
+Status SimulatedCluster::wait_for_mount(Life& life) {
+  bool ended = world_.run_until([&] { return !life.is_mounting(); }, 1h);
+  require(ended, "progress", "the mount of {} never ended", life.fate.name);
+  return life.error() ? fail(*life.error()) : ok();
+}
+
+Status SimulatedCluster::mount(size_t host) { return wait_for_mount(start(host)); }
+
+Status SimulatedCluster::mount_all() {
+  for (size_t host = 0; host < hosts(); ++host) start(host);
+  for (size_t host = 0; host < hosts(); ++host) TRY(wait_for_mount(life(host)));
+  return ok();
+}
+
+Status SimulatedCluster::unmount(size_t host) {
+  Status status = run(life(host).unmount());
+  world_.run_until([&] { return life(host).is_over(); }, 1h);
+  return status;
+}
+
+void SimulatedCluster::power_cut(san::PowerCut cut) {
+  trace("the array loses power");
+  bool loses_writes = options_.array.volatile_cache && cut.loss != san::PowerCut::Loss::nothing;
+  for (Life& life : lives_)
+    life.fate.saw_power_cut |= loses_writes && !life.fate.recovered.has_come();
+  array_.power_cut(cut);
+}
+
+// A session is first heard of while the life that opened it is its machine's latest.
+Life* SimulatedCluster::sender_of(san::SessionId session, const san::Nexus& nexus) {
+  auto [entry, is_new] = senders_.try_emplace(session.value);
+  for (size_t host = 0; is_new && host < hosts(); ++host) {
+    if (machines_[host].name == nexus.host()) entry->second = latest_[host];
+  }
+  return entry->second;
+}
+
+void SimulatedCluster::observe(const san::AuditEvent& event) {
+  Life* sender = event.nexus ? sender_of(event.session, *event.nexus) : nullptr;
+  fingerprint_ = (fingerprint_ ^ world_.elapsed().count()) * 0x100'0000'01B3 + event.session.value;
+  trace_event(event, geometry_, sender ? std::string_view(sender->fate.name) : "-");
+  if (!sender) return;
+  if (event.changed_medium) fence_watcher_.observe(*event.command, sender->fate);
+  if (audit) audit(*sender, event);
+}
+
+}  // namespace atsfs::sim

@@ -1,0 +1,44 @@
+// Every fault, together with the excuse that it gives. Nothing else injects one.
+#pragma once
+
+#include "tests/simulation/referee.h"
+
+namespace atsfs::sim {
+
+class Faults {
+ public:
+  explicit Faults(Referee& referee);
+  ~Faults() { cluster_.audit = nullptr; }
+
+  void crash(Life& life);
+  void pause(Life& life, Duration duration);
+  // A fault that delays one host's commands for `duration`, or for a moment if it has a count.
+  void hinder(Life& life, san::Fault fault);
+  void stall(Life& life, san::Effect place, Duration duration);
+  void stall_all(san::Effect place, Duration duration);
+  // Keeps a command where it is, for `duration`. For use inside a Tripwire's action.
+  san::Treatment hold(Life& life, san::CommandId command, san::Effect place, Duration duration);
+  void drop_connections(Life& life, std::optional<uint16_t> portal);
+  void fail_commands(san::Fault fault);
+  // With cut.garbage, the garbage goes into metadata that had not been flushed.
+  void power_cut(san::PowerCut cut);
+
+  void set_clock_rate(Life& life, double rate);
+  void jump_clock(Life& life, Duration forward, Duration wall_shift);
+
+  void heal();  // ends every fault
+  // Runs `action` after `delay`, unless heal() comes first.
+  void later(Duration delay, std::function<void()> action);
+
+  san::SectorRange metadata_area() const;
+
+ private:
+  void observe(const san::AuditEvent& event);
+
+  Referee& referee_;
+  SimulatedCluster& cluster_;
+  std::vector<TimerId> timers_;
+  std::vector<Sector> unflushed_metadata_;
+};
+
+}  // namespace atsfs::sim

@@ -1,0 +1,87 @@
+#include "tests/simulation/referee.h"
+
+#include <algorithm>
+
+namespace atsfs::sim {
+namespace {
+
+constexpr Duration promised_reader_lag = 2s;
+constexpr Duration for_ever = 10'000h;
+
+}  // namespace
+
+FileHistory& Referee::file(FileId id) {
+  auto name = fmt::format("file {}.{}", id.index, id.generation);
+  return files_.try_emplace(id, name).first->second;
+}
+
+void Referee::note_impaired(Life& life, Duration duration) {
+  note_disturbance();
+  life.fate.impaired += duration;
+  life.fate.impaired_until = std::max(life.fate.impaired_until, now().time + duration);
+}
+
+void Referee::note_doomed(Life& life) {
+  note_disturbance();
+  life.fate.impaired += for_ever;
+}
+
+void Referee::note_all_stalled(Duration duration) {
+  note_disturbance();
+  all_stalled_until_ = std::max(all_stalled_until_, now().time + duration);
+}
+
+void Referee::note_failing_commands() {
+  note_disturbance();
+  commands_may_fail_ = true;
+}
+
+void Referee::check_outcome(Life& life, const Error* error) {
+  ++requests_;
+  if (!error || life.fate.ended.has_come()) return;
+  const std::string& name = life.fate.name;
+  switch (error->code) {
+    case Code::fenced:
+      return check_survival(life);
+    case Code::no_space:
+      return require(!is_roomy_ || commands_may_fail_, "P7",
+                     "{} was told that a volume with room is full: {}", name, error->message);
+    case Code::not_ready:
+      return require(!is_roomy_ || is_disturbed_, "P7",
+                     "{} was told to try again, with room and no fault: {}", name, error->message);
+    case Code::io:
+    case Code::damaged:
+      return require(commands_may_fail_, "P8", "{} got an error that the array did not cause: {}",
+                     name, error->message);
+    default:
+      return;
+  }
+}
+
+void Referee::check_prompt(Life& life, Interval request) {
+  if (!is_roomy_ || commands_may_fail_ || life.fate.deposed.has_come()) return;
+  Duration last_fault = std::max(life.fate.impaired_until, all_stalled_until_);
+  if (last_fault > 0s && request.began.time < last_fault + window()) return;
+  // Waiting for a dead peer takes a whole window.
+  Duration took = request.ended.time - request.began.time;
+  require(took < window() * 2 / 3, "P9", "{} was well, yet waited {} for its own image",
+          life.fate.name, format_duration(took));
+}
+
+void Referee::check_survival(Life& life) {
+  const Fate& fate = life.fate;
+  bool fenced_alive = life.has_mounted() && life.volume().is_fenced() && !fate.ended.has_come();
+  if (fate.deposed > fate.ended || (!fate.deposed.has_come() && !fenced_alive)) return;
+  if (life.machine().evictions_running > 0) return;
+  require(fate.impaired >= window() / 3 || commands_may_fail_, "P8",
+          "{} was fenced, though held up alone for only {}: {}", fate.name,
+          format_duration(fate.impaired), life.error() ? life.error()->message : "by a peer");
+}
+
+Reader Referee::reader(Life& life, Interval when, Moment opened, bool leased) const {
+  auto lag = std::chrono::duration_cast<Duration>(promised_reader_lag *
+                                                  (is_disturbed_ ? max_clock_rate : 1.0));
+  return {&life.fate, when, opened, leased, lag, !is_disturbed_};
+}
+
+}  // namespace atsfs::sim

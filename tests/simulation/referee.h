@@ -1,0 +1,70 @@
+// The checkers of one run, and what they need to know about the faults in it.
+//
+// Content, leases and names have a history each (checkers/). The promises about service are here:
+// a failure or a delay needs an excuse, and only a fault that was really injected gives one.
+#pragma once
+
+#include <map>
+
+#include "tests/simulation/checkers/content_history.h"
+#include "tests/simulation/checkers/lease_history.h"
+#include "tests/simulation/checkers/name_history.h"
+#include "tests/simulation/cluster/simulated_cluster.h"
+
+namespace atsfs::sim {
+
+struct FileHistory {
+  explicit FileHistory(const std::string& name) : content(name), leases(name) {}
+
+  ContentHistory content;
+  LeaseHistory leases;
+};
+
+// Clocks run at between 1 / max_clock_rate and max_clock_rate of the true one.
+inline constexpr double max_clock_rate = 1.25;
+
+class Referee {
+ public:
+  explicit Referee(SimulatedCluster& cluster) : cluster_(cluster) {}
+
+  SimulatedCluster& cluster() { return cluster_; }
+  Moment now() { return cluster_.timeline().now(); }
+  FileHistory& file(FileId id);
+  NameHistory& names() { return names_; }
+  uint64_t new_stamp() { return ++stamps_; }
+  uint64_t requests() const { return requests_; }
+
+  // --- Excuses.
+
+  void note_impaired(Life& life, Duration duration);  // a fault aimed at this host alone
+  void note_doomed(Life& life);                       // it may be fenced, however well it is
+  void note_all_stalled(Duration duration);           // excuses delays, and nothing else (P8)
+  void note_disturbance() { is_disturbed_ = true; }   // some writer may be late to publish
+  void note_failing_commands();                       // the array fails commands from now on
+  void note_scarcity() { is_roomy_ = false; }         // the volume may fill up
+
+  // --- Verdicts.
+
+  // Every request passes here as it returns.
+  void check_outcome(Life& life, const Error* error);
+  // P9, for I/O to an image whose lease the host held throughout.
+  void check_prompt(Life& life, Interval request);
+  // P8: nobody is deposed, and nobody fences itself, without a cause.
+  void check_survival(Life& life);
+
+  Reader reader(Life& life, Interval when, Moment opened, bool leased) const;
+  bool commands_may_fail() const { return commands_may_fail_; }
+
+ private:
+  Duration window() const { return cluster_.options().format.stale_window; }
+
+  SimulatedCluster& cluster_;
+  std::map<FileId, FileHistory> files_;
+  NameHistory names_;
+  uint64_t stamps_ = 0, requests_ = 0;
+
+  Duration all_stalled_until_ = -1h;
+  bool is_disturbed_ = false, commands_may_fail_ = false, is_roomy_ = true;
+};
+
+}  // namespace atsfs::sim

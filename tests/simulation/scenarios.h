@@ -1,0 +1,19 @@
+// Directed stories: the customer's three failures, the traps of the design, and timed fencing.
+// The seed varies only their timing. Each returns only if every promise was kept.
+#pragma once
+
+#include <map>
+#include <string>
+
+namespace atsfs::sim {
+
+using Scenario = void (*)(uint64_t seed);
+
+std::map<std::string, Scenario>& scenarios();
+
+}  // namespace atsfs::sim
+
+#define SCENARIO(name)                                                                    \
+  void name(uint64_t seed);                                                               \
+  [[maybe_unused]] const bool name##_is_listed = scenarios().emplace(#name, name).second; \
+  void name(uint64_t seed)

@@ -1,0 +1,68 @@
+// Fencing by waiting, on an array with no reservations, against fencing by the device.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+constexpr Duration declared_delay = 30s;
+
+ClusterOptions fenced_by(uint64_t seed, Duration max_io_delay) {
+  ClusterOptions options = small_cluster(seed, 3);
+  options.format.stale_window = 15s;
+  options.format.timed_fencing = max_io_delay > 0s;
+  options.format.max_io_delay = max_io_delay;
+  if (max_io_delay > 0s) options.array.reservations = san::Reservations::none;
+  return options;
+}
+
+// Host 0 loses its heartbeat but goes on writing for as long as it dares, and every one of those
+// writes is delayed by `delay`.
+void write_late(uint64_t seed, Duration delay) {
+  Stage stage(fenced_by(seed, declared_delay));
+  Life& victim = stage.life(0);
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.cluster.run_for(Duration(stage.cluster.world().random() % Duration(2s).count()));
+
+  Sector data = first_sector(stage.cluster.geometry().first_data_block);
+  stage.faults.hinder(
+      victim, {san::Effect::hold_in_fabric, {.sectors = stage.faults.metadata_area()}, 10min});
+  stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    bool is_data = &life == &victim && command.operation == san::Operation::write &&
+                   command.ranges.front().first >= data.value;
+    if (!is_data) return san::Treatment{};
+    return stage.faults.hold(life, command.id, san::Effect::hold_inside, delay);
+  };
+  for (uint64_t sector = 0; sector < 400 && !victim.fate.recovered.has_come(); ++sector) {
+    stage.begin(image.write(sector % 4 * sector_bytes, sector_bytes));
+    stage.cluster.run_for(500ms);
+  }
+  stage.wait_for_recovery(victim);
+  stage.populate(stage.open(1, "image"), 0, 1);
+  stage.cluster.run_for(delay);
+  stage.finish();
+}
+
+SCENARIO(timed_fencing_holds_within_its_delay) { write_late(seed, declared_delay - 10ms); }
+// This one breaks P3, and must.
+SCENARIO(timed_fencing_fails_beyond_its_delay) { write_late(seed, 3 * declared_delay); }
+
+// From a host's death until a peer has written to its image.
+SCENARIO(failover_times) {
+  for (Duration max_io_delay : {0s, 5s, 30s, 90s}) {
+    Stage stage(fenced_by(seed, max_io_delay));
+    stage.populate(stage.create(0, "image"), 0, 1);
+    stage.cluster.run_for(Duration(stage.cluster.world().random() % Duration(2s).count()));
+    Duration died = stage.cluster.world().elapsed();
+    stage.faults.crash(stage.life(0));
+    stage.wait_for_recovery(stage.life(0));
+    stage.populate(stage.open(1, "image"), 0, 1);
+    fmt::print("{{\"max_io_delay_s\":{},\"failover_ms\":{}}}\n", max_io_delay / 1s,
+               (stage.cluster.world().elapsed() - died) / 1ms);
+    stage.finish({});
+  }
+}
+
+}  // namespace
+}  // namespace atsfs::sim

@@ -1,0 +1,97 @@
+#include "tests/simulation/seeded_run.h"
+
+#include <algorithm>
+
+#include "tests/simulation/nemesis.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+san::Options draw_array(Dice& dice) {
+  san::Options array;
+  array.volatile_cache = !dice.one_in(4);
+  Duration most = dice.spread(100us, 5ms);
+  array.fabric_delay = {1us, dice.spread(10us, most)};
+  array.service_delay = {10us, most};
+  array.reply_delay = {1us, dice.spread(10us, most)};
+  array.reservations = dice.pick({san::Reservations::by_nexus, san::Reservations::by_name});
+  array.unmap_zeroes = !dice.one_in(4);
+  array.strict_unmap = dice.one_in(2);
+  array.zeroing_per_mib = dice.one_in(4) ? dice.spread(1us, 500us) : 0s;
+  array.silent_aborts = dice.one_in(3);
+  array.login_attention = !dice.one_in(5);
+  return array;
+}
+
+size_t draw_hosts(Dice& dice) {
+  if (dice.one_in(100)) return dice.one_in(3) ? 48 : dice.between(13, 48);
+  return dice.one_in(12) ? dice.between(5, 12) : dice.between(2, 4);
+}
+
+ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
+  ClusterOptions options{.seed = seed, .hosts = draw_hosts(dice), .mount_all = false};
+  options.paths = dice.pick({1, 1, 2, 2, 3});
+  options.array = draw_array(dice);
+  options.device.unflushed_limit_bytes = dice.pick({16 * KiB, 64 * MiB, 64 * MiB});
+  options.mount.map_cache_bytes = dice.pick({8 * KiB, 32 * KiB, 128 * MiB});
+  options.mount.pool_blocks = dice.pick({0, 1, 2, 8});
+
+  uint64_t region_blocks = is_tight ? dice.spread(1, 8) : dice.pick({16, 16, 64, 1024});
+  uint64_t regions = is_tight ? dice.spread(2, 24) : 4096 / region_blocks + 8 * options.hosts;
+  FormatOptions& format = options.format;
+  format.stale_window = dice.pick<Duration>({3s, 6s, 15s, 15s});
+  format.region_bytes = region_blocks * block_bytes;
+  format.journal_bytes = dice.pick<uint64_t>({min_journal_capacity, 64, 256}) * 2 * sector_bytes;
+  format.max_hosts = options.hosts + dice.pick({0, 1, 3});
+  format.max_files = is_tight ? dice.pick({16, 64}) : 256 + 8 * options.hosts;
+  fit_array(options, regions);
+  return options;
+}
+
+WorkloadOptions draw_workload(Dice& dice, size_t hosts, Duration duration) {
+  WorkloadOptions options;
+  options.users_per_host = dice.between(1, 3);
+  options.names = dice.one_in(10) ? 60 : dice.spread(1, 2 * hosts + 2);
+  options.hot_blocks = dice.spread(1, 12);
+  options.max_reserve = dice.pick({2, 4, 16});
+  options.sparse = dice.one_in(2);
+  // About the same number of requests however many make them, so that a seed stays cheap.
+  uint64_t bursts = dice.spread(40, 400) + 4 * hosts;
+  options.longest_rest = duration * 5 * hosts * options.users_per_host / bursts;
+  return options;
+}
+
+}  // namespace
+
+RunSummary run_seed(uint64_t seed) {
+  Dice dice(~seed);
+  bool is_tight = dice.one_in(3);
+  SimulatedCluster cluster(draw_cluster(seed, dice, is_tight));
+  Referee referee(cluster);
+  if (is_tight) referee.note_scarcity();
+
+  Duration window = cluster.options().format.stale_window;
+  Duration duration = dice.spread(window, 6 * window);
+  std::optional<Duration> fault_gap;
+  if (!dice.one_in(12)) fault_gap = duration / dice.spread(2, 24);
+  trace("{} hosts, {} paths, {} regions of {}, journals of {}, a window of {}, {} cache",
+        cluster.hosts(), cluster.options().paths, cluster.geometry().regions,
+        cluster.geometry().region_blocks, cluster.geometry().journal_capacity,
+        format_duration(window), cluster.options().array.volatile_cache ? "volatile" : "protected");
+
+  Faults faults(referee);
+  Workload workload(referee, dice, draw_workload(dice, cluster.hosts(), duration));
+  Nemesis nemesis(referee, faults, workload, dice);
+  nemesis.run(duration, fault_gap);
+  faults.heal();
+  workload.wind_down();
+  run_calm_phase(referee, {.fill = is_tight && dice.one_in(2), .delete_everything = dice.one_in(2)},
+                 [&] { return workload.is_idle() && nemesis.is_idle(); });
+
+  auto was_recovered = [](Life& life) { return life.fate.recovered.has_come(); };
+  return {cluster.hosts(), cluster.world().elapsed(), referee.requests(),
+          uint64_t(std::ranges::count_if(cluster.lives(), was_recovered)), cluster.fingerprint()};
+}
+
+}  // namespace atsfs::sim

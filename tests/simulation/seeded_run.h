@@ -1,0 +1,18 @@
+// One whole run from one seed: the array, the volume, the load and the faults all follow from it.
+#pragma once
+
+#include "tests/simulation/cluster/simulated_cluster.h"
+
+namespace atsfs::sim {
+
+struct RunSummary {
+  size_t hosts = 0;
+  Duration simulated{};
+  uint64_t requests = 0, takeovers = 0;
+  uint64_t fingerprint = 0;
+};
+
+// Returns only if every promise was kept.
+RunSummary run_seed(uint64_t seed);
+
+}  // namespace atsfs::sim

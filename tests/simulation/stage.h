@@ -1,0 +1,57 @@
+// A cluster with its referee and its faults, for a story that is told step by step.
+#pragma once
+
+#include <list>
+
+#include "tests/simulation/calm_phase.h"
+#include "tests/simulation/faults.h"
+#include "tests/simulation/tripwire.h"
+
+namespace atsfs::sim {
+
+// 64 blocks in regions of 4, so that space is soon reused, and a stale window of 3 s.
+ClusterOptions small_cluster(uint64_t seed, size_t hosts);
+// Sizes the LUN for exactly so many regions.
+void fit_array(ClusterOptions& options, uint64_t regions);
+
+class Stage {
+ public:
+  explicit Stage(ClusterOptions options);
+
+  Life& life(size_t host) { return cluster.life(host); }
+  Client& client(size_t host);  // of its latest life
+  Duration window() const { return cluster.options().format.stale_window; }
+
+  template <typename T>
+  T must(Task<Result<T>> request, std::string_view promise = "progress") {
+    return sim::must(cluster, std::move(request), promise);
+  }
+  // Lets a request run in the background. The outcome is empty until it has returned.
+  const std::optional<Status>& begin(Task<Status> request);
+  void wait_until(const std::function<bool()>& done, std::string_view what);
+  void wait_for_recovery(Life& life);
+  void mount(size_t host);
+
+  // The stage closes these at the end, unless close() has.
+  CheckedFile& create(size_t host, std::string name);
+  CheckedFile& open(size_t host, std::string name);
+  void close(CheckedFile& file);
+  // Writes a little into each of so many blocks, and syncs.
+  void populate(CheckedFile& file, uint64_t first_block, uint64_t blocks);
+
+  // Ends all faults, and runs the calm phase.
+  void finish(CalmOptions options = {.fill = true});
+
+  SimulatedCluster cluster;
+  Referee referee{cluster};
+  Faults faults{referee};
+  Tripwire tripwire{cluster};
+
+ private:
+  std::list<Client> clients_;
+  std::vector<SharedFile> files_;
+  std::list<std::optional<Status>> outcomes_;
+  TaskGroup requests_{cluster.world()};
+};
+
+}  // namespace atsfs::sim
