@@ -1,0 +1,78 @@
+// One reading of every region and every map: which blocks are marked used, and which are mapped.
+// It judges nothing; space_check.h does.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "check/block_set.h"
+#include "check/catalog.h"
+#include "check/check.h"
+#include "check/maps.h"
+
+namespace atsfs::check {
+
+struct Claimant {
+  FileIndex file;
+  std::optional<LogicalBlock> logical;  // none for a map block
+
+  auto operator<=>(const Claimant&) const = default;
+};
+
+struct FileCensus {
+  struct BadPage {
+    Sector address;
+    Mirror mirror;
+    uint64_t version = 0;
+    LogicalBlock first;  // 0 for the root
+    Block map_block;
+  };
+
+  uint64_t root_version = 0;
+  uint64_t size = 0;
+  EntryCounts recorded, counted;
+  uint32_t map_blocks = 0;
+  bool journal_is_ahead = false;
+  std::vector<BadPage> bad_pages;  // at most a few of each kind
+  std::optional<Block> block_past_the_end;
+
+  bool has(Mirror mirror) const;
+};
+
+struct RegionCensus {
+  Incarnation owner;
+  uint64_t version = 0;  // 0 if the record is damaged
+};
+
+class Census {
+ public:
+  // It notes who maps each of the `watched` blocks, up to a bound.
+  Census(const Reader& reader, const Journals& journals, const BlockSet& watched)
+      : used(reader.geometry()),
+        mapped(reader.geometry()),
+        mapped_twice(reader.geometry()),
+        reader_(reader),
+        journals_(journals),
+        watched_(watched) {}
+
+  Task<Status> read_regions();
+  Task<Status> read_maps(const Catalog& catalog, const Progress& progress);
+
+  BlockSet used, mapped, mapped_twice;
+  std::vector<RegionCensus> regions;
+  std::map<RegionIndex, Error> damaged_regions;
+  std::map<FileIndex, FileCensus> files;
+  std::multimap<Block, Claimant> claimants;
+
+ private:
+  Task<Status> read_map(FileId file, Records records, FileCensus& result);
+  void count(FileIndex file, std::span<const MapEntry> entries, LogicalBlock first,
+             FileCensus& result);
+  void count(Block block, Claimant claimant, FileCensus& result);
+
+  const Reader& reader_;
+  const Journals& journals_;
+  const BlockSet& watched_;
+};
+
+}  // namespace atsfs::check

@@ -1,0 +1,79 @@
+#include "check/files_check.h"
+
+#include <algorithm>
+
+namespace atsfs::check {
+namespace {
+
+void judge_page(const FileCensus::BadPage& page, const std::string& path, Findings& findings) {
+  const std::string what = page.map_block == Block{}
+                               ? fmt::format("the root page of {}", path)
+                               : fmt::format("the map page of {} from MiB {}", path, page.first);
+  const uint64_t sector = page.address.value;
+  if (page.mirror == Mirror::lost) {
+    findings.add({Problem::damaged_map, sector}, "{} is damaged in both copies (sector {})", what,
+                 sector);
+  } else if (page.mirror == Mirror::disagrees) {
+    findings.add({Problem::mirrors_disagree, sector, page.version},
+                 "the two copies of {} differ (sector {})", what, sector);
+  } else {
+    findings.add({Problem::degraded_mirror, sector, page.version},
+                 "{} has only one intact copy; the one at sector {} is rewritten at its next change",
+                 what, sector);
+  }
+}
+
+void judge_counters(FileIndex index, const FileCensus& file, const std::string& path,
+                    Findings& findings) {
+  const auto& [recorded, counted] = std::tie(file.recorded, file.counted);
+  const Suspicion suspicion{Problem::wrong_counter, index.value,
+                            file.root_version << 32 ^ counted.live ^ counted.discarded << 16};
+  if (recorded.live != counted.live || recorded.discarded != counted.discarded) {
+    findings.add(suspicion, "{} counts {} live and {} discarded blocks, but maps {} and {}", path,
+                 recorded.live, recorded.discarded, counted.live, counted.discarded);
+  } else if (counted.live_end > recorded.live_end) {
+    findings.add(suspicion, "{} maps a block at MiB {}, past the end that its root page records",
+                 path, counted.live_end.value - 1);
+  }
+}
+
+bool someone_will_tidy(const Journals& journals) {
+  return journals.has_gaps() ||
+         std::ranges::any_of(journals.registry().slots, [](const Found<SlotRecord>& slot) {
+           return !slot || !slot->record.is_reusable() || slot->record.sweep_due;
+         });
+}
+
+}  // namespace
+
+void judge_files(const Catalog& catalog, const Census& census, const Journals& journals,
+                 const BlockSet& unjudged, SpaceLook& look) {
+  const bool will_tidy = someone_will_tidy(journals);
+  for (const auto& [index, file] : census.files) {
+    const CatalogEntry& entry = catalog.at(index);
+    const bool is_orphan = !entry.is_linked() && !entry.is_damaged();
+    look.blocks.being_freed += file.counted.discarded;
+    (is_orphan ? look.blocks.being_freed : look.blocks.in_files) += file.counted.live;
+    (is_orphan ? look.blocks.being_freed : look.blocks.in_maps) += file.map_blocks;
+
+    const std::string path = catalog.path_of(index);
+    for (const FileCensus::BadPage& page : file.bad_pages) {
+      if (!unjudged.contains(page.map_block)) judge_page(page, path, look.findings);
+    }
+    if (file.block_past_the_end) {
+      look.findings.add({Problem::out_of_range, index.value, file.block_past_the_end->value},
+                        "{} maps block {}, which is past the end of the volume", path,
+                        *file.block_past_the_end);
+    }
+    if (!journals.has_changed(index) && !file.has(Mirror::lost)) {
+      judge_counters(index, file, path, look.findings);
+    }
+    if (!will_tidy && (is_orphan || file.counted.discarded > 0)) {
+      look.findings.add({Problem::stranded, index.value, entry.evidence()},
+                        "{} {}, and no host has been left word to free it", path,
+                        is_orphan ? "has no name" : "holds discarded space");
+    }
+  }
+}
+
+}  // namespace atsfs::check

@@ -1,0 +1,69 @@
+// Reads metadata in bulk. A sector that the array cannot read comes back as bytes that no record
+// matches, so that it costs one record and not the whole reading.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "base/runtime.h"
+#include "device/device.h"
+#include "layout/superblock.h"
+
+namespace atsfs::check {
+
+// A record as it was found: decoded, or the reason why not.
+template <typename R>
+using Found = Result<Stamped<R>>;
+
+Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> into);
+
+// Runs work(0) to work(count - 1), several at a time, and stops at the first failure.
+using IndexedWork = std::function<Task<Status>(uint64_t index)>;
+Task<Status> for_each_index(Runtime& runtime, uint64_t count, IndexedWork work);
+
+class Reader {
+ public:
+  // Goes by the superblock, or by its copy if that is the only one intact.
+  static Task<Result<Reader>> open(Runtime& runtime, Device& device);
+
+  Runtime& runtime() const { return *runtime_; }
+  Device& device() const { return *device_; }
+  const Geometry& geometry() const { return volume_.geometry; }
+  const Superblock& superblock() const { return volume_.superblock; }
+
+  // What is wrong with the superblock or its copy, if anything.
+  struct Flaw {
+    Sector address;
+    std::string message;
+  };
+  const std::vector<Flaw>& flaws() const { return flaws_; }
+
+  // Visits each sector once, in no fixed order.
+  using SectorVisitor = std::function<void(Sector address, std::span<const uint8_t> bytes)>;
+  Task<Status> scan(Extent extent, SectorVisitor visit) const;
+
+  template <typename R>
+  Task<Result<std::vector<Found<R>>>> table(Extent extent) const {
+    std::vector<Found<R>> records(extent.sectors);
+    SectorVisitor keep = [&](Sector address, std::span<const uint8_t> bytes) {
+      records[address - extent.first] = decode<R>(bytes, geometry(), address);
+    };
+    CO_TRY(co_await scan(extent, keep));
+    co_return records;
+  }
+
+ private:
+  Reader(Runtime& runtime, Device& device) : runtime_(&runtime), device_(&device) {}
+  Task<Status> scan_piece(Extent extent, uint64_t piece, const SectorVisitor& visit) const;
+
+  Runtime* runtime_;
+  Device* device_;
+  VolumeDescription volume_;
+  std::vector<Flaw> flaws_;
+};
+
+// What is wrong with a record, without the advice to run a check.
+std::string flaw_in(const Error& error);
+
+}  // namespace atsfs::check

@@ -1,0 +1,105 @@
+#include "check/records_check.h"
+
+#include "check/names_check.h"
+#include "check/registry.h"
+
+namespace atsfs::check {
+namespace {
+
+template <typename R>
+void note_if_damaged(const Found<R>& found, Sector address, Findings& findings) {
+  if (found) return;
+  constexpr bool is_event = std::is_same_v<R, EventRecord>;
+  findings.add({is_event ? Problem::damaged_event : Problem::damaged_record, address.value}, "{}",
+               flaw_in(found.error()));
+}
+
+template <typename R>
+Task<Status> scan_for_damage(const Reader& reader, Extent table, Findings& findings) {
+  Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
+    note_if_damaged(decode<R>(bytes, reader.geometry(), address), address, findings);
+  };
+  co_return co_await reader.scan(table, visit);
+}
+
+void check_superblock(const Reader& reader, Findings& findings) {
+  for (const Reader::Flaw& flaw : reader.flaws()) {
+    findings.add({Problem::damaged_record, flaw.address.value}, "{}", flaw.message);
+  }
+  if (reader.superblock().under_repair) {
+    findings.add({Problem::unfinished_repair}, "a repair has begun and has not finished");
+  }
+}
+
+// `registry` was read after `catalog`, so it knows every incarnation that a lease can name.
+void check_lease(FileIndex index, const Catalog& catalog, const Registry& registry,
+                 Findings& findings) {
+  const auto& [lease, stamp] = *catalog.at(index).lease;
+  const Suspicion claim{Problem::bad_claim, index.value, stamp.version};
+  if (registry.has_yet_to_exist(lease.writer)) {
+    findings.add(claim, "{} is leased to {}, which never existed", catalog.path_of(index),
+                 registry.name_of(lease.writer));
+  }
+  if (lease.in_use && lease.damaged) {
+    findings.add({Problem::damaged_map, index.value, lease.generation},
+                 "a replay could not complete the map of {}", catalog.path_of(index));
+  }
+  if (!registry.is_active(lease.writer) || lease.background) return;
+  for (Incarnation reader : registry.readers_of(lease)) {
+    if (reader == lease.writer) continue;
+    findings.add(claim, "{} is leased to {} for writing and to {} for reading",
+                 catalog.path_of(index), registry.name_of(lease.writer), registry.name_of(reader));
+  }
+}
+
+void check_file(FileIndex index, const Catalog& catalog, const Geometry& geometry,
+                Findings& findings) {
+  const CatalogEntry& file = catalog.at(index);
+  if (!file.lease) {
+    findings.add({Problem::damaged_record, geometry.lease(index).value}, "{}: {}",
+                 catalog.path_of(index), flaw_in(file.lease.error()));
+  }
+  if (!file.inode) {
+    findings.add({Problem::damaged_record, geometry.inode(index).value}, "{}: {}",
+                 catalog.path_of(index), flaw_in(file.inode.error()));
+  }
+  if (file.lease && file.inode && file.is_damaged()) {
+    findings.add({Problem::damaged_record, geometry.lease(index).value, file.evidence()},
+                 "{}: the lease at sector {} says that the file does not exist",
+                 catalog.path_of(index), geometry.lease(index));
+  }
+}
+
+}  // namespace
+
+Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
+  const Geometry& geometry = reader.geometry();
+  Findings findings;
+  check_superblock(reader, findings);
+  // The order matters: see names_check.h and check_lease.
+  CO_ASSIGN(const Catalog catalog, co_await Catalog::read(reader));
+  CO_ASSIGN(const NameIndex names, co_await NameIndex::read(reader));
+  CO_ASSIGN(const Registry registry, co_await Registry::read(reader));
+
+  for (SlotIndex slot; slot.value < geometry.slot_count(); ++slot) {
+    note_if_damaged(registry.slots[slot.value], geometry.slot(slot), findings);
+  }
+  for (const auto& [address, bucket] : names.buckets) note_if_damaged(bucket, address, findings);
+  const Extent events{geometry.event_table, geometry.slot_count() * events_per_slot};
+  CO_TRY(co_await scan_for_damage<EventRecord>(reader, events, findings));
+  const Extent xattrs{geometry.xattr_table, uint64_t(geometry.files) * xattr_sectors_per_file};
+  CO_TRY(co_await scan_for_damage<XattrRecord>(reader, xattrs, findings));
+
+  report.active_hosts = registry.active().size();
+  report.files = report.directories = report.orphans = 0;
+  for (const auto& [index, file] : catalog.files()) {
+    check_file(index, catalog, geometry, findings);
+    if (!file.is_in_use()) continue;
+    check_lease(index, catalog, registry, findings);
+    ++(!file.is_linked() ? report.orphans : file.is_directory() ? report.directories : report.files);
+  }
+  check_names(geometry, catalog, names, findings);
+  co_return findings;
+}
+
+}  // namespace atsfs::check
