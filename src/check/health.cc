@@ -125,7 +125,7 @@ Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
     warn_of_host(host, reader, anyone_beats, status.warnings);
   }
   warn_of_room(status, reader.geometry(), status.warnings);
-  std::ranges::stable_sort(status.warnings, std::greater(), &Warning::level);
+  std::ranges::sort(status.warnings, std::greater(), &Warning::level);
   co_return status;
 }
 

@@ -56,7 +56,7 @@ void drop_superseded_lives(std::vector<HostView>& hosts) {
     if (is_last || !host.slot.is_reusable()) kept.push_back(std::move(host));
   }
   hosts = std::move(kept);
-  std::ranges::stable_sort(hosts, [](const HostView& first, const HostView& second) {
+  std::ranges::sort(hosts, [](const HostView& first, const HostView& second) {
     return strverscmp(first.slot.name.c_str(), second.slot.name.c_str()) < 0;
   });
 }
@@ -160,7 +160,7 @@ Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
                      files[position]);
   };
   CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
-  std::ranges::stable_sort(files, {}, &FileView::path);
+  std::ranges::sort(files, {}, &FileView::path);
   co_return files;
 }
 
@@ -172,7 +172,7 @@ Task<Result<std::vector<EventRecord>>> survey_events(const Reader& reader) {
   for (const Found<EventRecord>& found : records) {
     if (found && found->record.victim) events.push_back(found->record);
   }
-  std::ranges::stable_sort(events, {}, &EventRecord::time);
+  std::ranges::sort(events, {}, &EventRecord::time);
   co_return events;
 }
 
