@@ -14,9 +14,7 @@ class BlockSet {
  public:
   BlockSet() = default;
   explicit BlockSet(const Geometry& geometry)
-      : first_(geometry.first_data_block),
-        size_(geometry.data_blocks()),
-        words_(size_ / 64 + 2) {}
+      : first_(geometry.first_data_block), size_(geometry.data_blocks()), words_(size_ / 64 + 2) {}
 
   bool covers(Block block) const { return block >= first_ && block - first_ < size_; }
   bool contains(Block block) const { return covers(block) && (word_of(block) & bit_of(block)); }
@@ -38,6 +36,15 @@ class BlockSet {
       words_[start + index] |= bitmap.words[index] << shift;
       if (shift != 0) words_[start + index + 1] |= bitmap.words[index] >> (64 - shift);
     }
+  }
+
+  BlockBitmap bitmap_of(const Geometry& geometry, RegionIndex region) const {
+    BlockBitmap bitmap;
+    const Block first = geometry.first_block(region);
+    for (uint32_t offset = 0; offset < geometry.region_blocks; ++offset) {
+      bitmap.words[offset / 64] |= uint64_t(contains(first + offset)) << offset % 64;
+    }
+    return bitmap;
   }
 
   // `other` may be of the same volume before it grew.

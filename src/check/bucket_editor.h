@@ -1,4 +1,5 @@
-// Puts names into buckets where a lookup will find them, for tools that have a volume to themselves.
+// Puts names into buckets where a lookup will find them, for tools that have a volume to
+// themselves.
 #pragma once
 
 #include <map>

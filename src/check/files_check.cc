@@ -17,9 +17,10 @@ void judge_page(const FileCensus::BadPage& page, const std::string& path, Findin
     findings.add({Problem::mirrors_disagree, sector, page.version},
                  "the two copies of {} differ (sector {})", what, sector);
   } else {
-    findings.add({Problem::degraded_mirror, sector, page.version},
-                 "{} has only one intact copy; the one at sector {} is rewritten at its next change",
-                 what, sector);
+    findings.add(
+        {Problem::degraded_mirror, sector, page.version},
+        "{} has only one intact copy; the one at sector {} is rewritten at its next change", what,
+        sector);
   }
 }
 

@@ -26,11 +26,11 @@ void warn_of_host(const HostView& host, const Reader& reader, bool anyone_beats,
                                name, age),
                    mount_one});
   } else if (host.slot.state == SlotState::fencing) {
-    out.push_back({anyone_beats ? Health::warning : Health::critical, "takeover",
-                   fmt::format("{} is being taken over{}{}", name,
-                               host.recoverer.empty() ? "" : " by ", host.recoverer),
-                   anyone_beats ? "wait; if it takes over a minute, read the recoverer's log"
-                                : mount_one});
+    out.push_back(
+        {anyone_beats ? Health::warning : Health::critical, "takeover",
+         fmt::format("{} is being taken over{}{}", name, host.recoverer.empty() ? "" : " by ",
+                     host.recoverer),
+         anyone_beats ? "wait; if it takes over a minute, read the recoverer's log" : mount_one});
   } else if (host.slot.state == SlotState::recovered &&
              host.slot.beat_at > reader.runtime().wall_time() - missed_for) {
     out.push_back({Health::warning, "host_down",

@@ -112,7 +112,8 @@ Task<Result<Places>> places_of_file(const Reader& reader, const std::vector<std:
   if (kind == "xattrs") {
     co_return run_of(XattrRecord::magic, geometry.xattrs(file), xattr_sectors_per_file);
   }
-  CO_ASSIGN(const uint64_t offset, parse_number(kind == "leaf" ? words[2] : "0", logical_end.value));
+  CO_ASSIGN(const uint64_t offset,
+            parse_number(kind == "leaf" ? words[2] : "0", logical_end.value));
   const LogicalBlock logical{uint32_t(offset)};
   if (is_direct(logical)) co_return both_copies(RootPage::magic, root_address(geometry, file));
 

@@ -60,7 +60,7 @@ void Journals::stop() {
 
 std::vector<Block> Journals::changed_blocks() const {
   std::vector<Block> blocks = later_blocks_;
-  if (has_gaps_) blocks.insert(blocks.end(), earlier_blocks_.begin(), earlier_blocks_.end());
+  if (has_gaps()) blocks.insert(blocks.end(), earlier_blocks_.begin(), earlier_blocks_.end());
   return blocks;
 }
 
@@ -71,7 +71,7 @@ Task<Status> Journals::poll() {
     bool same = before && now
                     ? before->number == now->number && before->is_reusable() == now->is_reusable()
                     : before == now;
-    if (!same) has_gaps_ = true;
+    if (!same) gaps_.insert(slot);
   }
   latest_ = std::move(registry);
   IndexedWork work = [this](uint64_t slot) { return catch_up({uint16_t(slot)}); };
@@ -89,7 +89,8 @@ Task<Status> Journals::catch_up(SlotIndex slot) {
 
   uint64_t wanted = first_read_sectors;
   for (uint64_t budget = 2 * geometry.journal_capacity; budget > 0;) {
-    uint64_t to_ring_end = geometry.journal_capacity - cursor.next.value % geometry.journal_capacity;
+    uint64_t to_ring_end =
+        geometry.journal_capacity - cursor.next.value % geometry.journal_capacity;
     const uint64_t count = std::min({wanted, to_ring_end, budget});
     Bytes bytes(2 * count * sector_bytes);
     CO_TRY(co_await read_sectors(reader_.device(), geometry.journal(slot, cursor.next), bytes));
@@ -99,7 +100,7 @@ Task<Status> Journals::catch_up(SlotIndex slot) {
       if (!sector && cursor.next >= tail) co_return ok();
       if (!sector) {
         reached("check_missed_journal_records");
-        has_gaps_ = true;
+        gaps_.insert(slot);
         cursor.next = tail;
         break;
       }
@@ -109,7 +110,7 @@ Task<Status> Journals::catch_up(SlotIndex slot) {
     budget -= count;
     wanted = std::min(4 * wanted, max_read_sectors);
   }
-  has_gaps_ = true;  // it writes faster than we read
+  gaps_.insert(slot);  // it writes faster than we read
   co_return ok();
 }
 

@@ -39,8 +39,9 @@ class Journals {
   const Registry& registry() const { return latest_; }
 
   // A host came or went, or its ring wrapped between two polls, so records may have been missed.
-  bool has_gaps() const { return has_gaps_; }
-  bool is_still() const { return !has_gaps_ && changed_files_.empty(); }
+  bool has_gaps() const { return !gaps_.empty(); }
+  bool has_gaps(SlotIndex slot) const { return gaps_.contains(slot); }
+  bool is_still() const { return !has_gaps() && changed_files_.empty(); }
   bool has_changed(FileIndex file) const { return changed_files_.contains(file.value); }
   // With gaps, the records from before the start are not to be relied on either.
   std::vector<Block> changed_blocks() const;
@@ -64,7 +65,8 @@ class Journals {
   const Reader& reader_;
   Registry at_start_, latest_;
   std::vector<Cursor> cursors_;
-  bool has_begun_ = false, stopping_ = false, has_gaps_ = false;
+  bool has_begun_ = false, stopping_ = false;
+  std::set<SlotIndex> gaps_;
   Signal stop_requested_;
 
   RecordsByClaim by_file_, by_region_;

@@ -28,9 +28,9 @@ struct Render {
   static Json of(TakeoverReason reason) { return name_of(reason); }
   static Json of(FileKind kind) { return pick({"regular", "directory"}, kind); }
   static Json of(Change change) {
-    return pick({"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize",
-                 "touch"},
-                change);
+    return pick(
+        {"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize", "touch"},
+        change);
   }
   template <typename Tag, typename Integer>
   static Json of(Number<Tag, Integer> number) {
@@ -82,9 +82,9 @@ struct Render {
             FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted)};
   }
   static Json of(const SlotRecord& record) {
-    return {FIELD(state),   FIELD(number), FIELD(key),       FIELD(machine_id), FIELD(joined),
-            FIELD(beat_at), FIELD(beats),  FIELD(recoverer), FIELD(drained),    FIELD(reason),
-            FIELD(sweep_due), FIELD(name), FIELD(bulletin)};
+    return {FIELD(state),     FIELD(number), FIELD(key),       FIELD(machine_id), FIELD(joined),
+            FIELD(beat_at),   FIELD(beats),  FIELD(recoverer), FIELD(drained),    FIELD(reason),
+            FIELD(sweep_due), FIELD(name),   FIELD(bulletin)};
   }
   static Json of(const EventRecord& record) {
     return {FIELD(victim), FIELD(recoverer),        FIELD(reason),      FIELD(time),
@@ -99,13 +99,17 @@ struct Render {
     return {FIELD(owner), FIELD(tenure), FIELD(zeroed), FIELD(used)};
   }
   static Json of(const LeaseRecord& record) {
-    return {FIELD(generation), FIELD(in_use),      FIELD(writer),   FIELD(tenure),
-            FIELD(background), FIELD(reuse_count), FIELD(tidy_due), FIELD(damaged),
-            FIELD(successor),  FIELD(successor_deadline), FIELD(released_by), FIELD(readers)};
+    return {FIELD(generation),  FIELD(in_use),
+            FIELD(writer),      FIELD(tenure),
+            FIELD(background),  FIELD(reuse_count),
+            FIELD(tidy_due),    FIELD(damaged),
+            FIELD(successor),   FIELD(successor_deadline),
+            FIELD(released_by), FIELD(readers)};
   }
   static Json of(const InodeRecord& record) {
-    return {FIELD(generation), FIELD(kind),    FIELD(linked),   FIELD(parent), FIELD(ownership),
-            FIELD(accessed),   FIELD(changed), FIELD(modified), FIELD(modified_basis), FIELD(name)};
+    return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),
+            FIELD(ownership),      FIELD(accessed), FIELD(changed), FIELD(modified),
+            FIELD(modified_basis), FIELD(name)};
   }
   static Json of(const XattrRecord& record) { return {FIELD(generation), FIELD(xattrs)}; }
   static Json of(const NameEntry& record) {
@@ -115,10 +119,11 @@ struct Render {
     return {FIELD(generation), FIELD(overflowed), FIELD(entries)};
   }
   static Json of(const RootPage& record) {
-    return {FIELD(file),       FIELD(size),           FIELD(live_blocks), FIELD(discarded_blocks),
-            FIELD(mapped_end), FIELD(written_at),     FIELD(write_count), FIELD(last_writer),
-            FIELD(unclean),    FIELD(applied_tenure), FIELD(applied_sequence), FIELD(entries),
-            FIELD(map_blocks)};
+    return {
+        FIELD(file),       FIELD(size),           FIELD(live_blocks),      FIELD(discarded_blocks),
+        FIELD(mapped_end), FIELD(written_at),     FIELD(write_count),      FIELD(last_writer),
+        FIELD(unclean),    FIELD(applied_tenure), FIELD(applied_sequence), FIELD(entries),
+        FIELD(map_blocks)};
   }
   static Json of(const LeafPage& record) { return {FIELD(file), FIELD(entries)}; }
 #undef FIELD
@@ -127,9 +132,9 @@ struct Render {
 // Calls `action` with an empty record of the kind, if there is such a kind.
 void with_kind(Magic magic, auto action) {
   auto try_each = [&]<typename... R>() { ((magic == R::magic ? action(R{}) : void()), ...); };
-  try_each.template operator()<Superblock, SlotRecord, EventRecord, JournalSector, RegionRecord,
-                               LeaseRecord, InodeRecord, XattrRecord, BucketRecord, RootPage,
-                               LeafPage>();
+  try_each.template
+  operator()<Superblock, SlotRecord, EventRecord, JournalSector, RegionRecord, LeaseRecord,
+             InodeRecord, XattrRecord, BucketRecord, RootPage, LeafPage>();
 }
 
 }  // namespace

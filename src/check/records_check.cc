@@ -96,7 +96,9 @@ Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
     check_file(index, catalog, geometry, findings);
     if (!file.is_in_use()) continue;
     check_lease(index, catalog, registry, findings);
-    ++(!file.is_linked() ? report.orphans : file.is_directory() ? report.directories : report.files);
+    ++(!file.is_linked()     ? report.orphans
+       : file.is_directory() ? report.directories
+                             : report.files);
   }
   check_names(geometry, catalog, names, findings);
   co_return findings;

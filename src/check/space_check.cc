@@ -65,10 +65,15 @@ class SpaceCheck {
 
     for (Block block : journals_.changed_blocks()) unjudged_.insert(block);
     if (is_first_look_ || !journals_.has_gaps()) co_return ok();
-    // A record that we missed has left the journal, so its region has been rewritten.
+    // A record that we missed has left the journal. So its region has been rewritten, unless a
+    // second record of the same owner undid it.
     CO_ASSIGN(const Versions after, co_await read_region_versions(reader_));
     for (RegionIndex region; region.value < geometry_.regions; ++region) {
-      if (before[region.value] != after[region.value]) leave_unjudged(region);
+      const Incarnation owner = census_.regions[region.value].owner;
+      if (before[region.value] != after[region.value] ||
+          (owner && journals_.has_gaps(owner.slot))) {
+        leave_unjudged(region);
+      }
     }
     co_return ok();
   }
@@ -125,8 +130,9 @@ class SpaceCheck {
                        [&](Block block) { ++leaks[geometry_.region_of(block)]; });
     for (auto [region, count] : leaks) {
       look_.blocks.leaked += count;
-      look_.about_blocks.add({Problem::leak, region.value}, "region {} has {} marked used and in no file",
-                     region, format_size(count * block_bytes));
+      look_.about_blocks.add({Problem::leak, region.value},
+                             "region {} has {} marked used and in no file", region,
+                             format_size(count * block_bytes));
     }
   }
 
@@ -145,12 +151,13 @@ class SpaceCheck {
     for (auto [next, end] = census_.claimants.equal_range(block); next != end; ++next) {
       const auto& [file, logical] = next->second;
       const std::string path = catalog_.path_of(file);
-      places.push_back(logical ? fmt::format("{} at MiB {}", path, *logical) : "the map of " + path);
+      places.push_back(logical ? fmt::format("{} at MiB {}", path, *logical)
+                               : "the map of " + path);
     }
     std::ranges::sort(places);
     places.resize(std::min<size_t>(places.size(), 8));
     look_.about_blocks.add({problem, block.value}, "block {} {}: {}", block, what,
-                   fmt::join(places, " and "));
+                           fmt::join(places, " and "));
   }
 
   // The sum is of one moment only if nothing was allocated or freed while we read.

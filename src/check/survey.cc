@@ -136,8 +136,7 @@ Task<Result<HostSurvey>> survey_hosts(const Reader& reader) {
         view_of(index, registry, silent.contains(index), runtime.wall_time(), limit));
   }
   // Each host's count is a heartbeat old, so for a moment the sum can be out of range.
-  survey.used_blocks =
-      std::clamp<int64_t>(survey.used_blocks, 0, reader.geometry().data_blocks());
+  survey.used_blocks = std::clamp<int64_t>(survey.used_blocks, 0, reader.geometry().data_blocks());
   drop_superseded_lives(survey.hosts);
   co_return survey;
 }
