@@ -1,2 +1,4 @@
 add_subdirectory(model)
 add_subdirectory(in_process)
+add_subdirectory(iscsi)
+add_subdirectory(server)

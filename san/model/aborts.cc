@@ -105,6 +105,7 @@ void Engine::reply_once_drained(const JobHandle& job, Drain drain) {
 void Engine::reserve_out(const JobHandle& job) {
   ReservationTable::Outcome outcome = reservations.reserve_out(job->session->nexus, job->request);
   job->reply = std::move(outcome.reply);
+  job->victims = outcome.to_abort;
   record(EventKind::executed, *job);
   if (!job->reply.good()) return send_reply(job);
   if (!medium.store().save_reservations(reservations)) job->reply = refusal(sense::write_error);

@@ -39,8 +39,9 @@ struct AuditEvent {
   const Reply* reply = nullptr;          // executed, refused
   bool changed_medium = false;           // in whole or in part, whatever the status
   bool torn = false;
-  SessionId session;             // all but power_cut
-  const Nexus* nexus = nullptr;  // likewise
+  SessionId session;               // all but power_cut
+  const Nexus* nexus = nullptr;    // likewise
+  std::span<const Nexus> victims;  // of a PREEMPT AND ABORT, when executed and when drained
 };
 
 struct Counter {

@@ -33,11 +33,4 @@ Bytes Reply::sense_bytes() const {
   return bytes;
 }
 
-std::string_view name_of(Operation operation) {
-  static constexpr std::array<std::string_view, operation_count> names{
-      "read",       "write",      "compare_and_write", "flush", "unmap",
-      "write_same", "reserve_in", "reserve_out",       "other", "management"};
-  return names[size_t(operation)];
-}
-
 }  // namespace atsfs::san

@@ -104,6 +104,12 @@ enum class Operation : uint8_t {
 };
 inline constexpr size_t operation_count = size_t(Operation::management) + 1;
 
-std::string_view name_of(Operation operation);
+inline constexpr std::array<std::string_view, operation_count> operation_names{
+    "read",       "write",      "compare_and_write", "flush", "unmap",
+    "write_same", "reserve_in", "reserve_out",       "other", "management"};
+
+constexpr std::string_view name_of(Operation operation) {
+  return operation_names[size_t(operation)];
+}
 
 }  // namespace atsfs::san

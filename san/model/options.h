@@ -8,7 +8,7 @@
 namespace atsfs::san {
 
 inline constexpr uint64_t max_lun_bytes = PiB;
-inline constexpr uint64_t max_transfer_bytes = 8 * MiB;
+inline constexpr uint64_t max_transfer_bytes = 32 * MiB;
 inline constexpr uint64_t max_write_same_bytes = 256 * MiB;
 inline constexpr uint32_t max_unmap_descriptors = 4095;
 inline constexpr uint64_t unmap_granularity_bytes = 4 * KiB;

@@ -207,7 +207,7 @@ void Engine::record(EventKind kind, const Job& job, bool changed, bool torn) con
   CommandView command = job.view();
   bool answered = kind == EventKind::executed || kind == EventKind::refused;
   observer({kind, &command, answered ? &job.reply : nullptr, changed, torn, job.session->id,
-            &job.session->nexus});
+            &job.session->nexus, job.victims});
 }
 
 void Engine::record(EventKind kind, const Session* session) const {

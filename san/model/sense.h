@@ -22,7 +22,7 @@ inline constexpr Sense saving_not_supported{0x05, 0x3900};
 inline constexpr Sense insufficient_registration_resources{0x05, 0x5504};
 
 inline constexpr uint8_t unit_attention = 0x06;
-inline constexpr Sense power_on{unit_attention, 0x2901};
+inline constexpr Sense power_on{unit_attention, 0x2900};  // iscsi-ls gives up on 29/01
 inline constexpr Sense logical_unit_reset{unit_attention, 0x2903};
 inline constexpr Sense nexus_loss{unit_attention, 0x2907};
 inline constexpr Sense reservations_preempted{unit_attention, 0x2A03};

@@ -28,6 +28,7 @@ struct Job {
   Completion done;  // empty once called
   Stage stage = Stage::fabric;
   Reply reply;
+  std::vector<Nexus> victims;
 
   Treatment treatment;
   std::optional<Effect> held;

@@ -1,0 +1,216 @@
+#include "san/iscsi/connection.h"
+
+namespace atsfs::san {
+namespace {
+
+// An initiator that does not read its replies is not read from either.
+constexpr size_t max_waiting_output_bytes = 4 * MiB;
+
+Header header_of(std::span<const uint8_t> bytes) {
+  Header header;
+  std::memcpy(header.bytes.data(), bytes.data(), header_bytes);
+  return header;
+}
+
+size_t wire_bytes_of(const Header& header) {
+  return header_bytes + header.additional_header_bytes() + round_up(header.data_bytes(), 4);
+}
+
+}  // namespace
+
+Connection::Connection(Array& array, const TargetConfig& config, uint16_t portal,
+                       std::function<void()> wake)
+    : array_(array),
+      config_(config),
+      portal_(portal),
+      mailbox_(std::make_shared<Mailbox>(std::move(wake))),
+      login_(config, portal) {}
+
+// A login that completes after this leaves a session that sends nothing, until the next login.
+Connection::~Connection() {
+  for (const Letter& letter : mailbox_->close()) {
+    if (letter.session) session_ = letter.session;
+  }
+  if (session_) array_.disconnect(session_);
+}
+
+bool Connection::wants_input() const {
+  return (phase_ == Phase::login || phase_ == Phase::full_feature) &&
+         output.size() < max_waiting_output_bytes;
+}
+
+bool Connection::has_work() const {
+  return wants_input() && input.size() >= header_bytes &&
+         input.size() >= wire_bytes_of(header_of(input.contents()));
+}
+
+void Connection::work() {
+  read_mail();
+  size_t wire_bytes = 0;
+  while (std::optional<Pdu> pdu = next_pdu(wire_bytes)) {
+    dispatch(*pdu);
+    input.consume(wire_bytes);
+    read_mail();
+  }
+}
+
+std::optional<Pdu> Connection::next_pdu(size_t& wire_bytes) {
+  if (!wants_input() || input.size() < header_bytes) return {};
+  Header header = header_of(input.contents());
+  if (header.data_bytes() > (logging_in() ? max_text_bytes : max_segment_bytes) ||
+      logging_in() != (header.kind() == PduKind::login)) {
+    phase_ = Phase::finished;
+    return {};
+  }
+  wire_bytes = wire_bytes_of(header);
+  if (input.size() < wire_bytes) return {};
+  return Pdu{header, input.contents().subspan(header_bytes + header.additional_header_bytes(),
+                                              header.data_bytes())};
+}
+
+void Connection::dispatch(const Pdu& pdu) {
+  using enum PduKind;
+  PduKind kind = pdu.header.kind();
+  if (kind == login) return on_login(pdu);
+  if (kind == data_out) return on_data_out(pdu);
+  if (kind > logout) return reject(pdu, Rejection::not_supported);
+  if (!take_command_number(pdu.header)) return;
+  if (kind == nop_out) return on_nop(pdu);
+  if (kind == text) return on_text(pdu);
+  if (kind == logout) return on_logout(pdu);
+  if (!session_) return reject(pdu, Rejection::protocol_error);  // it is a discovery session
+  kind == command ? on_command(pdu) : on_management(pdu);
+}
+
+// What lies outside the window is ignored in silence. One connection cannot reorder, so a gap is a
+// command that the initiator withdrew, and nothing waits for it.
+bool Connection::take_command_number(const Header& header) {
+  if (header.immediate()) return true;
+  uint32_t ahead = header[Field::command_number] - expected_command_number_;
+  if (ahead >= command_window) return false;
+  expected_command_number_ += ahead + 1;
+  return true;
+}
+
+Completion Connection::post_as(Letter::About about, uint32_t tag) {
+  return [mailbox = mailbox_, about, tag](Reply reply) {
+    mailbox->post({about, tag, std::move(reply)});
+  };
+}
+
+void Connection::read_mail() {
+  mailbox_->collect(letters_);
+  for (Letter& letter : letters_) {
+    switch (letter.about) {
+      case Letter::About::login:
+        session_ = letter.session;
+        if (!session_) login_answer_ = {LoginStatus::service_unavailable};
+        answer_login();
+        break;
+      case Letter::About::command:
+        answer_command(letter.tag, letter.reply);
+        break;
+      case Letter::About::management:
+        --managements_in_flight_;
+        if (letter.reply.delivered) answer_management(letter.tag, 0);
+        break;
+      case Letter::About::logout:
+        if (letter.reply.delivered) answer_logout(letter.tag);
+        break;
+      case Letter::About::dropped:
+        phase_ = Phase::finished;
+        break;
+    }
+  }
+}
+
+void Connection::send(Header header, std::span<const uint8_t> data, bool carries_status) {
+  static constexpr std::array<uint8_t, 3> padding{};
+  if (finished()) return;
+  auto open_slots = uint32_t(command_window - std::min<size_t>(commands_.size(), command_window));
+  put(header.bytes, 5, 3, data.size());
+  header.set(Field::status_number, carries_status ? status_number_++ : status_number_);
+  header.set(Field::expected_command_number, expected_command_number_);
+  header.set(Field::max_command_number, expected_command_number_ + open_slots - 1);
+  output.append(header.bytes);
+  output.append(data);
+  output.append(std::span(padding).first(-data.size() % 4));
+}
+
+void Connection::reject(const Pdu& pdu, Rejection reason) {
+  Header header(PduKind::rejection, final_flag, no_tag);
+  header.bytes[2] = uint8_t(reason);
+  send(header, pdu.header.bytes);
+  // At error recovery level 0 there is no way back from a protocol error.
+  if (reason == Rejection::protocol_error) phase_ = Phase::finished;
+}
+
+void Connection::on_login(const Pdu& pdu) {
+  login_request_ = pdu.header;
+  login_answer_ = login_.receive(pdu);
+  expected_command_number_ = pdu.header[Field::command_number];
+  if (!login_answer_.complete || login_.negotiated().discovery) return answer_login();
+  phase_ = Phase::awaiting_array;
+  array_.login(
+      {login_.negotiated().initiator, get(pdu.header.bytes, 8, 6), portal_},
+      [mailbox = mailbox_](SessionHandle session) {
+        mailbox->post({.about = Letter::About::login, .session = std::move(session)});
+      },
+      [mailbox = mailbox_] { mailbox->post({Letter::About::dropped}); });
+}
+
+void Connection::answer_login() {
+  constexpr uint16_t session_handle = 1;  // it would only matter for adding a connection
+  Header header(PduKind::login_response, login_answer_.flags, login_request_[Field::task_tag]);
+  put(header.bytes, 8, 6, get(login_request_.bytes, 8, 6));
+  put(header.bytes, 14, 2, login_answer_.complete ? session_handle : 0);
+  put(header.bytes, 36, 2, uint16_t(login_answer_.status));
+  send(header, login_answer_.text);
+  if (login_answer_.complete) phase_ = Phase::full_feature;
+  if (login_answer_.status != LoginStatus::success) phase_ = Phase::finished;
+}
+
+void Connection::on_nop(const Pdu& pdu) {
+  if (pdu.header[Field::task_tag] == no_tag) return;
+  Header header(PduKind::nop_in, final_flag, pdu.header[Field::task_tag]);
+  header.set(Field::transfer_tag, no_tag);
+  size_t echoed = std::min<size_t>(pdu.data.size(), login_.negotiated().send_segment_bytes);
+  send(header, pdu.data.first(echoed));
+}
+
+void Connection::on_text(const Pdu& pdu) {
+  std::optional<Keys> keys = parse_keys(pdu.data);
+  if (!keys || pdu.header.flags() != final_flag) return reject(pdu, Rejection::protocol_error);
+  Bytes text;
+  for (const auto& [key, value] : *keys) {
+    if (key != "SendTargets") {
+      append_key(text, key, "NotUnderstood");
+    } else if (value.empty() || value == "All" || value == config_.name) {
+      append_key(text, "TargetName", config_.name);
+      for (size_t i = 0; i < config_.portals.size(); ++i) {
+        append_key(text, "TargetAddress", fmt::format("{},{}", config_.portals[i], i + 1));
+      }
+    }
+  }
+  if (text.size() > login_.negotiated().send_segment_bytes) {
+    return reject(pdu, Rejection::not_supported);
+  }
+  Header header(PduKind::text_response, final_flag, pdu.header[Field::task_tag]);
+  header.set(Field::transfer_tag, no_tag);
+  send(header, text);
+}
+
+// Unlike a connection that breaks, a logout ends the session's commands before it is answered.
+void Connection::on_logout(const Pdu& pdu) {
+  uint32_t tag = pdu.header[Field::task_tag];
+  if (commands_.empty()) return answer_logout(tag);
+  phase_ = Phase::awaiting_array;
+  array_.manage(session_, Management::abort_task_set, 0, post_as(Letter::About::logout, tag));
+}
+
+void Connection::answer_logout(uint32_t tag) {
+  send(Header(PduKind::logout_response, final_flag, tag));
+  phase_ = Phase::finished;
+}
+
+}  // namespace atsfs::san

@@ -1,0 +1,166 @@
+// The command line of atsfs-san. docs/san.md is its manual.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "san/server/control.h"
+#include "san/server/serve.h"
+
+namespace atsfs::san {
+namespace {
+
+constexpr auto fault_kinds = R"(Kinds:
+  stall         queue commands, and execute them afterwards in any order
+  lose-reply    execute a command, then drop its connection
+  tear          land some sectors of a write, and fail it
+  tear-aborted  land some sectors of a write that is aborted
+  medium-error  fail reads and writes
+  flip-bit      corrupt one bit of a read or write, and report success
+  no-space      fail writes as a full thin array does
+  busy          answer BUSY
+  slow-abort    make aborting these hosts' commands take --delay; the commands land meanwhile
+  cut-off       drop connections and refuse logins
+  drop          drop connections once
+  power-cut     end every session, and lose writes that were not flushed
+  release ID    let one held command go on (status lists them)
+  clear [ID]    end one fault, or all
+
+A fault that lasts prints its id.)";
+
+// An option whose text `parse` turns into the value of `into`.
+template <typename T, typename Parse>
+CLI::Option* add_parsed(CLI::App& app, const std::string& name, T& into, Parse parse,
+                        const std::string& help) {
+  auto store = [&into, parse, name](const std::string& text) {
+    auto value = parse(text);
+    if (!value) throw CLI::ValidationError(name, value.error().message);
+    into = *value;
+  };
+  return app.add_option_function<std::string>(name, store, help);
+}
+
+template <typename T>
+void add_choice(CLI::App& app, const std::string& name, T& into,
+                const std::vector<std::pair<std::string, T>>& choices, const std::string& help) {
+  auto store = [&into, choices](const std::string& text) {
+    into = std::ranges::find(choices, text, &std::pair<std::string, T>::first)->second;
+  };
+  app.add_option_function<std::string>(name, store, help)->check(CLI::IsMember(choices));
+}
+
+Result<Credentials> parse_credentials(const std::string& text) {
+  size_t colon = text.find(':');
+  if (colon == text.npos) return fail(Code::invalid, "give USER:SECRET");
+  return Credentials{text.substr(0, colon), text.substr(colon + 1)};
+}
+
+Result<Delay> parse_delay(std::string_view text) {
+  size_t dash = text.find('-');
+  ASSIGN(Duration least, parse_duration(text.substr(0, dash)));
+  ASSIGN(Duration most, parse_duration(text.substr(dash + 1)));  // npos + 1 is 0
+  return Delay{least, most};
+}
+
+void add_personality(CLI::App& serve, Options& array) {
+  add_choice(serve, "--reservations", array.reservations,
+             {{"nexus", Reservations::by_nexus},
+              {"name", Reservations::by_name},
+              {"none", Reservations::none}},
+             "What a registration belongs to; name is as on Linux LIO (default nexus)");
+  serve.add_option("--max-registrations", array.max_registrations)->capture_default_str();
+  add_parsed(serve, "--zeroing-time", array.zeroing_per_mib, parse_duration,
+             "Added time of UNMAP and WRITE SAME, for each MiB");
+  serve.add_flag("!--no-unmap-zeroes", array.unmap_zeroes, "LBPRZ=0: UNMAP leaves the old data");
+  serve.add_flag("--strict-unmap", array.strict_unmap, "UNMAP ignores parts of a 4 KiB granule");
+  serve.add_flag("!--no-compare-and-write", array.compare_and_write,
+                 "Advertise COMPARE AND WRITE but reject it");
+  serve.add_flag("--silent-aborts", array.silent_aborts, "TAS=0: aborted commands get no status");
+  serve.add_flag("!--no-login-attention", array.login_attention,
+                 "Do not tell a new session that the power was cut");
+}
+
+CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
+  CLI::App& serve = *app.add_subcommand("serve", "Serve a LUN, and print its URL on each portal");
+  serve.add_option("SANDIR", options.directory, "Where the LUN lives")->required();
+  add_parsed(serve, "--size", options.bytes, parse_size, "Up to 1P (default: as before, or 200T)");
+  serve.add_option("--listen", options.listen, "ADDRESS:PORT; repeat it for more paths")
+      ->allow_extra_args(false)
+      ->capture_default_str();
+  add_parsed(serve, "--latency", options.array.service_delay, parse_delay,
+             "Service time of every command: 200us, or a range such as 100us-5ms");
+  add_choice(serve, "--cache", options.array.volatile_cache,
+             {{"volatile", true}, {"protected", false}},
+             "Whether a power cut loses unflushed writes (default volatile)");
+  add_choice(serve, "--audit", options.audit,
+             {{"off", AuditLevel::off}, {"changes", AuditLevel::changes}, {"all", AuditLevel::all}},
+             "What goes into SANDIR/audit.log (default changes)");
+  add_parsed(serve, "--audit-limit", options.audit_limit_bytes, parse_size,
+             "Disk space for the audit log (default 1G)");
+  add_parsed(serve, "--chap", options.target.initiator_credentials, parse_credentials,
+             "USER:SECRET that initiators must prove")
+      ->envname("ATSFS_SAN_CHAP");
+  add_parsed(serve, "--mutual-chap", options.target.target_credentials, parse_credentials,
+             "USER:SECRET that the target proves when asked")
+      ->envname("ATSFS_SAN_MUTUAL_CHAP");
+  add_personality(serve, options.array);
+  return &serve;
+}
+
+void add_fault_options(CLI::App& fault, Order& order) {
+  fault.footer(fault_kinds);
+  fault.add_option("KIND", order.kind, "See below")->required();
+  fault.add_option("ID", order.subject, "For clear and release");
+  fault.add_option("--host", order.host, "Only this host");
+  fault.add_flag("--all", order.all, "Every host");
+  fault.add_option("--portal", order.portal, "Only paths to this portal, counted from 1");
+  fault.add_flag("--existing", order.existing, "Only sessions that have logged in by now");
+  fault
+      .add_option("--op", order.operations,
+                  fmt::format("Only {}", fmt::join(operation_names, ", ")))
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  fault.add_option("--sectors", order.sectors, "Only commands that touch FIRST[+COUNT]");
+  fault.add_option("--skip", order.skip, "Let so many commands pass first");
+  fault.add_option("--count", order.count, "Only so many commands")->check(CLI::PositiveNumber);
+  fault.add_option("--for", order.duration, "How long it lasts (default: until cleared)");
+  fault.add_option("--where", order.where, "stall: fabric, inside or reply")->capture_default_str();
+  fault.add_option("--delay", order.delay, "slow-abort: how long an abort takes");
+  fault.add_option("--lose", order.loss, "power-cut: random, everything or nothing")
+      ->capture_default_str();
+  fault.add_flag("--garbage", order.garbage, "Tears and power-cut: fill one sector with noise");
+}
+
+Status give_order(const std::filesystem::path& directory, const Order& order) {
+  ASSIGN(nlohmann::json answer, send_order(directory, order));
+  if (!answer.is_null()) fmt::print("{}\n", answer.dump(2));
+  return ok();
+}
+
+int run(int count, char** arguments) {
+  CLI::App app("A simulated SAN: an iSCSI target that misbehaves on request", "atsfs-san");
+  app.require_subcommand(1);
+  ServeOptions options;
+  Order order;
+  CLI::App* serving = add_serve(app, options);
+  auto add_order = [&](const char* name, const char* help) -> CLI::App& {
+    CLI::App& command = *app.add_subcommand(name, help);
+    command.add_option("SANDIR", options.directory, "The directory being served")->required();
+    return *command.callback([&order, name] { order.command = name; });
+  };
+  add_fault_options(add_order("fault", "Start or end a fault; returns at once"), order);
+  add_order("status", "Registrations, faults and held commands, as JSON");
+  add_order("counters", "Commands by host and operation, as JSON");
+  add_order("grow", "Enlarge the LUN").add_option("--size", order.size, "New size")->required();
+  CLI11_PARSE(app, count, arguments);
+
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("atsfs-san"));
+  Status outcome = *serving ? serve(options) : give_order(options.directory, order);
+  if (!outcome) fmt::print(stderr, "atsfs-san: {}\n", outcome.error().message);
+  return outcome ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace atsfs::san
+
+int main(int count, char** arguments) { return atsfs::san::run(count, arguments); }

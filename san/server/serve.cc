@@ -1,0 +1,90 @@
+#include "san/server/serve.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+
+#include <asio/signal_set.hpp>
+
+#include "san/server/control.h"
+#include "san/server/file_store.h"
+#include "san/server/state_files.h"
+#include "san/server/target.h"
+#include "san/server/threaded_runtime.h"
+
+namespace atsfs::san {
+namespace {
+
+Result<Descriptor> lock_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return fail(Code::io, "cannot create {}: {}", path.string(), error.message());
+  Descriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory) return system_failure(path.string());
+  if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    return fail(Code::busy, "another atsfs-san is serving {}", path.string());
+  }
+  return directory;
+}
+
+Status settle_identity(ServeOptions& options, Runtime& runtime) {
+  ASSIGN(LunIdentity known, load_state<LunIdentity>(options.directory / identity_file));
+  bool is_new = known.bytes == 0;
+  options.array.bytes = options.bytes.value_or(is_new ? options.array.bytes : known.bytes);
+  options.array.serial = is_new ? runtime.random() : known.serial;
+  if (Status size = check_lun_size(options.array.bytes, known.bytes); !size) {
+    return fail(Code::invalid, "{}; leave out --size, or give another", size.error().message);
+  }
+  if (options.array.bytes == known.bytes) return ok();
+  return save_json(options.directory / identity_file,
+                   LunIdentity{options.array.bytes, options.array.serial});
+}
+
+Result<std::unique_ptr<AuditLog>> open_audit_log(const ServeOptions& options, Runtime& runtime) {
+  if (options.audit == AuditLevel::off) return nullptr;
+  std::filesystem::path path = options.directory / "audit.log";
+  Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!file) return system_failure(path.string());
+  return std::make_unique<AuditLog>(std::move(file), options.audit, options.audit_limit_bytes,
+                                    runtime);
+}
+
+void prepare_process() {
+  signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then a full disk like any other
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+}  // namespace
+
+Status serve(ServeOptions options) {
+  prepare_process();
+  EventLoop loop;
+  ThreadedRuntime runtime(loop);
+  asio::signal_set signals(loop.context(), SIGINT, SIGTERM);
+  signals.async_wait([&](std::error_code, int) { loop.context().stop(); });
+
+  ASSIGN(Descriptor lock, lock_directory(options.directory));
+  TRY(settle_identity(options, runtime));
+  ASSIGN(std::unique_ptr<AuditLog> audit, open_audit_log(options, runtime));
+  ASSIGN(auto store, FileStore::open(options.directory, options.array.volatile_cache));
+  Array array(runtime, options.array, std::move(store));
+  if (audit) array.audit([&](const AuditEvent& event) { audit->record(event); });
+
+  Target target(loop.context(), array, options.target);
+  std::vector<std::string> urls;
+  for (const std::string& portal : options.listen) {
+    ASSIGN(urls.emplace_back(), target.listen(portal));
+  }
+  ControlServer control(loop.context(), {options.directory, array, audit.get(), urls});
+  TRY(control.listen());
+
+  fmt::print("{}\n", fmt::join(urls, "\n"));
+  std::fflush(stdout);
+  loop.context().run();
+  return ok();
+}
+
+}  // namespace atsfs::san

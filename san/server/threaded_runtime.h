@@ -1,0 +1,49 @@
+// The Runtime of an Array that many threads call.
+//
+// A connection's thread keeps its own timers, so that a service time costs no hand-over between
+// threads. Timers that any other thread sets go to the process's event loop.
+#pragma once
+
+#include <span>
+
+#include "base/event_loop.h"
+#include "base/virtual_time.h"
+
+struct pollfd;
+
+namespace atsfs::san {
+
+// While it exists, it gets the timers that its thread sets.
+class ThreadTimers {
+ public:
+  ThreadTimers();
+  ThreadTimers(const ThreadTimers&) = delete;
+  ~ThreadTimers();
+
+  void add(Duration delay, std::function<void()> action);
+  bool empty() { return queue_.next_due() == Instant::max(); }
+  // Waits for a descriptor or a timer, at most for `limit`, and runs the timers that are due.
+  void wait(std::span<pollfd> descriptors, Duration limit);
+
+ private:
+  TimerQueue queue_;
+  Duration lateness_{};  // the median of how late this thread wakes
+};
+
+class ThreadedRuntime final : public Runtime {
+ public:
+  explicit ThreadedRuntime(EventLoop& loop) : loop_(loop) {}
+
+  Instant now() override;
+  WallTime wall_time() override { return loop_.wall_time(); }
+  uint64_t random() override;
+  void post(std::coroutine_handle<> coroutine) override { schedule({}, coroutine); }
+  TimerId schedule(Duration delay, std::function<void()> action) override;
+  // A timer cannot be recalled from another thread. The Array lets stale ones fire instead.
+  void cancel(TimerId) override { invariant_broken("the array cancels no timer"); }
+
+ private:
+  EventLoop& loop_;
+};
+
+}  // namespace atsfs::san
