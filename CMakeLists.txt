@@ -19,6 +19,8 @@ add_compile_options(-Wall -Wextra -Werror -Wshadow -Wno-missing-designated-field
                     -Wno-missing-field-initializers -fno-omit-frame-pointer -fdebug-default-version=4
                     -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
 add_link_options(-fuse-ld=lld-19)
+# Asio 1.22 picks its allocator by what was included before it, so files would disagree.
+add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)
 if(ATSFS_TEST_HOOKS)
   add_compile_definitions(ATSFS_TEST_HOOKS)
 endif()

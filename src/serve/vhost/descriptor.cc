@@ -1,0 +1,109 @@
+#include "serve/vhost/descriptor.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <csignal>
+#include <cstring>
+#include <filesystem>
+#include <thread>
+
+#include "base/hooks.h"
+#include "base/units.h"
+
+namespace atsfs::vhost {
+namespace {
+
+// A write to a full eventfd blocks, and no flag of the call prevents that. So a second thread
+// interrupts a write that it finds still running at two looks in a row.
+class WriteWatchdog {
+ public:
+  WriteWatchdog() {
+    struct sigaction action = {};
+    action.sa_handler = [](int) {};
+    sigaction(SIGURG, &action, nullptr);
+    thread_ = std::jthread([this](std::stop_token stop) { watch(stop); });
+  }
+
+  ssize_t write(int descriptor, uint64_t value) {
+    step_.store(step_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    ssize_t written = ::write(descriptor, &value, sizeof value);
+    step_.store(step_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    return written;
+  }
+
+ private:
+  void watch(std::stop_token stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any never;
+    for (uint64_t last = 0; !stop.stop_requested();) {
+      never.wait_for(lock, stop, 50ms, [] { return false; });
+      uint64_t step = step_.load(std::memory_order_relaxed);
+      if (step % 2 == 1 && step == last) pthread_kill(writer_, SIGURG);
+      last = step;
+    }
+  }
+
+  pthread_t writer_ = pthread_self();
+  std::atomic<uint64_t> step_ = 0;  // odd during a write
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+  if (number_ < 0) return;
+  if (is_memory() || is_event() || is_socket()) {
+    close(number_);
+  } else {
+    // Closing a file on our own mount waits for the event loop.
+    std::thread(close, number_).detach();
+  }
+}
+
+bool Descriptor::is_event() const {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", number_), ignored) ==
+         "anon_inode:[eventfd]";
+}
+
+bool Descriptor::is_socket() const {
+  int domain = 0;
+  socklen_t bytes = sizeof domain;
+  return getsockopt(number_, SOL_SOCKET, SO_DOMAIN, &domain, &bytes) == 0 && domain == AF_UNIX;
+}
+
+bool Descriptor::is_memory() const { return fcntl(number_, F_GET_SEALS) >= 0; }
+
+bool Descriptor::signal() const {
+  uint64_t one = 1;
+  if (!guard("signal_is_watched")) return write(number_, &one, sizeof one) > 0;
+  thread_local WriteWatchdog watchdog;
+  return watchdog.write(number_, one) > 0;
+}
+
+void clear_event(int descriptor) {
+  uint64_t count;
+  iovec into{&count, sizeof count};
+  preadv2(descriptor, &into, 1, -1, RWF_NOWAIT);
+}
+
+std::unexpected<Error> system_failure(std::string_view action) {
+  return fail(Code::io, "cannot {}: {}", action, std::strerror(errno));
+}
+
+Status adopt(asio::posix::stream_descriptor& stream, Descriptor descriptor) {
+  std::error_code error;
+  stream.close(error);
+  stream.assign(descriptor.number(), error);
+  if (error) return fail(Code::io, "cannot watch a descriptor: {}", error.message());
+  descriptor.release();
+  return ok();
+}
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,39 @@
+// What a vhost-user session serves. It keeps leases out of the protocol code, and lets the fuzzer
+// run without a volume.
+#pragma once
+
+#include <string>
+
+#include "base/buffers.h"
+#include "base/task.h"
+#include "image/handle.h"
+
+namespace atsfs::vhost {
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual std::string name() const = 0;    // for the log
+  virtual std::string serial() const = 0;  // the same on every host
+  virtual uint64_t size() const = 0;
+  virtual bool is_read_only() const = 0;
+
+  // The guest's switch for the write cache. QEMU does not migrate it, so the disk remembers it.
+  virtual bool writes_through() const = 0;
+  virtual Task<Status> set_write_through(bool on) = 0;
+
+  // The guest is about to run. False: ask again soon. True: requests may come, though they fail if
+  // the guest was refused.
+  virtual Task<bool> try_claim(Duration waited) = 0;
+  // The guest has stopped during a migration, and no request is running.
+  virtual Task<> hand_over() = 0;
+
+  // Whole sectors within size().
+  virtual Task<Status> read(uint64_t offset, Buffers into) = 0;
+  virtual Task<Status> write(uint64_t offset, Buffers from) = 0;
+  virtual Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) = 0;
+  virtual Task<Status> sync() = 0;
+};
+
+}  // namespace atsfs::vhost

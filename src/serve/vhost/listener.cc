@@ -1,0 +1,68 @@
+#include "serve/vhost/listener.h"
+
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+namespace atsfs::vhost {
+namespace {
+
+constexpr int backlog = 8;
+constexpr Duration pause_after_failure = 100ms;  // such as running out of descriptors
+
+Descriptor make_socket() {
+  return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+}
+
+bool is_abandoned(const sockaddr_un& address) {
+  struct stat status;
+  if (lstat(address.sun_path, &status) != 0 || !S_ISSOCK(status.st_mode)) return false;
+  Descriptor probe = make_socket();
+  return connect(probe.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) !=
+             0 &&
+         errno == ECONNREFUSED;
+}
+
+}  // namespace
+
+Status Listener::listen(const std::filesystem::path& path, std::optional<SocketOwner> owner) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.native().size() >= sizeof address.sun_path) {
+    return fail(Code::name_too_long, "the path of a socket may have {} bytes; choose a shorter one",
+                sizeof address.sun_path - 1);
+  }
+  path.native().copy(address.sun_path, sizeof address.sun_path);
+  if (is_abandoned(address)) unlink(path.c_str());
+
+  Descriptor socket = make_socket();
+  // Linux gives the socket's mode to the file that bind() makes.
+  if (fchmod(socket.number(), S_IRUSR | S_IWUSR) != 0 ||
+      bind(socket.number(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+    return system_failure(fmt::format("make the socket {}", path.native()));
+  }
+  path_ = path;
+  if (owner && lchown(path.c_str(), owner->user, owner->group) != 0) {
+    return system_failure(fmt::format("change the owner of {}", path.native()));
+  }
+  if (::listen(socket.number(), backlog) != 0) return system_failure("listen on a socket");
+  return adopt(socket_, std::move(socket));
+}
+
+Task<Descriptor> Listener::accept() {
+  while (socket_.is_open()) {
+    if (!co_await readable(socket_) || !socket_.is_open()) break;
+    Descriptor connection(accept4(socket_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (connection) co_return connection;
+    co_await loop_.sleep(pause_after_failure);
+  }
+  co_return Descriptor();
+}
+
+void Listener::close() {
+  std::error_code ignored;
+  socket_.close(ignored);
+  if (!path_.empty()) unlink(std::exchange(path_, {}).c_str());
+}
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,34 @@
+// A listening Unix socket that only its owner can connect to, from the moment that it exists.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/event_loop.h"
+#include "serve/vhost/descriptor.h"
+
+namespace atsfs::vhost {
+
+struct SocketOwner {
+  uid_t user = 0;
+  gid_t group = 0;
+};
+
+class Listener {
+ public:
+  explicit Listener(EventLoop& loop) : loop_(loop), socket_(loop.context()) {}
+  ~Listener() { close(); }
+
+  // Replaces a socket that nobody listens on, and nothing else.
+  Status listen(const std::filesystem::path& path, std::optional<SocketOwner> owner);
+  // Invalid once the listener has been closed.
+  Task<Descriptor> accept();
+  void close();
+
+ private:
+  EventLoop& loop_;
+  asio::posix::stream_descriptor socket_;
+  std::filesystem::path path_;
+};
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,133 @@
+#include "serve/vhost/queue.h"
+
+#include "base/hooks.h"
+
+namespace atsfs::vhost {
+namespace {
+
+// Reads of holes end without waiting, so the bound on running requests would never stop a batch.
+constexpr uint64_t max_batch_bytes = 4 * MiB;
+constexpr uint64_t least_request_bytes = max_batch_bytes / 64;
+
+}  // namespace
+
+Status Queue::set_kick(Descriptor kick) {
+  ATSFS_ASSERT(!is_started());
+  return adopt(kick_, std::move(kick));
+}
+
+void Queue::set_call(Descriptor call) {
+  call_ = std::move(call);
+  if (is_started()) interrupt();
+}
+
+void Queue::set_addresses(const RingAddresses& addresses) {
+  setup.addresses = addresses;
+  if (ring_) ring_->set_logged_address(addresses);
+}
+
+void Queue::set_enabled(bool enabled) {
+  enabled_ = enabled;
+  device_.changed.notify_all();
+}
+
+Status Queue::start() {
+  ATSFS_ASSERT(!is_started());
+  ASSIGN(ring_, Ring::attach(device_.memory, setup));
+  stopping_ = false;
+  interrupt();  // an earlier daemon may have died between an answer and its interrupt
+  tasks_.spawn(watch_ring());
+  return ok();
+}
+
+void Queue::begin_stop() {
+  stopping_ = true;
+  std::error_code ignored;
+  kick_.cancel(ignored);
+  device_.changed.notify_all();
+}
+
+Task<> Queue::finish_stop() {
+  ATSFS_ASSERT(stopping_);
+  co_await tasks_.wait_until_fewer_than(1);
+  if (ring_) setup.next_available = ring_->next_available();
+  ring_.reset();
+}
+
+bool Queue::may_take() const {
+  bool enabled = enabled_ || !(device_.features & feature_protocol);
+  return enabled && device_.claimed && device_.has_room() && !device_.memory.lacks_log();
+}
+
+Task<> Queue::watch_ring() {
+  while (!stopping_) {
+    if (!may_take()) {
+      co_await device_.changed.wait();
+      continue;
+    }
+    taking_ = true;
+    Result<bool> emptied = take_batch();
+    taking_ = false;
+    interrupt_if_wanted();
+    if (!emptied) {
+      device_.complain("a ring is out of use until the guest resets it", emptied.error());
+      co_return;
+    }
+    if (*emptied && ring_->arm()) {
+      co_await readable(kick_);
+      clear_event(kick_.native_handle());
+    } else {
+      co_await device_.loop.yield();
+    }
+  }
+}
+
+Result<bool> Queue::take_batch() {
+  for (uint64_t bytes = 0; bytes < max_batch_bytes && device_.has_room();) {
+    if (spare_chains_.empty()) spare_chains_.push_back(std::make_unique<Chain>());
+    ASSIGN(bool taken, ring_->take(*spare_chains_.back()));
+    if (!taken) return true;
+    std::unique_ptr<Chain> chain = std::move(spare_chains_.back());
+    spare_chains_.pop_back();
+    BlockRequest request = parse_request(*chain, device_.disk);
+    bytes += std::max(request.bytes, least_request_bytes);
+    tasks_.spawn(serve(std::move(chain), request));
+  }
+  return false;
+}
+
+Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
+  ++running_;
+  std::optional<uint8_t> status = co_await device_.execute(request);
+  --running_;
+  if (status) {
+    if (request.status) *request.status = *status;
+    uint64_t data_bytes = request.fills_data() ? request.bytes : 0;
+    ring_->answer(*chain, data_bytes + (request.status ? 1 : 0));
+  }
+  spare_chains_.push_back(std::move(chain));
+
+  // Answers that arrive together share an interrupt. The last one has nobody to wait for.
+  if (taking_) co_return;
+  if (running_ == 0) {
+    interrupt_if_wanted();
+  } else if (!std::exchange(interrupt_planned_, true)) {
+    tasks_.spawn(interrupt_after_this_turn());
+  }
+}
+
+Task<> Queue::interrupt_after_this_turn() {
+  co_await device_.loop.yield();
+  interrupt_planned_ = false;
+  interrupt_if_wanted();
+}
+
+void Queue::interrupt_if_wanted() {
+  if (ring_->wants_interrupt()) interrupt();
+}
+
+void Queue::interrupt() {
+  if (call_ && !device_.jammed) device_.jammed = !call_.signal();
+}
+
+}  // namespace atsfs::vhost

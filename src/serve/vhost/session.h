@@ -1,0 +1,55 @@
+// One QEMU's connection to one disk: the vhost-user conversation, one message at a time.
+// A message that makes no sense ends the session, and nothing else.
+#pragma once
+
+#include <map>
+
+#include "serve/vhost/message.h"
+#include "serve/vhost/queue.h"
+
+namespace atsfs::vhost {
+
+class Session {
+ public:
+  Session(EventLoop& loop, Disk& disk) : device_(loop, disk) {}
+
+  // Returns when the connection has ended and no request is running.
+  Task<> run(Descriptor socket);
+  bool is_connected();
+  // Ends the connection in such a way that the guest can go on with the next daemon.
+  void leave();
+  // Tells the guest if the disk is no longer of the size that it was shown.
+  void announce_size();
+
+ private:
+  using Reply = std::optional<Message>;
+
+  Task<Status> converse();
+  Task<Result<Reply>> handle(Message& message);
+  Result<Reply> handle_at_once(Message& message);
+  Status configure_ring(Message& message);
+  Result<Queue*> queue(uint32_t index);
+  std::vector<Queue*> started_queues();
+
+  Task<Status> set_memory_table(Message& message);
+  Task<Status> start_ring(Message& message);
+  Task<Result<Reply>> stop_ring(uint32_t index);
+  Status start(Queue& ring);
+  Task<> stop(std::vector<Queue*> queues);
+  Task<> claim_disk();
+
+  Result<Reply> get_config(ConfigWindow window);
+  Task<Status> set_config(ConfigWindow window);
+  Result<Reply> make_inflight_area(InflightDescription description);
+  Status set_inflight_area(Message& message);
+
+  BlockDevice device_;
+  asio::posix::stream_descriptor socket_{device_.loop.context()};
+  Descriptor back_channel_;
+  std::map<uint32_t, Queue> queues_;
+  std::unique_ptr<Mapping> inflight_area_;
+  std::optional<uint64_t> shown_size_;
+  TaskGroup claiming_{device_.loop};
+};
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_test_support LINK atsfs_vhost)
