@@ -45,7 +45,7 @@ enable_testing()
 include(cmake/targets.cmake)
 
 # Each layer may include only those before it.
-foreach(directory src/base src/device src/layout src/claim src/cluster src/redo src/space src/image
+foreach(directory src/base src/device src/layout src/qualify src/claim src/cluster src/redo src/space src/image
                   src/names src/volume src/check src/serve src/cli san tests bench)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

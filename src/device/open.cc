@@ -22,8 +22,10 @@ std::string as_part_of_iscsi_name(std::string text) {
 
 uint64_t identity_of(EventLoop& loop, const OpenOptions& options) {
   if (options.role == KeyKind::observer) return loop.random();
-  return XXH3_64bits_withSeed(options.host_name.data(), options.host_name.size(),
-                              options.machine_id);
+  // A name that outlives the machine id needs an ISID that does too: on Linux LIO, an old session
+  // with another ISID would write under the new registration.
+  uint64_t seed = options.initiator_name.empty() ? options.machine_id : 0;
+  return XXH3_64bits_withSeed(options.host_name.data(), options.host_name.size(), seed);
 }
 
 std::string initiator_name(const OpenOptions& options, uint64_t identity, size_t path) {
@@ -63,7 +65,8 @@ Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const Ope
   for (std::string url; std::getline(urls, url, ',');) {
     ASSIGN(IscsiLogin login, parse_iscsi_url(url));
     login.initiator = initiator_name(options, identity, paths.size());
-    login.session_id = identity + paths.size();
+    // Daemons for two LUNs of one target must not end each other's sessions.
+    login.session_id = identity + uint64_t(login.lun) * max_paths + paths.size();
     login.chap_secret = secret;
     if (login.chap_user.empty()) {
       login.chap_user = options.initiator_name.empty() ? login.initiator : options.initiator_name;

@@ -146,7 +146,7 @@ OwnedCommand report_reservation_capabilities() {
   return asking_for(start(reservation_in_10, 2), 8);
 }
 
-OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_t action_key) {
+OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_t action_key, Persistence persistence) {
   // Under our type of reservation, that would remove every other host.
   ATSFS_ASSERT(action != ReservationAction::preempt_and_abort || action_key != 0);
   bool registers = action == ReservationAction::register_key ||
@@ -156,7 +156,7 @@ OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_
   Bytes list(24);
   put_number(list, 0, 8, own_key);
   put_number(list, 8, 8, action_key);
-  list[20] = registers ? 0x01 : 0;  // APTPL
+  list[20] = registers && persistence == Persistence::through_power_loss;  // APTPL
   return with_data(command, Direction::out, std::move(list));
 }
 

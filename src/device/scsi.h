@@ -56,8 +56,10 @@ OwnedCommand read_caching_mode();
 OwnedCommand read_keys();
 OwnedCommand read_reservation();
 OwnedCommand report_reservation_capabilities();
-// Registrations always ask to persist through power loss; reservations are always of our type.
-OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_t action_key);
+// A reservation is always of our type.
+enum class Persistence { through_power_loss, none };
+OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_t action_key,
+                             Persistence persistence = Persistence::through_power_loss);
 
 bool is_reservation_out(const Command& command);
 void set_own_key(const Command& reservation_out, uint64_t key);

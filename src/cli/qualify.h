@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "volume/format.h"
+
+namespace atsfs::cli {
+
+// The essentials of `atsfs qualify`, for a LUN that is about to be formatted.
+Status qualify_for_format(const std::string& url, const FormatOptions& format);
+
+}  // namespace atsfs::cli

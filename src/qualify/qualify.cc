@@ -1,0 +1,185 @@
+#include "qualify/qualify.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/hooks.h"
+#include "layout/superblock.h"
+#include "qualify/trial.h"
+
+namespace atsfs::qualify {
+namespace {
+
+constexpr Duration step_limit = 2min;
+constexpr uint64_t smallest_lun_bytes = 8 * MiB;
+
+struct Check {
+  const char* name;
+  Task<Observation> (*run)(Trial&);
+  bool fencing = false;
+  bool essential = true;
+};
+
+constexpr Check checks[] = {
+    {"compare and write", check_compare_and_write},
+    {"zeroing", check_zeroing},
+    {"reservation", check_reservation, true},
+    {"persistence", check_persistence, true},
+    {"preempt and abort", check_preemption, true},
+    {"reset", check_reset, true},
+    {"rejoin", check_rejoin, true},
+    {"registrations", check_registrations, true, false},
+};
+
+// Cuts every session if the array leaves `step` waiting.
+template <typename T>
+Task<Result<T>> within_limit(Trial& trial, Task<Result<T>> step) {
+  bool overdue = false;
+  TimerId timer = trial.runtime.schedule(step_limit, [&] {
+    overdue = true;
+    trial.disconnect_all();
+  });
+  Result<T> result = co_await step;
+  trial.runtime.cancel(timer);
+  if (overdue) co_return fail(Code::not_ready, "no answer within {}", format_duration(step_limit));
+  co_return result;
+}
+
+// Removing the last key ends the reservation. Sessions unregister themselves first, because an
+// array that has failed the checks may be unable to preempt.
+Task<Status> remove_trial_keys(Trial& trial) {
+  for (auto& initiator : trial.initiators) {
+    if (initiator.get() != trial.judge && initiator->path().is_connected()) {
+      std::ignore = co_await initiator->register_key(0, trial.persistence);
+    }
+  }
+  CO_ASSIGN(auto keys, co_await trial.judge->keys());
+  if (keys.empty()) co_return ok();
+  constexpr uint64_t sweeper_key = trial_key(0);
+  if (!co_await trial.judge->register_key(sweeper_key, trial.persistence)) {
+    co_return fail(Code::io, "cannot remove the test's keys; clear them with sg_persist");
+  }
+  CO_ASSIGN(keys, co_await trial.judge->keys());
+  Status status;
+  for (uint64_t key : std::set(keys.begin(), keys.end())) {
+    if (status && is_trial_key(key) && key != sweeper_key) {
+      status = co_await trial.judge->preempt(sweeper_key, key);
+    }
+  }
+  CO_TRY(co_await trial.judge->register_key(0, trial.persistence));
+  co_return status;
+}
+
+Task<Result<bool>> has_keys(Trial& trial) {
+  auto keys = co_await trial.judge->keys();
+  if (failed_with(keys, Code::unsupported)) co_return false;
+  CO_TRY(keys);
+  if (keys->empty()) co_return false;
+  if (!trial.options.force || !std::ranges::all_of(*keys, is_trial_key)) co_return true;
+  CO_TRY(co_await remove_trial_keys(trial));
+  co_return false;
+}
+
+// Learns what the LUN is and who uses it, and returns the content of the window.
+Task<Result<Bytes>> survey(Trial& trial, Report& report) {
+  CO_ASSIGN(trial.judge, co_await trial.log_in(0));
+  CO_ASSIGN(LunIdentity identity, co_await read_identity(trial.runtime, trial.judge->path()));
+  CO_ASSIGN(bool reserved, co_await has_keys(trial));
+  CO_ASSIGN(trial.traits, co_await read_traits(trial.runtime, trial.judge->path()));
+  report.description = identity.description;
+  report.bytes = trial.traits.sectors * sector_bytes;
+  if (reserved && guard("qualify_spares_a_lun_in_use")) {
+    report.occupancy = Occupancy::reserved;
+    co_return Bytes();
+  }
+  if (report.bytes < smallest_lun_bytes) co_return fail(Code::invalid, "the LUN is too small");
+
+  constexpr uint64_t edge = MiB / sector_bytes;  // where partition tables and superblocks are
+  uint64_t window_bytes = trial.options.essentials_only ? 2 * MiB : 32 * MiB;
+  window_bytes = std::min(window_bytes, round_down(report.bytes / 4, MiB));
+  trial.window = {{round_down(trial.traits.sectors / 2, edge)}, window_bytes / sector_bytes};
+  CO_ASSIGN(Bytes head, co_await trial.judge->read({{0}, edge}));
+  CO_ASSIGN(Bytes tail, co_await trial.judge->read({{trial.traits.sectors - edge}, edge}));
+  CO_ASSIGN(Bytes window, co_await trial.judge->read(trial.window));
+  // A volume with timed fencing has no keys, even while it is in use.
+  if (decode_superblock(std::span(head).first(sector_bytes), Sector{0})) {
+    report.occupancy = Occupancy::holds_volume;
+  } else if (!trial.options.force &&
+             !(is_all_zeros(head) && is_all_zeros(tail) && is_all_zeros(window))) {
+    report.occupancy = Occupancy::holds_data;
+  }
+  co_return window;
+}
+
+Task<Status> restore(Trial& trial, const Bytes& content) {
+  if (!trial.judge->path().is_connected()) CO_TRY(co_await trial.judge->connect());
+  Status keys = trial.options.reservations ? co_await remove_trial_keys(trial) : ok();
+  // Giving a thin array its space back is a courtesy, so it is checked and not trusted.
+  if (is_all_zeros(content) && trial.traits.unmap_zeros) {
+    co_await trial.judge->send(scsi::unmap({&trial.window, 1}));
+  }
+  CO_ASSIGN(Bytes found, co_await trial.judge->read(trial.window));
+  if (found != content) CO_TRY(co_await trial.judge->write(trial.window.first, content));
+  CO_TRY(scsi::to_status(co_await trial.judge->send(scsi::synchronize_cache()), "flush"));
+  co_return failed_with(keys, Code::unsupported) ? ok() : keys;
+}
+
+Task<Finding> run_check(Trial& trial, const Check& check) {
+  if (!trial.judge->path().is_connected()) std::ignore = co_await trial.judge->connect();
+  if (check.fencing && check.run != check_reservation) {
+    auto reserved = co_await within_limit(trial, trial.judge->is_reserved());
+    if (reserved != true) co_return {check.name, Verdict::not_tested, "it needs a reservation"};
+  }
+  Observation seen = co_await within_limit(trial, check.run(trial));
+  if (!seen) co_return {check.name, Verdict::failed, seen.error().message};
+  co_return {check.name, Verdict::passed, *seen};
+}
+
+const char* reason_not_to_test(Occupancy occupancy) {
+  switch (occupancy) {
+    case Occupancy::free:
+      return nullptr;
+    case Occupancy::holds_data:
+      return "the LUN holds data";
+    case Occupancy::holds_volume:
+      return "the LUN holds an atsfs volume";
+    case Occupancy::reserved:
+      return "the LUN has reservation keys, so it may be in use";
+  }
+}
+
+}  // namespace
+
+Verdict Report::verdict() const {
+  if (std::ranges::count(findings, Verdict::failed, &Finding::verdict) > 0) return Verdict::failed;
+  return occupancy == Occupancy::free ? Verdict::passed : Verdict::not_tested;
+}
+
+Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options) {
+  Trial trial{.runtime = runtime, .make_path = std::move(make_path), .options = options};
+  Report report;
+  CO_ASSIGN(Bytes content, co_await within_limit(trial, survey(trial, report)));
+
+  const char* obstacle = reason_not_to_test(report.occupancy);
+  for (const Check& check : checks) {
+    if (options.essentials_only && !check.essential) continue;
+    if (obstacle || (check.fencing && !options.reservations)) {
+      report.findings.push_back(
+          {check.name, Verdict::not_tested, obstacle ? obstacle : "timed fencing does not use it"});
+    } else {
+      report.findings.push_back(co_await run_check(trial, check));
+    }
+  }
+  if (!obstacle) {
+    Status restored = co_await within_limit(trial, restore(trial, content));
+    if (!restored) report.findings.push_back({"cleanup", Verdict::failed, restored.error().message});
+  }
+  report.findings.push_back({"power loss", Verdict::not_tested,
+                             "only cutting the power shows that flushed data and keys survive it"});
+  report.findings.push_back(
+      {"long stalls", Verdict::not_tested,
+       "no initiator can hold a command inside the array while a preemption or reset ends it"});
+  co_return report;
+}
+
+}  // namespace atsfs::qualify

@@ -1,0 +1,51 @@
+// Tests whether a LUN can keep atsfs's promises, by what it does and not by what it says.
+//
+// Invariants:
+// - A LUN that has keys, a reservation or an atsfs volume is only read.
+// - So is one that holds other data, unless the caller vouches that nobody is using it.
+// - Otherwise the tests write only to one small window, and put its content back.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "device/path.h"
+
+namespace atsfs::qualify {
+
+// The same number gives the same path identity. Numbers 0 and 1 have different initiator names.
+using PathMaker = std::function<Result<std::unique_ptr<Path>>(uint32_t identity)>;
+
+struct Options {
+  bool essentials_only = false;  // without the measurements
+  bool reservations = true;      // false for timed fencing
+  bool force = false;            // nobody is using the data that the LUN holds
+  uint32_t registrations = 256;  // how many to try to fit
+};
+
+enum class Verdict { passed, failed, not_tested };
+
+struct Finding {
+  std::string check;
+  Verdict verdict;
+  std::string detail;
+};
+
+enum class Occupancy { free, holds_data, holds_volume, reserved };
+
+struct Report {
+  std::string description;
+  uint64_t bytes = 0;  // 0 if a reservation hides it
+  Occupancy occupancy = Occupancy::free;
+  std::vector<Finding> findings;
+
+  // Failed if any check failed; passed only if the LUN was free to be tested.
+  Verdict verdict() const;
+};
+
+Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options);
+
+}  // namespace atsfs::qualify

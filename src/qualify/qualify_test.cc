@@ -1,0 +1,152 @@
+#include "qualify/qualify.h"
+
+#include "device/device_test_fixture.h"
+#include "device/scsi.h"
+#include "qualify/trial.h"
+
+namespace atsfs::qualify {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Rewrites a command, or answers it in the array's place.
+using Lie = std::function<std::optional<Reply>(Command&)>;
+
+class LyingPath final : public Path {
+ public:
+  LyingPath(DeviceRig& rig, san::Nexus nexus, Lie lie)
+      : path_(rig.world, rig.array, std::move(nexus)), lie_(std::move(lie)) {}
+
+  std::string name() const override { return path_.name(); }
+  Task<Status> connect() override { return path_.connect(); }
+  void disconnect() override { path_.disconnect(); }
+  bool is_connected() const override { return path_.is_connected(); }
+  Task<Reply> reset_unit() override { return path_.reset_unit(); }
+  Task<Reply> execute(const Command& command) override {
+    Command altered = command;
+    if (auto reply = lie_ ? lie_(altered) : std::nullopt) co_return *reply;
+    co_return co_await path_.execute(altered);
+  }
+
+ private:
+  san::InProcessPath path_;
+  Lie lie_;
+};
+
+Report run(DeviceRig& rig, Options options = {}, const Lie& lie = {}, bool stable_isid = true) {
+  uint64_t logins = 0;
+  auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+    san::Nexus nexus{fmt::format("iqn:qualify:{}", identity), stable_isid ? 1 : ++logins};
+    return std::make_unique<LyingPath>(rig, nexus, lie);
+  };
+  return rig.world.run(qualify(rig.world, make_path, options)).value();
+}
+
+std::vector<std::string> failures(const Report& report) {
+  std::vector<std::string> names;
+  for (const Finding& finding : report.findings) {
+    if (finding.verdict == Verdict::failed) names.push_back(finding.check);
+  }
+  return names;
+}
+
+TEST(Qualify, PassesSoundArraysAndLeavesNoTrace) {
+  for (san::Options array : {san::Options{}, {.volatile_cache = false, .unmap_zeroes = false},
+                             {.reservations = san::Reservations::by_name, .silent_aborts = true}}) {
+    DeviceRig rig(array);
+    Report report = run(rig);
+    EXPECT_THAT(failures(report), IsEmpty());
+    EXPECT_EQ(report.verdict(), Verdict::passed);
+    EXPECT_THAT(rig.array.reservations().registrations, IsEmpty());
+    EXPECT_EQ(run(rig, {.essentials_only = true}).occupancy, Occupancy::free);
+  }
+}
+
+TEST(Qualify, CountsRegistrations) {
+  DeviceRig rig({.max_registrations = 20});
+  Report report = run(rig);
+  auto finding = std::ranges::find(report.findings, "registrations", &Finding::check);
+  EXPECT_THAT(finding->detail, testing::StartsWith("only 20 fit"));
+}
+
+TEST(Qualify, RefusesWhatIsOnlyAdvertised) {
+  DeviceRig rig({.compare_and_write = false});
+  EXPECT_THAT(failures(run(rig)), ElementsAre("compare and write"));
+}
+
+TEST(Qualify, NeedsReservationsUnlessFencingIsTimed) {
+  DeviceRig rig({.reservations = san::Reservations::none});
+  EXPECT_THAT(failures(run(rig)), ElementsAre("reservation"));
+  EXPECT_EQ(run(rig, {.reservations = false}).verdict(), Verdict::passed);
+}
+
+TEST(Qualify, CatchesARaceWithTwoWinners) {
+  DeviceRig rig;
+  int swaps = 0;
+  Lie lie = [&](Command& command) {
+    return command.cdb[0] == 0x89 && ++swaps == 100 ? std::optional(Reply{}) : std::nullopt;
+  };
+  EXPECT_THAT(failures(run(rig, {.reservations = false}, lie)), ElementsAre("compare and write"));
+}
+
+TEST(Qualify, CatchesAnUnmapThatDoesNothingAndPassesAnyReservation) {
+  DeviceRig rig;
+  Lie lie = [](Command& command) {
+    return command.cdb[0] == 0x42 ? std::optional(Reply{}) : std::nullopt;
+  };
+  EXPECT_THAT(failures(run(rig, {}, lie)), ElementsAre("zeroing", "reservation", "preempt and abort"));
+}
+
+TEST(Qualify, CatchesAPreemptionThatDoesNotAbort) {
+  DeviceRig rig;
+  // The subject's writes linger inside the array, as they would behind a slow disk.
+  rig.array.intercept([&](const san::CommandView& command) {
+    bool late = command.operation == san::Operation::write && command.request.data[0] == 0x22;
+    if (!late) return san::Treatment{};
+    rig.world.schedule(100ms, [&, id = command.id] { rig.array.release(id); });
+    return san::Treatment{san::Effect::hold_inside};
+  });
+  Lie lie = [](Command& command) {
+    if (scsi::is_reservation_out(command) && command.cdb[1] == 5) command.cdb[1] = 4;
+    return std::nullopt;
+  };
+  EXPECT_THAT(failures(run(rig)), IsEmpty());
+  EXPECT_THAT(failures(run(rig, {}, lie)), ElementsAre("preempt and abort"));
+}
+
+TEST(Qualify, CatchesALoginThatLeavesTheOldSession) {
+  DeviceRig rig({.reservations = san::Reservations::by_name});
+  EXPECT_THAT(failures(run(rig, {}, {}, false)), ElementsAre("rejoin"));
+}
+
+TEST(Qualify, OnlyReadsALunThatIsInUse) {
+  expect_guarded("qualify_spares_a_lun_in_use", [] {
+    DeviceRig rig;
+    ATSFS_ASSERT(rig.world.run(rig.open("alpha").register_key(rig.key_of(1))));
+    Report report = run(rig, {.force = true});
+    return report.verdict() == Verdict::not_tested &&
+           rig.count("qualify", san::Operation::write) == 0 &&
+           rig.count("qualify", san::Operation::reserve_out) == 0;
+  });
+}
+
+TEST(Qualify, TouchesDataOnlyByForceAndPutsItBack) {
+  DeviceRig rig({.bytes = GiB});
+  uint64_t middle = GiB / sector_bytes / 2;
+  rig.array.poke({middle}, Bytes(sector_bytes, 7));
+  EXPECT_EQ(run(rig).occupancy, Occupancy::holds_data);
+  EXPECT_EQ(rig.count("qualify", san::Operation::write), 0u);
+  EXPECT_EQ(run(rig, {.force = true}).verdict(), Verdict::passed);
+  EXPECT_EQ(rig.on_medium(middle), 7);
+}
+
+TEST(Qualify, ByForceRemovesTheKeysOfARunThatWasKilled) {
+  DeviceRig rig;
+  rig.join("killed", {judge_key});
+  EXPECT_EQ(run(rig).occupancy, Occupancy::reserved);
+  EXPECT_EQ(run(rig, {.force = true}).verdict(), Verdict::passed);
+}
+
+}  // namespace
+}  // namespace atsfs::qualify

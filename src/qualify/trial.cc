@@ -1,0 +1,94 @@
+#include "qualify/trial.h"
+
+namespace atsfs::qualify {
+namespace {
+
+using Action = scsi::ReservationAction;
+
+constexpr uint64_t step_bytes = 128 * KiB;  // within any array's limit on one transfer
+
+}  // namespace
+
+Task<Status> Initiator::connect() {
+  if (Status status = co_await path_->connect(); !status) {
+    co_return fail(status.error().code, "{}: {}", path_->name(), status.error().message);
+  }
+  co_await send(scsi::test_unit_ready());  // takes the news that greets a session
+  co_return ok();
+}
+
+Task<Status> Initiator::write(Sector first, const Bytes& bytes) {
+  for (uint64_t done = 0; done < bytes.size(); done += step_bytes) {
+    iovec piece = as_iovec(std::span(bytes).subspan(done, std::min(step_bytes, bytes.size() - done)));
+    Reply reply = co_await send(scsi::write(first + done / sector_bytes, {&piece, 1}));
+    CO_TRY(scsi::to_status(reply, "write"));
+  }
+  co_return ok();
+}
+
+Task<Status> Initiator::fill(Extent extent, uint8_t value) {
+  co_return co_await write(extent.first, Bytes(extent.sectors * sector_bytes, value));
+}
+
+Task<Result<Bytes>> Initiator::read(Extent extent) {
+  Bytes bytes(extent.sectors * sector_bytes);
+  for (uint64_t done = 0; done < bytes.size(); done += step_bytes) {
+    iovec piece = as_iovec(std::span(bytes).subspan(done, std::min(step_bytes, bytes.size() - done)));
+    Reply reply = co_await send(scsi::read(extent.first + done / sector_bytes, {&piece, 1}));
+    CO_TRY(scsi::to_status(reply, "read"));
+  }
+  co_return bytes;
+}
+
+Task<Result<bool>> Initiator::compare_and_write(Sector sector, SectorBytes expected,
+                                                SectorBytes desired, bool force_unit_access) {
+  Reply reply = co_await send(scsi::compare_and_write(sector, expected, desired, force_unit_access));
+  if (scsi::is_miscompare(reply)) co_return false;
+  CO_TRY(scsi::to_status(reply, "COMPARE AND WRITE"));
+  co_return true;
+}
+
+Task<Status> Initiator::register_key(uint64_t key, scsi::Persistence persistence) {
+  Reply reply =
+      co_await send(scsi::reservation_out(Action::register_over_any_key, 0, key, persistence));
+  co_return scsi::to_status(reply, "register a key");
+}
+
+Task<bool> Initiator::still_has_key(uint64_t key, scsi::Persistence persistence) {
+  Reply reply = co_await send(scsi::reservation_out(Action::register_key, key, key, persistence));
+  co_return reply.outcome == Outcome::good;
+}
+
+Task<Status> Initiator::preempt(uint64_t own_key, uint64_t victim_key) {
+  Reply reply = co_await send(scsi::reservation_out(Action::preempt_and_abort, own_key, victim_key));
+  co_return scsi::to_status(reply, "PREEMPT AND ABORT");
+}
+
+Task<Result<std::vector<uint64_t>>> Initiator::keys() {
+  auto command = scsi::read_keys();
+  Reply reply = co_await send(command);
+  CO_TRY(scsi::to_status(reply, "read the reservation keys"));
+  co_return scsi::parse_keys(command.received(reply));
+}
+
+Task<Result<bool>> Initiator::is_reserved() {
+  auto command = scsi::read_reservation();
+  Reply reply = co_await send(command);
+  CO_TRY(scsi::to_status(reply, "read the reservation"));
+  co_return scsi::parse_is_reserved(command.received(reply));
+}
+
+Task<Result<Initiator*>> Trial::log_in(uint32_t identity) {
+  CO_ASSIGN(auto path, make_path(identity));
+  Initiator* initiator =
+      initiators.emplace_back(std::make_unique<Initiator>(runtime, std::move(path))).get();
+  CO_TRY(co_await initiator->connect());
+  co_return initiator;
+}
+
+void Trial::disconnect_all() {
+  if (interrupt) interrupt();
+  for (auto& initiator : initiators) initiator->path().disconnect();
+}
+
+}  // namespace atsfs::qualify

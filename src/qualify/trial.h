@@ -1,0 +1,75 @@
+// What the checks share: initiators that send bare commands, and the window that they may write.
+#pragma once
+
+#include "device/lun_traits.h"
+#include "device/scsi.h"
+#include "qualify/qualify.h"
+
+namespace atsfs::qualify {
+
+// Keys of this form are a qualification's, so a later one can remove those that a crash left.
+constexpr uint64_t trial_key(uint8_t number) { return 0xA8'5155'414C'4900'00 | number << 8; }
+constexpr bool is_trial_key(uint64_t key) { return (key & ~uint64_t(0xFF00)) == trial_key(0); }
+
+class Initiator {
+ public:
+  Initiator(Runtime& runtime, std::unique_ptr<Path> path)
+      : runtime_(runtime), path_(std::move(path)) {}
+
+  Path& path() { return *path_; }
+  Task<Status> connect();
+  Task<Reply> send(const Command& command) { return execute_patiently(runtime_, *path_, command); }
+
+  Task<Status> write(Sector first, const Bytes& bytes);
+  Task<Status> fill(Extent extent, uint8_t value);
+  Task<Result<Bytes>> read(Extent extent);
+  Task<Result<bool>> compare_and_write(Sector sector, SectorBytes expected, SectorBytes desired,
+                                       bool force_unit_access);
+
+  // Replaces any key; 0 unregisters.
+  Task<Status> register_key(uint64_t key, scsi::Persistence persistence);
+  Task<bool> still_has_key(uint64_t key, scsi::Persistence persistence);
+  Task<Status> preempt(uint64_t own_key, uint64_t victim_key);
+  Task<Result<std::vector<uint64_t>>> keys();
+  Task<Result<bool>> is_reserved();
+
+ private:
+  Runtime& runtime_;
+  std::unique_ptr<Path> path_;
+};
+
+struct Trial {
+  // Logged in under that identity. It lives as long as the Trial.
+  Task<Result<Initiator*>> log_in(uint32_t identity);
+  void disconnect_all();
+
+  Runtime& runtime;
+  PathMaker make_path;
+  Options options;
+  LunTraits traits;
+  Extent window;
+  scsi::Persistence persistence = scsi::Persistence::through_power_loss;
+
+  Initiator* judge = nullptr;  // identity 0
+  std::vector<std::unique_ptr<Initiator>> initiators;
+  std::function<void()> interrupt;  // ends a wait that disconnect_all() does not reach
+};
+
+inline constexpr uint64_t judge_key = trial_key(1), subject_key = trial_key(2);
+
+// Each returns what it saw, or why the LUN fails.
+using Observation = Result<std::string>;
+
+// data_checks.cc: before there is a reservation.
+Task<Observation> check_compare_and_write(Trial& trial);
+Task<Observation> check_zeroing(Trial& trial);
+
+// fencing_checks.cc: the first leaves the judge holding the reservation that the others need.
+Task<Observation> check_reservation(Trial& trial);
+Task<Observation> check_persistence(Trial& trial);
+Task<Observation> check_preemption(Trial& trial);
+Task<Observation> check_reset(Trial& trial);
+Task<Observation> check_rejoin(Trial& trial);
+Task<Observation> check_registrations(Trial& trial);
+
+}  // namespace atsfs::qualify
