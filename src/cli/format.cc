@@ -1,6 +1,7 @@
 #include "volume/format.h"
 
 #include "cli/commands.h"
+#include "cli/qualify.h"
 #include "cli/target.h"
 
 namespace atsfs::cli {
@@ -25,6 +26,7 @@ Result<int> run(Options options) {
   if (options.format.timed_fencing != (options.format.max_io_delay > 0s)) {
     return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
   }
+  TRY(qualify_for_format(options.url, options.format));
   return with_device(options.url, std::bind_front(format_device, std::cref(options.format)));
 }
 

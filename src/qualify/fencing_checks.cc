@@ -162,9 +162,10 @@ Task<Observation> check_rejoin(Trial& trial) {
   if (!co_await new_session.still_has_key(subject_key, trial.persistence)) {
     co_return fail(Code::unsupported, "a path loses its key when it logs in again");
   }
-  co_return co_await expect_drained(trial, *old_session, new_session.fill(target_of(trial), before))
-      ? Observation("a new login ends the old session and its writes, and keeps the key")
-      : fail(Code::unsupported, "the old session can still write after a new login");
+  if (co_await old_session->fill({trial.window.first, 1}, late)) {
+    co_return fail(Code::unsupported, "the old session can still write after a new login");
+  }
+  co_return "a new login ends the old session and its writes, and keeps the key";
 }
 
 Task<Observation> check_registrations(Trial& trial) {

@@ -1,0 +1,97 @@
+"""Linux's own iSCSI target, LIO, in an emulated guest: an array that we did not write.
+
+    with Lio(directory, portals=2) as lio:
+        subprocess.run(["atsfs", "qualify", lio.url])
+"""
+
+import socket
+from pathlib import Path
+
+from guest import Guest, build_initramfs
+
+TARGET = "iqn.2027-01.org.linux-iscsi:atsfs"
+MODULES = ["virtio_pci", "virtio_blk", "virtio_net", "crc32c_generic", "crct10dif_generic",
+           "crc64_rocksoft_generic", "target_core_iblock", "iscsi_target_mod"]
+
+SET_UP_DISK = """
+ip link set eth0 up
+ip address add 10.0.2.15/24 dev eth0
+mkdir -p /var/target/pr /etc/target/pr
+mount -t configfs configfs /sys/kernel/config
+disk=/sys/kernel/config/target/core/iblock_0/disk
+mkdir -p $disk
+echo udev_path=/dev/vda > $disk/control
+echo 1 > $disk/enable
+echo atsfs-test > $disk/wwn/vpd_unit_serial
+echo 1 > $disk/attrib/emulate_tpu
+echo 1 > $disk/attrib/emulate_tpws
+group=/sys/kernel/config/target/iscsi/{target}/tpgt_1
+mkdir -p $group/lun/lun_0
+ln -s $disk $group/lun/lun_0/disk
+echo 0 > $group/attrib/authentication
+echo 128 > $group/attrib/default_cmdsn_depth
+"""
+ADMIT_ANYONE = """
+echo 1 > $group/attrib/generate_node_acls
+echo 1 > $group/attrib/cache_dynamic_acls
+echo 0 > $group/attrib/demo_mode_write_protect
+"""
+ADMIT = """
+mkdir -p $group/acls/{name}/lun_0
+ln -s $group/lun/lun_0 $group/acls/{name}/lun_0/lun
+"""
+LISTEN = """
+mkdir $group/np/0.0.0.0:3260
+echo 1 > $group/enable
+"""
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+class Lio:
+    """Without `initiators`, it admits any name."""
+
+    def __init__(self, directory, size=8 << 30, portals=1, initiators=(), sector_bytes=512):
+        directory = Path(directory)
+        directory.mkdir(parents=True, exist_ok=True)
+        self._disk = directory / "disk.raw"
+        with open(self._disk, "wb") as disk:
+            disk.truncate(size)
+        admission = "".join(ADMIT.format(name=name) for name in initiators) or ADMIT_ANYONE
+        initramfs = build_initramfs(directory / "initramfs", modules=MODULES,
+                                    script=SET_UP_DISK.format(target=TARGET) + admission + LISTEN)
+        self.guest = Guest(initramfs, [
+            "-drive", f"file={self._disk},format=raw,if=none,id=disk,discard=unmap,cache=unsafe",
+            "-device", f"virtio-blk-pci,drive=disk,logical_block_size={sector_bytes},"
+                       f"physical_block_size={sector_bytes}",
+            "-netdev", "user,id=net,restrict=on", "-device", "virtio-net-pci,netdev=net,romfile=",
+        ], memory_mib=512)
+        try:
+            self.guest.wait_until_ready()
+            self.ports = [self._forward_a_port() for _ in range(portals)]
+        except BaseException:
+            self.stop()
+            raise
+        self.urls = [f"iscsi://127.0.0.1:{port}/{TARGET}/0" for port in self.ports]
+        self.url = ",".join(self.urls)
+
+    def _forward_a_port(self):
+        for _ in range(10):  # another process may take the port first
+            port = free_port()
+            command = f"hostfwd_add net tcp:127.0.0.1:{port}-:3260"
+            if not self.guest.qmp("human-monitor-command", {"command-line": command}):
+                return port
+        raise RuntimeError("QEMU cannot forward a port")
+
+    def stop(self):
+        self.guest.kill()
+        self._disk.unlink()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.stop()
