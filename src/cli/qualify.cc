@@ -49,7 +49,8 @@ Result<Report> run_checks(const std::string& url, qualify::Options options) {
     if (cancelled) return;
     interrupted = true;
     signals.clear();
-    fmt::print(stderr, "Finishing, so as to leave the LUN as it was. Interrupt again to stop now.\n");
+    fmt::print(stderr,
+               "Finishing, so as to leave the LUN as it was. Interrupt again to stop now.\n");
   });
   auto maker = std::bind_front(make_path, std::ref(loop), url, loop.random());
   Result<Report> report = loop.run(qualify::qualify(loop, maker, options));
@@ -58,7 +59,9 @@ Result<Report> run_checks(const std::string& url, qualify::Options options) {
 }
 
 const char* name_of(Verdict verdict) {
-  return verdict == Verdict::passed ? "passed" : verdict == Verdict::failed ? "failed" : "not tested";
+  return verdict == Verdict::passed   ? "passed"
+         : verdict == Verdict::failed ? "failed"
+                                      : "not tested";
 }
 
 const char* conclusion(const Report& report) {

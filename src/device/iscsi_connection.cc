@@ -40,6 +40,17 @@ Reply to_reply(int status, const scsi_task* task) {
   }
 }
 
+// Without the words that libiscsi puts around the cause.
+std::string last_error(iscsi_context* context) {
+  std::string text = iscsi_get_error(context);
+  for (std::string_view lead : {"socket error ", "Status: "}) {
+    if (size_t at = text.find(lead); at != std::string::npos) {
+      return text.substr(at + lead.size(), text.find('(', at) - at - lead.size());
+    }
+  }
+  return text;
+}
+
 void set_cork(int socket, int corked) {
   setsockopt(socket, IPPROTO_TCP, TCP_CORK, &corked, sizeof corked);
 }
@@ -131,7 +142,7 @@ Task<Status> IscsiConnection::finish_login_step(Instant deadline) {
 void IscsiConnection::on_login_step(iscsi_context* context, int status, void*, void* connection) {
   auto& self = *static_cast<IscsiConnection*>(connection);
   self.login_status_ = status;
-  if (status != SCSI_STATUS_GOOD) self.login_error_ = iscsi_get_error(context);
+  if (status != SCSI_STATUS_GOOD) self.login_error_ = last_error(context);
   self.login_advanced_.notify_all();
 }
 

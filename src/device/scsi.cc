@@ -146,7 +146,8 @@ OwnedCommand report_reservation_capabilities() {
   return asking_for(start(reservation_in_10, 2), 8);
 }
 
-OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_t action_key, Persistence persistence) {
+OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_t action_key,
+                             Persistence persistence) {
   // Under our type of reservation, that would remove every other host.
   ATSFS_ASSERT(action != ReservationAction::preempt_and_abort || action_key != 0);
   bool registers = action == ReservationAction::register_key ||

@@ -172,7 +172,8 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
   }
   if (!obstacle) {
     Status restored = co_await within_limit(trial, restore(trial, content));
-    if (!restored) report.findings.push_back({"cleanup", Verdict::failed, restored.error().message});
+    if (!restored)
+      report.findings.push_back({"cleanup", Verdict::failed, restored.error().message});
   }
   report.findings.push_back({"power loss", Verdict::not_tested,
                              "only cutting the power shows that flushed data and keys survive it"});

@@ -52,7 +52,8 @@ std::vector<std::string> failures(const Report& report) {
 }
 
 TEST(Qualify, PassesSoundArraysAndLeavesNoTrace) {
-  for (san::Options array : {san::Options{}, {.volatile_cache = false, .unmap_zeroes = false},
+  for (san::Options array : {san::Options{},
+                             {.volatile_cache = false, .unmap_zeroes = false},
                              {.reservations = san::Reservations::by_name, .silent_aborts = true}}) {
     DeviceRig rig(array);
     Report report = run(rig);
@@ -95,7 +96,8 @@ TEST(Qualify, CatchesAnUnmapThatDoesNothingAndPassesAnyReservation) {
   Lie lie = [](Command& command) {
     return command.cdb[0] == 0x42 ? std::optional(Reply{}) : std::nullopt;
   };
-  EXPECT_THAT(failures(run(rig, {}, lie)), ElementsAre("zeroing", "reservation", "preempt and abort"));
+  EXPECT_THAT(failures(run(rig, {}, lie)),
+              ElementsAre("zeroing", "reservation", "preempt and abort"));
 }
 
 TEST(Qualify, CatchesAPreemptionThatDoesNotAbort) {

@@ -19,7 +19,8 @@ Task<Status> Initiator::connect() {
 
 Task<Status> Initiator::write(Sector first, const Bytes& bytes) {
   for (uint64_t done = 0; done < bytes.size(); done += step_bytes) {
-    iovec piece = as_iovec(std::span(bytes).subspan(done, std::min(step_bytes, bytes.size() - done)));
+    iovec piece =
+        as_iovec(std::span(bytes).subspan(done, std::min(step_bytes, bytes.size() - done)));
     Reply reply = co_await send(scsi::write(first + done / sector_bytes, {&piece, 1}));
     CO_TRY(scsi::to_status(reply, "write"));
   }
@@ -33,7 +34,8 @@ Task<Status> Initiator::fill(Extent extent, uint8_t value) {
 Task<Result<Bytes>> Initiator::read(Extent extent) {
   Bytes bytes(extent.sectors * sector_bytes);
   for (uint64_t done = 0; done < bytes.size(); done += step_bytes) {
-    iovec piece = as_iovec(std::span(bytes).subspan(done, std::min(step_bytes, bytes.size() - done)));
+    iovec piece =
+        as_iovec(std::span(bytes).subspan(done, std::min(step_bytes, bytes.size() - done)));
     Reply reply = co_await send(scsi::read(extent.first + done / sector_bytes, {&piece, 1}));
     CO_TRY(scsi::to_status(reply, "read"));
   }
@@ -42,7 +44,8 @@ Task<Result<Bytes>> Initiator::read(Extent extent) {
 
 Task<Result<bool>> Initiator::compare_and_write(Sector sector, SectorBytes expected,
                                                 SectorBytes desired, bool force_unit_access) {
-  Reply reply = co_await send(scsi::compare_and_write(sector, expected, desired, force_unit_access));
+  Reply reply =
+      co_await send(scsi::compare_and_write(sector, expected, desired, force_unit_access));
   if (scsi::is_miscompare(reply)) co_return false;
   CO_TRY(scsi::to_status(reply, "COMPARE AND WRITE"));
   co_return true;
@@ -60,7 +63,8 @@ Task<bool> Initiator::still_has_key(uint64_t key, scsi::Persistence persistence)
 }
 
 Task<Status> Initiator::preempt(uint64_t own_key, uint64_t victim_key) {
-  Reply reply = co_await send(scsi::reservation_out(Action::preempt_and_abort, own_key, victim_key));
+  Reply reply =
+      co_await send(scsi::reservation_out(Action::preempt_and_abort, own_key, victim_key));
   co_return scsi::to_status(reply, "PREEMPT AND ABORT");
 }
 
