@@ -1,1 +1,2 @@
 add_subdirectory(age)
+add_subdirectory(load)

@@ -1,0 +1,81 @@
+"""Runs one scenario's subjects in turn, round after round, and keeps their figures."""
+
+import shutil
+import sys
+import time
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+
+from subjects import SUBJECTS, Setting
+
+EVERYONE = tuple(SUBJECTS)
+OURS = ("baseline", "atsfs")
+
+
+class WrongAnswer(Exception):
+    pass
+
+
+@dataclass
+class Measured:
+    traffic: dict  # by the stream's name
+    counters: dict  # how much each rose
+
+
+class Contest:
+    """One scenario, with one front end and one latency of the array."""
+
+    def __init__(self, title, front_end, latency, options, figures):
+        self.title, self.front_end, self.latency = title, front_end, latency
+        self.options, self.figures = options, figures
+        self.round = 0
+
+    def scaled(self, full, quick):
+        return quick if self.options.quick else full
+
+    @contextmanager
+    def subjects(self, names, **setting):
+        setting = Setting(self.front_end, self.latency, **setting)
+        scratch = self.options.scratch / "subjects"
+        scratch.mkdir()
+        with ExitStack() as stack:
+            stack.callback(shutil.rmtree, scratch)
+            subjects = []
+            for name in (name for name in names if name in self.options.subjects):
+                self.say(f"starting {name}")
+                subject = SUBJECTS[name](name, scratch / name, setting, self.options)
+                subjects.append(stack.enter_context(subject))
+                subject.start()
+            yield subjects
+
+    def turns(self, subjects):
+        """The order is reversed in every other round, so that a drift favours nobody."""
+        for self.round in range(self.options.rounds):
+            yield from subjects[:: -1 if self.round % 2 else 1]
+
+    def measure(self, subject, streams_by_host, seconds, meanwhile=None, doomed=()):
+        """Sends the traffic and then reads back what it wrote, except on `doomed` hosts."""
+        hosts = streams_by_host.keys() - doomed
+        before = subject.counters(hosts)
+        traffic = subject.crowd.run(streams_by_host, seconds, self.round, meanwhile, doomed)
+        counters = {name: value - before[name] for name, value in subject.counters(hosts).items()}
+        complaints = subject.crowd.verify(hosts)
+        complaints += [stream.first_error() for stream in traffic.values() if stream.wrong()]
+        if complaints and subject.name in OURS:
+            raise WrongAnswer(f"{self.title}: {subject.name}: {complaints[0]}")
+        if complaints:  # its times still count, which can only flatter it
+            self.figures.setdefault(subject.name, {})["wrong_answers"] = True
+        if missed := sum(stream.latencies().missed for stream in traffic.values()):
+            self.say(f"{subject.name} missed {missed}: {[s.first_error() for s in traffic.values()]}")
+            self.record(subject, missed=missed)
+        return Measured(traffic, counters)
+
+    def record(self, subject, **figures):
+        for name, value in figures.items():
+            self.figures.setdefault(subject.name, {}).setdefault(name, []).append(float(f"{value:.3g}"))
+        shown = "  ".join(f"{name} {value:.4g}" for name, value in figures.items())
+        self.say(f"{self.round + 1}/{self.options.rounds} {subject.name:8} {shown}")
+
+    def say(self, text):
+        elapsed = time.monotonic() - self.options.started
+        print(f"[{elapsed:5.0f} s] {self.title}: {text}", file=sys.stderr, flush=True)

@@ -1,0 +1,144 @@
+#include <fcntl.h>
+#include <liburing.h>
+#include <unistd.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
+#include <cstring>
+
+#include "bench/load/disk.h"
+
+namespace atsfs::bench {
+namespace {
+
+constexpr unsigned ring_entries = 4096;
+constexpr unsigned kernel_workers = 512;  // each fsync in flight occupies one
+constexpr off_t qemu_write_lock_byte = 101;
+
+class Ring final : public FrontEnd {
+ public:
+  struct Completion : std::suspend_always {
+    Ring& ring;
+    io_uring_sqe* entry;
+    std::coroutine_handle<> waiter;
+    int result = 0;
+
+    void await_suspend(std::coroutine_handle<> self) {
+      waiter = self;
+      io_uring_sqe_set_data(entry, this);
+      ring.submit_soon();
+    }
+    int await_resume() const { return result; }
+  };
+
+  explicit Ring(EventLoop& loop) : loop_(loop), readable_(loop.context()) {
+    ATSFS_ASSERT(io_uring_queue_init(ring_entries, &ring_, 0) == 0);
+    unsigned workers[] = {kernel_workers, kernel_workers};
+    io_uring_register_iowq_max_workers(&ring_, workers);
+    readable_.assign(dup(ring_.ring_fd));
+    watch();
+  }
+  ~Ring() override { io_uring_queue_exit(&ring_); }
+
+  Task<Result<std::unique_ptr<Disk>>> open(std::string address) override;
+
+  io_uring_sqe* next_entry() {
+    if (io_uring_sq_space_left(&ring_) == 0) io_uring_submit(&ring_);
+    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+    ATSFS_ASSERT(entry);
+    return entry;
+  }
+
+ private:
+  // Requests that become ready together share one system call.
+  void submit_soon() {
+    if (std::exchange(submit_posted_, true)) return;
+    asio::post(loop_.context(), [this] {
+      submit_posted_ = false;
+      io_uring_submit(&ring_);
+      reap();
+    });
+  }
+
+  void watch() {
+    readable_.async_wait(asio::posix::descriptor_base::wait_read, [this](std::error_code closed) {
+      if (closed) return;
+      watch();
+      reap();
+    });
+  }
+
+  void reap() {
+    io_uring_cqe* event;
+    while (io_uring_peek_cqe(&ring_, &event) == 0) {
+      auto* completion = static_cast<Completion*>(io_uring_cqe_get_data(event));
+      completion->result = event->res;
+      io_uring_cqe_seen(&ring_, event);
+      completion->waiter.resume();
+    }
+  }
+
+  EventLoop& loop_;
+  io_uring ring_;
+  asio::posix::stream_descriptor readable_;
+  bool submit_posted_ = false;
+};
+
+class FileDisk final : public Disk {
+ public:
+  FileDisk(Ring& ring, int descriptor) : ring_(ring), descriptor_(descriptor) {}
+  ~FileDisk() override { ::close(descriptor_); }
+
+  Task<Status> read(uint64_t offset, std::span<uint8_t> into) override {
+    io_uring_sqe* entry = ring_.next_entry();
+    io_uring_prep_read(entry, descriptor_, into.data(), into.size(), offset);
+    co_return co_await complete(entry, into.size());
+  }
+
+  Task<Status> write(uint64_t offset, std::span<const uint8_t> from) override {
+    io_uring_sqe* entry = ring_.next_entry();
+    io_uring_prep_write(entry, descriptor_, from.data(), from.size(), offset);
+    // FUSE makes a write wait for an fsync of the same file. It must not stop this thread.
+    if (flushing_ > 0) entry->flags |= IOSQE_ASYNC;
+    co_return co_await complete(entry, from.size());
+  }
+
+  Task<Status> flush() override {
+    io_uring_sqe* entry = ring_.next_entry();
+    io_uring_prep_fsync(entry, descriptor_, IORING_FSYNC_DATASYNC);
+    ++flushing_;
+    Status flushed = co_await complete(entry, 0);
+    --flushing_;
+    co_return flushed;
+  }
+
+ private:
+  Task<Status> complete(io_uring_sqe* entry, size_t expected) {
+    int result = co_await Ring::Completion{{}, ring_, entry};
+    if (result < 0) co_return fail(Code::io, "{}", std::strerror(-result));
+    if (size_t(result) != expected) co_return fail(Code::io, "{} of {} bytes", result, expected);
+    co_return ok();
+  }
+
+  Ring& ring_;
+  int descriptor_;
+  unsigned flushing_ = 0;
+};
+
+Task<Result<std::unique_ptr<Disk>>> Ring::open(std::string address) {
+  int descriptor = ::open(address.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC);
+  if (descriptor < 0) co_return fail(Code::io, "open {}: {}", address, std::strerror(errno));
+  auto disk = std::make_unique<FileDisk>(*this, descriptor);
+  struct flock lock = {
+      .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = qemu_write_lock_byte, .l_len = 1};
+  if (fcntl(descriptor, F_OFD_SETLK, &lock) < 0) {
+    co_return fail(Code::busy, "lock {}: {}", address, std::strerror(errno));
+  }
+  co_return disk;
+}
+
+}  // namespace
+
+std::unique_ptr<FrontEnd> file_front_end(EventLoop& loop) { return std::make_unique<Ring>(loop); }
+
+}  // namespace atsfs::bench

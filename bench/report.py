@@ -1,0 +1,102 @@
+"""The table and the plots. Figures are {"scenario front_end latency": {subject: {figure: [one for
+each round]}}}, and a ratio is taken within a round."""
+
+import math
+from statistics import median
+
+from targets import TARGETS
+
+HEADINGS = ["Work", "Setting", "atsfs", "Against", "Ratio", "Target", "Verdict", "Baseline"]
+COLOURS = {"direct": "#999999", "thick": "#0072b2", "qcow2": "#e69f00", "baseline": "#8fd3bd", "atsfs": "#009e73"}
+PLOTS = {
+    "storm": [("storm", "p50_ms", "median, ms"), ("storm", "p99_ms", "p99, ms"), ("storm", "p999_ms", "p99.9, ms")],
+    "one-image": [("one-image", "reads", "reads/s"), ("one-image", "overwrites", "overwrites/s"),
+                  ("one-image", "first_writes", "first writes/s")],
+    "growth": [("growth", f"rate_{hosts}", f"first writes/s, hosts: {hosts}") for hosts in (1, 16, 48)],
+    "fleet": [("fleet", "p50_ms", "median, ms"), ("fleet", "p99_ms", "p99, ms"), ("fleet", "p999_ms", "p99.9, ms")],
+}
+
+
+def settings_of(figures, scenario):
+    for title, by_subject in figures.items():
+        name, setting = title.split(" ", 1)
+        if name == scenario:
+            yield setting, by_subject
+
+
+def number(value):
+    return f"{value:,.0f}" if 1000 <= value < math.inf else f"{value:.3g}"
+
+
+def median_and_worst(target, values):
+    return median(values), (min if target.more_is_better else max)(values)
+
+
+def cell(target, values):
+    return "{} ({})".format(*map(number, median_and_worst(target, values))) if values else ""
+
+
+def row(target, setting, by_subject):
+    ours = by_subject.get("atsfs", {})
+    values = judged = ours.get(target.figure)
+    others = ours.get(target.against) or by_subject.get(target.against, {}).get(target.figure)
+    if not values or (target.against and not others) or target.only_with not in setting:
+        return None
+    against = ratio = ""
+    if others:
+        judged = [value / other for value, other in zip(values, others)]
+        against = f"{target.against.split('_')[0]} {number(median(others))}"
+        ratio = cell(target, judged)
+    typical, worst = map(target.is_met_by, median_and_worst(target, judged))
+    bound = f">= {target.at_least}" if target.more_is_better else f"<= {target.at_most}"
+    verdict = "met" if worst else "met at the median" if typical else "MISSED"
+    baseline = cell(target, by_subject.get("baseline", {}).get(target.figure))
+    judgement = ["", ""] if typical is None else [bound, verdict]
+    return [target.title, setting, cell(target, values), against, ratio, *judgement, baseline]
+
+
+def table(figures):
+    rows = [row(target, *setting) for target in TARGETS for setting in settings_of(figures, target.scenario)]
+    rows = [HEADINGS, *filter(None, rows)]
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    rows.insert(1, ["-" * width for width in widths])
+    lines = ["| " + " | ".join(map(str.ljust, cells, widths)) + " |" for cells in rows]
+    return "\n".join([*lines, "", "Each cell is the median of the rounds (and the worst).", *flaws(figures)])
+
+
+def flaws(figures):
+    for title, by_subject in figures.items():
+        for subject, values in by_subject.items():
+            if "missed" in values:
+                yield f"{title}: {subject} missed {number(sum(values['missed']))} requests."
+            if "wrong_answers" in values:
+                yield f"{title}: {subject} gave WRONG ANSWERS."
+
+
+def plot(figures, directory):
+    import matplotlib.figure  # slow to import, and only needed at the end
+
+    for name, panels in PLOTS.items():
+        if not any(settings_of(figures, name)):
+            continue
+        drawing = matplotlib.figure.Figure(figsize=(12, 3.6), layout="constrained")
+        for axes, (scenario, figure, title) in zip(drawing.subplots(1, len(panels)), panels):
+            draw_panel(axes, dict(settings_of(figures, scenario)), figure)
+            axes.set_title(f"{name}: {title}")
+        drawing.legend(*drawing.axes[0].get_legend_handles_labels(), loc="upper left", bbox_to_anchor=(1, 0.95))
+        drawing.savefig(directory / f"{name}.png", dpi=80, bbox_inches="tight")
+
+
+def draw_panel(axes, settings, figure):
+    """A dot for each round, and a bar up to their median."""
+    subjects = [name for name in COLOURS if any(name in by_subject for by_subject in settings.values())]
+    width = 0.8 / len(subjects)
+    for place, subject in enumerate(subjects):
+        for index, by_subject in enumerate(settings.values()):
+            if values := list(filter(math.isfinite, by_subject.get(subject, {}).get(figure, []))):
+                x = index - 0.4 + width * (place + 0.5)
+                axes.bar(x, median(values), width, color=COLOURS[subject], label=None if index else subject)
+                axes.plot([x] * len(values), values, "k.", markersize=3)
+    axes.set_xticks(range(len(settings)), [setting.replace(" ", "\n") for setting in settings])
+    if figure.endswith("_ms"):
+        axes.set_yscale("log")

@@ -1,0 +1,139 @@
+"""Measures atsfs against the bare LUN, a thick image and qcow2. See docs/performance.md."""
+
+import argparse
+import json
+import os
+import resource
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from itertools import product
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+sys.path.append(str(ROOT / "tools"))
+
+import report
+import scenarios_fleet
+import scenarios_growth
+import scenarios_image
+from contest import EVERYONE, Contest
+
+FRONT_ENDS, LATENCIES = ["fuse", "vhost"], ["200us", "1ms"]
+
+# By name: the scenario, and the front ends and latencies that can make a difference to it.
+SCENARIOS = {
+    "storm": (scenarios_growth.storm, FRONT_ENDS, LATENCIES),
+    "storm-99": (scenarios_growth.storm_99, FRONT_ENDS, LATENCIES),
+    "round-trips": (scenarios_image.round_trips, FRONT_ENDS, ["20ms"]),
+    "growth": (scenarios_growth.growth, FRONT_ENDS, LATENCIES),
+    "one-image": (scenarios_image.one_image, FRONT_ENDS, LATENCIES),
+    "sequential": (scenarios_image.sequential, FRONT_ENDS, LATENCIES),
+    "fleet": (scenarios_fleet.calm_fleet, FRONT_ENDS, LATENCIES),
+    "failures": (scenarios_fleet.failures, FRONT_ENDS, LATENCIES),
+    "handoff": (scenarios_fleet.handoff, ["fuse"], ["200us"]),
+    "mount": (scenarios_fleet.mount_and_check, ["fuse"], LATENCIES),
+    "neighbour": (scenarios_image.neighbour, FRONT_ENDS, ["200us"]),
+    "trim": (scenarios_image.trim, ["fuse"], ["200us"]),
+    "slow-zeroing": (scenarios_growth.slow_zeroing, ["vhost"], ["200us"]),
+}
+
+
+def parse_options():
+    def some_of(choices):
+        def parse(text):
+            if unknown := set(text.split(",")) - set(choices):
+                raise argparse.ArgumentTypeError(f"{unknown.pop()} is not one of {', '.join(choices)}")
+            return text.split(",")
+        return parse
+
+    listing = "\n".join(f"  {name:13} {entry[0].__doc__}" for name, entry in SCENARIOS.items())
+    parser = argparse.ArgumentParser(prog="./dev bench", description=__doc__, epilog=f"scenarios:\n{listing}",
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("scenarios", nargs="?", type=some_of(SCENARIOS), default=["storm", "one-image"],
+        help="with commas (default: storm,one-image)")
+    add("--all", dest="every_scenario", action="store_true", help="every scenario; about an hour")
+    add("--quick", action="store_true", help="three hosts and one round: shows only that it works")
+    add("--front-ends", type=some_of(FRONT_ENDS), default=FRONT_ENDS)
+    add("--latencies", type=some_of(LATENCIES), default=LATENCIES)
+    add("--subjects", type=some_of(EVERYONE), default=list(EVERYONE))
+    add("--rounds", type=int)
+    add("--baseline", metavar="COMMIT|DIRECTORY", help="also measure this commit, or these programs")
+    add("--format-option", action="append", default=[], help="for atsfs format; may be repeated")
+    add("--mount-option", action="append", default=[], help="for atsfs mount; may be repeated")
+    add("--scratch", type=Path, default="/dev/shm", help="for the arrays; up to 24 GiB, best in RAM")
+    add("--output", type=Path, default=ROOT / "build" / "bench-results")
+    add("--redraw", type=Path, nargs="+", metavar="JSON", help="only merge and report earlier results")
+    options = parser.parse_args()
+    if options.every_scenario:
+        options.scenarios = list(SCENARIOS)
+    options.rounds = options.rounds or (1 if options.quick else 5)
+    options.size = "1T" if options.quick else "200T"
+    options.programs = Path(os.environ.get("ATSFS_BIN", ROOT / "build" / "bin"))
+    options.started = time.monotonic()
+    return options
+
+
+def baseline_programs(baseline):
+    if Path(baseline).is_dir():
+        return Path(baseline).resolve()
+    commit = subprocess.check_output(["git", "rev-parse", f"{baseline}^{{commit}}"], cwd=ROOT, text=True)
+    tree = ROOT / "build" / f"baseline-{commit[:12]}"
+    if not tree.exists():
+        archive = subprocess.check_output(["git", "archive", baseline], cwd=ROOT)
+        tree.mkdir(parents=True)
+        subprocess.run(["tar", "-x", "-C", tree], input=archive, check=True)
+    subprocess.run([tree / "dev", "build", "release", "atsfs"], check=True)
+    return tree / "build" / "bin"
+
+
+def measure(options):
+    if os.geteuid() != 0:
+        sys.exit("The benchmark mounts thousands of files and tunes FUSE for QEMU. Run it as root.")
+    if options.baseline:
+        options.baseline_programs = baseline_programs(options.baseline)
+    else:
+        options.subjects = [name for name in options.subjects if name != "baseline"]
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("ended by a signal"))
+
+    figures = {}
+    with tempfile.TemporaryDirectory(prefix="atsfs-bench-", dir=options.scratch) as scratch:
+        options.scratch = Path(scratch)
+        for name in options.scenarios:
+            scenario, front_ends, latencies = SCENARIOS[name]
+            for front_end, latency in product(front_ends, latencies):
+                left_out = latency in LATENCIES and latency not in options.latencies
+                if left_out or front_end not in options.front_ends:
+                    continue
+                title = f"{name} {front_end} {latency}"
+                scenario(Contest(title, front_end, latency, options, figures.setdefault(title, {})))
+                save(figures, options.output)
+    return figures
+
+
+def save(figures, directory):
+    lines = [f"{json.dumps(title)}:{json.dumps(values, separators=',:')}" for title, values in figures.items()]
+    (directory / "figures.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
+
+
+def main():
+    options = parse_options()
+    options.output.mkdir(parents=True, exist_ok=True)
+    if options.redraw:
+        figures = {title: values for path in options.redraw for title, values in json.loads(path.read_text()).items()}
+        save(figures, options.output)
+    else:
+        figures = measure(options)
+    table = report.table(figures)
+    (options.output / "table.md").write_text(table + "\n")
+    report.plot(figures, options.output)
+    print(f"{table}\nThe figures, this table and the plots are in {options.output}.")
+
+
+if __name__ == "__main__":
+    main()

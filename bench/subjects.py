@@ -1,0 +1,176 @@
+"""The things that are compared. Each has hosts, images on them, and guests that use the images.
+
+atsfs reserves its LUN, which would shut the others out, so each subject gets an array of its own:
+the same program with the same settings. Only one is under load at a time.
+"""
+
+import os
+import subprocess
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+
+from crowd import Crowd
+from lab import Lab
+from san import San
+from storage_daemon import StorageDaemon
+
+MIB = 1 << 20
+LARGEST_IMAGE = "image-0000.raw"  # fully mapped by atsfs-age
+SPARE_IMAGES = 126
+
+
+@dataclass(frozen=True)
+class Setting:
+    """What a scenario asks of every subject."""
+
+    front_end: str  # fuse or vhost
+    latency: str
+    hosts: int = 1
+    images: int = 1  # on each host
+    working_blocks: int = 4  # in each image, and so are the next two
+    pages_per_working_block: int = 8
+    fresh_blocks: int = 0
+    sequential: bool = False
+    percent_full: int = 0  # atsfs only: the volume is aged, and the images are among its old ones
+    stale_window: str = "15s"
+    array_options: dict = field(default_factory=dict)
+
+    @property
+    def image_bytes(self):
+        return (self.working_blocks + self.fresh_blocks) * MIB
+
+
+def cpu_seconds(pid):
+    return time.clock_gettime(~pid << 3 | 2)  # the clock that clock_getcpuclockid(3) names
+
+
+def in_parallel(work, items):
+    with ThreadPoolExecutor(max_workers=64) as pool:
+        return list(pool.map(work, items))
+
+
+class Subject(ExitStack):
+    def __init__(self, name, directory, setting, options):
+        super().__init__()
+        self.name, self.directory, self.setting, self.options = name, directory, setting, options
+        self.front_end, self.url = setting.front_end, ""
+        self.crowd = Crowd(options.programs / "atsfs-load")
+        self.openings = 0
+
+    def start(self):
+        self.directory.mkdir()
+        self.start_hosts()
+        self.enter_context(self.crowd)
+        self.start_guests(range(self.setting.hosts))
+
+    def start_guests(self, hosts):
+        self.openings += 1
+        self.crowd.open(dict(zip(hosts, in_parallel(self._guests_plan, hosts))))
+
+    def counters(self, hosts):
+        """Sums over the servers on `hosts`."""
+        total = Counter()
+        for host in hosts:
+            total.update(self.counters_of(host))
+        return total
+
+    def counters_of(self, host):
+        return {}
+
+    def _guests_plan(self, host):
+        images = []
+        for index in range(self.setting.images):
+            number = host * self.setting.images + index
+            images.append({
+                "id": self.openings << 32 | number,
+                "working_blocks": self.setting.working_blocks,
+                "pages_per_working_block": self.setting.pages_per_working_block,
+                "fresh_blocks": self.setting.fresh_blocks,
+                "sequential": self.setting.sequential,
+                **self.provide_image(host, number),
+            })
+        return {"front_end": self.front_end, "url": self.url, "host": f"h{host}", "images": images}
+
+
+class Direct(Subject):
+    """The guests' requests go straight to the LUN, on one session for each host."""
+
+    def start_hosts(self):
+        self.front_end = "direct"
+        self.start_array()
+
+    def start_array(self):
+        array = San(self.directory / "san", size=self.options.size, latency=self.setting.latency,
+                    cache="protected", audit="off", **self.setting.array_options)
+        self.url = self.enter_context(array).url
+
+    def provide_image(self, host, number):
+        return {"address": str(number * self.setting.image_bytes)}
+
+
+class Thick(Direct):
+    """qemu-storage-daemon serves a raw slice of the LUN, as it would a logical volume."""
+
+    def start_hosts(self):
+        self.start_array()
+        self.daemons = [StorageDaemon(f"h{host}", self.url) for host in range(self.setting.hosts)]
+        self.callback(in_parallel, StorageDaemon.stop, self.daemons)
+
+    def counters_of(self, host):
+        return {"cpu_seconds": cpu_seconds(self.daemons[host].process.pid)}
+
+    def provide_image(self, host, number):
+        node, size = f"image{number}", self.setting.image_bytes
+        self.add_node(self.daemons[host], node, number * size, size)
+        self.daemons[host].export(node, self.front_end, self.directory / node)
+        return {"address": str(self.directory / node)}
+
+    def add_node(self, daemon, node, offset, size):
+        daemon.add_thick(node, offset, size, own_session=self.front_end == "fuse")
+
+
+class Qcow2(Thick):
+    def add_node(self, daemon, node, offset, size):
+        daemon.add_qcow2(node, offset, size)
+
+
+class Atsfs(Subject):
+    """Under the name "baseline", it runs the programs of an earlier commit."""
+
+    def start_hosts(self):
+        setting, options = self.setting, self.options
+        self.lab = self.enter_context(Lab(
+            self.directory, setting.hosts, options.size, setting.stale_window,
+            latency=setting.latency, cache="protected",
+            format_options=options.format_option, mount_options=options.mount_option,
+            san_options={"audit": "off", **setting.array_options},
+            bin_directory=options.baseline_programs if self.name == "baseline" else options.programs,
+            before_mount=self.age if setting.percent_full else None,
+        ))
+
+    def age(self, lab):
+        images = (50 if self.options.quick else 6000) + SPARE_IMAGES
+        subprocess.run([self.options.programs / "atsfs-age", lab.url, f"--images={images}",
+                        f"--fill={self.setting.percent_full}"], check=True, stdout=subprocess.DEVNULL)
+
+    def counters_of(self, host):
+        host = self.lab.hosts[host]
+        return {**host.counters(), "cpu_seconds": cpu_seconds(host.pid)}
+
+    def image_path(self, host, number):
+        return self.lab.hosts[host].mount / f"image-{number + 1:04}.raw"
+
+    def provide_image(self, host, number):
+        path = address = self.image_path(host, number)
+        with open(path, "ab") as image:  # longer, in case its holes are too few
+            image.truncate(os.fstat(image.fileno()).st_size + self.setting.image_bytes)
+        if self.front_end == "vhost":
+            address = self.directory / f"{number}-{self.openings}.socket"
+            self.lab.atsfs("export", path, "--socket", address)
+        return {"address": str(address), "holes_of": str(path)}
+
+
+SUBJECTS = {"direct": Direct, "thick": Thick, "qcow2": Qcow2, "baseline": Atsfs, "atsfs": Atsfs}
