@@ -17,8 +17,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from lab_host import Host, device_number, is_running, program, wait_until
-from san import San
+from lab_host import Host, device_number, program, wait_until
+from san import San, is_running
 
 __all__ = ["Host", "Lab", "program", "wait_until"]
 

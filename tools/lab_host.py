@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+from san import ROOT, is_running
 
 
 def program(name, bin_directory=None):
@@ -25,13 +25,6 @@ def wait_until(condition, what, seconds=60):
         time.sleep(pause)
         pause = min(pause * 2, 0.05)
     return value
-
-
-def is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 def device_number(mountpoint):

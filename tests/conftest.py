@@ -1,0 +1,73 @@
+"""Fixtures for every test that runs real processes."""
+
+import contextlib
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from lab import Lab
+
+LOGS_SHOWN = 6  # with 48 hosts, all of them would bury the failure
+
+
+@contextlib.contextmanager
+def lab_maker():
+    """Its directories have short names, for sockets, and other users can enter them."""
+    with contextlib.ExitStack() as cleanup:
+
+        def make(**options):
+            directory = Path(tempfile.mkdtemp(prefix="atsfs-lab-"))
+            directory.chmod(0o755)
+            cleanup.callback(shutil.rmtree, directory, ignore_errors=True)
+            lab = cleanup.enter_context(Lab(directory, **options))
+            cleanup.callback(report_hosts, lab)
+            return lab
+
+        yield make
+
+
+def report_hosts(lab):
+    """Prints logs, which pytest shows only for a failure. A daemon that crashed is a failure."""
+    crashed = [host for host in lab.hosts if host.crashed()]
+    for host in (crashed or lab.hosts)[:LOGS_SHOWN]:
+        print(f"---- log of {host.name}\n{host.log_tail()}")
+    assert not crashed, f"crashed: {[host.name for host in crashed]}"
+
+
+@pytest.fixture
+def make_lab():
+    """make_lab(**arguments of Lab) starts a lab that ends with the test."""
+    with lab_maker() as make:
+        yield make
+
+
+@pytest.fixture(scope="module")
+def make_shared_lab():
+    """Likewise, for a lab that the tests of one file share."""
+    with lab_maker() as make:
+        yield make
+
+
+@pytest.fixture(scope="module")
+def pair(make_shared_lab):
+    """Two hosts that the tests of one file share. They must leave the volume consistent."""
+    lab = make_shared_lab(hosts=2)
+    yield lab
+    lab.stop_hosts()
+    lab.check()
+
+
+@pytest.fixture
+def here(pair):
+    """A new directory, as the first host of the pair sees it."""
+    directory = Path(tempfile.mkdtemp(dir=pair.hosts[0].mount))
+    directory.chmod(0o755)
+    return directory
+
+
+@pytest.fixture
+def there(pair, here):
+    """The same directory on the other host."""
+    return pair.hosts[1].mount / here.name

@@ -1,0 +1,35 @@
+"""Debian packages that are unpacked under build/ and not installed, because installing them would
+change the machine: a kernel, or a server that starts itself."""
+
+import fcntl
+import shutil
+import subprocess
+from pathlib import Path
+
+CACHE = Path(__file__).resolve().parent.parent / "build/unpacked"
+
+
+def _download_and_extract(package, directory):
+    subprocess.run(["apt-get", "-qq", "-o", "APT::Sandbox::User=root", "download", package],
+                   cwd=directory, check=True)
+    archive = next(directory.glob("*.deb"))
+    subprocess.run(["dpkg-deb", "--extract", archive, directory], check=True)
+    archive.unlink()
+
+
+def unpacked(package):
+    """The directory that holds the package's files. It is fetched on first use."""
+    CACHE.mkdir(parents=True, exist_ok=True)
+    whole, partial = CACHE / package, CACHE / f"{package}.partial"
+    with open(CACHE / f"{package}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not whole.exists():
+            shutil.rmtree(partial, ignore_errors=True)
+            partial.mkdir()
+            try:
+                _download_and_extract(package, partial)
+            except subprocess.CalledProcessError:  # most often, the package lists are out of date
+                subprocess.run(["apt-get", "-qq", "update"], check=True)
+                _download_and_extract(package, partial)
+            partial.rename(whole)
+    return whole
