@@ -13,6 +13,7 @@
 #include "serve/host_lock.h"
 #include "serve/metrics.h"
 #include "serve/mount_table.h"
+#include "serve/vhost/export_service.h"
 
 namespace atsfs::cli {
 namespace {
@@ -57,8 +58,11 @@ void raise_descriptor_limit() {
 }
 
 Status serve(const Options& options, DaemonOptions daemon_options) {
+  ASSIGN(vhost::CacheDoubt doubt, vhost::CacheDoubt::open(daemon_options.run_directory));
+  daemon_options.device.device.on_cache_doubt = [&](bool value) { doubt.set_by_device(value); };
   EventLoop loop;
   Daemon daemon(loop, daemon_options);
+  daemon.add_service(vhost::make_export_service(daemon, doubt));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(
       daemon, {.mountpoint = daemon_options.mountpoint,

@@ -12,6 +12,8 @@ namespace atsfs::vhost {
 struct SocketOwner {
   uid_t user = 0;
   gid_t group = 0;
+
+  bool operator==(const SocketOwner&) const = default;
 };
 
 class Listener {

@@ -23,9 +23,12 @@ Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_ki
 
 }  // namespace
 
-Task<> Session::run(Descriptor socket) {
-  Status status = adopt(socket_, std::move(socket));
-  if (status) status = co_await converse();
+Session::Session(EventLoop& loop, Disk& disk, Descriptor socket) : device_(loop, disk) {
+  (void)adopt(socket_, std::move(socket));  // a failure looks like a hang-up
+}
+
+Task<> Session::run() {
+  Status status = co_await converse();
   if (!status && !failed_with(status, Code::not_found)) {
     device_.complain("closing the connection", status.error());
   }

@@ -11,10 +11,10 @@ namespace atsfs::vhost {
 
 class Session {
  public:
-  Session(EventLoop& loop, Disk& disk) : device_(loop, disk) {}
+  Session(EventLoop& loop, Disk& disk, Descriptor socket);
 
   // Returns when the connection has ended and no request is running.
-  Task<> run(Descriptor socket);
+  Task<> run();
   bool is_connected();
   // Ends the connection in such a way that the guest can go on with the next daemon.
   void leave();

@@ -31,7 +31,7 @@ class Attack {
     ATSFS_ASSERT(ftruncate(memory_.number(), memory_bytes + 2 * margin_bytes) == 0);
     if (input.ConsumeBool()) fcntl(memory_.number(), F_ADD_SEALS, F_SEAL_SHRINK);
     disk_.read_only = input.ConsumeBool();
-    serving_.spawn(session_.run(Descriptor(ends[1])));
+    serving_.spawn(session_.emplace(loop_, disk_, Descriptor(ends[1])).run());
   }
 
   void play() {
@@ -145,7 +145,7 @@ class Attack {
   uint16_t published_ = 0;
   bool margins_shared_ = false;
   MemoryDisk disk_{loop_, 16 * KiB};
-  Session session_{loop_, disk_};
+  std::optional<Session> session_;
   TaskGroup serving_{loop_};
 };
 

@@ -39,7 +39,7 @@ class SessionTest : public testing::Test {
 
   Task<> serve() {
     while (Descriptor socket = co_await listener_.accept()) {
-      co_await session_.emplace(loop_, disk_).run(std::move(socket));
+      co_await session_.emplace(loop_, disk_, std::move(socket)).run();
       session_.reset();
     }
   }
