@@ -63,7 +63,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("export", "Serve an image to QEMU over vhost-user-blk, the fast path", define);
+const Command command("export", "Serve an image to QEMU over vhost-user-blk, the fast path",
+                      define);
 
 }  // namespace
 }  // namespace atsfs::cli

@@ -29,8 +29,8 @@ Action define(CLI::App& app) {
       ->required();
   app.add_option("--socket", options->socket, "Only the export on this socket")->type_name("PATH");
   app.add_flag("--force", options->force, "Even under a guest, whose disk then hangs");
-  add_examples(app,
-               {"atsfs unexport /srv/vms/web.raw", "atsfs unexport /srv/vms --socket /run/web.sock"});
+  add_examples(
+      app, {"atsfs unexport /srv/vms/web.raw", "atsfs unexport /srv/vms --socket /run/web.sock"});
   return [options] { return run(*options); };
 }
 

@@ -22,9 +22,9 @@ class ExportService final : public Service {
 
   Task<Status> start() override {
     const DeviceInfo& device = host_.device_info();
-    Restart restart{host_.volume()->undisturbed_predecessor(),
-                    device.cache_may_have_been_lost ||
-                        (device.volatile_cache && doubt_.was_inherited())};
+    Restart restart{
+        host_.volume()->undisturbed_predecessor(),
+        device.cache_may_have_been_lost || (device.volatile_cache && doubt_.was_inherited())};
     TaskGroup restoring(host_.loop());
     for (const fs::path& path : RecordFile::list(directory())) {
       restoring.spawn(restore_or_drop(path, restart));
@@ -83,7 +83,8 @@ class ExportService final : public Service {
     if (auto found = exports_.find(options.socket); found != exports_.end()) {
       const ExportRecord& record = found->second->disk().record();
       if (record.options.file != options.file) {
-        co_return fail(Code::exists, "{} already serves {}. Unexport that, or choose another socket",
+        co_return fail(Code::exists,
+                       "{} already serves {}. Unexport that, or choose another socket",
                        options.socket, record.options.image);
       }
       if (found->second->has_guest()) {

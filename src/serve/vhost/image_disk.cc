@@ -62,6 +62,7 @@ Task<> ImageDisk::connect(Process guest) {
   if (guest != record_.guest) {
     record_.guest = guest;
     record_.tenure.reset();
+    file_.set_unflushed_writes(false);
     if (!record_.dead) record_.refusal.clear();
   }
   record_.connected = true;
@@ -81,7 +82,7 @@ Task<> ImageDisk::disconnect() {
 
 Task<> ImageDisk::close() {
   if (!hold_) co_return;
-  if (file_.has_unflushed_writes()) (void)co_await sync();
+  if (record_.is_holding() && file_.has_unflushed_writes()) (void)co_await sync();
   record_.size = size();
   std::unique_ptr<ImageHold> closing = std::move(hold_);
   co_await closing->close();
@@ -125,8 +126,8 @@ Task<bool> ImageDisk::try_claim(Duration waited) {
 
 Task<Status> ImageDisk::claim() {
   CO_TRY(co_await open());
-  CO_TRY(co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive,
-                              record_.guest.id));
+  CO_TRY(
+      co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
   WriteMark mark = hold_->handle().write_mark();
   Status status = co_await learn_cache_mode();
   if (status && record_.tenure && !record_.tenure->explains(mark)) {

@@ -18,7 +18,8 @@ ByteLock ImageHold::lock_on(ByteRange range, bool exclusive, pid_t guest) const 
   return {range, exclusive, {uintptr_t(this)}, {uintptr_t(this)}, guest};
 }
 
-// As QEMU does it: a shared lock says what we do, and a probe for an exclusive one finds the others.
+// As QEMU does it: a shared lock says what we do, and a probe for an exclusive one finds the
+// others.
 Task<Status> ImageHold::take(Access access, pid_t guest) {
   bool writing = access == Access::exclusive;
   std::optional<ByteLock> rival = locks_->conflict_with(lock_on(qemu_writes, true, guest));
@@ -42,7 +43,8 @@ Task<Status> ImageHold::release() {
 void ImageHold::unlock() { locks_->drop_opening({uintptr_t(this)}); }
 
 Task<> ImageHold::close() {
-  (void)co_await handle_->close();  // nobody is left to tell; the guest's flushes have been answered
+  (void)co_await handle_
+      ->close();  // nobody is left to tell; the guest's flushes have been answered
   unlock();
 }
 
