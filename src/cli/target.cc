@@ -5,8 +5,8 @@
 #include <asio/signal_set.hpp>
 #include <functional>
 
-#include "serve/membership.h"
 #include "serve/mount_table.h"
+#include "serve/rejoiner.h"
 
 namespace atsfs::cli {
 namespace {
@@ -49,11 +49,11 @@ Task<Result<int>> register_and_run(const ObserverWork& work, Runtime& runtime, D
   co_return result;
 }
 
-Task<Result<int>> join_and_run(Membership& membership, const MemberWork& work) {
-  CO_TRY(co_await membership.join());
-  Result<int> result = co_await work(*membership.volume());
-  membership.stop_rejoining();
-  Status left = co_await membership.leave();
+Task<Result<int>> join_and_run(Rejoiner& rejoiner, const MemberWork& work) {
+  CO_TRY(co_await rejoiner.join());
+  Result<int> result = co_await work(*rejoiner.volume());
+  rejoiner.stop_rejoining();
+  Status left = co_await rejoiner.leave();
   if (result) CO_TRY(left);
   co_return result;
 }
@@ -94,8 +94,8 @@ Result<int> as_member(const std::string& url, const MemberWork& work) {
   OpenOptions options = options_for(url);
   // Some arrays bind a registration to the name, which a daemon on this machine may be using.
   if (!options.initiator_name.empty()) options.initiator_name += ":observer";
-  Membership membership(loop, options, {.host_name = name, .machine_id = identity});
-  return loop.run(join_and_run(membership, work));
+  Rejoiner rejoiner(loop, options, {.host_name = name, .machine_id = identity});
+  return loop.run(join_and_run(rejoiner, work));
 }
 
 }  // namespace atsfs::cli

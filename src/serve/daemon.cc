@@ -17,7 +17,7 @@ constexpr Duration longest_shutdown = 100s;
 Daemon::Daemon(EventLoop& loop, DaemonOptions options)
     : loop_(loop),
       options_(std::move(options)),
-      membership_(loop, options_.device, options_.mount),
+      rejoiner_(loop, options_.device, options_.mount),
       control_(loop),
       signals_(loop.context(), SIGTERM, SIGINT),
       stop_requested_(loop) {
@@ -26,7 +26,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options)
 
 Task<Status> Daemon::run() {
   watch_signals();
-  CO_TRY(co_await membership_.join());
+  CO_TRY(co_await rejoiner_.join());
   TaskGroup rejoining(loop_);
   rejoining.spawn(stay_joined());
 
@@ -51,7 +51,7 @@ Task<Status> Daemon::run() {
 void Daemon::request_stop(std::string_view why) {
   if (std::exchange(stopping_, true)) return;
   spdlog::info("stopping: {}", why);
-  membership_.stop_rejoining();
+  rejoiner_.stop_rejoining();
   stop_requested_.notify_all();
 }
 
@@ -59,7 +59,7 @@ void Daemon::watch_signals() {
   signals_.async_wait([this](std::error_code cancelled, int number) {
     if (cancelled) return;
     request_stop(strsignal(number));
-    if (++signals_seen_ > 1) membership_.abandon("the daemon was told twice to stop");
+    if (++signals_seen_ > 1) rejoiner_.abandon("the daemon was told twice to stop");
     watch_signals();
   });
 }
@@ -76,18 +76,18 @@ Task<Status> Daemon::start() {
 }
 
 Task<Status> Daemon::stay_joined() {
-  Status status = co_await membership_.stay_joined();
+  Status status = co_await rejoiner_.stay_joined();
   if (!status) request_stop("cannot rejoin");
   co_return status;
 }
 
 Task<Status> Daemon::shut_down() {
-  membership_.stop_rejoining();
+  rejoiner_.stop_rejoining();
   TimerId deadline = loop_.schedule(
-      longest_shutdown, [this] { membership_.abandon("the array did not answer in time"); });
+      longest_shutdown, [this] { rejoiner_.abandon("the array did not answer in time"); });
   co_await control_.stop();
   while (started_services_ > 0) co_await services_[--started_services_]->stop();
-  Status left = co_await membership_.leave();
+  Status left = co_await rejoiner_.leave();
   loop_.cancel(deadline);
   co_return left;
 }
@@ -104,10 +104,10 @@ std::shared_ptr<ByteLocks> Daemon::locks(FileId file) {
 
 Json Daemon::state() {
   Json paths = Json::array(), counters;
-  for (const PathState& path : membership_.device().paths()) {
+  for (const PathState& path : rejoiner_.device().paths()) {
     paths.push_back({{"name", path.name}, {"usable", path.usable}});
   }
-  for (const Reading& reading : take_readings(membership_)) {
+  for (const Reading& reading : take_readings(rejoiner_)) {
     counters[reading.name] = reading.value;
   }
   return {{"host", options_.mount.host_name},
@@ -119,8 +119,8 @@ Json Daemon::state() {
           {"state", volume()->is_fenced() ? "rejoining" : "mounted"},
           {"slot", volume()->incarnation().slot.value},
           {"incarnation", volume()->incarnation().number},
-          {"rejoins", membership_.rejoins()},
-          {"last_fence", membership_.last_fence()},
+          {"rejoins", rejoiner_.rejoins()},
+          {"last_fence", rejoiner_.last_fence()},
           {"paths", paths},
           {"counters", counters}};
 }

@@ -9,7 +9,7 @@
 
 #include "serve/control_server.h"
 #include "serve/host.h"
-#include "serve/membership.h"
+#include "serve/rejoiner.h"
 
 namespace atsfs {
 
@@ -30,14 +30,14 @@ class Daemon final : public Host {
   Task<Status> run();
   void request_stop(std::string_view why);
 
-  const Membership& membership() const { return membership_; }
+  const Rejoiner& rejoiner() const { return rejoiner_; }
   // What the "state" command answers.
   Json state();
 
   EventLoop& loop() override { return loop_; }
-  std::shared_ptr<Volume> volume() override { return membership_.volume(); }
+  std::shared_ptr<Volume> volume() override { return rejoiner_.volume(); }
   const std::filesystem::path& run_directory() const override { return options_.run_directory; }
-  const DeviceInfo& device_info() const override { return membership_.device().info(); }
+  const DeviceInfo& device_info() const override { return rejoiner_.device().info(); }
   Activity& activity() override { return activity_; }
   std::shared_ptr<ByteLocks> locks(FileId file) override;
   void add_command(std::string name, ControlCommand command) override {
@@ -52,7 +52,7 @@ class Daemon final : public Host {
 
   EventLoop& loop_;
   DaemonOptions options_;
-  Membership membership_;
+  Rejoiner rejoiner_;
   Activity activity_;
   std::map<FileId, std::weak_ptr<ByteLocks>> locks_;
   ControlServer control_;

@@ -63,7 +63,7 @@ Families request_families(const Activity& activity) {
 
 Families snapshot(Daemon& daemon) {
   Families families = request_families(daemon.activity());
-  for (const Reading& reading : take_readings(daemon.membership())) {
+  for (const Reading& reading : take_readings(daemon.rejoiner())) {
     families.push_back(to_family(reading));
   }
   return families;

@@ -4,17 +4,17 @@
 
 namespace atsfs {
 
-std::vector<Reading> take_readings(const Membership& membership) {
+std::vector<Reading> take_readings(const Rejoiner& rejoiner) {
   auto total = [](const char* name, uint64_t value, const char* help) {
     return Reading{name, Reading::Kind::total, double(value), help};
   };
   auto level = [](const char* name, auto value, const char* help) {
     return Reading{name, Reading::Kind::level, double(value), help};
   };
-  std::shared_ptr<Volume> volume = membership.volume();
+  std::shared_ptr<Volume> volume = rejoiner.volume();
   VolumeCounters counters = volume->counters();
   SpaceUsage space = volume->space_usage();
-  std::vector<PathState> paths = membership.device().paths();
+  std::vector<PathState> paths = rejoiner.device().paths();
   return {
       total("first_writes", counters.first_writes, "Writes into a block that was not mapped"),
       total("pool_waits", counters.pool_waits, "First writes that waited for a zeroed block"),
@@ -25,7 +25,7 @@ std::vector<Reading> take_readings(const Membership& membership) {
       total("journal_writes", counters.journal_writes, "Writes to this host's journal"),
       total("checkpoints", counters.checkpoints, "Checkpoints of this host's journal"),
       total("takeovers", counters.takeovers, "Other hosts that this host recovered"),
-      total("fences", membership.fences(), "Times that this host was fenced"),
+      total("fences", rejoiner.fences(), "Times that this host was fenced"),
       level("fenced", volume->is_fenced(), "1 while this host is fenced and has not rejoined"),
       level("heartbeat_age_seconds", std::chrono::duration<double>(counters.heartbeat_age).count(),
             "Time since this host's last heartbeat"),

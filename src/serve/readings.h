@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "serve/membership.h"
+#include "serve/rejoiner.h"
 
 namespace atsfs {
 
@@ -20,6 +20,6 @@ struct Reading {
   std::string help;
 };
 
-std::vector<Reading> take_readings(const Membership& membership);
+std::vector<Reading> take_readings(const Rejoiner& rejoiner);
 
 }  // namespace atsfs

@@ -13,9 +13,9 @@
 
 namespace atsfs {
 
-class Membership {
+class Rejoiner {
  public:
-  Membership(EventLoop& loop, OpenOptions device, MountOptions mount);
+  Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount);
 
   Task<Status> join();
   // Rejoins after every fence. Returns after stop_rejoining(), or fails if it never can rejoin.

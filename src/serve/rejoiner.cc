@@ -1,4 +1,4 @@
-#include "serve/membership.h"
+#include "serve/rejoiner.h"
 
 #include <spdlog/spdlog.h>
 
@@ -9,7 +9,7 @@ constexpr Duration first_rejoin_delay = 100ms, longest_rejoin_delay = 5s;
 
 }  // namespace
 
-Membership::Membership(EventLoop& loop, OpenOptions device, MountOptions mount)
+Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount)
     : loop_(loop),
       device_options_(std::move(device)),
       mount_options_(std::move(mount)),
@@ -19,7 +19,7 @@ Membership::Membership(EventLoop& loop, OpenOptions device, MountOptions mount)
   device_options_.machine_id = mount_options_.machine_id;
 }
 
-Task<Result<std::shared_ptr<Membership::Life>>> Membership::begin_life() {
+Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
   auto life = std::make_shared<Life>();
   CO_ASSIGN(life->device, co_await open_device(loop_, device_options_));
   joining_ = life->device.get();
@@ -37,7 +37,7 @@ Task<Result<std::shared_ptr<Membership::Life>>> Membership::begin_life() {
   co_return life;
 }
 
-Task<Status> Membership::end_life(std::shared_ptr<Life> life, bool give_back) {
+Task<Status> Rejoiner::end_life(std::shared_ptr<Life> life, bool give_back) {
   life->ended = true;
   Status status;
   if (give_back) {
@@ -49,14 +49,14 @@ Task<Status> Membership::end_life(std::shared_ptr<Life> life, bool give_back) {
   co_return status;
 }
 
-Task<Status> Membership::join() {
+Task<Status> Rejoiner::join() {
   CO_ASSIGN(life_, co_await begin_life());
   // The operator vouched for the outage that is over, not for the next.
   mount_options_.restore_reservation = false;
   co_return ok();
 }
 
-Task<Status> Membership::stay_joined() {
+Task<Status> Rejoiner::stay_joined() {
   while (!stopping_) {
     Error reason = co_await life_->volume->wait_until_fenced();
     if (stopping_) break;
@@ -70,7 +70,7 @@ Task<Status> Membership::stay_joined() {
   co_return ok();
 }
 
-Task<Status> Membership::rejoin() {
+Task<Status> Rejoiner::rejoin() {
   for (Duration delay = first_rejoin_delay; !stopping_;
        delay = std::min(2 * delay, longest_rejoin_delay)) {
     auto life = co_await begin_life();
@@ -93,19 +93,19 @@ Task<Status> Membership::rejoin() {
   co_return ok();
 }
 
-void Membership::stop_rejoining() {
+void Rejoiner::stop_rejoining() {
   stopping_ = true;
   stop_requested_.notify_all();
   if (joining_) joining_->abandon("the daemon was told to stop");
 }
 
-Task<Status> Membership::leave() {
+Task<Status> Rejoiner::leave() {
   ATSFS_ASSERT(stopping_);
   if (life_->ended) co_return ok();  // fenced, so there is nothing to give back
   co_return co_await end_life(life_, true);
 }
 
-void Membership::abandon(const std::string& reason) {
+void Rejoiner::abandon(const std::string& reason) {
   if (life_) life_->device->abandon(reason);
 }
 
