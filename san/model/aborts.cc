@@ -116,9 +116,10 @@ void Engine::reserve_out(const JobHandle& job) {
     if (outcome.attentions.empty() && outcome.to_abort.empty()) continue;
     Nexus registrant = reservations.registrant(nexus);
     for (const auto& [whom, attention] : outcome.attentions) {
-      if (whom == registrant) session->raise(attention);
+      if (reservations.registrant(whom) == registrant) session->raise(attention);
     }
-    if (std::ranges::count(outcome.to_abort, registrant) > 0) {
+    auto is_this = [&](const Nexus& victim) { return reservations.registrant(victim) == registrant; };
+    if (std::ranges::any_of(outcome.to_abort, is_this)) {
       abort_jobs(*session, Aborter::other_session, job.get(), drain);
     }
   }

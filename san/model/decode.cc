@@ -145,6 +145,10 @@ size_t cdb_length(Opcode opcode) {
 
 Decoded decode(const Request& request, const Options& options) {
   Decoded decoded = classify(request.cdb);
+  if (options.reservations == Reservations::by_name &&
+      opcode_of(request.cdb) == Opcode::service_action_in) {
+    decoded.need = Need::reading;  // LIO keeps even READ CAPACITY (16) from a stranger
+  }
   decoded.error = check(request, options, decoded);
   if (decoded.error) {
     decoded.range.reset();

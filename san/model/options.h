@@ -21,7 +21,9 @@ struct Delay {
 
 enum class Reservations {
   by_nexus,  // a registration belongs to initiator name, ISID and portal, as SPC says
-  by_name,   // the ISID is ignored, as on Linux LIO: an old session shares a new registration
+  // As on Linux LIO: keys belong to the nexus, but access ignores the ISID. So an old session shares
+  // a new registration, and one session's unregistering shuts out the others of its name.
+  by_name,
   none,      // PERSISTENT RESERVE IN and OUT are unknown commands
 };
 

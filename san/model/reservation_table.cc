@@ -43,9 +43,19 @@ ReservationTable::ReservationTable(const Options& options, const ReservationStat
     : by_name_(options.reservations == Reservations::by_name),
       max_registrations_(options.max_registrations),
       type_(saved.type),
-      holder_(registrant(saved.holder)),
+      holder_(saved.holder),
       persistent_(saved.persistent) {
-  for (const auto& [nexus, key] : saved.registrations) keys_[registrant(nexus)] = key;
+  for (const auto& [nexus, key] : saved.registrations) add(nexus, key);
+}
+
+void ReservationTable::add(const Nexus& who, uint64_t key) {
+  bool is_new = keys_.insert_or_assign(who, key).second;
+  if (is_new || access_keys_.contains(registrant(who))) access_keys_[registrant(who)] = key;
+}
+
+void ReservationTable::remove(const Nexus& who) {
+  keys_.erase(who);
+  access_keys_.erase(registrant(who));
 }
 
 Nexus ReservationTable::registrant(Nexus path) const {
@@ -68,8 +78,10 @@ uint64_t ReservationTable::key_of(const Nexus& who) const {
 
 Access ReservationTable::access(const Nexus& path) const {
   Nexus who = registrant(path);
-  uint64_t key = key_of(who);
-  bool admitted = type_ == unreserved || (admits_registrants(type_) ? key != 0 : who == holder_);
+  auto found = access_keys_.find(who);
+  uint64_t key = found == access_keys_.end() ? 0 : found->second;
+  bool admitted =
+      type_ == unreserved || (admits_registrants(type_) ? key != 0 : who == registrant(holder_));
   return {.key = key, .may_read = admitted || admits_readers(type_), .may_write = admitted};
 }
 
@@ -83,6 +95,7 @@ void ReservationTable::lose_power() {
   generation_ = 0;
   if (persistent_) return;
   keys_.clear();
+  access_keys_.clear();
   type_ = unreserved;
 }
 
@@ -141,11 +154,14 @@ ReservationTable::Outcome ReservationTable::reserve_out(const Nexus& path, const
   if (get(request.cdb, 5, 4) != parameter_bytes || request.data.size() < parameter_bytes) {
     return {refusal(sense::parameter_list_length_error)};
   }
-  Order order{registrant(path), get(request.data, 0, 8), get(request.data, 8, 8), request.cdb[2],
+  Order order{path, get(request.data, 0, 8), get(request.data, 8, 8), request.cdb[2],
               bool(request.data[20] & persist_bit)};
   bool registers = action == register_key || action == register_and_ignore;
   if (registers && (request.data[20] & other_ports_bits)) {
     return {refusal(sense::invalid_field_in_parameter_list)};
+  }
+  if (by_name_ && action == reserve && !keys_.contains(path)) {
+    return {refusal(sense::communication_failure)};
   }
   if (action != register_and_ignore && order.key != key_of(order.sender)) return {conflict()};
   if (registers) return this->register_key(order);
@@ -176,10 +192,10 @@ ReservationTable::Outcome ReservationTable::register_key(const Order& order) {
     if (!known && keys_.size() >= max_registrations_) {
       return {refusal(sense::insufficient_registration_resources)};
     }
-    keys_[order.sender] = order.action_key;
+    add(order.sender, order.action_key);
   } else if (known) {
     bool last_holder = holds(order.sender) && (!for_all_registrants() || keys_.size() == 1);
-    keys_.erase(order.sender);
+    remove(order.sender);
     if (last_holder) drop_reservation(order.sender, outcome);
   }
   if (known || order.action_key != 0) persistent_ = order.persist;
@@ -209,6 +225,7 @@ ReservationTable::Outcome ReservationTable::clear(const Order& order) {
   Outcome outcome;
   tell_others(order.sender, sense::reservations_preempted, outcome);
   keys_.clear();
+  access_keys_.clear();
   type_ = unreserved;
   ++generation_;
   return outcome;
@@ -230,7 +247,7 @@ ReservationTable::Outcome ReservationTable::preempt(const Order& order) {
   if (!takes_over && outcome.to_abort.empty()) return {conflict()};
 
   for (const Nexus& victim : outcome.to_abort) {
-    keys_.erase(victim);
+    remove(victim);
     if (victim != order.sender) {
       outcome.attentions.emplace_back(victim, sense::registrations_preempted);
     }

@@ -32,7 +32,7 @@ struct Access {
 
 class ReservationTable {
  public:
-  // What the array must do about the other paths. Each is named by its registrant().
+  // What the array must do about the other paths. It affects every path of the same registrant().
   struct Outcome {
     Reply reply;
     std::vector<std::pair<Nexus, Sense>> attentions;
@@ -41,7 +41,7 @@ class ReservationTable {
 
   ReservationTable(const Options& options, const ReservationState& saved);
 
-  Nexus registrant(Nexus path) const;  // whom a registration made on `path` belongs to
+  Nexus registrant(Nexus path) const;  // who gains access by a registration made on `path`
   Access access(const Nexus& path) const;
   ReservationState state() const;
 
@@ -60,6 +60,8 @@ class ReservationTable {
   bool for_all_registrants() const;
   bool holds(const Nexus& who) const;
   uint64_t key_of(const Nexus& who) const;
+  void add(const Nexus& who, uint64_t key);
+  void remove(const Nexus& who);
   void tell_others(const Nexus& sender, Sense what, Outcome& outcome) const;
   void drop_reservation(const Nexus& sender, Outcome& outcome);
   Bytes full_status() const;
@@ -73,6 +75,8 @@ class ReservationTable {
   const bool by_name_;
   const uint32_t max_registrations_;
   std::map<Nexus, uint64_t> keys_;
+  // By registrant(). Where several paths share one, the last to register or unregister decides.
+  std::map<Nexus, uint64_t> access_keys_;
   uint32_t generation_ = 0;
   uint8_t type_;
   Nexus holder_;

@@ -8,6 +8,8 @@
 namespace atsfs::san {
 namespace sense {
 
+inline constexpr Sense communication_failure{0x02, 0x0800};
+
 inline constexpr Sense write_error{0x03, 0x0C00};
 inline constexpr Sense unrecovered_read_error{0x03, 0x1100};
 

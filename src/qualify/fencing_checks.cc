@@ -67,7 +67,7 @@ Task<Status> expect_drained(Trial& trial, Initiator& subject, Task<Status> barri
     burst.spawn(write_late(subject, target.first + i * burst_write_sectors));
   }
   Status status = co_await barrier;
-  if (status) status = co_await trial.judge->fill(target, before);
+  Result<Bytes> at_barrier = co_await trial.judge->read(target);
 
   // An array need not answer the commands that it aborted.
   Instant deadline = trial.runtime.now() + 1s;
@@ -75,8 +75,11 @@ Task<Status> expect_drained(Trial& trial, Initiator& subject, Task<Status> barri
   if (burst.running() > 0) subject.path().disconnect();
   CO_TRY(co_await burst.join());
   CO_TRY(status);
-  CO_ASSIGN(bool untouched, co_await is_untouched(trial));
-  if (!untouched) co_return fail(Code::unsupported, "a write that was in flight landed afterwards");
+  if (!at_barrier) co_return fail(at_barrier.error());
+  CO_ASSIGN(Bytes afterwards, co_await trial.judge->read(target));
+  if (afterwards != *at_barrier) {
+    co_return fail(Code::unsupported, "a write that was in flight landed afterwards");
+  }
   co_return ok();
 }
 

@@ -135,6 +135,12 @@ class Transcript {
     co_await other->send(scsi::test_unit_ready());
     co_await say("a login with another ISID writes", *other, scsi::write({0}, {&piece_, 1}));
     co_await order("it probes the name's key", *other, Action::register_key, 1, 1);
+    co_await order("it registers a key of its own", *other, Action::register_key, 0, 4);
+    co_await show_keys("with two under one name", b);
+    co_await order("it unregisters", *other, Action::register_key, 4, 0);
+    co_await say("the first ISID then writes", *same, scsi::write({0}, {&piece_, 1}));
+    co_await order("the first ISID probes", *same, Action::register_key, 1, 1);
+    co_await say("and writes again", *same, scsi::write({0}, {&piece_, 1}));
     co_await order("preempting that name", b, Action::preempt_and_abort, 2, 1);
     co_await other->send(scsi::test_unit_ready());
     co_await same->send(scsi::test_unit_ready());
