@@ -108,33 +108,42 @@ class Direct(Subject):
         self.url = self.enter_context(array).url
 
     def provide_image(self, host, number):
-        return {"address": str(number * self.setting.image_bytes)}
+        return {"start": number * self.setting.image_bytes}
 
 
 class Thick(Direct):
-    """qemu-storage-daemon serves a raw slice of the LUN, as it would a logical volume."""
+    """qemu-storage-daemon serves a raw slice of the LUN, as it would a logical volume.
+
+    Each image has a daemon, as it would have a QEMU. No array allows thousands of sessions, so in
+    the fleet 16 share one: more would slow its loop, which polls them all at every turn.
+    """
+
+    add_node = staticmethod(StorageDaemon.add_thick)
 
     def start_hosts(self):
         self.start_array()
-        self.daemons = [StorageDaemon(f"h{host}", self.url) for host in range(self.setting.hosts)]
-        self.callback(in_parallel, StorageDaemon.stop, self.daemons)
+        self.daemons = [[] for _ in range(self.setting.hosts)]
+        self.callback(lambda: in_parallel(StorageDaemon.stop, sum(self.daemons, [])))
 
     def counters_of(self, host):
-        return {"cpu_seconds": cpu_seconds(self.daemons[host].process.pid)}
+        return {"cpu_seconds": sum(cpu_seconds(each.process.pid) for each in self.daemons[host])}
 
     def provide_image(self, host, number):
-        node, size = f"image{number}", self.setting.image_bytes
-        self.add_node(self.daemons[host], node, number * size, size)
-        self.daemons[host].export(node, self.front_end, self.directory / node)
-        return {"address": str(self.directory / node)}
-
-    def add_node(self, daemon, node, offset, size):
-        daemon.add_thick(node, offset, size, own_session=self.front_end == "fuse")
+        size, index = self.setting.image_bytes, number % self.setting.images
+        per_daemon = 16 if self.setting.images > 16 else 1
+        per_export = per_daemon if self.front_end == "fuse" else 1  # it cannot share a session
+        node = f"image{number - index % per_export}"
+        if index % per_daemon == 0:
+            self.daemons[host].append(StorageDaemon())
+            self.daemons[host][-1].log_in(self.url, f"h{host}:{index}")
+        if index % per_export == 0:
+            self.add_node(self.daemons[host][-1], node, number * size, per_export * size)
+            self.daemons[host][-1].export(node, self.front_end, self.directory / node)
+        return {"address": str(self.directory / node), "start": index % per_export * size}
 
 
 class Qcow2(Thick):
-    def add_node(self, daemon, node, offset, size):
-        daemon.add_qcow2(node, offset, size)
+    add_node = staticmethod(StorageDaemon.add_qcow2)
 
 
 class Atsfs(Subject):

@@ -81,7 +81,7 @@ Task<Status> CheckedImage::first_write(uint64_t bytes) {
   uint64_t offset = block * block_bytes + scramble(turn) % (block_bytes / bytes) * bytes;
   Pages data(bytes);
   data.fill({plan_.id, offset, 1});
-  CO_TRY(co_await disk_->write(offset, data.bytes()));
+  CO_TRY(co_await disk_->write(plan_.start + offset, data.bytes()));
   unverified_.push_back({offset, bytes});
   co_return ok();
 }
@@ -128,7 +128,7 @@ Task<Status> CheckedImage::write_page(Page& page) {
   Pages data(page_bytes);
   data.fill({plan_.id, page.offset, ++page.newest});
   page.unverified = true;
-  CO_TRY(co_await disk_->write(page.offset, data.bytes()));
+  CO_TRY(co_await disk_->write(plan_.start + page.offset, data.bytes()));
   page.oldest = page.newest;
   co_return ok();
 }
@@ -136,7 +136,7 @@ Task<Status> CheckedImage::write_page(Page& page) {
 Task<Status> CheckedImage::expect(Written range, uint32_t oldest, uint32_t newest) {
   Pages data(range.bytes);
   data.bytes()[0] = 0xFF;  // so that a read that moves nothing cannot pass for zeros
-  CO_TRY(co_await disk_->read(range.offset, data.bytes()));
+  CO_TRY(co_await disk_->read(plan_.start + range.offset, data.bytes()));
   for (uint32_t version = oldest; version <= newest; ++version) {
     if (data.holds({plan_.id, range.offset, version})) co_return ok();
   }

@@ -15,6 +15,7 @@ namespace atsfs::bench {
 
 struct ImagePlan {
   std::string address;
+  uint64_t start = 0;           // of the image on its disk, in bytes
   uint64_t id = 0;              // makes its data differ from every other image's
   uint32_t working_blocks = 0;  // the image's first
   uint32_t pages_per_working_block = 0;

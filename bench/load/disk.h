@@ -34,7 +34,7 @@ class FrontEnd {
 std::unique_ptr<FrontEnd> file_front_end(EventLoop& loop);
 // Addresses are vhost-user-blk sockets.
 std::unique_ptr<FrontEnd> vhost_front_end(EventLoop& loop);
-// Addresses are byte offsets into the LUN at `url`.
+// Every disk is the whole LUN at `url`.
 Task<Result<std::unique_ptr<FrontEnd>>> direct_front_end(EventLoop& loop, std::string url,
                                                          std::string host);
 

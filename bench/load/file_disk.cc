@@ -82,11 +82,13 @@ class Ring final : public FrontEnd {
   io_uring ring_;
   asio::posix::stream_descriptor readable_;
   bool submit_posted_ = false;
+  std::map<std::string, unsigned> flushes_by_file_;  // in flight
 };
 
 class FileDisk final : public Disk {
  public:
-  FileDisk(Ring& ring, int descriptor) : ring_(ring), descriptor_(descriptor) {}
+  FileDisk(Ring& ring, int descriptor, unsigned& flushing)
+      : ring_(ring), descriptor_(descriptor), flushing_(flushing) {}
   ~FileDisk() override { ::close(descriptor_); }
 
   Task<Status> read(uint64_t offset, std::span<uint8_t> into) override {
@@ -122,13 +124,13 @@ class FileDisk final : public Disk {
 
   Ring& ring_;
   int descriptor_;
-  unsigned flushing_ = 0;
+  unsigned& flushing_;
 };
 
 Task<Result<std::unique_ptr<Disk>>> Ring::open(std::string address) {
   int descriptor = ::open(address.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC);
   if (descriptor < 0) co_return fail(Code::io, "open {}: {}", address, std::strerror(errno));
-  auto disk = std::make_unique<FileDisk>(*this, descriptor);
+  auto disk = std::make_unique<FileDisk>(*this, descriptor, flushes_by_file_[address]);
   struct flock lock = {
       .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = qemu_write_lock_byte, .l_len = 1};
   if (fcntl(descriptor, F_OFD_SETLK, &lock) < 0) {
