@@ -15,4 +15,11 @@ Status BucketEditor::add(FileId directory, std::string_view name, FileIndex file
   return ok();
 }
 
+bool BucketEditor::is_searched(Sector address, FileId directory, NameHash hash) const {
+  auto own = buckets.find(geometry.directory(directory.index));
+  if (own == buckets.end() || own->second.generation != directory.generation) return false;
+  return address == own->first || (own->second.overflowed &&
+                                   address == overflow_window(geometry, directory).bucket_of(hash));
+}
+
 }  // namespace atsfs::check

@@ -12,6 +12,9 @@ struct BucketEditor {
   // Code::no_space if the name's shared bucket is full.
   Status add(FileId directory, std::string_view name, FileIndex file);
 
+  // Whether a lookup of that name would come to the bucket at `address`.
+  bool is_searched(Sector address, FileId directory, NameHash hash) const;
+
   const Geometry& geometry;
   std::map<Sector, BucketRecord> buckets;
 };

@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "check/repair/repair.h"
 #include "cli/report.h"
 
 namespace atsfs::cli {
@@ -11,7 +12,11 @@ namespace {
 
 constexpr size_t max_lines_of_a_kind = 20;
 
-struct Options : ReportOptions {};
+struct Options : ReportOptions {
+ bool repair = false;
+ bool yes = false;
+ check::RepairOptions repair_options;
+};
 
 // One line that is rewritten on a terminal, and a line now and then in a log.
 class ProgressLine {
@@ -61,7 +66,7 @@ OrderedJson to_json(const check::Report& report) {
           {"journal_records", report.journal_records}};
 }
 
-void print(const check::Report& report) {
+void print_findings(const check::Report& report) {
   std::map<check::Problem, size_t> counts;
   for (const auto& [problem, message] : report.findings) {
     if (++counts[problem] > max_lines_of_a_kind) continue;
@@ -72,6 +77,10 @@ void print(const check::Report& report) {
     fmt::print("and {} more of the kind '{}', which --json lists\n", count - max_lines_of_a_kind,
                name_of(problem));
   }
+}
+
+void print(const check::Report& report) {
+  print_findings(report);
   const check::BlockTotals& blocks = report.blocks;
   fmt::print("{} files, {} directories, {} hosts mounted or not yet recovered\n", report.files,
              report.directories, report.active_hosts);
@@ -88,13 +97,7 @@ void print(const check::Report& report) {
                            "'atsfs check --repair'.");
 }
 
-Task<Result<int>> check_and_print(const Options& options, OrderedJson more, Runtime& runtime,
-                                  Device& device) {
-  check::Report report;
-  {
-    ProgressLine progress(runtime);
-    CO_ASSIGN(report, co_await check::check_volume(runtime, device, std::ref(progress)));
-  }
+int show(const Options& options, const check::Report& report, const OrderedJson& more) {
   if (options.json) {
     OrderedJson json = to_json(report);
     json.update(more);
@@ -102,18 +105,76 @@ Task<Result<int>> check_and_print(const Options& options, OrderedJson more, Runt
   } else {
     print(report);
   }
-  co_return report.is_consistent() ? 0 : 1;
+  return report.is_consistent() ? 0 : 1;
+}
+
+Task<Result<check::Report>> check_with_progress(Runtime& runtime, Device& device) {
+  ProgressLine progress(runtime);
+  co_return co_await check::check_volume(runtime, device, std::ref(progress));
+}
+
+Task<Result<int>> only_check(const Options& options, Runtime& runtime, Device& device) {
+  CO_ASSIGN(const check::Report report, co_await check_with_progress(runtime, device));
+  co_return show(options, report, OrderedJson::object());
+}
+
+bool approve(const Options& options, const std::vector<std::string>& plan) {
+  if (options.json) return options.yes;
+  fmt::print("\nThe repair would:\n");
+  for (const std::string& step : plan) fmt::print("  {}\n", printable(step));
+  if (options.yes) return true;
+  if (!isatty(STDIN_FILENO)) return false;
+  fmt::print("Go ahead? [y/N] ");
+  std::fflush(stdout);
+  std::string answer;
+  std::getline(std::cin, answer);
+  return answer == "y" || answer == "yes";
+}
+
+Task<Result<int>> repair(const Options& options, Runtime& runtime, Device& device) {
+  const Key key = make_key(KeyKind::host, runtime.random());
+  CO_TRY(co_await device.register_key(key));
+  CO_ASSIGN(check::Report report, co_await check_with_progress(runtime, device));
+  OrderedJson outcome{{"plan", OrderedJson::array()}, {"repaired", false}};
+  if (!report.findings.empty()) {
+    if (!options.json) print_findings(report);
+    check::Approval ask = [&](const std::vector<std::string>& plan) {
+      outcome["plan"] = plan;
+      return approve(options, plan);
+    };
+    Status repaired =
+        co_await check::repair_volume(runtime, device, key, options.repair_options, ask);
+    if (failed_with(repaired, Code::denied)) {
+      if (!options.json) co_return fail(Code::denied, "nothing was changed; --yes goes ahead");
+    } else {
+      CO_TRY(repaired);
+      outcome["repaired"] = true;
+      if (!options.json) fmt::print("\nDone. Checking again:\n");
+      CO_ASSIGN(report, co_await check_with_progress(runtime, device));
+    }
+  }
+  co_return show(options, report, outcome);
 }
 
 Result<int> run(const Options& options) {
   ASSIGN(const Target target, resolve_target(options.target));
-  return observe(target.url, std::bind_front(check_and_print, options, OrderedJson::object()));
+  if (options.repair) return with_device(target.url, std::bind_front(repair, options));
+  return observe(target.url, std::bind_front(only_check, options));
 }
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   add_report_options(app, *options);
-  add_examples(app, {"atsfs check /mnt/vms"});
+  CLI::Option* repair = app.add_flag("--repair", options->repair,
+                                     "Show a plan to repair it, and ask; no host may be mounted");
+  app.add_flag("--yes", options->yes, "Carry the plan out without asking")->needs(repair);
+  app.add_option("--give-up", options->repair_options.give_up,
+                 "A path or file number that loses the blocks that it shares with another file")
+      ->type_name("FILE")
+      ->allow_extra_args(false)
+      ->needs(repair);
+  add_examples(app, {"atsfs check /mnt/vms",
+                     "atsfs check iscsi://san/iqn.2027-01.com.example:vms/0 --repair"});
   app.footer("Exits with 0 only if the volume is consistent.\n\n" + app.get_footer());
   return [options] { return run(*options); };
 }

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_repair LINK atsfs_check)

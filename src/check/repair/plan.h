@@ -1,0 +1,68 @@
+// The writes of a repair, in stages with a flush after each, and what to tell the operator.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "check/catalog.h"
+#include "check/maps.h"
+
+namespace atsfs::check {
+
+// In this order, a repair that stops anywhere loses nothing that the next one needs. A file is
+// moved to lost+found before its lost page is healed, and a journal is given up last.
+enum class Stage { outranked, names, spare_copies, other_copies, claims, slots };
+
+class Plan {
+ public:
+  using Writes = std::map<Sector, Bytes>;
+
+  explicit Plan(const Geometry& geometry) : geometry_(geometry) {}
+
+  template <typename... Arguments>
+  void say(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    steps_.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  // `old` gives the version to follow.
+  template <typename R>
+  void put(Stage stage, const R& record, Sector address, const Found<R>& old) {
+    Bytes& bytes = stages_[size_t(stage)][address] = Bytes(sector_bytes);
+    encode(record, geometry_, address, {old ? old->stamp.version + 1 : 1}, bytes);
+  }
+
+  template <typename Page>
+  void put(const MapPage<Page>& page) {
+    Bytes bytes(page_bytes);
+    encode(page.page, geometry_, page.address.copies[0], {page.version + 1}, bytes);
+    stages_[size_t(Stage::spare_copies)][page.address.copies[page.spare_copy]] = bytes;
+    stages_[size_t(Stage::other_copies)][page.address.copies[1 - page.spare_copy]] = bytes;
+  }
+
+  std::vector<std::string> steps() const {
+    std::vector<std::string> sorted = steps_;  // they are found in no fixed order
+    std::ranges::sort(sorted);
+    return sorted;
+  }
+  const std::array<Writes, size_t(Stage::slots) + 1>& stages() const { return stages_; }
+
+ private:
+  const Geometry& geometry_;
+  std::vector<std::string> steps_;
+  std::array<Writes, size_t(Stage::slots) + 1> stages_;
+};
+
+// What a repair knows of one file, and has decided about it.
+struct FileFate {
+  FileId id;
+  std::string path;
+  std::optional<InodeRecord> inode;  // none if it is lost
+  bool is_deleted = false;           // its blocks and its number are freed
+  bool gives_up = false;
+  bool lost_data = false;
+  Tenure tenure;  // the highest that it is known to have had
+};
+using Fates = std::map<FileIndex, FileFate>;
+
+}  // namespace atsfs::check

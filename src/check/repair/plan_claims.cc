@@ -1,0 +1,127 @@
+#include "check/repair/planners.h"
+
+namespace atsfs::check {
+namespace {
+
+// A damaged slot starts again from the last life that its journal shows.
+uint32_t number_after_repair(const Wreck& wreck, SlotIndex index) {
+  if (const SlotRecord* slot = wreck.registry.slot(index)) return slot->number;
+  auto journal = wreck.journals.find(index);
+  return journal == wreck.journals.end() ? 0 : journal->second.host.number;
+}
+
+// Such a claim would come to life with a later incarnation.
+bool is_from_the_future(const Wreck& wreck, Incarnation owner) {
+  return owner.number > number_after_repair(wreck, owner.slot);
+}
+
+void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
+  const FileIndex index = file.id.index;
+  const Found<LeaseRecord>& old = wreck.catalog.at(index).lease;
+  if (file.is_deleted) {
+    plan.say("finish deleting {}", file.path);
+  } else if (old && old->record.in_use && old->record.generation == file.id.generation &&
+             !old->record.damaged && !is_from_the_future(wreck, old->record.writer)) {
+    return;
+  } else {
+    plan.say("write a new lease for {}", file.path);
+  }
+  // A new generation makes a deleted file's other records count as blank.
+  const LeaseRecord lease{.generation = file.id.generation + file.is_deleted,
+                          .in_use = !file.is_deleted,
+                          .tenure = file.tenure + 1};
+  plan.put(Stage::claims, lease, wreck.geometry().lease(index), old);
+}
+
+void plan_free_files(const Wreck& wreck, const Fates& fates, Plan& plan) {
+  for (const auto& [index, entry] : wreck.catalog.files()) {
+    auto fate = fates.find(index);
+    const bool is_free = fate == fates.end();
+    const bool is_outranked = !is_free && fate->second.is_deleted && fate->second.inode->linked;
+    if (!(is_free && !entry.inode) && !is_outranked) continue;
+    plan.say("clear the inode of file {}", index);
+    const InodeRecord inode{.generation = wreck.catalog.id_of(index).generation};
+    // Before the buckets go, which are all that says that it is outranked.
+    plan.put(Stage::outranked, inode, wreck.geometry().inode(index), entry.inode);
+  }
+}
+
+template <typename R>
+Task<Status> clear_damaged(const Wreck& wreck, Extent table, Plan& plan) {
+  size_t cleared = 0;
+  Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
+    const Found<R> found = decode<R>(bytes, wreck.geometry(), address);
+    if (found) return;
+    plan.put(Stage::claims, R{}, address, found);
+    ++cleared;
+  };
+  CO_TRY(co_await wreck.reader.scan(table, visit));
+  if (cleared > 0) plan.say("clear {} of the kind '{}'; what they held is lost", cleared, R::title);
+  co_return ok();
+}
+
+Task<Status> plan_regions(const Wreck& wreck, const BlockSet& used, Plan& plan) {
+  const Geometry& geometry = wreck.geometry();
+  uint64_t rewritten = 0;
+  Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
+    const Found<RegionRecord> old = decode<RegionRecord>(bytes, geometry, address);
+    const RegionIndex index{uint32_t(address - geometry.region_table)};
+    const RegionRecord region{.tenure = old ? old->record.tenure + 1 : Tenure{1},
+                              .used = used.bitmap_of(geometry, index)};
+    if (old && old->record.used == region.used && !is_from_the_future(wreck, old->record.owner)) {
+      return;
+    }
+    plan.put(Stage::claims, region, address, old);
+    ++rewritten;
+  };
+  CO_TRY(co_await wreck.reader.scan({geometry.region_table, geometry.regions}, visit));
+  if (rewritten > 0) {
+    plan.say("rebuild {} of the region records from the maps, leaving {} in use", rewritten,
+             format_size(used.count() * block_bytes));
+  }
+  co_return ok();
+}
+
+void plan_slots(const Wreck& wreck, uint64_t used_blocks, Plan& plan) {
+  const Registry& registry = wreck.registry;
+  // Only the sum matters, so the first slot takes up the difference.
+  uint64_t rest = used_blocks;
+  for (uint16_t position = registry.slots.size(); position-- > 0;) {
+    const SlotIndex index{position};
+    const SlotRecord* old = registry.slot(index);
+    SlotRecord slot = old ? *old : SlotRecord{.number = number_after_repair(wreck, index)};
+    const int64_t used = position == 0 ? rest : slot.bulletin.used;
+    rest -= used;
+    if (!old) {
+      plan.say("write host slot {} again", index);
+      slot.state = slot.number == 0 ? SlotState::empty : SlotState::left;
+    } else if (!old->is_reusable()) {
+      plan.say("fence the dead host {}, apply its journal, and free its slot", old->name);
+      slot.state = SlotState::recovered;
+      slot.drained = true;
+    } else if (used != old->bulletin.used) {
+      plan.say("correct the count of used space");
+    } else {
+      continue;
+    }
+    slot.bulletin = {.used_at_tail = used, .used = used};
+    plan.put(Stage::slots, slot, wreck.geometry().slot(index), registry.slots[position]);
+  }
+}
+
+}  // namespace
+
+Task<Status> plan_claims(const Wreck& wreck, const Fates& fates, const BlockSet& used, Plan& plan) {
+  const Geometry& geometry = wreck.geometry();
+  for (const auto& [index, file] : fates) plan_lease(wreck, file, plan);
+  plan_free_files(wreck, fates, plan);
+  const Extent events{geometry.event_table, geometry.slot_count() * events_per_slot};
+  CO_TRY(co_await clear_damaged<EventRecord>(wreck, events, plan));
+  const Extent xattrs{geometry.xattr_table, uint64_t(geometry.files) * xattr_sectors_per_file};
+  CO_TRY(co_await clear_damaged<XattrRecord>(wreck, xattrs, plan));
+  CO_TRY(co_await plan_regions(wreck, used, plan));
+  plan_slots(wreck, used.count(), plan);
+  co_return ok();
+}
+
+}  // namespace atsfs::check

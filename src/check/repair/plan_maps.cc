@@ -1,0 +1,151 @@
+#include <algorithm>
+
+#include "check/repair/planners.h"
+
+namespace atsfs::check {
+namespace {
+
+// One walk over every map.
+class MapPlanner {
+ public:
+  MapPlanner(const Wreck& wreck, Fates& fates, const BlockSet& to_give_up, Plan& plan)
+      : used(wreck.geometry()),
+        contested(wreck.geometry()),
+        wreck_(wreck),
+        fates_(fates),
+        to_give_up_(to_give_up),
+        plan_(plan),
+        claimed_(wreck.geometry()) {}
+
+  Task<Status> run() {
+    std::vector<FileFate*> files;
+    for (auto& [index, fate] : fates_) files.push_back(&fate);
+    IndexedWork work = [&](uint64_t position) { return plan_file(*files[position]); };
+    co_return co_await for_each_index(wreck_.reader.runtime(), files.size(), work);
+  }
+
+  BlockSet used, contested;
+
+ private:
+  // Without its lease, a file's latest tenure in any journal is the one to apply, unless the root
+  // page has seen a later one. Applying a tenure that has ended changes nothing.
+  Task<Result<Records>> records_for(FileFate& file) {
+    const Found<LeaseRecord>& lease = wreck_.catalog.at(file.id.index).lease;
+    const bool has_lease = lease && lease->stamp.version != 0;
+    if (!has_lease) {
+      CO_ASSIGN(const auto root, co_await read_root(wreck_.reader, file.id, {}));
+      file.tenure = root.page.applied_tenure;
+    }
+    Records result;
+    for (const auto& [slot, journal] : wreck_.journals) {
+      if (has_lease && lease->record.writer != journal.host) continue;
+      if (has_lease && journal.is_broken) file.lost_data = true;
+      for (auto next = journal.records.lower_bound({file.id.index, file.tenure});
+           next != journal.records.end() && next->first.first == file.id.index; ++next) {
+        if (has_lease && next->first.second != file.tenure) break;
+        file.tenure = next->first.second;
+        result = next->second;
+      }
+    }
+    co_return result;
+  }
+
+  // False if the file cannot keep the block.
+  bool claim(FileFate& file, Block block, bool has_data) {
+    if (!claimed_.covers(block) || (file.gives_up && to_give_up_.contains(block))) {
+      file.lost_data |= has_data;
+      return false;
+    }
+    if (claimed_.insert(block)) contested.insert(block);
+    if (has_data && !file.is_deleted) used.insert(block);
+    return has_data;
+  }
+
+  // True if the page must be written.
+  template <typename Page>
+  bool mend(FileFate& file, MapPage<Page>& page, LogicalBlock first, EntryCounts& counts) {
+    bool changed = page.journal_is_ahead || page.mirror != Mirror::intact;
+    file.lost_data |= page.mirror == Mirror::lost || page.mirror == Mirror::disagrees;
+    for (MapEntry& entry : page.page.entries) {
+      if (entry.is_hole() || claim(file, entry.block(), entry.is_live())) continue;
+      entry = {};
+      changed = true;
+    }
+    counts.add(page.page.entries, first);
+    return changed && !file.is_deleted;
+  }
+
+  Task<Status> plan_file(FileFate& file) {
+    CO_ASSIGN(const Records records, co_await records_for(file));
+    CO_ASSIGN(auto root, co_await read_root(wreck_.reader, file.id, records));
+    EntryCounts counts;
+    bool root_changed = mend(file, root, {}, counts);
+    size_t leaves_changed = 0;
+    for (uint32_t position = 0; position < max_map_blocks; ++position) {
+      Block& map_block = root.page.map_blocks[position];
+      if (map_block == Block{}) continue;
+      if (!claim(file, map_block, true)) {
+        map_block = {};
+        root_changed = true;
+        continue;
+      }
+      CO_ASSIGN(auto leaves, co_await read_leaves(wreck_.reader, root.page, position, records));
+      for (Leaf& leaf : leaves) {
+        if (!mend(file, leaf, first_logical(leaf.index), counts)) continue;
+        plan_.put(leaf);
+        ++leaves_changed;
+      }
+    }
+    if (file.is_deleted) co_return ok();
+    root_changed |= recount(root, counts);
+    if (root_changed) plan_.put(root);
+    if (root_changed || leaves_changed > 0) {
+      plan_.say("rewrite {} of the map pages of {}", root_changed + leaves_changed, file.path);
+    }
+    co_return ok();
+  }
+
+  static bool recount(MapPage<RootPage>& root, EntryCounts counts) {
+    RootPage& page = root.page;
+    counts.live_end = std::min(counts.live_end, logical_end);
+    if (root.mirror == Mirror::lost) {
+      page.size = std::max(page.size, counts.live_end.value * block_bytes);
+    }
+    const bool wrong = page.live_blocks != counts.live || page.discarded_blocks != 0 ||
+                       page.mapped_end < counts.live_end;
+    page.live_blocks = counts.live;
+    page.discarded_blocks = 0;
+    page.mapped_end = counts.live_end;
+    return wrong;
+  }
+
+  const Wreck& wreck_;
+  Fates& fates_;
+  const BlockSet& to_give_up_;
+  Plan& plan_;
+  BlockSet claimed_;
+};
+
+}  // namespace
+
+Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan) {
+  const BlockSet nothing;
+  Plan unused(wreck.geometry());
+  Fates trial_fates = fates;
+  MapPlanner trial(wreck, trial_fates, nothing, unused);
+  if (std::ranges::any_of(fates, [](const auto& entry) { return entry.second.gives_up; })) {
+    CO_TRY(co_await trial.run());
+  }
+  MapPlanner planner(wreck, fates, trial.contested, plan);
+  CO_TRY(co_await planner.run());
+  if (planner.contested.count() > 0) {
+    co_return fail(Code::damaged,
+                   "{} of blocks have more than one claimant, and a repair does not guess whose "
+                   "data they hold; copy those files away, then name the ones that lose the "
+                   "blocks with --give-up",
+                   format_size(planner.contested.count() * block_bytes));
+  }
+  co_return std::move(planner.used);
+}
+
+}  // namespace atsfs::check

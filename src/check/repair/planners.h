@@ -1,0 +1,36 @@
+// The parts of a repair's plan, in the order in which they are worked out. Inodes and map pages are
+// the truth; regions, buckets and counters are rebuilt from them.
+#pragma once
+
+#include "check/block_set.h"
+#include "check/name_index.h"
+#include "check/repair/plan.h"
+#include "check/repair/salvage.h"
+
+namespace atsfs::check {
+
+// The volume as it was found.
+struct Wreck {
+  const Reader& reader;
+  Registry registry;
+  Catalog catalog;
+  NameIndex names;
+  std::map<SlotIndex, SalvagedJournal> journals;
+
+  const Geometry& geometry() const { return reader.geometry(); }
+};
+
+// Which files exist, and which of those were being deleted.
+Task<Result<Fates>> find_files(const Wreck& wreck);
+
+// Applies the journals, drops what cannot be kept, and returns the blocks that remain in use.
+// Code::damaged if a block would still have two claimants.
+Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan);
+
+// Gives every file that stays a name that leads to it. It may add lost+found to `fates`.
+Status plan_names(const Wreck& wreck, Fates& fates, Plan& plan);
+
+// Leases, regions, slots, and the records that are simply cleared.
+Task<Status> plan_claims(const Wreck& wreck, const Fates& fates, const BlockSet& used, Plan& plan);
+
+}  // namespace atsfs::check

@@ -1,0 +1,144 @@
+#include "check/repair/repair.h"
+
+#include "base/hooks.h"
+#include "check/repair/planners.h"
+
+namespace atsfs::check {
+namespace {
+
+constexpr Duration watch_interval = 100ms;
+
+Status mark_those_that_give_up(const RepairOptions& options, Fates& fates) {
+  for (const std::string& word : options.give_up) {
+    auto file = std::ranges::find_if(fates, [&](const auto& entry) {
+      const std::string& path = entry.second.path;
+      return word == path || "/" + word == path || word == std::to_string(entry.first.value);
+    });
+    if (file == fates.end()) return fail(Code::not_found, "there is no file '{}' to give up", word);
+    file->second.gives_up = true;
+  }
+  return ok();
+}
+
+Task<Result<Plan>> make_plan(const Reader& reader, const RepairOptions& options) {
+  Wreck wreck{reader};
+  CO_ASSIGN(wreck.registry, co_await Registry::read(reader));
+  CO_ASSIGN(wreck.catalog, co_await Catalog::read(reader));
+  CO_ASSIGN(wreck.names, co_await NameIndex::read(reader));
+  CO_ASSIGN(wreck.journals, co_await salvage_journals(reader, wreck.registry));
+
+  Plan plan(reader.geometry());
+  if (!reader.flaws().empty()) plan.say("write the superblock and its copy again");
+  if (reader.superblock().under_repair) plan.say("let hosts mount the volume again");
+  CO_ASSIGN(Fates fates, co_await find_files(wreck));
+  CO_TRY(mark_those_that_give_up(options, fates));
+  CO_ASSIGN(const BlockSet used, co_await plan_maps(wreck, fates, plan));
+  CO_TRY(plan_names(wreck, fates, plan));
+  CO_TRY(co_await plan_claims(wreck, fates, used, plan));
+  co_return plan;
+}
+
+Task<Status> require_no_change(const Reader& reader, const Registry& before) {
+  CO_ASSIGN(const Registry now, co_await Registry::read(reader));
+  for (size_t index = 0; index < now.slots.size(); ++index) {
+    const Found<SlotRecord>&old = before.slots[index], &slot = now.slots[index];
+    if (slot && (!old || old->stamp != slot->stamp)) {
+      co_return fail(Code::busy, "the host {} is using the volume; unmount it on every host first",
+                     slot->record.name);
+    }
+  }
+  co_return ok();
+}
+
+// A slot that says "live" may be a dead host's, and a damaged one may be a living host's.
+Task<Result<Registry>> require_silence(const Reader& reader) {
+  Runtime& runtime = reader.runtime();
+  CO_ASSIGN(Registry registry, co_await Registry::read(reader));
+  const bool is_plain = std::ranges::all_of(registry.slots, [](const Found<SlotRecord>& slot) {
+    return slot && slot->record.is_reusable();
+  });
+  const Instant end = runtime.now() + (is_plain ? 0s : reader.superblock().stale_window);
+  while (runtime.now() < end) {
+    co_await runtime.sleep(watch_interval);
+    CO_TRY(co_await require_no_change(reader, registry));
+  }
+  co_return registry;
+}
+
+Task<Status> write(Device& device, Sector first, std::span<const uint8_t> bytes) {
+  const iovec buffer = as_iovec(bytes);
+  co_return co_await device.write(first, {&buffer, 1}, Lane::metadata);
+}
+
+// One after the other, and a damaged one first, so that one of them is intact at every moment.
+Task<Status> write_superblocks(const Reader& reader, bool under_repair) {
+  Superblock superblock = reader.superblock();
+  superblock.under_repair = under_repair;
+  std::array order{superblock_copy_address, superblock_address};
+  if (!reader.flaws().empty() && reader.flaws()[0].address == superblock_address) {
+    std::ranges::reverse(order);
+  }
+  for (Sector address : order) {
+    SectorBytes bytes;
+    CO_TRY(co_await read_sectors(reader.device(), address, bytes));
+    const uint64_t version = open_envelope(bytes).value_or(Envelope()).stamp.version;
+    encode(superblock, reader.geometry(), address, {version + 1}, bytes);
+    CO_TRY(co_await write(reader.device(), address, bytes));
+    CO_TRY(co_await reader.device().flush(Lane::metadata));
+  }
+  co_return ok();
+}
+
+// A host registers before it reads the superblock. So it has either seen the mark, or has a key.
+Task<Status> fence_all_hosts(const Reader& reader, Key own_key) {
+  const Superblock& superblock = reader.superblock();
+  if (superblock.timed_fencing) {
+    co_await reader.runtime().sleep(superblock.stale_window + superblock.max_io_delay);
+    co_return ok();
+  }
+  CO_ASSIGN(const auto keys, co_await reader.device().registered_keys());
+  for (Key key : keys) {
+    if (key != own_key && is_kind(key, KeyKind::host)) CO_TRY(co_await reader.device().preempt(key));
+  }
+  co_return co_await reader.device().reset();  // for those whose keys someone else had removed
+}
+
+Task<Status> carry_out(const Reader& reader, const Plan& plan) {
+  for (const Plan::Writes& stage : plan.stages()) {
+    if (stage.empty()) continue;
+    auto next = stage.begin();
+    IndexedWork work = [&](uint64_t) {
+      const auto& [address, bytes] = *next++;
+      return write(reader.device(), address, bytes);
+    };
+    CO_TRY(co_await for_each_index(reader.runtime(), stage.size(), work));
+    CO_TRY(co_await reader.device().flush(Lane::metadata));
+  }
+  co_return ok();
+}
+
+}  // namespace
+
+Task<Status> repair_volume(Runtime& runtime, Device& device, Key key, RepairOptions options,
+                           Approval approve) {
+  CO_ASSIGN(const Reader reader, co_await Reader::open(runtime, device));
+  CO_ASSIGN(const Registry silent, co_await require_silence(reader));
+  CO_ASSIGN(const Plan shown, co_await make_plan(reader, options));
+  if (shown.steps().empty()) co_return ok();
+  if (!approve(shown.steps())) co_return fail(Code::denied, "nothing was changed");
+
+  CO_TRY(co_await require_no_change(reader, silent));
+  CO_TRY(co_await write_superblocks(reader, true));
+  if (guard("repair_fences_hosts")) CO_TRY(co_await fence_all_hosts(reader, key));
+  CO_TRY(co_await device.flush(Lane::metadata));
+  CO_ASSIGN(const Plan plan, co_await make_plan(reader, options));
+  if (plan.stages() != shown.stages()) {
+    co_return fail(Code::not_ready,
+                   "a host wrote after the plan was made, and is now fenced; nothing is repaired "
+                   "yet, and no host can mount until you run the repair again");
+  }
+  CO_TRY(co_await carry_out(reader, plan));
+  co_return co_await write_superblocks(reader, false);
+}
+
+}  // namespace atsfs::check
