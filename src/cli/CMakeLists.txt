@@ -7,7 +7,7 @@ add_executable(atsfs ${sources})
 target_compile_definitions(atsfs PRIVATE ATSFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(atsfs PRIVATE atsfs_fuse atsfs_qualify CLI11::CLI11 PkgConfig::systemd
                                     PkgConfig::toml)
-foreach(library atsfs_check atsfs_vhost)
+foreach(library atsfs_check atsfs_repair atsfs_vhost)
   target_link_libraries(atsfs PRIVATE $<TARGET_NAME_IF_EXISTS:${library}>)
 endforeach()
 if(NOT TARGET atsfs_volume)

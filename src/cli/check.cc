@@ -13,9 +13,9 @@ namespace {
 constexpr size_t max_lines_of_a_kind = 20;
 
 struct Options : ReportOptions {
- bool repair = false;
- bool yes = false;
- check::RepairOptions repair_options;
+  bool repair = false;
+  bool yes = false;
+  check::RepairOptions repair_options;
 };
 
 // One line that is rewritten on a terminal, and a line now and then in a log.
@@ -131,16 +131,15 @@ bool approve(const Options& options, const std::vector<std::string>& plan) {
   return answer == "y" || answer == "yes";
 }
 
-Task<Result<int>> repair(const Options& options, Runtime& runtime, Device& device) {
-  const Key key = make_key(KeyKind::host, runtime.random());
-  CO_TRY(co_await device.register_key(key));
+Task<Result<int>> check_and_repair(const Options& options, Runtime& runtime, Device& device,
+                                   Key key, bool& has_begun) {
   CO_ASSIGN(check::Report report, co_await check_with_progress(runtime, device));
   OrderedJson outcome{{"plan", OrderedJson::array()}, {"repaired", false}};
   if (!report.findings.empty()) {
     if (!options.json) print_findings(report);
     check::Approval ask = [&](const std::vector<std::string>& plan) {
       outcome["plan"] = plan;
-      return approve(options, plan);
+      return has_begun = approve(options, plan);
     };
     Status repaired =
         co_await check::repair_volume(runtime, device, key, options.repair_options, ask);
@@ -154,6 +153,16 @@ Task<Result<int>> repair(const Options& options, Runtime& runtime, Device& devic
     }
   }
   co_return show(options, report, outcome);
+}
+
+// A repair removes every other key, so its own must then stay to hold the reservation.
+Task<Result<int>> repair(const Options& options, Runtime& runtime, Device& device) {
+  const Key key = make_key(KeyKind::host, runtime.random());
+  CO_TRY(co_await device.register_key(key));
+  bool has_begun = false;
+  Result<int> code = co_await check_and_repair(options, runtime, device, key, has_begun);
+  if (!has_begun) (void)co_await device.unregister_key();
+  co_return code;
 }
 
 Result<int> run(const Options& options) {

@@ -60,8 +60,8 @@ Task<Result<Fates>> find_files(const Wreck& wreck) {
   const Catalog& catalog = wreck.catalog;
   Fates fates;
   for (const auto& [index, entry] : catalog.files()) {
-    const bool lease_says_free = entry.lease && entry.lease->stamp.version != 0 &&
-                                 !entry.is_in_use() && !entry.inode;
+    const bool lease_says_free =
+        entry.lease && entry.lease->stamp.version != 0 && !entry.is_in_use() && !entry.inode;
     if ((entry.is_in_use() || entry.is_damaged()) && !lease_says_free) {
       fates[index] = fate_of(catalog.id_of(index), catalog);
     }

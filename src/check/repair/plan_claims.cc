@@ -36,12 +36,11 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
 void plan_free_files(const Wreck& wreck, const Fates& fates, Plan& plan) {
   for (const auto& [index, entry] : wreck.catalog.files()) {
     auto fate = fates.find(index);
-    const bool is_free = fate == fates.end();
-    const bool is_outranked = !is_free && fate->second.is_deleted && fate->second.inode->linked;
-    if (!(is_free && !entry.inode) && !is_outranked) continue;
+    if (fate != fates.end() && !fate->second.is_deleted) continue;
+    if (entry.inode && (fate == fates.end() || !entry.inode->record.linked)) continue;
     plan.say("clear the inode of file {}", index);
     const InodeRecord inode{.generation = wreck.catalog.id_of(index).generation};
-    // Before the buckets go, which are all that says that it is outranked.
+    // Before the buckets go, which are all that says that a rename has replaced it.
     plan.put(Stage::outranked, inode, wreck.geometry().inode(index), entry.inode);
   }
 }

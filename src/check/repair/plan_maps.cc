@@ -97,6 +97,7 @@ class MapPlanner {
       }
     }
     if (file.is_deleted) co_return ok();
+    file.has_content = root.page.size > 0 || counts.live > 0 || root.mirror == Mirror::lost;
     root_changed |= recount(root, counts);
     if (root_changed) plan_.put(root);
     if (root_changed || leaves_changed > 0) {

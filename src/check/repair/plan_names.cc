@@ -75,6 +75,11 @@ class NamePlanner {
       if (file.is_deleted || index == root_directory.index) continue;
       if (const char* reason = reason_to_move(file)) homeless_[index] = reason;
     }
+    for (auto& [index, file] : fates_) {
+      if (file.inode || file.has_content || parents_.contains(index)) continue;
+      file.is_deleted = true;  // nothing is left of it, if it ever existed
+      homeless_.erase(index);
+    }
     for (const auto& [index, file] : fates_) {
       if (file.is_deleted || !is_in_cycle(index)) continue;
       homeless_[index] = "it is inside itself";
@@ -96,7 +101,8 @@ class NamePlanner {
     }
     const FileId id{index, wreck_.catalog.id_of(index).generation + 1};
     const Found<LeaseRecord>& old = wreck_.catalog.at(index).lease;
-    FileFate& shelter = fates_[index] = {.id = id, .path = "/" + name, .tenure = old->record.tenure};
+    FileFate& shelter =
+        fates_[index] = {.id = id, .path = "/" + name, .tenure = old->record.tenure};
     plan_.say("make the directory {}", shelter.path);
     write_inode(shelter,
                 {.kind = FileKind::directory, .linked = true, .ownership = {0700}, .name = name});
@@ -127,7 +133,8 @@ class NamePlanner {
   Status rebuild_buckets() {
     std::map<std::pair<uint16_t, NameHash>, std::pair<Name, FileIndex>> missing;
     for (const auto& [name, file] : names_) {
-      missing[{name.first.index.value, hash_name(geometry_, name.first, name.second)}] = {name, file};
+      missing[{name.first.index.value, hash_name(geometry_, name.first, name.second)}] = {name,
+                                                                                          file};
     }
     BucketEditor editor{geometry_};
     for (const auto& [address, found] : wreck_.names.buckets) {
@@ -156,7 +163,8 @@ class NamePlanner {
     size_t rewritten = 0;
     for (const auto& [address, bucket] : buckets) {
       auto found = wreck_.names.buckets.find(address);
-      const Found<BucketRecord> old = found == wreck_.names.buckets.end() ? Found<BucketRecord>() : found->second;
+      const Found<BucketRecord> old =
+          found == wreck_.names.buckets.end() ? Found<BucketRecord>() : found->second;
       if (old && old->record.entries == bucket.entries &&
           old->record.generation == bucket.generation &&
           old->record.overflowed == bucket.overflowed) {

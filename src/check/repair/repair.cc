@@ -98,7 +98,8 @@ Task<Status> fence_all_hosts(const Reader& reader, Key own_key) {
   }
   CO_ASSIGN(const auto keys, co_await reader.device().registered_keys());
   for (Key key : keys) {
-    if (key != own_key && is_kind(key, KeyKind::host)) CO_TRY(co_await reader.device().preempt(key));
+    if (key != own_key && is_kind(key, KeyKind::host))
+      CO_TRY(co_await reader.device().preempt(key));
   }
   co_return co_await reader.device().reset();  // for those whose keys someone else had removed
 }
