@@ -1,2 +1,3 @@
 add_subdirectory(age)
 add_subdirectory(load)
+add_subdirectory(san)

@@ -79,6 +79,7 @@ void Engine::read(Job& job) {
     if (!medium.store().read(range.first, job.reply.data)) {
       job.reply = refusal(sense::unrecovered_read_error);
     }
+    if (job.decoded.force_unit_access) medium.flush(range);
     if (suffers(job, Effect::flip_bit)) flip_one_bit(job.reply.data);
   }
   record(EventKind::executed, job);

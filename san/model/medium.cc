@@ -49,11 +49,13 @@ Status Medium::change(SectorRange range, Write kind, Action action) {
   Status outcome = action();
   if (!outcome && kind == Write::durable) return outcome;
 
+  Bytes evicted;  // freed after the lock is
   std::lock_guard lock(cache_mutex_);
   cached_bytes_ += entry.footprint();
   unflushed_.push_back(std::move(entry));
   for (; cached_bytes_ > cache_limit_bytes_; unflushed_.pop_front()) {
     cached_bytes_ -= unflushed_.front().footprint();
+    evicted = std::move(unflushed_.front().replaced);
   }
   return outcome;
 }
@@ -92,6 +94,8 @@ Status Medium::fill(SectorRange range, std::span<const uint8_t> sector) {
     return write(piece.first, std::span(pattern).first(piece.count * sector_bytes), Write::plain);
   });
 }
+
+void Medium::flush(SectorRange range) { ATSFS_ASSERT(change(range, Write::durable, ok)); }
 
 void Medium::flush() {
   if (!volatile_cache_) return;

@@ -48,6 +48,7 @@ class Medium {
 
   // The caller holds the range.
   Status write(uint64_t first, std::span<const uint8_t> from, Write kind);
+  void flush(SectorRange range);
   // These lock a piece at a time, so that a huge range holds nobody up.
   Status zero(SectorRange range);
   Status fill(SectorRange range, std::span<const uint8_t> sector);

@@ -102,7 +102,7 @@ void Engine::execute(const JobHandle& job) {
 void Engine::make_durable(const JobHandle& job) {
   Operation operation = job->decoded.operation;
   bool promises = operation == Operation::flush || operation == Operation::reserve_out ||
-                  (job->decoded.force_unit_access && operation != Operation::read);
+                  job->decoded.force_unit_access;
   if (!promises || !job->reply.good() || !options.volatile_cache || !medium.store().needs_sync()) {
     return send_reply(job);
   }
