@@ -39,21 +39,25 @@ class Guest:
 
     _command_numbers = itertools.count()
 
-    def __init__(self, initramfs, arguments=(), memory_mib=256, cpus=1, kernel_arguments=""):
+    def __init__(self, initramfs, arguments=(), memory_mib=256, cpus=1, kernel_arguments="",
+                 wrapper=()):
         self.console = []  # every line from the guest, and QEMU's own messages
         self.events = []  # every QMP event
         self._replies = []
         self._lines_read = 0
         self._open_streams = 2
         self._news = threading.Condition()
+        # With a round size, QEMU 7.2's emulation loses writes to memory during a migration, on any
+        # storage. See journal/test-guests.md.
+        memory = f"{memory_mib * 1024 + 8}K"
         self._monitor, far_end = socket.socketpair()
         with far_end:
             self.process = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", "qemu-system-x86_64",
+                ["setpriv", "--pdeathsig", "KILL", *wrapper, "qemu-system-x86_64",
                  "-nodefaults", "-no-user-config", "-no-reboot", "-display", "none",
                  "-accel", "tcg,tb-size=128", "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt",
-                 "-smp", str(cpus), "-m", str(memory_mib), "-machine", "pc,memory-backend=ram",
-                 "-object", f"memory-backend-memfd,id=ram,size={memory_mib}M,share=on",
+                 "-smp", str(cpus), "-m", memory, "-machine", "pc,memory-backend=ram",
+                 "-object", f"memory-backend-memfd,id=ram,size={memory},share=on",
                  "-kernel", kernel(), "-initrd", initramfs, "-serial", "stdio",
                  "-append", f"{KERNEL_ARGUMENTS} {kernel_arguments}",
                  "-chardev", f"socket,id=qmp,fd={far_end.fileno()}",

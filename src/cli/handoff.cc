@@ -6,12 +6,16 @@ namespace {
 
 struct Options {
   std::string image, successor;
-  bool name_only = false, cancel = false;
+  bool here = false, name_only = false, cancel = false;
 };
 
-Result<int> run(const Options& options) {
+Result<int> run(Options options) {
+  if (options.here) {
+    ASSIGN(Json state, call_daemon(options.image, {{"command", "state"}}));
+    ASSIGN(options.successor, field<std::string>(state, "host"));
+  }
   if (options.successor.empty() && !options.cancel) {
-    return fail(Code::invalid, "give --to HOST or --cancel");
+    return fail(Code::invalid, "give --to HOST, --here or --cancel");
   }
   ASSIGN(uint64_t inode, file_at(options.image));
   TRY(call_daemon(options.image, {{"command", "handoff"},
@@ -33,9 +37,9 @@ Action define(CLI::App& app) {
   CLI::Option* to =
       app.add_option("--to", options->successor, "The next host to write it")->type_name("HOST");
   app.add_flag("--name-only", options->name_only,
-               "Do not release it now. An image that QEMU has locked is never released early")
-      ->needs(to);
-  app.add_flag("--cancel", options->cancel, "Let any host be the next again")->excludes(to);
+               "Do not release it now. An image that QEMU has locked is never released early");
+  CLI::Option* here = app.add_flag("--here", options->here, "The next is this host")->excludes(to);
+  app.add_flag("--cancel", options->cancel, "Let any host be the next again")->excludes(to, here);
   add_examples(app, {"atsfs handoff /srv/vms/web.raw --to host7",
                      "atsfs handoff /srv/vms/web.raw --cancel"});
   return [options] { return run(*options); };

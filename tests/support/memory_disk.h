@@ -1,6 +1,8 @@
 // A vhost::Disk in memory, which aborts on any request that the protocol code must never pass on.
 #pragma once
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/signal.h"
@@ -49,7 +51,12 @@ class MemoryDisk final : public vhost::Disk {
   Task<Status> write(uint64_t offset, Buffers from) override {
     ATSFS_ASSERT(!read_only);
     CO_ASSIGN(std::span part, co_await reach(offset, total_bytes(from)));
-    gather(from, part);
+    for (const iovec& piece : from) {  // as a socket would, the kernel reads the guest's memory
+      iovec to = as_iovec(part);
+      ssize_t copied = process_vm_readv(getpid(), &to, 1, &piece, 1, 0);
+      ATSFS_ASSERT(copied == ssize_t(piece.iov_len));
+      part = part.subspan(piece.iov_len);
+    }
     ++writes;
     co_return ok();
   }

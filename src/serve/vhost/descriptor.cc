@@ -12,7 +12,6 @@
 #include <filesystem>
 #include <thread>
 
-#include "base/hooks.h"
 #include "base/units.h"
 
 namespace atsfs::vhost {
@@ -81,10 +80,8 @@ bool Descriptor::is_socket() const {
 bool Descriptor::is_memory() const { return fcntl(number_, F_GET_SEALS) >= 0; }
 
 bool Descriptor::signal() const {
-  uint64_t one = 1;
-  if (!guard("signal_is_watched")) return write(number_, &one, sizeof one) > 0;
   thread_local WriteWatchdog watchdog;
-  return watchdog.write(number_, one) > 0;
+  return watchdog.write(number_, 1) > 0;
 }
 
 void clear_event(int descriptor) {

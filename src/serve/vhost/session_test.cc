@@ -286,6 +286,18 @@ TEST_F(SessionTest, SurvivesMemoryThatShrinksUnderARequest) {
   EXPECT_EQ(connect().perform(read_of(0)), good);
 }
 
+TEST_F(SessionTest, DiskNeverSeesMemoryThatCanVanish) {
+  on_server([&] { disk_.hold_from(0); });
+  VhostClient& client = connect({.sealed_memory = false});
+  client.buffer(0)[0] = 7;
+  client.submit(write_of(0));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  ASSERT_EQ(ftruncate(client.memory_file(), 0), 0);
+  on_server([&] { disk_.release(); });
+  wait_until([&] { return disk_.content[0] == 7; });
+}
+
 TEST_F(SessionTest, SurvivesAnInterruptThatBlocks) {
   VhostClient& client = connect();
   Descriptor jammed(eventfd(0, 0));
