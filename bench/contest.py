@@ -66,13 +66,17 @@ class Contest:
         if complaints:  # its times still count, which can only flatter it
             self.figures.setdefault(subject.name, {})["wrong_answers"] = True
         if missed := sum(stream.latencies().missed for stream in traffic.values()):
-            self.say(f"{subject.name} missed {missed}: {[s.first_error() for s in traffic.values()]}")
+            self.say(
+                f"{subject.name} missed {missed}: {[s.first_error() for s in traffic.values()]}"
+            )
             self.record(subject, missed=missed)
         return Measured(traffic, counters)
 
     def record(self, subject, **figures):
         for name, value in figures.items():
-            self.figures.setdefault(subject.name, {}).setdefault(name, []).append(float(f"{value:.3g}"))
+            self.figures.setdefault(subject.name, {}).setdefault(name, []).append(
+                float(f"{value:.3g}")
+            )
         shown = "  ".join(f"{name} {value:.4g}" for name, value in figures.items())
         self.say(f"{self.round + 1}/{self.options.rounds} {subject.name:8} {shown}")
 

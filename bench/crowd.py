@@ -65,10 +65,12 @@ class Crowd(ExitStack):
         """Takes {host: {name: StreamPlan}}, and returns {name: Traffic} of those not doomed."""
         start_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME) + START_DELAY_NS
         step = {"start_ns": start_ns, "seconds": seconds}
-        self._send({
-            host: {**step, "seed": seed * 1000 + host, "streams": streams}
-            for host, streams in streams_by_host.items()
-        })
+        self._send(
+            {
+                host: {**step, "seed": seed * 1000 + host, "streams": streams}
+                for host, streams in streams_by_host.items()
+            }
+        )
         if meanwhile:
             time.sleep(START_DELAY_NS / 1e9)
             meanwhile()

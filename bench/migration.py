@@ -39,7 +39,7 @@ class Guest:
             os.pwrite(self.descriptor, random.randbytes(4096), random.randrange(blocks) * MIB)
 
     def move_to(self, mount):
-        """Milliseconds from the source's last fsync until the target has read, written and synced."""
+        """Milliseconds from the last fsync here until the target has read, written and synced."""
         source, target = self.descriptor, os.open(mount / self.name, os.O_RDWR)
         started = time.monotonic()
         os.fdatasync(source)

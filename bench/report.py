@@ -7,13 +7,32 @@ from statistics import median
 from targets import TARGETS
 
 HEADINGS = ["Work", "Setting", "atsfs", "Against", "Ratio", "Target", "Verdict", "Baseline"]
-COLOURS = {"direct": "#999999", "thick": "#0072b2", "qcow2": "#e69f00", "baseline": "#8fd3bd", "atsfs": "#009e73"}
+COLOURS = {
+    "direct": "#999999",
+    "thick": "#0072b2",
+    "qcow2": "#e69f00",
+    "baseline": "#8fd3bd",
+    "atsfs": "#009e73",
+}
 PLOTS = {
-    "storm": [("storm", "p50_ms", "median, ms"), ("storm", "p99_ms", "p99, ms"), ("storm", "p999_ms", "p99.9, ms")],
-    "one-image": [("one-image", "reads", "reads/s"), ("one-image", "overwrites", "overwrites/s"),
-                  ("one-image", "first_writes", "first writes/s")],
-    "growth": [("growth", f"rate_{hosts}", f"first writes/s, hosts: {hosts}") for hosts in (1, 16, 48)],
-    "fleet": [("fleet", "p50_ms", "median, ms"), ("fleet", "p99_ms", "p99, ms"), ("fleet", "p999_ms", "p99.9, ms")],
+    "storm": [
+        ("storm", "p50_ms", "median, ms"),
+        ("storm", "p99_ms", "p99, ms"),
+        ("storm", "p999_ms", "p99.9, ms"),
+    ],
+    "one-image": [
+        ("one-image", "reads", "reads/s"),
+        ("one-image", "overwrites", "overwrites/s"),
+        ("one-image", "first_writes", "first writes/s"),
+    ],
+    "growth": [
+        ("growth", f"rate_{hosts}", f"first writes/s, hosts: {hosts}") for hosts in (1, 16, 48)
+    ],
+    "fleet": [
+        ("fleet", "p50_ms", "median, ms"),
+        ("fleet", "p99_ms", "p99, ms"),
+        ("fleet", "p999_ms", "p99.9, ms"),
+    ],
 }
 
 
@@ -56,12 +75,18 @@ def row(target, setting, by_subject):
 
 
 def table(figures):
-    rows = [row(target, *setting) for target in TARGETS for setting in settings_of(figures, target.scenario)]
+    rows = [
+        row(target, *setting)
+        for target in TARGETS
+        for setting in settings_of(figures, target.scenario)
+    ]
     rows = [HEADINGS, *filter(None, rows)]
     widths = [max(map(len, column)) for column in zip(*rows)]
     rows.insert(1, ["-" * width for width in widths])
     lines = ["| " + " | ".join(map(str.ljust, cells, widths)) + " |" for cells in rows]
-    return "\n".join([*lines, "", "Each cell is the median of the rounds (and the worst).", *flaws(figures)])
+    return "\n".join(
+        [*lines, "", "Each cell is the median of the rounds (and the worst).", *flaws(figures)]
+    )
 
 
 def flaws(figures):
@@ -83,19 +108,29 @@ def plot(figures, directory):
         for axes, (scenario, figure, title) in zip(drawing.subplots(1, len(panels)), panels):
             draw_panel(axes, dict(settings_of(figures, scenario)), figure)
             axes.set_title(f"{name}: {title}")
-        drawing.legend(*drawing.axes[0].get_legend_handles_labels(), loc="upper left", bbox_to_anchor=(1, 0.95))
+        drawing.legend(
+            *drawing.axes[0].get_legend_handles_labels(), loc="upper left", bbox_to_anchor=(1, 0.95)
+        )
         drawing.savefig(directory / f"{name}.png", dpi=80, bbox_inches="tight")
 
 
 def draw_panel(axes, settings, figure):
     """A dot for each round, and a bar up to their median."""
-    subjects = [name for name in COLOURS if any(name in by_subject for by_subject in settings.values())]
+    subjects = [
+        name for name in COLOURS if any(name in by_subject for by_subject in settings.values())
+    ]
     width = 0.8 / len(subjects)
     for place, subject in enumerate(subjects):
         for index, by_subject in enumerate(settings.values()):
             if values := list(filter(math.isfinite, by_subject.get(subject, {}).get(figure, []))):
                 x = index - 0.4 + width * (place + 0.5)
-                axes.bar(x, median(values), width, color=COLOURS[subject], label=None if index else subject)
+                axes.bar(
+                    x,
+                    median(values),
+                    width,
+                    color=COLOURS[subject],
+                    label=None if index else subject,
+                )
                 axes.plot([x] * len(values), values, "k.", markersize=3)
     axes.set_xticks(range(len(settings)), [setting.replace(" ", "\n") for setting in settings])
     if figure.endswith("_ms"):

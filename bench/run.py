@@ -45,28 +45,50 @@ def parse_options():
     def some_of(choices):
         def parse(text):
             if unknown := set(text.split(",")) - set(choices):
-                raise argparse.ArgumentTypeError(f"{unknown.pop()} is not one of {', '.join(choices)}")
+                raise argparse.ArgumentTypeError(
+                    f"{unknown.pop()} is not one of {', '.join(choices)}"
+                )
             return text.split(",")
+
         return parse
 
     listing = "\n".join(f"  {name:13} {entry[0].__doc__}" for name, entry in SCENARIOS.items())
-    parser = argparse.ArgumentParser(prog="./dev bench", description=__doc__, epilog=f"scenarios:\n{listing}",
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        prog="./dev bench",
+        description=__doc__,
+        epilog=f"scenarios:\n{listing}",
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
     add = parser.add_argument
-    add("scenarios", nargs="?", type=some_of(SCENARIOS), default=["storm", "one-image"],
-        help="with commas (default: storm,one-image)")
+    add(
+        "scenarios",
+        nargs="?",
+        type=some_of(SCENARIOS),
+        default=["storm", "one-image"],
+        help="with commas (default: storm,one-image)",
+    )
     add("--all", dest="every_scenario", action="store_true", help="every scenario; about an hour")
     add("--quick", action="store_true", help="three hosts and one round: shows only that it works")
     add("--front-ends", type=some_of(FRONT_ENDS), default=FRONT_ENDS)
     add("--latencies", type=some_of(LATENCIES), default=LATENCIES)
     add("--subjects", type=some_of(EVERYONE), default=list(EVERYONE))
     add("--rounds", type=int)
-    add("--baseline", metavar="COMMIT|DIRECTORY", help="also measure this commit, or these programs")
+    add(
+        "--baseline", metavar="COMMIT|DIRECTORY", help="also measure this commit, or these programs"
+    )
     add("--format-option", action="append", default=[], help="for atsfs format; may be repeated")
     add("--mount-option", action="append", default=[], help="for atsfs mount; may be repeated")
-    add("--scratch", type=Path, default="/dev/shm", help="for the arrays; up to 24 GiB, best in RAM")
+    add(
+        "--scratch", type=Path, default="/dev/shm", help="for the arrays; up to 24 GiB, best in RAM"
+    )
     add("--output", type=Path, default=ROOT / "build" / "bench-results")
-    add("--redraw", type=Path, nargs="+", metavar="JSON", help="only merge and report earlier results")
+    add(
+        "--redraw",
+        type=Path,
+        nargs="+",
+        metavar="JSON",
+        help="only merge and report earlier results",
+    )
     options = parser.parse_args()
     if options.every_scenario:
         options.scenarios = list(SCENARIOS)
@@ -80,7 +102,9 @@ def parse_options():
 def baseline_programs(baseline):
     if Path(baseline).is_dir():
         return Path(baseline).resolve()
-    commit = subprocess.check_output(["git", "rev-parse", f"{baseline}^{{commit}}"], cwd=ROOT, text=True)
+    commit = subprocess.check_output(
+        ["git", "rev-parse", f"{baseline}^{{commit}}"], cwd=ROOT, text=True
+    )
     tree = ROOT / "build" / f"baseline-{commit[:12]}"
     if not tree.exists():
         archive = subprocess.check_output(["git", "archive", baseline], cwd=ROOT)
@@ -117,7 +141,10 @@ def measure(options):
 
 
 def save(figures, directory):
-    lines = [f"{json.dumps(title)}:{json.dumps(values, separators=',:')}" for title, values in figures.items()]
+    lines = [
+        f"{json.dumps(title)}:{json.dumps(values, separators=',:')}"
+        for title, values in figures.items()
+    ]
     (directory / "figures.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
 
 
@@ -125,7 +152,11 @@ def main():
     options = parse_options()
     options.output.mkdir(parents=True, exist_ok=True)
     if options.redraw:
-        figures = {title: values for path in options.redraw for title, values in json.loads(path.read_text()).items()}
+        figures = {
+            title: values
+            for path in options.redraw
+            for title, values in json.loads(path.read_text()).items()
+        }
         save(figures, options.output)
     else:
         figures = measure(options)

@@ -22,10 +22,22 @@ class Fleet:
         self.hosts, self.images = contest.scaled((48, 125), (3, 4))
         # One request in a hundred is a first write, and the busiest image gets at most half.
         fresh_blocks = int(REQUESTS_PER_HOST * loaded_seconds * contest.options.rounds / 100) + 50
-        self.setting = {"hosts": self.hosts, "images": self.images, "fresh_blocks": fresh_blocks,
-                        "percent_full": 90, "stale_window": f"{STALE_SECONDS}s"}
-        stream = {"images": list(range(self.images)), "rate": REQUESTS_PER_HOST, "burst": 3,
-                  "reads": 25, "overwrites": 74, "first_writes": 1, "flushed": 0.1}
+        self.setting = {
+            "hosts": self.hosts,
+            "images": self.images,
+            "fresh_blocks": fresh_blocks,
+            "percent_full": 90,
+            "stale_window": f"{STALE_SECONDS}s",
+        }
+        stream = {
+            "images": list(range(self.images)),
+            "rate": REQUESTS_PER_HOST,
+            "burst": 3,
+            "reads": 25,
+            "overwrites": 74,
+            "first_writes": 1,
+            "flushed": 0.1,
+        }
         self.streams = dict.fromkeys(range(self.hosts), {"fleet": stream})
 
     def spare_image(self, subject, host, index=0):
@@ -45,17 +57,28 @@ def calm_fleet(contest):
     with contest.subjects(("direct", "thick", *OURS), **fleet.setting) as subjects:
         for subject in contest.turns(subjects):
             migration = partial(migrate_once, fleet, subject) if subject.name in OURS else None
-            latencies = contest.measure(subject, fleet.streams, seconds, migration).traffic["fleet"].latencies()
-            contest.record(subject, p50_ms=latencies.percentile(50), p99_ms=latencies.percentile(99),
-                           p999_ms=latencies.percentile(99.9))
+            latencies = (
+                contest.measure(subject, fleet.streams, seconds, migration)
+                .traffic["fleet"]
+                .latencies()
+            )
+            contest.record(
+                subject,
+                p50_ms=latencies.percentile(50),
+                p99_ms=latencies.percentile(99),
+                p999_ms=latencies.percentile(99.9),
+            )
         for subject in contest.turns([subject for subject in subjects if subject.name in OURS]):
             contest.record(subject, **footprint(fleet, subject, host=contest.round % fleet.hosts))
 
 
 def footprint(fleet, subject, host):
     """Of a host that has read from every 256 MiB of its images, so that it has all their maps."""
+
     def read_through(index):
-        with open(subject.image_path(host, host * fleet.images + index), "rb", buffering=0) as image:
+        with open(
+            subject.image_path(host, host * fleet.images + index), "rb", buffering=0
+        ) as image:
             for offset in range(0, os.fstat(image.fileno()).st_size, 256 * MIB):
                 os.pread(image.fileno(), 512, offset)
 
@@ -78,7 +101,9 @@ def failures(contest):
             figures = {"calm_p99_ms": calm.latencies().percentile(99)}
             for count in counts:
                 outage = Outage(fleet, subject, range(count), stalls_first=contest.round % 2)
-                measured = contest.measure(subject, fleet.streams, seconds, outage.run, outage.victims)
+                measured = contest.measure(
+                    subject, fleet.streams, seconds, outage.run, outage.victims
+                )
                 figures[f"p99_ms_{count}"] = measured.traffic["fleet"].latencies().percentile(99)
                 figures[f"writable_s_{count}"] = outage.seconds - STALE_SECONDS
                 outage.mend()
@@ -140,9 +165,12 @@ def handoff(contest):
         drained = time.monotonic() - started
         for guest in guests:
             guest.close()
-        contest.record(subject, drain_s=drained,
-                       p99_ms=p99_of_moves(subject, fleet.spare_image(subject, 0)),
-                       p99_ms_4t=p99_of_moves(subject, hosts[0].mount / LARGEST_IMAGE))
+        contest.record(
+            subject,
+            drain_s=drained,
+            p99_ms=p99_of_moves(subject, fleet.spare_image(subject, 0)),
+            p99_ms_4t=p99_of_moves(subject, hosts[0].mount / LARGEST_IMAGE),
+        )
 
     with contest.subjects(OURS, **fleet.setting) as subjects:
         for subject in contest.turns(subjects):
@@ -151,6 +179,7 @@ def handoff(contest):
 
 def mount_and_check(contest):
     """One mount, 48 at once, and a full check."""
+
     def seconds(work, *arguments):
         started = time.monotonic()
         work(*arguments)
@@ -162,5 +191,8 @@ def mount_and_check(contest):
             in_parallel(lambda host: host.stop(), hosts)
             figures = {"check_s": seconds(subject.lab.check), "mount_s": seconds(hosts[0].start)}
             hosts[0].stop()
-            contest.record(subject, **figures,
-                           mount_all_s=seconds(in_parallel, lambda host: host.start(), hosts))
+            contest.record(
+                subject,
+                **figures,
+                mount_all_s=seconds(in_parallel, lambda host: host.start(), hosts),
+            )

@@ -15,28 +15,46 @@ def claim_figures(counters):
     if "pool_waits" not in counters:
         return {}
     won, lost = counters["region_claims_won"], counters["region_claims_lost"]
-    return {"claims": won, "lost_percent": 100 * lost / max(1, won + lost),
-            "pool_waits": counters["pool_waits"]}
+    return {
+        "claims": won,
+        "lost_percent": 100 * lost / max(1, won + lost),
+        "pool_waits": counters["pool_waits"],
+    }
 
 
 def storm(contest, percent_full=90, names=EVERYONE):
     """40 of 48 hosts write and fsync new MiBs, while 8 only read and overwrite."""
     hosts, growers, seconds = contest.scaled((48, 40, 4), (3, 2, 1))
-    bystanding = {**growing(rate=BYSTANDER_RATE), "first_writes": 0, "reads": 1, "overwrites": 3,
-                  "flushed": 0.1}
+    bystanding = {
+        **growing(rate=BYSTANDER_RATE),
+        "first_writes": 0,
+        "reads": 1,
+        "overwrites": 3,
+        "flushed": 0.1,
+    }
     streams = {
         host: {"grow": growing(rate=STORM_RATE)} if host < growers else {"stand by": bystanding}
         for host in range(hosts)
     }
     fresh_blocks = STORM_RATE * seconds * contest.options.rounds
-    with contest.subjects(names, hosts=hosts, images=GROWING_IMAGES, fresh_blocks=fresh_blocks,
-                          percent_full=percent_full) as subjects:
+    with contest.subjects(
+        names,
+        hosts=hosts,
+        images=GROWING_IMAGES,
+        fresh_blocks=fresh_blocks,
+        percent_full=percent_full,
+    ) as subjects:
         for subject in contest.turns(subjects):
             measured = contest.measure(subject, streams, seconds)
             grow, stand_by = (measured.traffic[name].latencies() for name in ("grow", "stand by"))
-            contest.record(subject, p50_ms=grow.percentile(50), p99_ms=grow.percentile(99),
-                           p999_ms=grow.percentile(99.9), bystander_p99_ms=stand_by.percentile(99),
-                           **claim_figures(measured.counters))
+            contest.record(
+                subject,
+                p50_ms=grow.percentile(50),
+                p99_ms=grow.percentile(99),
+                p999_ms=grow.percentile(99.9),
+                bystander_p99_ms=stand_by.percentile(99),
+                **claim_figures(measured.counters),
+            )
 
 
 def storm_99(contest):
@@ -48,8 +66,13 @@ def growth(contest):
     """First writes a second from 1 to 48 hosts, each keeping four in flight."""
     sizes, seconds, limit = contest.scaled(((1, 4, 16, 48), 1, 32_000), ((1, 2), 0.3, 1000))
     fresh_blocks = contest.options.rounds * sum(limit // size for size in sizes)
-    with contest.subjects(("direct", "thick", *OURS), hosts=max(sizes), images=GROWING_IMAGES,
-                          fresh_blocks=fresh_blocks, percent_full=90) as subjects:
+    with contest.subjects(
+        ("direct", "thick", *OURS),
+        hosts=max(sizes),
+        images=GROWING_IMAGES,
+        fresh_blocks=fresh_blocks,
+        percent_full=90,
+    ) as subjects:
         for subject in contest.turns(subjects):
             rates = {}
             for size in sizes:
@@ -64,11 +87,17 @@ def slow_zeroing(contest):
     seconds, rates = contest.scaled((3, (250, 4000)), (0.5, (250,)))
     options = {"no_unmap_zeroes": True, "zeroing_time": "1ms"}
     fresh_blocks = int(sum(rates) * seconds * contest.options.rounds)
-    with contest.subjects(("thick", *OURS), images=GROWING_IMAGES, fresh_blocks=fresh_blocks,
-                          array_options=options) as subjects:
+    with contest.subjects(
+        ("thick", *OURS), images=GROWING_IMAGES, fresh_blocks=fresh_blocks, array_options=options
+    ) as subjects:
         for subject in contest.turns(subjects):
             for rate in rates:
                 measured = contest.measure(subject, {0: {"grow": growing(rate=rate)}}, seconds)
                 latencies = measured.traffic["grow"].latencies()
-                contest.record(subject, **{f"p50_ms_{rate}": latencies.percentile(50),
-                                           f"p99_ms_{rate}": latencies.percentile(99)})
+                contest.record(
+                    subject,
+                    **{
+                        f"p50_ms_{rate}": latencies.percentile(50),
+                        f"p99_ms_{rate}": latencies.percentile(99),
+                    },
+                )

@@ -14,12 +14,21 @@ PUNCH_HOLE_AND_KEEP_SIZE = 3
 def one_image(contest):
     """4 KiB requests at depth 32: answers a second, and the server's CPU time for each."""
     seconds, limit = contest.scaled((1, 100_000), (0.2, 2000))
-    with contest.subjects(EVERYONE, working_blocks=64, pages_per_working_block=64,
-                          fresh_blocks=limit * contest.options.rounds) as subjects:
+    with contest.subjects(
+        EVERYONE,
+        working_blocks=64,
+        pages_per_working_block=64,
+        fresh_blocks=limit * contest.options.rounds,
+    ) as subjects:
         for subject in contest.turns(subjects):
             figures = {}
             for kind in ("reads", "overwrites", "first_writes"):
-                stream = {"images": [0], "depth": 32, kind: 1, "limit": limit * (kind == "first_writes")}
+                stream = {
+                    "images": [0],
+                    "depth": 32,
+                    kind: 1,
+                    "limit": limit * (kind == "first_writes"),
+                }
                 measured = contest.measure(subject, {0: {kind: stream}}, seconds)
                 traffic = measured.traffic[kind]
                 figures[kind] = traffic.rate()
@@ -32,10 +41,17 @@ def one_image(contest):
 def sequential(contest):
     """A new image is filled in order, 1 MiB at a time at depth 8."""
     blocks = contest.scaled(768, 32)
-    stream = {"images": [0], "depth": 8, "first_writes": 1, "first_write_bytes": MIB, "limit": blocks}
+    stream = {
+        "images": [0],
+        "depth": 8,
+        "first_writes": 1,
+        "first_write_bytes": MIB,
+        "limit": blocks,
+    }
     # qcow2 needs room for its tables in the slice.
-    with contest.subjects(EVERYONE, fresh_blocks=blocks * contest.options.rounds + 64,
-                          sequential=True) as subjects:
+    with contest.subjects(
+        EVERYONE, fresh_blocks=blocks * contest.options.rounds + 64, sequential=True
+    ) as subjects:
         for subject in contest.turns(subjects):
             measured = contest.measure(subject, {0: {"fill": stream}}, seconds=10)
             contest.record(subject, mib_per_s=measured.traffic["fill"].rate())
@@ -48,18 +64,24 @@ def neighbour(contest):
         "flood": {"images": [0], "depth": 128, "overwrites": 1, "flushed": 0.01},
         "quiet": {"images": [1], "rate": 1000, "reads": 1, "overwrites": 3, "flushed": 0.1},
     }
-    with contest.subjects(("direct", "thick", *OURS), images=2, working_blocks=16,
-                          pages_per_working_block=64) as subjects:
+    with contest.subjects(
+        ("direct", "thick", *OURS), images=2, working_blocks=16, pages_per_working_block=64
+    ) as subjects:
         for subject in contest.turns(subjects):
             traffic = contest.measure(subject, {0: streams}, seconds).traffic
-            contest.record(subject, quiet_p99_ms=traffic["quiet"].latencies().percentile(99),
-                           flood_rate=traffic["flood"].rate())
+            contest.record(
+                subject,
+                quiet_p99_ms=traffic["quiet"].latencies().percentile(99),
+                flood_rate=traffic["flood"].rate(),
+            )
 
 
 def round_trips(contest):
     """Counts what a first write waits for, on an array so slow that nothing else matters."""
     latency_ms, stall_ms = int(contest.latency.removesuffix("ms")), 400
-    stream = {0: {"grow": {"images": [0], "depth": 1, "first_writes": 1, "flushed": 1, "limit": 10}}}
+    stream = {
+        0: {"grow": {"images": [0], "depth": 1, "first_writes": 1, "flushed": 1, "limit": 10}}
+    }
     with contest.subjects(OURS, fresh_blocks=20 * contest.options.rounds) as subjects:
         for subject in contest.turns(subjects):
             calm = contest.measure(subject, stream, seconds=5).traffic["grow"].latencies()
@@ -67,8 +89,11 @@ def round_trips(contest):
             stalled = contest.measure(subject, stream, seconds=5).traffic["grow"].latencies()
             subject.lab.san.clear(fault)
             waited = sum(count for ms, count in stalled.count_by_ms.items() if ms > 3 * latency_ms)
-            contest.record(subject, commands_in_series=round(calm.percentile(50) / latency_ms),
-                           waited_for_compare_and_write=waited)
+            contest.record(
+                subject,
+                commands_in_series=round(calm.percentile(50) / latency_ms),
+                waited_for_compare_and_write=waited,
+            )
 
 
 def trim(contest):
@@ -90,5 +115,8 @@ def trim(contest):
     with contest.subjects(OURS) as subjects:
         for subject in contest.turns(subjects):
             mount = subject.lab.hosts[0].mount
-            contest.record(subject, trim_4t_ms=milliseconds(mount / f"large{contest.round}", 4 * TIB),
-                           trim_4g_ms=milliseconds(mount / f"small{contest.round}", 4 * TIB >> 10))
+            contest.record(
+                subject,
+                trim_4t_ms=milliseconds(mount / f"large{contest.round}", 4 * TIB),
+                trim_4g_ms=milliseconds(mount / f"small{contest.round}", 4 * TIB >> 10),
+            )

@@ -29,8 +29,13 @@ class StorageDaemon:
         ours, theirs = socket.socketpair()
         with ours, theirs:
             self.process = subprocess.Popen(
-                ["qemu-storage-daemon", "--chardev", f"socket,id=control,fd={theirs.fileno()}",
-                 "--monitor", "chardev=control"],
+                [
+                    "qemu-storage-daemon",
+                    "--chardev",
+                    f"socket,id=control,fd={theirs.fileno()}",
+                    "--monitor",
+                    "chardev=control",
+                ],
                 pass_fds=[theirs.fileno()],
             )
             self.monitor = ours.makefile("rw")
@@ -45,17 +50,33 @@ class StorageDaemon:
         url = urlparse(url)
         _, target, lun = url.path.split("/")
         self._call("qmp_capabilities", {})
-        self._call("blockdev-add", {
-            "driver": "iscsi", "node-name": "lun", "transport": "tcp", "portal": url.netloc,
-            "target": target, "lun": int(lun), "header-digest": "none",
-            "initiator-name": f"iqn.2027-01.dev.atsfs:{name}", **PROTECTED_CACHE,
-        })
+        self._call(
+            "blockdev-add",
+            {
+                "driver": "iscsi",
+                "node-name": "lun",
+                "transport": "tcp",
+                "portal": url.netloc,
+                "target": target,
+                "lun": int(lun),
+                "header-digest": "none",
+                "initiator-name": f"iqn.2027-01.dev.atsfs:{name}",
+                **PROTECTED_CACHE,
+            },
+        )
 
     def add_thick(self, node, offset, size):
-        self._call("blockdev-add", {
-            "driver": "raw", "node-name": node, "file": "lun", "offset": offset, "size": size,
-            **PROTECTED_CACHE,
-        })
+        self._call(
+            "blockdev-add",
+            {
+                "driver": "raw",
+                "node-name": node,
+                "file": "lun",
+                "offset": offset,
+                "size": size,
+                **PROTECTED_CACHE,
+            },
+        )
 
     def add_qcow2(self, node, offset, size):
         self.add_thick(f"{node}-slice", offset, size)

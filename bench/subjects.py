@@ -84,14 +84,16 @@ class Subject(ExitStack):
         images = []
         for index in range(self.setting.images):
             number = host * self.setting.images + index
-            images.append({
-                "id": self.openings << 32 | number,
-                "working_blocks": self.setting.working_blocks,
-                "pages_per_working_block": self.setting.pages_per_working_block,
-                "fresh_blocks": self.setting.fresh_blocks,
-                "sequential": self.setting.sequential,
-                **self.provide_image(host, number),
-            })
+            images.append(
+                {
+                    "id": self.openings << 32 | number,
+                    "working_blocks": self.setting.working_blocks,
+                    "pages_per_working_block": self.setting.pages_per_working_block,
+                    "fresh_blocks": self.setting.fresh_blocks,
+                    "sequential": self.setting.sequential,
+                    **self.provide_image(host, number),
+                }
+            )
         return {"front_end": self.front_end, "url": self.url, "host": f"h{host}", "images": images}
 
 
@@ -103,8 +105,14 @@ class Direct(Subject):
         self.start_array()
 
     def start_array(self):
-        array = San(self.directory / "san", size=self.options.size, latency=self.setting.latency,
-                    cache="protected", audit="off", **self.setting.array_options)
+        array = San(
+            self.directory / "san",
+            size=self.options.size,
+            latency=self.setting.latency,
+            cache="protected",
+            audit="off",
+            **self.setting.array_options,
+        )
         self.url = self.enter_context(array).url
 
     def provide_image(self, host, number):
@@ -151,19 +159,36 @@ class Atsfs(Subject):
 
     def start_hosts(self):
         setting, options = self.setting, self.options
-        self.lab = self.enter_context(Lab(
-            self.directory, setting.hosts, options.size, setting.stale_window,
-            latency=setting.latency, cache="protected",
-            format_options=options.format_option, mount_options=options.mount_option,
-            san_options={"audit": "off", **setting.array_options},
-            bin_directory=options.baseline_programs if self.name == "baseline" else options.programs,
-            before_mount=self.age if setting.percent_full else None,
-        ))
+        self.lab = self.enter_context(
+            Lab(
+                self.directory,
+                setting.hosts,
+                options.size,
+                setting.stale_window,
+                latency=setting.latency,
+                cache="protected",
+                format_options=options.format_option,
+                mount_options=options.mount_option,
+                san_options={"audit": "off", **setting.array_options},
+                bin_directory=options.baseline_programs
+                if self.name == "baseline"
+                else options.programs,
+                before_mount=self.age if setting.percent_full else None,
+            )
+        )
 
     def age(self, lab):
         images = (50 if self.options.quick else 6000) + SPARE_IMAGES
-        subprocess.run([self.options.programs / "atsfs-age", lab.url, f"--images={images}",
-                        f"--fill={self.setting.percent_full}"], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(
+            [
+                self.options.programs / "atsfs-age",
+                lab.url,
+                f"--images={images}",
+                f"--fill={self.setting.percent_full}",
+            ],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
 
     def counters_of(self, host):
         host = self.lab.hosts[host]

@@ -34,15 +34,29 @@ TARGETS = [
     Target("storm-99", "Storm at 99% full, p99 ms", "p99_ms", "thick"),
     Target("storm-99", "Storm at 99% full, % of claims lost", "lost_percent"),
     Target("round-trips", "Commands in series for a first write", "commands_in_series", at_most=1),
-    Target("round-trips", "Writes that waited for a compare-and-write", "waited_for_compare_and_write", at_most=0),
-    *(Target("growth", f"First writes/s, hosts: {hosts}", f"rate_{hosts}", "thick", at_least=0.9)
-      for hosts in (1, 4, 16, 48)),
+    Target(
+        "round-trips",
+        "Writes that waited for a compare-and-write",
+        "waited_for_compare_and_write",
+        at_most=0,
+    ),
+    *(
+        Target("growth", f"First writes/s, hosts: {hosts}", f"rate_{hosts}", "thick", at_least=0.9)
+        for hosts in (1, 4, 16, 48)
+    ),
     Target("one-image", "One image, reads/s", "reads", "thick", at_least=1),
     Target("one-image", "One image, overwrites/s", "overwrites", "thick", at_least=1),
     Target("one-image", "One image, first writes/s", "first_writes", "thick", at_least=0.9),
     Target("one-image", "One image, first writes/s", "first_writes", "qcow2", at_least=3),
     Target("one-image", "One image, reads/s", "reads", "direct", at_least=0.9, only_with="vhost"),
-    Target("one-image", "One image, overwrites/s", "overwrites", "direct", at_least=0.9, only_with="vhost"),
+    Target(
+        "one-image",
+        "One image, overwrites/s",
+        "overwrites",
+        "direct",
+        at_least=0.9,
+        only_with="vhost",
+    ),
     Target("one-image", "CPU us for a read", "reads_cpu_us", "thick", at_most=1),
     Target("one-image", "CPU us for an overwrite", "overwrites_cpu_us", "thick", at_most=1),
     Target("one-image", "CPU us for a first write", "first_writes_cpu_us", "thick", at_most=1),
@@ -51,10 +65,25 @@ TARGETS = [
     Target("fleet", "Fleet, p99.9 ms", "p999_ms", "thick"),
     Target("fleet", "A host's peak memory, MiB", "memory_mib", at_most=256),
     Target("fleet", "An idle host, % of a core", "idle_percent", at_most=1),
-    *(Target("failures", f"{count} failed: survivors' p99 ms", f"p99_ms_{count}", "calm_p99_ms", at_most=1.5)
-      for count in (1, 8)),
-    *(Target("failures", f"{count} failed: all writable, s after the window", f"writable_s_{count}", at_most=3)
-      for count in (1, 8)),
+    *(
+        Target(
+            "failures",
+            f"{count} failed: survivors' p99 ms",
+            f"p99_ms_{count}",
+            "calm_p99_ms",
+            at_most=1.5,
+        )
+        for count in (1, 8)
+    ),
+    *(
+        Target(
+            "failures",
+            f"{count} failed: all writable, s after the window",
+            f"writable_s_{count}",
+            at_most=3,
+        )
+        for count in (1, 8)
+    ),
     Target("handoff", "Handoff, p99 ms", "p99_ms", at_most=20, only_with="200us"),
     Target("handoff", "Handoff of 4 TiB, p99 ms", "p99_ms_4t", at_most=20, only_with="200us"),
     Target("handoff", "Drain of 125 images, s", "drain_s", at_most=2, only_with="200us"),
