@@ -11,20 +11,48 @@ from guest import Guest, build_initramfs
 
 TARGET = "iqn.2027-01.org.linux-iscsi:atsfs"
 MODULES = ["virtio_pci", "virtio_blk", "virtio_net", "crc32c_generic", "crct10dif_generic",
-           "crc64_rocksoft_generic", "target_core_iblock", "iscsi_target_mod"]
+           "crc64_rocksoft_generic", "target_core_iblock", "target_core_user", "iscsi_target_mod"]
 
-SET_UP_DISK = """
+TCMU_FILES = {
+    name: Path(name) for name in [
+        "/usr/lib/x86_64-linux-gnu/tcmu-runner/handler_qcow.so",  # it serves raw files too
+        "/lib/x86_64-linux-gnu/libgcc_s.so.1",
+    ]
+} | {
+    "/etc/tcmu/tcmu.conf": "log_level = 3\n",
+    # tcmu-runner looks its module up although it is loaded, and the guest has no index.
+    "/etc/modprobe.d/tcmu.conf": "alias target_core_user target_core_user\n",
+}
+
+START = """
 ip link set eth0 up
 ip address add 10.0.2.15/24 dev eth0
-mkdir -p /var/target/pr /etc/target/pr
+mkdir -p /var/target/pr /var/log /run/tcmu /var/run
 mount -t configfs configfs /sys/kernel/config
+"""
+BACKSTORES = {
+    "iblock": """
 disk=/sys/kernel/config/target/core/iblock_0/disk
 mkdir -p $disk
 echo udev_path=/dev/vda > $disk/control
 echo 1 > $disk/enable
-echo atsfs-test > $disk/wwn/vpd_unit_serial
 echo 1 > $disk/attrib/emulate_tpu
 echo 1 > $disk/attrib/emulate_tpws
+""",
+    "user": """
+mount -t tmpfs -o size={size} tmpfs /mnt
+truncate -s {size} /mnt/disk.raw
+tcmu-runner > /var/log/tcmu-runner.out 2>&1 &
+until grep -qs 'Starting' /var/log/tcmu-runner.log && [ -d /sys/kernel/config/target ]; do sleep 0.1; done
+sleep 2
+disk=/sys/kernel/config/target/core/user_0/disk
+mkdir -p $disk
+echo -n dev_size={size},dev_config=qcow//mnt/disk.raw,hw_block_size={sector_bytes} > $disk/control
+echo 1 > $disk/enable
+""",
+}
+EXPORT = """
+echo atsfs-test > $disk/wwn/vpd_unit_serial
 group=/sys/kernel/config/target/iscsi/{target}/tpgt_1
 mkdir -p $group/lun/lun_0
 ln -s $disk $group/lun/lun_0/disk
@@ -54,21 +82,25 @@ def free_port():
 class Lio:
     """Without `initiators`, it admits any name."""
 
-    def __init__(self, directory, size=8 << 30, portals=1, initiators=(), sector_bytes=512):
+    def __init__(self, directory, backstore="user", size=2 << 30, portals=1, initiators=(),
+                 sector_bytes=512):
         directory = Path(directory)
         directory.mkdir(parents=True, exist_ok=True)
         self._disk = directory / "disk.raw"
         with open(self._disk, "wb") as disk:
             disk.truncate(size)
         admission = "".join(ADMIT.format(name=name) for name in initiators) or ADMIT_ANYONE
-        initramfs = build_initramfs(directory / "initramfs", modules=MODULES,
-                                    script=SET_UP_DISK.format(target=TARGET) + admission + LISTEN)
+        script = START + BACKSTORES[backstore] + EXPORT + admission + LISTEN
+        initramfs = build_initramfs(
+            directory / "initramfs", modules=MODULES, programs=["/usr/bin/tcmu-runner"],
+            files=TCMU_FILES,
+            script=script.format(target=TARGET, size=size, sector_bytes=sector_bytes))
         self.guest = Guest(initramfs, [
             "-drive", f"file={self._disk},format=raw,if=none,id=disk,discard=unmap,cache=unsafe",
             "-device", f"virtio-blk-pci,drive=disk,logical_block_size={sector_bytes},"
                        f"physical_block_size={sector_bytes}",
             "-netdev", "user,id=net,restrict=on", "-device", "virtio-net-pci,netdev=net,romfile=",
-        ], memory_mib=512)
+        ], memory_mib=512 + (size >> 20))
         try:
             self.guest.wait_until_ready()
             self.ports = [self._forward_a_port() for _ in range(portals)]

@@ -40,6 +40,11 @@ Bytes unit_designators(std::span<const uint8_t> page) {
   return designators;
 }
 
+// By its vendor name, or by its company id in the NAA name, since either can be changed.
+bool is_linux_lio(std::span<const uint8_t> inquiry, std::span<const uint8_t> designators) {
+  return text_at(inquiry, 8, 8) == "LIO-ORG" || get_number(designators, 0, 4) >> 4 == 0x6001405;
+}
+
 void lower_to(uint64_t& ours, uint64_t theirs) {
   if (theirs != 0) ours = std::min(ours, theirs);
 }
@@ -67,17 +72,12 @@ void apply_provisioning(LunTraits& traits, std::span<const uint8_t> capacity,
                        traits.max_unmap_sectors >= traits.unmap_granule_sectors;
 }
 
-Status apply_caching(LunTraits& traits, std::span<const uint8_t> mode) {
+void apply_caching(LunTraits& traits, std::span<const uint8_t> mode) {
   size_t page = 8 + get_number(mode, 6, 2);
-  if (mode.size() < page + 3 || (mode[page] & 0x3F) != 0x08) return ok();
-  traits.write_cache = bool(mode[page + 2] & 0x04);
-  traits.force_unit_access = mode[3] & 0x10;
-  if (*traits.write_cache && !traits.force_unit_access) {
-    return fail(Code::unsupported,
-                "the LUN has a write cache but no FUA, so a power loss could undo a claim; turn "
-                "the cache off");
+  traits.force_unit_access = get_number(mode, 3, 1) & 0x10;
+  if (mode.size() >= page + 3 && (mode[page] & 0x3F) == 0x08) {
+    traits.write_cache = bool(mode[page + 2] & 0x04);
   }
-  return ok();
 }
 
 }  // namespace
@@ -103,7 +103,7 @@ Task<Result<LunIdentity>> read_identity(Runtime& runtime, Path& path) {
             co_await read_optional(runtime, path, scsi::inquiry_page(designators_page)));
   co_return LunIdentity{fmt::format("{} {} {}", text_at(standard, 8, 8), text_at(standard, 16, 16),
                                     text_at(serial, 4, get_number(serial, 2, 2))),
-                        unit_designators(designators)};
+                        unit_designators(designators), is_linux_lio(standard, unit_designators(designators))};
 }
 
 Result<uint64_t> parse_capacity(std::span<const uint8_t> data) {
@@ -130,7 +130,7 @@ Task<Result<LunTraits>> read_traits(Runtime& runtime, Path& path) {
   }
   apply_limits(traits, limits);
   apply_provisioning(traits, capacity, provisioning);
-  CO_TRY(apply_caching(traits, caching));
+  apply_caching(traits, caching);
   co_return traits;
 }
 

@@ -13,6 +13,10 @@ struct LunIdentity {
   std::string description;  // vendor, product and serial number
   Bytes designators;        // the same on every path to one LUN
 
+  // Linux LIO's PREEMPT AND ABORT returns while the victim's writes are still on their way to its
+  // disk. Its reset does wait for them.
+  bool preemption_needs_reset = false;
+
   bool operator==(const LunIdentity&) const = default;
 };
 
@@ -20,7 +24,7 @@ struct LunIdentity {
 struct LunTraits {
   uint64_t sectors = 0;
   std::optional<bool> write_cache;
-  bool force_unit_access = true;
+  bool force_unit_access = false;
   uint64_t max_transfer_sectors = MiB / sector_bytes;
 
   bool write_same = true;  // until the array rejects it

@@ -78,6 +78,7 @@ class PathSet {
   Status check_witness(const std::vector<uint64_t>& present);
   Status note_reservation(bool reserved);
   void note_key_missing(Link& link);
+  Task<Status> finish_preemption();
   Task<Status> preempt_path(uint64_t key, std::set<uint64_t>& drained);
 
   Runtime& runtime_;

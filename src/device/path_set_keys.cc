@@ -205,6 +205,7 @@ Task<Result<Preemption>> PathSet::preempt(Key victim) {
     if (std::ranges::none_of(present, is_victims) || once_is_enough) {
       bool all = !drained.empty() && (drained.size() == paths_of_owner(*drained.begin()) ||
                                       !guard("preempt_counts_paths"));
+      if (all && round > 0) CO_TRY(co_await finish_preemption());
       co_return all ? Preemption::drained : Preemption::key_missing;
     }
     TaskGroup preemptions(runtime_);
@@ -215,6 +216,13 @@ Task<Result<Preemption>> PathSet::preempt(Key victim) {
   }
   co_return fail(Code::not_ready, "key {:016x} keeps coming back; stop the program that uses it",
                  victim.value);
+}
+
+Task<Status> PathSet::finish_preemption() {
+  if (!identity_->preemption_needs_reset || !guard("lio_preemption_is_followed_by_reset")) {
+    co_return ok();
+  }
+  co_return co_await reset();
 }
 
 Task<Status> PathSet::preempt_path(uint64_t key, std::set<uint64_t>& drained) {

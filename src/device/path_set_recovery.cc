@@ -192,7 +192,8 @@ Task<bool> PathSet::preempt_own_path(Link& link, Session session, Link& helper) 
       --link.preemptions_in_doubt;
       link.established = false;
     }
-    co_return true;
+    Status status = co_await finish_preemption();
+    co_return status.has_value();
   }
   if (reply.outcome != Outcome::reservation_conflict) co_return false;
 

@@ -191,15 +191,24 @@ Task<Status> ScsiDevice::zero_step(ZeroingStep step, std::optional<Lane> lane) {
 
 Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorBytes& expected,
                                                  const SectorBytes& desired, Lane lane) {
-  auto command = scsi::compare_and_write(sector, expected, desired, info().volatile_cache);
   // Otherwise a plain write to this sector could be sent again, over the result.
   if (unflushed_.touches({sector, 1}) && guard("claim_flushes_plain_write")) {
     CO_TRY(co_await flush(lane));
   }
-  CO_ASSIGN(Reply reply, co_await run(command, lane, Order::any));
-  if (scsi::is_miscompare(reply)) co_return false;
-  CO_TRY(scsi::to_status(reply, "compare and write"));
-  co_return true;
+  for (;;) {
+    bool forced = info().volatile_cache && paths_.traits().force_unit_access;
+    uint64_t disturbances = disturbances_;
+    CO_ASSIGN(Reply reply, co_await run(scsi::compare_and_write(sector, expected, desired, forced),
+                                        lane, Order::any));
+    bool won = !scsi::is_miscompare(reply);
+    if (won) CO_TRY(scsi::to_status(reply, "compare and write"));
+    if (forced || !info().volatile_cache || !guard("claim_without_fua_is_flushed")) co_return won;
+
+    // After a miscompare too, since an earlier copy may have won.
+    CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), lane, Order::any));
+    CO_TRY(scsi::to_status(reply, "flush the array's cache"));
+    if (disturbances == disturbances_) co_return won;
+  }
 }
 
 }  // namespace atsfs

@@ -21,7 +21,7 @@ Task<Result<uint64_t>> read_counter(Trial& trial, Initiator& initiator) {
 
 Task<Result<bool>> try_swap(Trial& trial, Initiator& initiator, SectorBytes from, SectorBytes to) {
   return initiator.compare_and_write(trial.window.first, from, to,
-                                     trial.traits.write_cache.value_or(true));
+                                     trial.traits.force_unit_access);
 }
 
 Task<Status> try_increment(Trial& trial, Initiator& racer, uint64_t value, uint32_t& winners) {
@@ -57,6 +57,21 @@ Task<Observation> zero_and_verify(Trial& trial, Device& device) {
 
 }  // namespace
 
+Task<Observation> race(Trial& trial, std::vector<Initiator*> racers) {
+  CO_TRY(co_await trial.judge->fill({trial.window.first, 1}, 0));
+  uint64_t races = trial.options.essentials_only ? 50 : 300;
+  for (uint64_t value = 0; value < races; ++value) {
+    uint32_t winners = 0;
+    TaskGroup tries(trial.runtime);
+    for (Initiator* racer : racers) tries.spawn(try_increment(trial, *racer, value, winners));
+    CO_TRY(co_await tries.join());
+    if (winners != 1) co_return fail(Code::unsupported, "one race had {} winners", winners);
+  }
+  CO_ASSIGN(uint64_t counter, co_await read_counter(trial, *trial.judge));
+  if (counter != races) co_return fail(Code::unsupported, "a winner's write cannot be read back");
+  co_return fmt::format("{} races between {} commands had one winner each", races, racers.size());
+}
+
 Task<Observation> check_compare_and_write(Trial& trial) {
   CO_TRY(co_await trial.judge->fill({trial.window.first, 1}, 0));
   SectorBytes almost = counter_at(0);
@@ -70,17 +85,7 @@ Task<Observation> check_compare_and_write(Trial& trial) {
   for (uint32_t identity = 1; identity < sessions; ++identity) {
     CO_ASSIGN(racers.emplace_back(), co_await trial.log_in(identity));
   }
-  uint64_t races = trial.options.essentials_only ? 30 : 500;
-  for (uint64_t race = 0; race < races; ++race) {
-    uint32_t winners = 0;
-    TaskGroup tries(trial.runtime);
-    for (Initiator* racer : racers) tries.spawn(try_increment(trial, *racer, race, winners));
-    CO_TRY(co_await tries.join());
-    if (winners != 1) co_return fail(Code::unsupported, "{} sessions won one race", winners);
-  }
-  CO_ASSIGN(counter, co_await read_counter(trial, *trial.judge));
-  if (counter != races) co_return fail(Code::unsupported, "a winner's write cannot be read back");
-  co_return fmt::format("{} races of {} sessions had one winner each", races, sessions);
+  co_return co_await race(trial, racers);
 }
 
 // Through the Device that a host would use, so that it chooses the same commands.

@@ -90,6 +90,12 @@ Task<Result<Initiator*>> registered_subject(Trial& trial) {
   co_return subject;
 }
 
+Task<Status> preempt_as_a_host_would(Trial& trial) {
+  CO_TRY(co_await trial.judge->preempt(judge_key, subject_key));
+  if (!trial.lun.preemption_needs_reset) co_return ok();
+  co_return scsi::to_status(co_await trial.judge->path().reset_unit(), "reset the LUN");
+}
+
 Task<Status> expect_reserved(Trial& trial, std::string after) {
   CO_ASSIGN(bool reserved, co_await trial.judge->is_reserved());
   if (!reserved) co_return fail(Code::unsupported, "the reservation is gone after {}", after);
@@ -130,7 +136,7 @@ Task<Observation> check_preemption(Trial& trial) {
   uint32_t rounds = trial.options.essentials_only ? 1 : 5;
   for (uint32_t round = 0; round < rounds; ++round) {
     CO_ASSIGN(Initiator * victim, co_await registered_subject(trial));
-    CO_TRY(co_await expect_drained(trial, *victim, trial.judge->preempt(judge_key, subject_key)));
+    CO_TRY(co_await expect_drained(trial, *victim, preempt_as_a_host_would(trial)));
     if (!victim->path().is_connected()) CO_TRY(co_await victim->connect());
     CO_TRY(co_await expect_kept_out(trial, *victim, "a preempted initiator"));
     if (co_await victim->still_has_key(subject_key, trial.persistence)) {
@@ -142,7 +148,9 @@ Task<Observation> check_preemption(Trial& trial) {
     co_return fail(Code::unsupported, "preempting a key that is gone gives no conflict");
   }
   CO_TRY(co_await expect_reserved(trial, "a preemption"));
-  co_return "no write in flight landed afterwards; reads and every kind of write are then refused";
+  co_return fmt::format(
+      "no write in flight landed afterwards{}; reads and every kind of write are then refused",
+      trial.lun.preemption_needs_reset ? ", given the reset that atsfs adds on LIO" : "");
 }
 
 Task<Observation> check_reset(Trial& trial) {
@@ -169,6 +177,18 @@ Task<Observation> check_rejoin(Trial& trial) {
     co_return fail(Code::unsupported, "the old session can still write after a new login");
   }
   co_return "a new login ends the old session and its writes, and keeps the key";
+}
+
+// The checks before this one have had commands refused, as every takeover does. For each COMPARE
+// AND WRITE that Linux LIO's own backstores refuse, they let one more run at a time, for good.
+Task<Observation> check_race_after_fencing(Trial& trial) {
+  CO_ASSIGN(Initiator * subject, co_await registered_subject(trial));
+  Observation seen = co_await race(trial, {trial.judge, subject, trial.judge, subject});
+  if (seen || !failed_with(seen, Code::unsupported)) co_return seen;
+  co_return fail(Code::unsupported,
+                 "{}: COMPARE AND WRITE stops being atomic once the array has refused one. Create "
+                 "this LUN anew before any other use",
+                 seen.error().message);
 }
 
 Task<Observation> check_registrations(Trial& trial) {

@@ -28,6 +28,7 @@ constexpr Check checks[] = {
     {"preempt and abort", check_preemption, true},
     {"reset", check_reset, true},
     {"rejoin", check_rejoin, true},
+    {"race after fencing", check_race_after_fencing, true},
     {"registrations", check_registrations, true, false},
 };
 
@@ -83,10 +84,10 @@ Task<Result<bool>> has_keys(Trial& trial) {
 // Learns what the LUN is and who uses it, and returns the content of the window.
 Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   CO_ASSIGN(trial.judge, co_await trial.log_in(0));
-  CO_ASSIGN(LunIdentity identity, co_await read_identity(trial.runtime, trial.judge->path()));
+  CO_ASSIGN(trial.lun, co_await read_identity(trial.runtime, trial.judge->path()));
   CO_ASSIGN(bool reserved, co_await has_keys(trial));
   CO_ASSIGN(trial.traits, co_await read_traits(trial.runtime, trial.judge->path()));
-  report.description = identity.description;
+  report.description = trial.lun.description;
   report.bytes = trial.traits.sectors * sector_bytes;
   if (reserved && guard("qualify_spares_a_lun_in_use")) {
     report.occupancy = Occupancy::reserved;

@@ -46,6 +46,7 @@ struct Trial {
   Runtime& runtime;
   PathMaker make_path;
   Options options;
+  LunIdentity lun;
   LunTraits traits;
   Extent window;
   scsi::Persistence persistence = scsi::Persistence::through_power_loss;
@@ -61,6 +62,7 @@ inline constexpr uint64_t judge_key = trial_key(1), subject_key = trial_key(2);
 using Observation = Result<std::string>;
 
 // data_checks.cc: before there is a reservation.
+Task<Observation> race(Trial& trial, std::vector<Initiator*> racers);
 Task<Observation> check_compare_and_write(Trial& trial);
 Task<Observation> check_zeroing(Trial& trial);
 
@@ -70,6 +72,7 @@ Task<Observation> check_persistence(Trial& trial);
 Task<Observation> check_preemption(Trial& trial);
 Task<Observation> check_reset(Trial& trial);
 Task<Observation> check_rejoin(Trial& trial);
+Task<Observation> check_race_after_fencing(Trial& trial);
 Task<Observation> check_registrations(Trial& trial);
 
 }  // namespace atsfs::qualify
