@@ -1,7 +1,10 @@
 """Linux's own iSCSI target, LIO, in an emulated guest: an array that we did not write.
 
-    with Lio(directory, portals=2) as lio:
+    with Lio(directory) as lio:
         subprocess.run(["atsfs", "qualify", lio.url])
+
+The user backstore keeps its data in the guest's memory. The iblock backstore keeps it in a file,
+and is not fit for atsfs: docs/storage.md says why.
 """
 
 import socket
@@ -43,8 +46,7 @@ echo 1 > $disk/attrib/emulate_tpws
 mount -t tmpfs -o size={size} tmpfs /mnt
 truncate -s {size} /mnt/disk.raw
 tcmu-runner > /var/log/tcmu-runner.out 2>&1 &
-until grep -qs 'Starting' /var/log/tcmu-runner.log && [ -d /sys/kernel/config/target ]; do sleep 0.1; done
-sleep 2
+until dmesg | grep -q 'tcmu daemon'; do sleep 0.1; done
 disk=/sys/kernel/config/target/core/user_0/disk
 mkdir -p $disk
 echo -n dev_size={size},dev_config=qcow//mnt/disk.raw,hw_block_size={sector_bytes} > $disk/control
@@ -79,10 +81,14 @@ def free_port():
         return listener.getsockname()[1]
 
 
+def url_through(port):
+    return f"iscsi://127.0.0.1:{port}/{TARGET}/0"
+
+
 class Lio:
     """Without `initiators`, it admits any name."""
 
-    def __init__(self, directory, backstore="user", size=2 << 30, portals=1, initiators=(),
+    def __init__(self, directory, backstore="user", size=2 << 30, initiators=(),
                  sector_bytes=512):
         directory = Path(directory)
         directory.mkdir(parents=True, exist_ok=True)
@@ -103,12 +109,17 @@ class Lio:
         ], memory_mib=512 + (size >> 20))
         try:
             self.guest.wait_until_ready()
-            self.ports = [self._forward_a_port() for _ in range(portals)]
+            self.port = self._forward_a_port()
         except BaseException:
             self.stop()
             raise
-        self.urls = [f"iscsi://127.0.0.1:{port}/{TARGET}/0" for port in self.ports]
-        self.url = ",".join(self.urls)
+        self.url = url_through(self.port)
+
+    def limit_writes(self, bytes_per_second):
+        """Makes writes linger inside the iblock backstore."""
+        limits = dict.fromkeys(["bps", "bps_rd", "iops", "iops_rd", "iops_wr"], 0)
+        self.guest.qmp("block_set_io_throttle",
+                       {"device": "disk", "bps_wr": bytes_per_second, **limits})
 
     def _forward_a_port(self):
         for _ in range(10):  # another process may take the port first

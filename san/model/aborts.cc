@@ -106,6 +106,7 @@ void Engine::reserve_out(const JobHandle& job) {
   ReservationTable::Outcome outcome = reservations.reserve_out(job->session->nexus, job->request);
   job->reply = std::move(outcome.reply);
   job->victims = outcome.to_abort;
+  if (options.lio_preemption) outcome.to_abort.clear();
   record(EventKind::executed, *job);
   if (!job->reply.good()) return send_reply(job);
   if (!medium.store().save_reservations(reservations)) job->reply = refusal(sense::write_error);
@@ -118,7 +119,9 @@ void Engine::reserve_out(const JobHandle& job) {
     for (const auto& [whom, attention] : outcome.attentions) {
       if (reservations.registrant(whom) == registrant) session->raise(attention);
     }
-    auto is_this = [&](const Nexus& victim) { return reservations.registrant(victim) == registrant; };
+    auto is_this = [&](const Nexus& victim) {
+      return reservations.registrant(victim) == registrant;
+    };
     if (std::ranges::any_of(outcome.to_abort, is_this)) {
       abort_jobs(*session, Aborter::other_session, job.get(), drain);
     }

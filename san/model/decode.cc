@@ -33,7 +33,7 @@ Problem check_range(SectorRange range, const Options& options) {
 
 Problem check_transfer(const Request& request, const Options& options, Decoded& decoded) {
   uint8_t flags = cdb_length(opcode_of(request.cdb)) == 6 ? 0 : request.cdb[1];
-  decoded.force_unit_access = flags & force_unit_access_bit;
+  decoded.force_unit_access = options.force_unit_access && (flags & force_unit_access_bit);
   if (flags & protection_bits) return sense::invalid_field_in_cdb;
   if (Problem problem = check_range(*decoded.range, options)) return problem;
 

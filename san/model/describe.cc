@@ -36,7 +36,7 @@ Reply mode_sense(const Cdb& cdb, const Options& options) {
   Bytes bytes(4 * width);
   append(bytes, pages);
   put(bytes, 0, width, bytes.size() - width);
-  bytes[width + 1] = supports_fua;
+  bytes[width + 1] = options.force_unit_access ? supports_fua : 0;
   return answer(std::move(bytes), width == 1 ? cdb[4] : get(cdb, 7, 2));
 }
 

@@ -21,10 +21,10 @@ struct Delay {
 
 enum class Reservations {
   by_nexus,  // a registration belongs to initiator name, ISID and portal, as SPC says
-  // As on Linux LIO: keys belong to the nexus, but access ignores the ISID. So an old session shares
-  // a new registration, and one session's unregistering shuts out the others of its name.
+  // As on Linux LIO: keys belong to the nexus, but access ignores the ISID. So an old session
+  // shares a new registration, and one session's unregistering shuts out the others of its name.
   by_name,
-  none,      // PERSISTENT RESERVE IN and OUT are unknown commands
+  none,  // PERSISTENT RESERVE IN and OUT are unknown commands
 };
 
 struct Options {
@@ -41,8 +41,11 @@ struct Options {
   bool unmap_zeroes = true;       // if false LBPRZ is 0, and UNMAP leaves the old data in place
   bool strict_unmap = false;      // UNMAP ignores whatever is not a whole, aligned granule
   Duration zeroing_per_mib{};     // added service time of UNMAP and WRITE SAME
-  bool silent_aborts = false;     // TAS=0: a command that another session aborted gets no status
-  bool login_attention = true;    // a new session hears of the power-on or of its lost nexus
+  bool force_unit_access = true;  // if false DPOFUA is 0 and the bit is ignored, as on LIO's TCMU
+  // As on Linux LIO, whose vendor name it then takes: PREEMPT AND ABORT aborts nothing.
+  bool lio_preemption = false;
+  bool silent_aborts = false;   // TAS=0: a command that another session aborted gets no status
+  bool login_attention = true;  // a new session hears of the power-on or of its lost nexus
 };
 
 }  // namespace atsfs::san

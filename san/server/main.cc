@@ -75,6 +75,9 @@ void add_personality(CLI::App& serve, Options& array) {
   serve.add_flag("--strict-unmap", array.strict_unmap, "UNMAP ignores parts of a 4 KiB granule");
   serve.add_flag("!--no-compare-and-write", array.compare_and_write,
                  "Advertise COMPARE AND WRITE but reject it");
+  serve.add_flag("!--no-fua", array.force_unit_access, "DPOFUA=0: only a flush makes data durable");
+  serve.add_flag("--lio-preemption", array.lio_preemption,
+                 "Go by LIO's name, and like it abort nothing in PREEMPT AND ABORT");
   serve.add_flag("--silent-aborts", array.silent_aborts, "TAS=0: aborted commands get no status");
   serve.add_flag("!--no-login-attention", array.login_attention,
                  "Do not tell a new session that the power was cut");

@@ -10,6 +10,7 @@ namespace {
 struct Options {
   std::string url;
   std::string fencing = "reservations";
+  bool skip_qualify = false;
   FormatOptions format;
 };
 
@@ -26,7 +27,7 @@ Result<int> run(Options options) {
   if (options.format.timed_fencing != (options.format.max_io_delay > 0s)) {
     return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
   }
-  TRY(qualify_for_format(options.url, options.format));
+  if (!options.skip_qualify) TRY(qualify_for_format(options.url, options.format));
   return with_device(options.url, std::bind_front(format_device, std::cref(options.format)));
 }
 
@@ -36,6 +37,8 @@ Action define(CLI::App& app) {
   app.add_option("URL", options->url, "The LUN")->required();
   app.add_option("--label", format.label, "A name for the volume");
   app.add_flag("--force", format.force, "Overwrite a LUN that holds data, unless it is in use");
+  app.add_flag("--skip-qualify", options->skip_qualify,
+               "Do not test the LUN first. On one that is not fit, data can be corrupted");
   add_duration_option(app, "--stale-window", format.stale_window,
                       "How long a host may be silent before it is taken over (15s)");
   app.add_option("--fencing", options->fencing,

@@ -80,7 +80,7 @@ const char* conclusion(const Report& report) {
 void print_text(const Report& report) {
   fmt::print("{}{}\n\n", report.description, report.bytes ? ", " + format_size(report.bytes) : "");
   for (const auto& [check, verdict, detail] : report.findings) {
-    fmt::print("{:<18} {:<11} {}\n", check, name_of(verdict), detail);
+    fmt::print("{:<19} {:<11} {}\n", check, name_of(verdict), detail);
   }
   fmt::print("\n{}\n", conclusion(report));
 }

@@ -108,6 +108,18 @@ TEST(Takeover, KeepsQueuedWritesOutAndFencesTheVictim) {
   }
 }
 
+TEST(Takeover, DrainsTheVictimOnLioToo) {
+  expect_guarded("lio_preemption_is_followed_by_reset", [] {
+    DeviceRig rig({.lio_preemption = true});
+    Device &alpha = rig.join("alpha", alpha_key), &beta = rig.join("beta", beta_key);
+    rig.hold_next(Operation::write, Effect::hold_inside, "alpha");
+    rig.start(rig.fill(alpha, {{5}, 1}, 1));
+    EXPECT_EQ(rig.world.run(beta.preempt(alpha_key)), Preemption::drained);
+    rig.release_everything();
+    return rig.on_medium(5) == 0;
+  });
+}
+
 TEST(Takeover, AReturningPathDoesNotBringItsKeyBack) {
   expect_guarded("used_path_is_only_probed", [] {
     DeviceRig rig;

@@ -17,6 +17,8 @@ class IscsiPath final : public Path {
   IscsiPath(EventLoop& loop, IscsiLogin login);
   ~IscsiPath() override { disconnect(); }
 
+  const IscsiLogin& login() const { return login_; }
+
   std::string name() const override;
   Task<Status> connect() override;
   void disconnect() override;

@@ -103,7 +103,8 @@ Task<Result<LunIdentity>> read_identity(Runtime& runtime, Path& path) {
             co_await read_optional(runtime, path, scsi::inquiry_page(designators_page)));
   co_return LunIdentity{fmt::format("{} {} {}", text_at(standard, 8, 8), text_at(standard, 16, 16),
                                     text_at(serial, 4, get_number(serial, 2, 2))),
-                        unit_designators(designators), is_linux_lio(standard, unit_designators(designators))};
+                        unit_designators(designators),
+                        is_linux_lio(standard, unit_designators(designators))};
 }
 
 Result<uint64_t> parse_capacity(std::span<const uint8_t> data) {

@@ -187,6 +187,8 @@ TEST(Multipath, NoMixOfPathFaultsCostsAnErrorOrAWrite) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     DeviceRig rig(
         {.reservations = seed % 5 ? san::Reservations::by_nexus : san::Reservations::by_name,
+         .force_unit_access = seed % 7 != 0,
+         .lio_preemption = seed % 5 == 0,
          .silent_aborts = seed % 2 == 0},
         seed);
     uint16_t paths = 1 + seed % 3;

@@ -147,6 +147,22 @@ TEST(Cache, AResendNeverUndoesAClaim) {
   });
 }
 
+TEST(Cache, AClaimIsDurableWithOrWithoutFua) {
+  auto survives = [](bool force_unit_access) {
+    DeviceRig rig({.force_unit_access = force_unit_access});
+    Device& device = rig.join("alpha", alpha_key);
+    rig.hold_next(Operation::flush, Effect::hold_inside, "alpha");
+    auto claim = rig.start(rig.swap(device, 5, 0, 1));
+    rig.array.power_cut(lose_everything);
+    rig.world.run_for(1s);
+    EXPECT_EQ(claim->value(), true);
+    rig.array.power_cut(lose_everything);
+    return rig.on_medium(5) == 1;
+  };
+  EXPECT_TRUE(survives(true));
+  expect_guarded("claim_without_fua_is_flushed", [&] { return survives(false); });
+}
+
 TEST(Cache, FlushedWritesAreNotResentOverAnotherHosts) {
   DeviceRig rig;
   Device &alpha = rig.join("alpha", alpha_key), &beta = rig.join("beta", beta_key);

@@ -20,8 +20,7 @@ Task<Result<uint64_t>> read_counter(Trial& trial, Initiator& initiator) {
 }
 
 Task<Result<bool>> try_swap(Trial& trial, Initiator& initiator, SectorBytes from, SectorBytes to) {
-  return initiator.compare_and_write(trial.window.first, from, to,
-                                     trial.traits.force_unit_access);
+  return initiator.compare_and_write(trial.window.first, from, to, trial.traits.force_unit_access);
 }
 
 Task<Status> try_increment(Trial& trial, Initiator& racer, uint64_t value, uint32_t& winners) {
@@ -65,7 +64,7 @@ Task<Observation> race(Trial& trial, std::vector<Initiator*> racers) {
     TaskGroup tries(trial.runtime);
     for (Initiator* racer : racers) tries.spawn(try_increment(trial, *racer, value, winners));
     CO_TRY(co_await tries.join());
-    if (winners != 1) co_return fail(Code::unsupported, "one race had {} winners", winners);
+    if (winners != 1) co_return fail(Code::damaged, "one race had {} winners", winners);
   }
   CO_ASSIGN(uint64_t counter, co_await read_counter(trial, *trial.judge));
   if (counter != races) co_return fail(Code::unsupported, "a winner's write cannot be read back");

@@ -55,7 +55,9 @@ Task<Status> expect_kept_out(Trial& trial, Initiator& outsider, std::string who)
 Task<> write_late(Initiator& subject, Sector first) {
   Bytes bytes(burst_write_sectors * sector_bytes, late);
   iovec piece = as_iovec(bytes);
-  co_await subject.path().execute(scsi::write(first, {&piece, 1}));
+  Reply reply = co_await subject.path().execute(scsi::write(first, {&piece, 1}));
+  // LIO's reset waits until the sender has acknowledged the abort, which any command does.
+  if (reply.outcome == Outcome::aborted) co_await subject.path().execute(scsi::inquiry());
 }
 
 // Runs `barrier` while the subject has writes in flight. None may land once it has returned.
@@ -184,7 +186,7 @@ Task<Observation> check_rejoin(Trial& trial) {
 Task<Observation> check_race_after_fencing(Trial& trial) {
   CO_ASSIGN(Initiator * subject, co_await registered_subject(trial));
   Observation seen = co_await race(trial, {trial.judge, subject, trial.judge, subject});
-  if (seen || !failed_with(seen, Code::unsupported)) co_return seen;
+  if (!failed_with(seen, Code::damaged)) co_return seen;
   co_return fail(Code::unsupported,
                  "{}: COMPARE AND WRITE stops being atomic once the array has refused one. Create "
                  "this LUN anew before any other use",

@@ -73,7 +73,7 @@ TEST(Qualify, CountsRegistrations) {
 
 TEST(Qualify, RefusesWhatIsOnlyAdvertised) {
   DeviceRig rig({.compare_and_write = false});
-  EXPECT_THAT(failures(run(rig)), ElementsAre("compare and write"));
+  EXPECT_THAT(failures(run(rig)), ElementsAre("compare and write", "race after fencing"));
 }
 
 TEST(Qualify, NeedsReservationsUnlessFencingIsTimed) {
@@ -89,6 +89,18 @@ TEST(Qualify, CatchesARaceWithTwoWinners) {
     return command.cdb[0] == 0x89 && ++swaps == 100 ? std::optional(Reply{}) : std::nullopt;
   };
   EXPECT_THAT(failures(run(rig, {.reservations = false}, lie)), ElementsAre("compare and write"));
+}
+
+TEST(Qualify, CatchesARaceThatBreaksOnlyAfterFencing) {
+  DeviceRig rig;
+  bool fenced = false;
+  Lie lie = [&](Command& command) {
+    fenced |= scsi::is_reservation_out(command) && command.cdb[1] == 5;
+    bool racing =
+        command.cdb[0] == 0x89 && *static_cast<uint8_t*>(command.data_out[0].iov_base) == 0;
+    return fenced && racing ? std::optional(Reply{}) : std::nullopt;
+  };
+  EXPECT_THAT(failures(run(rig, {}, lie)), ElementsAre("race after fencing"));
 }
 
 TEST(Qualify, CatchesAnUnmapThatDoesNothingAndPassesAnyReservation) {

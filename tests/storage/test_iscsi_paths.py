@@ -1,0 +1,168 @@
+"""Daemons with several iSCSI paths, and with CHAP, on our SAN."""
+
+import collections
+import concurrent.futures
+import contextlib
+import itertools
+import os
+import threading
+import time
+from pathlib import Path
+
+from storage_support import atsfs, succeed
+
+from lab import Host, wait_until
+from san import San
+
+MIB = 1 << 20
+
+
+class Load:
+    """Writers that overwrite and grow, read back what they wrote, and must see no error."""
+
+    WRITERS, PLACES = 8, 16
+
+    def __init__(self, directory):
+        self.writes = [0] * self.WRITERS
+        self._stopping = threading.Event()
+        self._pool = concurrent.futures.ThreadPoolExecutor(self.WRITERS)
+        self._writers = [self._pool.submit(self._write, directory / f"{writer}.raw", writer)
+                         for writer in range(self.WRITERS)]
+
+    @classmethod
+    def content(cls, number):
+        return number.to_bytes(8, "big") * (512 if number % 5 else 40960)
+
+    def _write(self, path, writer):
+        with open(path, "w+b", buffering=0) as image:
+            for number in itertools.takewhile(lambda _: not self._stopping.is_set(), itertools.count()):
+                data, offset = self.content(number), number % self.PLACES * MIB
+                os.pwrite(image.fileno(), data, offset)
+                if number % 3 == 0:
+                    os.fsync(image.fileno())
+                assert os.pread(image.fileno(), len(data), offset) == data
+                self.writes[writer] = number + 1
+                time.sleep(0.005)
+            os.fsync(image.fileno())
+
+    def wait_for_progress(self):
+        goals = [writes + 20 for writes in self.writes]
+
+        def advanced():
+            for writer in self._writers:
+                assert not writer.done(), writer.exception()
+            return all(writes >= goal for writes, goal in zip(self.writes, goals))
+
+        wait_until(advanced, "every writer to go on")
+
+    def stop(self):
+        self._stopping.set()
+
+    def verify(self, directory):
+        self.stop()
+        for writer, future in enumerate(self._writers):
+            future.result(60)
+            with open(directory / f"{writer}.raw", "rb", buffering=0) as image:
+                for number in range(self.writes[writer] - self.PLACES, self.writes[writer]):
+                    data = self.content(number)
+                    assert os.pread(image.fileno(), len(data), number % self.PLACES * MIB) == data
+
+
+@contextlib.contextmanager
+def loaded(lab):
+    """On leaving, another host must read what the first wrote, and nobody has been fenced."""
+    load = Load(lab.hosts[0].mount)
+    try:
+        load.wait_for_progress()
+        yield load
+        load.wait_for_progress()
+        load.verify(lab.hosts[1].mount)
+    finally:
+        load.stop()
+    assert [host.state()["rejoins"] for host in lab.hosts] == [0, 0]
+    lab.stop_hosts()
+    lab.check()
+
+
+def wait_for_paths(host, usable):
+    wait_until(lambda: [path["usable"] for path in host.state()["paths"]] == usable,
+               f"the paths to be {usable}")
+
+
+def test_load_is_spread_and_outlives_the_failure_of_each_path(make_lab):
+    lab = make_lab(hosts=2, latency="100us-2ms", san_options={"portals": 2})
+    with loaded(lab) as load:
+        writes = collections.Counter(event["portal"] for event in lab.san.audit()
+                                     if event.get("host") == "h0" and event.get("op") == "write")
+        assert min(writes[1], writes[2]) > writes.total() / 4
+
+        for kind, portal, usable in [("cut-off", 1, [False, True]), ("stall", 2, [True, False])]:
+            fault = lab.san.fault(kind, host="h0", portal=portal)
+            wait_for_paths(lab.hosts[0], usable)
+            load.wait_for_progress()
+            lab.san.clear(fault)
+            wait_for_paths(lab.hosts[0], [True, True])
+
+
+def test_a_write_stranded_on_a_dead_path_never_lands(make_lab):
+    lab = make_lab(hosts=2, san_options={"portals": 2})
+    with loaded(lab) as load:
+        lab.san.fault("stall", host="h0", portal=1, op="write", count=3)
+        stranded = lab.san.wait_until_held(3)
+        cut = lab.san.fault("cut-off", host="h0", portal=1)
+        load.wait_for_progress()
+        seen = max(event["seq"] for event in lab.san.audit())
+        for command in stranded:
+            lab.san.release(command)
+
+        def late():
+            events = [event for event in lab.san.audit() if event["seq"] > seen
+                      and (event.get("host"), event.get("portal"), event.get("op")) == ("h0", 1, "write")]
+            return len(events) == 3 and events
+
+        assert [event["event"] for event in wait_until(late, "the stranded writes")] == ["refused"] * 3
+        lab.san.clear(cut)
+        wait_for_paths(lab.hosts[0], [True, True])
+
+
+def test_every_path_down_for_90_seconds_costs_only_time(make_lab):
+    lab = make_lab(hosts=2, san_options={"portals": 2})
+    with loaded(lab):
+        lab.san.fault("power-cut", lose="everything", seconds=90)
+        wait_for_paths(lab.hosts[0], [False, False])
+        time.sleep(88)
+        wait_for_paths(lab.hosts[0], [True, True])
+
+
+def test_a_restart_of_the_array_costs_only_time(make_lab):
+    lab = make_lab(hosts=2)
+    with loaded(lab) as load:
+        for _ in range(3):
+            lab.san.restart()
+            load.wait_for_progress()
+
+
+def test_chap_takes_its_secret_from_a_file_and_shows_it_nowhere(tmp_path):
+    secret, right, wrong = "correct-horse-battery", tmp_path / "right", tmp_path / "wrong"
+    right.write_text(f"{secret}\n")
+    wrong.write_text("some-other-secret\n")
+    with San(tmp_path / "san", size="1T", chap=f"larkspur:{secret}") as san:
+        url = san.url.replace("://", "://larkspur@")
+        for refused in ([url], [url, "--chap-secret-file", wrong]):
+            result = atsfs("format", *refused)
+            assert result.returncode == 1 and "CHAP" in result.stderr
+        result = atsfs("format", url.replace("@", f"%{secret}@"))
+        assert "--chap-secret-file" in result.stderr and secret not in result.stderr
+
+        succeed("format", url, "--chap-secret-file", right)
+        host = Host("h0", url, tmp_path / "h0", ["--chap-secret-file", right])
+        try:
+            host.start()
+            san.fault("drop", host="h0")
+            (host.mount / "file").write_text("logged in again")
+            shown = [atsfs("status", host.mount, "--json").stdout, host.log.read_text()]
+            shown += [Path(f"/proc/{host.pid}/{name}").read_text()
+                      for name in ("cmdline", "environ", "mounts")]
+            assert all(shown) and not any(secret in text for text in shown)
+        finally:
+            host.remove()

@@ -1,0 +1,67 @@
+"""`atsfs qualify`, and its essentials in `atsfs format`, on our SAN and on tgt."""
+
+import os
+import subprocess
+
+import pytest
+from storage_support import atsfs, qualify, succeed
+
+from lab import wait_until
+from lio import free_port
+from san import San
+
+
+@pytest.fixture
+def tgt(tmp_path):
+    port, target, disk = free_port(), "iqn.2027-01.org.example:tgt", tmp_path / "disk"
+    disk.touch()
+    os.truncate(disk, 1 << 30)
+    options = {"env": os.environ | {"TGT_IPC_SOCKET": str(tmp_path / "control")},
+               "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    daemon = subprocess.Popen(["tgtd", "-f", "--iscsi", f"portal=127.0.0.1:{port}"], **options)
+
+    def administer(words):
+        return subprocess.run(["tgtadm", "--lld", "iscsi", *words.split()], **options).returncode == 0
+
+    try:
+        wait_until(lambda: administer(f"-m target -o new -t 1 -T {target}"), "tgtd to start")
+        assert administer(f"-m logicalunit -o new -t 1 -l 1 -b {disk}")
+        assert administer("-m target -o bind -t 1 -I ALL")
+        yield f"iscsi://127.0.0.1:{port}/{target}/1"
+    finally:
+        daemon.kill()
+        daemon.wait()
+
+
+def test_our_san_passes_through_two_portals_and_is_left_empty(tmp_path):
+    with San(tmp_path, size="1T", portals=2) as san:
+        assert qualify(",".join(san.urls)) == (0, {})
+        succeed("format", san.url)
+
+
+def test_tgt_is_refused_with_the_reasons(tgt):
+    code, failures = qualify(tgt)
+    assert code == 1
+    assert "rejects" in failures["compare and write"]
+    assert "APTPL" in failures["persistence"]
+    assert "rejects" in failures["preempt and abort"]
+    assert "can still WRITE SAME" in failures["reservation"]
+    for fencing in ([], ["--fencing", "timed", "--max-io-delay", "1m"]):
+        result = atsfs("format", tgt, *fencing)
+        assert result.returncode == 1
+        assert "not fit" in result.stderr and "COMPARE AND WRITE" in result.stderr
+
+
+def test_a_lun_without_reservations_is_formatted_only_for_timed_fencing(tmp_path):
+    with San(tmp_path, size="1T", reservations="none") as san:
+        assert "reservation" in atsfs("format", san.url).stderr
+        succeed("format", san.url, "--fencing", "timed", "--max-io-delay", "1m")
+        assert qualify(san.url, "--force", "--fencing", "timed") == (3, {})
+
+
+def test_a_volume_in_use_is_not_disturbed(make_lab):
+    lab = make_lab(hosts=1)
+    before = lab.san.counters()["qualify"]
+    assert qualify(lab.url, "--force") == (3, {})
+    after = lab.san.counters()["qualify"]
+    assert {kind for kind in after if after[kind] != before.get(kind)} == {"reserve_in", "other"}
