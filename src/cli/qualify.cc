@@ -64,16 +64,14 @@ const char* name_of(Verdict verdict) {
                                       : "not tested";
 }
 
-const char* conclusion(const Report& report) {
+std::string conclusion(const Report& report) {
   switch (report.verdict()) {
     case Verdict::passed:
       return "This LUN is fit for atsfs.";
     case Verdict::failed:
       return "This LUN is not fit for atsfs: it could lose or corrupt data.";
     case Verdict::not_tested:
-      return report.occupancy == Occupancy::holds_data
-                 ? "Nothing was tested. If nobody is using this LUN, give --force."
-                 : "Nothing was tested. Qualify an empty LUN of the same array instead.";
+      return fmt::format("Nothing was tested: {}.", reason_not_to_test(report.occupancy));
   }
 }
 
@@ -125,10 +123,11 @@ Status qualify_for_format(const std::string& url, const FormatOptions& format) {
   ASSIGN(Report report, run_checks(url, {.essentials_only = true,
                                          .reservations = !format.timed_fencing,
                                          .force = format.force}));
-  if (report.occupancy == Occupancy::holds_data) {
-    return fail(Code::exists, "the LUN holds data; give --force to overwrite it");
-  }
   // A volume that is already there passed when it was made, and formatting judges its use.
+  if (report.occupancy == Occupancy::holds_volume) return ok();
+  if (const char* reason = reason_not_to_test(report.occupancy)) {
+    return fail(Code::exists, "{}", reason);
+  }
   if (report.verdict() != Verdict::failed) return ok();
   std::string reasons;
   for (const auto& [check, verdict, detail] : report.findings) {

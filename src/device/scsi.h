@@ -37,6 +37,7 @@ enum class ReservationAction : uint8_t {
   register_key = 0,
   reserve = 1,
   release = 2,
+  clear = 3,
   preempt_and_abort = 5,
   register_over_any_key = 6,
 };

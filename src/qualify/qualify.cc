@@ -1,9 +1,9 @@
 #include "qualify/qualify.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/hooks.h"
+#include "device/path_keys.h"
 #include "layout/superblock.h"
 #include "qualify/trial.h"
 
@@ -46,51 +46,45 @@ Task<Result<T>> within_limit(Trial& trial, Task<Result<T>> step) {
   co_return result;
 }
 
-// Removing the last key ends the reservation. Sessions unregister themselves first, because an
-// array that has failed the checks may be unable to preempt.
+// CLEAR, because an array that has failed the checks may be unable to preempt.
 Task<Status> remove_trial_keys(Trial& trial) {
-  for (auto& initiator : trial.initiators) {
-    if (initiator.get() != trial.judge && initiator->path().is_connected()) {
-      std::ignore = co_await initiator->register_key(0, trial.persistence);
-    }
-  }
   CO_ASSIGN(auto keys, co_await trial.judge->keys());
   if (keys.empty()) co_return ok();
-  constexpr uint64_t sweeper_key = trial_key(0);
-  if (!co_await trial.judge->register_key(sweeper_key, trial.persistence)) {
-    co_return fail(Code::io, "cannot remove the test's keys; clear them with sg_persist");
+  if (!std::ranges::all_of(keys, is_trial_key)) {
+    co_return fail(Code::busy, "somebody else has registered with the LUN, so its keys were left");
   }
-  CO_ASSIGN(keys, co_await trial.judge->keys());
-  Status status;
-  for (uint64_t key : std::set(keys.begin(), keys.end())) {
-    if (status && is_trial_key(key) && key != sweeper_key) {
-      status = co_await trial.judge->preempt(sweeper_key, key);
-    }
+  // This fails if the table is full, or without APTPL; the next step then tells.
+  for (auto persistence : {trial.persistence, scsi::Persistence::none}) {
+    if (co_await trial.judge->register_key(judge_key, persistence)) break;
   }
-  CO_TRY(co_await trial.judge->register_key(0, trial.persistence));
-  co_return status;
+  Reply reply = co_await trial.judge->send(
+      scsi::reservation_out(scsi::ReservationAction::clear, judge_key, 0));
+  if (reply.outcome == Outcome::good) co_return ok();
+  co_return fail(Code::io, "cannot remove the test's keys; clear them with sg_persist");
 }
 
-Task<Result<bool>> has_keys(Trial& trial) {
+Task<Result<Occupancy>> occupancy_by_keys(Trial& trial) {
   auto keys = co_await trial.judge->keys();
-  if (failed_with(keys, Code::unsupported)) co_return false;
+  if (failed_with(keys, Code::unsupported)) co_return Occupancy::free;
   CO_TRY(keys);
-  if (keys->empty()) co_return false;
-  if (!trial.options.force || !std::ranges::all_of(*keys, is_trial_key)) co_return true;
+  if (keys->empty()) co_return Occupancy::free;
+  if (!std::ranges::all_of(*keys, is_atsfs_key)) co_return Occupancy::foreign_keys;
+  if (!std::ranges::all_of(*keys, is_trial_key)) co_return Occupancy::holds_volume;
+  if (!trial.options.force) co_return Occupancy::abandoned_trial;
   CO_TRY(co_await remove_trial_keys(trial));
-  co_return false;
+  co_return Occupancy::free;
 }
 
 // Learns what the LUN is and who uses it, and returns the content of the window.
 Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   CO_ASSIGN(trial.judge, co_await trial.log_in(0));
   CO_ASSIGN(trial.lun, co_await read_identity(trial.runtime, trial.judge->path()));
-  CO_ASSIGN(bool reserved, co_await has_keys(trial));
+  CO_ASSIGN(Occupancy by_keys, co_await occupancy_by_keys(trial));
   CO_ASSIGN(trial.traits, co_await read_traits(trial.runtime, trial.judge->path()));
   report.description = trial.lun.description;
   report.bytes = trial.traits.sectors * sector_bytes;
-  if (reserved && guard("qualify_spares_a_lun_in_use")) {
-    report.occupancy = Occupancy::reserved;
+  if (by_keys != Occupancy::free && guard("qualify_spares_a_lun_in_use")) {
+    report.occupancy = by_keys;
     co_return Bytes();
   }
   if (report.bytes < smallest_lun_bytes) co_return fail(Code::invalid, "the LUN is too small");
@@ -136,20 +130,23 @@ Task<Finding> run_check(Trial& trial, const Check& check) {
   co_return {check.name, Verdict::passed, *seen};
 }
 
+}  // namespace
+
 const char* reason_not_to_test(Occupancy occupancy) {
   switch (occupancy) {
     case Occupancy::free:
       return nullptr;
     case Occupancy::holds_data:
-      return "the LUN holds data";
+      return "the LUN holds data; if nobody needs it, give --force";
     case Occupancy::holds_volume:
-      return "the LUN holds an atsfs volume";
-    case Occupancy::reserved:
-      return "the LUN has reservation keys, so it may be in use";
+      return "the LUN holds an atsfs volume; qualify an empty LUN of the same array";
+    case Occupancy::foreign_keys:
+      return "the LUN has reservation keys of other software; if that is gone, clear them with "
+             "sg_persist";
+    case Occupancy::abandoned_trial:
+      return "the LUN has the keys of another qualification; if that has ended, give --force";
   }
 }
-
-}  // namespace
 
 Verdict Report::verdict() const {
   if (std::ranges::count(findings, Verdict::failed, &Finding::verdict) > 0) return Verdict::failed;
@@ -166,7 +163,8 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
     if (options.essentials_only && !check.essential) continue;
     if (obstacle || (check.fencing && !options.reservations)) {
       report.findings.push_back(
-          {check.name, Verdict::not_tested, obstacle ? obstacle : "timed fencing does not use it"});
+          {check.name, Verdict::not_tested,
+           obstacle ? "the LUN is not free" : "timed fencing does not use it"});
     } else {
       report.findings.push_back(co_await run_check(trial, check));
     }

@@ -34,7 +34,9 @@ struct Finding {
   std::string detail;
 };
 
-enum class Occupancy { free, holds_data, holds_volume, reserved };
+enum class Occupancy { free, holds_data, holds_volume, foreign_keys, abandoned_trial };
+
+const char* reason_not_to_test(Occupancy occupancy);  // with the next step; null if free
 
 struct Report {
   std::string description;

@@ -158,7 +158,7 @@ TEST(Qualify, TouchesDataOnlyByForceAndPutsItBack) {
 TEST(Qualify, ByForceRemovesTheKeysOfARunThatWasKilled) {
   DeviceRig rig;
   rig.join("killed", {judge_key});
-  EXPECT_EQ(run(rig).occupancy, Occupancy::reserved);
+  EXPECT_EQ(run(rig).occupancy, Occupancy::abandoned_trial);
   EXPECT_EQ(run(rig, {.force = true}).verdict(), Verdict::passed);
 }
 
