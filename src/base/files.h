@@ -64,6 +64,9 @@ struct AttributeChanges {
   std::optional<WallTime> accessed, modified;
 };
 
+enum class RenameMode { replace, no_replace };
+enum class XattrMode { any, create, replace };
+
 struct DirectoryEntry {
   std::string name;
   FileId id;

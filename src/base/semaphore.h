@@ -19,6 +19,8 @@ class Semaphore {
 
   explicit Semaphore(Runtime& runtime, uint32_t count = 1) : released_(runtime), free_(count) {}
 
+  bool is_free() const { return free_ > 0; }
+
   [[nodiscard]] auto acquire() {
     struct Awaiter {
       Semaphore& semaphore;

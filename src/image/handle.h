@@ -18,6 +18,7 @@
 namespace atsfs {
 
 class Image;
+struct User;
 
 enum class Access {
   none,       // reads may lag another host's writes by 2 s
@@ -72,7 +73,7 @@ class Handle {
   Task<Result<uint64_t>> seek_hole(uint64_t offset);
 
   // Lowering the access also drops the hold that earlier changes gave this handle. If no other
-  // handle needs the lease, it has been released when this returns. On failure nothing changes.
+  // handle needs the lease, it has been released when this returns.
   Task<Status> set_access(Access access);
 
   // Lets every host see the data and the size. For close(2), which may come many times.
@@ -80,10 +81,18 @@ class Handle {
   // Publishes, and drops the handle's leases. No other request may be running or follow.
   Task<Status> close();
 
- private:
-  friend Image;
+  // For the layers of the core.
+  Image& image() { return *image_; }
+  User& user() { return *user_; }
 
+ private:
   std::shared_ptr<Image> image_;
+  User* user_;  // null once closed
+};
+
+struct OpenedFile {
+  Attributes attributes;
+  std::unique_ptr<Handle> handle;
 };
 
 }  // namespace atsfs

@@ -47,14 +47,6 @@ struct VolumeCounters {
   uint64_t journal_used_bytes = 0, journal_bytes = 0, map_cache_bytes = 0, open_images = 0;
 };
 
-struct OpenedFile {
-  Attributes attributes;
-  std::unique_ptr<Handle> handle;
-};
-
-enum class RenameMode { replace, no_replace };
-enum class XattrMode { any, create, replace };
-
 enum class HandoffMode {
   // If this host holds the image only because it wrote to it, release it now. A hold by
   // Access::exclusive lasts until its handle gives it up.

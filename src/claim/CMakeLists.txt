@@ -1,0 +1,1 @@
+atsfs_library(atsfs_claim LINK atsfs_layout)

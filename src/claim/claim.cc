@@ -1,0 +1,60 @@
+#include "claim/claim.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr int max_tries = 6;
+
+bool is_damaged(const SectorBytes& bytes) { return !is_all_zeros(bytes) && !open_envelope(bytes); }
+
+}  // namespace
+
+Task<Status> Backoff::pause() {
+  Duration delay = next_ / 2 + Duration(session_.runtime().random() % (next_.count() / 2 + 1));
+  next_ = std::min(2 * next_, longest_);
+  return session_.sleep(delay);
+}
+
+Task<Result<SectorBytes>> ClaimedSector::fetch() {
+  // Callers treat damage as lasting, so one bad read is not enough to report it.
+  SectorBytes bytes;
+  Status status;
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    status = co_await session_.read(address_, bytes, lane_);
+    if (status ? !is_damaged(bytes) : status.error().code != Code::io) break;
+  }
+  CO_TRY(status);
+  co_return bytes;
+}
+
+Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Damage damage) {
+  SectorBytes expected = bytes_;
+  Backoff backoff(session_, 20ms, 1s);
+  for (int attempt = 1;; ++attempt) {
+    Result<bool> won = co_await session_.compare_and_write(address_, expected, desired, lane_);
+    if (won && *won) co_return desired;
+    if (failed_with(won, Code::fenced)) co_return fail(won.error());
+    if (won && !guard("miscompare_is_read_back")) co_return expected;
+
+    Result<SectorBytes> now = co_await fetch();
+    if (now && *now == desired) {
+      reached("lost_reply_had_won");
+      if (!won) CO_TRY(co_await session_.barrier(lane_));  // a failed command promises no FUA
+      co_return desired;
+    }
+    if (now && damage == Damage::overwrite && !open_envelope(*now) && attempt < max_tries) {
+      reached("owner_rewrote_damaged_record");
+      expected = *now;
+      continue;
+    }
+    if (now && (won || *now != expected)) co_return now;
+    if (attempt >= max_tries || failed_with(won, Code::no_space)) {
+      co_return fail(won ? now.error() : won.error());
+    }
+    CO_TRY(co_await backoff.pause());
+  }
+}
+
+}  // namespace atsfs

@@ -1,0 +1,113 @@
+// One record that is changed only by compare-and-write, and this host's latest copy of it.
+//
+// A miscompare does not prove a loss: an earlier copy of the command may have won, and a peer may
+// have written again since. So the record is read back, and a decision that is asked again must
+// recognise its own earlier success.
+//
+// One call at a time on a Claim. Two Claims of one host on one sector can produce the same bytes,
+// and both seem to win; callers that mind exclude each other in memory first.
+#pragma once
+
+#include <algorithm>
+
+#include "claim/session.h"
+#include "layout/envelope.h"
+
+namespace atsfs {
+
+// Waits that start short and double, at random so that contenders spread out.
+class Backoff {
+ public:
+  Backoff(Session& session, Duration first, Duration longest)
+      : session_(session), next_(first), longest_(longest) {}
+  Task<Status> pause();
+
+ private:
+  Session& session_;
+  Duration next_, longest_;
+};
+
+// The part of a Claim that does not depend on the kind of record.
+class ClaimedSector {
+ public:
+  // The owner of a record knows better than a damaged sector, and may write over it.
+  enum class Damage { fail, overwrite };
+
+ protected:
+  ClaimedSector(Session& session, Sector address, Lane lane)
+      : session_(session), address_(address), lane_(lane) {}
+
+  Task<Result<SectorBytes>> fetch();
+  // Tries to replace `bytes_`. Returns what the sector is then known to hold.
+  Task<Result<SectorBytes>> exchange(const SectorBytes& desired, Damage damage);
+
+  Session& session_;
+  Sector address_;
+  Lane lane_;
+  SectorBytes bytes_{};
+};
+
+enum class Decision { write, leave };
+
+template <typename R>
+class Claim : public ClaimedSector {
+ public:
+  Claim(Session& session, Sector address, Lane lane = Lane::metadata)
+      : ClaimedSector(session, address, lane) {}
+
+  const R& record() const { return stamped_.record; }
+  const R* operator->() const { return &stamped_.record; }
+  uint64_t version() const { return stamped_.stamp.version; }
+
+  // Takes the copy from bytes that were read as part of a table.
+  Status adopt(std::span<const uint8_t> bytes) {
+    ASSIGN(stamped_, decode<R>(bytes, session_.geometry(), address_));
+    std::ranges::copy(bytes, bytes_.begin());
+    return ok();
+  }
+
+  Task<Status> load() {
+    CO_ASSIGN(SectorBytes bytes, co_await fetch());
+    co_return adopt(bytes);
+  }
+
+  // One attempt. Either way, record() is current afterwards.
+  Task<Result<bool>> try_write(R next, Damage damage = Damage::fail) {
+    SectorBytes desired;
+    encode(next, session_.geometry(), address_, {version() + 1, session_.self()}, desired);
+    CO_ASSIGN(SectorBytes now, co_await exchange(desired, damage));
+    CO_TRY(adopt(now));
+    co_return now == desired;
+  }
+
+  // Until it wins or `decide` stops: Result<Decision> decide(R& next), given a copy to change.
+  template <typename Decide>
+  Task<Status> update(Decide decide, Damage damage = Damage::fail) {
+    Backoff backoff(session_, 100us, 50ms);
+    for (int attempt = 0; attempt < max_attempts; ++attempt) {
+      R next = record();
+      CO_ASSIGN(Decision decision, Result<Decision>(decide(next)));
+      if (decision == Decision::leave) co_return ok();
+      CO_ASSIGN(bool won, co_await try_write(std::move(next), damage));
+      if (won) co_return ok();
+      if (attempt < 2) continue;
+      CO_TRY(co_await backoff.pause());
+      CO_TRY(co_await load());
+    }
+    co_return fail(Code::not_ready, "the {} at sector {} keeps changing; try again", R::title,
+                   address_);
+  }
+
+  template <typename Decide>
+  Task<Status> load_and_update(Decide decide) {
+    CO_TRY(co_await load());
+    co_return co_await update(std::move(decide));
+  }
+
+ private:
+  static constexpr int max_attempts = 1000;
+
+  Stamped<R> stamped_{};
+};
+
+}  // namespace atsfs

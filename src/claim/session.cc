@@ -1,0 +1,154 @@
+#include "claim/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr uint8_t unreadable_filler = 0xFF;
+
+}  // namespace
+
+Session::Session(Runtime& runtime, Device& device, VolumeDescription volume)
+    : runtime_(runtime), device_(device), volume_(std::move(volume)) {}
+
+Task<Status> Session::notice_growth() {
+  CO_ASSIGN(Bytes bytes, co_await read_table(superblock_address, 1, Lane::metadata));
+  // While the superblock is damaged, the volume keeps the size that we know.
+  auto superblock = decode<Superblock>(bytes, geometry(), superblock_address);
+  if (!superblock) co_return ok();
+  const uint32_t regions = std::min(superblock->record.shape.regions, geometry().max_regions);
+  if (regions <= geometry().regions) co_return ok();
+  CO_TRY(watch(co_await device_.refresh_info()));
+  if (first_sector(geometry().first_block({regions})).value > device_.info().sectors)
+    co_return ok();
+  volume_.geometry.regions = std::max(regions, geometry().regions);
+  co_return ok();
+}
+
+Duration Session::beat_interval() const {
+  return std::min<Duration>(1s, superblock().stale_window / 8);
+}
+
+std::unexpected<Error> Session::fence(std::string reason) {
+  if (!fenced_) {
+    spdlog::debug("incarnation {}.{} ends: {}", self_.slot, self_.number, reason);
+    fenced_ = Error{Code::fenced, reason};
+    device_.abandon(std::move(reason));
+    for (Signal* signal : waits_) signal->notify_all();
+  }
+  return fail(*fenced_);
+}
+
+void Session::confirm_until(Instant time) {
+  confirmed_until_ = time;
+  confirmation_.notify_all();
+}
+
+Task<Status> Session::confirmed() {
+  while (!is_confirmed() && guard("overdue_host_holds_requests")) {
+    reached("request_held_for_heartbeat");
+    CO_TRY(co_await wait(confirmation_));
+  }
+  co_return alive();
+}
+
+Task<Status> Session::wait(Signal& signal, std::optional<Duration> limit) {
+  CO_TRY(alive());
+  auto entry = waits_.insert(waits_.end(), &signal);
+  co_await Signal::Waiter(signal, limit);
+  waits_.erase(entry);
+  co_return alive();
+}
+
+template <typename T>
+Task<Result<T>> Session::send(Task<Result<T>> command, Lane lane) {
+  CO_TRY(alive());
+  if (lane == Lane::control) co_return watch(co_await command);
+  if (!is_confirmed()) CO_TRY(co_await confirmed());
+  if (quiescent_) co_return fail(Code::fenced, "the volume is being unmounted");
+  ++in_flight_;
+  Result<T> outcome = co_await command;
+  if (--in_flight_ == 0) idle_.notify_all();
+  co_return watch(std::move(outcome));
+}
+
+Task<Status> Session::read(Sector first, Buffers into, Lane lane) {
+  return send(device_.read(first, into, lane), lane);
+}
+
+Task<Status> Session::read(Sector first, std::span<uint8_t> into, Lane lane) {
+  const iovec piece = as_iovec(into);
+  co_return co_await read(first, Buffers(&piece, 1), lane);
+}
+
+Task<Status> Session::write(Sector first, Buffers from, Lane lane) {
+  return send(device_.write(first, from, lane), lane);
+}
+
+Task<Status> Session::write(Sector first, std::span<const uint8_t> from, Lane lane) {
+  const iovec piece = as_iovec(from);
+  co_return co_await write(first, Buffers(&piece, 1), lane);
+}
+
+Task<Status> Session::zero(std::span<const Extent> extents, Lane lane) {
+  return send(device_.zero(extents, lane), lane);
+}
+
+Task<Status> Session::flush(Lane lane) {
+  Status flushed = co_await send(device_.flush(lane), lane);
+  if (flushed || flushed.error().code == Code::fenced || !guard("failed_flush_is_final")) {
+    co_return flushed;
+  }
+  co_return fence("the array failed a flush, so it may have lost writes: " +
+                  flushed.error().message);
+}
+
+Task<Status> Session::barrier(Lane lane) {
+  if (!device_.info().volatile_cache) co_return alive();
+  co_return co_await flush(lane);
+}
+
+Task<Result<bool>> Session::compare_and_write(Sector sector, const SectorBytes& expected,
+                                              const SectorBytes& desired, Lane lane) {
+  return send(device_.compare_and_write(sector, expected, desired, lane), lane);
+}
+
+Task<Result<Bytes>> Session::read_table(Sector first, uint64_t sectors, Lane lane) {
+  Bytes table(sectors * sector_bytes);
+  CO_TRY(co_await read_what_can_be(first, table, lane));
+  co_return table;
+}
+
+Task<Status> Session::read_what_can_be(Sector first, std::span<uint8_t> into, Lane lane) {
+  Status status = co_await read(first, into, lane);
+  if (!failed_with(status, Code::io)) co_return status;
+  uint64_t half = into.size() / sector_bytes / 2;
+  if (half == 0) {
+    reached("metadata_sector_unreadable");
+    std::ranges::fill(into, unreadable_filler);
+    co_return ok();
+  }
+  CO_TRY(co_await read_what_can_be(first, into.first(half * sector_bytes), lane));
+  co_return co_await read_what_can_be(first + half, into.subspan(half * sector_bytes), lane);
+}
+
+Task<Status> Session::quiesce() {
+  quiescent_ = true;
+  while (in_flight_ > 0) CO_TRY(co_await wait(idle_));
+  co_return co_await barrier(Lane::control);
+}
+
+bool is_unreadable(std::span<const uint8_t> sectors) {
+  for (; !sectors.empty(); sectors = sectors.subspan(sector_bytes)) {
+    auto is_filler = [](uint8_t byte) { return byte == unreadable_filler; };
+    if (std::ranges::all_of(sectors.first(sector_bytes), is_filler)) return true;
+  }
+  return false;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,106 @@
+// One incarnation's use of the LUN. Every command and every long wait of the core goes through it.
+//
+// Invariants:
+// - Fencing is final. It fails every command and ends every wait, so all tasks unwind by
+// themselves.
+// - While the heartbeat is overdue, only the control lane sends anything.
+// - A failed flush fences: the array may have dropped what it could not write, so no later flush
+//   could vouch for it.
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "base/task_group.h"
+#include "device/device.h"
+#include "layout/superblock.h"
+
+namespace atsfs {
+
+class Session {
+ public:
+  Session(Runtime& runtime, Device& device, VolumeDescription volume);
+
+  Runtime& runtime() const { return runtime_; }
+  Device& device() const { return device_; }
+  const Geometry& geometry() const { return volume_.geometry; }
+  const Superblock& superblock() const { return volume_.superblock; }
+  // Takes in regions that a `grow` has added, on this host or another.
+  Task<Status> notice_growth();
+
+  Incarnation self() const { return self_; }
+  void become(Incarnation self) { self_ = self; }
+
+  Duration beat_interval() const;
+  // How long after it was sent a heartbeat lets this host go on.
+  Duration confirmation_span() const { return superblock().stale_window / 2; }
+  // How long to wait for something that may take a takeover.
+  Duration patience() const { return superblock().stale_window + superblock().max_io_delay + 60s; }
+
+  bool is_fenced() const { return fenced_.has_value(); }
+  Status alive() const { return fenced_ ? Status(fail(*fenced_)) : ok(); }
+  std::unexpected<Error> fence(std::string reason);
+
+  void confirm_until(Instant time);
+  bool is_confirmed() const { return !fenced_ && runtime_.now() <= confirmed_until_; }
+  // For answers from memory, which the device cannot refuse.
+  Task<Status> confirmed();
+
+  // These end early, with the failure, when the session is fenced.
+  Task<Status> wait(Signal& signal, std::optional<Duration> limit = std::nullopt);
+  Task<Status> sleep(Duration delay) { return wait(never_, delay); }
+
+  Task<Status> read(Sector first, Buffers into, Lane lane);
+  Task<Status> read(Sector first, std::span<uint8_t> into, Lane lane);
+  Task<Status> write(Sector first, Buffers from, Lane lane);
+  Task<Status> write(Sector first, std::span<const uint8_t> from, Lane lane);
+  Task<Status> zero(std::span<const Extent> extents, Lane lane);
+  Task<Status> flush(Lane lane);
+  // A flush that is only for ordering, and so is left out when there is no cache to lose.
+  Task<Status> barrier(Lane lane);
+  Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
+                                       const SectorBytes& desired, Lane lane);
+
+  // Reads as much as can be read. The rest is marked: see is_unreadable.
+  Task<Result<Bytes>> read_table(Sector first, uint64_t sectors, Lane lane);
+
+  // Refuses all but the control lane from now on, and waits until what was sent is durable.
+  Task<Status> quiesce();
+
+  // Passes on the outcome of a Device call, fencing the session if the device is.
+  template <typename T>
+  Result<T> watch(Result<T> outcome) {
+    if (failed_with(outcome, Code::fenced)) return fence(outcome.error().message);
+    if (fenced_) return fail(*fenced_);
+    return outcome;
+  }
+
+  // Tasks that run until the session is fenced.
+  TaskGroup& background() { return background_; }
+
+ private:
+  template <typename T>
+  Task<Result<T>> send(Task<Result<T>> command, Lane lane);
+  Task<Status> read_what_can_be(Sector first, std::span<uint8_t> into, Lane lane);
+
+  Runtime& runtime_;
+  Device& device_;
+  VolumeDescription volume_;
+  Incarnation self_;
+  std::optional<Error> fenced_;
+  Instant confirmed_until_ = Instant::max();
+  bool quiescent_ = false;
+  uint64_t in_flight_ = 0;  // outside the control lane
+  std::list<Signal*> waits_;
+  Signal never_{runtime_}, confirmation_{runtime_}, idle_{runtime_};
+  TaskGroup background_{runtime_};
+};
+
+inline std::span<const uint8_t> sector_at(const Bytes& table, uint64_t index, uint64_t count = 1) {
+  return std::span(table).subspan(index * sector_bytes, count * sector_bytes);
+}
+
+// Whether read_table gave up on any of these sectors. They decode as damaged.
+bool is_unreadable(std::span<const uint8_t> sectors);
+
+}  // namespace atsfs

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_cluster LINK atsfs_claim)

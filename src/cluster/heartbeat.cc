@@ -1,0 +1,161 @@
+#include "cluster/heartbeat.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallTime now) {
+  return {.state = SlotState::live,
+          .number = last.number + 1,
+          .key = identity.key.value,
+          .machine_id = identity.machine_id,
+          .joined = now,
+          .name = identity.name,
+          .bulletin = {.used_at_tail = last.bulletin.used,
+                       .used = last.bulletin.used,
+                       .tidying = last.sweep_due}};
+}
+
+Punctuality judge(bool succeeded, Duration lateness, Duration interval, Duration stale_window) {
+  if (lateness > stale_window / 3) return Punctuality::stalled;
+  return succeeded && lateness <= interval ? Punctuality::punctual : Punctuality::late;
+}
+
+}  // namespace
+
+Heartbeat::Heartbeat(Session& session, Registry& registry)
+    : session_(session),
+      registry_(registry),
+      wake_(session.runtime()),
+      beaten_(session.runtime()),
+      ticked_(session.runtime()) {}
+
+Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
+  Runtime& runtime = session_.runtime();
+  CO_TRY(co_await registry_.refresh());
+  for (const Peer& peer : registry_.peers()) {
+    if (!peer.intact || !peer.record.is_reusable()) continue;
+    slot_ = std::make_unique<Claim<SlotRecord>>(session_, session_.geometry().slot(peer.slot),
+                                                Lane::control);
+    Instant sent = runtime.now();
+    CO_TRY(co_await slot_->load_and_update([&](SlotRecord& next) {
+      if (!next.is_reusable() || next.number == UINT32_MAX) return Decision::leave;
+      next = next_life(next, identity, runtime.wall_time());
+      return Decision::write;
+    }));
+    const SlotRecord& record = slot_->record();
+    registry_.note(peer.slot, record, slot_->version());
+    if (record.state != SlotState::live || record.key != identity.key.value) continue;
+
+    session_.become({peer.slot, record.number});
+    session_.confirm_until(sent + session_.confirmation_span());
+    draft_ = in_flight_ = record.bulletin;
+    inherited_sweep_ = draft_.tidying;
+    last_punctual_tick_ = last_good_beat_sent_ = runtime.now();
+    leaving_ = false;
+    session_.background().spawn(run());
+    co_return true;
+  }
+  co_return false;
+}
+
+Task<Status> Heartbeat::leave() {
+  leaving_ = true;
+  wake_.notify_all();
+  while (beating_) CO_TRY(co_await session_.wait(beaten_));
+  CO_TRY(co_await rewrite_slot(SlotState::left, false));
+  co_return ok();
+}
+
+void Heartbeat::announce_soon() {
+  wanted_ = true;
+  wake_.notify_all();
+}
+
+Task<Status> Heartbeat::announce() {
+  uint64_t needed = beats_begun_ + 1;
+  announce_soon();
+  while (last_good_beat_ < needed) CO_TRY(co_await session_.wait(beaten_));
+  co_return ok();
+}
+
+Duration Heartbeat::healthy_time() const {
+  return healthy_time_ +
+         std::min(session_.runtime().now() - last_punctual_tick_, session_.beat_interval());
+}
+
+Task<> Heartbeat::run() {
+  Runtime& runtime = session_.runtime();
+  const Duration interval = session_.beat_interval();
+  beating_ = true;
+  for (Instant due = runtime.now() + interval; !leaving_ && !session_.is_fenced();) {
+    bool scheduled = runtime.now() >= due;
+    if (!scheduled && !wanted_) {
+      (void)co_await session_.wait(wake_, due - runtime.now());
+      continue;
+    }
+    Status status = co_await beat(scheduled);
+    if (!scheduled) continue;
+    if (status) status = co_await registry_.refresh();
+
+    Instant now = runtime.now();
+    auto punctuality = judge(bool(status), now - due, interval, session_.superblock().stale_window);
+    registry_.tick(punctuality);
+    if (punctuality == Punctuality::punctual) {
+      healthy_time_ += interval;
+      last_punctual_tick_ = now;
+    }
+    // A beat that was held up confirms little, so the next one follows at once.
+    if (!session_.is_confirmed() && status) wanted_ = true;
+    due = (now - due <= interval || !guard("silence_counts_only_when_punctual") ? due : now) +
+          interval;
+    ticked_.notify_all();
+  }
+  beating_ = false;
+  beaten_.notify_all();
+}
+
+Task<Status> Heartbeat::beat(bool scheduled) {
+  wanted_ = false;
+  uint64_t number = ++beats_begun_;
+  Instant sent = session_.runtime().now();
+  Status status = co_await rewrite_slot(SlotState::live, scheduled);
+  if (status) {
+    last_good_beat_ = number;
+    last_good_beat_sent_ = sent;
+    session_.confirm_until(sent + session_.confirmation_span());
+    beaten_.notify_all();
+  } else if (!session_.is_fenced()) {
+    spdlog::warn("a heartbeat failed: {}", status.error().message);
+  }
+  co_return status;
+}
+
+Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
+  const Incarnation self = session_.self();
+  auto decide = [&](SlotRecord& next) -> Result<Decision> {
+    bool ours = next.number == self.number;
+    if (state == SlotState::left && (!ours || next.state == state)) return Decision::leave;
+    if (!ours || next.state != SlotState::live) {
+      reached("found_own_slot_taken");
+      return session_.fence(fmt::format("{} took this host over",
+                                        ours ? registry_.name_of(next.recoverer) : "another host"));
+    }
+    next.state = state;
+    next.beats += scheduled;
+    next.bulletin = in_flight_ = draft_;
+    if (state == SlotState::left) {
+      next.sweep_due = draft_.tidying;
+      next.bulletin = {.used_at_tail = draft_.used, .used = draft_.used};
+    }
+    return Decision::write;
+  };
+  CO_TRY(co_await slot_->update(decide, ClaimedSector::Damage::overwrite));
+  registry_.note(self.slot, slot_->record(), slot_->version());
+  co_return ok();
+}
+
+}  // namespace atsfs

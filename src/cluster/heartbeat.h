@@ -1,0 +1,58 @@
+// This host's own slot: joining, beating, and leaving. Each beat carries the bulletin, and each
+// scheduled beat is followed by a read of the other slots; together those are a tick.
+#pragma once
+
+#include <memory>
+
+#include "cluster/registry.h"
+
+namespace atsfs {
+
+struct HostIdentity {
+  std::string name;
+  uint64_t machine_id = 0;
+  Key key;
+};
+
+class Heartbeat {
+ public:
+  Heartbeat(Session& session, Registry& registry);
+
+  // Takes the lowest free slot, or else a rescue slot, and starts beating. False if there is none.
+  Task<Result<bool>> join(const HostIdentity& identity);
+  // Voids this incarnation's claims. Nothing of it may be in flight, or left to replay.
+  Task<Status> leave();
+
+  // The draft that the next beat will carry. Each layer keeps its own fields up to date.
+  Bulletin& bulletin() { return draft_; }
+  const Bulletin& announced() const { return (*slot_)->bulletin; }
+  const Bulletin& in_flight() const { return in_flight_; }  // the last one sent
+  void announce_soon();
+  // Returns once the draft, as it is now or later, is on the disk.
+  Task<Status> announce();
+
+  // The slot's last incarnation left a sweep to be done, and this one has said that it will.
+  bool inherited_sweep() const { return inherited_sweep_; }
+
+  // A clock that stands still while heartbeats do not succeed, so that a stall uses up no patience.
+  Duration healthy_time() const;
+  Duration age() const { return session_.runtime().now() - last_good_beat_sent_; }
+  Task<Status> next_tick() { return session_.wait(ticked_); }
+
+ private:
+  Task<> run();
+  Task<Status> beat(bool scheduled);
+  Task<Status> rewrite_slot(SlotState state, bool scheduled);
+
+  Session& session_;
+  Registry& registry_;
+  std::unique_ptr<Claim<SlotRecord>> slot_;
+  Bulletin draft_, in_flight_;
+  bool inherited_sweep_ = false, wanted_ = false, leaving_ = false, beating_ = false;
+  uint64_t beats_begun_ = 0, last_good_beat_ = 0;
+  Duration healthy_time_{};
+  Instant last_punctual_tick_, last_good_beat_sent_;
+  Signal wake_, beaten_, ticked_;
+};
+
+}  // namespace atsfs

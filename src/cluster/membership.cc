@@ -1,0 +1,172 @@
+#include "cluster/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "cluster/reservation.h"
+
+namespace atsfs {
+namespace {
+
+constexpr int max_join_attempts = 8;
+constexpr int namesake_watch_ticks = 3;
+
+}  // namespace
+
+Membership::Membership(Session& session, Replay replay)
+    : session_(session),
+      registry_(session),
+      heartbeat_(session, registry_),
+      takeovers_(session, registry_, heartbeat_, std::move(replay)) {}
+
+bool Membership::is_predecessor(const Peer& peer) const {
+  return peer.record.name == identity_.name && peer.record.key != identity_.key.value &&
+         (peer.record.machine_id == identity_.machine_id || !guard("predecessor_is_same_machine"));
+}
+
+Task<Status> Membership::join(HostIdentity identity) {
+  identity_ = std::move(identity);
+  CO_TRY(co_await registry_.refresh());
+  CO_TRY(co_await refuse_namesake());
+
+  // A life that still holds its slot is the latest; among ended ones, this machine's clock tells.
+  const Peer* latest = nullptr;
+  auto rank = [](const Peer& peer) { return std::pair(peer.is_live(), peer.record.joined); };
+  for (const Peer& peer : registry_.peers()) {
+    if (is_predecessor(peer) && (!latest || rank(peer) > rank(*latest))) latest = &peer;
+  }
+  if (latest) latest_life_ = latest->incarnation();
+  if (latest && latest->record.state == SlotState::left) undisturbed_predecessor_ = latest_life_;
+
+  for (int attempt = 0; attempt < max_join_attempts; ++attempt) {
+    CO_ASSIGN(bool joined, co_await heartbeat_.join(identity_));
+    if (!joined) {
+      CO_TRY(co_await free_a_rescue_slot());
+      continue;
+    }
+    takeovers_.start();
+    CO_TRY(co_await recover_predecessors());
+    if (session_.self().slot.value < session_.geometry().host_slots) {
+      if (!session_.superblock().timed_fencing) {
+        session_.background().spawn(watch_reservation(session_, registry_, heartbeat_));
+      }
+      co_return ok();
+    }
+    reached("joined_through_rescue_slot");
+    Status freed = co_await wait_for_host_slot();
+    co_await takeovers_.stop();
+    CO_TRY(co_await heartbeat_.leave());
+    session_.become({});
+    session_.confirm_until(Instant::max());
+    CO_TRY(freed);
+  }
+  co_return fail(registry_full());
+}
+
+Task<Status> Membership::leave() {
+  co_await takeovers_.stop();
+  CO_TRY(co_await session_.quiesce());
+  co_return co_await heartbeat_.leave();
+}
+
+Task<Status> Membership::refuse_namesake() {
+  const Peer* namesake = registry_.find_live(identity_.name);
+  if (!namesake || is_predecessor(*namesake)) co_return ok();
+  const uint64_t version = namesake->version;
+  CO_TRY(co_await session_.sleep(namesake_watch_ticks * session_.beat_interval()));
+  CO_TRY(co_await registry_.refresh());
+  if (namesake->version == version || !namesake->is_live() ||
+      namesake->record.name != identity_.name) {
+    co_return ok();
+  }
+  co_return fail(Code::exists,
+                 "another machine has this volume mounted as '{}'; choose a "
+                 "different name with --host",
+                 identity_.name);
+}
+
+Task<Status> Membership::recover_predecessors() {
+  // Twice: the later of two earlier lives may have died as the recoverer of the other.
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const Peer& peer : registry_.peers()) {
+      if (!is_predecessor(peer) || peer.record.is_reusable()) continue;
+      const Incarnation victim = peer.incarnation();
+      reached("recovering_own_predecessor");
+      Status status = co_await takeovers_.advance(victim, TakeoverReason::restarted);
+      CO_TRY(session_.alive());
+      if (!status) spdlog::error("cannot recover the last mount: {}", status.error().message);
+      if (victim == latest_life_ && peer.incarnation() == victim &&
+          peer.record.reason == TakeoverReason::restarted) {
+        undisturbed_predecessor_ = victim;
+      }
+    }
+  }
+  co_return ok();
+}
+
+Task<Status> Membership::wait_for_host_slot() {
+  const std::vector<Peer> at_first = registry_.peers();
+  const Duration deadline = heartbeat_.healthy_time() + session_.patience();
+  while (heartbeat_.healthy_time() < deadline) {
+    bool all_beating = true;
+    for (const Peer& peer : std::span(registry_.peers()).first(session_.geometry().host_slots)) {
+      if (!peer.intact) continue;
+      if (peer.record.is_reusable()) co_return ok();
+      all_beating &= peer.is_live() && peer.version != at_first[peer.slot.value].version;
+    }
+    if (all_beating) break;
+    CO_TRY(co_await heartbeat_.next_tick());
+  }
+  co_return fail(registry_full());
+}
+
+// A rescue slot has no journal, so a host with no slot at all may take it over.
+Task<Status> Membership::free_a_rescue_slot() {
+  const std::vector<Peer> at_first = registry_.peers();
+  CO_TRY(co_await session_.sleep(session_.superblock().stale_window));
+  CO_TRY(co_await registry_.refresh());
+  for (const Peer& peer : std::span(registry_.peers()).subspan(session_.geometry().host_slots)) {
+    if (peer.intact && peer.version == at_first[peer.slot.value].version) {
+      reached("rescue_slot_taken_over");
+      CO_TRY(co_await takeovers_.advance(peer.incarnation(), TakeoverReason::stale));
+    }
+  }
+  co_return ok();
+}
+
+Task<Status> Membership::evict(std::string name) {
+  CO_TRY(co_await registry_.refresh());
+  std::vector<Incarnation> victims;
+  for (const Peer& peer : registry_.peers()) {
+    if (peer.record.name != name || peer.record.is_reusable()) continue;
+    if (peer.incarnation() == session_.self()) {
+      co_return fail(Code::invalid,
+                     "{} cannot evict itself; unmount it, or evict it from another "
+                     "host",
+                     name);
+    }
+    victims.push_back(peer.incarnation());
+  }
+  if (victims.empty()) {
+    co_return fail(Code::not_found, "no host named '{}' is mounted; see 'atsfs hosts'", name);
+  }
+  const Duration deadline = heartbeat_.healthy_time() + session_.patience();
+  for (Incarnation victim : victims) {
+    CO_TRY(co_await takeovers_.advance(victim, TakeoverReason::evicted));
+    while (!registry_.has_ended(victim)) {
+      if (heartbeat_.healthy_time() > deadline) {
+        co_return fail(Code::not_ready, "another host is still recovering {}; see 'atsfs status'",
+                       name);
+      }
+      CO_TRY(co_await heartbeat_.next_tick());
+    }
+  }
+  co_return ok();
+}
+
+Error Membership::registry_full() const {
+  return {Code::no_space, fmt::format("all {} host slots are in use; unmount or evict a host first",
+                                      session_.geometry().host_slots)};
+}
+
+}  // namespace atsfs

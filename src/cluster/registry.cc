@@ -1,0 +1,114 @@
+#include "cluster/registry.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+// Joiners take the lowest free slot, so the table is read only a little past its last used one.
+constexpr uint32_t read_margin = 8;
+constexpr uint64_t full_read_period = 16;
+constexpr uint32_t janitor_silence_ticks = 3;
+
+}  // namespace
+
+Registry::Registry(Session& session) : session_(session) {
+  for (uint16_t slot = 0; slot < session.geometry().slot_count(); ++slot) {
+    peers_.push_back({.slot = {slot}});
+  }
+}
+
+const Peer* Registry::find_live(std::string_view name) const {
+  // A replaced machine shares its name with a silent slot until that is taken over.
+  const Peer* best = nullptr;
+  for (const Peer& peer : peers_) {
+    if (!peer.is_live() || peer.record.name != name) continue;
+    if (!best || peer.silent_ticks < best->silent_ticks) best = &peer;
+  }
+  return best;
+}
+
+std::string Registry::name_of(Incarnation incarnation) const {
+  const Peer& known = peer(incarnation.slot);
+  if (known.incarnation() == incarnation) return known.record.name;
+  return fmt::format("the host in slot {}", incarnation.slot);
+}
+
+bool Registry::has_ended(Incarnation incarnation) const {
+  const SlotRecord& record = peer(incarnation.slot).record;
+  if (!incarnation || record.number > incarnation.number) return true;
+  if (record.number < incarnation.number) return !guard("old_copy_voids_nothing");
+  return record.is_reusable() || (record.drained && !guard("claims_wait_for_replay"));
+}
+
+bool Registry::is_being_fenced(Incarnation incarnation) const {
+  const Peer& known = peer(incarnation.slot);
+  return known.incarnation() == incarnation && known.record.state == SlotState::fencing;
+}
+
+bool Registry::is_drained(Incarnation incarnation) const {
+  return has_ended(incarnation) ||
+         (is_being_fenced(incarnation) && peer(incarnation.slot).record.drained);
+}
+
+bool Registry::is_stale(const Peer& peer) const {
+  return peer.is_live() && peer.incarnation() != session_.self() &&
+         peer.silent_ticks * session_.beat_interval() > session_.superblock().stale_window;
+}
+
+bool Registry::is_janitor() const {
+  for (const Peer& peer : peers_) {
+    if (peer.slot == session_.self().slot) break;
+    if (peer.is_live() && peer.silent_ticks < janitor_silence_ticks) return false;
+  }
+  return true;
+}
+
+Task<Status> Registry::refresh() {
+  bool full = refreshes_++ % full_read_period == 0;
+  for (uint32_t done = 0;;) {
+    uint32_t wanted = peers_.size();
+    while (!full && wanted > 0 && peers_[wanted - 1].record.state == SlotState::empty) --wanted;
+    if (done > wanted || done == peers_.size()) co_return ok();
+    wanted = std::min<uint32_t>(wanted + read_margin, peers_.size());
+    CO_TRY(co_await read_slots(done, wanted - done));
+    done = wanted;
+  }
+}
+
+Task<Status> Registry::refresh(Incarnation incarnation) {
+  if (has_ended(incarnation)) co_return ok();
+  co_return co_await read_slots(incarnation.slot.value, 1);
+}
+
+Task<Status> Registry::read_slots(uint32_t first, uint32_t count) {
+  const Geometry& geometry = session_.geometry();
+  CO_ASSIGN(Bytes table,
+            co_await session_.read_table(geometry.slot_table + first, count, Lane::control));
+  for (uint32_t index = 0; index < count; ++index) {
+    Peer& peer = peers_[first + index];
+    auto slot = decode<SlotRecord>(sector_at(table, index), geometry, geometry.slot(peer.slot));
+    peer.intact = slot.has_value();
+    if (slot) note(peer.slot, slot->record, slot->stamp.version);
+  }
+  co_return ok();
+}
+
+void Registry::note(SlotIndex slot, const SlotRecord& record, uint64_t version) {
+  Peer& peer = peers_[slot.value];
+  if (version > peer.version) peer = {slot, record, version, true};
+}
+
+void Registry::tick(Punctuality punctuality) {
+  if (!guard("silence_counts_only_when_punctual")) punctuality = Punctuality::punctual;
+  for (Peer& peer : peers_) {
+    // After a stall of our own the peer may be in the same one, and gets a whole new window (P8).
+    if (std::exchange(peer.changed_since_tick, false) || punctuality == Punctuality::stalled) {
+      peer.silent_ticks = 0;
+    } else if (punctuality == Punctuality::punctual && peer.intact) {
+      ++peer.silent_ticks;
+    }
+  }
+}
+
+}  // namespace atsfs

@@ -1,0 +1,62 @@
+// This host's copy of the slot table, and how long each peer has been silent.
+//
+// A copy may be old, but it never goes back, and an incarnation that has ended never returns. So
+// has_ended() can be wrong only by saying no.
+#pragma once
+
+#include <vector>
+
+#include "claim/claim.h"
+#include "layout/slot.h"
+
+namespace atsfs {
+
+struct Peer {
+  SlotIndex slot;
+  SlotRecord record;
+  uint64_t version = 0;
+  bool intact = false;        // the last read of it decoded
+  uint32_t silent_ticks = 0;  // our punctual heartbeats since we saw it change
+  bool changed_since_tick = true;
+
+  Incarnation incarnation() const { return {slot, record.number}; }
+  bool is_live() const { return record.state == SlotState::live; }
+};
+
+enum class Punctuality { punctual, late, stalled };
+
+class Registry {
+ public:
+  explicit Registry(Session& session);
+
+  const std::vector<Peer>& peers() const { return peers_; }  // every slot, our own too
+  const Peer& peer(SlotIndex slot) const { return peers_[slot.value]; }
+  const Peer* find_live(std::string_view name) const;
+  std::string name_of(Incarnation incarnation) const;
+
+  // Its claims are void. True of Incarnation{}, which is nobody.
+  bool has_ended(Incarnation incarnation) const;
+  // None of its commands can land any more.
+  bool is_drained(Incarnation incarnation) const;
+  bool is_being_fenced(Incarnation incarnation) const;
+  bool is_stale(const Peer& peer) const;
+  // One host does the chores that need no more than one. Two may believe it at once.
+  bool is_janitor() const;
+
+  Task<Status> refresh();
+  // Reads its slot again, unless it is known to have ended.
+  Task<Status> refresh(Incarnation incarnation);
+  void note(SlotIndex slot, const SlotRecord& record, uint64_t version);
+
+  // After each scheduled heartbeat and its refresh.
+  void tick(Punctuality punctuality);
+
+ private:
+  Task<Status> read_slots(uint32_t first, uint32_t count);
+
+  Session& session_;
+  std::vector<Peer> peers_;
+  uint64_t refreshes_ = 0;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,54 @@
+#include "cluster/reservation.h"
+
+#include <map>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr uint64_t ticks_between_looks = 4;
+constexpr Duration observer_grace = 1h;  // an observer has no slot, and `check` may run for long
+
+bool is_named(const Registry& registry, Key key) {
+  return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
+    return peer.record.key == key.value && !peer.record.is_reusable();
+  });
+}
+
+// `unnamed_since` is in the heartbeat's healthy time.
+Task<Status> sweep_keys(Session& session, Registry& registry, Duration now,
+                        std::map<Key, Duration>& unnamed_since) {
+  CO_ASSIGN(auto keys, session.watch(co_await session.device().registered_keys()));
+  std::erase_if(unnamed_since, [&](auto& entry) {
+    return !std::ranges::binary_search(keys, entry.first) || is_named(registry, entry.first);
+  });
+  for (Key key : keys) {
+    bool is_host = is_kind(key, KeyKind::host);
+    if (!(is_host || is_kind(key, KeyKind::observer)) || is_named(registry, key)) continue;
+    // A joiner registers before it has a slot, and may wait a whole window for one.
+    Duration grace = is_host ? 2 * session.superblock().stale_window : observer_grace;
+    if (now - unnamed_since.try_emplace(key, now).first->second <= grace) continue;
+    reached("leftover_key_swept");
+    CO_TRY(session.watch(co_await session.device().preempt(key)));
+  }
+  co_return ok();
+}
+
+}  // namespace
+
+Task<> watch_reservation(Session& session, Registry& registry, Heartbeat& heartbeat) {
+  std::map<Key, Duration> unnamed_since;
+  for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
+    if (tick % ticks_between_looks != 0) continue;
+    Result<bool> reserved = session.watch(co_await session.device().is_reserved());
+    bool gone = reserved ? !*reserved : reserved.error().code == Code::unsupported;
+    if (gone && guard("host_stops_without_reservation")) {
+      session.fence("the LUN's reservation is gone, so nothing keeps a fenced host out");
+    } else if (registry.is_janitor()) {
+      (void)co_await sweep_keys(session, registry, heartbeat.healthy_time(), unnamed_since);
+    }
+  }
+}
+
+}  // namespace atsfs

@@ -1,0 +1,183 @@
+#include "cluster/takeover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr int rest_ticks = 3;
+
+bool is_fencing(const SlotRecord& record, Incarnation victim) {
+  return record.number == victim.number && record.state == SlotState::fencing;
+}
+
+}  // namespace
+
+Takeovers::Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat, Replay replay)
+    : session_(session),
+      registry_(registry),
+      heartbeat_(heartbeat),
+      replay_(std::move(replay)),
+      finished_(session.runtime()),
+      tasks_(session.runtime()) {}
+
+void Takeovers::start() {
+  stopping_ = false;
+  session_.background().spawn(watch());
+}
+
+Task<> Takeovers::stop() {
+  stopping_ = true;
+  while (!active_.empty()) co_await finished_.wait();
+  (void)co_await tasks_.join();
+}
+
+Task<> Takeovers::watch() {
+  const Incarnation self = session_.self();
+  while (co_await heartbeat_.next_tick()) {
+    if (stopping_ || session_.self() != self) break;
+    for (const Peer& peer : registry_.peers()) {
+      if (needs_us(peer)) tasks_.spawn(attempt(peer.incarnation()));
+    }
+  }
+}
+
+bool Takeovers::is_replaceable(Incarnation recoverer) const {
+  return registry_.is_drained(recoverer) || !guard("recoverer_drained_before_replaced");
+}
+
+bool Takeovers::needs_us(const Peer& peer) const {
+  if (peer.slot == session_.self().slot || active_.contains(peer.slot)) return false;
+  auto rest = rest_until_.find(peer.slot);
+  if (rest != rest_until_.end() && heartbeat_.healthy_time() < rest->second) return false;
+  if (peer.record.state != SlotState::fencing) return registry_.is_stale(peer);
+
+  Incarnation recoverer = peer.record.recoverer;
+  if (recoverer == session_.self() || is_replaceable(recoverer)) return true;
+  // Its recoverer is a victim too. Any host may drain it, but each one after the first would find
+  // the key gone and reset the LUN, so that is left to the janitor.
+  return !peer.record.drained && registry_.is_being_fenced(recoverer) && registry_.is_janitor();
+}
+
+Task<> Takeovers::attempt(Incarnation victim) {
+  Status status = co_await advance(victim, TakeoverReason::stale);
+  if (status || session_.is_fenced()) co_return;
+  spdlog::error("cannot take over from {}: {}", registry_.name_of(victim), status.error().message);
+  rest_until_[victim.slot] = heartbeat_.healthy_time() + rest_ticks * session_.beat_interval();
+}
+
+Task<Status> Takeovers::advance(Incarnation victim, TakeoverReason reason) {
+  while (active_.contains(victim.slot)) CO_TRY(co_await session_.wait(finished_));
+  if (stopping_ && session_.self())
+    co_return fail(Code::not_ready, "this host is unmounting; use another");
+  active_.insert(victim.slot);
+  Slot slot(session_, session_.geometry().slot(victim.slot), Lane::control);
+  Status status = co_await take_steps(slot, victim, reason);
+  if (!status) {
+    // Every command of ours has ended, so a successor need not wait for us to be fenced.
+    (void)co_await slot.update([&](SlotRecord& next) {
+      if (!is_fencing(next, victim) || next.recoverer != session_.self()) return Decision::leave;
+      reached("recoverer_yielded");
+      next.recoverer = {};
+      return Decision::write;
+    });
+  }
+  registry_.note(victim.slot, slot.record(), slot.version());
+  active_.erase(victim.slot);
+  finished_.notify_all();
+  co_return status;
+}
+
+Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReason reason) {
+  const Incarnation self = session_.self();
+  const Instant began = session_.runtime().now();
+  const uint64_t silent_version = registry_.peer(victim.slot).version;
+  CO_TRY(co_await slot.load_and_update([&](SlotRecord& next) {
+    if (next.number != victim.number || next.is_reusable()) return Decision::leave;
+    if (next.state == SlotState::live) {
+      if (reason == TakeoverReason::stale && slot.version() != silent_version) {
+        reached("heartbeat_beat_takeover");
+        return Decision::leave;
+      }
+      next.state = SlotState::fencing;
+      next.reason = reason;
+    } else {
+      if (next.recoverer == self || !is_replaceable(next.recoverer)) return Decision::leave;
+      reached("recoverer_replaced");
+    }
+    next.recoverer = self;
+    return Decision::write;
+  }));
+  if (!is_fencing(slot.record(), victim)) co_return ok();
+
+  if (!slot->drained && (slot->recoverer == self || registry_.is_being_fenced(slot->recoverer))) {
+    CO_TRY(co_await drain(slot, victim));
+  }
+  if (!is_fencing(slot.record(), victim) || slot->recoverer != self) co_return ok();
+  co_return co_await recover(slot, victim, began);
+}
+
+Task<Status> Takeovers::drain(Slot& slot, Incarnation victim) {
+  spdlog::info("fencing {}", slot->name);
+  const Superblock& volume = session_.superblock();
+  if (volume.timed_fencing) {
+    // It may go on sending for as long as its last heartbeat confirmed it.
+    CO_TRY(co_await session_.sleep(session_.confirmation_span() + volume.max_io_delay));
+  } else if (guard("device_fence")) {
+    Device& device = session_.device();
+    CO_ASSIGN(Preemption outcome, session_.watch(co_await device.preempt(Key{slot->key})));
+    if (outcome == Preemption::key_missing && guard("reset_when_key_missing")) {
+      reached("reset_for_missing_key");
+      CO_TRY(session_.watch(co_await device.reset()));
+    }
+  }
+  co_return co_await slot.update([&](SlotRecord& next) {
+    if (!is_fencing(next, victim) || next.drained) return Decision::leave;
+    next.drained = true;
+    return Decision::write;
+  });
+}
+
+Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
+  ATSFS_ASSERT(slot->drained);
+  const Incarnation self = session_.self();
+  const bool has_journal = victim.slot.value < session_.geometry().host_slots;
+  Replayed replayed;
+  if (has_journal) {
+    CO_ASSIGN(replayed, co_await replay_(victim, slot->bulletin.journal_tail));
+  }
+  EventRecord event{.victim = victim,
+                    .recoverer = self,
+                    .reason = slot->reason,
+                    .time = session_.runtime().wall_time(),
+                    .took = session_.runtime().now() - began,
+                    .records_replayed = replayed.records,
+                    .victim_name = slot->name,
+                    .recoverer_name = registry_.name_of(self)};
+  co_await record_event(event);
+
+  CO_TRY(co_await slot.update([&](SlotRecord& next) {
+    if (!is_fencing(next, victim) || next.recoverer != self) return Decision::leave;
+    auto used = int64_t(uint64_t(next.bulletin.used_at_tail) + replayed.used_change);
+    next.state = SlotState::recovered;
+    next.sweep_due = has_journal;
+    next.bulletin = {.used_at_tail = used, .used = used};
+    return Decision::write;
+  }));
+  ++completed_;
+  spdlog::info("took over from {} in {}, replaying {} records", event.victim_name,
+               format_duration(event.took), event.records_replayed);
+  co_return ok();
+}
+
+Task<> Takeovers::record_event(EventRecord event) {
+  Claim<EventRecord> claim(session_, session_.geometry().event(event.victim), Lane::control);
+  Status loaded = co_await claim.load();
+  if (loaded || failed_with(loaded, Code::damaged)) {
+    (void)co_await claim.try_write(std::move(event), ClaimedSector::Damage::overwrite);
+  }
+}
+
+}  // namespace atsfs

@@ -1,0 +1,62 @@
+// Taking over from a peer, in the four steps of docs/takeover.md. Each is safe to repeat.
+//
+// Invariants:
+// - A journal is replayed only by the recoverer that the slot names, and only once the victim is
+//   drained.
+// - A recoverer is replaced only when it is drained itself, or has yielded with nothing in flight.
+// - Draining waits for no other takeover, so hosts that die recovering each other cannot deadlock.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "cluster/heartbeat.h"
+
+namespace atsfs {
+
+struct Replayed {
+  uint64_t records = 0;
+  int64_t used_change = 0;
+};
+using Replay = std::function<Task<Result<Replayed>>(Incarnation victim, Sequence tail)>;
+
+class Takeovers {
+ public:
+  Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat, Replay replay);
+
+  // Looks at the slots after every tick, until stop().
+  void start();
+  Task<> stop();
+
+  // Takes the takeover of `victim` as far as this host may. For the reason `stale`, only if its
+  // slot has not changed since the registry saw it.
+  Task<Status> advance(Incarnation victim, TakeoverReason reason);
+
+  uint64_t completed() const { return completed_; }
+
+ private:
+  using Slot = Claim<SlotRecord>;
+
+  Task<> watch();
+  bool is_replaceable(Incarnation recoverer) const;
+  bool needs_us(const Peer& peer) const;
+  Task<> attempt(Incarnation victim);
+  Task<Status> take_steps(Slot& slot, Incarnation victim, TakeoverReason reason);
+  Task<Status> drain(Slot& slot, Incarnation victim);
+  Task<Status> recover(Slot& slot, Incarnation victim, Instant began);
+  Task<> record_event(EventRecord event);
+
+  Session& session_;
+  Registry& registry_;
+  Heartbeat& heartbeat_;
+  Replay replay_;
+  bool stopping_ = false;
+  std::set<SlotIndex> active_;
+  std::map<SlotIndex, Duration> rest_until_;  // after a failure, so that another host gets a turn
+  uint64_t completed_ = 0;
+  Signal finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_image LINK atsfs_space)

@@ -1,0 +1,99 @@
+// One file's map in memory: its root, and those leaves that have been needed.
+//
+// Invariants:
+// - It changes only by apply(), so a running host and a replay do the same thing.
+// - A leaf that is changed, or being written, stays in memory. Any other can go at the next wait.
+// - One checkpoint at a time, from snapshot() to finish_checkpoint().
+#pragma once
+
+#include <bitset>
+#include <functional>
+#include <list>
+#include <map>
+#include <set>
+
+#include "image/page_io.h"
+#include "layout/journal.h"
+
+namespace atsfs {
+
+class BlockMap;
+
+// Bounds the leaves of all of a host's maps together.
+class MapCache {
+ public:
+  explicit MapCache(uint64_t limit_bytes);
+
+  uint64_t bytes() const { return leaves_ * page_bytes; }
+  bool has_room_to_spare() const { return leaves_ < limit_ * 3 / 4; }
+  bool has_room_for_changes() const { return leaves_ - evictable_.size() < limit_ / 2; }
+
+ private:
+  friend BlockMap;
+  using Evictable = std::list<std::pair<BlockMap*, LeafIndex>>;  // least recently used first
+
+  uint64_t limit_;
+  uint64_t leaves_ = 0;
+  Evictable evictable_;
+};
+
+class BlockMap {
+ public:
+  BlockMap(Session& session, MapCache& cache, const ChosenPage<RootPage>& root);
+  BlockMap(const BlockMap&) = delete;
+  ~BlockMap();
+
+  const RootPage& root() const { return root_; }
+  // For the fields that need no journal record, because losing the change costs only some work.
+  RootPage& amend_root();
+
+  // The entries from `first` to the end of its page, valid until the next wait. Empty if the page
+  // has to be loaded.
+  std::span<const MapEntry> entries(LogicalBlock first);
+  // Loads the page and its neighbours.
+  Task<Status> load(LogicalBlock logical, Lane lane = Lane::metadata);
+  bool is_loaded(LogicalBlock logical) const;
+  bool has_page(LogicalBlock logical) const;  // else it needs a map block first
+  // `first`, or the start of the next page that exists, or logical_end.
+  LogicalBlock skip_absent_pages(LogicalBlock first) const;
+
+  static bool changes_entries(const JournalRecord& record);
+  // The file half of a record. Its page must be loaded. `in_root` says that the root's counters
+  // reflect it already, as they may in a replay.
+  void apply(const JournalRecord& record, bool in_root = false);
+  // After add_map_block on a running host, which knows that the block holds zeros.
+  void note_blank_map_block(LogicalBlock logical);
+
+  bool needs_checkpoint() const { return root_changed_ || !changed_.empty() || writing_; }
+  // The root reflects `tenure`'s records before `end()`, which is called last.
+  Task<> snapshot(Tenure tenure, std::function<Sequence()> end, std::vector<PageWrite>& into);
+  void finish_checkpoint(PagesWritten progress);
+
+ private:
+  struct Leaf {
+    ChosenPage<LeafPage> stored;
+    std::optional<MapCache::Evictable::iterator> evictable;
+  };
+
+  Block map_block(LeafIndex leaf) const { return root_.map_blocks[map_block_of(leaf)]; }
+  bool is_blank(LeafIndex leaf) const;
+  Task<Status> read_group(LeafIndex first, LeafIndex wanted, Lane lane);
+  void make_room(uint64_t leaves);
+  void let_evict(LeafIndex index, Leaf& leaf);
+  std::span<MapEntry> entries_to_change(LogicalBlock first);
+  void apply_to_entries(const JournalRecord& record);
+  void apply_to_root(const JournalRecord& record);
+
+  Session& session_;
+  MapCache& cache_;
+  RootPage root_;
+  uint64_t root_version_;
+  uint8_t root_spare_copy_;
+  bool root_changed_ = false, writing_ = false;
+  std::map<LeafIndex, Leaf> leaves_;
+  std::map<uint32_t, std::bitset<leaves_per_map_block>> blank_;  // empty leaves take no memory
+  std::set<LeafIndex> changed_, being_written_, groups_loading_;
+  Signal loaded_;
+};
+
+}  // namespace atsfs

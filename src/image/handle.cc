@@ -1,0 +1,134 @@
+#include "image/handle.h"
+
+#include "base/hooks.h"
+#include "image/image.h"
+
+namespace atsfs {
+namespace {
+
+constexpr int max_view_attempts = 64;
+
+Error view_keeps_changing() {
+  return {Code::not_ready, "another host keeps changing this file; try again"};
+}
+
+// Runs `ask(content, is_leased)` until its answer is known to be true.
+template <typename Ask>
+Task<Result<uint64_t>> answer(Image& image, Ask ask) {
+  for (int attempt = 0; attempt < max_view_attempts; ++attempt) {
+    if (auto pass = image.try_read()) co_return co_await ask(**pass, true);
+    CO_ASSIGN(auto view, co_await image.view());
+    if (!view) continue;
+    // A view's failure may also come of a map block that has been reused.
+    Result<uint64_t> result = co_await ask(*view->content, false);
+    CO_ASSIGN(bool is_true, co_await image.is_still_true(*view));
+    if (is_true) co_return result;
+  }
+  co_return fail(view_keeps_changing());
+}
+
+// Runs `apply(content)` under the writer lease.
+template <typename T, typename Apply>
+Task<Result<T>> change(Image& image, User& user, Apply apply) {
+  std::optional<Image::Pass> pass = image.try_change(user);
+  if (!pass) {
+    CO_ASSIGN(Image::Pass granted, co_await image.begin_change(user));
+    pass.emplace(std::move(granted));
+  }
+  co_return co_await apply(**pass);
+}
+
+}  // namespace
+
+Handle::Handle(std::shared_ptr<Image> image)
+    : image_(std::move(image)), user_(&image_->add_user()) {}
+
+Handle::~Handle() {
+  if (user_) image_->remove_user(*user_);
+}
+
+FileId Handle::id() const { return image_->id(); }
+uint64_t Handle::size() const { return image_->content()->root().size; }
+const ImageCounters& Handle::counters() const { return image_->counters(); }
+
+WriteMark Handle::write_mark() const {
+  const RootPage& root = image_->content()->root();
+  return {root.write_count, root.last_writer};
+}
+
+Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {
+  // Bytes read without a lease may turn out to be another file's, so the caller must not see them.
+  Bytes unchecked;
+  iovec bounce;
+  auto ask = [&](Content& content, bool is_leased) {
+    unchecked.resize(is_leased ? 0 : total_bytes(into));
+    bounce = as_iovec(unchecked);
+    return content.read(offset, is_leased ? into : Buffers(&bounce, 1));
+  };
+  CO_ASSIGN(uint64_t length, co_await answer(*image_, ask));
+  if (!unchecked.empty()) scatter(std::span(unchecked).first(length), slice(into, 0, length));
+  ++image_->counters().reads;
+  image_->counters().read_bytes += length;
+  co_return length;
+}
+
+Task<Status> Handle::write(uint64_t offset, Buffers from) {
+  auto apply = [&](Content& content) { return content.write(offset, from); };
+  CO_ASSIGN(uint32_t mapped, co_await change<uint32_t>(*image_, *user_, apply));
+  ImageCounters& counters = image_->counters();
+  ++counters.writes;
+  counters.first_writes += mapped;
+  counters.written_bytes += total_bytes(from);
+  co_return ok();
+}
+
+Task<Result<uint64_t>> Handle::append(Buffers from) {
+  ++image_->counters().writes;
+  image_->counters().written_bytes += total_bytes(from);
+  return change<uint64_t>(*image_, *user_, [=](Content& content) { return content.append(from); });
+}
+
+// Whatever has been acknowledged is on the device already, mapping and all.
+Task<Status> Handle::sync() {
+  ++image_->counters().syncs;
+  if (!guard("sync_flushes")) co_return ok();
+  co_return co_await image_->context().session.flush(Lane::data);
+}
+
+Task<Status> Handle::truncate(uint64_t size) {
+  return change<void>(*image_, *user_, [=](Content& content) { return content.truncate(size); });
+}
+
+Task<Status> Handle::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
+  return change<void>(*image_, *user_, [=](Content& content) {
+    return content.zero(offset, length, mode, keep_size);
+  });
+}
+
+Task<Status> Handle::reserve(uint64_t offset, uint64_t length, bool keep_size) {
+  return change<void>(*image_, *user_,
+                      [=](Content& content) { return content.reserve(offset, length, keep_size); });
+}
+
+Task<Result<uint64_t>> Handle::seek_data(uint64_t offset) {
+  return answer(*image_, [=](Content& content, bool) { return content.seek(offset, true); });
+}
+
+Task<Result<uint64_t>> Handle::seek_hole(uint64_t offset) {
+  return answer(*image_, [=](Content& content, bool) { return content.seek(offset, false); });
+}
+
+Task<Status> Handle::set_access(Access access) { return image_->set_access(*user_, access); }
+
+Task<Status> Handle::publish() { return image_->publish(); }
+
+Task<Status> Handle::close() {
+  if (!user_) co_return ok();
+  const bool has_changed = user_->has_changed;
+  image_->remove_user(*std::exchange(user_, nullptr));
+  CO_TRY(co_await image_->settle());
+  if (has_changed) CO_TRY(co_await image_->publish());
+  co_return ok();
+}
+
+}  // namespace atsfs

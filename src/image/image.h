@@ -1,0 +1,141 @@
+// One file as this host has it open: its handles, the lease that they need, and its Content.
+//
+// Invariants:
+// - Every request that trusts the lease is counted in a Pass. A release stops new Passes and waits
+//   for the rest, so nothing of ours touches the file's blocks once another host may.
+// - Leases change, and the Content is replaced, only under `transition_`.
+// - Without a lease, the Content is a view of the last checkpoint, and each answer from it is
+//   checked afterwards: if the lease record shows that a block may have been reused since the view
+//   was loaded, the answer is thrown away (P6).
+#pragma once
+
+#include <list>
+
+#include "image/content.h"
+#include "image/lease.h"
+
+namespace atsfs {
+
+// What an Image knows about one of its users: a Handle, or an operation on the file's name.
+struct User {
+  Access access = Access::none;
+  bool has_changed = false;  // which holds the writer lease
+  // The file's write count when this host last gave the lease up while this user was open.
+  std::optional<uint32_t> released_at;
+  bool superseded = false;
+
+  bool needs_writer() const { return has_changed || access == Access::exclusive; }
+};
+
+class Image : public std::enable_shared_from_this<Image> {
+ public:
+  class Pass {
+   public:
+    explicit Pass(Image& image) : image_(&image), content_(image.content_) { ++image.passes_; }
+    Pass(Pass&& other) noexcept
+        : image_(std::exchange(other.image_, nullptr)), content_(std::move(other.content_)) {}
+    ~Pass() {
+      if (image_ && --image_->passes_ == 0) image_->drained_.notify_all();
+    }
+    Content& operator*() const { return *content_; }
+    Content* operator->() const { return content_.get(); }
+
+   private:
+    Image* image_;
+    std::shared_ptr<Content> content_;
+  };
+
+  // A map with no lease behind it, and the lease record as it was before the map was read.
+  struct View {
+    std::shared_ptr<Content> content;
+    LeaseRecord basis;
+  };
+
+  Image(ImageContext& context, FileId id);
+
+  FileId id() const { return id_; }
+  ImageContext& context() const { return context_; }
+  ImageCounters& counters() { return counters_; }
+  // Null until something has been loaded.
+  const std::shared_ptr<Content>& content() const { return content_; }
+  bool is_writer() const { return lease_.is_writer() && phase_ != Phase::lease_unknown; }
+  bool holds_nothing() const { return !lease_.is_held(); }
+  // It holds a lease that nobody needs, and is not already giving it up.
+  bool is_unsettled() const;
+  bool has_users() const { return !users_.empty(); }
+
+  User& add_user() { return users_.emplace_back(); }
+  // Does no I/O; settle() gives up what is no longer needed.
+  void remove_user(const User& user);
+
+  // Requests. The try_ forms are the fast path, and never wait.
+  std::optional<Pass> try_read();
+  std::optional<Pass> try_change(const User& user);
+  Task<Result<Pass>> begin_change(User& user);
+  // Nothing if this host has a lease after all.
+  Task<Result<std::optional<View>>> view();
+  Task<Result<bool>> is_still_true(const View& view);
+  // For an open: what follows sees every close on another host (P10).
+  Task<Status> refresh();
+
+  Task<Status> set_access(User& user, Access access);
+  Task<Status> publish();
+  Task<Status> settle();
+
+  // For operations on names.
+  Task<Result<bool>> create(User& user, std::span<const uint8_t> lease_bytes);
+  Task<Status> hold_for_removal(User& user);
+  void set_linked(bool linked) { orphan_ = !linked; }
+  Task<Status> hand_off(Incarnation successor, bool now);
+
+  // For the tidier. A spell ends early if a user's lease is released in the middle of it.
+  enum class Spell { shared_with_users, background, orphan };
+  Task<Result<Spell>> begin_tidying();
+  Result<Pass> tidy_step(Tenure tenure);
+  Task<Status> raise_reuse_count(Tenure tenure);
+  Task<Status> renew();
+  Task<Status> destroy();
+  Task<Status> end_tidying();
+
+ private:
+  enum class Phase {
+    open,
+    draining,       // no new Pass, while a lease is being released or its map loaded
+    lease_unknown,  // a release failed halfway, and must be finished before anything else
+  };
+
+  bool is_protected() const { return phase_ == Phase::open && lease_.is_held(); }
+  bool holds_too_much() const;
+  bool needs_writer() const;
+  bool needs_reader() const;
+  Task<Status> hold(User& user, Purpose purpose, Duration deadline);
+  Task<Status> take_lease(Purpose purpose, Duration deadline);
+  Task<Status> take_reader_lease(Duration deadline);
+  Task<> load_leased();
+  Task<Status> load_view();
+  Task<Status> wait_for_silent_writer(Incarnation writer);
+  Task<> drain();
+  void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
+  Task<Status> settle_locked();
+  Task<Status> release();
+
+  ImageContext& context_;
+  Session& session_;
+  const FileId id_;
+  Lease lease_;
+  Phase phase_ = Phase::open;
+  std::shared_ptr<Content> content_;
+  Status health_;  // why the leased Content must not be used: the file is damaged, or deleted
+  LeaseRecord view_basis_;
+  Instant view_expires_;
+  bool view_follows_replay_ = false;  // its writer had ended before it was loaded
+  bool orphan_ = false;               // unlinked here, and kept for its open handles
+  bool tidying_ = false;              // the background lease is needed
+  std::list<User> users_;
+  ImageCounters counters_;
+  uint32_t passes_ = 0;
+  Semaphore transition_;
+  Signal drained_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,125 @@
+#include "image/images.h"
+
+namespace atsfs {
+namespace {
+
+constexpr uint32_t indexes_per_read = 16;
+constexpr size_t parallel_checkpoints = 4;
+constexpr size_t parallel_releases = 32;
+
+Task<Status> settle_image(std::shared_ptr<Image> image) { co_return co_await image->settle(); }
+
+}  // namespace
+
+std::shared_ptr<Image> Images::get(FileId file) {
+  ATSFS_ASSERT(file.index.value < context_.geometry().files);
+  auto& image = images_[file];
+  if (!image) image = std::make_shared<Image>(context_, file);
+  return image;
+}
+
+std::shared_ptr<Image> Images::find(FileId file) const {
+  auto found = images_.find(file);
+  return found == images_.end() ? nullptr : found->second;
+}
+
+size_t Images::open_count() const {
+  return std::ranges::count_if(images_, [](auto& entry) { return entry.second->has_users(); });
+}
+
+Task<Result<std::unique_ptr<Handle>>> Images::open(FileId file) {
+  if (file.index.value >= context_.geometry().files) co_return fail(file_is_gone());
+  std::shared_ptr<Image> image = get(file);
+  CO_TRY(co_await image->refresh());
+  co_return std::make_unique<Handle>(image);
+}
+
+Task<Result<std::unique_ptr<Handle>>> Images::create() {
+  Session& session = context_.session;
+  const uint32_t files = context_.geometry().files;
+  const Duration deadline = context_.deadline(session.patience());
+  // As for blocks, the table is full only if no deletion was under way before it was read.
+  for (bool more_to_come = true;;) {
+    FileIndex next{uint32_t(session.runtime().random() % files)};
+    for (uint32_t left = files, stride = indexes_per_read; left > 0;) {
+      const uint32_t count = std::min({stride, left, files - next.value});
+      CO_ASSIGN(auto handle, co_await create_among(next, count));
+      if (handle) co_return handle;
+      left -= count;
+      next = {(next.value + count) % files};
+      stride = std::min(2 * stride, 32 * indexes_per_read);
+    }
+    if (!more_to_come) {
+      co_return fail(Code::no_space, "the volume has its limit of {} files; delete some", files);
+    }
+    if (context_.has_passed(deadline)) {
+      co_return fail(Code::not_ready, "the file table is full, and files are still being deleted");
+    }
+    CO_TRY(co_await session.sleep(session.beat_interval() / 8));
+    CO_TRY(co_await context_.registry.refresh());
+    more_to_come =
+        !context_.tidy_queue.is_idle() || may_space_return(context_.registry, session.self());
+  }
+}
+
+// Null if none of them is to be had.
+Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, uint32_t count) {
+  const Geometry& geometry = context_.geometry();
+  CO_ASSIGN(Bytes table,
+            co_await context_.session.read_table(geometry.lease(first), 2 * count, Lane::metadata));
+  for (uint32_t step = 0; step < count; ++step) {
+    const FileIndex index = first + step;
+    auto lease = decode<LeaseRecord>(sector_at(table, 2 * step), geometry, geometry.lease(index));
+    auto inode =
+        decode<InodeRecord>(sector_at(table, 2 * step + 1), geometry, geometry.inode(index));
+    if (!lease || !inode || lease->record.in_use || inode->record.linked) continue;
+    if (inode->record.generation > lease->record.generation) continue;  // the lease was wiped
+    if (lease->record.generation == UINT32_MAX || index == root_directory.index) continue;
+
+    // An Image that exists already is another create of ours.
+    const FileId file{index, lease->record.generation + 1};
+    if (images_.contains(file)) continue;
+    auto handle = std::make_unique<Handle>(get(file));
+    CO_ASSIGN(bool won,
+              co_await handle->image().create(handle->user(), sector_at(table, 2 * step)));
+    if (won) co_return handle;
+  }
+  co_return nullptr;
+}
+
+Task<Status> Images::checkpoint() {
+  std::erase_if(images_, [](const auto& entry) {
+    return entry.second.use_count() == 1 && entry.second->holds_nothing();
+  });
+  std::vector<std::shared_ptr<Content>> changed;
+  std::vector<std::shared_ptr<Image>> unsettled;
+  for (const auto& [file, image] : images_) {
+    if (image->content() && image->content()->needs_checkpoint())
+      changed.push_back(image->content());
+    if (image->is_unsettled()) unsettled.push_back(image);
+  }
+  for (auto& image : unsettled) context_.session.background().spawn(settle_image(std::move(image)));
+
+  // Sharing flushes is worth making a handoff wait for its neighbours' pages; else it is not.
+  const size_t batch = context_.session.device().info().volatile_cache ? 16 : 1;
+  TaskGroup group(context_.session.runtime());
+  for (auto next = changed.begin(); next != changed.end();) {
+    auto first = std::exchange(next, next + std::min<size_t>(batch, changed.end() - next));
+    co_await group.wait_until_fewer_than(parallel_checkpoints);
+    group.spawn(Content::checkpoint({first, next}, Lane::background));
+  }
+  co_return co_await group.join();
+}
+
+Task<Status> Images::close() {
+  context_.closing = true;
+  const auto images = images_;
+  TaskGroup group(context_.session.runtime());
+  for (const auto& [file, image] : images) {
+    co_await group.wait_until_fewer_than(parallel_releases);
+    group.spawn(settle_image(image));
+  }
+  co_return co_await group.join();
+}
+
+}  // namespace atsfs

@@ -1,0 +1,33 @@
+// The files that this host has open or holds a lease on. There is at most one Image for a file.
+#pragma once
+
+#include "image/image.h"
+
+namespace atsfs {
+
+class Images {
+ public:
+  explicit Images(ImageContext& context) : context_(context) {}
+
+  // The index must be in range.
+  std::shared_ptr<Image> get(FileId file);
+  std::shared_ptr<Image> find(FileId file) const;
+  size_t open_count() const;
+
+  Task<Result<std::unique_ptr<Handle>>> open(FileId file);
+  // An orphan with no inode yet, held by the handle.
+  Task<Result<std::unique_ptr<Handle>>> create();
+
+  // Checkpoints every changed map, and retries any release that failed.
+  Task<Status> checkpoint();
+  // Releases every lease, for good.
+  Task<Status> close();
+
+ private:
+  Task<Result<std::unique_ptr<Handle>>> create_among(FileIndex first, uint32_t count);
+
+  ImageContext& context_;
+  std::map<FileId, std::shared_ptr<Image>> images_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,254 @@
+#include "image/lease.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr Duration successor_wait = 60s;
+
+bool is_generation(const LeaseRecord& lease, FileId file) {
+  return lease.in_use && lease.generation == file.generation;
+}
+
+}  // namespace
+
+Error file_is_gone() { return {Code::stale, "the file has been deleted"}; }
+
+Error map_is_incomplete() {
+  return {Code::damaged, "this file's map was found damaged in a takeover; run 'atsfs check'"};
+}
+
+Result<FileRecords> decode_file(std::span<const uint8_t> pair, const Geometry& geometry,
+                                FileIndex index) {
+  ASSIGN(auto lease,
+         decode<LeaseRecord>(pair.first(sector_bytes), geometry, geometry.lease(index)));
+  ASSIGN(auto inode, decode<InodeRecord>(pair.last(sector_bytes), geometry, geometry.inode(index)));
+  if (inode.record.generation != lease.record.generation) inode.record = {};
+  return FileRecords{lease.record, std::move(inode.record)};
+}
+
+Task<Result<FileRecords>> read_file(Session& session, FileId file) {
+  if (file.index.value >= session.geometry().files) co_return fail(file_is_gone());
+  std::array<uint8_t, 2 * sector_bytes> pair;
+  CO_TRY(co_await session.read(session.geometry().lease(file.index), pair, Lane::metadata));
+  CO_ASSIGN(FileRecords records, decode_file(pair, session.geometry(), file.index));
+  if (!is_generation(records.lease, file)) co_return fail(file_is_gone());
+  co_return records;
+}
+
+Lease::Lease(ImageContext& context, FileId file)
+    : context_(context),
+      session_(context.session),
+      file_(file),
+      claim_(context.session, context.geometry().lease(file.index)) {}
+
+bool Lease::is_ours(const LeaseRecord& lease) const {
+  return is_generation(lease, file_) && lease.writer == session_.self();
+}
+
+Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
+  CO_TRY(claim_.adopt(bytes));
+  ATSFS_ASSERT(!claim_->in_use && claim_->generation + 1 == file_.generation);
+  const LeaseRecord fresh{.generation = file_.generation,
+                          .in_use = true,
+                          .writer = session_.self(),
+                          .tenure = claim_->tenure + 1};
+  CO_TRY(co_await claim_.try_write(fresh));
+  is_writer_ = is_ours(record());
+  tenure_ = fresh.tenure;
+  co_return is_writer_;
+}
+
+std::optional<Lease::Obstacle> Lease::other_reader(const LeaseRecord& lease) const {
+  for (const Peer& peer : context_.registry.peers()) {
+    if (peer.slot.value >= max_host_slots || peer.slot == session_.self().slot) continue;
+    const uint8_t mark = lease.readers[peer.slot.value];
+    if (mark == reader_mark(peer.record.number) && !peer.record.is_reusable()) {
+      return Obstacle{peer.incarnation(), "reading"};
+    }
+  }
+  return std::nullopt;
+}
+
+// No purpose means a reader.
+std::optional<Lease::Obstacle> Lease::obstacle(const LeaseRecord& lease,
+                                               std::optional<Purpose> purpose) const {
+  const Registry& registry = context_.registry;
+  const Incarnation self = session_.self();
+  if (lease.writer != self && !registry.has_ended(lease.writer) && guard("lease_has_one_writer") &&
+      (purpose || !lease.background)) {
+    return Obstacle{lease.writer, lease.background ? "tidying" : "writing"};
+  }
+  if (!purpose || purpose == Purpose::tidy) return std::nullopt;
+  if (auto reader = other_reader(lease); reader && guard("readers_exclude_writer")) return reader;
+
+  const bool exempt = lease.successor == self || purpose == Purpose::remove ||
+                      (purpose == Purpose::lock && lease.released_by == self);
+  if (exempt || registry.has_ended(lease.successor) || !guard("successor_comes_first")) {
+    return std::nullopt;
+  }
+  // A deadline of 0 was left by a holder that died before it could hand over.
+  if (registry.peer(lease.successor.slot).record.beats >= lease.successor_deadline) {
+    return std::nullopt;
+  }
+  return Obstacle{lease.successor, "about to take"};
+}
+
+template <typename Take>
+Task<Status> Lease::contend(std::optional<Purpose> purpose, Duration deadline, Take take) {
+  const Duration tidier_deadline = context_.deadline(session_.patience());
+  Backoff backoff(session_, 1ms, 50ms);
+  for (;;) {
+    const bool last_look = context_.has_passed(deadline);
+    CO_TRY(co_await claim_.load());
+    // Whether a reader's mark is current can be told only from slots read after the mark was.
+    const uint64_t judged = claim_.version();
+    if (purpose && !is_all_zeros(claim_->readers)) {
+      CO_TRY(co_await context_.registry.refresh());
+    }
+    for (Incarnation host : {claim_->writer, claim_->successor}) {
+      if (host != session_.self()) CO_TRY(co_await context_.registry.refresh(host));
+    }
+
+    std::optional<Obstacle> found;
+    bool taken = false;
+    CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
+      if (!is_generation(next, file_)) return fail(file_is_gone());
+      found = obstacle(next, purpose);
+      taken = !found && (!purpose || claim_.version() == judged);
+      if (taken) take(next);
+      return taken ? Decision::write : Decision::leave;
+    }));
+    if (taken) co_return ok();
+
+    const bool brief = !found || (claim_->background && found->host == claim_->writer);
+    if (found &&
+        (brief && purpose != Purpose::tidy ? context_.has_passed(tidier_deadline) : last_look)) {
+      co_return fail(Code::busy, "{} is {} this file; see 'atsfs ls'",
+                     context_.registry.name_of(found->host), found->doing);
+    }
+    if (context_.closing || (!found && context_.has_passed(tidier_deadline))) {
+      co_return fail(Code::not_ready, "the file's lease keeps changing; try again");
+    }
+    reached("waited_for_lease");
+    CO_TRY(co_await backoff.pause());
+  }
+}
+
+Task<Status> Lease::acquire(Purpose purpose, Duration deadline) {
+  ATSFS_ASSERT(!is_writer_ || (background_ && purpose != Purpose::tidy));
+  const Incarnation self = session_.self();
+  CO_TRY(co_await contend(purpose, deadline, [&](LeaseRecord& next) {
+    if (!is_writer_) ++next.tenure;
+    next.writer = self;
+    next.background = purpose == Purpose::tidy;
+    if (next.background) return;
+    next.successor = next.released_by = {};
+    next.successor_deadline = 0;
+    next.readers = {};
+    if (is_reader_) next.readers[self.slot.value] = reader_mark(self.number);
+  }));
+  is_writer_ = true;
+  background_ = claim_->background;
+  tenure_ = claim_->tenure;
+  co_return ok();
+}
+
+Task<Status> Lease::share(Duration deadline) {
+  const Incarnation self = session_.self();
+  CO_TRY(co_await contend(std::nullopt, deadline, [&](LeaseRecord& next) {
+    next.readers[self.slot.value] = reader_mark(self.number);
+  }));
+  is_reader_ = true;
+  co_return ok();
+}
+
+uint64_t Lease::successor_deadline(Incarnation successor) const {
+  if (!successor) return 0;
+  return context_.registry.peer(successor.slot).record.beats +
+         successor_wait / session_.beat_interval();
+}
+
+Task<Status> Lease::release(bool tidy_due, bool stay_reader) {
+  const Incarnation self = session_.self();
+  Status status = co_await claim_.update([&](LeaseRecord& next) {
+    if (!is_ours(next)) return Decision::leave;
+    if (!next.background) {
+      next.released_by = self;
+      next.successor_deadline = successor_deadline(next.successor);
+    }
+    next.writer = {};
+    next.background = false;
+    next.tidy_due = tidy_due;
+    next.readers[self.slot.value] = stay_reader ? reader_mark(self.number) : 0;
+    return Decision::write;
+  });
+  // Nobody can take a damaged lease, so there is nothing more to give back.
+  if (!failed_with(status, Code::damaged)) CO_TRY(status);
+  is_writer_ = false;
+  is_reader_ = stay_reader;
+  co_return ok();
+}
+
+Task<Status> Lease::unshare() {
+  const SlotIndex slot = session_.self().slot;
+  Status status = co_await claim_.update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_) || next.readers[slot.value] == 0) return Decision::leave;
+    next.readers[slot.value] = 0;
+    return Decision::write;
+  });
+  if (!failed_with(status, Code::damaged)) CO_TRY(status);
+  is_reader_ = false;
+  co_return ok();
+}
+
+Task<Status> Lease::destroy() {
+  CO_TRY(co_await claim_.update([&](LeaseRecord& next) {
+    if (!is_ours(next)) return Decision::leave;
+    next = {.generation = next.generation, .tenure = next.tenure};
+    return Decision::write;
+  }));
+  is_writer_ = is_reader_ = false;
+  co_return ok();
+}
+
+template <typename Amend>
+Task<Status> Lease::amend(Amend change) {
+  ATSFS_ASSERT(is_writer_);
+  auto decide = [&](LeaseRecord& next) -> Result<Decision> {
+    if (!is_ours(next)) return session_.fence("another host has taken a lease that this one held");
+    change(next);
+    return Decision::write;
+  };
+  co_return co_await claim_.update(decide);
+}
+
+Task<Status> Lease::raise_reuse_count() {
+  return amend([](LeaseRecord& next) { ++next.reuse_count; });
+}
+
+Task<Status> Lease::renew() {
+  CO_TRY(co_await amend([](LeaseRecord& next) { ++next.tenure; }));
+  tenure_ = claim_->tenure;
+  co_return ok();
+}
+
+Task<Status> Lease::name_successor(Incarnation successor) {
+  co_return co_await claim_.load_and_update([&](LeaseRecord& next) -> Result<Decision> {
+    if (!is_generation(next, file_)) return fail(file_is_gone());
+    next.successor = successor;
+    bool held = next.writer && !next.background && !context_.registry.has_ended(next.writer);
+    next.successor_deadline = held ? 0 : successor_deadline(successor);
+    return Decision::write;
+  });
+}
+
+Task<Result<bool>> Lease::has_other_readers() {
+  if (is_all_zeros(claim_->readers)) co_return false;
+  CO_TRY(co_await claim_.load());
+  CO_TRY(co_await context_.registry.refresh());
+  co_return other_reader(record()).has_value();
+}
+
+}  // namespace atsfs

@@ -1,0 +1,85 @@
+// One file's lease record: one writer, or many readers. This is the protocol on the disk; Image
+// decides when a lease is needed. One call at a time.
+#pragma once
+
+#include "image/context.h"
+#include "layout/file.h"
+
+namespace atsfs {
+
+enum class Purpose {
+  write,   // a change needs it
+  lock,    // asked for outright, so the host that handed it off may take it back
+  remove,  // to delete the file, whoever it was being kept for
+  tidy,    // in the background
+};
+
+// A lease and its inode, in one read.
+struct FileRecords {
+  LeaseRecord lease;
+  InodeRecord inode;  // blank if it is of another generation
+
+  bool is_linked() const { return lease.in_use && inode.linked; }
+};
+
+Result<FileRecords> decode_file(std::span<const uint8_t> pair, const Geometry& geometry,
+                                FileIndex index);
+// Code::stale unless that generation is in use.
+Task<Result<FileRecords>> read_file(Session& session, FileId file);
+Error file_is_gone();
+Error map_is_incomplete();
+
+class Lease {
+ public:
+  Lease(ImageContext& context, FileId file);
+
+  const LeaseRecord& record() const { return claim_.record(); }
+  bool is_writer() const { return is_writer_; }
+  bool is_foreground_writer() const { return is_writer_ && !background_; }
+  bool is_reader() const { return is_reader_; }
+  bool is_held() const { return is_writer_ || is_reader_; }
+  Tenure tenure() const { return tenure_; }
+
+  // Takes an unused index, whose lease was read as `bytes`, as its next generation.
+  Task<Result<bool>> create(std::span<const uint8_t> bytes);
+  // These wait for other hosts until `deadline`, and for longer if one is only tidying. A
+  // background writer that acquires again comes to the foreground in the same tenure.
+  Task<Status> acquire(Purpose purpose, Duration deadline);
+  Task<Status> share(Duration deadline);
+
+  // Everything must have been checkpointed. After a failure the lease may or may not be held.
+  Task<Status> release(bool tidy_due, bool stay_reader);
+  Task<Status> unshare();
+  Task<Status> destroy();
+
+  Task<Status> raise_reuse_count();
+  // Makes every record journalled so far void for this file.
+  Task<Status> renew();
+  // Needs no lease.
+  Task<Status> name_successor(Incarnation successor);
+  Task<Result<bool>> has_other_readers();
+
+ private:
+  struct Obstacle {
+    Incarnation host;
+    const char* doing;
+  };
+
+  std::optional<Obstacle> other_reader(const LeaseRecord& lease) const;
+  std::optional<Obstacle> obstacle(const LeaseRecord& lease, std::optional<Purpose> purpose) const;
+  template <typename Take>
+  Task<Status> contend(std::optional<Purpose> purpose, Duration deadline, Take take);
+  template <typename Amend>
+  Task<Status> amend(Amend change);
+  bool is_ours(const LeaseRecord& lease) const;
+  uint64_t successor_deadline(Incarnation successor) const;
+
+  ImageContext& context_;
+  Session& session_;
+  const FileId file_;
+  Claim<LeaseRecord> claim_;
+  bool is_writer_ = false, background_ = false, is_reader_ = false;
+  Tenure tenure_;
+};
+
+}  // namespace atsfs

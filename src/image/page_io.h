@@ -1,0 +1,45 @@
+// Reading and writing map pages in their two copies.
+#pragma once
+
+#include <vector>
+
+#include "claim/session.h"
+#include "layout/pages.h"
+
+namespace atsfs {
+
+// Both copies of `count` adjacent pages.
+class PageCopies {
+ public:
+  static Task<Result<PageCopies>> read(Session& session, PageAddress first, uint32_t count,
+                                       Lane lane);
+
+  bool is_blank(uint32_t index) const;
+  template <typename Page>
+  Result<ChosenPage<Page>> choose(uint32_t index, const Geometry& geometry, FileId file) const {
+    PageAddress address{{first_.copies[0] + index * page_sectors}};
+    return choose_copy<Page>({copy(0, index), copy(1, index)}, geometry, address, file);
+  }
+
+ private:
+  std::span<const uint8_t> copy(int which, uint32_t index) const;
+
+  PageAddress first_;
+  std::array<Bytes, 2> bytes_;
+};
+
+Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file);
+
+struct PageWrite {
+  PageAddress address;
+  uint8_t spare_copy = 0;
+  Bytes bytes;
+};
+
+enum class PagesWritten { neither_copy, spare_copy, both_copies };
+
+// The spare copies, a flush, the other copies, a flush. `progress` says how far it surely got.
+Task<Status> write_pages(Session& session, std::span<const PageWrite> pages, Lane lane,
+                         PagesWritten& progress);
+
+}  // namespace atsfs

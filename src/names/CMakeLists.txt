@@ -1,0 +1,1 @@
+atsfs_library(atsfs_names LINK atsfs_image)

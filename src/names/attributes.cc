@@ -1,0 +1,134 @@
+#include "names/attributes.h"
+
+namespace atsfs {
+namespace {
+
+Error no_such_xattr() { return {Code::no_attribute, "no such attribute"}; }
+
+// `retrying` means that an earlier attempt may have won.
+Result<Decision> edit_xattrs(std::vector<Xattr>& xattrs, const std::string& name,
+                             const std::optional<std::string>& value, XattrMode mode,
+                             bool retrying) {
+  auto found = std::ranges::find(xattrs, name, &Xattr::name);
+  const bool exists = found != xattrs.end();
+  if (retrying && (value ? exists && found->value == *value : !exists)) return Decision::leave;
+  if (!exists && (!value || mode == XattrMode::replace)) return fail(no_such_xattr());
+  if (exists && mode == XattrMode::create) return fail(Code::exists, "the attribute exists");
+  if (exists) xattrs.erase(found);
+  if (value) xattrs.push_back({name, *value});
+  return Decision::write;
+}
+
+}  // namespace
+
+FileAttributes::FileAttributes(ImageContext& context, Images& images)
+    : context_(context), session_(context.session), images_(images) {}
+
+Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileKind kind) {
+  if (kind == FileKind::directory) co_return Extents{};
+  auto summary = [](const RootPage& root, WallTime written_at) {
+    return Extents{root.size, root.live_blocks * block_bytes, written_at};
+  };
+  if (auto image = images_.find(file)) {
+    if (auto pass = image->try_read()) co_return summary((*pass)->root(), (*pass)->written_at());
+    // Wait out a release, or the disk could be behind what this host has already answered.
+    if (image->is_writer()) CO_TRY(co_await image->publish());
+  }
+  auto root = co_await read_root(session_, file);
+  // A file whose map is damaged can still be listed and deleted. Opening it fails.
+  if (failed_with(root, Code::damaged)) co_return Extents{};
+  CO_TRY(root);
+  co_return summary(root->page, root->page.written_at);
+}
+
+Task<Result<Attributes>> FileAttributes::describe(FileId file, InodeRecord inode) {
+  CO_ASSIGN(Extents known, co_await extents(file, inode.kind));
+  const bool written_since = known.written_at != inode.modified_basis;
+  co_return Attributes{.id = file,
+                       .kind = inode.kind,
+                       .linked = inode.linked,
+                       .ownership = inode.ownership,
+                       .size = known.size,
+                       .allocated_bytes = known.allocated_bytes,
+                       .accessed = inode.accessed,
+                       .modified = written_since ? known.written_at : inode.modified,
+                       .changed = std::max(inode.changed, known.written_at)};
+}
+
+Task<Result<Attributes>> FileAttributes::get(FileId file) {
+  CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
+  co_return co_await describe(file, std::move(records.inode));
+}
+
+Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges changes) {
+  CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
+  Extents known;
+  if (changes.modified) {
+    CO_ASSIGN(known, co_await extents(file, records.inode.kind));
+  }
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index));
+  CO_TRY(co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
+    if (next.generation != file.generation) return fail(file_is_gone());
+    next.ownership = {changes.mode.value_or(next.ownership.mode) & 07777,
+                      changes.user.value_or(next.ownership.user),
+                      changes.group.value_or(next.ownership.group)};
+    next.accessed = changes.accessed.value_or(next.accessed);
+    if (changes.modified) {
+      next.modified = *changes.modified;
+      next.modified_basis = known.written_at;
+    }
+    next.changed = session_.runtime().wall_time();
+    return Decision::write;
+  }));
+  co_return co_await describe(file, inode.record());
+}
+
+Task<Result<std::vector<Xattr>>> FileAttributes::read_xattrs(FileId file, Sector first,
+                                                             uint32_t sectors) {
+  if (file.index.value >= context_.geometry().files) co_return fail(file_is_gone());
+  Bytes bytes(sectors * sector_bytes);
+  CO_TRY(co_await session_.read(first, bytes, Lane::metadata));
+  std::vector<Xattr> xattrs;
+  for (uint32_t step = 0; step < sectors; ++step) {
+    CO_ASSIGN(auto stored,
+              decode<XattrRecord>(sector_at(bytes, step), context_.geometry(), first + step));
+    if (stored.record.generation > file.generation) co_return fail(file_is_gone());
+    if (stored.record.generation < file.generation) continue;
+    std::ranges::move(stored.record.xattrs, std::back_inserter(xattrs));
+  }
+  co_return xattrs;
+}
+
+Task<Result<std::string>> FileAttributes::get_xattr(FileId file, std::string name) {
+  const Sector address = xattr_address(context_.geometry(), file.index, name);
+  CO_ASSIGN(auto xattrs, co_await read_xattrs(file, address, 1));
+  auto found = std::ranges::find(xattrs, name, &Xattr::name);
+  if (found == xattrs.end()) co_return fail(no_such_xattr());
+  co_return found->value;
+}
+
+Task<Result<std::vector<std::string>>> FileAttributes::list_xattrs(FileId file) {
+  const Sector first = context_.geometry().xattrs(file.index);
+  CO_ASSIGN(auto xattrs, co_await read_xattrs(file, first, xattr_sectors_per_file));
+  std::vector<std::string> names;
+  for (Xattr& xattr : xattrs) names.push_back(std::move(xattr.name));
+  co_return names;
+}
+
+Task<Status> FileAttributes::set_xattr(FileId file, std::string name,
+                                       std::optional<std::string> value, XattrMode mode) {
+  if (name.empty()) co_return fail(Code::invalid, "an attribute needs a name");
+  CO_TRY(co_await read_file(session_, file));
+  Claim<XattrRecord> claim(session_, xattr_address(context_.geometry(), file.index, name));
+  bool retrying = false;
+  co_return co_await claim.load_and_update([&](XattrRecord& next) -> Result<Decision> {
+    if (next.generation > file.generation) return fail(file_is_gone());
+    if (next.generation < file.generation) next = {file.generation};
+    ASSIGN(Decision decision,
+           edit_xattrs(next.xattrs, name, value, mode, std::exchange(retrying, true)));
+    if (fits_in_sector(next)) return decision;
+    return fail(Code::no_space, "no room for this attribute; a name and value can take 450 bytes");
+  });
+}
+
+}  // namespace atsfs

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_redo LINK atsfs_cluster)

@@ -1,0 +1,165 @@
+#include "redo/journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+// Enough that a first write rarely queues behind another's record; beyond it, records share writes.
+constexpr uint32_t max_batches_in_flight = 16;
+constexpr uint32_t max_batch_sectors = 64;
+constexpr int quiet_attempts = 3;
+constexpr int max_attempts = 64;
+
+}  // namespace
+
+Journal::Journal(Session& session, Heartbeat& heartbeat)
+    : session_(session),
+      heartbeat_(heartbeat),
+      sendable_(session.runtime()),
+      progress_(session.runtime()),
+      checkpoint_due_(session.runtime()),
+      checkpointed_(session.runtime()) {}
+
+void Journal::start() { session_.background().spawn(send_batches()); }
+
+bool Journal::has_room() const {
+  return used_sectors() + 2 <= session_.geometry().journal_capacity;
+}
+
+bool Journal::is_under_pressure() const {
+  return used_sectors() > session_.geometry().journal_capacity / 2;
+}
+
+Sequence Journal::append(const JournalRecord& record) {
+  ATSFS_ASSERT(record.is_valid(session_.geometry()));
+  if (!last_is_open_ || unwritten_.back().sector.records.size() == records_per_sector) {
+    unwritten_.emplace_back();
+    last_is_open_ = true;
+    ATSFS_ASSERT(used_sectors() <= session_.geometry().journal_capacity);
+    sendable_.notify_all();
+    if (is_under_pressure()) checkpoint_due_.notify_all();
+  }
+  unwritten_.back().sector.records.push_back(record);
+  heartbeat_.bulletin().used += record.used_change();
+  return end();
+}
+
+Task<Status> Journal::written(Sequence end) {
+  while (!is_written(end)) {
+    if (refusal_) co_return fail(*refusal_);
+    CO_TRY(co_await session_.wait(progress_));
+  }
+  co_return session_.alive();
+}
+
+Task<Status> Journal::durable(Sequence end, Lane lane) {
+  if (end <= durable_end_) co_return session_.alive();
+  co_return co_await flush(lane);
+}
+
+Task<Status> Journal::flush(Lane lane) {
+  CO_TRY(co_await written(end()));
+  Sequence covered = written_end_;
+  CO_TRY(co_await session_.barrier(lane));
+  durable_end_ = std::max(durable_end_, covered);
+  co_return ok();
+}
+
+Task<> Journal::send_batches() {
+  const uint32_t capacity = session_.geometry().journal_capacity;
+  while (co_await session_.wait(sendable_)) {
+    while (sent_end_ < end() && batches_in_flight_ < max_batches_in_flight) {
+      auto count = uint32_t(std::min<uint64_t>(
+          {end() - sent_end_, max_batch_sectors, capacity - sent_end_.value % capacity}));
+      Sequence first = std::exchange(sent_end_, sent_end_ + count);
+      if (sent_end_ == end()) last_is_open_ = false;
+      session_.background().spawn(write_batch(first, count));
+    }
+  }
+}
+
+Task<> Journal::write_batch(Sequence first, uint32_t count) {
+  const Geometry& geometry = session_.geometry();
+  const Incarnation self = session_.self();
+  Bytes bytes(2 * count * sector_bytes);
+  for (uint32_t index = 0; index < count; ++index) {
+    JournalSector& sector = unwritten_[first + index - written_end_].sector;
+    sector.durable_end = durable_end_;
+    auto copy = std::span(bytes).subspan(2 * index * sector_bytes, sector_bytes);
+    encode(sector, geometry, geometry.journal(self.slot, first + index),
+           {first.value + index, self}, copy);
+    std::ranges::copy(copy, copy.data() + sector_bytes);
+  }
+
+  ++batches_in_flight_;
+  ++writes_;
+  Backoff backoff(session_, 10ms, 1s);
+  for (int attempt = 1;; ++attempt) {
+    Status status =
+        co_await session_.write(geometry.journal(self.slot, first), bytes, Lane::metadata);
+    if (status) break;
+    reached("journal_write_failed");
+    // A thin array that is full will take the write once it is given room. Guests can pause for
+    // that.
+    if (status.error().code == Code::no_space) attempt = std::min(attempt, quiet_attempts);
+    if (attempt >= max_attempts) {
+      session_.fence("the journal cannot be written: " + status.error().message);
+    }
+    if (attempt >= quiet_attempts) {
+      refusal_ = status.error();
+      progress_.notify_all();
+    }
+    if (!co_await backoff.pause()) co_return;
+  }
+  --batches_in_flight_;
+
+  for (uint32_t index = 0; index < count; ++index) {
+    unwritten_[first + index - written_end_].done = true;
+  }
+  for (; !unwritten_.empty() && unwritten_.front().done; ++written_end_) {
+    unwritten_.pop_front();
+    refusal_.reset();
+  }
+  progress_.notify_all();
+  if (sent_end_ < end()) sendable_.notify_all();
+}
+
+Task<Status> Journal::wait_until_checkpoint_due(Duration period) {
+  if (!checkpoint_wanted_ && !is_under_pressure()) {
+    CO_TRY(co_await session_.wait(checkpoint_due_, period));
+  }
+  checkpoint_wanted_ = false;
+  co_return session_.alive();
+}
+
+Journal::Mark Journal::mark() {
+  last_is_open_ = false;
+  return {end(), heartbeat_.bulletin().used};
+}
+
+Task<Status> Journal::advance_tail(Mark mark) {
+  CO_TRY(co_await written(mark.sequence));
+  heartbeat_.bulletin().journal_tail = mark.sequence;
+  heartbeat_.bulletin().used_at_tail = mark.used;
+  if (used_sectors() > session_.geometry().journal_capacity / 4) {
+    CO_TRY(co_await heartbeat_.announce());
+  }
+  checkpointed_.notify_all();
+  co_return ok();
+}
+
+Task<Status> Journal::wait_for_checkpoint(Duration deadline) {
+  if (refusal_) co_return fail(*refusal_);
+  if (heartbeat_.healthy_time() > deadline) {
+    co_return fail(Code::not_ready, "checkpoints are not finishing; see this host's log");
+  }
+  reached("waited_for_checkpoint");
+  checkpoint_wanted_ = true;
+  checkpoint_due_.notify_all();
+  co_return co_await session_.wait(checkpointed_, session_.beat_interval());
+}
+
+}  // namespace atsfs

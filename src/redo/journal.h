@@ -1,0 +1,74 @@
+// The writing side of this host's redo journal. layout/journal.h has the reading side.
+//
+// Invariants:
+// - A change is made in memory and appended here in one step, with no wait between, and only
+//   while has_room(). So the journal's order is the order of events.
+// - Writes overlap, but count as written in order. What survives a crash is a prefix.
+// - A sector is sent once with all that it will ever hold, and is overwritten only after the slot
+//   on the disk shows a tail beyond it.
+// - Nothing may be checkpointed before the records that it reflects are durable.
+#pragma once
+
+#include <deque>
+
+#include "cluster/heartbeat.h"
+#include "layout/journal.h"
+
+namespace atsfs {
+
+class Journal {
+ public:
+  // A point in the history, at a sector boundary.
+  struct Mark {
+    Sequence sequence;
+    int64_t used = 0;
+  };
+
+  Journal(Session& session, Heartbeat& heartbeat);
+  void start();
+
+  // Room for one step of up to records_per_sector records.
+  bool has_room() const;
+  // Returns the sequence to wait for. Records appended together share a write.
+  Sequence append(const JournalRecord& record);
+
+  bool is_written(Sequence end) const { return end <= written_end_; }
+  // Fails while the array refuses the journal. The records stay queued, so they may yet land.
+  Task<Status> written(Sequence end);
+  Task<Status> durable(Sequence end, Lane lane);
+  // Makes durable every record so far, and every write that has returned.
+  Task<Status> flush(Lane lane);
+
+  // The checkpointer's side: take a mark, checkpoint everything, and then advance to it.
+  Task<Status> wait_until_checkpoint_due(Duration period);
+  Mark mark();
+  Task<Status> advance_tail(Mark mark);
+  // For a writer that is out of room, here or in memory. Code::not_ready after the deadline.
+  Task<Status> wait_for_checkpoint(Duration deadline);
+
+  uint64_t used_sectors() const { return end() - heartbeat_.announced().journal_tail; }
+  uint64_t writes() const { return writes_; }
+
+ private:
+  struct Unwritten {
+    JournalSector sector;
+    bool done = false;
+  };
+
+  Sequence end() const { return written_end_ + unwritten_.size(); }
+  bool is_under_pressure() const;
+  Task<> send_batches();
+  Task<> write_batch(Sequence first, uint32_t count);
+
+  Session& session_;
+  Heartbeat& heartbeat_;
+  std::deque<Unwritten> unwritten_;  // from written_end_ on
+  Sequence durable_end_, written_end_, sent_end_;
+  bool last_is_open_ = false, checkpoint_wanted_ = false;
+  uint32_t batches_in_flight_ = 0;
+  std::optional<Error> refusal_;
+  uint64_t writes_ = 0;
+  Signal sendable_, progress_, checkpoint_due_, checkpointed_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_space LINK atsfs_redo)

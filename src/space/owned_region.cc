@@ -1,0 +1,113 @@
+#include "space/owned_region.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+
+OwnedRegion::OwnedRegion(Session& session, Journal& journal, RegionIndex index)
+    : session_(session),
+      journal_(journal),
+      index_(index),
+      claim_(session, session.geometry().region(index)),
+      writing_(session.runtime()),
+      zeroing_(session.runtime()) {}
+
+Task<Result<bool>> OwnedRegion::acquire() {
+  RegionRecord next = claim_.record();
+  const bool zeroed = next.zeroed || (next.owner && !guard("dead_hosts_free_blocks_are_dirty"));
+  next.owner = session_.self();
+  next.zeroed = false;
+  tenure_ = ++next.tenure;
+  CO_ASSIGN(owned_, co_await claim_.try_write(next));
+  if (!owned_) co_return false;
+
+  used_ = next.used;
+  for (uint32_t offset = 0; offset < session_.geometry().region_blocks; ++offset) {
+    if (used_.test(offset)) continue;
+    ready_.set(offset, zeroed);
+    ++(zeroed ? ready_count_ : dirty_count_);
+  }
+  co_return true;
+}
+
+bool OwnedRegion::is_used(Block block) const {
+  return used_.test(session_.geometry().offset_in_region(block));
+}
+
+Block OwnedRegion::first_ready() const {
+  ATSFS_ASSERT(ready_count_ > 0);
+  uint32_t word = 0;
+  while (ready_.words[word] == 0) ++word;
+  return session_.geometry().first_block(index_) +
+         (64 * word + std::countr_zero(ready_.words[word]));
+}
+
+void OwnedRegion::apply(const JournalRecord& record, Sequence end) {
+  ATSFS_ASSERT(owned_ && record.region_tenure == tenure_);
+  ATSFS_ASSERT(session_.geometry().region_of(record.block) == index_);
+  const uint32_t offset = session_.geometry().offset_in_region(record.block);
+  const bool taken = record.used_change() > 0;
+  ATSFS_ASSERT(taken ? ready_.test(offset) : used_.test(offset));
+  used_.set(offset, taken);
+  ready_.set(offset, false);
+  if (taken) {
+    --ready_count_;
+  } else {
+    ++dirty_count_;
+  }
+  last_change_ = end;
+}
+
+Task<Result<uint32_t>> OwnedRegion::zero(uint32_t limit) {
+  auto permit = co_await zeroing_.acquire();
+  const Block first = session_.geometry().first_block(index_);
+  std::vector<uint32_t> offsets;
+  std::vector<Extent> extents;
+  for (uint32_t offset = 0; offset < session_.geometry().region_blocks; ++offset) {
+    if (used_.test(offset) || ready_.test(offset) || offsets.size() == limit) continue;
+    if (offsets.empty() || offsets.back() + 1 != offset) {
+      extents.push_back({first_sector(first + offset), 0});
+    }
+    extents.back().sectors += block_sectors;
+    offsets.push_back(offset);
+  }
+  if (offsets.empty()) co_return 0;
+
+  if (guard("blocks_are_zeroed")) CO_TRY(co_await session_.zero(extents, Lane::background));
+  if (guard("zeroing_is_flushed")) CO_TRY(co_await session_.barrier(Lane::background));
+  for (uint32_t offset : offsets) ready_.set(offset, true);
+  ready_count_ += offsets.size();
+  dirty_count_ -= offsets.size();
+  co_return offsets.size();
+}
+
+Task<Status> OwnedRegion::write_back(bool release, Lane lane) {
+  auto permit = co_await writing_.acquire();
+  if (!owned_ || (!release && used_ == claim_->used)) co_return ok();
+  const BlockBitmap used = used_;
+  if (guard("journal_before_region")) CO_TRY(co_await journal_.durable(last_change_, lane));
+
+  auto decide = [&](RegionRecord& next) -> Result<Decision> {
+    if (next.owner != session_.self() || next.tenure != tenure_) {
+      if (release) return Decision::leave;  // it won, and a peer has the region already
+      return session_.fence(fmt::format("another host has taken region {}", index_));
+    }
+    if (!release || guard("release_writes_bitmap")) next.used = used;
+    if (release) {
+      next.owner = {};
+      next.zeroed = dirty_count_ == 0;
+    }
+    return Decision::write;
+  };
+  // After a release that won unseen, a damaged sector could be the next owner's.
+  auto damage = release ? ClaimedSector::Damage::fail : ClaimedSector::Damage::overwrite;
+  Status status = co_await claim_.update(decide, damage);
+  // Nobody can use a damaged region, so there is nothing more to give back.
+  if (release && (status || status.error().code == Code::damaged)) {
+    owned_ = false;
+    co_return ok();
+  }
+  co_return status;
+}
+
+}  // namespace atsfs

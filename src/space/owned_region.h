@@ -1,0 +1,56 @@
+// A region that this host owns, and the state of each of its blocks: used, dirty or ready.
+//
+// Invariants:
+// - A block is ready only if a durable zeroing came after anything else that was written to it.
+//   Only an orderly release passes that knowledge on.
+// - The bitmap reaches the disk only after the journal records that it reflects are durable.
+#pragma once
+
+#include "base/semaphore.h"
+#include "layout/region.h"
+#include "redo/journal.h"
+
+namespace atsfs {
+
+class OwnedRegion {
+ public:
+  OwnedRegion(Session& session, Journal& journal, RegionIndex index);
+
+  // Races for the region, as a table read or `load` last showed it. False if a peer was first.
+  // The owner that it shows must have ended.
+  Task<Result<bool>> acquire();
+  Claim<RegionRecord>& claim() { return claim_; }
+
+  RegionIndex index() const { return index_; }
+  Tenure tenure() const { return tenure_; }
+  uint32_t ready_blocks() const { return ready_count_; }
+  uint32_t dirty_blocks() const { return dirty_count_; }
+  uint32_t free_blocks() const { return ready_count_ + dirty_count_; }
+  bool is_used(Block block) const;
+
+  Block first_ready() const;
+  // The region half of a record that has just been appended.
+  void apply(const JournalRecord& record, Sequence end);
+
+  // Makes up to `limit` dirty blocks ready, and returns how many.
+  Task<Result<uint32_t>> zero(uint32_t limit);
+  Task<Status> checkpoint(Lane lane) { return write_back(false, lane); }
+  // Nothing may be applied from here on, and no zeroing may be running.
+  Task<Status> release(Lane lane) { return write_back(true, lane); }
+
+ private:
+  Task<Status> write_back(bool release, Lane lane);
+
+  Session& session_;
+  Journal& journal_;
+  RegionIndex index_;
+  Claim<RegionRecord> claim_;
+  Tenure tenure_;
+  bool owned_ = false;
+  BlockBitmap used_, ready_;
+  uint32_t ready_count_ = 0, dirty_count_ = 0;
+  Sequence last_change_;
+  Semaphore writing_, zeroing_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,96 @@
+#include "space/regions.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr size_t parallel_checkpoints = 8;
+
+}  // namespace
+
+Regions::Regions(Session& session, Registry& registry, Heartbeat& heartbeat, Journal& journal)
+    : session_(session),
+      registry_(registry),
+      heartbeat_(heartbeat),
+      journal_(journal),
+      changed_(session.runtime()) {}
+
+bool Regions::is_claimable(RegionIndex index, const RegionRecord& record) const {
+  // Our own name on a region that we do not hold is a claim whose outcome we never learnt.
+  return !held_.contains(index) &&
+         (record.owner == session_.self() || registry_.has_ended(record.owner) ||
+          !guard("region_has_one_owner"));
+}
+
+Task<Result<RegionPointer>> Regions::claim(RegionIndex index, SectorBytes bytes) {
+  auto region = std::make_shared<HeldRegion>(session_, journal_, index);
+  CO_TRY(region->claim().adopt(bytes));
+  co_return co_await race_for(std::move(region));
+}
+
+// If the record was read before its owner's replay changed it, the compare fails.
+Task<Result<RegionPointer>> Regions::race_for(RegionPointer region) {
+  if (!is_claimable(region->index(), region->claim().record())) co_return nullptr;
+  held_[region->index()] = region;
+  Result<bool> won = co_await region->acquire();
+  changed_.notify_all();
+  if (!won || !*won) {
+    held_.erase(region->index());
+    CO_TRY(won);
+    reached("region_race_lost");
+    co_return nullptr;
+  }
+  region->phase = HeldRegion::Phase::owned;
+  region->claimed_at = heartbeat_.healthy_time();
+  co_return region;
+}
+
+Task<Status> Regions::release(RegionPointer region, Lane lane) {
+  ATSFS_ASSERT(region->pins == 0 && region->phase != HeldRegion::Phase::claiming);
+  region->phase = HeldRegion::Phase::releasing;
+  CO_TRY(co_await region->release(lane));
+  auto found = held_.find(region->index());
+  if (found != held_.end() && found->second == region) held_.erase(found);
+  changed_.notify_all();
+  co_return ok();
+}
+
+Task<Result<RegionPointer>> Regions::borrow(RegionIndex index) {
+  RegionPointer region;
+  if (auto found = held_.find(index); found != held_.end()) {
+    if (found->second->is_owned()) region = found->second;
+  } else {
+    region = std::make_shared<HeldRegion>(session_, journal_, index);
+    CO_TRY(co_await region->claim().load());
+    CO_ASSIGN(region, co_await race_for(region));
+  }
+  if (region) ++region->pins;
+  co_return region;
+}
+
+Task<Status> Regions::give_back(RegionPointer region) {
+  // Unmapping returns the space to a thin array. If it fails, the next owner zeroes the blocks.
+  if (session_.device().info().zeroing_unmaps) (void)co_await region->zero(max_region_blocks);
+  --region->pins;
+  changed_.notify_all();
+  if (region->is_idle() && !region->pooled) co_return co_await release(region, Lane::background);
+  co_return co_await region->checkpoint(Lane::background);
+}
+
+Task<Status> Regions::checkpoint() {
+  const auto held = held_;
+  TaskGroup group(session_.runtime());
+  for (const auto& [index, region] : held) {
+    co_await group.wait_until_fewer_than(parallel_checkpoints);
+    bool spent = region->is_idle() && (region->free_blocks() == 0 || !region->pooled);
+    if (spent || region->phase == HeldRegion::Phase::releasing) {
+      group.spawn(release(region, Lane::background));
+    } else if (region->is_owned()) {
+      group.spawn(region->checkpoint(Lane::background));
+    }
+  }
+  co_return co_await group.join();
+}
+
+}  // namespace atsfs

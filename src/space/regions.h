@@ -1,0 +1,59 @@
+// The regions that this host owns, is claiming or is giving back. A region is in the set from
+// before its claim is sent until its release is known to have landed, so it is never claimed twice
+// and no checkpoint overlooks it.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "space/owned_region.h"
+
+namespace atsfs {
+
+struct HeldRegion : OwnedRegion {
+  using OwnedRegion::OwnedRegion;
+
+  enum class Phase { claiming, owned, releasing };
+  Phase phase = Phase::claiming;
+  bool pooled = false;  // its free blocks are for allocation; otherwise it is only borrowed
+  uint32_t pins = 0;    // zeroings and borrowers, which keep it from being released
+  Duration claimed_at{};
+
+  bool is_owned() const { return phase == Phase::owned; }
+  bool is_idle() const { return is_owned() && pins == 0; }
+};
+using RegionPointer = std::shared_ptr<HeldRegion>;
+
+class Regions {
+ public:
+  Regions(Session& session, Registry& registry, Heartbeat& heartbeat, Journal& journal);
+
+  const std::map<RegionIndex, RegionPointer>& all() const { return held_; }
+  bool is_claimable(RegionIndex index, const RegionRecord& record) const;
+
+  // Null if it is not to be had. `bytes` is its record, as a table read showed it.
+  Task<Result<RegionPointer>> claim(RegionIndex index, SectorBytes bytes);
+  // It must be idle. After a failure it stays in the set, and each checkpoint tries again.
+  Task<Status> release(RegionPointer region, Lane lane);
+
+  // Pins the region so that blocks can be freed in it. Null while another host owns it.
+  Task<Result<RegionPointer>> borrow(RegionIndex index);
+  // When this returns, the disk shows what was freed.
+  Task<Status> give_back(RegionPointer region);
+
+  Task<Status> checkpoint();
+  // Notified when free blocks appear, or a region comes or goes.
+  Signal& changed() { return changed_; }
+
+ private:
+  Task<Result<RegionPointer>> race_for(RegionPointer region);
+
+  Session& session_;
+  Registry& registry_;
+  Heartbeat& heartbeat_;
+  Journal& journal_;
+  std::map<RegionIndex, RegionPointer> held_;
+  Signal changed_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,80 @@
+#include "space/search.h"
+
+namespace atsfs {
+namespace {
+
+constexpr uint32_t first_read_regions = 16;
+constexpr uint32_t max_read_regions = 1024;
+constexpr size_t max_candidates = 16;
+
+template <typename Predicate>
+bool any_live_peer(const Registry& registry, Incarnation self, Predicate says) {
+  return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
+    return peer.is_live() && peer.slot != self.slot && says(peer.record.bulletin);
+  });
+}
+
+}  // namespace
+
+Task<Result<Findings>> search_regions(Session& session, const Registry& registry,
+                                      const Regions& regions) {
+  const Geometry& geometry = session.geometry();
+  const uint32_t total = geometry.regions;
+  Findings findings;
+  RegionIndex next{uint32_t(session.runtime().random() % total)};
+  uint32_t stride = first_read_regions;
+  for (uint32_t left = total; left > 0 && findings.candidates.empty();) {
+    const uint32_t count = std::min({stride, left, total - next.value});
+    CO_ASSIGN(Bytes table,
+              co_await session.read_table(geometry.region(next), count, Lane::metadata));
+    for (uint32_t step = 0; step < count && findings.candidates.size() < max_candidates; ++step) {
+      const RegionIndex index = next + step;
+      auto bytes = sector_at(table, step);
+      auto region = decode<RegionRecord>(bytes, geometry, geometry.region(index));
+      findings.free_elsewhere |= is_unreadable(bytes);
+      if (!region) continue;
+      uint32_t free_blocks = geometry.region_blocks - region->record.used.count();
+      if (auto ours = regions.all().find(index); ours != regions.all().end()) {
+        findings.free_elsewhere |= !ours->second->is_owned() || ours->second->free_blocks() > 0;
+      } else if (free_blocks > 0 && regions.is_claimable(index, region->record) &&
+                 !is_wanted_by_peer(registry, session.self(), index)) {
+        findings.candidates.push_back({index, free_blocks});
+        std::ranges::copy(bytes, findings.candidates.back().bytes.begin());
+      } else {
+        findings.free_elsewhere |= free_blocks > 0;
+      }
+    }
+    left -= count;
+    next = {(next.value + count) % total};
+    stride = std::min(2 * stride, max_read_regions);
+  }
+  std::ranges::sort(findings.candidates, {}, &Candidate::free_blocks);
+  co_return findings;
+}
+
+bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index) {
+  return any_live_peer(registry, self, [&](const Bulletin& bulletin) {
+    return std::ranges::count(bulletin.wanted, index) > 0;
+  });
+}
+
+bool is_any_peer_hungry(const Registry& registry, Incarnation self) {
+  return any_live_peer(registry, self, [](const Bulletin& bulletin) { return bulletin.hungry; });
+}
+
+bool may_space_return(const Registry& registry, Incarnation self) {
+  return any_live_peer(registry, self, [](const Bulletin& bulletin) { return bulletin.tidying; }) ||
+         std::ranges::any_of(registry.peers(), [](const Peer& peer) {
+           return peer.record.state == SlotState::fencing || peer.record.sweep_due;
+         });
+}
+
+uint64_t used_blocks(const Registry& registry, Incarnation self, const Bulletin& own) {
+  uint64_t sum = 0;
+  for (const Peer& peer : registry.peers()) {
+    sum += peer.slot == self.slot ? own.used : peer.record.bulletin.used;
+  }
+  return std::max<int64_t>(int64_t(sum), 0);
+}
+
+}  // namespace atsfs

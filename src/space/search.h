@@ -1,0 +1,30 @@
+// Looks through the region table for free blocks. Each search starts at a random place, so hosts
+// rarely meet, and reads more at a time the longer it finds nothing.
+#pragma once
+
+#include "space/regions.h"
+
+namespace atsfs {
+
+struct Candidate {
+  RegionIndex index;
+  uint32_t free_blocks = 0;
+  SectorBytes bytes;
+};
+
+struct Findings {
+  std::vector<Candidate> candidates;  // best last. None means that the whole table was read.
+  bool free_elsewhere = false;        // a region that we cannot have may have free blocks
+};
+
+Task<Result<Findings>> search_regions(Session& session, const Registry& registry,
+                                      const Regions& regions);
+
+// What the slots say.
+bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index);
+bool is_any_peer_hungry(const Registry& registry, Incarnation self);
+// Some host is freeing blocks, or has ended in a way that may yet free some.
+bool may_space_return(const Registry& registry, Incarnation self);
+uint64_t used_blocks(const Registry& registry, Incarnation self, const Bulletin& own);
+
+}  // namespace atsfs

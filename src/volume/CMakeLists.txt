@@ -1,0 +1,1 @@
+atsfs_library(atsfs_volume LINK atsfs_names)

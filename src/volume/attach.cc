@@ -1,0 +1,74 @@
+#include "volume/attach.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace atsfs {
+namespace {
+
+Task<Result<VolumeDescription>> read_superblock(Device& device, Sector address) {
+  SectorBytes bytes;
+  const iovec piece = as_iovec(bytes);
+  CO_TRY(co_await device.read(address, {&piece, 1}, Lane::control));
+  co_return decode_superblock(bytes, address);
+}
+
+}  // namespace
+
+Task<Result<VolumeDescription>> read_description(Device& device) {
+  if (device.info().sectors <= superblock_copy_address.value) {
+    co_return fail(Code::invalid, "this LUN is too small to hold an atsfs volume");
+  }
+  auto volume = co_await read_superblock(device, superblock_address);
+  // A LUN whose first sector is something else entirely has been given to something else.
+  if (failed_with(volume, Code::damaged) || failed_with(volume, Code::io)) {
+    auto copy = co_await read_superblock(device, superblock_copy_address);
+    if (copy) {
+      co_return fail(Code::damaged,
+                     "the superblock is damaged, but its copy is intact; unmount "
+                     "everywhere and run 'atsfs check --repair'");
+    }
+  }
+  CO_TRY(volume);
+  if (volume->geometry.end().value > device.info().sectors) {
+    co_return fail(Code::invalid, "the volume takes {} but the LUN has only {}; restore its size",
+                   format_size(volume->geometry.end().value * sector_bytes),
+                   format_size(device.info().sectors * sector_bytes));
+  }
+  co_return volume;
+}
+
+Task<Result<bool>> register_if_reserved(Device& device, Key key) {
+  auto keys = co_await device.registered_keys();
+  if (failed_with(keys, Code::unsupported)) co_return false;
+  CO_TRY(keys);
+  CO_ASSIGN(bool reserved, co_await device.is_reserved());
+  if (!reserved) co_return false;
+  if (!keys->empty() && std::ranges::none_of(*keys, [](Key other) {
+        return is_kind(other, KeyKind::host) || is_kind(other, KeyKind::observer);
+      })) {
+    co_return fail(Code::busy, "something other than atsfs has reserved this LUN; check the URL");
+  }
+  CO_TRY(co_await device.register_key(key));
+  co_return true;
+}
+
+Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation) {
+  CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
+  CO_ASSIGN(VolumeDescription volume, co_await read_description(device));
+  if (registered || volume.superblock.timed_fencing) co_return volume;
+
+  if (!restore_reservation) {
+    co_return fail(Code::denied,
+                   "the LUN has lost its reservation, so hosts cannot be fenced; stop "
+                   "atsfs on every host, run 'atsfs check', and mount once with "
+                   "--restore-reservation");
+  }
+  spdlog::warn("restoring the LUN's reservation");
+  CO_TRY(co_await device.register_key(key));
+  CO_TRY(co_await device.reserve());
+  co_return volume;
+}
+
+}  // namespace atsfs

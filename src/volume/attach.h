@@ -1,0 +1,20 @@
+// Getting from an open Device to a volume that we are registered for.
+#pragma once
+
+#include "device/device.h"
+#include "layout/superblock.h"
+
+namespace atsfs {
+
+// The superblock, checked against the size of the LUN.
+Task<Result<VolumeDescription>> read_description(Device& device);
+
+// Registers `key` if the LUN is reserved by atsfs, and says whether it did. Refuses a LUN that
+// something else has reserved.
+Task<Result<bool>> register_if_reserved(Device& device, Key key);
+
+// For a host: the volume, with `key` registered under a standing reservation unless the volume has
+// timed fencing. Nothing is written to the medium.
+Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation);
+
+}  // namespace atsfs

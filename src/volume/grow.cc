@@ -1,0 +1,61 @@
+#include "volume/grow.h"
+
+#include "claim/claim.h"
+#include "layout/region.h"
+
+namespace atsfs {
+namespace {
+
+constexpr size_t parallel_records = 32;
+
+// Format left zeros here. Anything else is an earlier grower's record, perhaps already in use.
+Task<Status> add_region(Session& session, RegionIndex index) {
+  const Sector address = session.geometry().region(index);
+  const SectorBytes blank{};
+  SectorBytes bytes;
+  encode(RegionRecord{}, session.geometry(), address, {1, session.self()}, bytes);
+  CO_TRY(co_await session.compare_and_write(address, blank, bytes, Lane::background));
+  co_return ok();
+}
+
+Task<Status> raise_regions(Session& session, Sector address, uint32_t regions) {
+  Claim<Superblock> superblock(session, address);
+  co_return co_await superblock.load_and_update([&](Superblock& next) {
+    if (next.shape.regions >= regions) return Decision::leave;
+    next.shape.regions = regions;
+    return Decision::write;
+  });
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> grow_volume(Session& session) {
+  CO_TRY(co_await session.notice_growth());
+  CO_TRY(session.watch(co_await session.device().refresh_info()));
+  const Geometry geometry = session.geometry();
+  const uint64_t lun_blocks = session.device().info().sectors / block_sectors;
+  const uint64_t would_fit =
+      (lun_blocks - std::min<uint64_t>(lun_blocks, geometry.first_data_block.value)) /
+      geometry.region_blocks;
+  if (would_fit > geometry.regions && geometry.regions == geometry.max_regions) {
+    co_return fail(Code::too_large, "the volume has reached the {} that it was formatted to allow",
+                   format_size(geometry.data_blocks() * block_bytes));
+  }
+  const auto regions =
+      uint32_t(std::clamp<uint64_t>(would_fit, geometry.regions, geometry.max_regions));
+
+  TaskGroup group(session.runtime());
+  for (RegionIndex index{geometry.regions}; index.value < regions && !session.is_fenced();
+       ++index) {
+    co_await group.wait_until_fewer_than(parallel_records);
+    group.spawn(add_region(session, index));
+  }
+  CO_TRY(co_await group.join());
+  // The copy first: a repair from a copy that knew too few regions would cut data off.
+  CO_TRY(co_await raise_regions(session, superblock_copy_address, regions));
+  CO_TRY(co_await raise_regions(session, superblock_address, regions));
+  CO_TRY(co_await session.notice_growth());
+  co_return uint64_t(regions - geometry.regions) * geometry.region_blocks* block_bytes;
+}
+
+}  // namespace atsfs

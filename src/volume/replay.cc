@@ -1,0 +1,134 @@
+#include "volume/replay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "image/block_map.h"
+#include "layout/file.h"
+#include "layout/region.h"
+
+namespace atsfs {
+namespace {
+
+constexpr size_t parallel_objects = 32;
+using Records = std::vector<SequencedRecord>;
+
+// Not knowing is not the same as a gap: the records might be there.
+Status check_gap_is_readable(const Bytes& ring, const Geometry& geometry, Sequence gap) {
+  const uint64_t position = 2 * (gap.value % geometry.journal_capacity);
+  if (!is_unreadable(sector_at(ring, position, 2))) return ok();
+  return fail(Code::io, "the array cannot read the end of the journal");
+}
+
+Task<Result<Records>> read_journal(Session& session, Incarnation victim, Sequence tail) {
+  const Geometry& geometry = session.geometry();
+  CO_ASSIGN(Bytes ring, co_await session.read_table(geometry.journal(victim.slot, {}),
+                                                    2 * geometry.journal_capacity, Lane::metadata));
+  CO_ASSIGN(Records records, parse_journal(ring, geometry, victim, tail));
+  CO_TRY(
+      check_gap_is_readable(ring, geometry, records.empty() ? tail : records.back().sequence + 1));
+  co_return records;
+}
+
+bool still_holds(Incarnation victim, Incarnation owner, Tenure recorded, Tenure tenure) {
+  return (owner == victim || !guard("replay_checks_owner")) &&
+         (recorded == tenure || !guard("replay_checks_tenure") || !guard("replay_checks_owner"));
+}
+
+Task<Status> replay_region(Session& session, Incarnation victim, RegionIndex index,
+                           const Records& records) {
+  Claim<RegionRecord> region(session, session.geometry().region(index));
+  Status status = co_await region.load_and_update([&](RegionRecord& next) {
+    for (const auto& [sequence, record] : records) {
+      if (!still_holds(victim, next.owner, record.region_tenure, next.tenure)) {
+        reached("replay_skipped_released_region");
+        continue;
+      }
+      next.used.set(session.geometry().offset_in_region(record.block), record.used_change() > 0);
+    }
+    return next.used == region->used ? Decision::leave : Decision::write;
+  });
+  // Nobody allocates from a damaged region, and a repair rebuilds it from the maps.
+  co_return failed_with(status, Code::damaged) ? ok() : status;
+}
+
+Task<Status> replay_map(Session& session, Incarnation victim, FileId file, Tenure tenure,
+                        const Records& records) {
+  CO_ASSIGN(auto root, co_await read_root(session, file));
+  MapCache cache(0);
+  BlockMap map(session, cache, root);
+  for (const auto& [sequence, record] : records) {
+    if (BlockMap::changes_entries(record)) {
+      if (!map.has_page(record.logical)) {
+        co_return fail(Code::damaged, "the journal names a map page that does not exist");
+      }
+      CO_TRY(co_await map.load(record.logical));
+    }
+    const bool in_root =
+        root.page.applied_tenure == tenure && sequence < root.page.applied_sequence;
+    map.apply(record, in_root && guard("replay_counts_once"));
+    if (record.change == Change::touch) map.amend_root().last_writer = victim;
+  }
+  Sequence end = records.back().sequence + 1;
+  if (root.page.applied_tenure == tenure) end = std::max(end, root.page.applied_sequence);
+  std::function<Sequence()> applied = [end] { return end; };
+  std::vector<PageWrite> pages;
+  co_await map.snapshot(tenure, std::move(applied), pages);
+  PagesWritten progress;
+  co_return co_await write_pages(session, pages, Lane::metadata, progress);
+}
+
+Task<Status> replay_file(Session& session, Incarnation victim, FileIndex index, Records records) {
+  Claim<LeaseRecord> lease(session, session.geometry().lease(index));
+  Status loaded = co_await lease.load();
+  if (failed_with(loaded, Code::damaged)) co_return ok();  // nobody can open it
+  CO_TRY(loaded);
+  if (std::erase_if(records, [&](const SequencedRecord& entry) {
+        return !lease->in_use ||
+               !still_holds(victim, lease->writer, entry.record.file_tenure, lease->tenure);
+      })) {
+    reached("replay_skipped_released_file");
+  }
+  if (records.empty()) co_return ok();
+
+  Status status =
+      co_await replay_map(session, victim, {index, lease->generation}, lease->tenure, records);
+  if (!failed_with(status, Code::damaged)) co_return status;
+  // The rest of the takeover goes on. This file must never answer from a map that lacks records.
+  spdlog::error("cannot replay file {}: {}", index, status.error().message);
+  co_return co_await lease.update([](LeaseRecord& next) {
+    next.damaged = true;
+    return Decision::write;
+  });
+}
+
+}  // namespace
+
+Task<Result<Replayed>> replay_journal(Session& session, Incarnation victim, Sequence tail) {
+  // What we read must be what a later recoverer would read, even after a power cut.
+  if (guard("flush_before_replay")) CO_TRY(co_await session.flush(Lane::metadata));
+  CO_ASSIGN(Records records, co_await read_journal(session, victim, tail));
+
+  Replayed replayed{records.size()};
+  std::map<FileIndex, Records> by_file;
+  std::map<RegionIndex, Records> by_region;
+  for (const SequencedRecord& entry : records) {
+    by_file[entry.record.file].push_back(entry);
+    if (entry.record.used_change() == 0) continue;
+    by_region[session.geometry().region_of(entry.record.block)].push_back(entry);
+    replayed.used_change += entry.record.used_change();
+  }
+  TaskGroup group(session.runtime());
+  for (const auto& [index, its_records] : by_region) {
+    co_await group.wait_until_fewer_than(parallel_objects);
+    group.spawn(replay_region(session, victim, index, its_records));
+  }
+  for (auto& [index, its_records] : by_file) {
+    co_await group.wait_until_fewer_than(parallel_objects);
+    group.spawn(replay_file(session, victim, index, std::move(its_records)));
+  }
+  CO_TRY(co_await group.join());
+  co_return replayed;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,14 @@
+// Step 3 of a takeover: applying a dead host's journal to the maps and regions that it still held.
+//
+// The victim is drained and we are its named recoverer, so nobody else writes to what it holds.
+// Anything that it had released is skipped, however many records name it. A replay that is cut
+// short at any point can be run again from the start.
+#pragma once
+
+#include "cluster/takeover.h"
+
+namespace atsfs {
+
+Task<Result<Replayed>> replay_journal(Session& session, Incarnation victim, Sequence tail);
+
+}  // namespace atsfs

@@ -1,0 +1,87 @@
+#include "volume/sweeper.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr uint32_t files_per_read = 256;
+// For what an I/O error, and not a crash, has left behind.
+constexpr Duration routine_period = 10min;
+
+}  // namespace
+
+Sweeper::Sweeper(ImageContext& context, Directories& directories)
+    : context_(context), session_(context.session), directories_(directories) {}
+
+void Sweeper::start() { session_.background().spawn(run(context_.heartbeat.inherited_sweep())); }
+
+Task<> Sweeper::run(bool inherited) {
+  // Our flag stays up from the moment that a sweep is ours until it has succeeded.
+  bool begun = false;
+  Duration routine = context_.deadline(routine_period);
+  do {
+    const bool asked = std::ranges::any_of(context_.registry.peers(),
+                                           [](const Peer& peer) { return peer.record.sweep_due; });
+    const bool due = context_.registry.is_janitor() && (asked || context_.has_passed(routine));
+    if (!begun && (std::exchange(inherited, false) || due)) {
+      context_.tidy_queue.begin_sweep();
+      begun = true;
+    }
+    if (!begun || context_.closing) continue;
+    Status status = co_await sweep();
+    if (!status) continue;
+    context_.tidy_queue.end_sweep();
+    begun = false;
+    routine = context_.deadline(routine_period);
+  } while (co_await context_.heartbeat.next_tick());
+}
+
+Task<Status> Sweeper::sweep() {
+  std::vector<Incarnation> ended;
+  for (const Peer& peer : context_.registry.peers()) {
+    if (peer.record.sweep_due) ended.push_back(peer.incarnation());
+  }
+  if (guard("sweep_finds_orphans")) CO_TRY(co_await find_work());
+  // If we die now, our own slot will ask for a sweep.
+  CO_TRY(co_await context_.tidy_queue.announced());
+  for (Incarnation incarnation : ended) CO_TRY(co_await clear_flag(incarnation));
+  co_return ok();
+}
+
+Task<Status> Sweeper::find_work() {
+  const Geometry& geometry = context_.geometry();
+  std::set<NameHash> names;
+  for (FileIndex first; first.value < geometry.files; first = first + files_per_read) {
+    const uint32_t count = std::min(files_per_read, geometry.files - first.value);
+    CO_ASSIGN(Bytes table,
+              co_await session_.read_table(geometry.lease(first), 2 * count, Lane::background));
+    for (uint32_t step = 0; step < count; ++step) {
+      auto file = decode_file(sector_at(table, 2 * step, 2), geometry, first + step);
+      if (!file || !file->lease.in_use || first + step == root_directory.index) continue;
+      const auto& [lease, inode] = *file;
+      if (inode.linked && !names.insert(hash_name(geometry, inode.parent, inode.name)).second) {
+        reached("sweep_found_replaced_file");
+        (void)co_await directories_.settle(inode.parent, inode.name);
+      }
+      if (!context_.registry.has_ended(lease.writer)) continue;
+      if (!inode.linked || lease.tidy_due || lease.writer) {
+        context_.tidy_queue.add({first + step, lease.generation});
+      }
+    }
+  }
+  co_return session_.alive();
+}
+
+Task<Status> Sweeper::clear_flag(Incarnation ended) {
+  Claim<SlotRecord> slot(session_, context_.geometry().slot(ended.slot));
+  CO_TRY(co_await slot.load_and_update([&](SlotRecord& next) {
+    if (next.number != ended.number || !next.sweep_due) return Decision::leave;
+    next.sweep_due = false;
+    return Decision::write;
+  }));
+  context_.registry.note(ended.slot, slot.record(), slot.version());
+  co_return ok();
+}
+
+}  // namespace atsfs

@@ -1,0 +1,26 @@
+// Reads the file table for work that an ended incarnation left behind: deleted files that still
+// have blocks, discards that were never freed, and a rename that had not yet unlinked what it
+// replaced. It only finds the work; the leases and name locks make it safe for two hosts to sweep.
+#pragma once
+
+#include "names/directories.h"
+
+namespace atsfs {
+
+class Sweeper {
+ public:
+  Sweeper(ImageContext& context, Directories& directories);
+  void start();
+
+ private:
+  Task<> run(bool inherited);
+  Task<Status> sweep();
+  Task<Status> find_work();
+  Task<Status> clear_flag(Incarnation ended);
+
+  ImageContext& context_;
+  Session& session_;
+  Directories& directories_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,269 @@
+#include "volume/volume.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "cluster/membership.h"
+#include "image/tidier.h"
+#include "volume/attach.h"
+#include "volume/grow.h"
+#include "volume/replay.h"
+#include "volume/sweeper.h"
+
+namespace atsfs {
+namespace {
+
+// Also how far a reader on another host can lag.
+constexpr Duration checkpoint_period = 1s;
+constexpr uint64_t ticks_between_size_checks = 4;
+constexpr Duration tidying_before_unmount = 3s;
+
+}  // namespace
+
+// The layers, bottom up.
+struct Volume::Parts {
+  Parts(Runtime& runtime, Device& device, VolumeDescription volume, const MountOptions& options)
+      : session(runtime, device, std::move(volume)),
+        pool(session, registry, heartbeat, regions, options.pool_blocks),
+        context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)} {}
+
+  Task<Status> checkpoint();
+  Task<> keep_checkpointing();
+  Task<> watch_size();
+  Task<Status> give_everything_back();
+
+  Session session;
+  Membership membership{session, [this](Incarnation victim, Sequence tail) {
+                          return replay_journal(session, victim, tail);
+                        }};
+  Registry& registry = membership.registry();
+  Heartbeat& heartbeat = membership.heartbeat();
+  Journal journal{session, heartbeat};
+  Regions regions{session, registry, heartbeat, journal};
+  Pool pool;
+  ImageContext context;
+  Images images{context};
+  Tidier tidier{context, images, regions};
+  FileAttributes attributes{context, images};
+  Directories directories{context, images, attributes};
+  Sweeper sweeper{context, directories};
+  Semaphore checkpointing{session.runtime()};
+  Signal never{session.runtime()};
+  uint64_t checkpoints = 0;
+};
+
+Task<Status> Volume::Parts::checkpoint() {
+  auto permit = co_await checkpointing.acquire();
+  const Journal::Mark mark = journal.mark();
+  const bool had_records = mark.sequence != heartbeat.bulletin().journal_tail;
+  TaskGroup group(session.runtime());
+  if (guard("tail_waits_for_maps")) group.spawn(images.checkpoint());
+  if (guard("tail_waits_for_regions")) group.spawn(regions.checkpoint());
+  CO_TRY(co_await group.join());
+  checkpoints += had_records;
+  co_return co_await journal.advance_tail(mark);
+}
+
+Task<> Volume::Parts::keep_checkpointing() {
+  Runtime& runtime = session.runtime();
+  Duration took{};
+  while (co_await journal.wait_until_checkpoint_due(
+      std::max<Duration>(checkpoint_period - took, checkpoint_period / 2))) {
+    const Instant began = runtime.now();
+    Status status = co_await checkpoint();
+    took = runtime.now() - began;
+    if (status || session.is_fenced()) continue;
+    spdlog::warn("a checkpoint failed, and will be tried again: {}", status.error().message);
+    (void)co_await session.sleep(session.beat_interval() / 4);
+  }
+}
+
+Task<> Volume::Parts::watch_size() {
+  for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
+    if (tick % ticks_between_size_checks == 0) (void)co_await session.notice_growth();
+  }
+}
+
+Task<Status> Volume::Parts::give_everything_back() {
+  CO_TRY(co_await tidier.finish(tidying_before_unmount));
+  CO_TRY(co_await images.close());
+  CO_TRY(co_await pool.close());
+  CO_TRY(co_await checkpoint());
+  heartbeat.bulletin().tidying = !context.tidy_queue.is_idle();
+  co_return co_await membership.leave();
+}
+
+Volume::Volume(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Volume::~Volume() { ATSFS_ASSERT(is_fenced()); }
+
+Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& device,
+                                                    MountOptions options) {
+  if (options.host_name.empty() || options.host_name.size() > max_host_name_bytes) {
+    co_return fail(Code::invalid, "a host name must have 1 to {} bytes", max_host_name_bytes);
+  }
+  const HostIdentity identity{options.host_name, options.machine_id,
+                              make_key(KeyKind::host, runtime.random())};
+  CO_ASSIGN(auto description, co_await attach(device, identity.key, options.restore_reservation));
+  std::unique_ptr<Volume> volume(
+      new Volume(std::make_unique<Parts>(runtime, device, std::move(description), options)));
+  Parts& parts = *volume->parts_;
+  if (Status joined = co_await parts.membership.join(identity); !joined) {
+    co_await volume->stop(joined.error().message);
+    co_return fail(joined.error());
+  }
+  parts.journal.start();
+  parts.pool.start();
+  parts.sweeper.start();
+  parts.tidier.start();
+  parts.session.background().spawn(parts.keep_checkpointing());
+  parts.session.background().spawn(parts.watch_size());
+  co_return volume;
+}
+
+Task<Status> Volume::unmount() {
+  Status status = co_await parts_->give_everything_back();
+  co_await stop("the volume has been unmounted");
+  co_return status;
+}
+
+Task<> Volume::stop(std::string reason) {
+  parts_->session.fence(std::move(reason));
+  co_await parts_->membership.takeovers().stop();
+  (void)co_await parts_->session.background().join();
+}
+
+Task<Error> Volume::wait_until_fenced() {
+  Status status = co_await parts_->session.wait(parts_->never);
+  co_return status.error();
+}
+
+bool Volume::is_fenced() const { return parts_->session.is_fenced(); }
+Incarnation Volume::incarnation() const { return parts_->session.self(); }
+uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
+
+Incarnation Volume::undisturbed_predecessor() const {
+  return parts_->membership.undisturbed_predecessor();
+}
+
+SpaceUsage Volume::space_usage() const {
+  const Geometry& geometry = parts_->session.geometry();
+  uint64_t used = used_blocks(parts_->registry, incarnation(), parts_->heartbeat.bulletin());
+  return {geometry.data_blocks() * block_bytes,
+          std::min(used, geometry.data_blocks()) * block_bytes, geometry.files};
+}
+
+VolumeCounters Volume::counters() const {
+  Parts& parts = *parts_;
+  const PoolCounters& pool = parts.pool.counters();
+  return {.first_writes = parts.context.first_writes,
+          .pool_waits = pool.waits,
+          .blocks_zeroed = pool.blocks_zeroed,
+          .blocks_freed = parts.context.blocks_freed,
+          .region_claims_won = pool.claims_won,
+          .region_claims_lost = pool.claims_lost,
+          .journal_writes = parts.journal.writes(),
+          .checkpoints = parts.checkpoints,
+          .takeovers = parts.membership.takeovers().completed(),
+          .heartbeat_age = parts.heartbeat.age(),
+          .pool_blocks = parts.pool.ready_blocks(),
+          .owned_regions = parts.regions.all().size(),
+          .blocks_waiting_to_be_freed = parts.heartbeat.bulletin().pending_frees,
+          .journal_used_bytes = parts.journal.used_sectors() * 2 * sector_bytes,
+          .journal_bytes = parts.session.geometry().journal_capacity * 2 * sector_bytes,
+          .map_cache_bytes = parts.context.cache.bytes(),
+          .open_images = parts.images.open_count()};
+}
+
+Task<Result<Attributes>> Volume::lookup(FileId directory, std::string name) {
+  CO_ASSIGN(Named named, co_await parts_->directories.lookup(directory, std::move(name)));
+  co_return co_await parts_->attributes.describe(named.id, std::move(named.inode));
+}
+
+Task<Result<Attributes>> Volume::attributes(FileId file) { return parts_->attributes.get(file); }
+
+Task<Result<Attributes>> Volume::change_attributes(FileId file, AttributeChanges changes) {
+  return parts_->attributes.change(file, changes);
+}
+
+Task<Result<std::vector<DirectoryEntry>>> Volume::list(FileId directory) {
+  return parts_->directories.list(directory);
+}
+
+Task<Result<FileId>> Volume::parent(FileId file) {
+  CO_ASSIGN(FileRecords records, co_await read_file(parts_->session, file));
+  co_return records.inode.parent;
+}
+
+Task<Result<std::unique_ptr<Handle>>> Volume::open(FileId file) {
+  return parts_->images.open(file);
+}
+
+Task<Result<OpenedFile>> Volume::create(FileId directory, std::string name, Ownership ownership) {
+  return parts_->directories.create(directory, std::move(name), FileKind::regular, ownership);
+}
+
+Task<Result<OpenedFile>> Volume::create_unnamed(Ownership ownership) {
+  return parts_->directories.create_unnamed(ownership);
+}
+
+Task<Status> Volume::link(Handle& unnamed, FileId directory, std::string name, RenameMode mode) {
+  return parts_->directories.link(unnamed, directory, std::move(name), mode);
+}
+
+Task<Result<Attributes>> Volume::make_directory(FileId directory, std::string name,
+                                                Ownership ownership) {
+  CO_ASSIGN(OpenedFile made, co_await parts_->directories.create(directory, std::move(name),
+                                                                 FileKind::directory, ownership));
+  co_return made.attributes;
+}
+
+Task<Status> Volume::unlink(FileId directory, std::string name) {
+  return parts_->directories.remove(directory, std::move(name), FileKind::regular);
+}
+
+Task<Status> Volume::remove_directory(FileId directory, std::string name) {
+  return parts_->directories.remove(directory, std::move(name), FileKind::directory);
+}
+
+Task<Status> Volume::rename(FileId from_directory, std::string from_name, FileId to_directory,
+                            std::string to_name, RenameMode mode) {
+  return parts_->directories.rename(from_directory, std::move(from_name), to_directory,
+                                    std::move(to_name), mode);
+}
+
+Task<Result<std::string>> Volume::get_xattr(FileId file, std::string name) {
+  return parts_->attributes.get_xattr(file, std::move(name));
+}
+
+Task<Result<std::vector<std::string>>> Volume::list_xattrs(FileId file) {
+  return parts_->attributes.list_xattrs(file);
+}
+
+Task<Status> Volume::set_xattr(FileId file, std::string name, std::string value, XattrMode mode) {
+  return parts_->attributes.set_xattr(file, std::move(name), std::move(value), mode);
+}
+
+Task<Status> Volume::remove_xattr(FileId file, std::string name) {
+  return parts_->attributes.set_xattr(file, std::move(name), std::nullopt, XattrMode::any);
+}
+
+Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
+  CO_ASSIGN(FileRecords records, co_await read_file(parts_->session, file));
+  if (records.inode.kind == FileKind::directory) {
+    co_return fail(Code::is_directory, "only an image can be handed off");
+  }
+  CO_TRY(co_await parts_->registry.refresh());
+  const Peer* successor = parts_->registry.find_live(host);
+  if (!successor && !host.empty()) {
+    co_return fail(Code::not_found, "no host named '{}' is mounted; see 'atsfs hosts'", host);
+  }
+  const std::shared_ptr<Image> image = parts_->images.get(file);
+  co_return co_await image->hand_off(successor ? successor->incarnation() : Incarnation{},
+                                     mode == HandoffMode::release);
+}
+
+Task<Status> Volume::evict(std::string host) { return parts_->membership.evict(std::move(host)); }
+
+Task<Result<uint64_t>> Volume::grow() { return grow_volume(parts_->session); }
+
+}  // namespace atsfs
