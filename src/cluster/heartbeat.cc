@@ -13,6 +13,7 @@ SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallT
           .key = identity.key.value,
           .machine_id = identity.machine_id,
           .joined = now,
+          .beat_at = now,
           .name = identity.name,
           .bulletin = {.used_at_tail = last.bulletin.used,
                        .used = last.bulletin.used,
@@ -146,6 +147,7 @@ Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
     }
     next.state = state;
     next.beats += scheduled;
+    next.beat_at = session_.runtime().wall_time();
     next.bulletin = in_flight_ = draft_;
     if (state == SlotState::left) {
       next.sweep_due = draft_.tidying;

@@ -57,6 +57,9 @@ Task<Result<bool>> register_if_reserved(Device& device, Key key) {
 Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation) {
   CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
   CO_ASSIGN(VolumeDescription volume, co_await read_description(device));
+  if (volume.superblock.under_repair) {
+    co_return fail(Code::busy, "a repair has not finished; run 'atsfs check --repair'");
+  }
   if (registered || volume.superblock.timed_fencing) co_return volume;
 
   if (!restore_reservation) {

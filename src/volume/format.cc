@@ -198,14 +198,15 @@ Task<Status> write_metadata(Session& session) {
 }  // namespace
 
 Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions options) {
-  CO_ASSIGN(auto volume, plan(runtime, options, device.info().sectors * sector_bytes));
   const Key key = make_key(KeyKind::host, runtime.random());
   CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
-  Session session(runtime, device, volume);
-  if (Status allowed = co_await check_overwrite(session, options.force); !allowed) {
-    if (registered) (void)co_await device.unregister_key();
-    co_return allowed;
-  }
+  // Some arrays tell their size only to a registered host.
+  auto volume = plan(runtime, options, device.info().sectors * sector_bytes);
+  Session session(runtime, device, volume.value_or(VolumeDescription{}));
+  Status allowed = volume ? ok() : fail(volume.error());
+  if (allowed) allowed = co_await check_overwrite(session, options.force);
+  if (!allowed && registered) (void)co_await device.unregister_key();
+  CO_TRY(allowed);
   CO_TRY(co_await take_reservation(device, key, registered, options.timed_fencing));
   CO_TRY(co_await write_metadata(session));
   // As the last registrant, this ends an earlier volume's reservation.
