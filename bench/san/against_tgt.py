@@ -66,14 +66,27 @@ def cpu_seconds(pid):
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def run_load(url, load, seconds):
+    workload, sessions, depth = load
+    return json.loads(subprocess.check_output(
+        [program().with_name("iscsi-load"), url, f"--workload={workload}",
+         f"--sessions={sessions}", f"--depth={depth}", f"--seconds={seconds}"]))
+
+
 def measure(target, parent, load, seconds):
     """The target's CPU time includes the writes that prepare a read test."""
-    workload, sessions, depth = load
     with tempfile.TemporaryDirectory(dir=parent) as directory, target(Path(directory)) as (url, pid):
-        result = json.loads(subprocess.check_output(
-            [program().with_name("iscsi-load"), url, f"--workload={workload}",
-             f"--sessions={sessions}", f"--depth={depth}", f"--seconds={seconds}"]))
+        result = run_load(url, load, seconds)
         return {**result, "cpu_us": cpu_seconds(pid) * 1e6 / result["requests"]}
+
+
+def time_inside(parent, sessions):
+    """The median from a write's arrival to its execution, in microseconds, by the audit log."""
+    with (tempfile.TemporaryDirectory(dir=parent) as directory,
+          San(directory, latency=f"{LATENCY_US}us", cache="protected") as san):
+        run_load(san.url, ("write", sessions, 1), 1)
+        return statistics.median((event["time"] - event["sent_time"]) * 1e6
+                                 for event in san.audit() if event.get("op") == "write")
 
 
 def compare(targets, parent, load, settings):
@@ -108,10 +121,11 @@ def main():
         many = compare(targets, settings.memory, (workload, 48, 32), settings)
         goal = GOAL_PER_CORE * len(os.sched_getaffinity(0))
         goals[f"{goal:.0f} {workload}s/s"] = many["protected"]["per_second"] >= goal
-    for load in (("write", 1, 1), ("write", 48, 1)):
-        plain, slow = compare(delayed, settings.memory, load, settings).values()
+    for sessions in (1, 48):
+        plain, slow = compare(delayed, settings.memory, ("write", sessions, 1), settings).values()
         added = slow["median_us"] - plain["median_us"]
-        goals[f"{load[1]} sessions: {added:.0f} us added"] = abs(added / LATENCY_US - 1) <= 0.2
+        goals[f"{sessions} sessions: {added:.0f} us added"] = abs(added / LATENCY_US - 1) <= 0.2
+        print(f"{time_inside(settings.memory, sessions):.0f} us of that inside the array")
     for sessions in (1, 48):
         compare({"tgt": tgt, "default": simulated}, settings.disk, ("write-flush", sessions, 1),
                 settings)

@@ -9,6 +9,7 @@ namespace atsfs::san {
 namespace {
 
 thread_local ThreadTimers* own_timers = nullptr;
+std::atomic<int> threads_with_timers = 0;
 
 Instant clock_now() { return std::chrono::steady_clock::now(); }
 
@@ -19,25 +20,35 @@ ThreadTimers::ThreadTimers() {
   prctl(PR_SET_TIMERSLACK, 1);  // the default, 50 us, is a quarter of a typical service time
 }
 
-ThreadTimers::~ThreadTimers() { own_timers = nullptr; }
+ThreadTimers::~ThreadTimers() {
+  own_timers = nullptr;
+  if (counted_) --threads_with_timers;
+}
 
 void ThreadTimers::add(Duration delay, std::function<void()> action) {
+  if (!std::exchange(counted_, true)) ++threads_with_timers;
   queue_.add(clock_now() + delay, std::move(action));
 }
 
-// Waking takes tens of microseconds in a virtual machine. So the thread asks to wake that much
-// early, and takes a timer as due within that margin, rather than spin on a core that hosts need.
+// Waking takes tens of microseconds in a virtual machine. Polling is exact, but costs a core, so
+// only a thread that is nearly alone in having timers does it. Any other asks to wake early by its
+// usual lateness, and takes a timer as due within that margin.
 void ThreadTimers::wait(std::span<pollfd> descriptors, Duration limit) {
-  constexpr Duration step = 1us, most = 100us;
+  constexpr Duration step = 1us, most_lateness = 100us, longest_poll = 300us;
+  constexpr int most_polling_threads = 2;
   Instant start = clock_now(), due = queue_.next_due();
-  Instant alarm = std::clamp(due - lateness_, start, start + limit);
+  bool polls = due - start < longest_poll && threads_with_timers <= most_polling_threads;
+  Duration margin = polls ? 0us : lateness_ + step;
+  Instant alarm = polls ? start : std::clamp(due - lateness_, start, start + limit);
+
   timespec timeout{(alarm - start) / 1s, (alarm - start) % 1s / 1ns};
   bool timed_out = ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) == 0;
   Instant woke = clock_now();
   if (timed_out && alarm == due - lateness_) {
-    lateness_ = std::clamp(lateness_ + (woke > due ? step : -step), Duration::zero(), most);
+    lateness_ = std::clamp(lateness_ + (woke > due ? step : -step), 0ns, most_lateness);
   }
-  while (queue_.next_due() <= woke + lateness_ + step) queue_.run_next();
+  while (queue_.next_due() <= woke + margin) queue_.run_next();
+  if (empty() && std::exchange(counted_, false)) --threads_with_timers;
 }
 
 Instant ThreadedRuntime::now() { return clock_now(); }

@@ -27,7 +27,8 @@ class ThreadTimers {
 
  private:
   TimerQueue queue_;
-  Duration lateness_{};  // the median of how late this thread wakes
+  bool counted_ = false;  // among the threads that have timers
+  Duration lateness_{};   // the median of how late this thread wakes
 };
 
 class ThreadedRuntime final : public Runtime {
