@@ -1,0 +1,44 @@
+"""The benchmark runs, and fills in its table. No speed is asserted."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+BENCH = Path(__file__).resolve().parents[2] / "bench"
+
+
+def run_benchmark(*arguments):
+    command = [sys.executable, BENCH / "run.py", *arguments]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@pytest.mark.parametrize(
+    "scenarios",
+    [
+        "storm,storm-99,round-trips,growth",
+        "one-image,sequential,neighbour,trim,slow-zeroing",
+        "fleet,failures,handoff,mount",
+    ],
+)
+def test_quick_run_fills_in_the_table(scenarios, tmp_path):
+    run_benchmark(scenarios, "--quick", "--latencies", "200us", "--output", tmp_path)
+    figures = json.loads((tmp_path / "figures.json").read_text())
+    assert {title.split()[0] for title in figures} == set(scenarios.split(","))
+    for title, by_subject in figures.items():
+        assert "missed" not in by_subject["atsfs"], title
+        assert f" {title.split(' ', 1)[1]} " in (tmp_path / "table.md").read_text()
+    assert list(tmp_path.glob("*.png"))
+
+
+@pytest.mark.parametrize(
+    "ours, verdict",
+    [([1, 1, 1.2], "met"), ([1, 1, 1.3], "met at the median"), ([1, 1.3, float("inf")], "MISSED")],
+)
+def test_verdict_on_the_number(ours, verdict, tmp_path):
+    figures = {"storm fuse 1ms": {"atsfs": {"p99_ms": ours}, "thick": {"p99_ms": [1, 1, 1]}}}
+    (tmp_path / "given.json").write_text(json.dumps(figures))
+    table = run_benchmark("--redraw", tmp_path / "given.json", "--output", tmp_path)
+    assert verdict in [cell.strip() for cell in table.splitlines()[2].split("|")]
