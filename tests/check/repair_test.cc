@@ -1,0 +1,231 @@
+#include <gmock/gmock.h>
+
+#include "base/hooks.h"
+#include "check/survey.h"
+#include "layout/bucket.h"
+#include "layout/journal.h"
+#include "tests/check/damage.h"
+
+namespace atsfs::check {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::string path_of(Scene& scene, FileId file) {
+  const Reader reader = must(scene.run(Reader::open(scene.world(), scene.observer())));
+  return must(scene.run(Catalog::read(reader))).path_of(file.index);
+}
+
+void expect_fate(Scene& scene, const Damage& damage) {
+  using enum Damage::Fate;
+  EXPECT_THAT(scene.check().findings, IsEmpty());
+  must(scene.mount(0));
+  const std::string a = path_of(scene, scene.a), c = path_of(scene, scene.c);
+  EXPECT_THAT(a, testing::StartsWith(damage.fate_of_a == kept ? "/a.raw" : "/lost+found/"));
+  EXPECT_THAT(c, testing::StartsWith(damage.moves_c ? "/lost+found/" : "/dir/c.raw"));
+  EXPECT_EQ(scene.has_all_data(0, a), damage.fate_of_a == kept || damage.fate_of_a == moved);
+  EXPECT_EQ(scene.has_data(0, a, Scene::written.back()), damage.fate_of_a != emptied);
+  EXPECT_TRUE(scene.has_all_data(0, "/b.raw"));
+  EXPECT_TRUE(scene.has_all_data(0, c));
+  for (int number = 0; number < 30; ++number) {
+    EXPECT_TRUE(scene.find(0, fmt::format("/many/f{}", number)));
+  }
+}
+
+class EachDamage : public testing::TestWithParam<Damage> {};
+INSTANTIATE_TEST_SUITE_P(All, EachDamage, testing::ValuesIn(all_damage()),
+                         [](const auto& test) { return test.param.name; });
+
+TEST_P(EachDamage, IsFoundAndRepaired) {
+  const Damage& damage = GetParam();
+  Scene scene;
+  scene.unmount_all();
+  damage.inflict(scene);
+  EXPECT_THAT(scene.problems(), Contains(damage.problem));
+  EXPECT_EQ(scene.check().is_consistent(), is_warning(damage.problem));
+
+  must(scene.repair({damage.give_up}));
+  expect_fate(scene, damage);
+
+  // The allocator agrees with what was rebuilt.
+  auto fresh = scene.create(0, root_directory, "fresh.raw");
+  for (uint32_t mebibyte : Scene::written) scene.write(*fresh, mebibyte);
+  must(scene.run(fresh->close()));
+  must(scene.run(scene.volume(0).unlink(root_directory, "b.raw")));
+  must(scene.unmount(0));
+  EXPECT_THAT(scene.check().findings, IsEmpty());
+}
+
+// Host 0 dies with fsynced mappings that are only in its journal, and host 1 has left.
+void crash_with_a_journal(Scene& scene) {
+  must(scene.unmount(1));
+  auto handle = must(scene.run(scene.volume(0).open(scene.a)));
+  scene.run_for(3s);
+  for (uint32_t mebibyte : {5, 400, 500'000}) scene.write(*handle, mebibyte);
+  scene.crash(0);
+  ASSERT_GE(scene.check().journal_records, 5);
+}
+
+void expect_journal_applied(Scene& scene, const std::string& path) {
+  for (uint32_t mebibyte : {5, 400, 500'000}) EXPECT_TRUE(scene.has_data(0, path, mebibyte));
+}
+
+TEST(Repair, KeepsWhatOnlyAJournalHas) {
+  const std::vector<std::function<Sector(Scene&)>> targets{
+      [](Scene&) { return superblock_address; },
+      [](Scene& s) { return s.geometry().slot(s.volume(0).incarnation().slot); },
+      [](Scene& s) { return s.geometry().lease(s.a.index); },
+      [](Scene& s) { return s.region_of(s.first_block_of(s.a)); }};
+  for (const auto& target : targets) {
+    Scene scene;
+    crash_with_a_journal(scene);
+    scene.garble(target(scene));
+    must(scene.repair());
+    expect_fate(scene, {});
+    expect_journal_applied(scene, "/a.raw");
+  }
+}
+
+TEST(Repair, SetsAsideTheFilesOfABrokenJournal) {
+  Scene scene;
+  crash_with_a_journal(scene);
+  const SlotIndex slot = scene.volume(0).incarnation().slot;
+  const Sequence tail = scene.peek<SlotRecord>(scene.geometry().slot(slot)).bulletin.journal_tail;
+  scene.garble(scene.geometry().journal(slot, tail));
+  EXPECT_THAT(scene.problems(), IsEmpty()) << "the other copy serves";
+  scene.garble(scene.geometry().journal(slot, tail), 2);
+  EXPECT_THAT(scene.problems(), Contains(Problem::damaged_journal));
+  must(scene.repair());
+  expect_fate(scene, {.fate_of_a = Damage::Fate::moved});
+  expect_journal_applied(scene, path_of(scene, scene.a));
+}
+
+TEST(Repair, CanBeCutOffAtAnyMomentAndRunAgain) {
+  bool finished = false;
+  int cuts = 0;
+  for (Duration delay = 0us; !finished; delay += 400us, ++cuts) {
+    SCOPED_TRACE(format_duration(delay));
+    Scene scene;
+    crash_with_a_journal(scene);
+    scene.garble(superblock_address);
+    scene.garble(scene.geometry().directory(root_directory.index));
+    scene.garble(scene.geometry().inode(scene.dir.index));
+    scene.garble(scene.first_leaf_of(scene.a));
+
+    Device& device = scene.open_device("repair");
+    TaskGroup repair(scene.world());
+    repair.spawn(scene.start_repair(device, {}, true));
+    ASSERT_TRUE(scene.world().run_until([&] { return !scene.plan.empty(); }, 1min));
+    scene.run_for(delay);
+    device.abandon("cut off");
+    scene.power_cut();
+    finished = scene.run(repair.join()).has_value();
+    scene.close_device(device);
+
+    must(scene.repair());
+    expect_fate(scene, {.fate_of_a = Damage::Fate::moved_with_holes, .moves_c = true});
+    expect_journal_applied(scene, path_of(scene, scene.a));
+  }
+  EXPECT_GT(cuts, 10);
+}
+
+TEST(Repair, NeverChoosesBetweenTwoClaimants) {
+  Scene scene;
+  scene.unmount_all();
+  scene.edit<RootPage>(scene.root_of(scene.a), [&](RootPage& root) {
+    root.entries[0] = MapEntry::live(scene.first_block_of(scene.b));
+  });
+  const Status status = scene.repair();
+  ASSERT_TRUE(failed_with(status, Code::damaged));
+  EXPECT_THAT(status.error().message, HasSubstr("--give-up"));
+  EXPECT_TRUE(failed_with(scene.repair({{"/dir/c.raw"}}), Code::damaged));
+  EXPECT_TRUE(failed_with(scene.repair({{"/no.raw"}}), Code::not_found));
+  EXPECT_THAT(scene.check().findings,
+              Contains(testing::Field(&Finding::message,
+                                      HasSubstr("/a.raw at MiB 0 and /b.raw at MiB 0"))));
+}
+
+TEST(Repair, KeepsBothFilesThatHaveOneName) {
+  Scene scene;
+  scene.unmount_all();
+  scene.edit<InodeRecord>(scene.geometry().inode(scene.b.index),
+                          [](InodeRecord& inode) { inode.name = "a.raw"; });
+  EXPECT_THAT(scene.problems(), Contains(Problem::bad_name));
+  must(scene.repair());
+  EXPECT_THAT(scene.check().findings, IsEmpty());
+  must(scene.mount(0));
+  EXPECT_TRUE(scene.has_all_data(0, path_of(scene, scene.a)));
+  EXPECT_TRUE(scene.has_all_data(0, path_of(scene, scene.b)));
+}
+
+TEST(Repair, FinishesADeleteThatWasForgotten) {
+  Scene scene;
+  scene.unmount_all();
+  const uint64_t free_before = scene.check().blocks.free;
+  scene.edit<InodeRecord>(scene.geometry().inode(scene.a.index),
+                          [](InodeRecord& inode) { inode.linked = false; });
+  EXPECT_THAT(scene.problems(), Contains(Problem::stranded));
+  must(scene.repair());
+  EXPECT_THAT(scene.check().findings, IsEmpty());
+  EXPECT_EQ(scene.check().blocks.free, free_before + Scene::written.size() + 2);
+}
+
+TEST(Repair, WritesNothingUnlessApproved) {
+  Scene scene;
+  scene.unmount_all();
+  must(scene.repair());
+  EXPECT_THAT(scene.plan, IsEmpty()) << "a sound volume needs nothing";
+
+  scene.garble(scene.geometry().inode(scene.a.index));
+  Bytes before(first_sector(scene.geometry().first_data_block).value * sector_bytes),
+      after = before;
+  scene.array().peek({}, before);
+  EXPECT_TRUE(failed_with(scene.repair({}, false), Code::denied));
+  EXPECT_THAT(scene.plan, Contains(HasSubstr("to /lost+found/")));
+  scene.array().peek({}, after);
+  EXPECT_TRUE(before == after);
+}
+
+TEST(Repair, RefusesAVolumeInUse) {
+  Scene scene;
+  scene.garble(scene.geometry().inode(scene.a.index));
+  EXPECT_TRUE(failed_with(scene.repair(), Code::busy));
+  EXPECT_TRUE(scene.has_all_data(1, "/b.raw"));
+}
+
+TEST(Repair, KeepsHostsOutUntilItHasFinished) {
+  Scene scene;
+  scene.unmount_all();
+  scene.edit<Superblock>(superblock_address, [](Superblock& block) { block.under_repair = true; });
+  const Status mounted = scene.mount(0);
+  ASSERT_FALSE(mounted);
+  EXPECT_THAT(mounted.error().message, HasSubstr("--repair"));
+}
+
+// A paused host looks dead, and wakes after the repair.
+bool paused_host_keeps_its_key() {
+  Scene scene;
+  must(scene.unmount(1));
+  const Sector slot = scene.geometry().slot(scene.volume(0).incarnation().slot);
+  const Key key{scene.peek<SlotRecord>(slot).key};
+  scene.life(0).runtime().pause();
+  scene.garble(scene.geometry().inode(scene.a.index));
+  must(scene.repair());
+  const auto keys = must(scene.run(scene.observer().registered_keys()));
+  scene.crash(0);
+  return std::ranges::count(keys, key) > 0;
+}
+
+TEST(Repair, FencesAHostThatOnlySeemsDead) {
+  EXPECT_FALSE(paused_host_keeps_its_key());
+#ifdef ATSFS_TEST_HOOKS
+  remove_guard("repair_fences_hosts");
+  EXPECT_TRUE(paused_host_keeps_its_key());
+  remove_guard("");
+#endif
+}
+
+}  // namespace
+}  // namespace atsfs::check
