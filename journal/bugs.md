@@ -2,3 +2,5 @@
 
 | What went wrong | Found by | Fix |
 |---|---|---|
+| A LUN reset that took longer than a heartbeat never ended: its own notice made the path log in again, which lost the reply, so it was sent again | simulation, scenario for trap 6 | The notice is put off until the reset has returned |
+| close() did not publish what a handle had written before it lowered its access, if another handle kept the lease (P10) | seeded simulation | close() always publishes |

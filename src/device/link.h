@@ -31,6 +31,10 @@ struct Link {
   // Preemptions of its key by this host that may explain the key's absence.
   uint32_t preemptions_in_doubt = 0;
 
+  // Resets of ours that it is carrying, and whether it has passed over a notice for their sake.
+  uint32_t resets = 0;
+  bool notice_deferred = false;
+
   // For spreading load and noticing stalls.
   uint32_t outstanding = 0;
   std::map<uint64_t, uint32_t> outstanding_by_tick;

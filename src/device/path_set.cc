@@ -124,7 +124,10 @@ Task<Reply> PathSet::execute(Link& link, const Command& command) {
   }
   link.answered_at_tick = tick_;
   link.silent_ticks = 0;
-  if (scsi::remedy_for(reply) == scsi::Remedy::reconnect) {
+  if (link.resets > 0 && scsi::is_reset_notice(reply)) {
+    // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
+    link.notice_deferred = true;
+  } else if (scsi::remedy_for(reply) == scsi::Remedy::reconnect) {
     // A reset or a preemption may have ended other commands in silence. A login ends the doubt.
     reached("path_met_notice");
     drop(link, session, scsi::to_status(reply, "use it").error().message);
@@ -179,8 +182,12 @@ Task<Status> PathSet::reset() {
   for (;;) {
     CO_ASSIGN(Link * link, co_await wait_for_usable_link());
     Session session = link->session;
+    ++link->resets;
     Reply reply = co_await link->path->reset_unit();
     CO_TRY(check_not_ended());
+    if (--link->resets == 0 && std::exchange(link->notice_deferred, false)) {
+      drop(*link, session, "this host has reset the LUN");
+    }
     if (reply.outcome != Outcome::lost) co_return scsi::to_status(reply, "reset the LUN");
     drop(*link, session, "the connection was lost");
   }

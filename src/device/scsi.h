@@ -78,6 +78,7 @@ enum class Remedy {
 Remedy remedy_for(const Reply& reply);
 
 bool is_unit_attention(const Reply& reply);
+bool is_reset_notice(const Reply& reply);
 bool is_power_on_notice(const Reply& reply);
 bool is_miscompare(const Reply& reply);
 bool is_rejected(const Reply& reply);  // ILLEGAL REQUEST

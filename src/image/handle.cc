@@ -124,11 +124,10 @@ Task<Status> Handle::publish() { return image_->publish(); }
 
 Task<Status> Handle::close() {
   if (!user_) co_return ok();
-  const bool has_changed = user_->has_changed;
   image_->remove_user(*std::exchange(user_, nullptr));
   CO_TRY(co_await image_->settle());
-  if (has_changed) CO_TRY(co_await image_->publish());
-  co_return ok();
+  // Another handle may keep the lease, and this one may have written before it lowered its access.
+  co_return co_await image_->publish();
 }
 
 }  // namespace atsfs

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "volume/attach.h"
+
 namespace atsfs::sim {
 namespace {
 
@@ -129,7 +131,7 @@ std::vector<Found> CalmPhase::verify_files() {
 void CalmPhase::fill() {
   referee_.note_scarcity();
   Client client(referee_, survivor());
-  Result<SharedFile> created = cluster_.run(client.create_unnamed());
+  Result<SharedFile> created = cluster_.run(client.create(in_root("filler")));
   if (failed_with(created, Code::no_space)) return;  // the file table is full
   if (!created) report_broken("progress", created.error().message);
   CheckedFile& file = **created;
@@ -149,6 +151,7 @@ void CalmPhase::fill() {
     must(cluster_, file.zero(0, block_bytes, ZeroMode::punch, true), "P7");
   }
   must(cluster_, file.close(), "P7");
+  must(cluster_, client.unlink(in_root("filler")), "P7");
 }
 
 void CalmPhase::remove(const std::vector<Found>& files) {
@@ -191,12 +194,13 @@ void CalmPhase::unmount_all() {
 
 check::Report require_consistent(SimulatedCluster& cluster) {
   Device& device = cluster.open_device("check");
-  must(cluster, device.register_key(make_key(KeyKind::observer, cluster.world().random())));
+  must(cluster,
+       register_if_reserved(device, make_key(KeyKind::observer, cluster.world().random())));
   check::Report report = must(cluster, check::check_volume(cluster.world(), device), "P2");
   std::string findings;
   for (const check::Finding& finding : report.findings) findings += finding.message + "; ";
   require(report.is_consistent() && report.blocks.leaked == 0, "P2", "check says: {}", findings);
-  must(cluster, device.unregister_key());
+  if (!cluster.options().format.timed_fencing) must(cluster, device.unregister_key());
   cluster.close_device(device);
   return report;
 }

@@ -50,6 +50,7 @@ void Faults::hinder(Life& life, san::Fault fault) {
         format_duration(fault.duration.value()), fault.scope.portal.value_or(0));
   bool drops = fault.count || fault.effect == san::Effect::cut_off;
   referee_.note_impaired(life, *fault.duration + fault.delay + (drops ? reconnection : 0s));
+  if (fault.delay > 0s) aborts_end_ = std::max(aborts_end_, life.fate.impaired_until);
   fault.scope.host = life.machine().name;
   cluster_.array().inject(std::move(fault));
 }
@@ -89,6 +90,7 @@ void Faults::power_cut(san::PowerCut cut) {
   bool garbage = std::exchange(cut.garbage, false) && cluster_.options().array.volatile_cache &&
                  cut.loss == san::PowerCut::Loss::random;
   referee_.note_all_stalled(cut.outage + reconnection);
+  outage_ends_ = cluster_.world().elapsed() + cut.outage;
   cluster_.power_cut(cut);
   if (garbage && !unflushed_metadata_.empty()) {
     Sector sector = unflushed_metadata_[cluster_.world().random() % unflushed_metadata_.size()];
@@ -118,6 +120,8 @@ void Faults::heal() {
   for (TimerId timer : std::exchange(timers_, {})) cluster_.world().cancel(timer);
   cluster_.array().clear_faults();
   for (size_t host = 0; host < cluster_.hosts(); ++host) cluster_.machine(host).runtime.resume();
+  Duration left = std::max(outage_ends_, aborts_end_) - cluster_.world().elapsed();
+  cluster_.run_for(std::max(left, Duration(0)));
 }
 
 san::SectorRange Faults::metadata_area() const {

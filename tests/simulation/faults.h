@@ -26,7 +26,8 @@ class Faults {
   void set_clock_rate(Life& life, double rate);
   void jump_clock(Life& life, Duration forward, Duration wall_shift);
 
-  void heal();  // ends every fault
+  // Ends every fault, and waits out those that cannot be cut short.
+  void heal();
   // Runs `action` after `delay`, unless heal() comes first.
   void later(Duration delay, std::function<void()> action);
 
@@ -38,6 +39,7 @@ class Faults {
   Referee& referee_;
   SimulatedCluster& cluster_;
   std::vector<TimerId> timers_;
+  Duration outage_ends_{}, aborts_end_{};
   std::vector<Sector> unflushed_metadata_;
 };
 

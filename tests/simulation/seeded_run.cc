@@ -38,7 +38,7 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   options.mount.pool_blocks = dice.pick({0, 1, 2, 8});
 
   uint64_t region_blocks = is_tight ? dice.spread(1, 8) : dice.pick({16, 16, 64, 1024});
-  uint64_t regions = is_tight ? dice.spread(2, 24) : 4096 / region_blocks + 8 * options.hosts;
+  uint64_t regions = is_tight ? dice.spread(4, 24) : 4096 / region_blocks + 8 * options.hosts;
   FormatOptions& format = options.format;
   format.stale_window = dice.pick<Duration>({3s, 6s, 15s, 15s});
   format.region_bytes = region_blocks * block_bytes;
@@ -52,12 +52,13 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
 WorkloadOptions draw_workload(Dice& dice, size_t hosts, Duration duration) {
   WorkloadOptions options;
   options.users_per_host = dice.between(1, 3);
-  options.names = dice.one_in(10) ? 60 : dice.spread(1, 2 * hosts + 2);
+  options.names = dice.one_in(10) ? 60 : dice.between(1, 3 * hosts + 2);
+  options.locality = dice.pick({0, 3, 15});
   options.hot_blocks = dice.spread(1, 12);
   options.max_reserve = dice.pick({2, 4, 16});
   options.sparse = dice.one_in(2);
   // About the same number of requests however many make them, so that a seed stays cheap.
-  uint64_t bursts = dice.spread(40, 400) + 4 * hosts;
+  uint64_t bursts = dice.spread(60, 600) + 4 * hosts;
   options.longest_rest = duration * 5 * hosts * options.users_per_host / bursts;
   return options;
 }

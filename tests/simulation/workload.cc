@@ -85,7 +85,8 @@ Task<> Workload::make_request(Desk& desk) {
   } else {
     std::shared_ptr<OpenFile> file = dice_.pick_from(desk.files);
     Status status = co_await (this->*kind.on_file)(desk, *file);
-    if (failed_with(status, Code::stale) || failed_with(status, Code::superseded)) {
+    if (failed_with(status, Code::stale) || failed_with(status, Code::superseded) ||
+        (failed_with(status, Code::busy) && dice_.one_in(2))) {
       std::erase(desk.files, file);
     }
     co_await put_away(std::move(file));

@@ -11,6 +11,7 @@ namespace atsfs::sim {
 struct WorkloadOptions {
   size_t users_per_host = 2;
   size_t names = 6;
+  uint64_t locality = 0;       // requests for a name of the host's own, to one for any name
   size_t hot_blocks = 8;       // most I/O goes to so many blocks at the start of a file
   uint64_t max_reserve = 4;    // blocks
   bool sparse = false;         // also far into a file, where its map has leaves

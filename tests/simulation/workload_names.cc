@@ -29,6 +29,10 @@ Place Workload::some_directory_place() {
 
 Task<Status> Workload::open(Desk& desk) {
   Place place = some_place();
+  if (!dice_.one_in(options_.locality + 1)) {
+    uint64_t own = desk.client.life().machine().mount.machine_id * 2 + dice_.below(2);
+    place = in_root(fmt::format("f{}", own % options_.names));
+  }
   Result<SharedFile> file = fail(Code::not_found, "not looked for");
   if (!dice_.one_in(4)) file = co_await desk.client.open(place);
   if (failed_with(file, Code::not_found)) file = co_await desk.client.create(place);

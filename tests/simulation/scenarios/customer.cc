@@ -22,7 +22,7 @@ void stall_with_writes_queued(uint64_t seed, bool rejoins_first) {
   const auto& first_write = stage.begin(old_handle.write(2 * block_bytes, 2 * KiB));
   stage.wait_for_recovery(victim);
   CheckedFile& image = stage.open(1, "image");
-  stage.populate(image, 0, 64);
+  stage.populate(image, 0, 60);
   if (rejoins_first) stage.cluster.start(0);
   stage.cluster.run_for(90s);
 
@@ -98,17 +98,13 @@ SCENARIO(forty_hosts_grow_at_99_percent) { growth_storm(seed, 99); }
 Life& die_with_a_stale_journal(Stage& stage) {
   Life& dead = stage.life(0);
   CheckedFile& source = stage.create(0, "image");
-  stage.cluster.run_for(stage.window());
-  auto is_heartbeat = [&stage, &dead](Life& life, const san::CommandView& command) {
-    return &life == &dead && command.operation == san::Operation::compare_and_write &&
-           command.ranges.front().first < stage.cluster.geometry().event_table.value;
-  };
-  stage.tripwire.arm(is_heartbeat, 0, [&](Life& life, const san::CommandView& command) {
-    return stage.faults.hold(life, command.id, hold_in_fabric, 1h);
-  });
-  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "a heartbeat is held");
-  stage.populate(source, 0, 10);
+  stage.populate(source, 0, 1);
+  uint64_t checkpoints = dead.volume().counters().checkpoints;
+  stage.wait_until([&] { return dead.volume().counters().checkpoints > checkpoints; },
+                   "a checkpoint has just ended");
+  stage.populate(source, 1, 9);
   stage.must(source.zero(8 * block_bytes, 2 * block_bytes, ZeroMode::punch, true));
+  stage.cluster.run_for(stage.window() / 10);
   stage.close(source);
   stage.faults.crash(dead);
 

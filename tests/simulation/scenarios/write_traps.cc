@@ -1,0 +1,140 @@
+// Traps in the write path and the journal. The numbers are those of docs/testing.md.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+using enum san::PowerCut::Loss;
+
+// Begins a first write, and keeps its journal record from the array.
+void hold_a_record(Stage& stage, CheckedFile& image, uint64_t offset) {
+  const Geometry& geometry = stage.cluster.geometry();
+  auto is_journal_write = [&](Life&, const san::CommandView& command) {
+    return command.operation == san::Operation::write &&
+           command.ranges.front().first >= geometry.journal_area.value &&
+           command.ranges.front().first < geometry.region_table.value;
+  };
+  stage.tripwire.arm(is_journal_write, 0, [&](Life& life, const san::CommandView& command) {
+    return stage.faults.hold(life, command.id, hold_in_fabric, 1h);
+  });
+  stage.begin(image.write(offset, KiB));
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the record is held");
+}
+
+void die(Stage& stage, size_t host) {
+  stage.cluster.run_for(10ms);
+  stage.faults.crash(stage.life(host));
+  stage.wait_for_recovery(stage.life(host));
+}
+
+// Trap 7: the sync comes after the cache was lost, on another handle.
+SCENARIO(no_sync_vouches_for_a_lost_cache) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  CheckedFile& second_handle = stage.open(0, "image");
+  stage.populate(image, 0, 1);
+  stage.must(image.write(0, KiB));
+  stage.must(image.write(block_bytes, KiB));
+  stage.faults.power_cut({everything});
+  stage.must(image.read(0, KiB));
+  stage.must(second_handle.sync());
+  stage.faults.power_cut({everything});
+  die(stage, 0);
+  stage.finish();
+}
+
+// Trap 8.
+SCENARIO(a_failed_sync_stays_failed) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.must(image.write(0, KiB));
+  stage.faults.fail_commands({medium_error, {"h0", {}, {san::Operation::flush}}});
+  require(!stage.cluster.run(image.sync()), "P1", "a sync succeeded with no flush");
+  stage.faults.heal();
+  std::ignore = stage.cluster.run(image.sync());
+  stage.finish();
+}
+
+// Trap 9: a record is missing, and those behind it have landed.
+SCENARIO(a_gap_in_the_journal_hides_nothing_acknowledged) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  hold_a_record(stage, image, 300 * block_bytes);
+  for (uint64_t block : {301, 1}) {
+    stage.cluster.run_for(1ms);
+    stage.begin(image.write(block * block_bytes, KiB));
+  }
+  stage.begin(image.sync());
+  die(stage, 0);
+  stage.finish();
+}
+
+// Trap 9: the slot's next life writes less than the last, and dies too.
+SCENARIO(an_old_journal_is_not_the_next_lifes) {
+  Stage stage(small_cluster(seed, 2));
+  for (uint64_t blocks : {6, 1, 0}) {
+    if (blocks > 0) stage.populate(stage.create(0, fmt::format("image{}", blocks)), 0, blocks);
+    die(stage, 0);
+    stage.mount(0);
+  }
+  stage.finish();
+}
+
+// Trap 10.
+SCENARIO(a_second_write_waits_for_the_mapping) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.must(image.truncate(8 * block_bytes));
+  stage.populate(image, 0, 1);
+  hold_a_record(stage, image, block_bytes);
+  stage.cluster.run_for(1ms);
+  stage.begin(image.write(block_bytes + KiB, KiB));
+  die(stage, 0);
+  stage.finish();
+}
+
+// Trap 11.
+SCENARIO(writes_within_one_sector_keep_each_other) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  for (uint64_t offset = 0; offset < KiB; offset += 50) stage.begin(image.write(offset, 50));
+  stage.finish();
+}
+
+// Trap 14: the calm phase fills the volume again, and reads what each block held.
+SCENARIO(freed_blocks_read_as_zeros_on_any_array) {
+  for (bool unmap_zeroes : {false, true}) {
+    ClusterOptions options = small_cluster(seed, 2);
+    options.array.unmap_zeroes = unmap_zeroes;
+    options.array.strict_unmap = true;
+    Stage stage(options);
+    CheckedFile& image = stage.create(0, "image");
+    stage.populate(image, 0, 40);
+    stage.must(image.zero(sector_bytes, 64 * KiB, ZeroMode::punch, true));
+    stage.must(image.truncate(block_bytes));
+    stage.finish();
+  }
+}
+
+// Trap 14: the array itself is full for a while, and the guest tries again afterwards.
+SCENARIO(a_full_thin_array_costs_only_time) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  Sector data = first_sector(stage.cluster.geometry().first_data_block);
+  stage.faults.fail_commands({no_space, {.sectors = {{data.value, UINT64_MAX / 2}}}});
+  Status refused = stage.cluster.run(image.write(block_bytes, KiB));
+  require(failed_with(refused, Code::no_space), "P7", "a full array did not give ENOSPC");
+  stage.cluster.run_for(2 * stage.window());
+  stage.faults.heal();
+  stage.populate(image, 1, 2);
+  stage.finish();
+}
+
+}  // namespace
+}  // namespace atsfs::sim
