@@ -71,6 +71,7 @@ class Churn {
  public:
   explicit Churn(Scene& scene) : scene_(scene), tasks_(scene.world()) {
     for (size_t host = 0; host < scene.hosts(); ++host) tasks_.spawn(work(host));
+    tasks_.spawn(rename_to_and_fro());
   }
   ~Churn() {
     stopping_ = true;
@@ -92,6 +93,14 @@ class Churn {
       }
       CO_TRY(co_await file.handle->close());
       CO_TRY(co_await volume.rename(scene_.many, draft, scene_.dir, name, RenameMode::replace));
+    }
+    co_return ok();
+  }
+
+  Task<Status> rename_to_and_fro() {
+    std::string from = "f0", to = "f0.moved";
+    for (; !stopping_; std::swap(from, to)) {
+      CO_TRY(co_await scene_.volume(0).rename(scene_.many, from, scene_.many, to, RenameMode::replace));
     }
     co_return ok();
   }
