@@ -64,8 +64,8 @@ def storm_99(contest):
 
 def growth(contest):
     """First writes a second from 1 to 48 hosts, each keeping four in flight."""
-    sizes, seconds, limit = contest.scaled(((1, 4, 16, 48), 1, 32_000), ((1, 2), 0.3, 1000))
-    fresh_blocks = contest.options.rounds * sum(limit // size for size in sizes)
+    sizes, seconds, limit = contest.scaled(((1, 4, 16, 48), 1, 3000), ((1, 2), 0.3, 500))
+    fresh_blocks = contest.options.rounds * len(sizes) * limit
     with contest.subjects(
         ("direct", "thick", *OURS),
         hosts=max(sizes),
@@ -76,7 +76,7 @@ def growth(contest):
         for subject in contest.turns(subjects):
             rates = {}
             for size in sizes:
-                streams = {"grow": growing(depth=4, limit=limit // size)}
+                streams = {"grow": growing(depth=4, limit=limit)}
                 measured = contest.measure(subject, dict.fromkeys(range(size), streams), seconds)
                 rates[f"rate_{size}"] = measured.traffic["grow"].rate()
             contest.record(subject, **rates)
