@@ -336,7 +336,28 @@ Task<Status> Directories::check_open_for_names(FileId directory) {
   CO_TRY(records);
   if (records->inode.kind != FileKind::directory)
     co_return fail(Code::not_directory, "not a directory");
-  co_return ok();
+  if (directory == root_directory || !guard("create_resolves_its_directory")) co_return ok();
+  co_return co_await check_not_replaced(directory, records->inode);
+}
+
+// A host that died in a rename over `directory` has left it linked, and outranked.
+Task<Status> Directories::check_not_replaced(FileId directory, InodeRecord inode) {
+  for (int attempt = 0; attempt < max_attempts; ++attempt) {
+    auto named = co_await index_.resolve(index_.name_of(inode.parent, inode.name));
+    if (!failed_with(named, Code::stale)) CO_TRY(named);
+    if (named && *named && (*named)->id == directory) co_return ok();
+    // It has lost that name. Only a rename, which rewrites the inode, can have given it another.
+    auto now = co_await read_file(session_, directory);
+    if (!failed_with(now, Code::stale)) CO_TRY(now);
+    if (!now || !now->is_linked()) co_return fail(no_such_name());
+    if (std::tie(now->inode.parent, now->inode.name, now->inode.changed) ==
+        std::tie(inode.parent, inode.name, inode.changed)) {
+      reached("create_in_replaced_directory");
+      co_return fail(no_such_name());
+    }
+    inode = now->inode;
+  }
+  co_return fail(keeps_changing());
 }
 
 Task<Status> Directories::check_not_inside(FileId directory, FileId ancestor) {

@@ -52,6 +52,7 @@ class Directories {
   Task<Result<std::unique_ptr<Handle>>> hold_for_removal(const Named& named, FileKind kind);
   Task<Status> check_empty(FileId directory);
   Task<Status> check_open_for_names(FileId directory);
+  Task<Status> check_not_replaced(FileId directory, InodeRecord inode);
   Task<Status> check_not_inside(FileId directory, FileId ancestor);
   Task<Status> list_entry(FileId directory, NameEntry entry, std::vector<DirectoryEntry>& into);
   Task<> note_change(FileId directory);

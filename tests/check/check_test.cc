@@ -100,7 +100,8 @@ class Churn {
   Task<Status> rename_to_and_fro() {
     std::string from = "f0", to = "f0.moved";
     for (; !stopping_; std::swap(from, to)) {
-      CO_TRY(co_await scene_.volume(0).rename(scene_.many, from, scene_.many, to, RenameMode::replace));
+      CO_TRY(co_await scene_.volume(0).rename(scene_.many, from, scene_.many, to,
+                                              RenameMode::replace));
     }
     co_return ok();
   }
@@ -123,7 +124,7 @@ Report check_slowly(Scene& scene, Duration longest_pause) {
     const san::FaultId stall = scene.array().inject({.scope = {.host = "observer"}});
     scene.run_for(Duration(scene.world().random() % longest_pause.count()));
     scene.array().clear(stall);
-    scene.run_for(1ms);
+    scene.run_for(Duration(scene.world().random() % Duration(1ms).count()));
   }
   return *report;
 }

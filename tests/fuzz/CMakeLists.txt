@@ -1,0 +1,1 @@
+atsfs_library(atsfs_fuzzing LINK atsfs_repair atsfs_volume)

@@ -1,0 +1,113 @@
+#include "layout/bucket.h"
+#include "layout/file.h"
+#include "layout/journal.h"
+#include "layout/region.h"
+#include "layout/slot.h"
+#include "layout/superblock.h"
+#include "tests/fuzz/sample_volume.h"
+
+namespace atsfs::fuzz {
+namespace {
+
+constexpr int max_depth = 2;
+// Every wait in the filesystem is bounded, and far shorter than this.
+constexpr Duration hang = 2h;
+
+Magic magic_of_table(const Geometry& geometry, Sector sector) {
+  if (sector >= geometry.xattr_table) return XattrRecord::magic;
+  if (sector >= geometry.directory_table) return BucketRecord::magic;
+  if (sector >= geometry.root_table) return RootPage::magic;
+  if (sector >= geometry.file_table) {
+    return (sector - geometry.file_table) % 2 == 0 ? LeaseRecord::magic : InodeRecord::magic;
+  }
+  if (sector >= geometry.region_table) return RegionRecord::magic;
+  if (sector >= geometry.journal_area) return JournalSector::magic;
+  if (sector >= geometry.event_table) return EventRecord::magic;
+  ATSFS_ASSERT(sector >= geometry.slot_table);
+  return SlotRecord::magic;
+}
+
+void require_right_place(const Geometry& geometry, Extent extent, std::span<const uint8_t> bytes) {
+  ATSFS_ASSERT(extent.first + extent.sectors <= geometry.end());
+  if (extent.first >= first_sector(geometry.first_data_block)) return;
+  ATSFS_ASSERT(!bytes.empty());
+  for (Sector sector = extent.first; !bytes.empty();) {
+    const Magic magic = magic_of_table(geometry, sector);
+    const size_t size = magic == RootPage::magic ? page_bytes : sector_bytes;
+    const std::optional<Envelope> envelope = open_envelope(bytes.first(size));
+    ATSFS_ASSERT(envelope && envelope->magic == magic);
+    const uint64_t to_copy =
+        magic == RootPage::magic ? geometry.files * page_sectors : magic == JournalSector::magic;
+    ATSFS_ASSERT(sector == envelope->address || sector == envelope->address + to_copy);
+    sector = sector + size / sector_bytes;
+    bytes = bytes.subspan(size);
+  }
+}
+
+Task<> use_handle(Handle& handle) {
+  Bytes data(sector_bytes + 1, 0xF0);
+  const iovec buffer = as_iovec(data);
+  for (uint64_t at : {0, 1, 2, 3, 300, 301, 200'000}) {
+    (void)co_await handle.read(at * MiB, {&buffer, 1});
+  }
+  (void)co_await handle.seek_hole(0);
+  (void)co_await handle.seek_data(4 * MiB);
+  for (uint64_t at : {0, 1, 3, 300, 302}) {
+    if (!co_await handle.write(at * MiB, {&buffer, 1})) break;
+  }
+  (void)co_await handle.truncate(MiB + 1);
+  (void)co_await handle.sync();
+  (void)co_await handle.close();
+}
+
+Task<> use_directory(Volume& volume, FileId directory, int depth) {
+  if (auto fresh = co_await volume.create(directory, "fresh", {0644})) {
+    co_await use_handle(*fresh->handle);
+  }
+  auto entries = co_await volume.list(directory);
+  for (const DirectoryEntry& entry : entries.value_or(std::vector<DirectoryEntry>())) {
+    (void)co_await volume.lookup(directory, entry.name);
+    (void)co_await volume.list_xattrs(entry.id);
+    (void)co_await volume.set_xattr(entry.id, "user.guest", "other", XattrMode::any);
+    if (entry.kind == FileKind::directory) {
+      if (depth < max_depth) co_await use_directory(volume, entry.id, depth + 1);
+      (void)co_await volume.remove_directory(directory, entry.name);
+    } else if (entry.name != "fresh") {
+      if (auto handle = co_await volume.open(entry.id)) co_await use_handle(**handle);
+      (void)co_await volume.rename(directory, entry.name, directory, "fresh", RenameMode::replace);
+    }
+  }
+  (void)co_await volume.unlink(directory, "fresh");
+}
+
+Task<> live(Runtime& runtime, Device& device) {
+  auto volume = co_await Volume::mount(runtime, device, SampleVolume::get().mount_options);
+  if (!volume) co_return;
+  co_await use_directory(**volume, root_directory, 0);
+  co_await runtime.sleep(2s);
+  (void)co_await (*volume)->unmount();
+}
+
+}  // namespace
+
+void mount_and_use(Lun& lun) {
+  VirtualTime world;
+  MemoryDevice device(world, lun);
+  SectorBytes bytes;
+  lun.read(superblock_address, bytes);
+  auto volume = decode_superblock(bytes, superblock_address);
+  lun.read(superblock_copy_address, bytes);
+  if (!volume) volume = decode_superblock(bytes, superblock_copy_address);
+  // These settings make waits long, rightly, and a fuzzer would only watch the heartbeats.
+  if (volume &&
+      (volume->superblock.stale_window > 1min || volume->superblock.max_io_delay > 1min)) {
+    return;
+  }
+  device.on_change = [&](Extent extent, std::span<const uint8_t> data) {
+    ATSFS_ASSERT(volume);
+    require_right_place(volume->geometry, extent, data);
+  };
+  world.run(live(world, device), hang);
+}
+
+}  // namespace atsfs::fuzz

@@ -1,0 +1,69 @@
+// Replay of a journal that says anything, under the tenures that make it apply.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "layout/file.h"
+#include "layout/journal.h"
+#include "layout/region.h"
+#include "layout/slot.h"
+#include "tests/fuzz/sample_volume.h"
+
+namespace atsfs::fuzz {
+namespace {
+
+template <typename R>
+R record_at(Sector address) {
+  const SampleVolume& sample = SampleVolume::get();
+  SectorBytes bytes;
+  sample.lun.read(address, bytes);
+  auto found = decode<R>(bytes, sample.geometry, address);
+  return found ? found->record : R{};
+}
+
+JournalRecord any_record(FuzzedDataProvider& input, const Geometry& geometry) {
+  // Small numbers meet what the volume holds, and large ones its limits.
+  auto number = [&](uint64_t small, uint64_t large) {
+    return input.ConsumeIntegralInRange<uint64_t>(0, input.ConsumeBool() ? large : small);
+  };
+  JournalRecord record;
+  record.change = Change(input.ConsumeIntegralInRange<uint8_t>(0, uint8_t(Change::touch)));
+  record.file = {input.ConsumeIntegralInRange<uint32_t>(0, geometry.files - 1)};
+  record.file_tenure = record_at<LeaseRecord>(geometry.lease(record.file)).tenure;
+  record.logical = {uint32_t(number(303, logical_end.value))};
+  record.count = number(3, leaf_entries);
+  record.block = geometry.first_data_block + number(geometry.data_blocks() - 1, 255);
+  record.region_tenure =
+      record_at<RegionRecord>(geometry.region(geometry.region_of(record.block))).tenure;
+  record.value = number(3, UINT64_MAX);
+  return record;
+}
+
+Lun with_journal(FuzzedDataProvider& input) {
+  const SampleVolume& sample = SampleVolume::get();
+  const Geometry& geometry = sample.geometry;
+  const SlotIndex slot = sample.dead_host.slot;
+  Lun lun = sample.lun;
+  Sequence sequence = record_at<SlotRecord>(geometry.slot(slot)).bulletin.journal_tail +
+                      input.ConsumeIntegralInRange(0, 15);
+  for (; input.remaining_bytes() > 0; ++sequence) {
+    JournalSector sector{.durable_end = sequence};
+    while (input.remaining_bytes() > 0 && sector.records.size() < records_per_sector) {
+      const JournalRecord record = any_record(input, geometry);
+      if (record.is_valid(geometry)) sector.records.push_back(record);
+    }
+    SectorBytes bytes;
+    const Sector address = geometry.journal(slot, sequence);
+    encode(sector, geometry, address, {sequence.value, sample.dead_host}, bytes);
+    lun.write(address, bytes);
+  }
+  return lun;
+}
+
+}  // namespace
+}  // namespace atsfs::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  atsfs::fuzz::Lun lun = atsfs::fuzz::with_journal(input);
+  atsfs::fuzz::mount_and_use(lun);
+  return 0;
+}
