@@ -5,3 +5,6 @@
 | A LUN reset that took longer than a heartbeat never ended: its own notice made the path log in again, which lost the reply, so it was sent again | simulation, scenario for trap 6 | The notice is put off until the reset has returned |
 | close() did not publish what a handle had written before it lowered its access, if another handle kept the lease (P10) | seeded simulation | close() always publishes |
 | A host that died in a rename over an empty directory left it linked but outranked. Until the sweep, a peer could create in it, and the new file ended up in a deleted directory | review while writing the Spin model of names, which then showed it | a create resolves its directory's own name (`create_resolves_its_directory`) |
+| A write queued behind a truncate on a fenced host failed with a plain I/O error, not as fenced | seeded simulation | Fencing is reported first |
+| An unmount waited out the whole of a write's patience for space, since the frees that the write waited for had been stopped | seeded simulation | The pool fails its waiters first |
+| An unmount or a handoff could release a file's lease in the middle of its unlink, which then committed with no lease and left an orphan that nobody freed | seeded simulation | An unmount waits for changes to names; a removal holds the lease as a lock does |

@@ -269,6 +269,7 @@ Task<Status> Content::revive(LogicalBlock logical, Block block) {
 
 Status Content::check_extension(uint64_t end) const {
   if (end <= root().size || !scrub_due_) return ok();
+  TRY(session_.alive());
   return fail(Code::io, "an earlier truncate of this file failed halfway; try again");
 }
 

@@ -254,7 +254,7 @@ Task<Status> Image::hold_for_removal(User& user) {
   const Duration deadline = context_.deadline(lease_wait);
   auto permit = co_await transition_.acquire();
   CO_TRY(co_await hold(user, Purpose::remove, deadline));
-  user.has_changed = true;
+  user.access = Access::exclusive;  // which a handoff cannot take away
   co_return ok();
 }
 

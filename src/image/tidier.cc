@@ -77,6 +77,7 @@ Task<> Tidier::work(FileId file, Job& job) {
   Result<Outcome> outcome = co_await take_turn(file, job);
   job.running = false;
   --running_;
+  if (!outcome) spdlog::debug("cannot tidy file {} now: {}", file.index, outcome.error().message);
 
   if (failed_with(outcome, Code::busy) && !std::exchange(job.seen_elsewhere, true)) {
     // The holder will do it. Our flag stays up until it has had time to raise its own.

@@ -42,6 +42,23 @@ Directories::Directories(ImageContext& context, Images& images, FileAttributes& 
       attributes_(attributes),
       index_(context) {}
 
+Result<Directories::RunningChange> Directories::begin_change() {
+  if (closed_) return fail(Code::fenced, "the volume is being unmounted");
+  ++running_changes_;
+  return RunningChange(this);
+}
+
+void Directories::EndChange::operator()(Directories* directories) const {
+  --directories->running_changes_;
+  directories->change_ended_.notify_all();
+}
+
+Task<Status> Directories::close() {
+  closed_ = true;
+  while (running_changes_ > 0) CO_TRY(co_await session_.wait(change_ended_));
+  co_return ok();
+}
+
 Task<Result<Named>> Directories::lookup(FileId directory, std::string name) {
   CO_TRY(check_name(name));
   CO_ASSIGN(auto named, co_await index_.resolve(index_.name_of(directory, name)));
@@ -80,6 +97,7 @@ Task<Status> Directories::list_entry(FileId directory, NameEntry entry,
 
 Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name, FileKind kind,
                                              Ownership ownership) {
+  CO_ASSIGN(RunningChange running, begin_change());
   Result<Named> existing = co_await lookup(directory, name);
   if (existing) co_return fail(name_is_taken());
   if (existing.error().code != Code::not_found) co_return fail(existing.error());
@@ -101,6 +119,7 @@ Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name,
 }
 
 Task<Result<OpenedFile>> Directories::create_unnamed(Ownership ownership) {
+  CO_ASSIGN(RunningChange running, begin_change());
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await images_.create());
   const FileId file = handle->id();
   Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index));
@@ -117,6 +136,7 @@ Task<Result<OpenedFile>> Directories::create_unnamed(Ownership ownership) {
 
 Task<Status> Directories::link(Handle& unnamed, FileId directory, std::string name,
                                RenameMode mode) {
+  CO_ASSIGN(RunningChange running, begin_change());
   CO_TRY(check_name(name));
   CO_ASSIGN(FileRecords records, co_await read_file(session_, unnamed.id()));
   if (!records.inode.name.empty() || !unnamed.image().is_writer()) {
@@ -133,6 +153,7 @@ Task<Status> Directories::link(Handle& unnamed, FileId directory, std::string na
 
 Task<Status> Directories::rename(FileId from_directory, std::string from_name, FileId to_directory,
                                  std::string to_name, RenameMode mode) {
+  CO_ASSIGN(RunningChange running, begin_change());
   CO_TRY(check_name(to_name));
   const Name from = index_.name_of(from_directory, from_name);
   const Name moving_directories = index_.name_of(root_directory, "");
@@ -236,6 +257,7 @@ Task<Status> Directories::commit(const Move& move) {
 }
 
 Task<Status> Directories::remove(FileId directory, std::string name, FileKind kind) {
+  CO_ASSIGN(RunningChange running, begin_change());
   for (int attempt = 0; attempt < max_attempts; ++attempt) {
     CO_ASSIGN(bool done, co_await try_remove(directory, name, kind));
     if (!done) continue;

@@ -28,6 +28,9 @@ class Directories {
   // Finishes what a dead host left half done to this name.
   Task<Status> settle(FileId directory, std::string name);
 
+  // Refuses further changes, and waits for those that are running: they rely on their leases.
+  Task<Status> close();
+
  private:
   // `file` takes the name `name` in `directory`.
   struct Move {
@@ -41,6 +44,13 @@ class Directories {
   };
   // Whether it was done, or must be tried again because a name changed before it was locked.
   using Attempt = Task<Result<bool>>;
+
+  // Counts one change as running, for as long as it lives.
+  struct EndChange {
+    void operator()(Directories* directories) const;
+  };
+  using RunningChange = std::unique_ptr<Directories, EndChange>;
+  Result<RunningChange> begin_change();
 
   Task<Status> move(Move move);
   Attempt try_move(const Move& move);
@@ -62,6 +72,9 @@ class Directories {
   Images& images_;
   FileAttributes& attributes_;
   NameIndex index_;
+  bool closed_ = false;
+  uint32_t running_changes_ = 0;
+  Signal change_ended_{session_.runtime()};
 };
 
 }  // namespace atsfs

@@ -35,8 +35,13 @@ Pool::Pool(Session& session, Registry& registry, Heartbeat& heartbeat, Regions& 
 
 void Pool::start() { session_.background().spawn(run()); }
 
-Task<Status> Pool::close() {
+void Pool::stop() {
   closed_ = true;
+  outcome_.notify_all();
+}
+
+Task<Status> Pool::close() {
+  stop();
   while (claims_ + zeroings_ > 0) CO_TRY(co_await session_.wait(regions_.changed()));
   for (const auto& [index, region] : regions_.all()) region->pooled = false;
   co_return co_await regions_.checkpoint();

@@ -19,7 +19,9 @@ class Pool {
   Pool(Session& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
        uint32_t resting_blocks);
   void start();
-  // Stops claiming, and gives back every region.
+  // Stops claiming, and fails every write that would have to wait for a block.
+  void stop();
+  // Also gives back every region.
   Task<Status> close();
 
   // A region with a ready block, or null. The block must be taken before the next wait.

@@ -85,7 +85,9 @@ Task<> Volume::Parts::watch_size() {
 }
 
 Task<Status> Volume::Parts::give_everything_back() {
+  CO_TRY(co_await directories.close());
   CO_TRY(co_await tidier.finish(tidying_before_unmount));
+  pool.stop();
   CO_TRY(co_await images.close());
   CO_TRY(co_await pool.close());
   CO_TRY(co_await checkpoint());

@@ -94,7 +94,7 @@ void CalmPhase::prove_every_host_works() {
 // No handle is open, so nothing but a handoff can keep the file from us.
 void CalmPhase::wait_out_handoff(CheckedFile& file) {
   if (cluster_.run(file.set_access(Access::exclusive))) return;
-  cluster_.run_for(1min * 3 / 2);
+  cluster_.run_for(90s);
   must(cluster_, file.set_access(Access::exclusive), "P5");
 }
 

@@ -59,6 +59,7 @@ Task<Result<SharedFile>> Client::create(Place place) {
   if (created) assignment.value = created->attributes.id.inode_number();
   bool succeeded = conclude(assignment, place, error_of(created), "create");
   if (!created) co_return fail(created.error());
+  trace("{}: that is file {}", life_.fate.name, created->attributes.id.index);
   SharedFile file = adopt(std::move(created->handle), assignment.when.began);
   if (succeeded) {
     referee_.names().check_value(place, assignment.when, absent);

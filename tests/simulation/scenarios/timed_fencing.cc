@@ -25,9 +25,11 @@ void write_late(uint64_t seed, Duration delay) {
   stage.populate(image, 0, 1);
   stage.cluster.run_for(Duration(stage.cluster.world().random() % Duration(2s).count()));
 
-  Sector data = first_sector(stage.cluster.geometry().first_data_block);
-  stage.faults.hinder(
-      victim, {san::Effect::hold_in_fabric, {.sectors = stage.faults.metadata_area()}, 10min});
+  const Geometry& geometry = stage.cluster.geometry();
+  Sector data = first_sector(geometry.first_data_block);
+  stage.faults.hinder(victim, {san::Effect::hold_in_fabric,
+                               {.sectors = {{geometry.slot_table.value, geometry.slot_count()}}},
+                               10min});
   stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
     bool is_data = &life == &victim && command.operation == san::Operation::write &&
                    command.ranges.front().first >= data.value;
