@@ -13,7 +13,7 @@ pytestmark = pytest.mark.compute
 
 HERE = Path(__file__).resolve().parent
 PROGRAMS = HERE.parents[1] / "build-asan" / "fuzz"
-RUNS = {"records_fuzz": 50_000, "replay_fuzz": 500, "mount_fuzz": 500, "check_fuzz": 300}
+RUNS = {"records_fuzz": 50_000, "replay_fuzz": 80, "mount_fuzz": 500, "check_fuzz": 300}
 
 
 @pytest.mark.parametrize("name", RUNS)

@@ -1,0 +1,166 @@
+"""status, hosts, ls, events, inspect and check, as an operator runs them on real processes."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from lab_host import program, wait_until
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
+from raw_initiator import REGISTER, Initiator  # noqa: E402
+
+MiB = 1 << 20
+LOOKING = ["status", "hosts", "ls", "events", "check"]
+
+
+def write_image(host, name, mebibytes=3):
+    """Returns the descriptor, still open, so that the host holds the image."""
+    descriptor = os.open(host.mount / name, os.O_CREAT | os.O_RDWR)
+    os.ftruncate(descriptor, 1 << 30)
+    os.pwrite(descriptor, b"x" * mebibytes * MiB, 0)
+    os.fsync(descriptor)
+    return descriptor
+
+
+def warnings_of(lab, *arguments):
+    return {warning["code"] for warning in lab.json("status", *arguments)["warnings"]}
+
+
+def destroy(lab, *what):
+    """Overwrites the record that `atsfs inspect` finds, as a stray program would."""
+    sector = lab.json("inspect", lab.url, *what)["records"][0]["sector"]
+    stranger = Initiator(lab.url, "stranger")
+    stranger.reserve_out(REGISTER, action_key=1)
+    stranger.write(sector, b"\x5a" * 512, fua=True)
+    stranger.reserve_out(REGISTER, key=1)
+    stranger.close()
+
+
+def test_a_healthy_volume(make_lab):
+    lab = make_lab(hosts=2)
+    here, there = lab.hosts
+    (here.mount / "vms").mkdir()
+    image = write_image(there, "vms/web.raw")
+
+    files = {file["path"]: file for file in lab.json("ls", here.mount)["files"]}
+    assert files["/vms"]["type"] == "directory"
+    web = files["/vms/web.raw"]
+    assert (web["size_bytes"], web["allocated_bytes"], web["holder"]) == (1 << 30, 3 * MiB, "h1")
+    assert lab.json("ls", lab.url, "--holder", "h0")["files"] == []
+    assert lab.atsfs("ls", here.mount).stdout.split()[-6:] == "1 GiB 3 MiB h1 /vms/web.raw".split()
+
+    wait_until(lambda: lab.json("status")["space"]["used_bytes"] == 3 * MiB, "the next heartbeat")
+    status = json.loads(lab.atsfs("status", here.mount, "--json").stdout)
+    assert (status["health"], status["space"]["provisioned_bytes"]) == ("ok", 1 << 30)
+    assert status["daemon"]["host"] == "h0"
+    assert [(host["name"], host["state"]) for host in lab.json("hosts")["hosts"]] == [
+        ("h0", "live"), ("h1", "live"),
+    ]
+    assert lab.json("events")["events"] == []
+    assert lab.check()["blocks"]["in_files"] == 3
+
+    # Looking, also from a host that has it mounted, disturbed nobody and left no key.
+    for command in LOOKING:
+        assert lab.atsfs(command, here.mount).stdout
+        assert "Examples:" in lab.atsfs(command, "--help").stdout
+    os.pwrite(image, b"y", 9 * MiB)
+    os.close(image)
+    assert [host.state()["rejoins"] for host in lab.hosts] == [0, 0]
+
+
+def test_inspect_finds_every_kind_of_record(make_lab):
+    lab = make_lab(hosts=1, stale_window="3s")
+    host = lab.hosts[0]
+    image = write_image(host, "a.raw")
+    os.pwrite(image, b"x", 300 * MiB)
+    os.close(image)
+    os.setxattr(host.mount / "a.raw", "user.guest", b"web")
+
+    def intact(*what):
+        records = lab.json("inspect", lab.url, *what)["records"]
+        assert lab.atsfs("inspect", lab.url, *what).stdout
+        return [record for record in records if record["state"] == "intact"]
+
+    assert len(intact("superblock")) == 2
+    assert intact("slot", "h0")[0]["fields"]["state"] == "live"
+    assert intact("lease", "/a.raw")[0]["fields"]["in_use"]
+    assert intact("inode", "a.raw")[0]["fields"]["name"] == "a.raw"
+    assert intact("xattrs", "a.raw")[0]["fields"]["xattrs"] == [{"name": "user.guest", "value": "web"}]
+    assert len(intact("bucket", "/")[0]["fields"]["entries"]) == 1
+    root, copy = intact("root", "a.raw")
+    assert intact("sector", copy["sector"])[0]["fields"] == root["fields"]
+    block = intact("leaf", "a.raw", 300)[0]["fields"]["entries"]["44"]
+    assert intact("block", block)[0]["envelope"]["magic"] == "REGN"
+    assert lab.json("inspect", lab.url, "sector", block * 2048)["records"][0]["state"] == "not a record"
+    assert "'atsfs ls' lists them" in lab.atsfs("inspect", lab.url, "lease", "b", check=False).stderr
+    assert "name one of these" in lab.atsfs("inspect", lab.url, "nonsense", check=False).stderr
+
+
+def test_status_follows_a_death_and_a_takeover(make_lab):
+    lab = make_lab(hosts=1, stale_window="3s")
+    first = lab.hosts[0]
+    first.kill()
+    wait_until(lambda: "host_silent" in warnings_of(lab), "the heartbeat to look old")
+    assert lab.atsfs("status", lab.url, check=False).returncode == 2
+    assert "daemon_down" in warnings_of(lab, first.mount)
+
+    lab.add_host()
+    wait_until(lambda: warnings_of(lab) == {"host_down"}, "the takeover")
+    result = lab.atsfs("status", lab.url, check=False)
+    assert result.returncode == 1 and "next: " in result.stdout
+    [event] = lab.json("events")["events"]
+    assert (event["victim"], event["recoverer"], event["reason"]) == ("h0", "h1", "stale")
+    assert "its heartbeat stopped" in lab.atsfs("events", lab.url).stdout
+
+    first.start()
+    assert lab.atsfs("status", lab.url).stdout.startswith("health:  ok")
+
+
+def test_status_does_not_wait_for_a_stalled_array(make_lab):
+    lab = make_lab(hosts=0)
+    stall = lab.san.fault("stall")
+    result = lab.atsfs("status", lab.url, "--timeout", "1s", "--json", check=False)
+    lab.san.clear(stall)
+    assert result.returncode == 2
+    assert json.loads(result.stdout)["warnings"][0]["code"] == "unreachable"
+
+
+@pytest.mark.parametrize("fencing", ["reservations", "timed"])
+def test_repair_shows_its_plan_and_then_repairs(make_lab, fencing):
+    timed = {"format_options": ["--fencing", "timed", "--max-io-delay", "1s"],
+             "san_options": {"reservations": "none"}}
+    lab = make_lab(hosts=1, stale_window="5s", **(timed if fencing == "timed" else {}))
+    host = lab.hosts[0]
+    os.close(write_image(host, "a.raw"))
+    assert warnings_of(lab) == ({"timed_fencing"} if fencing == "timed" else set())
+    destroy(lab, "inode", "a.raw")
+    refused = lab.atsfs("check", lab.url, "--repair", "--yes", check=False)
+    assert refused.returncode == 1 and "h0 is using the volume" in refused.stderr
+
+    host.stop()
+    destroy(lab, "superblock")
+    assert "damage" in warnings_of(lab)
+    shown = lab.atsfs("check", lab.url, "--repair", check=False)
+    assert shown.returncode == 1 and "/lost+found/" in shown.stdout
+    assert [problem["kind"] for problem in lab.json("check")["problems"]] == ["damaged_record"] * 2
+
+    assert lab.atsfs("check", lab.url, "--repair", "--yes").stdout.endswith("is consistent.\n")
+    host.start()
+    [found] = (host.mount / "lost+found").iterdir()
+    with open(found, "rb") as file:
+        assert file.read(3 * MiB + 1) == b"x" * 3 * MiB + b"\0"
+
+
+@pytest.mark.compute
+def test_check_of_a_full_fragmented_200_tib_volume(make_lab):
+    lab = make_lab(hosts=0, size="200T", san_options={"audit": "off"})
+    subprocess.run([program("atsfs-age"), lab.url, "--fill", "100", "--images", "6000"], check=True)
+    check = subprocess.Popen([program("atsfs"), "check", lab.url, "--json"], stdout=subprocess.PIPE)
+    report = json.load(check.stdout)
+    _, status, usage = os.wait4(check.pid, 0)
+    assert status == 0 and (report["files"], report["blocks"]["free"]) == (6000, 0)
+    assert report["blocks"]["in_files"] > 209_000_000
+    assert usage.ru_maxrss * 1024 < 400 * MiB
