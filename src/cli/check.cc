@@ -158,7 +158,7 @@ Task<Result<int>> check_and_repair(const Options& options, Runtime& runtime, Dev
 // A repair removes every other key, so its own must then stay to hold the reservation.
 Task<Result<int>> repair(const Options& options, Runtime& runtime, Device& device) {
   const Key key = make_key(KeyKind::host, runtime.random());
-  CO_TRY(co_await device.register_key(key));
+  CO_TRY(co_await register_if_possible(device, key));
   bool has_begun = false;
   Result<int> code = co_await check_and_repair(options, runtime, device, key, has_begun);
   if (!has_begun) (void)co_await device.unregister_key();

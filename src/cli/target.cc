@@ -35,7 +35,7 @@ Task<> unregister_and_exit(Runtime& runtime, Device& device, int signal) {
 }
 
 Task<Result<int>> register_and_run(const ObserverWork& work, Runtime& runtime, Device& device) {
-  CO_TRY(co_await device.register_key(make_key(KeyKind::observer, runtime.random())));
+  CO_TRY(co_await register_if_possible(device, make_key(KeyKind::observer, runtime.random())));
   auto cleanup = std::make_shared<TaskGroup>(runtime);
   asio::signal_set signals(static_cast<EventLoop&>(runtime).context(), SIGINT, SIGTERM);
   signals.async_wait([&runtime, &device, cleanup](std::error_code cancelled, int signal) {
@@ -76,6 +76,12 @@ Result<Target> resolve_target(const std::string& argument) {
   if (login.initiator_name.empty()) login.initiator_name = state->value("initiator_name", "");
   if (login.chap_secret_file.empty()) login.chap_secret_file = state->value("chap_secret_file", "");
   return Target{.url = state->value("url", mount.source), .daemon = *state};
+}
+
+Task<Status> register_if_possible(Device& device, Key key) {
+  const auto keys = co_await device.registered_keys();
+  if (failed_with(keys, Code::unsupported)) co_return ok();
+  co_return co_await device.register_key(key);
 }
 
 Result<int> with_device(const std::string& url, const ObserverWork& work) {

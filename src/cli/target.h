@@ -33,7 +33,10 @@ Result<Target> resolve_target(const std::string& argument);
 using ObserverWork = std::function<Task<Result<int>>(Runtime&, Device&)>;
 Result<int> observe(const std::string& url, const ObserverWork& work);
 
-// Likewise, but the Device has no key.
+// A LUN under timed fencing may know nothing of keys, and then needs none.
+Task<Status> register_if_possible(Device& device, Key key);
+
+// Like observe(), but the Device has no key.
 Result<int> with_device(const std::string& url, const ObserverWork& work);
 
 // Runs `work` as a host of its own that joins for just that long.
