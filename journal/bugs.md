@@ -8,3 +8,4 @@
 | A write queued behind a truncate on a fenced host failed with a plain I/O error, not as fenced | seeded simulation | Fencing is reported first |
 | An unmount waited out the whole of a write's patience for space, since the frees that the write waited for had been stopped | seeded simulation | The pool fails its waiters first |
 | An unmount or a handoff could release a file's lease in the middle of its unlink, which then committed with no lease and left an orphan that nobody freed | seeded simulation | An unmount waits for changes to names; a removal holds the lease as a lock does |
+| `iscsi-ls` could not list the simulated SAN, whose power-on attention was 29/01 | stock clients against the SAN | it reports 29/00 |

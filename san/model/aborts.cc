@@ -12,6 +12,7 @@ constexpr size_t max_remembered_sessions = 8192;
 
 std::vector<JobHandle> jobs_of(const Session& session) {
   std::vector<JobHandle> jobs;
+  jobs.reserve(session.jobs.size());
   for (const auto& [id, job] : session.jobs) jobs.push_back(job);
   return jobs;
 }

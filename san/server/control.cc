@@ -83,7 +83,7 @@ Result<json> send_order(const std::filesystem::path& directory, const Order& ord
   Local::socket socket(context);
   std::string line;
   std::error_code error;
-  socket.connect(SocketName(directory).endpoint, error);
+  std::ignore = socket.connect(SocketName(directory).endpoint, error);
   if (!error) asio::write(socket, asio::buffer(to_line(order)), error);
   if (!error) asio::read_until(socket, asio::dynamic_buffer(line), '\n', error);
   if (error) {

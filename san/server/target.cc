@@ -93,8 +93,8 @@ void Target::accept(tcp::acceptor& acceptor, uint16_t portal) {
     if (error == asio::error::operation_aborted) return;
     workers_.remove_if([](const Worker& worker) { return worker.ended.load(); });
     if (!error && workers_.size() < max_connections) {
-      socket.set_option(tcp::no_delay(true), error);
-      socket.set_option(tcp::socket::keep_alive(true), error);
+      std::ignore = socket.set_option(tcp::no_delay(true), error);
+      std::ignore = socket.set_option(tcp::socket::keep_alive(true), error);
       start_worker(Descriptor(socket.release()), portal);
     } else {
       spdlog::warn("turned a connection away: {}", error ? error.message() : "too many are open");
