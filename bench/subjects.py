@@ -203,7 +203,14 @@ class Atsfs(Subject):
             image.truncate(os.fstat(image.fileno()).st_size + self.setting.image_bytes)
         if self.front_end == "vhost":
             address = self.directory / f"{number}-{self.openings}.socket"
-            self.lab.atsfs("export", path, "--socket", address)
+            self.lab.hosts[host].call(  # as `atsfs export` does, without 6,000 processes
+                "export",
+                inode=path.stat().st_ino,
+                image=str(path),
+                socket=str(address),
+                read_only=False,
+                wait_nanoseconds=10**10,
+            )
         return {"address": str(address), "holes_of": str(path)}
 
 
