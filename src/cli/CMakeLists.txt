@@ -5,11 +5,5 @@ pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(atsfs ${sources})
 target_compile_definitions(atsfs PRIVATE ATSFS_VERSION="${PROJECT_VERSION}")
-target_link_libraries(atsfs PRIVATE atsfs_fuse atsfs_qualify CLI11::CLI11 PkgConfig::systemd
-                                    PkgConfig::toml)
-foreach(library atsfs_check atsfs_repair atsfs_vhost)
-  target_link_libraries(atsfs PRIVATE $<TARGET_NAME_IF_EXISTS:${library}>)
-endforeach()
-if(NOT TARGET atsfs_volume)
-  target_link_options(atsfs PRIVATE LINKER:--unresolved-symbols=ignore-all)
-endif()
+target_link_libraries(atsfs PRIVATE atsfs_check atsfs_fuse atsfs_qualify atsfs_repair atsfs_vhost
+                                    CLI11::CLI11 PkgConfig::systemd PkgConfig::toml)

@@ -34,7 +34,12 @@ AttributeChanges to_changes(const struct stat& values, int which, WallTime now) 
 }
 
 Task<Status> truncate(Request request, FileId file, uint64_t size, uint64_t file_handle) {
-  if (file_handle) co_return co_await Opening::from(file_handle).handle->truncate(size);
+  if (file_handle) {
+    Opening& opening = Opening::from(file_handle);
+    Status truncated = co_await opening.handle->truncate(size);
+    ++opening.changes;
+    co_return truncated;
+  }
   auto volume = co_await request.volume();
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file));
   Status truncated = co_await handle->truncate(size);

@@ -33,8 +33,8 @@ Task<Status> open(Request request, fuse_ino_t inode, fuse_file_info info) {
       co_return truncated;
     }
   }
-  bool writable = (info.flags & O_ACCMODE) != O_RDONLY || (info.flags & O_TRUNC);
-  Opening& opening = request.filesystem.files.add(volume, std::move(handle), writable);
+  Opening& opening = request.filesystem.files.add(volume, std::move(handle));
+  if (info.flags & O_TRUNC) ++opening.changes;
   co_return co_await request.reply_opened(opening);
 }
 
@@ -61,6 +61,7 @@ Task<> write(Request request, Opening& opening, uint64_t offset, iovec memory, i
   } else {
     status = co_await opening.handle->write(offset, {&memory, 1});
   }
+  ++opening.changes;
   // With direct_io, the kernel leaves O_SYNC and O_DSYNC to us.
   if (status && (flags & O_DSYNC)) status = co_await opening.handle->sync();
   stopwatch.stop(Operation::write, memory.iov_len, status.has_value());
@@ -76,12 +77,20 @@ Task<> sync(Request request, Opening& opening) {
   fuse_reply_err(request.raw, 0);
 }
 
-// close(2) waits for this, but not for the release that follows it.
+Task<Status> publish(Opening& opening) {
+  const uint64_t changes = opening.changes;
+  if (opening.published_changes == changes) co_return ok();
+  CO_TRY(co_await opening.handle->publish());
+  opening.published_changes = std::max(opening.published_changes, changes);
+  co_return ok();
+}
+
+// close(2) waits for this, but not for the release that follows it. So does every exec by a child
+// that inherited the descriptor, which is why it must not touch a stalled array without need.
 Task<Status> flush(Request request, fuse_ino_t, fuse_file_info info) {
   Opening& opening = Opening::from(info.fh);
   opening.flushed = true;
-  Status published;
-  if (opening.writable) published = co_await opening.handle->publish();
+  Status published = co_await publish(opening);
   CO_TRY(co_await drop_locks(opening.file, {info.lock_owner}));
   CO_TRY(published);
   co_return request.reply_done();
@@ -97,17 +106,19 @@ Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t
   Opening& opening = Opening::from(info.fh);
   bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
   int action = mode & ~FALLOC_FL_KEEP_SIZE;
+  Status status;
   if (action == 0) {
-    CO_TRY(co_await opening.handle->reserve(offset, length, keep_size));
+    status = co_await opening.handle->reserve(offset, length, keep_size);
   } else if (action == FALLOC_FL_PUNCH_HOLE || action == FALLOC_FL_ZERO_RANGE) {
     Stopwatch stopwatch(request, opening);
     ZeroMode zero_mode = action == FALLOC_FL_PUNCH_HOLE ? ZeroMode::punch : ZeroMode::reserve;
-    Status status = co_await opening.handle->zero(offset, length, zero_mode, keep_size);
+    status = co_await opening.handle->zero(offset, length, zero_mode, keep_size);
     stopwatch.stop(Operation::discard, length, status.has_value());
-    CO_TRY(status);
   } else {
     co_return request.reply_errno(EOPNOTSUPP);
   }
+  ++opening.changes;
+  CO_TRY(status);
   co_return request.reply_done();
 }
 
@@ -127,9 +138,10 @@ Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info
   Filesystem& filesystem = request.filesystem;
   RangeCopy range{*Opening::from(from.fh).handle, uint64_t(from_offset),
                   *Opening::from(to.fh).handle, uint64_t(to_offset)};
-  CO_ASSIGN(uint64_t copied,
-            co_await copy_range(filesystem.host.loop(), filesystem.buffers, range, length));
-  fuse_reply_write(request.raw, copied);
+  auto copied = co_await copy_range(filesystem.host.loop(), filesystem.buffers, range, length);
+  ++Opening::from(to.fh).changes;
+  CO_TRY(copied);
+  fuse_reply_write(request.raw, *copied);
   co_return ok();
 }
 

@@ -46,7 +46,7 @@ Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t
     co_return request.reply_errno(ESTALE);
   }
   if (!created) co_return fail(created.error());
-  Opening& opening = request.filesystem.files.add(volume, std::move(created->handle), true);
+  Opening& opening = request.filesystem.files.add(volume, std::move(created->handle));
   opening.unnamed = name == no_name;
   co_return co_await request.reply_opened(opening, &created->attributes);
 }

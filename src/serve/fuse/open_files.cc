@@ -4,10 +4,9 @@
 
 namespace atsfs::fuse {
 
-Opening& OpenFiles::add(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle,
-                        bool writable) {
+Opening& OpenFiles::add(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle) {
   OpenFile& file = files_.try_emplace(handle->id(), host_, handle->id()).first->second;
-  file.openings.push_back({file, std::move(volume), std::move(handle), writable});
+  file.openings.push_back({file, std::move(volume), std::move(handle)});
   return file.openings.back();
 }
 

@@ -21,7 +21,8 @@ struct Opening {
   OpenFile& file;
   std::shared_ptr<Volume> volume;
   std::unique_ptr<Handle> handle;
-  bool writable = false;
+  uint64_t changes = 0;  // counts those that have ended, well or not
+  uint64_t published_changes = 0;
   bool unnamed = false;          // made by O_TMPFILE, and not linked yet
   Access access = Access::none;  // what its locks have obtained
   bool flushed = false;          // a descriptor of it was closed, so its RELEASE may be on the way
@@ -52,7 +53,7 @@ class OpenFiles {
  public:
   explicit OpenFiles(Host& host) : host_(host) {}
 
-  Opening& add(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle, bool writable);
+  Opening& add(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle);
   // Drops its locks at once, then its leases, then the Opening itself.
   Task<Status> close(Opening& opening);
   // Only when no request is running.
