@@ -9,3 +9,4 @@
 | An unmount waited out the whole of a write's patience for space, since the frees that the write waited for had been stopped | seeded simulation | The pool fails its waiters first |
 | An unmount or a handoff could release a file's lease in the middle of its unlink, which then committed with no lease and left an orphan that nobody freed | seeded simulation | An unmount waits for changes to names; a removal holds the lease as a lock does |
 | `iscsi-ls` could not list the simulated SAN, whose power-on attention was 29/01 | stock clients against the SAN | it reports 29/00 |
+| One flipped bit in the read of an inode made the tidier give a deleted file up as damaged, and its space stayed taken | seeded simulation | A file's records are read again before they count as damaged |

@@ -6,6 +6,7 @@ namespace atsfs {
 namespace {
 
 constexpr Duration successor_wait = 60s;
+constexpr int read_attempts = 3;
 
 bool is_generation(const LeaseRecord& lease, FileId file) {
   return lease.in_use && lease.generation == file.generation;
@@ -30,11 +31,14 @@ Result<FileRecords> decode_file(std::span<const uint8_t> pair, const Geometry& g
 
 Task<Result<FileRecords>> read_file(Session& session, FileId file) {
   if (file.index.value >= session.geometry().files) co_return fail(file_is_gone());
-  std::array<uint8_t, 2 * sector_bytes> pair;
-  CO_TRY(co_await session.read(session.geometry().lease(file.index), pair, Lane::metadata));
-  CO_ASSIGN(FileRecords records, decode_file(pair, session.geometry(), file.index));
-  if (!is_generation(records.lease, file)) co_return fail(file_is_gone());
-  co_return records;
+  // Callers treat damage as lasting, so one bad read is not enough to report it.
+  for (int attempt = 1;; ++attempt) {
+    std::array<uint8_t, 2 * sector_bytes> pair;
+    CO_TRY(co_await session.read(session.geometry().lease(file.index), pair, Lane::metadata));
+    Result<FileRecords> records = decode_file(pair, session.geometry(), file.index);
+    if (records && !is_generation(records->lease, file)) co_return fail(file_is_gone());
+    if (records || attempt == read_attempts) co_return records;
+  }
 }
 
 Lease::Lease(ImageContext& context, FileId file)

@@ -70,8 +70,16 @@ san::Treatment Faults::hold(Life& life, san::CommandId command, san::Effect plac
   trace("{} has a command held at {} for {}", life.fate.name, int(place),
         format_duration(duration));
   referee_.note_impaired(life, duration);
-  later(duration, [this, command] { cluster_.array().release(command); });
+  later(duration, [=, this] { release(command, place, 10ms); });
   return {.effect = place};
+}
+
+// It may not have reached the place yet, or may be gone.
+void Faults::release(san::CommandId command, san::Effect place, Duration retry) {
+  for (const san::HeldCommand& held : cluster_.array().held()) {
+    if (held.id == command && held.place == place) return void(cluster_.array().release(command));
+  }
+  later(retry, [=, this] { release(command, place, std::min<Duration>(2 * retry, 100ms)); });
 }
 
 void Faults::drop_connections(Life& life, std::optional<uint16_t> portal) {

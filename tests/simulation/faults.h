@@ -34,6 +34,7 @@ class Faults {
   san::SectorRange metadata_area() const;
 
  private:
+  void release(san::CommandId command, san::Effect place, Duration retry);
   void observe(const san::AuditEvent& event);
 
   Referee& referee_;

@@ -15,6 +15,8 @@ bool is_visible(const Edit& edit, const Reader& reader) {
 bool is_owed(const Edit& edit, const Reader& reader) {
   Moment start = reader.when.began;
   if (!edit.succeeded || edit.when.ended > start) return false;
+  // Just after an eviction, a host may still punch what it remembers as a hole.
+  if (edit.when.began > edit.author->shut_out) return false;
   if (edit.author == reader.life) return true;
   // A host that has been deposed may answer from memory until its next heartbeat.
   if (reader.life->deposed.has_come()) return false;
