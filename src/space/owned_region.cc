@@ -83,8 +83,11 @@ Task<Result<uint32_t>> OwnedRegion::zero(uint32_t limit) {
 
 Task<Status> OwnedRegion::write_back(bool release, Lane lane) {
   auto permit = co_await writing_.acquire();
-  if (!owned_ || (!release && used_ == claim_->used)) co_return ok();
+  if (!owned_ || (!release && last_change_ == last_written_)) co_return ok();
   const BlockBitmap used = used_;
+  // Later records must not share this sequence, or they would pass for written.
+  const Sequence reflected = last_change_;
+  journal_.mark();
   if (guard("journal_before_region")) CO_TRY(co_await journal_.durable(last_change_, lane));
 
   auto decide = [&](RegionRecord& next) -> Result<Decision> {
@@ -102,6 +105,7 @@ Task<Status> OwnedRegion::write_back(bool release, Lane lane) {
   // After a release that won unseen, a damaged sector could be the next owner's.
   auto damage = release ? ClaimedSector::Damage::fail : ClaimedSector::Damage::overwrite;
   Status status = co_await claim_.update(decide, damage);
+  if (status) last_written_ = reflected;
   // Nobody can use a damaged region, so there is nothing more to give back.
   if (release && (status || status.error().code == Code::damaged)) {
     owned_ = false;

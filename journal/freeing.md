@@ -1,0 +1,41 @@
+# The file is its own free list
+
+## The problem
+
+After migrations an image's blocks lie in regions that belong to anyone. A free must happen exactly
+once: replayed after the block was reused, it gives one block to two files. And it must work on a
+full volume. This was decided on paper, before there was code to measure.
+
+## Options
+
+1. **A durable list for each host**, as the first design had it. A discard moves blocks from the map
+   to the list, and a later record from the list to the region. The list needs space set aside, has
+   to outlive its host's slot, and needs its own claim, adoption, checkpoint and replay. Deleting a
+   4 TiB image copies 16 MiB of block numbers before anything is freed.
+2. **Clear the bit by compare-and-write, without owning the region.** No waiting for an owner. But
+   after a crash nobody can tell whether the clear landed, so each region would need markers of the
+   frees in progress, and its owner's replay would have to merge with them.
+3. **Flag the entry where it is.** The map is the list and the lease is its claim. One record, with a
+   file half and a region half, turns the entry into a hole and clears the bit.
+
+We chose 3. It adds one bit to a map entry and no new kind of object, and it needs no space.
+
+## What it costs
+
+- A write to an entry that is discarded and not yet freed has nowhere to put the old block. It
+  zeroes the block, flushes, and reuses it: three commands in series instead of one.
+- A lease is sometimes needed only for tidying. A handoff must not wait for that, so the lease is
+  released and later borrowed in short spells. If the borrower stalls in one, that image waits for
+  the takeover.
+- A map block is freed only with its file: 1 MiB for each 125 GiB of address space ever touched.
+
+## Wrong guesses
+
+- We first had the tidier keep the lease until it had finished. Then "close here, open there" would
+  fail after any large truncate.
+- We thought that map blocks could be freed like data. But earlier records of the same tenure name
+  leaves inside them, and a replay would write those leaves into the block's next owner. So they are
+  freed in a fresh tenure.
+- We thought that ENOSPC could be decided from the last heartbeat. A delete on one host and a write
+  on another straight after would then be refused. A delete now waits until its host's slot says
+  `tidying`, which costs one compare-and-write when the flag was down.

@@ -1,0 +1,30 @@
+# A file's name is in its inode
+
+## The problem
+
+Create, rename and rmdir must be atomic across a crash and never leave a file with two names, while
+48 hosts create in one directory. Compare-and-write covers one sector, and a rename involves three
+things. Decided on paper.
+
+## Options
+
+1. **A lease on the directory, and changes through the journal.** The least new machinery. But 48
+   hosts queue for one sector, and a host that stalls with it stops every create in libvirt's one
+   pool directory for a stale window.
+2. **Entries hold the truth, with an intent record for renames.** Every lookup has to interpret
+   intents, and "never two names" becomes something to prove.
+3. **The inode holds its one name, and entries are an index.** Two names cannot be represented, every
+   change commits in one sector, and a lock covers one name.
+
+We chose 3. It rules out hard links, which VM tools do not need.
+
+Listing shaped the index. One global hash table would make each `readdir` read all of it, and Proxmox
+has a directory for each VM. Buckets in allocated blocks were rejected because a late
+compare-and-write that expects zeros could land on a freed and zeroed block. So each directory has
+one fixed sector, and overflows into a 4 MiB window of a shared table.
+
+## Wrong guesses
+
+- Reading the incoming file before the old one lets a lookup miss both in the middle of a rename.
+- We took "linked" to mean "has its name". A directory that a dead host had renamed over is linked
+  until someone settles the name, and a peer could create in it. Writing the Spin model found that.
