@@ -31,8 +31,6 @@ We chose 3. It adds one bit to a map entry and no new kind of object, and it nee
 
 ## Wrong guesses
 
-- We first had the tidier keep the lease until it had finished. Then "close here, open there" would
-  fail after any large truncate.
 - We thought that map blocks could be freed like data. But earlier records of the same tenure name
   leaves inside them, and a replay would write those leaves into the block's next owner. So they are
   freed in a fresh tenure.

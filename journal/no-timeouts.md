@@ -3,7 +3,7 @@
 ## The problem
 
 A command that timed out may still land, after its retry, after a handoff, or after its block has
-been reused. If "unknown" is a result that callers see, each of some forty call sites has to get that
+been reused. If "unknown" is a result that callers see, every call site has to get that
 right. Decided on paper.
 
 ## Options
