@@ -10,3 +10,7 @@
 | An unmount or a handoff could release a file's lease in the middle of its unlink, which then committed with no lease and left an orphan that nobody freed | seeded simulation | An unmount waits for changes to names; a removal holds the lease as a lock does |
 | `iscsi-ls` could not list the simulated SAN, whose power-on attention was 29/01 | stock clients against the SAN | it reports 29/00 |
 | One flipped bit in the read of an inode made the tidier give a deleted file up as damaged, and its space stayed taken | seeded simulation | A file's records are read again before they count as damaged |
+| A journal that changed a leaf and freed its map block in one tenure, which no host writes, made replay write the leaf to block 0, over the superblock | fuzzing of replay | such a file is marked damaged |
+| A map entry with a right checksum and a block past the end of the volume was written to | fuzzing of mount | a write past the known end reads the superblock again, and fails unless the volume has grown |
+| A repair made lost+found on a free index and left that index's torn root page as it was | fuzzing of check and repair | it writes a root page for lost+found |
+| `status`, `check` and the like failed on a LUN with no reservations, which is what timed fencing is for | real processes | they register only where the LUN knows keys |

@@ -22,7 +22,7 @@ Task<Status> work_through(uint64_t& next, uint64_t count, const IndexedWork& wor
   co_return ok();
 }
 
-// A crashed grow leaves the copy behind in `regions`, and in nothing else.
+// A crashed grow leaves the copy ahead in `regions`, and in nothing else.
 bool is_copy_of(const VolumeDescription& copy, const VolumeDescription& original) {
   Shape grown = copy.superblock.shape;
   grown.regions = original.superblock.shape.regions;

@@ -77,6 +77,18 @@ Task<Result<T>> Session::send(Task<Result<T>> command, Lane lane) {
   co_return watch(std::move(outcome));
 }
 
+Task<Status> Session::within_volume(Sector sector, Task<Status> change) {
+  return sector < geometry().end() ? std::move(change) : if_grown_to(sector, std::move(change));
+}
+
+// A map can name a block past the end that we know: rightly, if a peer has grown the volume.
+Task<Status> Session::if_grown_to(Sector sector, Task<Status> change) {
+  CO_TRY(co_await notice_growth());
+  if (sector < geometry().end()) co_return co_await change;
+  co_return fail(Code::damaged,
+                 "a map names sector {}, past the end of the volume; run 'atsfs check'", sector);
+}
+
 Task<Status> Session::read(Sector first, Buffers into, Lane lane) {
   return send(device_.read(first, into, lane), lane);
 }
@@ -87,7 +99,7 @@ Task<Status> Session::read(Sector first, std::span<uint8_t> into, Lane lane) {
 }
 
 Task<Status> Session::write(Sector first, Buffers from, Lane lane) {
-  return send(device_.write(first, from, lane), lane);
+  return within_volume(first, send(device_.write(first, from, lane), lane));
 }
 
 Task<Status> Session::write(Sector first, std::span<const uint8_t> from, Lane lane) {
@@ -96,7 +108,9 @@ Task<Status> Session::write(Sector first, std::span<const uint8_t> from, Lane la
 }
 
 Task<Status> Session::zero(std::span<const Extent> extents, Lane lane) {
-  return send(device_.zero(extents, lane), lane);
+  Sector last;
+  for (const Extent& extent : extents) last = std::max(last, extent.first);
+  return within_volume(last, send(device_.zero(extents, lane), lane));
 }
 
 Task<Status> Session::flush(Lane lane) {

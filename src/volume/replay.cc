@@ -69,6 +69,12 @@ Task<Status> replay_map(Session& session, Incarnation victim, FileId file, Tenur
     map.apply(record, in_root && guard("replay_counts_once"));
     if (record.change == Change::touch) map.amend_root().last_writer = victim;
   }
+  // A leaf with no map block would be written to block 0, over the superblock.
+  for (const auto& [sequence, record] : records) {
+    if (BlockMap::changes_entries(record) && !map.has_page(record.logical)) {
+      co_return fail(Code::damaged, "the journal changes a map page and also frees it");
+    }
+  }
   Sequence end = records.back().sequence + 1;
   if (root.page.applied_tenure == tenure) end = std::max(end, root.page.applied_sequence);
   std::function<Sequence()> applied = [end] { return end; };

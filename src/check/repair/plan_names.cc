@@ -106,6 +106,8 @@ class NamePlanner {
     plan_.say("make the directory {}", shelter.path);
     write_inode(shelter,
                 {.kind = FileKind::directory, .linked = true, .ownership = {0700}, .name = name});
+    // Whatever the last file of that index left in its root pages was nobody's concern until now.
+    plan_.put(MapPage<RootPage>{.page = {.file = id}, .address = root_address(geometry_, index)});
     names_[{root_directory, name}] = index;
     return id;
   }
