@@ -1,0 +1,202 @@
+"""P1, P3, P4, P6 and P10 for bytes and sizes: each sector is a register, and a read may return any
+value that no change it was bound to see has replaced."""
+
+import collections
+import dataclasses
+
+from history.checks.history import Handle, Violation
+from history.checks.spans import Spans
+from history.record import NEVER, Entry
+from history.settings import MIB
+from history.stamps import ZEROS
+
+READER_LAG = 2.0
+
+
+@dataclasses.dataclass(slots=True, eq=False)
+class Change:
+    entry: Entry
+    handle: Handle
+    first: int
+    limit: float
+    durable_at: float
+    public_at: float  # from when a reader without a lease must see it
+
+    def overlaps(self, first, limit):
+        return self.first < limit and first < self.limit
+
+    def precedes(self, other):
+        """Whether it took effect before the other, or never. Even a request without an answer
+        comes before everything that the next holder of the lease does."""
+        if self.entry.end < other.entry.start:
+            return True
+        ours, theirs = self.handle.taken, other.handle.taken
+        return bool(ours and theirs) and ours.end < theirs.start <= other.entry.start
+
+
+class FileContents:
+    def __init__(self, history, entries):
+        self.history, self.entries = history, entries
+        self.writes, self.truncates = {}, []
+        self.by_block = collections.defaultdict(list)
+        self.reads_by_block = collections.defaultdict(list)
+        for entry in entries:
+            if entry.kind in ("write", "discard", "zero", "truncate") and entry.error != "EBUSY":
+                self._add(entry)
+
+    def _add(self, entry):
+        handle = self.history.handles[entry.handle]
+        durable_at = handle.durable_at(entry)
+        public_at = durable_at + READER_LAG
+        if self.history.trouble(entry.host).touching(entry.start, public_at):
+            public_at = NEVER  # a writer that is stalled or dead cannot publish
+        limit = NEVER if entry.kind == "truncate" else entry.limit
+        change = Change(entry, handle, entry.offset, limit, durable_at, public_at)
+        if entry.kind == "truncate":
+            self.truncates.append(change)
+            return
+        if entry.kind == "write":
+            self.writes[entry.id] = change
+        for block in blocks(entry.offset, entry.limit):
+            self.by_block[block].append(change)
+
+    def binding_promise(self, change, read):
+        """The promise by which the read must see the change or something later, if there is one."""
+        if not change.entry.ok or change.entry.end >= read.start:
+            return None
+        reader = self.history.handles[read.handle]
+        if change.durable_at < read.start:
+            if reader is change.handle or change.public_at < read.start:
+                return "P1"
+            if reader.taken and change.durable_at < reader.taken.end < read.start:
+                return "P4" if change.handle.handoff else "P1"
+        elif self.history.cache_losses.touching(change.entry.start, read.end):
+            return None
+        if change.handle.closed_at < reader.opened.start:
+            return "P10"
+        return "P8" if reader is change.handle else None
+
+    def check(self):
+        for entry in self.entries:
+            if entry.kind == "read" and entry.ok:
+                yield from self._check_read(entry)
+            elif entry.kind == "size" and entry.ok:
+                yield from self._check_size(entry)
+
+    def _check_read(self, read):
+        nearby = {change for block in blocks(read.offset, read.limit) for change in self.by_block[block]}
+        nearby = [change for change in (*nearby, *self.truncates)
+                  if change.entry.start < read.end and change.overlaps(read.offset, read.limit)]
+        nearby.sort(key=lambda change: -change.entry.start)
+        bound = [(change, promise) for change in nearby if (promise := self.binding_promise(change, read))]
+        for first, limit, content in runs(read):
+            if isinstance(content, str):
+                violation = Violation("P6", f"the read returned {content}")
+            elif content == ZEROS:
+                violation = self._judge_zeros(first, limit, nearby, bound)
+            else:
+                violation = self._judge_write(read, first, limit, content, bound)
+            if violation:
+                text = f"{violation.text}, at bytes {first}+{limit - first}"
+                yield Violation(violation.promise, text, (read, *violation.evidence))
+                break
+        self.history.tally["reads"] += 1
+        taken = self.history.handles[read.handle].taken
+        if taken and taken.end < read.start:
+            for block in blocks(read.offset, read.limit):
+                self.reads_by_block[block].append(read)
+
+    def _judge_zeros(self, first, limit, nearby, bound):
+        erasers = [change for change in nearby
+                   if change.entry.kind != "write" and change.overlaps(first, limit)]
+        for write, promise in bound:
+            if write.entry.kind == "write" and write.overlaps(first, limit):
+                later = [eraser for eraser in erasers if not eraser.precedes(write)]
+                if not erased(later, max(first, write.first), min(limit, write.limit)):
+                    return Violation(promise, "a write was lost: the read returned zeros", (write.entry,))
+        return None
+
+    def _judge_write(self, read, first, limit, content, bound):
+        write = self.writes.get(content)
+        if not write or write.entry.start > read.end or first < write.first or limit > write.limit:
+            return Violation("P4", f"the read returned write {content:x}, which was refused or never made")
+        if write.entry.host != read.host:
+            self.history.tally["writes seen from another host"] += 1
+        for change, promise in bound:
+            if change.overlaps(first, limit) and write.precedes(change):
+                if not write.entry.ok:
+                    promise = "P3"
+                elif change.entry.kind != "write":
+                    promise = "P6"
+                return Violation(promise, "the read returned bytes that had been replaced",
+                                 (write.entry, change.entry))
+        return None if write.entry.ok else self._judge_late_arrival(read, write, first, limit)
+
+    def _judge_late_arrival(self, read, write, first, limit):
+        """A write that failed may have landed, but not after the next holder saw what it replaces."""
+        for earlier in self.reads_by_block[first // MIB]:
+            holder = self.history.handles[earlier.handle].taken
+            if not (write.handle.taken and write.handle.taken.end < holder.start and earlier.end < read.start):
+                continue
+            for low, high, content in runs(earlier):
+                low, high = max(low, first), min(high, limit)
+                if low < high and self._is_older(content, write, low, high, earlier):
+                    return Violation("P3", "a write arrived after the next holder had read the place",
+                                     (write.entry, earlier))
+        return None
+
+    def _is_older(self, content, write, first, limit, read):
+        if content != ZEROS:
+            return content in self.writes and self.writes[content].precedes(write)
+        erasers = [change for change in (*self.by_block[first // MIB], *self.by_block[limit // MIB],
+                                         *self.truncates)
+                   if change.entry.kind != "write" and change.entry.start < read.end]
+        return not erased([eraser for eraser in erasers if not eraser.precedes(write)], first, limit)
+
+    def _check_size(self, query):
+        size = query.result
+        started = [change for change in (*self.writes.values(), *self.truncates)
+                   if change.entry.start < query.end]
+        shrinkers = [change for change in self.truncates if change.first <= size and change.entry.start < query.end]
+        sources = [change for change in started if could_set_size(change, size)]
+        for change in started:
+            if change.entry.limit == size or not (change.entry.limit > size or change.entry.kind == "truncate"):
+                continue
+            promise = self.binding_promise(change, query)
+            undoers = shrinkers if change.entry.limit > size else sources
+            if promise and all(undoer.precedes(change) for undoer in undoers):
+                yield Violation(promise, f"the size {size} is out of date", (query, change.entry))
+                return
+        if size and not sources:
+            yield Violation("P10", f"nothing gave the file the size {size}", (query,))
+        self.history.tally["sizes"] += 1
+
+
+def could_set_size(change, size):
+    entry = change.entry
+    return entry.limit == size or (not entry.ok and entry.offset < size < entry.limit) or (
+        entry.length > MIB and entry.offset < size < entry.limit)  # the kernel splits a large write
+
+
+def blocks(first, limit):
+    return range(first // MIB, (limit - 1) // MIB + 1)
+
+
+def runs(read):
+    """(first, limit, content) over the whole request. What lies past the end counts as zeros."""
+    at = read.offset
+    for length, content in read.result:
+        yield at, at + length, content
+        at += length
+    if at < read.limit:
+        yield at, read.limit, ZEROS
+
+
+def erased(erasers, first, limit):
+    return (any(eraser.first <= first and limit <= eraser.limit for eraser in erasers)
+            or Spans((eraser.first, eraser.limit) for eraser in erasers).covers(first, limit))
+
+
+def check_contents(history):
+    for entries in history.by_file.values():
+        yield from FileContents(history, entries).check()

@@ -1,0 +1,102 @@
+"""The merged record, arranged for the checks: by file, by handle, and by who was in trouble when."""
+
+import bisect
+import collections
+import dataclasses
+import functools
+
+from history.checks.spans import Spans
+from history.record import NEVER, Entry
+from history.schedule import EVERYONE
+
+AUDIT_LAG = 2.0  # a fence is recorded when the audit log is read, a little after it happened
+CHANGES = {"write", "discard", "zero", "truncate", "reserve"}
+REFUSALS = {"EBUSY", "ENOSPC", "EAGAIN"}
+ENDS_THE_DAEMON = {"kill", "restart", "abandon", "machine_down"}
+EMPTIES_THE_CACHE = {"kill_array", "power_cycle"}
+
+
+@dataclasses.dataclass
+class Violation:
+    promise: str
+    text: str
+    evidence: tuple = ()
+
+    def __str__(self):
+        return "\n    ".join([f"{self.promise}: {self.text}", *map(str, self.evidence)])
+
+
+@dataclasses.dataclass(eq=False)
+class Handle:
+    opened: Entry
+    requests: list = dataclasses.field(default_factory=list)
+
+    @functools.cached_property
+    def taken(self):
+        """The request that shows that this handle had the writer lease, if any does."""
+        return next((entry for entry in self.requests if entry.kind == "write" and entry.ok), None)
+
+    @functools.cached_property
+    def handoff(self):
+        return next((entry for entry in self.requests if entry.kind == "handoff" and entry.error != "ENOENT"), None)
+
+    @functools.cached_property
+    def closed_at(self):
+        """When close() returned, if the client had been given no reason to doubt its writes."""
+        if any(entry.error and entry.error not in REFUSALS for entry in self.requests):
+            return NEVER
+        return next((entry.end for entry in self.requests if entry.kind == "close"), NEVER)
+
+    @functools.cached_property
+    def _fsyncs(self):
+        return [entry for entry in self.requests if entry.kind == "fsync" and entry.ok]
+
+    def durable_at(self, change):
+        index = bisect.bisect_right(self._fsyncs, change.end, key=lambda fsync: fsync.start)
+        return self._fsyncs[index].end if change.ok and index < len(self._fsyncs) else NEVER
+
+
+class History:
+    def __init__(self, settings, entries):
+        self.settings, self.entries = settings, entries
+        self.by_kind = collections.defaultdict(list)
+        self.by_file = collections.defaultdict(list)
+        self.handles = {}
+        self.tally = collections.Counter()  # what the checks had to work on
+        for entry in entries:
+            self.by_kind[entry.kind].append(entry)
+            if entry.file:
+                self.by_file[entry.file].append(entry)
+            if entry.kind in ("open", "create", "export") and entry.ok:
+                self.handles[entry.id] = Handle(entry)
+            elif entry.handle:
+                self.handles[entry.handle].requests.append(entry)
+        # Tools that have ended leave their keys behind, and a host sweeps them away later.
+        self.fences = [fence for fence in self.by_kind["fence"] if fence.target in settings.names]
+        self.faults = self.by_kind["fault"]  # target: a host or EVERYONE; path: which fault
+        for fault in self.faults:
+            if fault.end == NEVER:  # the nemesis went down with its machine
+                fault.end = fault.start + fault.result
+        self.cache_losses = Spans(
+            (fault.start, fault.end) for fault in self.faults if fault.path in EMPTIES_THE_CACHE)
+        self.overload = functools.cache(self._overload)
+        self.trouble = functools.cache(self._trouble)
+
+    def faults_of(self, *targets):
+        return [fault for fault in self.faults if fault.target in targets]
+
+    def _overload(self, host):
+        """When the machine of the host, or of the array, was too busy to run a sleeping thread."""
+        return Spans((entry.start, entry.end) for entry in self.by_kind["overload"]
+                     if host in entry.result or EVERYONE in entry.result)
+
+    def _trouble(self, host):
+        """When the host was not to be relied on: its faults and the array's, each with a stale
+        window to get over it, its fencings, and overload."""
+        events = self.faults_of(host, EVERYONE)
+        events += [fence for fence in self.fences if fence.target == host]
+        return Spans([*((event.start, event.end + self.settings.window) for event in events),
+                      *self.overload(host)])
+
+    def untroubled_time(self, host, start, end):
+        return end - start - self.trouble(host).amount_within(start, end)

@@ -1,0 +1,111 @@
+"""P3, P4 and P5 for who may write: one host at a time, and nobody is kept out without a reason."""
+
+import itertools
+
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
+from history.record import NEVER
+
+NEED_THE_LEASE = {"create", "unlink", "publish"}
+HANDOFF_SECONDS = 55  # a minute, less a margin for clocks
+RELEASE_SECONDS = 2.0  # close() returns before the lease is given up; a fault may come in between
+
+
+def handles_of(history, entries):
+    return [history.handles[entry.id] for entry in entries if entry.id in history.handles]
+
+
+def check_one_writer(history):
+    """Once another host has changed the file, an earlier handle can neither write nor confirm."""
+    for entries in history.by_file.values():
+        handles = [handle for handle in handles_of(history, entries) if handle.taken]
+        rivals = [handle.taken for handle in handles]
+        rivals += [entry for entry in entries if entry.kind == "unlink" and entry.ok]
+        for handle in handles:
+            last = [entry for entry in handle.requests if entry.kind == "write" and entry.ok][-1]
+            for rival in rivals:
+                if rival.host != last.host and handle.taken.end < rival.start and rival.end < last.start:
+                    fenced = any(fence.target == last.host and handle.opened.start < fence.end < last.end
+                                 for fence in history.fences)
+                    yield Violation("P3" if fenced else "P4", "a host wrote behind its successor",
+                                    (handle.taken, rival, last))
+        handles.sort(key=lambda handle: handle.taken.end)
+        for earlier, later in itertools.pairwise(handles):
+            if earlier.opened.host != later.opened.host:
+                yield from check_succession(history, earlier, later)
+
+
+def check_succession(history, earlier, later):
+    host, handoff = earlier.opened.host, earlier.handoff
+    released = handoff or next((entry for entry in earlier.requests if entry.kind == "close"), None)
+    troubled = history.trouble(host).touching(earlier.opened.start, later.taken.end)
+    if earlier.closed_at == NEVER and troubled and not handoff:
+        history.tally["images taken from a failed host"] += 1
+    elif handoff and handoff.ok and handoff.target == later.opened.host:
+        history.tally["handoffs taken up"] += 1
+    if released and later.taken.end < released.start and earlier.taken.end < later.taken.start and not troubled:
+        yield Violation("P4", "an image was taken from a healthy holder", (earlier.taken, later.taken))
+
+
+def gone_at(history, host, since):
+    """When the incarnation that the host had at that time ended or was fenced."""
+    events = [fence for fence in history.fences if fence.target == host]
+    events += [fault for fault in history.faults_of(host) if fault.path in ENDS_THE_DAEMON | {"evict"}]
+    return min((event.start - AUDIT_LAG for event in events if event.end + history.settings.window > since),
+               default=NEVER)
+
+
+def check_handoffs(history):
+    """No third host gets in before the successor has tried, has failed, or has had its minute."""
+    for handoff in history.by_kind["handoff"]:
+        attempts = [entry for entry in history.by_file[handoff.file]
+                    if entry.kind in CHANGES | NEED_THE_LEASE and entry.end > handoff.start]
+        open_at = min([handoff.start + HANDOFF_SECONDS, gone_at(history, handoff.target, handoff.start),
+                       *(entry.start for entry in attempts if entry.host == handoff.target)])
+        for entry in attempts:
+            if handoff.ok and entry.ok and entry.end < open_at and entry.host not in (handoff.host, "inspector"):
+                yield Violation("P4", "a third host slipped into a handoff", (handoff, entry))
+                break
+
+
+def claims(history, entries):
+    """(first request, when it let go, whether in good order) for all that may have held the lease."""
+    for entry in entries:
+        if entry.kind in NEED_THE_LEASE and entry.error not in ("EBUSY", "ENOENT"):
+            yield entry, entry.start if entry.end == NEVER else entry.end, entry.ok
+    for handle in handles_of(history, entries):
+        attempts = [entry for entry in handle.requests if entry.kind in CHANGES and entry.error != "EBUSY"]
+        if handle.opened.kind == "create":
+            attempts.insert(0, handle.opened)
+        if attempts:
+            last = handle.requests[-1] if handle.requests else handle.opened
+            orderly = handle.closed_at != NEVER and not handle.handoff
+            yield attempts[0], last.start if last.end == NEVER else last.end, orderly
+
+
+def explains(history, claim, refusal):
+    first, let_go, orderly = claim
+    if first.start > refusal.end:
+        return False
+    deadline = history.settings.reclaim_deadline
+    for fault in history.faults_of(first.host):
+        if first.end < fault.start and refusal.start < fault.end:  # silent ever since
+            if history.untroubled_time(refusal.host, fault.start, refusal.start) > deadline:
+                return False
+    if refusal.start < let_go:
+        return True
+    if orderly and not history.trouble(first.host).touching(first.start, let_go + RELEASE_SECONDS):
+        return False
+    stuck_until = max([let_go, *(end for _, end in history.overload(first.host).touching(let_go, let_go))])
+    return history.untroubled_time(refusal.host, stuck_until, refusal.start) < deadline
+
+
+def check_refusals(history):
+    """EBUSY needs a holder: one that has not closed yet, or has failed within the deadline."""
+    for entries in history.by_file.values():
+        refusals = [entry for entry in entries if entry.error == "EBUSY" and entry.kind != "publish"]
+        known = sorted(claims(history, entries), key=lambda claim: -claim[0].start) if refusals else []
+        for refusal in refusals:
+            history.tally["refusals of a held image"] += 1
+            if not any(explains(history, claim, refusal) for claim in known):
+                last = next((claim[0] for claim in known if claim[0].start < refusal.end), None)
+                yield Violation("P5", "EBUSY although no live host held the image", (refusal, last))

@@ -1,0 +1,130 @@
+"""P8, P9 and progress: errors, evictions and delays all need a cause. Without these checks a
+system that refused everything would pass."""
+
+import collections
+import itertools
+
+from history.checks.history import AUDIT_LAG, CHANGES, EMPTIES_THE_CACHE, ENDS_THE_DAEMON, Violation
+from history.checks.spans import Spans
+from history.record import NEVER, NO_ANSWER
+from history.schedule import EVERYONE
+
+# Answers that other checks judge.
+ORDINARY = {"", "EBUSY", "ENOSPC", "ENOENT"}
+NEIGHBOUR_DELAY = 0.6  # of the stale window; waiting for a failed host would take about all of it
+
+
+def saves(history):
+    """By host: (opened, saved) for each fsync that confirmed a write."""
+    found = collections.defaultdict(list)
+    for fsync in history.by_kind["fsync"]:
+        handle = history.handles[fsync.handle]
+        if fsync.ok and handle.taken and handle.taken.end < fsync.start:
+            found[fsync.host].append((handle.opened.start, fsync.end))
+    return found
+
+
+def outages(history, host, its_saves):
+    """From each event that costs a host its leases until it has opened and saved an image again."""
+    events = [(fault.start, fault.end) for fault in history.faults_of(host, EVERYONE)
+              if fault.path in ENDS_THE_DAEMON | EMPTIES_THE_CACHE | {"evict"}]
+    events += [(fence.start - AUDIT_LAG, fence.end) for fence in history.fences if fence.target == host]
+    return Spans((start, next((saved for opened, saved in its_saves if opened > end), NEVER))
+                 for start, end in events)
+
+
+def was_removed(history, entry):
+    """A file that is deleted or replaced under a handle without a lease turns stale."""
+    if entry.kind == "fetch":
+        return any(other.target == entry.path and other.start < entry.end and entry.start < other.end
+                   for other in history.by_kind["publish"])
+    return any(other.kind in ("unlink", "rename") and other.start < entry.end and other.error != "EBUSY"
+               and (other.kind == "unlink" or entry.start < other.end)
+               for other in history.by_file.get(entry.file, ()))
+
+
+def is_expected(history, entry):
+    handle = history.handles.get(entry.handle)
+    if handle and handle.handoff and handle.handoff.start < entry.start:
+        return True
+    if entry.kind == "handoff":  # the successor may be down
+        return bool(history.trouble(entry.target).touching(entry.start - history.settings.reclaim_deadline, entry.end))
+    if entry.error == "EAGAIN":
+        since = entry.start - history.settings.reclaim_deadline
+        return history.settings.fill > 0 or entry.host == "inspector" or any(
+            fault.start < entry.end and since < fault.end for fault in history.faults)
+    holds = handle and handle.taken and handle.taken.end < entry.start
+    return entry.error == "ESTALE" and not holds and was_removed(history, entry)
+
+
+def check_errors(history):
+    saved = saves(history)
+    known = {}
+    for entry in history.entries:
+        unexplained_absence = entry.error == "ENOENT" and entry.kind in CHANGES | {"read", "fsync", "create", "list"}
+        if entry.kind == "fault" or (entry.error in ORDINARY and not unexplained_absence):
+            continue
+        if entry.host not in known:
+            known[entry.host] = outages(history, entry.host, saved[entry.host])
+        since = history.handles[entry.handle].opened.start if entry.handle else entry.start
+        if entry.error == NO_ANSWER:
+            if not any(fault.path == "machine_down" and fault.end > entry.start
+                       for fault in history.faults_of(entry.host)):
+                yield Violation("progress", "a request was never answered", (entry,))
+        elif known[entry.host].touching(since, entry.end):
+            history.tally["errors on a failed host"] += 1
+        elif not is_expected(history, entry):
+            yield Violation("P8", "an error on a host that was neither killed nor taken over", (entry,))
+
+
+def check_exits(history):
+    """A daemon may fail to start while it cannot reach the array. Otherwise it must not end."""
+    for entry in history.by_kind["exit"]:
+        if entry.result["code"] < 0 or not history.trouble(entry.target).touching(entry.start, entry.end):
+            yield Violation("progress", "a daemon ended by itself", (entry, entry.result))
+
+
+def check_evictions(history):
+    """A host is fenced only if it died, was evicted, or was silent when others were not."""
+    window = history.settings.window
+    for fence in history.fences:
+        history.tally["fences"] += 1
+        since = fence.start - history.settings.reclaim_deadline
+        recent = [fault for fault in history.faults_of(fence.target) if fault.start < fence.end and since < fault.end]
+        if any(fault.path in ENDS_THE_DAEMON | {"evict"} for fault in recent):
+            continue
+        silence = Spans([*((fault.start, fault.end) for fault in recent), *history.overload(fence.target)])
+        if silence.amount_within(since, fence.end) >= window / 2:
+            continue
+        if fence.result == fence.target and history.cache_losses.touching(since, fence.end):
+            continue  # it gave up its own leases
+        yield Violation("P8", f"{fence.target} was fenced by {fence.result} without cause", (fence, *recent))
+
+
+def check_isolation(history):
+    """A healthy host's I/O to an image that it holds never waits for a failed one."""
+    limit = NEIGHBOUR_DELAY * history.settings.window
+    kinds = {"read", "fsync"} | (set() if history.settings.fill else CHANGES - {"reserve"})
+    for kind in kinds:
+        for entry in history.by_kind[kind]:
+            handle = history.handles[entry.handle]
+            if not entry.ok or entry.end - entry.start < limit or entry.host == "inspector":
+                continue
+            if handle.taken and handle.taken.end < entry.start and not handle.handoff:
+                if history.untroubled_time(entry.host, entry.start, entry.end) > limit:
+                    yield Violation("P9", f"a healthy host waited {entry.end - entry.start:.1f} s", (entry,))
+
+
+def check_progress(history):
+    """Each host keeps saving data whenever it is left alone, and does so again after its last fault."""
+    settings, saved = history.settings, saves(history)
+    for host in settings.names:
+        times = sorted(time for _, time in saved[host])
+        history.tally["fsyncs"] += len(times)
+        for start, end in itertools.pairwise([settings.begin, *times, settings.end]):
+            if history.untroubled_time(host, start, end) > settings.reclaim_deadline:
+                yield Violation("progress", f"{host} saved nothing from {start:.1f} to {end:.1f}")
+        last_fault = max((fault.start for fault in history.faults_of(host, EVERYONE) if fault.path != "abandon"),
+                         default=settings.begin)
+        if not times or times[-1] < last_fault:
+            yield Violation("progress", f"{host} saved nothing after its last fault, at {last_fault:.1f}")

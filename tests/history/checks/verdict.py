@@ -1,0 +1,94 @@
+"""Runs every check over a folder of records."""
+
+import collections
+import dataclasses
+import gc
+from pathlib import Path
+
+from history import record
+from history.checks import contents, leases, names, progress, space
+from history.checks.history import History, Violation
+from history.settings import Settings
+
+SHOWN_PER_KIND = 5
+
+# Events that are violations as they stand.
+ALARMS = {
+    "late_write": ("P3", "the array carried out a write of a fenced incarnation"),
+    "failed_step": ("progress", "a step of the run failed"),
+    "broken": ("test", "the test itself failed"),
+}
+
+
+def check_alarms(history):
+    for kind, (promise, text) in ALARMS.items():
+        for entry in history.by_kind[kind]:
+            yield Violation(promise, text, (entry, entry.result))
+
+
+def check_volume(history):
+    for entry in history.by_kind["volume_check"]:
+        if entry.result["exit_code"] != 0:
+            yield Violation("P2", "atsfs check finds fault with the volume", (entry.result["output"],))
+
+
+def check_completeness(history):
+    for kind in ("capacity", "census", "filled", "volume_check", "audit"):
+        if not history.by_kind[kind]:
+            yield Violation("test", f"the record has no {kind} event, so the run is incomplete")
+    for entry in history.by_kind["audit"]:
+        history.tally.update(entry.result)
+
+
+CHECKS = [
+    check_alarms, check_volume, check_completeness, contents.check_contents,
+    leases.check_one_writer, leases.check_handoffs, leases.check_refusals,
+    names.check_names, names.check_publications, space.check_space, space.check_final_fill,
+    progress.check_exits,
+    progress.check_errors, progress.check_evictions, progress.check_isolation, progress.check_progress,
+]
+
+
+@dataclasses.dataclass
+class Verdict:
+    history: History
+    violations: list
+
+    @property
+    def broken(self):
+        return {violation.promise for violation in self.violations}
+
+    def __str__(self):
+        history, shown = self.history, collections.Counter()
+        lines = [f"FAILED: {len(self.violations)} violations of {', '.join(sorted(self.broken))}"
+                 if self.violations else "PASSED"]
+        for violation in self.violations:
+            kind = violation.promise, violation.text[:12]
+            shown[kind] += 1
+            if shown[kind] <= SHOWN_PER_KIND:
+                lines.append(str(violation))
+        faults = collections.Counter(fault.path for fault in history.faults)
+        errors = collections.Counter(entry.error[:40] for entry in history.entries if entry.error)
+        overload = history.overload(history.settings.names[0]).amount_within(0, record.NEVER)
+        lines += [str(history.settings), f"entries: {len(history.entries)}, files: {len(history.by_file)}",
+                  f"faults: {listed(faults)}", f"errors: {listed(errors)}", f"checked: {listed(history.tally)}",
+                  f"overloaded for {overload:.1f} s"]
+        return "\n".join(lines)
+
+
+def listed(counts):
+    return ", ".join(f"{count} {name}" for name, count in sorted(counts.items())) or "none"
+
+
+def judge(history):
+    return Verdict(history, [violation for check in CHECKS for violation in check(history)])
+
+
+def judge_folder(folder):
+    gc.disable()  # it would walk millions of entries again and again
+    try:
+        verdict = judge(History(Settings.load(folder), record.load(folder)))
+    finally:
+        gc.enable()
+    Path(folder, "verdict.txt").write_text(f"{verdict}\n")
+    return verdict

@@ -1,0 +1,64 @@
+"""Builds small records by hand, for the tests that show each check going red."""
+
+import itertools
+
+from history.checks.history import History
+from history.record import Entry
+from history.settings import Settings
+
+FILE = 0xF11E
+PATH = f"pool0/{FILE:x}.1"
+BLOCK = 4096
+
+
+class Story:
+    """Each request takes a millisecond and follows the one before it."""
+
+    def __init__(self, **settings):
+        self.settings = Settings(**{"hosts": 2, "seconds": 200, "stale_window": 5, **settings})
+        self.entries, self.time, self._ids = [], 0.0, itertools.count(1)
+
+    def add(self, host, kind, seconds=0.001, error="", **fields):
+        entry = Entry(next(self._ids), kind, host, self.time + 0.001, self.time + 0.001 + seconds, error, **fields)
+        self.entries.append(entry)
+        self.time = entry.end
+        return entry
+
+    def wait(self, seconds):
+        self.time += seconds
+
+    def fault(self, kind, target, seconds=0.001):
+        """Unlike a request, it goes on while the story does."""
+        entry = self.add("nemesis", "fault", seconds, path=kind, target=target)
+        self.time = entry.start + 0.001
+
+    def open(self, host, kind="open", **fields):
+        return Opened(self, self.add(host, kind, **{"file": FILE, "path": PATH, **fields}))
+
+    def holder(self, host, kind="open"):
+        opened = self.open(host, kind)
+        opened.do("write", offset=100 * BLOCK, length=BLOCK)
+        return opened
+
+    def broken(self, check):
+        history = History(self.settings, sorted(self.entries, key=lambda entry: entry.start))
+        return {violation.promise for violation in check(history)}
+
+
+class Opened:
+    def __init__(self, story, entry):
+        self.story, self.entry = story, entry
+
+    def do(self, kind, **fields):
+        return self.story.add(self.entry.host, kind, file=self.entry.file, handle=self.entry.id, **fields)
+
+    def write(self, **fields):
+        return self.do("write", length=BLOCK, **fields).id
+
+    def save(self):
+        write = self.write()
+        self.do("fsync")
+        return write
+
+    def read(self, content):
+        self.do("read", length=BLOCK, result=[[BLOCK, content]])

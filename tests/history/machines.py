@@ -1,0 +1,191 @@
+"""The three parts of a run: the array, some hosts with their clients, and the inspector.
+
+Each needs only the settings, the LUN's URL and a folder for its records, so they can be on one
+machine or on many.
+"""
+
+import contextlib
+import os
+import shlex
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
+from pathlib import Path
+
+from history import inspector
+from history.audit import AuditFollower
+from history.clock import Clock
+from history.mount import Mount
+from history.nemesis import ArrayNemesis, HostNemesis
+from history.record import Recorder
+from history.schedule import DONE_ON_THE_HOST, EVERYONE
+from lab_host import Host, program
+from san import San
+
+PULSE_SECONDS = 0.05
+OVERLOAD_SECONDS = 0.2
+
+
+def watch_for_overload(recorder, hosts, stopped):
+    """A thread that only sleeps, and notes whenever the machine did not wake it in time."""
+    def pulse():
+        before = recorder.clock.now()
+        while not stopped.wait(PULSE_SECONDS):
+            now = recorder.clock.now()
+            if now - before > OVERLOAD_SECONDS:
+                recorder.event("overload", start=before, end=now, result=hosts)
+            before = now
+
+    threading.Thread(target=pulse, daemon=True).start()
+
+
+class Daemon(Host):
+    """A host that is started again when it ends, as a service manager would do."""
+
+    def __init__(self, name, url, folder):
+        super().__init__(name, url, Path(folder, name))
+        self._turn, self._abandoned = threading.Lock(), False
+
+    @contextlib.contextmanager
+    def down(self):
+        with self._turn:
+            try:
+                yield self
+            finally:
+                self.start(wait=False)
+
+    def terminate(self):
+        self.signal(signal.SIGTERM)
+        self.wait_for_exit()
+
+    def abandon(self):
+        with self._turn:
+            self._abandoned = True
+            self.kill()
+
+    def supervise(self, recorder):
+        if self._turn.acquire(blocking=False):
+            if not self._abandoned and not self.is_running():
+                recorder.event("exit", target=self.name,
+                               result={"code": self.process.returncode, "log": self.log_tail(8)})
+                self.start(wait=False)
+            self._turn.release()
+
+
+class HostMachine(contextlib.ExitStack):
+    def __init__(self, settings, folder, url, names):
+        super().__init__()
+        self.settings, self.folder = settings, Path(folder)
+        self.recorder = Recorder(folder, "machine", Clock(settings.witness))
+        self.daemons = {name: Daemon(name, url, folder) for name in names}
+        self.nemesis = HostNemesis(settings, self.recorder, self.daemons)
+        self._clients, self._stopped = {}, threading.Event()
+
+    def mount(self):
+        watch_for_overload(self.recorder, list(self.daemons), self._stopped)
+        for daemon in self.daemons.values():
+            self.callback(daemon.remove)
+            daemon.start(wait=False)
+        supervisor = threading.Thread(target=self._supervise, daemon=True)
+        supervisor.start()
+        self.callback(supervisor.join)
+        self.callback(self._stopped.set)
+
+    def start_load(self, faults):
+        self.settings.save(self.folder)
+        for name, daemon in self.daemons.items():
+            self._clients[name] = subprocess.Popen(
+                [sys.executable, "-B", Path(__file__).parent, "client", self.folder, name, daemon.mount])
+            self.callback(self._clients[name].kill)
+        self.nemesis.start([fault for fault in faults
+                            if fault.kind in DONE_ON_THE_HOST and fault.host in self.daemons])
+
+    def wait_for_load(self):
+        """A client that does not end is stuck in a request, which its record shows."""
+        self.recorder.clock.sleep_until(self.settings.end)
+        self.nemesis.join()
+        give_up = time.monotonic() + 2 * self.settings.reclaim_deadline
+        for name, client in self._clients.items():
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                if client.wait(max(0.1, give_up - time.monotonic())) != 0:
+                    self.recorder.event("broken", result=f"the client of {name} failed")
+
+    def _supervise(self):
+        while not self._stopped.wait(1):
+            for daemon in self.daemons.values():
+                daemon.supervise(self.recorder)
+
+
+class ArrayMachine(contextlib.ExitStack):
+    def __init__(self, settings, folder, lun_folder, **san_options):
+        super().__init__()
+        self.settings, self.folder = settings, folder
+        self.recorder = Recorder(folder, "array", Clock(settings.witness))
+        self.san = San(Path(lun_folder), size=f"{settings.size_gib}G", latency=settings.latency,
+                       cache=settings.cache, **san_options)
+        self.follower = AuditFollower(Path(lun_folder, "audit.log"), self.recorder)
+        self.nemesis = ArrayNemesis(settings, self.recorder, self)
+
+    def serve(self):
+        stopped = threading.Event()
+        self.callback(stopped.set)
+        watch_for_overload(self.recorder, [EVERYONE], stopped)
+        self.callback(self.san.kill)
+        self.san.start()
+        self.follower.start()
+        self.callback(self.follower.finish)
+
+    def start_faults(self, faults):
+        self.nemesis.start([fault for fault in faults if fault.kind not in DONE_ON_THE_HOST])
+
+    @contextlib.contextmanager
+    def paused(self):
+        os.kill(self.san.pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.san.pid, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def inspection(settings, folder, url):
+    recorder = Recorder(folder, inspector.NAME, Clock(settings.witness))
+    host = Host(inspector.NAME, url, Path(folder, inspector.NAME))
+    try:
+        host.start()
+        with Mount(recorder, str(host.mount)) as mount:
+            yield inspector.Inspector(settings, mount)
+        host.stop()
+    finally:
+        host.remove()
+
+
+def prepare(settings, folder, url):
+    options = ["--region-size", settings.region_size] if settings.region_size else []
+    options += ["--stale-window", f"{settings.stale_window:g}s"] if settings.stale_window else []
+    subprocess.run([program("atsfs"), "format", url, *options, *shlex.split(settings.format_arguments)],
+                   check=True, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    with inspection(settings, folder, url) as steps:
+        steps.prepare()
+
+
+def inspect(settings, folder, url):
+    """Checks the volume as the load left it, and again after emptying and filling it."""
+    recorder = Recorder(folder, inspector.NAME, Clock(settings.witness))
+
+    def check_volume():
+        done = subprocess.run([program("atsfs"), "check", url], text=True, timeout=600,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        recorder.event("volume_check", result={"exit_code": done.returncode, "output": done.stdout[-4000:]})
+
+    try:
+        with inspection(settings, folder, url) as steps:
+            steps.verify_everything()
+            check_volume()
+            steps.empty_and_fill()
+    except (OSError, RuntimeError):
+        recorder.event("failed_step", result=traceback.format_exc())
+    check_volume()

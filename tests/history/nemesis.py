@@ -1,0 +1,167 @@
+"""Carries out faults and records each from before its first effect until after its last."""
+
+import contextlib
+import random
+import subprocess
+import threading
+import time
+import traceback
+
+from history.schedule import EVERYONE
+from lab_host import program, wait_until
+
+CHANGING_COMMANDS = ["write", "compare_and_write"]
+
+
+class Nemesis:
+    """Each kind of fault is a method of a subclass."""
+
+    def __init__(self, settings, recorder):
+        self.settings, self.recorder = settings, recorder
+        self._threads = []
+
+    def start(self, faults):
+        self._spawn(self._follow, sorted(faults, key=lambda fault: fault.at))
+
+    def join(self):
+        while self._threads:
+            self._threads.pop(0).join()
+
+    @contextlib.contextmanager
+    def recorded(self, kind, host, seconds):
+        with self.recorder.request("fault", path=kind, target=host, result=round(seconds, 3)):
+            yield
+
+    def _follow(self, faults):
+        resumed_at = self.recorder.clock.now()  # a machine that restarts skips what it has missed
+        for fault in faults:
+            if self.settings.begin + fault.at >= resumed_at:
+                self.recorder.clock.sleep_until(self.settings.begin + fault.at)
+                self._spawn(self._inflict, fault)
+
+    def _inflict(self, fault):
+        with self.recorded(fault.kind, fault.host, fault.seconds):
+            getattr(self, fault.kind)(fault)
+
+    def _spawn(self, work, argument):
+        def guarded():
+            try:
+                work(argument)
+            except Exception:
+                self.recorder.event("broken", result=traceback.format_exc())
+
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        self._threads.append(thread)
+
+
+class HostNemesis(Nemesis):
+    def __init__(self, settings, recorder, daemons):
+        super().__init__(settings, recorder)
+        self.daemons = daemons
+
+    def kill(self, fault):
+        with self.daemons[fault.host].down() as host:
+            host.kill()
+            time.sleep(fault.seconds)
+
+    def restart(self, fault):
+        with self.daemons[fault.host].down() as host:
+            host.terminate()
+            time.sleep(fault.seconds)
+
+    def abandon(self, fault):
+        self.daemons[fault.host].abandon()
+
+    def pause(self, fault):
+        self.daemons[fault.host].pause()
+        time.sleep(fault.seconds)
+        self.daemons[fault.host].resume()
+
+
+class ArrayNemesis(Nemesis):
+    def __init__(self, settings, recorder, array):
+        super().__init__(settings, recorder)
+        self.array, self.san = array, array.san
+        self.daemons = {}  # known only when the whole run is on one machine
+        self._turn = threading.Lock()  # no command is sent to an array that is paused or dead
+
+    def stall_fabric(self, fault):
+        self._hold(fault, "stall", where="fabric")
+
+    stall_all = stall_fabric
+
+    def stall_array(self, fault):
+        self._hold(fault, "stall", where="inside")
+
+    def stall_and_tear(self, fault):
+        """The takeover's abort is slow, and parts of the aborted writes land while it lasts."""
+        self._order("slow-abort", fault.host, seconds=fault.seconds, delay="300ms")
+        self._order("tear-aborted", fault.host, seconds=fault.seconds, op="write")
+        self.stall_array(fault)
+
+    def stall_writes(self, fault):
+        self._hold(fault, "stall", where="fabric", op="write")
+
+    def stall_old_writes(self, fault):
+        self._hold(fault, "stall", where="fabric", op="write", existing=True)
+
+    def stall_old_sessions(self, fault):
+        self._hold(fault, "stall", where="fabric", existing=True)
+
+    def cut(self, fault):
+        self._hold(fault, "cut-off")
+
+    def drop(self, fault):
+        self._order("drop", fault.host)
+
+    def lose_replies(self, fault):
+        self._hold(fault, "lose-reply", op=random.Random(fault.at).choice(CHANGING_COMMANDS), count=3)
+
+    def evict(self, fault):
+        """It may be refused, since its victim or the array may be down already."""
+        subprocess.run([program("atsfs"), "evict", self.san.url, fault.host], stdin=subprocess.DEVNULL,
+                       capture_output=True, timeout=300)
+
+    def power_cycle(self, fault):
+        self._order("power-cut", EVERYONE, lose="random", seconds=fault.seconds)
+        time.sleep(fault.seconds)
+
+    def pause_array(self, fault):
+        with self._turn, self.array.paused():
+            time.sleep(fault.seconds)
+
+    def kill_array(self, fault):
+        with self._turn:
+            self.san.kill()
+            time.sleep(fault.seconds)
+            self.san.start()
+
+    def ambush(self, fault):
+        """Kills a host and catches whoever recovers it: from some step on, that host's commands stay
+        in the fabric until a third has finished the job. Half of the time it dies there as well."""
+        choices = random.Random(fault.at)
+        fences = []
+        self.array.follower.on_fence = lambda victim, actor: victim == fault.host and fences.append(actor)
+        gate = self._order("stall", EVERYONE, where="reply", op="reserve_out")
+        with self.recorded("kill", fault.host, fault.seconds), self.daemons[fault.host].down() as host:
+            host.kill()
+            recoverer = wait_until(lambda: fences, "a takeover", self.settings.reclaim_deadline)[0]
+            with self.recorded("stall_recoverer", recoverer, fault.seconds):
+                trap = self._order("stall", recoverer, where="fabric", existing=True,
+                                   op=",".join(CHANGING_COMMANDS), skip=choices.randrange(12))
+                self.san.clear(gate)
+                time.sleep(1)
+                if choices.random() < 0.5:
+                    with self.recorded("kill", recoverer, 0), self.daemons[recoverer].down() as dying:
+                        dying.kill()
+                time.sleep(fault.seconds)
+                self.san.clear(trap)
+
+    def _order(self, kind, host, **options):
+        with self._turn:
+            return self.san.fault(kind, host=None if host == EVERYONE else host, **options)
+
+    def _hold(self, fault, kind, **options):
+        self._order(kind, fault.host, seconds=fault.seconds, **options)
+        time.sleep(fault.seconds)

@@ -1,0 +1,45 @@
+"""A whole run on this machine."""
+
+import shutil
+from pathlib import Path
+
+from history import machines, schedule
+from history.checks.verdict import judge_folder
+
+CLIENT_START_SECONDS = 1.0
+
+
+def run(settings, folder, faults=None):
+    """Returns the verdict. The records and the daemons' logs stay in the folder; the LUN does not."""
+    folder = Path(folder).resolve()
+    faults = schedule.draw(settings) if faults is None else faults
+    try:
+        with machines.ArrayMachine(settings, folder, folder / "san") as array:
+            array.serve()
+            machines.prepare(settings, folder, array.san.url)
+            with machines.HostMachine(settings, folder, array.san.url, settings.names) as hosts:
+                load(settings, faults, array, hosts)
+                machines.inspect(settings, folder, array.san.url)
+    finally:
+        keep_only_logs(folder / "san")
+    return judge_folder(folder)
+
+
+def load(settings, faults, array, hosts):
+    hosts.mount()
+    for daemon in hosts.daemons.values():
+        daemon.wait_until_mounted()
+    settings.begin = hosts.recorder.clock.now() + CLIENT_START_SECONDS
+    array.nemesis.daemons = hosts.daemons
+    hosts.start_load(faults)
+    array.start_faults(faults)
+    hosts.wait_for_load()
+    array.nemesis.join()
+
+
+def keep_only_logs(directory):
+    for path in directory.glob("*"):
+        if path.is_dir():
+            shutil.rmtree(path)
+        elif not path.name.endswith("log"):
+            path.unlink()

@@ -1,0 +1,83 @@
+"""What a run is. Every program of a run gets the same settings, and the checker reads them back."""
+
+import dataclasses
+import json
+from pathlib import Path
+
+KIB, MIB, GIB, TIB = 1 << 10, 1 << 20, 1 << 30, 1 << 40
+DEFAULT_STALE_WINDOW = 15.0
+
+
+def find(folder, pattern):
+    """In a run's folder, or in its machines' folders inside it. Never as deep as a mount."""
+    return sorted([*Path(folder).glob(pattern), *Path(folder).glob(f"*/{pattern}")])
+
+
+def option(default, meaning):
+    return dataclasses.field(default=default, metadata={"help": meaning})
+
+
+@dataclasses.dataclass
+class Settings:
+    hosts: int = option(6, "hosts in the whole cluster, named h0, h1, ...")
+    seed: int = option(1, "decides the faults and the clients' choices")
+    seconds: float = option(60.0, "how long the load runs")
+    calm: float = option(15.0, "seconds without new faults at the end of the load")
+    fault_gap: float = option(3.0, "mean seconds between faults; 0 for none")
+    pace: float = option(0.005, "mean seconds that a client thread rests between requests")
+    bursts: int = option(0, "moments at which five hosts in six grow at once")
+    exports: int = option(0, "guests on each host that use vhost-user-blk")
+    tenants: int = option(0, "hosts that overwrite one place, which as many others wait to take")
+    size_gib: int = option(16, "size of the LUN")
+    fill: float = option(0.0, "share of the volume to take up before the load starts")
+    region_size: str = option("64M", "passed to atsfs format")
+    stale_window: float = option(5.0, "seconds; 0 leaves the system's default")
+    cache: str = option("volatile", "the array's write cache: volatile or protected")
+    latency: str = option("200us", "the array's time for a command")
+    format_arguments: str = option("", "more arguments for atsfs format")
+    witness: str = option("", "ADDRESS:PORT of the witness, for a run on several machines")
+    begin: float = option(0.0, "when the load starts, in the witness's Unix time")
+
+    @property
+    def names(self):
+        return [f"h{index}" for index in range(self.hosts)]
+
+    @property
+    def end(self):
+        return self.begin + self.seconds
+
+    @property
+    def window(self):
+        return self.stale_window or DEFAULT_STALE_WINDOW
+
+    @property
+    def reclaim_deadline(self):
+        """P5."""
+        return self.window + 60
+
+    @property
+    def pools(self):
+        """The directories that hold the images. All hosts use all of them."""
+        return [f"pool{index}" for index in range(max(2, self.hosts // 4))]
+
+    @property
+    def estates(self):
+        return [f"estate{index}" for index in range(self.tenants)]
+
+    def save(self, folder):
+        Path(folder, "settings.json").write_text(json.dumps(dataclasses.asdict(self), indent=1))
+
+    @classmethod
+    def load(cls, folder):
+        return cls(**json.loads(find(folder, "settings.json")[0].read_text()))
+
+    @classmethod
+    def add_options(cls, parser):
+        for field in dataclasses.fields(cls):
+            parser.add_argument(
+                "--" + field.name.replace("_", "-"), type=field.type, default=field.default,
+                help=field.metadata["help"] + " (%(default)s)")
+
+    @classmethod
+    def from_options(cls, options):
+        return cls(**{field.name: getattr(options, field.name) for field in dataclasses.fields(cls)})

@@ -1,0 +1,323 @@
+"""Each check passes a true story, and goes red when one fact of it is doctored."""
+
+import pytest
+
+from history import stamps
+from history.audit import Auditor
+from history.checks import contents, leases, names, progress, space, verdict
+from history.doctor import BLOCK, FILE, PATH, Story
+from history.settings import MIB
+from history.stamps import ZEROS
+
+STORIES = []
+
+
+def story_of(promise, check):
+    def register(tell):
+        STORIES.append(pytest.param(tell, check, promise, id=f"{promise}-{tell.__name__}"))
+        return tell
+    return register
+
+
+@story_of("P1", contents.check_contents)
+def saved_write_is_lost_in_a_crash(story, doctored):
+    saved = story.holder("h0").save()
+    story.fault("kill", "h0")
+    story.holder("h1").read(ZEROS if doctored else saved)
+
+
+@story_of("P1", contents.check_contents)
+def power_cut_may_lose_only_what_was_not_saved(story, doctored):
+    image = story.holder("h0")
+    older = image.save()
+    image.write()
+    if doctored:
+        image.do("fsync")
+    story.fault("power_cycle", "*")
+    image.read(older)
+
+
+@story_of("P1", contents.check_contents)
+def reader_lags_too_long(story, doctored):
+    reader = story.open("h1")
+    story.holder("h0").save()
+    story.wait(2.1 if doctored else 1.9)
+    reader.read(ZEROS)
+
+
+@story_of("P3", contents.check_contents)
+def stalled_write_lands_on_the_successors(story, doctored):
+    stalled = story.holder("h0").do("write", length=BLOCK, error="EIO")
+    successor = story.holder("h1")
+    newer = successor.save()
+    stalled.end = story.time + 90
+    successor.read(stalled.id if doctored else newer)
+
+
+@story_of("P3", contents.check_contents)
+def stalled_write_lands_after_the_successor_looked(story, doctored):
+    image = story.holder("h0")
+    saved, stalled = image.save(), image.write(error="EIO")
+    successor = story.holder("h1")
+    successor.read(saved if doctored else stalled)
+    successor.read(stalled)
+
+
+@story_of("P3", leases.check_one_writer)
+def fenced_host_gets_no_error(story, doctored):
+    zombie = story.holder("h0")
+    story.fault("pause", "h0", 10)
+    story.add("array", "fence", target="h0", result="h1")
+    story.holder("h1")
+    zombie.write(error="" if doctored else "EIO")
+
+
+@story_of("P4", leases.check_one_writer)
+def image_is_taken_from_a_live_holder(story, doctored):
+    holder = story.holder("h0")
+    story.open("h1").write(error="" if doctored else "EBUSY")
+    holder.do("close")
+
+
+@story_of("P4", contents.check_contents)
+def refused_write_has_an_effect(story, doctored):
+    holder = story.holder("h0")
+    refused = story.open("h1").write(error="EBUSY")
+    holder.read(refused if doctored else ZEROS)
+
+
+@story_of("P4", contents.check_contents)
+def handoff_loses_a_flushed_write(story, doctored):
+    source = story.holder("h0")
+    flushed = source.save()
+    source.do("handoff", target="h1")
+    story.holder("h1").read(ZEROS if doctored else flushed)
+
+
+@story_of("P4", leases.check_handoffs)
+def third_host_slips_into_a_handoff(story, doctored):
+    story.holder("h0").do("handoff", target="h1")
+    story.open("h2").write(error="" if doctored else "EBUSY")
+
+
+@story_of("P5", leases.check_refusals)
+def dead_host_keeps_its_image(story, doctored):
+    image = story.holder("h0")
+    story.fault("abandon", "h0")
+    image.do("close", error="ENOTCONN")
+    story.wait(66 if doctored else 64)
+    story.open("h1").write(error="EBUSY")
+
+
+@story_of("P5", leases.check_refusals)
+def stalled_host_keeps_its_image(story, doctored):
+    image = story.holder("h0")
+    story.fault("stall_fabric", "h0", 90)
+    story.wait(66 if doctored else 64)
+    story.open("h1").write(error="EBUSY")
+    image.do("close")
+
+
+@story_of("P5", leases.check_refusals)
+def closed_image_is_still_busy(story, doctored):
+    image = story.holder("h0")
+    if doctored:
+        image.do("close")
+    story.open("h1").write(error="EBUSY")
+    if not doctored:
+        image.do("close")
+
+
+@story_of("P6", contents.check_contents)
+def read_returns_another_files_bytes(story, doctored):
+    image = story.holder("h0")
+    write = image.save()
+    data = stamps.stamped(FILE + doctored, write, 0, BLOCK)
+    image.do("read", length=BLOCK, result=stamps.describe(data, FILE, 0))
+
+
+@story_of("P6", contents.check_contents)
+def read_returns_bytes_from_elsewhere_in_the_file(story, doctored):
+    image = story.holder("h0")
+    data = stamps.stamped(FILE, image.save(), MIB * doctored, BLOCK)
+    image.do("read", length=BLOCK, result=stamps.describe(data, FILE, 0))
+
+
+@story_of("P6", contents.check_contents)
+def sector_is_damaged(story, doctored):
+    image = story.holder("h0")
+    data = bytearray(stamps.stamped(FILE, image.save(), 0, BLOCK))
+    data[-1] ^= doctored
+    image.do("read", length=BLOCK, result=stamps.describe(bytes(data), FILE, 0))
+
+
+@story_of("P6", contents.check_contents)
+def discarded_bytes_come_back(story, doctored):
+    image = story.holder("h0")
+    write = image.save()
+    image.do("discard", length=MIB)
+    image.read(write if doctored else ZEROS)
+
+
+@story_of("P7", space.check_space)
+def enospc_on_a_volume_with_room(story, doctored):
+    story.add("inspector", "capacity", result=1000 * MIB)
+    image = story.holder("h0")
+    image.do("reserve", length=(900 if doctored else 995) * MIB)
+    image.write(offset=2000 * MIB, error="ENOSPC")
+
+
+@story_of("P7", space.check_final_fill)
+def space_has_leaked(story, doctored):
+    story.add("inspector", "capacity", result=1000 * MIB)
+    story.add("inspector", "filled", result=(989 if doctored else 991) * MIB)
+
+
+@story_of("P8", progress.check_errors)
+def stall_without_takeover_gives_an_error(story, doctored):
+    image = story.holder("h0")
+    story.fault("stall_fabric", "h0", 10)
+    if not doctored:
+        story.add("array", "fence", target="h0", result="h1")
+    image.write(error="EIO")
+
+
+@story_of("P8", progress.check_errors)
+def error_after_the_host_had_recovered(story, doctored):
+    story.fault("kill", "h0")
+    story.wait(1)
+    if doctored:
+        story.holder("h0").save()
+    story.open("h0").write(error="EIO")
+
+
+@story_of("P8", progress.check_evictions)
+def host_is_evicted_when_all_stalled(story, doctored):
+    story.fault("stall_fabric", "*" if doctored else "h0", 90)
+    story.wait(91)
+    story.add("array", "fence", target="h0", result="h1")
+
+
+@story_of("P9", progress.check_isolation)
+def neighbours_stall_delays_a_healthy_host(story, doctored):
+    image = story.holder("h0")
+    story.fault("stall_fabric", "h1" if doctored else "h0", 10)
+    image.write(seconds=5)
+
+
+@story_of("P9", progress.check_isolation)
+def only_overload_excuses_a_delay(story, doctored):
+    write = story.holder("h0").do("write", length=BLOCK, seconds=5)
+    story.time = write.start
+    story.add("machine", "overload", seconds=1 if doctored else 4, result=["h0"])
+
+
+@story_of("P10", contents.check_contents)
+def close_does_not_publish_the_data(story, doctored):
+    image = story.holder("h0")
+    write = image.write()
+    image.do("close")
+    story.open("h1").read(ZEROS if doctored else write)
+
+
+@story_of("P10", contents.check_contents)
+def close_does_not_publish_the_size(story, doctored):
+    image = story.holder("h0")
+    image.do("truncate", offset=5 * MIB)
+    image.do("close")
+    story.open("h1").do("size", result=101 * BLOCK if doctored else 5 * MIB)
+
+
+@story_of("P10", names.check_names)
+def new_name_is_not_found(story, doctored):
+    story.open("h0", "create").do("close")
+    story.open("h1", error="ENOENT" if doctored else "")
+
+
+@story_of("P10", names.check_names)
+def old_name_is_still_listed(story, doctored):
+    story.open("h0", "create").do("close")
+    story.add("h0", "rename", file=FILE, path=PATH, target=f"pool0/{FILE:x}.2")
+    story.add("h1", "list", path="pool0", result=[f"{FILE:x}.2"] + [f"{FILE:x}.1"] * doctored)
+
+
+@story_of("P10", names.check_names)
+def interrupted_rename_loses_the_file(story, doctored):
+    story.open("h0", "create").do("close")
+    story.add("h0", "rename", file=FILE, path=PATH, target=f"pool1/{FILE:x}.2", error="EIO")
+    story.add("inspector", "census", result=[] if doctored else [FILE])
+
+
+@story_of("P10", names.check_publications)
+def replaced_file_is_still_found(story, doctored):
+    versions = {}
+    for file in (1, 2):
+        versions[file] = story.open("h0", "create", file=file).write()
+        story.add("h0", "publish", file=file, target="published/0")
+    found = 1 if doctored else 2
+    story.add("h1", "fetch", path="published/0", file=found, result=[[BLOCK, versions[found]]])
+
+
+@story_of("P2", verdict.check_volume)
+def volume_is_inconsistent(story, doctored):
+    story.add("inspector", "volume_check", result={"exit_code": int(doctored), "output": ""})
+
+
+@story_of("progress", progress.check_progress)
+def system_refuses_everything(story, doctored):
+    while story.time < story.settings.end:
+        for host in story.settings.names:
+            image = story.open(host)
+            image.write(error="EAGAIN" if doctored else "")
+            image.do("fsync")
+        story.wait(10)
+
+
+@story_of("progress", progress.check_errors)
+def request_hangs(story, doctored):
+    story.holder("h0").write(error="no answer" if doctored else "")
+
+
+@story_of("progress", progress.check_exits)
+def daemon_aborts(story, doctored):
+    story.fault("cut", "h0", 10)
+    story.add("machine", "exit", target="h0", result={"code": -6 if doctored else 1})
+
+
+@story_of("test", verdict.check_completeness)
+def run_is_cut_short(story, doctored):
+    for kind in ["capacity", "census", "volume_check", "audit"] + ["filled"] * (not doctored):
+        story.add("inspector", kind, result={})
+
+
+@pytest.mark.parametrize("tell, check, promise", STORIES)
+def test_check_goes_red_only_on_the_doctored_record(tell, check, promise):
+    for doctored in (False, True):
+        story = Story()
+        tell(story, doctored)
+        assert story.broken(check) == ({promise} if doctored else set())
+
+
+REGISTER = {"event": "executed", "op": "reserve_out", "action": "register", "status": "good"}
+TAKEOVER = [
+    {**REGISTER, "host": "h0", "action_key": "a"},
+    {**REGISTER, "host": "h1", "action_key": "b"},
+    {**REGISTER, "host": "h1", "action": "preempt_and_abort", "action_key": "a"},
+    {**REGISTER, "host": "h1", "action": "preempt_and_abort", "action_key": "a", "event": "drained"},
+    {**REGISTER, "host": "h0", "action_key": "c"},
+]
+
+
+@pytest.mark.parametrize("sent_key, key, changed, late", [
+    ("c", "c", True, False),  # the new incarnation's own write
+    ("a", "0", False, False),  # the old one's, refused
+    ("a", "a", True, True),
+    ("a", "c", True, True),  # the old one's, carried out under the new registration
+    ("0", "c", True, True),
+])
+def test_audit_finds_a_write_of_a_fenced_incarnation(sent_key, key, changed, late):
+    auditor = Auditor()
+    write = {"event": "executed" if changed else "refused", "op": "write", "host": "h0",
+             "sent_key": sent_key, "key": key, "changed": changed}
+    events = [kind for line in [*TAKEOVER, write] for kind, _ in auditor.digest(line)]
+    assert events == ["fence"] + ["late_write"] * late
