@@ -14,3 +14,6 @@
 | A map entry with a right checksum and a block past the end of the volume was written to | fuzzing of mount | a write past the known end reads the superblock again, and fails unless the volume has grown |
 | A repair made lost+found on a free index and left that index's torn root page as it was | fuzzing of check and repair | it writes a root page for lost+found |
 | `status`, `check` and the like failed on a LUN with no reservations, which is what timed fencing is for | real processes | they register only where the LUN knows keys |
+| When the array failed the write that unlocks a name, no other host could change that name for as long as this one stayed mounted | seeded simulation | The unlock is tried again in the background |
+| A file that was unlinked just after its create or link committed, on the same host, was marked as linked afterwards, and its space was not freed | seeded simulation | It is marked while the name is still locked |
+| A reset that ended a path's login commands in silence left a healthy host idle for 9 s, long enough to be evicted under a short window (P8) | seeded simulation | A path that is coming up is probed each second too |

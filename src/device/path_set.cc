@@ -124,6 +124,7 @@ Task<Reply> PathSet::execute(Link& link, const Command& command) {
   }
   link.answered_at_tick = tick_;
   link.silent_ticks = 0;
+  if (scsi::is_power_on_notice(reply) && !registered_) met_power_on_ = true;
   if (link.resets > 0 && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
     link.notice_deferred = true;

@@ -115,6 +115,8 @@ Task<> PathSet::watch() {
       } else if (tick_ - since > 2 * failover_ticks_ + patience_used) {
         ++patience_used;
         link.path->disconnect();
+      } else {
+        tasks_.spawn(probe(link));  // its notice tells a dropped command from a slow one
       }
     }
     if (std::ranges::all_of(links_, &Link::usable)) patience_used = 0;

@@ -108,10 +108,7 @@ Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name,
       .file = file, .kind = kind, .directory = directory, .name = name, .ownership = ownership};
   Status status = co_await move(std::move(first_name));
   Result<Attributes> attributes = fail(no_such_name());
-  if (status) {
-    handle->image().set_linked(true);
-    attributes = co_await attributes_.get(file);
-  }
+  if (status) attributes = co_await attributes_.get(file);
   if (!attributes || kind == FileKind::directory) (void)co_await handle->close();
   CO_TRY(status);
   CO_TRY(attributes);
@@ -146,9 +143,7 @@ Task<Status> Directories::link(Handle& unnamed, FileId directory, std::string na
   CO_TRY(co_await unnamed.publish());
   CO_TRY(co_await unnamed.sync());
   Move first_name{.file = unnamed.id(), .directory = directory, .name = name, .mode = mode};
-  CO_TRY(co_await move(std::move(first_name)));
-  unnamed.image().set_linked(true);
-  co_return ok();
+  co_return co_await move(std::move(first_name));
 }
 
 Task<Status> Directories::rename(FileId from_directory, std::string from_name, FileId to_directory,
@@ -236,6 +231,8 @@ Directories::Attempt Directories::move_locked(const Move& move, NameEntry target
   }
   CO_TRY(co_await check_open_for_names(move.directory));
   CO_TRY(co_await commit(move));
+  // While the name is still locked, or an unlink on this host could come first.
+  if (!move.from) images_.get(move.file)->set_linked(true);
   if (replaced) replaced->image().set_linked(false);
   co_return true;
 }

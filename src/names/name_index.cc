@@ -108,10 +108,7 @@ Task<Result<NameEntry>> NameIndex::lock(Name name, FileIndex incoming) {
   while (locked_here_.contains(name)) CO_TRY(co_await session_.wait(unlocked_));
   locked_here_.insert(name);
   Result<NameEntry> entry = co_await lock_on_disk(name, incoming);
-  if (!entry) {
-    locked_here_.erase(name);
-    unlocked_.notify_all();
-  }
+  if (!entry) end_lock(name, entry.error());
   co_return entry;
 }
 
@@ -155,9 +152,29 @@ Task<Result<NameEntry>> NameIndex::lock_on_disk(Name name, FileIndex incoming) {
 Task<Status> NameIndex::unlock(Name name) {
   ATSFS_ASSERT(locked_here_.contains(name));
   Status status = co_await settle(name);
+  end_lock(name, status ? std::nullopt : std::optional(status.error()));
+  co_return status;
+}
+
+void NameIndex::end_lock(Name name, std::optional<Error> failure) {
   locked_here_.erase(name);
   unlocked_.notify_all();
-  co_return status;
+  bool may_pass = failure && (failure->code == Code::io || failure->code == Code::no_space);
+  if (may_pass && !session_.is_fenced() && left_locked_.insert(name).second) {
+    session_.background().spawn(unlock_later(name));
+  }
+}
+
+// The disk may still show the name as ours, and peers would wait for as long as we live.
+Task<> NameIndex::unlock_later(Name name) {
+  reached("name_left_locked");
+  while (co_await session_.sleep(session_.beat_interval())) {
+    if (!locked_here_.insert(name).second) continue;
+    Status status = co_await settle(name);
+    end_lock(name, std::nullopt);
+    if (!failed_with(status, Code::io) && !failed_with(status, Code::no_space)) break;
+  }
+  left_locked_.erase(name);
 }
 
 Task<Status> NameIndex::settle(Name name) {

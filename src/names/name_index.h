@@ -53,11 +53,13 @@ class NameIndex {
   Task<Result<std::optional<Named>>> read_if_named(Name name, uint16_t file);
   Task<Result<NameEntry>> lock_on_disk(Name name, FileIndex incoming);
   Task<Status> settle(Name name);
+  void end_lock(Name name, std::optional<Error> failure);
+  Task<> unlock_later(Name name);
   Task<Result<uint16_t>> choose_winner(Name name, NameEntry entry);
 
   ImageContext& context_;
   Session& session_;
-  std::set<Name> locked_here_;
+  std::set<Name> locked_here_, left_locked_;
   Signal unlocked_;
 };
 

@@ -135,9 +135,10 @@ void CalmPhase::fill() {
   if (failed_with(created, Code::no_space)) return;  // the file table is full
   if (!created) report_broken("progress", created.error().message);
   CheckedFile& file = **created;
+  must(cluster_, file.truncate(max_file_bytes));  // so that each read shows more than was written
   uint64_t blocks = 0;
   Status status;
-  for (; (status = cluster_.run(file.write(blocks * block_bytes, 512))); ++blocks) {
+  for (; (status = cluster_.run(file.write(blocks * block_bytes + 4 * KiB, 512))); ++blocks) {
     must(cluster_, file.read(blocks * block_bytes, 4 * KiB));
   }
   require(failed_with(status, Code::no_space), "P7", "filling the volume ended with: {}",

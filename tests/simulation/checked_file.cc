@@ -216,6 +216,7 @@ Task<Status> CheckedFile::set_access(Access access) {
     access_ = access;
     if (access != Access::none) {
       note_granted(access == Access::exclusive, {began, referee_.now()}, before);
+      if (access == Access::exclusive) pin_size();
     }
   }
   co_return status;
@@ -229,6 +230,22 @@ Task<Status> CheckedFile::close() {
     history_.content.note_published(life_.fate, {began, referee_.now()});
   }
   co_return status;
+}
+
+// Whichever way a dead host's last changes went, they must stay that way once a new holder has seen
+// the size: what lies beyond it is zeros, as after a truncate.
+void CheckedFile::pin_size() {
+  auto is_open = [&](const Edit& edit) {
+    return edit.author == &life_.fate && !edit.succeeded && !edit.refused;
+  };
+  if (life_.fate.deposed.has_come() || std::ranges::any_of(history_.content.edits(), is_open))
+    return;
+  uint64_t size = handle_->size();
+  history_.content.check_size(reader(referee_.now()), size, size);
+  Edit& edit =
+      begin({.kind = Edit::Kind::truncate, .first = size, .last = end_of_everything, .size = size});
+  edit.when.ended = referee_.now();
+  edit.succeeded = true;
 }
 
 void CheckedFile::note_handoff() {

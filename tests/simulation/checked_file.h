@@ -52,6 +52,7 @@ class CheckedFile {
   bool accept(const Error* error, std::string_view what);
   void check_not_superseded(Interval request) const;
   void note_granted(bool writable, Interval request, Releases before);
+  void pin_size();
   void end_hold();
 
   Referee& referee_;

@@ -93,8 +93,8 @@ SCENARIO(the_reservation_outlasts_every_host_and_old_keys_go) {
   stage.finish();
 }
 
-// Trap 5: a stranger releases the reservation, so that a fenced host could write again.
-SCENARIO(hosts_stop_when_the_reservation_is_gone) {
+// Trap 5: a stranger releases the reservation, and perhaps takes a weaker one.
+void replace_reservation(uint64_t seed, uint8_t new_type) {
   Stage stage(small_cluster(seed, 2));
   auto path = make_path(stage.cluster.world(), stage.cluster.array(), "stranger", 1);
   stage.must(path->connect());
@@ -107,12 +107,16 @@ SCENARIO(hosts_stop_when_the_reservation_is_gone) {
   };
   reserve_out(/*REGISTER*/ 0, 0, 8);
   reserve_out(/*RELEASE*/ 2, 8, 0);
-  ATSFS_ASSERT(stage.cluster.array().reservations().type == 0);
+  if (new_type != 0) reserve_out(/*RESERVE*/ 1, new_type, 0);
+  ATSFS_ASSERT(stage.cluster.array().reservations().type == new_type);
   stage.cluster.run_for(stage.window());
   require(!stage.life(0).is_serving() && !stage.life(1).is_serving(), "P3",
           "a host goes on with no reservation");
   require(!stage.cluster.mount(0), "P3", "a host mounted a volume that has lost its reservation");
 }
+
+SCENARIO(hosts_stop_when_the_reservation_is_gone) { replace_reservation(seed, 0); }
+SCENARIO(hosts_stop_when_the_reservation_is_weakened) { replace_reservation(seed, 7); }
 
 // Trap 6: the recoverer dies while its abort is still running, so its successor finds no key.
 SCENARIO(a_missing_key_is_not_a_drained_one) {

@@ -1,0 +1,170 @@
+// Rules of order that random faults would rarely put to the test.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::PowerCut::Loss;
+
+void die_in_a_power_cut(Stage& stage, size_t host, san::PowerCut::Loss loss) {
+  stage.faults.crash(stage.life(host));
+  stage.faults.power_cut({loss});
+  stage.wait_for_recovery(stage.life(host));
+}
+
+SCENARIO(a_block_is_durably_zero_before_it_is_mapped) {
+  ClusterOptions options = small_cluster(seed, 2);
+  options.mount_all = false;
+  Stage stage(options);
+  const Geometry& geometry = stage.cluster.geometry();
+  for (uint32_t block = 0; block < geometry.data_blocks(); ++block) {
+    stage.cluster.array().poke(first_sector(geometry.first_data_block + block), Bytes(KiB, 0xEE));
+  }
+  for (size_t host : {0, 1}) stage.mount(host);
+  CheckedFile& image = stage.create(0, "image");
+  for (uint64_t block = 0; block < 40; ++block) {
+    stage.must(image.write(block * block_bytes + KiB, sector_bytes));
+  }
+  // The journal survives, and nothing else does.
+  Bytes journals((geometry.region_table - geometry.journal_area) * sector_bytes);
+  stage.cluster.array().peek(geometry.journal_area, journals);
+  stage.cluster.array().poke(geometry.journal_area, journals);
+  die_in_a_power_cut(stage, 0, everything);
+  stage.finish();
+}
+
+SCENARIO(a_release_leaves_nothing_in_the_cache) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.close(image);
+  die_in_a_power_cut(stage, 0, everything);
+  stage.finish();
+}
+
+// The source's clock has been set back, so its overwrite does not even change the file's time.
+SCENARIO(a_release_flushes_an_overwrite) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& source = stage.create(0, "image");
+  stage.populate(source, 0, 1);
+  CheckedFile& keeper = stage.open(0, "image");
+  stage.must(keeper.set_access(Access::exclusive));
+  stage.must(source.publish());
+  stage.faults.jump_clock(stage.life(0), 0s, -1h);
+  stage.must(source.write(0, KiB));
+  stage.close(source);
+  die_in_a_power_cut(stage, 0, everything);
+  stage.finish();
+}
+
+SCENARIO(an_old_handle_learns_of_a_writer_that_died) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& source = stage.create(0, "image");
+  stage.populate(source, 0, 1);
+  stage.must(stage.client(0).handoff(source.id(), "h1", HandoffMode::release));
+  stage.must(stage.open(1, "image").write(0, KiB));
+  die_in_a_power_cut(stage, 1, everything);
+  std::ignore = stage.cluster.run(source.write(0, KiB));
+  stage.finish();
+}
+
+SCENARIO(no_third_host_slips_into_a_handoff) {
+  Stage stage(small_cluster(seed, 3));
+  CheckedFile& source = stage.create(0, "image");
+  stage.must(stage.client(0).handoff(source.id(), "h1", HandoffMode::release));
+  Status slipped = stage.cluster.run(stage.open(2, "image").write(0, KiB));
+  require(failed_with(slipped, Code::busy), "P4", "a third host took an image that was handed off");
+  stage.populate(stage.open(1, "image"), 0, 1);
+  stage.finish();
+}
+
+SCENARIO(readers_keep_a_writer_out) {
+  Stage stage(small_cluster(seed, 3));
+  stage.close(stage.create(0, "base"));
+  for (size_t host : {0, 1}) stage.must(stage.open(host, "base").set_access(Access::shared));
+  std::ignore = stage.cluster.run(stage.open(2, "base").write(0, KiB));
+  stage.finish();
+}
+
+// The crash is kept from the referee, which therefore allows the reader no more than its 2 s.
+SCENARIO(a_reader_does_not_lag_behind_a_dead_writer) {
+  Stage stage(small_cluster(seed, 2));
+  stage.populate(stage.create(0, "image"), 0, 1);
+  CheckedFile& reader = stage.open(1, "image");
+  stage.life(0).crash();
+  stage.cluster.run_for(2100ms);
+  stage.must(reader.read(0, KiB));
+  stage.finish();
+}
+
+SCENARIO(what_a_broken_truncate_left_never_comes_back) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 3);
+  stage.tripwire.arm_for_step(stage.life(0), 1, [&](Life& life, auto&) {
+    stage.faults.later(0s, [&] { stage.faults.crash(life); });
+    return san::Treatment{};
+  });
+  stage.begin(image.truncate(KiB));
+  stage.wait_for_recovery(stage.life(0));
+  CheckedFile& heir = stage.open(1, "image");
+  stage.must(heir.set_access(Access::exclusive));
+  stage.must(heir.truncate(3 * block_bytes));
+  stage.finish();
+}
+
+SCENARIO(a_full_volume_waits_for_a_dead_hosts_delete) {
+  Stage stage(small_cluster(seed, 2));
+  stage.referee.note_scarcity();
+  CheckedFile& old = stage.create(1, "old");
+  stage.populate(old, 0, stage.cluster.geometry().data_blocks());
+  stage.must(stage.client(1).unlink(in_root("old")));
+  stage.faults.crash(stage.life(1));
+  stage.must(stage.create(0, "new").write(0, KiB), "P7");
+  stage.finish();
+}
+
+// One write of the replay is stuck, while the recoverer's heartbeat goes on.
+SCENARIO(a_live_recoverer_is_not_replaced) {
+  Stage stage(small_cluster(seed, 3));
+  stage.populate(stage.create(0, "image"), 0, 1);
+  stage.faults.crash(stage.life(0));
+  Life* recoverer = nullptr;
+  stage.tripwire.arm([](Life&, auto& command) { return writes_metadata(command); }, 0,
+                     [&](Life& life, auto& command) {
+                       recoverer = &life;
+                       return stage.faults.hold(life, command.id, san::Effect::hold_in_fabric,
+                                                stage.window());
+                     });
+  stage.wait_for_recovery(stage.life(0));
+  CheckedFile& heir = stage.open(recoverer == &stage.life(1) ? 2 : 1, "image");
+  stage.populate(heir, 1, 1);
+  stage.close(heir);
+  stage.cluster.run_for(stage.window());
+  stage.finish();
+}
+
+// The first recoverer acts on records that are only in the cache; the second cannot see them.
+SCENARIO(every_recoverer_sees_the_same_journal) {
+  Stage stage(small_cluster(seed, 3));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.must(image.write(block_bytes, KiB));
+  stage.faults.crash(stage.life(0));
+  const Geometry& geometry = stage.cluster.geometry();
+  auto replays_a_region = [&](Life&, const san::CommandView& command) {
+    return command.operation == san::Operation::compare_and_write &&
+           command.ranges.front().first >= geometry.region_table.value;
+  };
+  stage.tripwire.arm(replays_a_region, 0, [&](Life& life, auto&) {
+    stage.faults.later(0s, [&] { stage.faults.crash(life); });
+    stage.faults.later(1ms, [&] { stage.faults.power_cut({everything}); });
+    return san::Treatment{};
+  });
+  stage.wait_for_recovery(stage.life(0));
+  stage.finish();
+}
+
+}  // namespace
+}  // namespace atsfs::sim
