@@ -17,3 +17,6 @@
 | When the array failed the write that unlocks a name, no other host could change that name for as long as this one stayed mounted | seeded simulation | The unlock is tried again in the background |
 | A file that was unlinked just after its create or link committed, on the same host, was marked as linked afterwards, and its space was not freed | seeded simulation | It is marked while the name is still locked |
 | A reset that ended a path's login commands in silence left a healthy host idle for 9 s, long enough to be evicted under a short window (P8) | seeded simulation | A path that is coming up is probed each second too |
+| On LIO, a preempted host's writes landed after PREEMPT AND ABORT had returned | `atsfs qualify`, on LIO with a slow disk | A reset follows each preemption there (linux-lio.md) |
+| Qualify passed LIO's iblock backstore, where COMPARE AND WRITE is not atomic after a refusal | A second run on the same LIO | It races again after the fencing checks |
+| Qualify left keys on tgt, and `format` then skipped its checks because the LUN looked used | The tgt test | CLEAR removes them, and only an atsfs volume is exempt |

@@ -1,11 +1,10 @@
 """Daemons with several iSCSI paths, and with CHAP, on our SAN."""
 
 import collections
-import concurrent.futures
 import contextlib
 import itertools
+import multiprocessing
 import os
-import threading
 import time
 from pathlib import Path
 
@@ -23,11 +22,15 @@ class Load:
     WRITERS, PLACES = 8, 16
 
     def __init__(self, directory):
-        self.writes = [0] * self.WRITERS
-        self._stopping = threading.Event()
-        self._pool = concurrent.futures.ThreadPoolExecutor(self.WRITERS)
-        self._writers = [self._pool.submit(self._write, directory / f"{writer}.raw", writer)
-                         for writer in range(self.WRITERS)]
+        # In processes of their own: one that has files open on a stalled mount cannot start the
+        # program that would end the stall.
+        self.writes = multiprocessing.RawArray("q", self.WRITERS)
+        self._stopping = multiprocessing.RawValue("b", False)
+        self._writers = [
+            multiprocessing.Process(target=self._write, args=(directory / f"{writer}.raw", writer))
+            for writer in range(self.WRITERS)]
+        for writer in self._writers:
+            writer.start()
 
     @classmethod
     def content(cls, number):
@@ -35,7 +38,7 @@ class Load:
 
     def _write(self, path, writer):
         with open(path, "w+b", buffering=0) as image:
-            for number in itertools.takewhile(lambda _: not self._stopping.is_set(), itertools.count()):
+            for number in itertools.takewhile(lambda _: not self._stopping.value, itertools.count()):
                 data, offset = self.content(number), number % self.PLACES * MIB
                 os.pwrite(image.fileno(), data, offset)
                 if number % 3 == 0:
@@ -49,19 +52,19 @@ class Load:
         goals = [writes + 20 for writes in self.writes]
 
         def advanced():
-            for writer in self._writers:
-                assert not writer.done(), writer.exception()
+            assert all(writer.is_alive() for writer in self._writers), "a writer met an error"
             return all(writes >= goal for writes, goal in zip(self.writes, goals))
 
         wait_until(advanced, "every writer to go on")
 
     def stop(self):
-        self._stopping.set()
+        self._stopping.value = True
 
     def verify(self, directory):
         self.stop()
-        for writer, future in enumerate(self._writers):
-            future.result(60)
+        for writer, process in enumerate(self._writers):
+            process.join(60)
+            assert process.exitcode == 0
             with open(directory / f"{writer}.raw", "rb", buffering=0) as image:
                 for number in range(self.writes[writer] - self.PLACES, self.writes[writer]):
                     data = self.content(number)
