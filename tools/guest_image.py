@@ -1,10 +1,9 @@
 """What a test guest boots: Debian's kernel, and an initramfs around busybox.
 
-The kernel package is unpacked under build/guest/, never installed. Any number of processes may
+The kernel package is unpacked under build/unpacked/, never installed. Any number of processes may
 ask for it at once.
 """
 
-import fcntl
 import functools
 import lzma
 import re
@@ -13,7 +12,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-CACHE = Path(__file__).resolve().parent.parent / "build" / "guest"
+from unpacked_packages import unpacked
+
 READY = "guest is ready"
 XZ_MAGIC = b"\xfd7zXZ\x00"
 
@@ -33,14 +33,12 @@ sh /dev/console
 """
 
 
-def _unpack_kernel(directory):
+def _kernel_package():
     depends = subprocess.check_output(["apt-cache", "depends", "linux-image-amd64"], text=True)
-    package = re.search(r"Depends: (\S+)", depends)[1]
-    subprocess.run(["apt-get", "-qq", "-o", "APT::Sandbox::User=root", "download", package],
-                   cwd=directory, check=True)
-    archive = next(directory.glob("*.deb"))
-    subprocess.run(["dpkg-deb", "--extract", archive, directory], check=True)
-    archive.unlink()
+    return re.search(r"Depends: (\S+)", depends)[1]
+
+
+def _decompress_kernel(directory):
     # Decompressing itself would be more than half of the boot under emulation.
     packed = next(directory.glob("boot/vmlinuz-*")).read_bytes()
     plain = lzma.LZMADecompressor().decompress(packed[packed.index(XZ_MAGIC):])
@@ -50,20 +48,7 @@ def _unpack_kernel(directory):
 @functools.cache
 def kernel():
     """The path of the uncompressed kernel, which is fetched on first use."""
-    CACHE.mkdir(parents=True, exist_ok=True)
-    unpacked, partial = CACHE / "kernel", CACHE / "kernel.partial"
-    with open(CACHE / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not unpacked.exists():
-            shutil.rmtree(partial, ignore_errors=True)
-            partial.mkdir()
-            try:
-                _unpack_kernel(partial)
-            except subprocess.CalledProcessError:  # most often, the package lists are out of date
-                subprocess.run(["apt-get", "-qq", "update"], check=True)
-                _unpack_kernel(partial)
-            partial.rename(unpacked)
-    return unpacked / "vmlinux"
+    return unpacked("kernel", _kernel_package, _decompress_kernel) / "vmlinux"
 
 
 def _in_load_order(modules):

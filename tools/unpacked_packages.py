@@ -17,19 +17,25 @@ def _download_and_extract(package, directory):
     archive.unlink()
 
 
-def unpacked(package):
-    """The directory that holds the package's files. It is fetched on first use."""
+def unpacked(name, find_package=None, prepare=None):
+    """The directory that holds a package's files. It is fetched on first use.
+
+    The package is `name`, or what `find_package()` says. `prepare(directory)` runs once.
+    """
+    find_package = find_package or (lambda: name)
     CACHE.mkdir(parents=True, exist_ok=True)
-    whole, partial = CACHE / package, CACHE / f"{package}.partial"
-    with open(CACHE / f"{package}.lock", "w") as lock:
+    whole, partial = CACHE / name, CACHE / f"{name}.partial"
+    with open(CACHE / f"{name}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not whole.exists():
             shutil.rmtree(partial, ignore_errors=True)
             partial.mkdir()
             try:
-                _download_and_extract(package, partial)
+                _download_and_extract(find_package(), partial)
             except subprocess.CalledProcessError:  # most often, the package lists are out of date
                 subprocess.run(["apt-get", "-qq", "update"], check=True)
-                _download_and_extract(package, partial)
+                _download_and_extract(find_package(), partial)
+            if prepare:
+                prepare(partial)
             partial.rename(whole)
     return whole

@@ -1,0 +1,66 @@
+"""Writes the manual pages from the program's own help.
+
+usage: make_manuals.py PROGRAM MAN_DIRECTORY
+"""
+
+import gzip
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+HEADINGS = {"Positionals": "ARGUMENTS", "Subcommands": "COMMANDS"}
+HELP_COLUMN = 30  # where CLI11 starts a description
+GUIDES = "The guides are in /usr/share/doc/atsfs. Start with operations.md."
+
+
+def escape(text):
+    return "\\&" + text.replace("\\", "\\e").replace("-", "\\-").replace("`", "")
+
+
+def entry(line):
+    """A term that is too long for its column has its description on the next line."""
+    fits = line[HELP_COLUMN - 1 : HELP_COLUMN] == " " and line[HELP_COLUMN : HELP_COLUMN + 1] != " "
+    term, description = (line[:HELP_COLUMN], line[HELP_COLUMN:]) if fits else (line, "")
+    tag = [".TP", f".B {escape(term.strip())}"] if term.strip() else []
+    return tag + ([escape(description)] if description else [])
+
+
+def to_manual(name, help_text, version, related):
+    summary, usage, *lines = help_text.splitlines()
+    page = [f'.TH {name.upper()} 8 "" "{version}"', ".SH NAME", escape(f"{name} - {summary}")]
+    page += [".SH SYNOPSIS", escape(usage.removeprefix("Usage: "))]
+    heading = ""
+    for line in filter(str.strip, lines):
+        if re.fullmatch(r"[A-Z][\w ]*:", line):
+            heading = HEADINGS.get(line[:-1], line[:-1].upper())
+            page.append(f".SH {heading}")
+        elif heading in ("ARGUMENTS", "OPTIONS", "COMMANDS") and line.startswith("  "):
+            page += entry(line)
+        else:
+            page += [".PP", escape(line.strip())]
+    page += [".SH SEE ALSO", escape(", ".join(f"{other}(8)" for other in related)), ".PP", GUIDES]
+    return "\n".join(page) + "\n"
+
+
+def main(program, man_directory):
+    def ask(*arguments):
+        return subprocess.check_output([program, *arguments], text=True)
+
+    version, overview = ask("--version").strip(), ask("--help")
+    commands = re.findall(r"^  ([a-z][\w-]*) ", overview.partition("Subcommands:")[2], re.MULTILINE)
+    pages = {
+        f"atsfs-{command}": to_manual(f"atsfs-{command}", ask(command, "--help"), version, ["atsfs"])
+        for command in commands
+    }
+    pages["atsfs"] = to_manual("atsfs", overview, version, [*pages, "mount.atsfs"])
+    pages["mount.atsfs"] = Path(__file__).with_name("mount.atsfs.8").read_text()
+
+    section = Path(man_directory) / "man8"
+    section.mkdir(parents=True, exist_ok=True)
+    for name, page in pages.items():
+        (section / f"{name}.8.gz").write_bytes(gzip.compress(page.encode(), mtime=0))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,45 @@
+# Prometheus alert rules for a scrape job named atsfs. The sections named are in docs/runbook.md.
+groups:
+  - name: atsfs
+    rules:
+      - alert: AtsfsDaemonDown
+        expr: up{job="atsfs"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The daemon does not answer. See: A dead host"}
+      - alert: AtsfsHostWasFenced
+        expr: increase(atsfs_fences_total[15m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The guests of this host get I/O errors. See: A fenced host"}
+      - alert: AtsfsHostCannotRejoin
+        expr: atsfs_fenced == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "This host serves nothing. See: A fenced host"}
+      - alert: AtsfsHeartbeatOverdue
+        expr: atsfs_heartbeat_age_seconds > 5 and atsfs_fenced == 0
+        labels: {severity: warning}
+        annotations: {summary: "The array does not answer this host. See: An array outage"}
+      - alert: AtsfsPathDown
+        expr: atsfs_usable_paths < atsfs_paths
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A path to the LUN does not work. See: An array outage"}
+      - alert: AtsfsTookOverAHost
+        expr: increase(atsfs_takeovers_total[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "This host recovered another. See: A dead host"}
+      - alert: AtsfsVolumeNearlyFull
+        expr: atsfs_volume_used_bytes / atsfs_volume_bytes > 0.95
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Less than 5% is free. See: A full volume"}
+      - alert: AtsfsFirstWritesWait
+        expr: rate(atsfs_pool_waits_total[5m]) > 0.1 * rate(atsfs_first_writes_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Images grow faster than the array zeroes. See: Slow first writes"}
+      - alert: AtsfsRequestsFail
+        expr: increase(atsfs_request_failures_total[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Requests fail on this host. The daemon's log says why"}

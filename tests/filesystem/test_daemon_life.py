@@ -1,0 +1,134 @@
+"""Starting and stopping a daemon, and who may talk to it."""
+
+import errno
+import os
+import shutil
+import signal
+import socket
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from lab import Host, wait_until
+from lab_host import device_number
+from mounted import MiB, as_nobody, doomed, fails_with, opened, pattern, run
+
+
+@pytest.mark.parametrize("how", ["umount", "SIGTERM with a file open"])
+def test_an_unmount_gives_everything_back(make_lab, how):
+    lab = make_lab(stale_window="10m")
+    leaver, stayer = lab.hosts
+    with doomed(leaver.mount / "image") as image:
+        os.write(image, pattern("data", 3 * MiB))
+        if how != "umount":
+            leaver.stop()
+    if how == "umount":
+        run("umount", leaver.mount)
+        assert leaver.wait_for_exit() == 0
+    assert device_number(leaver.mount) is None
+
+    with opened(stayer.mount / "image") as image:
+        assert os.read(image, 4 * MiB) == pattern("data", 3 * MiB)
+        os.write(image, b"mine")
+    assert lab.json("events")["events"] == []
+    left = next(host for host in lab.json("hosts")["hosts"] if host["name"] == leaver.name)
+    assert (left["state"], left["held_bytes"]) == ("left", 0)
+
+
+def test_a_second_signal_ends_a_daemon_whose_array_is_gone(make_lab):
+    lab = make_lab(hosts=1)
+    host = lab.hosts[0]
+    with doomed(host.mount / "image") as image, ThreadPoolExecutor(1) as threads:
+        stall = lab.san.fault("stall")
+        try:
+            write = threads.submit(os.write, image, b"data")
+            wait_until(lambda: host.counters()["heartbeat_age_seconds"] > 1.5, "an old heartbeat")
+            assert os.statvfs(host.mount).f_blocks > 0
+            host.signal(signal.SIGTERM)
+            wait_until(lambda: "stopping" in host.log_tail(), "the first signal to arrive")
+            host.signal(signal.SIGTERM)
+            assert host.wait_for_exit(30) == 1
+        finally:
+            lab.san.clear(stall)
+        with fails_with(errno.EIO):
+            write.result()
+    host.start()
+    lab.check()
+
+
+@pytest.mark.parametrize("where", ["this machine", "another machine", "a clone of this machine"])
+def test_a_second_daemon_with_the_same_name_is_refused(make_lab, tmp_path, where):
+    lab = make_lab(hosts=1, stale_window="5s")
+    first = lab.hosts[0]
+    with opened(first.mount / "image") as image:
+        second = Host(first.name, lab.url, tmp_path)
+        if where == "this machine":
+            second.run_directory = first.run_directory
+        elif where == "a clone of this machine":
+            second.run_directory.mkdir()
+            shutil.copy(first.run_directory / "lock", second.run_directory)
+        try:
+            assert second.start(wait=False).wait_for_exit() == 1
+        finally:
+            second.remove()
+        assert "name" in second.log_tail()
+        os.write(image, b"undisturbed")
+        os.fsync(image)
+
+
+def test_a_live_mountpoint_is_not_mounted_over(pair, tmp_path):
+    refusal = pair.atsfs("mount", pair.url, pair.hosts[0].mount, "--run-directory", tmp_path,
+                         check=False)
+    assert "already mounted" in refusal.stderr
+
+
+def test_the_control_socket_serves_only_root_and_the_owner(make_lab):
+    host = make_lab(hosts=1).hosts[0]
+    path = f"/run/atsfs/control/{device_number(host.mount)}"
+    ask = (
+        "import socket, sys; s = socket.socket(socket.AF_UNIX); s.connect(sys.argv[1]);"
+        """print("connected"); s.send(b'{"command": "state"}\\n'); print(s.recv(9999))"""
+    )
+    assert "mounted" in run(sys.executable, "-c", ask, path).stdout
+    assert "Permission denied" in as_nobody(sys.executable, "-c", ask, path).stderr
+    os.chmod(path, 0o666)
+    answer = as_nobody(sys.executable, "-c", ask, path).stdout
+    assert "connected" in answer and "mounted" not in answer
+
+
+@pytest.mark.parametrize(
+    "line",
+    [b"", b"\xff\xfe", b"[]", b'{"command": 1}', b'{"command": "\\ud800"}', b'{"command": "evict"}',
+     b'{"command": "handoff", "inode": 99999999, "to": "h1", "name_only": true}', b"[" * 60000],
+    ids=lambda line: repr(line[:24]),
+)
+def test_a_bad_control_request_gets_an_error(pair, line):
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(f"/run/atsfs/control/{device_number(pair.hosts[0].mount)}")
+        connection.sendall(line + b"\n")
+        assert b'"error"' in connection.recv(9999)
+
+
+def test_looking_disturbs_no_host(make_lab):
+    lab = make_lab(hosts=1)
+    host = lab.hosts[0]
+    with opened(host.mount / "image") as image:
+        for target in (host.mount, lab.url):
+            for command in ("status", "hosts", "ls", "events", "check"):
+                lab.atsfs(command, target)
+                os.write(image, b"undisturbed")
+    logins = [event for event in lab.san.audit() if event["event"] == "login"]
+    assert sum(event["host"] == host.name for event in logins) == 1
+
+    host.kill()
+    assert "not running" in lab.atsfs("status", host.mount, check=False).stdout
+
+
+def test_a_configuration_file(pair, tmp_path):
+    (tmp_path / "typo.toml").write_text('hots = "h9"\n')
+    assert "hots" in pair.atsfs("mount", "--config", tmp_path / "typo.toml", check=False).stderr
+    config = tmp_path / "volume.toml"
+    config.write_text(f'url = "{pair.url}"\nmountpoint = "/nowhere"\nhost = "from-the-file"\n'
+                      'map-cache = "16M"\npool-blocks = 8\nverbose = true\n')
+    assert pair.add_host(options=["--config", config]).state()["host"] == "h2"

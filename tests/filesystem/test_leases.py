@@ -1,0 +1,143 @@
+"""One writing host at a time: by plain writes, by QEMU's locks, and by `atsfs handoff`."""
+
+import errno
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from lab_host import ROOT
+from mounted import (
+    QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, conflicting_lock, fails_with, opened, pattern, set_lock,
+)
+
+
+def test_a_second_writer_is_refused_and_told_who_holds_the_image(pair, here, there):
+    (here / "other").touch()
+    with opened(here / "held.raw") as held, opened(there / "held.raw") as second:
+        os.write(held, b"first")
+        changes = [
+            lambda: os.write(second, b"second"),
+            lambda: os.ftruncate(second, 0),
+            lambda: os.open(there / "held.raw", os.O_WRONLY | os.O_TRUNC),
+            lambda: os.unlink(there / "held.raw"),
+            lambda: os.rename(there / "other", there / "held.raw"),
+        ]
+        for change in changes:
+            with fails_with(errno.EBUSY):
+                change()
+        assert "h0" in pair.hosts[1].log_tail(1)
+        listing = pair.atsfs("ls", pair.hosts[1].mount).stdout.splitlines()
+        assert any("held.raw" in line and "h0" in line.split() for line in listing)
+    assert (there / "held.raw").read_bytes() == b"first"
+
+
+def test_close_on_one_host_then_write_at_once_on_another(here, there):
+    for turn in range(200):
+        with opened((here, there)[turn % 2] / "image") as file:
+            assert os.fstat(file).st_size == turn * 20_000
+            assert turn == 0 or os.pread(file, 20_000, (turn - 1) * 20_000) == pattern(turn, 20_000)
+            os.pwrite(file, pattern(turn + 1, 20_000), turn * 20_000)
+
+
+def test_qemus_lock_takes_the_image_even_when_read_only(here, there):
+    (here / "image").touch()
+    with opened(here / "image", os.O_RDONLY) as source, opened(there / "image") as target:
+        set_lock(source, fcntl.F_RDLCK, QEMU_WRITES)
+        with fails_with(errno.EAGAIN):
+            set_lock(target, fcntl.F_RDLCK, QEMU_WRITES)
+        assert conflicting_lock(source, QEMU_WRITES) is None
+        set_lock(target, fcntl.F_WRLCK, 1)  # libvirt's, while it relabels
+
+        set_lock(source, fcntl.F_UNLCK, QEMU_WRITES)
+        set_lock(target, fcntl.F_RDLCK, QEMU_WRITES)
+        os.write(target, b"newer than the source's memory")
+        set_lock(target, fcntl.F_UNLCK, QEMU_WRITES)
+        with fails_with(errno.EAGAIN):
+            set_lock(source, fcntl.F_RDLCK, QEMU_WRITES)
+
+
+def test_a_backing_file_is_shared_and_nobody_writes_it(here, there):
+    (here / "base").write_bytes(b"base")
+    with opened(here / "base", os.O_RDONLY) as first, opened(there / "base") as writer:
+        with opened(there / "base", os.O_RDONLY) as second:
+            set_lock(first, fcntl.F_RDLCK, QEMU_FORBIDS_WRITERS)
+            set_lock(second, fcntl.F_RDLCK, QEMU_FORBIDS_WRITERS)
+        with fails_with(errno.EBUSY):
+            os.write(writer, b"edit")
+        set_lock(first, fcntl.F_UNLCK, QEMU_FORBIDS_WRITERS)
+        os.write(writer, b"edit")
+
+
+@pytest.mark.parametrize("guarded", [True, False])
+def test_a_stray_unlock_waits_for_a_late_release(make_lab, monkeypatch, guarded):
+    """QEMU's source closes the descriptor with the lock, and unlocks through another one."""
+    if not guarded:
+        monkeypatch.setenv("ATSFS_REMOVE_GUARD", "stray_unlock_waits_for_release")
+    lab = make_lab(hosts=1, bin_directory=None if guarded else ROOT / "build-hooks/bin")
+    image = lab.hosts[0].mount / "image"
+    old = os.open(image, os.O_RDWR | os.O_CREAT)
+    set_lock(old, fcntl.F_RDLCK, QEMU_WRITES)
+    with opened(image, os.O_RDONLY) as new, ThreadPoolExecutor(1) as threads:
+        delays_the_release = os.dup(old)
+        os.close(old)
+        unlock = threads.submit(set_lock, new, fcntl.F_UNLCK, QEMU_WRITES)
+        answered_early = bool(wait([unlock], timeout=0.3 if guarded else 1.5).done)
+        os.close(delays_the_release)
+        unlock.result()
+    assert answered_early != guarded
+
+
+def test_locks_exclude_local_processes(here):
+    with opened(here / "file") as first, opened(here / "file") as second:
+        set_lock(first, fcntl.F_WRLCK, 10, 20)
+        set_lock(first, fcntl.F_UNLCK, 10, 5)
+        assert conflicting_lock(second, 0, 0) == (fcntl.F_WRLCK, 15, 15)
+        with fails_with(errno.EAGAIN):
+            set_lock(second, fcntl.F_RDLCK, 29)
+        with ThreadPoolExecutor(1) as threads:
+            waiter = threads.submit(set_lock, second, fcntl.F_WRLCK, 20, 1, fcntl.F_OFD_SETLKW)
+            assert not wait([waiter], timeout=0.2).done
+            set_lock(first, fcntl.F_UNLCK, 0, 0)
+            waiter.result()
+
+
+def test_a_posix_lock_goes_with_any_close_and_a_waiter_can_be_killed(here):
+    wait_for_lock = "import fcntl, sys; f = open(sys.argv[1], 'w'); print(); fcntl.lockf(f, 2)"
+    command = [sys.executable, "-u", "-c", wait_for_lock, here / "file"]
+    with opened(here / "file") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as waiter:
+            waiter.stdout.readline()
+            with pytest.raises(subprocess.TimeoutExpired):
+                waiter.wait(0.3)
+            waiter.terminate()
+            assert waiter.wait(30) == -signal.SIGTERM
+        os.close(os.open(here / "file", os.O_RDONLY))
+        subprocess.run(command, check=True, timeout=30)
+
+
+def test_handoff_keeps_a_third_host_out(make_lab):
+    lab = make_lab(hosts=3)
+    paths = [host.mount / "image" for host in lab.hosts]
+    with opened(paths[0]) as source, opened(paths[1]) as target, opened(paths[2]) as third:
+        os.pwrite(source, pattern("source", MiB), 0)
+        assert "nobody" in lab.atsfs("handoff", paths[0], "--to", "nobody", check=False).stderr
+        lab.atsfs("handoff", paths[0], "--to", "h1")
+        with fails_with(errno.EBUSY):
+            os.write(third, b"third")
+        os.pwrite(target, b"target", MiB)
+        assert os.pread(target, MiB, 0) == pattern("source", MiB)
+
+        lab.atsfs("handoff", paths[1], "--to", "h0", "--name-only")
+        os.pwrite(target, b"still mine", MiB)
+        lab.atsfs("handoff", paths[1], "--cancel")
+        lab.atsfs("handoff", paths[1], "--to", "h2")
+        os.write(third, b"third")
+    with opened(paths[0]) as again:
+        os.write(again, b"a new opening is welcome")
+    lab.check()

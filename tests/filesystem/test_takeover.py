@@ -1,0 +1,148 @@
+"""Hosts die, stall and come back."""
+
+import contextlib
+import errno
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import wait_until
+from mounted import GiB, MiB, doomed, fails_with, fallocate, opened, pattern, succeeds
+
+STALE_SECONDS = 3
+SHORT_WINDOW, LONG_WINDOW = f"{STALE_SECONDS}s", "10m"
+
+
+def write_and_sync(file, seed, blocks=20):
+    for block in range(blocks):
+        os.pwrite(file, pattern((seed, block), 8192), block * 3 * MiB)
+    os.fsync(file)
+
+
+def verify(path, seed, blocks=20):
+    with opened(path, os.O_RDONLY) as file:
+        for block in range(blocks):
+            assert os.pread(file, 8192, block * 3 * MiB) == pattern((seed, block), 8192)
+
+
+def test_a_killed_hosts_data_images_and_space_are_taken_over(make_lab, record_property):
+    lab = make_lab(hosts=2, size="4G", stale_window=SHORT_WINDOW)
+    victim, survivor = lab.hosts
+    capacity = os.statvfs(survivor.mount).f_blocks * os.statvfs(survivor.mount).f_frsize
+    with doomed(victim.mount / "image") as image, doomed(victim.mount / "unlinked") as unlinked:
+        write_and_sync(image, "saved")
+        fallocate(unlinked, 0, 0, GiB)
+        os.unlink(victim.mount / "unlinked")
+        victim.kill()
+    killed = time.monotonic()
+
+    with opened(survivor.mount / "image") as image:
+        wait_until(lambda: succeeds(lambda: os.pwrite(image, b"x", MiB)), "the image", 90)
+    record_property("seconds_to_image", time.monotonic() - killed)
+    verify(survivor.mount / "image", "saved")
+    with opened(survivor.mount / "filler") as filler:
+        fallocate(filler, 0, 0, int(0.99 * (capacity - 24 * MiB)))
+    record_property("seconds_to_space", time.monotonic() - killed)
+    assert time.monotonic() - killed < STALE_SECONDS + 60
+    assert "h0" in lab.atsfs("events", survivor.mount).stdout
+    lab.check()
+
+
+def test_a_stalled_hosts_late_writes_are_refused_and_it_rejoins(make_lab):
+    lab = make_lab(stale_window=SHORT_WINDOW)
+    victim, survivor = lab.hosts
+    with doomed(victim.mount / "image") as old, ThreadPoolExecutor(1) as threads:
+        write_and_sync(old, "old")
+        stall = lab.san.fault("stall", host=victim.name, where="fabric")
+        late = threads.submit(os.pwrite, old, b"late" * 2048, 0)
+        try:
+            with opened(survivor.mount / "image") as new:
+                wait_until(lambda: succeeds(lambda: write_and_sync(new, "new")), "the image", 90)
+        finally:
+            lab.san.clear(stall)
+        with fails_with(errno.EIO):
+            late.result()
+
+        victim.wait_for_rejoin()
+        for request in (lambda: os.pwrite(old, b"x", 0), lambda: os.pread(old, 1, MiB),
+                        lambda: os.fsync(old)):
+            with fails_with(errno.EIO):
+                request()
+        verify(victim.mount / "image", "new")
+        with opened(victim.mount / "image") as reopened:
+            write_and_sync(reopened, "rejoined")
+    verify(survivor.mount / "image", "rejoined")
+    lab.check()
+
+
+def test_a_paused_host_answers_nothing_from_memory_after_a_takeover(make_lab):
+    lab = make_lab(stale_window=SHORT_WINDOW)
+    victim, survivor = lab.hosts
+    with doomed(victim.mount / "image") as old:
+        write_and_sync(old, "old")
+        victim.pause()
+        try:
+            with opened(survivor.mount / "image") as new:
+                wait_until(lambda: succeeds(lambda: os.pwrite(new, b"new", MiB)), "the image", 90)
+        finally:
+            victim.resume()
+        with fails_with(errno.EIO):
+            os.pread(old, 3, MiB)  # a hole, as far as it knew
+
+
+def test_a_stall_of_all_hosts_costs_only_time(make_lab):
+    lab = make_lab(hosts=3, stale_window=SHORT_WINDOW)
+    with contextlib.ExitStack() as files, ThreadPoolExecutor(3) as threads:
+        images = [files.enter_context(opened(host.mount / host.name)) for host in lab.hosts]
+        lab.san.fault("stall", seconds=2.5 * STALE_SECONDS)
+        list(threads.map(write_and_sync, images, range(3)))
+    assert [host.counters()["fences"] for host in lab.hosts] == [0, 0, 0]
+    for seed, host in enumerate(lab.hosts):
+        verify(lab.hosts[0].mount / host.name, seed)
+
+
+def test_evict_does_not_wait_for_the_window(make_lab):
+    lab = make_lab(hosts=3, stale_window=LONG_WINDOW)
+    dead, running, survivor = lab.hosts
+    with doomed(dead.mount / "a") as first, doomed(running.mount / "b") as second:
+        write_and_sync(first, "a")
+        write_and_sync(second, "b")
+        dead.kill()
+        lab.atsfs("evict", lab.url, dead.name)
+        lab.atsfs("evict", survivor.mount, running.name)
+        with fails_with(errno.EIO):
+            os.pwrite(second, b"x", 0)
+    for name in "ab":
+        verify(survivor.mount / name, name)
+        os.unlink(survivor.mount / name)
+    assert "nobody" in lab.atsfs("evict", survivor.mount, "nobody", check=False).stderr
+    running.wait_for_rejoin()
+    lab.check()
+
+
+def test_a_restarted_daemon_recovers_itself_without_waiting(make_lab):
+    lab = make_lab(hosts=1, stale_window=LONG_WINDOW)
+    host = lab.hosts[0]
+    for life in range(5):
+        with doomed(host.mount / "image") as image:
+            write_and_sync(image, life, blocks=20 + life)
+            host.restart()
+        verify(host.mount / "image", life, blocks=20 + life)
+    lab.check()
+
+
+def test_the_whole_cluster_dies_and_new_machines_take_its_place(make_lab):
+    lab = make_lab(hosts=3, stale_window=SHORT_WINDOW)
+    dead = list(lab.hosts)
+    with contextlib.ExitStack() as files:
+        for host in dead:
+            write_and_sync(files.enter_context(doomed(host.mount / host.name)), host.name)
+        for host in dead:
+            host.kill()
+    lab.san.fault("power-cut", lose="everything")
+    newcomer = lab.add_host(name="h0")  # the old name, with nothing on its local disk
+    for host in dead:
+        with opened(newcomer.mount / host.name) as image:
+            wait_until(lambda: succeeds(lambda: os.pwrite(image, b"x", MiB)), "the image", 90)
+        verify(newcomer.mount / host.name, host.name)
+    lab.check()

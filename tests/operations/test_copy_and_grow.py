@@ -1,0 +1,96 @@
+"""`atsfs cp` and `atsfs grow`."""
+
+import fcntl
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from lab import wait_until
+from mounted import (
+    QEMU_WRITES, GiB, MiB, TiB, allocated, fallocate, free_bytes, opened, pattern, run, set_lock,
+)
+
+
+def test_import_copy_and_export_are_sparse(pair, here, there, tmp_path):
+    with opened(tmp_path / "original") as file:
+        os.pwrite(file, bytes(20 * MiB), 0)
+        os.pwrite(file, pattern("middle", 3 * MiB), 300 * GiB + 100)
+        os.pwrite(file, b"end", TiB + 77)
+    assert "100%" in pair.atsfs("cp", "--progress", tmp_path / "original", here).stderr
+    pair.atsfs("cp", there / "original", there / "copy")
+    pair.atsfs("cp", here / "copy", tmp_path / "exported")
+    assert allocated(here / "copy") == 5 * MiB and allocated(tmp_path / "exported") < 5 * MiB
+    assert (tmp_path / "exported").stat().st_size == TiB + 80
+    run("qemu-img", "compare", tmp_path / "original", tmp_path / "exported")
+
+
+def test_cp_replaces_only_if_forced_and_refuses_a_running_image(pair, here, there):
+    (here / "new").write_text("new")
+    (here / "old").write_text("old")
+    assert "--force" in pair.atsfs("cp", here / "new", here / "old", check=False).stderr
+    with opened(here / "new") as running:
+        set_lock(running, fcntl.F_RDLCK, QEMU_WRITES)
+        for directory in (here, there):
+            refusal = pair.atsfs("cp", directory / "new", directory / "copy", check=False)
+            assert "being written" in refusal.stderr
+    assert (there / "old").read_text() == "old"
+    pair.atsfs("cp", "--force", here / "new", here / "old")
+    assert (there / "old").read_text() == "new"
+    assert sorted(os.listdir(there)) == ["new", "old"]
+
+
+@pytest.mark.parametrize("victim", ["copier", "daemon"])
+def test_an_interrupted_copy_leaves_nothing(make_lab, tmp_path, victim):
+    lab = make_lab(hosts=1, size="4G")
+    host = lab.hosts[0]
+    empty = free_bytes(host.mount)
+    (tmp_path / "original").write_bytes(pattern("block", MiB) * 100)
+    stall = lab.san.fault("stall", op="write", skip=40)
+    with subprocess.Popen([host.program, "cp", tmp_path / "original", host.mount]) as copier:
+        try:
+            wait_until(lab.san.held, "the copy to be under way")
+            (copier if victim == "copier" else host).kill()
+        finally:
+            lab.san.clear(stall)
+    assert copier.returncode != 0
+    if victim == "daemon":
+        host.start()
+    assert os.listdir(host.mount) == []
+    wait_until(lambda: free_bytes(host.mount) == empty, "the copy's space to come back")
+    lab.stop_hosts()
+    assert lab.check()["blocks"]["in_files"] == 0
+
+
+def test_the_volume_grows_while_hosts_write(make_lab):
+    lab = make_lab(hosts=3, size="1G", format_options=["--max-size", "16G"])
+    assert "already fills" in lab.atsfs("grow", lab.hosts[0].mount).stdout
+    done = threading.Event()
+
+    def keep_writing(host):
+        with opened(host.mount / host.name) as image:
+            turn = 0
+            while not done.is_set():
+                os.pwrite(image, pattern(turn, 4096), turn % 100 * MiB)
+                assert os.pread(image, 4096, turn % 100 * MiB) == pattern(turn, 4096)
+                turn += 1
+
+    with ThreadPoolExecutor(3) as threads:
+        writers = threads.map(keep_writing, lab.hosts)
+        try:
+            for gigabytes, target in ((4, lab.hosts[0].mount), (8, lab.url)):
+                lab.san.grow(f"{gigabytes}G")
+                assert "has grown" in lab.atsfs("grow", target).stdout
+                for host in lab.hosts:
+                    wait_until(lambda: free_bytes(host.mount) > (gigabytes - 1) * GiB, "new space")
+        finally:
+            done.set()
+        list(writers)
+    with opened(lab.hosts[2].mount / "large") as image:
+        fallocate(image, 0, 0, 7 * GiB)
+        os.pwrite(image, b"far", 7 * GiB - 3)
+    with opened(lab.hosts[1].mount / "large") as image:
+        assert os.pread(image, 9, 7 * GiB - 3) == b"far"
+    lab.check()
