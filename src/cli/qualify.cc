@@ -132,6 +132,9 @@ Status qualify_for_format(const std::string& url, const FormatOptions& format) {
   std::string reasons;
   for (const auto& [check, verdict, detail] : report.findings) {
     if (verdict == Verdict::failed) reasons += fmt::format("\n  {}: {}", check, detail);
+    if (verdict == Verdict::failed && check == "reservation") {
+      reasons += "\n    The weaker --fencing timed needs none: see `atsfs format --help`.";
+    }
   }
   return fail(Code::unsupported, "{} is not fit for atsfs (see `atsfs qualify`):{}",
               report.description, reasons);

@@ -17,6 +17,7 @@ from mounted import (
 
 STEPS = 6000
 DESCRIPTORS = 6
+NOT_OPEN = 1 << 30
 
 
 @pytest.fixture
@@ -62,7 +63,7 @@ class Side:
 
     def __init__(self, root, seed):
         self.root, self.random = root, random.Random(seed)
-        self.descriptors = [-1] * DESCRIPTORS
+        self.descriptors = [NOT_OPEN] * DESCRIPTORS
         self.choices = []
 
     def step(self):
@@ -108,7 +109,7 @@ class Side:
 
     def close_all(self):
         for descriptor in self.descriptors:
-            if descriptor >= 0:
+            if descriptor != NOT_OPEN:
                 os.close(descriptor)
 
     def write(self):

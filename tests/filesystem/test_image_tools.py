@@ -51,7 +51,8 @@ def test_qemu_img_converts_in_and_within(original, here, there, kind, how):
     data = [(part["start"], part["start"] + part["length"]) for part in mapped if part["data"]]
     assert sum(end - start for start, end in data) <= 5 * MiB
     for offset, length in EXTENTS:
-        assert any(start <= offset and offset + length <= end for start, end in data)
+        overlaps = (min(end, offset + length) - max(start, offset) for start, end in data)
+        assert sum(max(0, overlap) for overlap in overlaps) == length
     if kind == "qcow2":
         run("qemu-img", "check", here / "second")
 

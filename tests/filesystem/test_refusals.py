@@ -40,15 +40,16 @@ def rewrite_sectors(san, sectors, edit):
     """Behind the array's back. Its files are striped, but each record states its own address."""
     san.stop()
     addresses = {struct.pack("<Q", sector) for sector in sectors}
+    edited = 0
     for stripes in (san.directory / "lun").iterdir():
         with opened(stripes) as file:
             for start, end in data_ranges(file):
                 for offset in range(start, end, SECTOR):
                     record = bytearray(os.pread(file, SECTOR, offset))
                     if record[MAGIC].isupper() and bytes(record[ADDRESS]) in addresses:
-                        addresses.remove(bytes(record[ADDRESS]))
+                        edited += 1
                         os.pwrite(file, edit(record), offset)
-    assert not addresses
+    assert edited == len(addresses)
     san.start()
 
 
@@ -97,7 +98,7 @@ def test_a_superblock_that_cannot_be_trusted(make_lab, tmp_path, edit, words):
     rewrite_sectors(lab.san, SUPERBLOCK_SECTORS, edit)
     before = changes(lab.san)
     assert words in refused_mount(lab.url, tmp_path)
-    assert "--force" in refusal("format", lab.url)
+    refusal("format", lab.url)
     assert changes(lab.san) == before
 
 

@@ -10,22 +10,24 @@ import pytest
 from lab_host import ROOT
 from mounted import run
 
-# It runs in namespaces of its own, so that its mounts and processes end with it.
+# Namespaces make sure that mounts and processes end with the test. A new one starts with copies of
+# other tests' mounts, which would keep their daemons from seeing an unmount.
+UNSHARE = ["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec",
+           'umount --all --lazy --no-canonicalize --types fuse.atsfs,fuse.glusterfs || true; "$@"', "-"]
 ENTER = """
 mount -t proc proc "$0/proc"; mount -t tmpfs tmpfs "$0/run"; mount --rbind /dev "$0/dev"
 exec chroot "$0" bash -euxc "$1"
 """
 
 
-@pytest.fixture(scope="module")
-def clean_root(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("package")
-    package = Path(run(ROOT / "packaging/build-package", directory).stdout.strip())
-    root = directory / "root"
-    run("unshare", "--mount", "mmdebstrap", "--mode=root", "--variant=apt", "--include=systemd",
-        "--aptopt=/dev/stdin", f"--customize-hook=copy-in {package} /tmp",
+@pytest.fixture
+def clean_root(tmp_path):
+    package = Path(run(ROOT / "packaging/build-package", tmp_path).stdout.strip())
+    root = tmp_path / "root"
+    run(*UNSHARE, "mmdebstrap", "--mode=root", "--variant=apt", "--include=systemd",
+        "--dpkgopt=force-unsafe-io", f"--customize-hook=copy-in {package} /tmp",
         f"--customize-hook=chroot $1 apt-get install -y /tmp/{package.name}",
-        "bookworm", root, *debian_sources(), input="")
+        "bookworm", root, *debian_sources())
     yield root
     shutil.rmtree(root)
 
@@ -38,11 +40,10 @@ def debian_sources():
 
 
 def inside(root, script):
-    return run("unshare", "--mount", "--pid", "--fork", "--kill-child", "sh", "-ec", ENTER, root,
-               script, timeout=300).stdout
+    return run(*UNSHARE, "sh", "-ec", ENTER, root, script, timeout=300).stdout
 
 
-def test_it_mounts_from_fstab_and_an_unmount_gives_everything_back(clean_root, make_lab):
+def check_fstab(clean_root, make_lab):
     lab = make_lab(hosts=1, stale_window="10m")
     (clean_root / "etc/fstab").write_text(
         f"{lab.url} /mnt atsfs _netdev,nofail,host=packaged,metrics=off 0 0\n"
@@ -62,7 +63,7 @@ def test_it_mounts_from_fstab_and_an_unmount_gives_everything_back(clean_root, m
     lab.check()
 
 
-def test_the_unit_is_valid_and_its_command_mounts(clean_root, make_lab):
+def check_unit(clean_root, make_lab):
     lab = make_lab(hosts=1)
     (clean_root / "etc/atsfs/vms.toml").write_text(
         f'url = "{lab.url}"\nmountpoint = "/srv"\nhost = "unit"\nmetrics = "off"\n'
@@ -75,12 +76,12 @@ def test_the_unit_is_valid_and_its_command_mounts(clean_root, make_lab):
     assert os.listdir(lab.hosts[0].mount) == ["from-the-unit"]
 
 
-def test_manuals_and_completion(clean_root):
+def check_manuals_and_completion(clean_root):
     pages = list((clean_root / "usr/share/man/man8").glob("*atsfs*"))
     assert {"atsfs.8.gz", "atsfs-check.8.gz", "mount.atsfs.8.gz"} <= {page.name for page in pages}
     for page in pages:
-        typeset = run("groff", "-man", "-ww", "-Tutf8", input=gzip.decompress(page.read_bytes()).decode())
-        assert typeset.stderr == "", page
+        source = gzip.decompress(page.read_bytes()).decode()
+        assert run("groff", "-man", "-ww", "-Tutf8", input=source).stderr == "", page
 
     completions = inside(clean_root, """
         . /usr/share/bash-completion/completions/atsfs
@@ -89,3 +90,10 @@ def test_manuals_and_completion(clean_root):
         offer format --stale
     """)
     assert completions.split() == ["handoff", "--stale-window"]
+
+
+def test_the_package(clean_root, make_lab):
+    """One test, because the root takes half a minute to make."""
+    check_fstab(clean_root, make_lab)
+    check_unit(clean_root, make_lab)
+    check_manuals_and_completion(clean_root)
