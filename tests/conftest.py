@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import Lab
+from lab import Lab, scratch_parent
 
 LOGS_SHOWN = 6  # with 48 hosts, all of them would bury the failure
 
@@ -18,7 +18,7 @@ def lab_maker():
     with contextlib.ExitStack() as cleanup:
 
         def make(**options):
-            directory = Path(tempfile.mkdtemp(prefix="atsfs-lab-"))
+            directory = Path(tempfile.mkdtemp(prefix="atsfs-lab-", dir=scratch_parent()))
             directory.chmod(0o755)
             cleanup.callback(shutil.rmtree, directory, ignore_errors=True)
             lab = cleanup.enter_context(Lab(directory, **options))

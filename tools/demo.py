@@ -10,7 +10,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, wait_until
+from lab import Lab, scratch_parent, wait_until
 
 MiB, TiB = 1 << 20, 1 << 40
 HOSTS, STALE_SECONDS, WRITES_PER_IMAGE, LATE_WRITES = 4, 3, 500, 8
@@ -143,7 +143,7 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that it cleans up
     say(f"1. Start a simulated SAN with a 200 TiB LUN, format it, and mount it on {HOSTS} hosts.")
     with (
-        tempfile.TemporaryDirectory(prefix="atsfs-demo-") as directory,
+        tempfile.TemporaryDirectory(prefix="atsfs-demo-", dir=scratch_parent()) as directory,
         Lab(directory, HOSTS, "200T", stale_window=f"{STALE_SECONDS}s") as lab,
         contextlib.ExitStack() as files,
     ):

@@ -20,7 +20,14 @@ from pathlib import Path
 from lab_host import Host, device_number, program, wait_until
 from san import San, is_running
 
-__all__ = ["Host", "Lab", "program", "wait_until"]
+__all__ = ["Host", "Lab", "program", "scratch_parent", "wait_until"]
+
+
+def scratch_parent():
+    """Where short-lived labs go: in memory if there is plenty, since an array that syncs to a busy
+    disk is many times slower. None means the usual temporary directory."""
+    memory = Path("/dev/shm")
+    return memory if memory.is_dir() and shutil.disk_usage(memory).free > 24 << 30 else None
 
 
 class Lab:
