@@ -22,6 +22,9 @@ for names, where there is no journal. A clean first look ends the check, so the 
 renaming and deleting. It raises no alarm, and raises some with `check_follows_journals` or
 `check_looks_twice` removed. It still finds an overlap in a region that is being filled.
 
+`atsfs-sim seeds --check-in-use` checks all the while under every fault. Seeds 301 to 3,000 made 105,533
+checks, 2,560 of them while blocks changed hands. 569 needed a second look at space, and none raised an alarm.
+
 A 200 TiB volume, 99% full, with 207.6 million blocks in 6,000 images, no two neighbours adjacent, on the
 simulated SAN over loopback: 12.7 s and 19.8 s in two runs on a busy machine, 185 MB of memory. It reads each
 map block whole (6.5 GiB) rather than stop at the file's size, because a stray entry past the end would

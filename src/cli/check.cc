@@ -88,7 +88,7 @@ void print(const check::Report& report) {
              format_blocks(blocks.data), format_blocks(blocks.free), format_blocks(blocks.in_files),
              format_blocks(blocks.in_maps), format_blocks(blocks.being_freed));
   if (blocks.changed_hands > 0) {
-    fmt::print("{} was allocated or freed during the check, and left for the next\n",
+    fmt::print("{} was changing hands during the check, and is left for the next\n",
                format_blocks(blocks.changed_hands));
   }
   fmt::print("{}\n", report.is_consistent()

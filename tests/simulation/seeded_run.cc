@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tests/simulation/inspector.h"
 #include "tests/simulation/nemesis.h"
 #include "tests/simulation/stage.h"
 
@@ -65,7 +66,7 @@ WorkloadOptions draw_workload(Dice& dice, size_t hosts, Duration duration) {
 
 }  // namespace
 
-RunSummary run_seed(uint64_t seed) {
+RunSummary run_seed(uint64_t seed, bool check_in_use) {
   Dice dice(~seed);
   bool is_tight = dice.one_in(3);
   SimulatedCluster cluster(draw_cluster(seed, dice, is_tight));
@@ -84,8 +85,11 @@ RunSummary run_seed(uint64_t seed) {
   Faults faults(referee);
   Workload workload(referee, dice, draw_workload(dice, cluster.hosts(), duration));
   Nemesis nemesis(referee, faults, workload, dice);
+  std::optional<Inspector> inspector;
+  if (check_in_use) inspector.emplace(cluster, duration / 20);
   nemesis.run(duration, fault_gap);
   faults.heal();
+  inspector.reset();
   workload.wind_down();
   run_calm_phase(referee, {.fill = is_tight && dice.one_in(2), .delete_everything = dice.one_in(2)},
                  [&] { return workload.is_idle() && nemesis.is_idle(); });

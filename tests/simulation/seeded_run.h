@@ -12,7 +12,7 @@ struct RunSummary {
   uint64_t fingerprint = 0;
 };
 
-// Returns only if every promise was kept.
-RunSummary run_seed(uint64_t seed);
+// Returns only if every promise was kept. With `check_in_use`, a seed is a different run.
+RunSummary run_seed(uint64_t seed, bool check_in_use = false);
 
 }  // namespace atsfs::sim
