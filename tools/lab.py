@@ -173,8 +173,13 @@ def end_processes(pids):
 
 def up(options):
     description = options.directory / "lab.json"
-    if description.exists() or (options.directory / "san").exists():
+    san = options.directory.resolve() / "san"
+    if description.exists() or processes_using(san):
         sys.exit(f"there is a lab in {options.directory}. End it with: ./dev lab down DIR")
+    if (san / "lun").is_dir():  # of a lab that has ended
+        shutil.rmtree(san)
+    elif san.exists():
+        sys.exit(f"{san} is in the way")
     lab = Lab(
         options.directory, options.hosts, options.size, options.stale_window, options.region_size,
         options.latency, options.cache, mount_options=["--metrics", "127.0.0.1:0"],
@@ -193,8 +198,8 @@ def down(options):
     for mount in filter(device_number, mounts):
         subprocess.run(["fusermount3", "-uz", mount], check=True)
     end_processes(processes_using(lab["san"]))
-    shutil.rmtree(lab["san"], ignore_errors=True)
     description.unlink()
+    print(f"The lab has ended. Its LUN and logs stay in {options.directory} until the next `up`.")
 
 
 def main():
@@ -209,7 +214,7 @@ def main():
     start.add_argument("--latency", metavar="TIME", help="that the array adds to each command")
     start.add_argument("--cache", choices=["volatile", "protected"], default="volatile")
     start.set_defaults(run=up)
-    end = commands.add_parser("down", help="end a lab and delete its LUN; the hosts' logs stay")
+    end = commands.add_parser("down", help="unmount a lab's hosts, and end its SAN")
     end.add_argument("directory", metavar="DIR", type=Path)
     end.set_defaults(run=down)
     options = parser.parse_args()

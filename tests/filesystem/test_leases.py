@@ -30,7 +30,7 @@ def test_a_second_writer_is_refused_and_told_who_holds_the_image(pair, here, the
         for change in changes:
             with fails_with(errno.EBUSY):
                 change()
-        assert "h0" in pair.hosts[1].log_tail(1)
+        assert f'"/{here.name}/held.raw": h0 ' in pair.hosts[1].log_tail()
         listing = pair.atsfs("ls", pair.hosts[1].mount).stdout.splitlines()
         assert any("held.raw" in line and "h0" in line.split() for line in listing)
     assert (there / "held.raw").read_bytes() == b"first"

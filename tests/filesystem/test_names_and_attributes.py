@@ -92,6 +92,16 @@ def test_an_unlinked_file_lives_until_it_is_closed(here, there):
         assert os.listdir(there) == []
 
 
+def test_a_file_that_another_host_deletes_goes_stale(here, there):
+    (here / "file").write_bytes(b"old")
+    with opened(there / "file") as file:
+        os.unlink(here / "file")
+        (here / "file").write_bytes(b"another file")
+        with fails_with(errno.ESTALE):
+            os.pwrite(file, b"x", 0)
+    assert (there / "file").read_bytes() == b"another file"
+
+
 def test_a_temporary_file_can_be_given_a_name(here, there):
     with opened(here, os.O_TMPFILE | os.O_RDWR) as file, opened("/", os.O_RDONLY) as root:
         os.write(file, b"whole")

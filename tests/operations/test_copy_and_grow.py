@@ -27,6 +27,17 @@ def test_import_copy_and_export_are_sparse(pair, here, there, tmp_path):
     run("qemu-img", "compare", tmp_path / "original", tmp_path / "exported")
 
 
+def test_import_from_a_block_device(pair, here, tmp_path):
+    content = bytes(3 * MiB) + pattern("device", MiB + 512)
+    (tmp_path / "disk").write_bytes(content)
+    device = run("losetup", "--find", "--show", "--read-only", tmp_path / "disk").stdout.strip()
+    try:
+        pair.atsfs("cp", device, here / "image")
+    finally:
+        run("losetup", "--detach", device)
+    assert (here / "image").read_bytes() == content and allocated(here / "image") == 2 * MiB
+
+
 def test_cp_replaces_only_if_forced_and_refuses_a_running_image(pair, here, there):
     (here / "new").write_text("new")
     (here / "old").write_text("old")
@@ -94,3 +105,31 @@ def test_the_volume_grows_while_hosts_write(make_lab):
     with opened(lab.hosts[1].mount / "large") as image:
         assert os.pread(image, 9, 7 * GiB - 3) == b"far"
     lab.check()
+
+
+@pytest.mark.parametrize("where", ["fabric", "reply"])
+@pytest.mark.parametrize("superblock_sector", [0, 64])
+def test_a_crash_at_each_write_of_grow(make_lab, superblock_sector, where):
+    lab = make_lab(size="1G", stale_window="10m", format_options=["--max-size", "16G"])
+    grower, other = lab.hosts
+    (other.mount / "image").write_bytes(pattern("image", 5 * MiB))
+    lab.san.grow("4G")
+    stall = lab.san.fault(
+        "stall", host=grower.name, op="compare_and_write", sectors=superblock_sector, where=where
+    )
+    with subprocess.Popen([grower.program, "grow", grower.mount]) as command:
+        try:
+            lab.san.wait_until_held()
+        finally:
+            grower.kill()
+        lab.atsfs("evict", other.mount, grower.name)
+        lab.san.clear(stall)
+    assert command.returncode != 0
+    lab.check()
+
+    lab.atsfs("grow", grower.start().mount)
+    with opened(other.mount / "large") as image:
+        wait_until(lambda: free_bytes(other.mount) > 3 * GiB, "the new space")
+        fallocate(image, 0, 0, 3 * GiB)
+    assert (grower.mount / "image").read_bytes() == pattern("image", 5 * MiB)
+    assert lab.check()["warnings"] == []

@@ -117,6 +117,7 @@ class FuseService final : public Service {
     // libfuse 3.14 does not know O_TMPFILE. It is laid out as a create whose name is "/".
     auto* header = reinterpret_cast<fuse_in_header*>(start);
     if (header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
+    filesystem_.incoming_inode = header->nodeid;
     fuse_buf request{.size = size_t(size), .mem = start};
     fuse_session_process_buf(session_, &request);
     return 0;

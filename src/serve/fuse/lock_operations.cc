@@ -99,7 +99,7 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
   after.lock(lock);
   Status leased = co_await set_access(opening, after.access_for(opening.id()));
   if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {
-    filesystem.log_failure(leased.error());
+    filesystem.failures.report(leased.error(), opening.handle->id());
     co_return false;
   }
   CO_TRY(leased);

@@ -33,6 +33,7 @@ Task<Result<OpenedFile>> create_file(Request request, Volume& volume, FileId dir
 Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
   auto volume = co_await request.volume();
   CO_ASSIGN(Attributes attributes, co_await volume->lookup(file_id(parent), name));
+  request.filesystem.failures.remember(attributes.id, file_id(parent), name);
   co_return request.reply_entry(attributes);
 }
 
@@ -48,6 +49,7 @@ Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t
   if (!created) co_return fail(created.error());
   Opening& opening = request.filesystem.files.add(volume, std::move(created->handle));
   opening.unnamed = name == no_name;
+  if (!opening.unnamed) request.filesystem.failures.remember(created->attributes.id, file_id(parent), name);
   co_return co_await request.reply_opened(opening, &created->attributes);
 }
 

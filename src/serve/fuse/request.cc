@@ -1,7 +1,6 @@
 #include "serve/fuse/request.h"
 
 #include <linux/fuse.h>
-#include <spdlog/spdlog.h>
 
 namespace atsfs::fuse {
 namespace {
@@ -45,28 +44,12 @@ bool send(fuse_req_t request, const Answer& answer) {
   return fuse_reply_buf(request, reinterpret_cast<const char*>(&answer), sizeof answer) == 0;
 }
 
-bool needs_explaining(Code code) {
-  return code == Code::io || code == Code::damaged || code == Code::no_space ||
-         code == Code::not_ready || code == Code::busy || code == Code::superseded;
-}
-
-Task<> answer_failure(Request request, Task<Status> operation) {
+Task<> answer_failure(Request request, Task<Status> operation, std::string name) {
   Status status = co_await operation;
-  if (!status) request.reply_error(status.error());
+  if (!status) request.reply_error(status.error(), name);
 }
 
 }  // namespace
-
-void Filesystem::log_failure(const Error& error) {
-  if (!needs_explaining(error.code)) return;
-  // A guest may retry thousands of times a second.
-  auto& [message, when] = last_logged_[error.code];
-  Instant now = host.loop().now();
-  if (!message.empty() && now - when < (message == error.message ? 5s : 10ms)) return;
-  message = error.message;
-  when = now;
-  spdlog::warn("{}", message);
-}
 
 Task<std::shared_ptr<Volume>> Request::volume() const {
   Host& host = filesystem.host;
@@ -82,8 +65,8 @@ Status Request::reply_errno(int number) const {
   return ok();
 }
 
-void Request::reply_error(const Error& error) const {
-  filesystem.log_failure(error);
+void Request::reply_error(const Error& error, std::string_view name) const {
+  filesystem.failures.report(error, file_id(inode), name);
   fuse_reply_err(raw, to_errno(error.code));
 }
 
@@ -109,8 +92,8 @@ Task<Status> Request::reply_opened(Opening& opening, const Attributes* created) 
   co_return ok();
 }
 
-void Request::serve(Task<Status> operation) const {
-  filesystem.requests.spawn(answer_failure(*this, std::move(operation)));
+void Request::serve(Task<Status> operation, std::string name) const {
+  filesystem.requests.spawn(answer_failure(*this, std::move(operation), std::move(name)));
 }
 
 }  // namespace atsfs::fuse

@@ -10,50 +10,49 @@
 #include <string>
 
 #include "serve/fuse/buffer_pool.h"
+#include "serve/fuse/failure_log.h"
 #include "serve/fuse/open_files.h"
 
 namespace atsfs::fuse {
 
 // What all requests of one mount share.
 struct Filesystem {
-  explicit Filesystem(Host& daemon) : host(daemon), files(daemon), requests(daemon.loop()) {}
+  explicit Filesystem(Host& daemon) : host(daemon), files(daemon), failures(daemon.loop()), requests(daemon.loop()) {}
 
   Host& host;
   BufferPool buffers;
   BufferPool::Buffer incoming = buffers.take();  // holds the request that is being dispatched
+  fuse_ino_t incoming_inode = 0;
   OpenFiles files;
+  FailureLog failures;
   std::map<uint64_t, std::vector<DirectoryEntry>> listings;  // by file handle
   uint64_t last_listing = 0;
   TaskGroup requests;
   bool stopping = false;
-
-  // Tells the operator why a request failed, since an errno cannot name a holder or a remedy.
-  void log_failure(const Error& error);
-
- private:
-  std::map<Code, std::pair<std::string, Instant>> last_logged_;
 };
 
 class Request {
  public:
   explicit Request(fuse_req_t request)
-      : filesystem(*static_cast<Filesystem*>(fuse_req_userdata(request))), raw(request) {}
+      : filesystem(*static_cast<Filesystem*>(fuse_req_userdata(request))), raw(request), inode(filesystem.incoming_inode) {}
 
   // The present incarnation. While the daemon is rejoining, this waits a little for the next.
   Task<std::shared_ptr<Volume>> volume() const;
 
   Status reply_errno(int number) const;
   Status reply_done() const { return reply_errno(0); }
-  void reply_error(const Error& error) const;
+  void reply_error(const Error& error, std::string_view name = "") const;
   Status reply_entry(const Attributes& attributes) const;
   Status reply_attributes(const Attributes& attributes) const;
   // With the attributes of a file that was created. Closes the opening if the caller has gone.
   Task<Status> reply_opened(Opening& opening, const Attributes* created = nullptr) const;
 
-  void serve(Task<Status> operation) const;
+  // `name` is for the log, if the request is about one.
+  void serve(Task<Status> operation, std::string name = "") const;
 
   Filesystem& filesystem;
   fuse_req_t raw;
+  fuse_ino_t inode;
 };
 
 inline FileId file_id(fuse_ino_t inode) { return FileId::from_inode_number(inode); }
@@ -69,11 +68,16 @@ T owned(T number) {
   return number;
 }
 
+inline void note_name(const char*& name, const char* argument) { name = argument; }
+void note_name(const char*&, auto) {}
+
 // operations.lookup = route<lookup>;
 template <auto operation, typename... Arguments>
 void route(fuse_req_t raw, Arguments... arguments) {
   Request request(raw);
-  request.serve(operation(request, owned(arguments)...));
+  const char* name = "";
+  (note_name(name, arguments), ...);
+  request.serve(operation(request, owned(arguments)...), name);
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations);
