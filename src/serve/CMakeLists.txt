@@ -1,6 +1,6 @@
-find_package(prometheus-cpp REQUIRED)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 atsfs_library(atsfs_serve LINK atsfs_device atsfs_volume nlohmann_json::nlohmann_json
-                               prometheus-cpp::pull)
+                               PkgConfig::prometheus)
 
 add_subdirectory(fuse)
 add_subdirectory(vhost)

@@ -4,17 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <asio/read_until.hpp>
-#include <asio/write.hpp>
-
-#include "serve/completion.h"
+#include <asio/local/stream_protocol.hpp>
 
 namespace atsfs {
 namespace {
-
-constexpr size_t max_clients = 256;
-constexpr size_t max_request_bytes = 64 * KiB;
-constexpr Duration longest_transfer = 10s;
 
 bool is_root_or_owner(int socket) {
   ucred peer{};
@@ -25,69 +18,34 @@ bool is_root_or_owner(int socket) {
 
 }  // namespace
 
+ControlServer::ControlServer(EventLoop& loop)
+    : server_(loop, {.end_of_request = "\n",
+                     .answer = std::bind_front(&ControlServer::answer, this),
+                     .admits = is_root_or_owner}) {}
+
 void ControlServer::add_command(std::string name, ControlCommand command) {
-  ATSFS_ASSERT(commands_.emplace(std::move(name), std::move(command)).second);
+  const bool is_new = commands_.emplace(std::move(name), std::move(command)).second;
+  ATSFS_ASSERT(is_new);
 }
 
 Status ControlServer::listen(const std::filesystem::path& path) {
-  try {
-    std::filesystem::remove(path);
-    acceptor_.open();
-    acceptor_.bind(path.string());
-    using std::filesystem::perms;
-    std::filesystem::permissions(path, perms::owner_read | perms::owner_write);
-    acceptor_.listen();
-  } catch (const std::system_error& error) {
-    return fail(Code::io, "cannot listen on {}: {}", path.string(), error.what());
+  unlink(path.c_str());
+  auto bound = server_.listen(asio::local::stream_protocol::endpoint(path.string()));
+  if (!bound) {
+    return fail(Code::io, "cannot listen on {}: {}", path.string(), bound.error().message);
   }
-  tasks_.spawn(accept_clients());
+  chmod(path.c_str(), 0600);  // only for a clearer refusal: each client is checked
   return ok();
 }
 
-Task<> ControlServer::stop() {
-  acceptor_.close();
-  std::error_code ignored;
-  for (Socket* client : clients_) client->shutdown(Socket::shutdown_receive, ignored);
-  (void)co_await tasks_.join();
+Task<std::string> ControlServer::answer(std::string line) {
+  Result<Json> result = co_await execute(Json::parse(line, nullptr, false));
+  co_return to_line(result
+                        ? Json{{"result", *result}}
+                        : Json{{"code", result.error().code}, {"error", result.error().message}});
 }
 
-Task<> ControlServer::accept_clients() {
-  while (acceptor_.is_open()) {
-    Socket socket(loop_.context());
-    auto error = co_await completion([&](auto done) { acceptor_.async_accept(socket, done); });
-    if (!acceptor_.is_open()) break;
-    if (error) {
-      co_await loop_.sleep(100ms);  // out of descriptors
-    } else if (is_root_or_owner(socket.native_handle())) {
-      tasks_.spawn(serve(std::move(socket)));
-      co_await tasks_.wait_until_fewer_than(max_clients);
-    }
-  }
-}
-
-Task<> ControlServer::serve(Socket socket) {
-  clients_.insert(&socket);
-  auto give_up = [&] { socket.cancel(); };
-  std::string line;
-  TimerId timer = loop_.schedule(longest_transfer, give_up);
-  auto error = co_await completion([&](auto done) {
-    asio::async_read_until(socket, asio::dynamic_buffer(line, max_request_bytes), '\n', done);
-  });
-  loop_.cancel(timer);
-
-  if (!error) {
-    Result<Json> result = co_await execute(line);
-    line = to_line(result ? Json{{"result", *result}}
-                          : Json{{"code", result.error().code}, {"error", result.error().message}});
-    timer = loop_.schedule(longest_transfer, give_up);
-    co_await completion([&](auto done) { asio::async_write(socket, asio::buffer(line), done); });
-    loop_.cancel(timer);
-  }
-  clients_.erase(&socket);
-}
-
-Task<Result<Json>> ControlServer::execute(const std::string& line) {
-  Json request = Json::parse(line, nullptr, false);
+Task<Result<Json>> ControlServer::execute(Json request) {
   CO_ASSIGN(std::string name, field<std::string>(request, "command"));
   auto command = commands_.find(name);
   if (command == commands_.end()) {

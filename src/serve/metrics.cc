@@ -1,14 +1,15 @@
 #include "serve/metrics.h"
 
-#include <prometheus/collectable.h>
-#include <prometheus/exposer.h>
+#include <fmt/ostream.h>
 #include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
 #include <spdlog/spdlog.h>
 
-#include <asio/post.hpp>
-#include <future>
+#include <asio/ip/tcp.hpp>
+#include <charconv>
 
 #include "serve/readings.h"
+#include "serve/request_server.h"
 
 namespace atsfs {
 namespace {
@@ -69,52 +70,57 @@ Families snapshot(Daemon& daemon) {
   return families;
 }
 
-class Collector final : public prometheus::Collectable {
- public:
-  explicit Collector(Daemon& daemon) : daemon_(daemon) {}
+Task<std::string> answer(Daemon* daemon, std::string request) {
+  const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
+  std::string body = found ? prometheus::TextSerializer().Serialize(snapshot(*daemon))
+                           : "There is only GET /metrics.\n";
+  co_return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
+      "Connection: close\r\n\r\n{}",
+      found ? "200 OK" : "404 Not Found", body.size(), body);
+}
 
-  // On one of the server's threads.
-  Families Collect() const override {
-    std::packaged_task<Families()> task([&daemon = daemon_] { return snapshot(daemon); });
-    std::future<Families> families = task.get_future();
-    asio::post(daemon_.loop().context(), [work = std::move(task)]() mutable { work(); });
-    // The loop does not come back to this if it is busy stopping the server.
-    return families.wait_for(5s) == std::future_status::ready ? families.get() : Families{};
+Result<asio::ip::tcp::endpoint> parse_address(std::string text) {
+  std::erase_if(text, [](char c) { return c == '[' || c == ']'; });
+  const size_t colon = text.rfind(':');
+  std::error_code error;
+  asio::ip::address address = asio::ip::make_address(text.substr(0, colon), error);
+  uint16_t port = 0;
+  const char* end = text.data() + text.size();
+  auto parsed = std::from_chars(text.data() + colon + 1, end, port);
+  if (error || colon == std::string::npos || parsed.ec != std::errc() || parsed.ptr != end) {
+    return fail(Code::invalid, "--metrics takes off, or an address like {}",
+                default_metrics_address);
   }
-
- private:
-  Daemon& daemon_;
-};
+  return asio::ip::tcp::endpoint(address, port);
+}
 
 class MetricsService final : public Service {
  public:
   MetricsService(Daemon& daemon, std::string address)
-      : address_(std::move(address)), collector_(std::make_shared<Collector>(daemon)) {}
+      : address_(std::move(address)),
+        server_(daemon.loop(), {"\r\n\r\n", std::bind_front(answer, &daemon)}) {}
 
   Task<Status> start() override {
-    try {
-      server_ = std::make_unique<prometheus::Exposer>(address_);
-    } catch (const std::exception&) {
-      auto error =
-          fail(Code::busy, "cannot serve metrics on {}. Choose another with --metrics", address_);
-      if (address_ != default_metrics_address) co_return error;
-      spdlog::warn("{}", error.error().message);
+    CO_ASSIGN(asio::ip::tcp::endpoint endpoint, parse_address(address_));
+    auto bound = server_.listen(endpoint);
+    if (bound) {
+      std::memcpy(endpoint.data(), bound->data(), endpoint.size());
+      spdlog::info("metrics are at http://{}/metrics", fmt::streamed(endpoint));
       co_return ok();
     }
-    server_->RegisterCollectable(collector_);
-    address_ = fmt::format("{}:{}", address_.substr(0, address_.rfind(':')),
-                           server_->GetListeningPorts().at(0));
-    spdlog::info("metrics are at http://{}/metrics", address_);
+    auto failure = fail(Code::busy, "cannot serve metrics on {}: {}. Choose another with --metrics",
+                        address_, bound.error().message);
+    if (address_ != default_metrics_address) co_return failure;
+    spdlog::warn("{}", failure.error().message);
     co_return ok();
   }
 
-  // The server ends with this object, after the unmount, which its threads then cannot delay.
-  Task<> stop() override { co_return; }
+  Task<> stop() override { return server_.stop(); }
 
  private:
   std::string address_;
-  std::shared_ptr<Collector> collector_;
-  std::unique_ptr<prometheus::Exposer> server_;
+  RequestServer server_;
 };
 
 }  // namespace

@@ -1,5 +1,4 @@
-// Prometheus metrics over HTTP. The server has threads of its own, which ask the event loop for a
-// snapshot, so that recording needs no lock.
+// Prometheus metrics over HTTP, answered on the event loop, so that recording needs no lock.
 #pragma once
 
 #include <memory>

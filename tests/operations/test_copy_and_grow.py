@@ -108,15 +108,17 @@ def test_the_volume_grows_while_hosts_write(make_lab):
 
 
 @pytest.mark.parametrize("where", ["fabric", "reply"])
-@pytest.mark.parametrize("superblock_sector", [0, 64])
-def test_a_crash_at_each_write_of_grow(make_lab, superblock_sector, where):
-    lab = make_lab(size="1G", stale_window="10m", format_options=["--max-size", "16G"])
+@pytest.mark.parametrize(
+    "step", [{"skip": 20}, {"sectors": 64}, {"sectors": 0}], ids=["regions", "copy", "superblock"]
+)
+def test_a_crash_at_each_step_of_grow(make_lab, step, where):
+    lab = make_lab(
+        size="1G", stale_window="10m", region_size="16M", format_options=["--max-size", "16G"]
+    )
     grower, other = lab.hosts
     (other.mount / "image").write_bytes(pattern("image", 5 * MiB))
     lab.san.grow("4G")
-    stall = lab.san.fault(
-        "stall", host=grower.name, op="compare_and_write", sectors=superblock_sector, where=where
-    )
+    stall = lab.san.fault("stall", host=grower.name, op="compare_and_write", where=where, **step)
     with subprocess.Popen([grower.program, "grow", grower.mount]) as command:
         try:
             lab.san.wait_until_held()
