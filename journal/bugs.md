@@ -20,3 +20,4 @@
 | On LIO, a preempted host's writes landed after PREEMPT AND ABORT had returned | `atsfs qualify`, on LIO with a slow disk | A reset follows each preemption there (linux-lio.md) |
 | Qualify passed LIO's iblock backstore, where COMPARE AND WRITE is not atomic after a refusal | A second run on the same LIO | It races again after the fencing checks |
 | Qualify left keys on tgt, and `format` then skipped its checks because the LUN looked used | The tgt test | CLEAR removes them, and only an atsfs volume is exempt |
+| On LIO with fixed initiator names, every command after a format was shut out by the key that the format had left | The LIO cluster test | Observers of one name reuse the lowest free ISID |

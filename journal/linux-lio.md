@@ -67,6 +67,7 @@ differed in these ways:
 |---|---|
 | A stranger's READ CAPACITY (16) is a conflict | the same with `--reservations name`; the device reads the size again after registering |
 | Keys belong to name and ISID, but *access* goes by name, and the last to register or unregister decides | the same; we had modelled the keys as belonging to the name |
+| The name that made the reservation gets no access under any other ISID, even with a key. This shut out `atsfs hosts` after a format under the same name | the same; observers of a given name now reuse their ISID |
 | RESERVE without a key is NOT READY 08/00, not a conflict | the same |
 | No unit attention at a login | `--no-login-attention`, which it had |
 

@@ -56,6 +56,7 @@ void ReservationTable::add(const Nexus& who, uint64_t key) {
 void ReservationTable::remove(const Nexus& who) {
   keys_.erase(who);
   access_keys_.erase(registrant(who));
+  if (who == holder_ && for_all_registrants() && !keys_.empty()) holder_ = keys_.begin()->first;
 }
 
 Nexus ReservationTable::registrant(Nexus path) const {
@@ -82,6 +83,11 @@ Access ReservationTable::access(const Nexus& path) const {
   uint64_t key = found == access_keys_.end() ? 0 : found->second;
   bool admitted =
       type_ == unreserved || (admits_registrants(type_) ? key != 0 : who == registrant(holder_));
+  // LIO has one holder even for All Registrants, and admits no other ISID of the holder's name.
+  if (type_ != unreserved && path != holder_ && who == registrant(holder_) &&
+      keys_.contains(holder_)) {
+    admitted = false;
+  }
   return {.key = key, .may_read = admitted || admits_readers(type_), .may_write = admitted};
 }
 

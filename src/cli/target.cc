@@ -97,10 +97,9 @@ Result<int> as_member(const std::string& url, const MemberWork& work) {
   EventLoop loop;
   uint64_t identity = loop.random() | 1;
   std::string name = fmt::format("atsfs-tool-{:06x}", identity >> 40);
-  OpenOptions options = options_for(url);
-  // Some arrays bind a registration to the name, which a daemon on this machine may be using.
-  if (!options.initiator_name.empty()) options.initiator_name += ":observer";
-  Rejoiner rejoiner(loop, options, {.host_name = name, .machine_id = identity});
+  // It logs in as an observer, so as not to disturb the paths of a daemon on this machine.
+  Rejoiner rejoiner(loop, options_for(url), {.host_name = name, .machine_id = identity},
+                    KeyKind::observer);
   return loop.run(join_and_run(rejoiner, work));
 }
 

@@ -93,12 +93,14 @@ class Device {
   // At most once. Until then a reservation conflict is Code::denied, and not final.
   virtual Task<Status> register_key(Key key) = 0;
   // For observers only: a host leaves its key behind, so that the reservation never lapses.
+  // For the same reason, the last key of a reserved LUN stays.
   virtual Task<Status> unregister_key() = 0;
   virtual Task<Result<std::vector<Key>>> registered_keys() = 0;  // sorted, each once
 
   // Exclusive Access, All Registrants. A reservation of any other type is Code::unsupported.
   virtual Task<Result<bool>> is_reserved() = 0;
   virtual Task<Status> reserve() = 0;
+  virtual Task<Status> release() = 0;  // only for a format that changes to timed fencing
 
   // PREEMPT AND ABORT, on all of the victim's paths. A key that register_key() replaced on all of
   // its paths counts as drained, because logging in ended its sessions.

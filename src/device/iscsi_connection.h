@@ -18,7 +18,8 @@ struct IscsiLogin {
   std::string target;
   int lun = 0;
   std::string initiator;
-  uint64_t session_id = 0;  // the ISID is made of its low 40 bits
+  uint64_t session_id = 0;     // the ISID is made of its low 40 bits
+  std::shared_ptr<void> seat;  // keeps other programs on this machine from taking that ISID
   std::string chap_user, chap_secret;
 };
 

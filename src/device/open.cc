@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <asio/local/stream_protocol.hpp>
 #include <cstring>
 #include <fstream>
 #include <sstream>
@@ -20,12 +21,39 @@ std::string as_part_of_iscsi_name(std::string text) {
   return text;
 }
 
-uint64_t identity_of(EventLoop& loop, const OpenOptions& options) {
-  if (options.role == KeyKind::observer) return loop.random();
+struct Identity {
+  uint64_t number = 0;
+  std::shared_ptr<void> seat;
+};
+
+// Observers that share a name take the lowest number that none on this machine is using. They
+// cannot draw one: while a key that one of them left behind holds the reservation, LIO admits no
+// other ISID of that name.
+Result<Identity> take_observer_seat(EventLoop& loop, const std::string& name) {
+  constexpr uint64_t max_observers = 64;
+  using Socket = asio::local::stream_protocol::acceptor;
+  for (uint64_t seat = 0; seat < max_observers; ++seat) {
+    uint64_t number = XXH3_64bits_withSeed(name.data(), name.size(), seat);
+    // An abstract socket is a lock that needs no directory, and ends with its process.
+    auto lock = std::make_shared<Socket>(loop.context());
+    std::error_code error;
+    lock->open({}, error);
+    if (!error) lock->bind({fmt::format("{}atsfs-observer-{:016x}", '\0', number)}, error);
+    if (!error) return Identity{number, lock};
+  }
+  return fail(Code::busy, "{} commands are already looking at LUNs as {}; try again later",
+              max_observers, name);
+}
+
+Result<Identity> identity_of(EventLoop& loop, const OpenOptions& options) {
+  if (options.role == KeyKind::observer) {
+    if (options.initiator_name.empty()) return Identity{loop.random()};
+    return take_observer_seat(loop, options.initiator_name);
+  }
   // A name that outlives the machine id needs an ISID that does too: on Linux LIO, an old session
   // with another ISID would write under the new registration.
   uint64_t seed = options.initiator_name.empty() ? options.machine_id : 0;
-  return XXH3_64bits_withSeed(options.host_name.data(), options.host_name.size(), seed);
+  return Identity{XXH3_64bits_withSeed(options.host_name.data(), options.host_name.size(), seed)};
 }
 
 std::string initiator_name(const OpenOptions& options, uint64_t identity, size_t path) {
@@ -59,14 +87,15 @@ bool is_device_url(std::string_view text) { return text.contains("://"); }
 
 Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options) {
   ASSIGN(std::string secret, read_secret(options.chap_secret_file));
-  uint64_t identity = identity_of(loop, options);
+  ASSIGN(Identity identity, identity_of(loop, options));
   std::vector<std::unique_ptr<Path>> paths;
   std::istringstream urls(options.url);
   for (std::string url; std::getline(urls, url, ',');) {
     ASSIGN(IscsiLogin login, parse_iscsi_url(url));
-    login.initiator = initiator_name(options, identity, paths.size());
+    login.initiator = initiator_name(options, identity.number, paths.size());
     // Daemons for two LUNs of one target must not end each other's sessions.
-    login.session_id = identity + uint64_t(login.lun) * max_paths + paths.size();
+    login.session_id = identity.number + uint64_t(login.lun) * max_paths + paths.size();
+    login.seat = identity.seat;
     login.chap_secret = secret;
     if (login.chap_user.empty()) {
       login.chap_user = options.initiator_name.empty() ? login.initiator : options.initiator_name;

@@ -17,7 +17,7 @@ struct OpenOptions {
   std::string url;
   // A host's path identity follows from host_name and machine_id, so opening it again ends every
   // command of its predecessor. An observer (format, status, check, qualify) gets an identity
-  // that nothing else has ever had.
+  // that no other running program has.
   KeyKind role = KeyKind::observer;
   std::string host_name;
   uint64_t machine_id = 0;

@@ -9,7 +9,7 @@ namespace {
 const OpenOptions host{.role = KeyKind::host, .host_name = "Alpha", .machine_id = 1};
 
 IscsiLogin login_of(OpenOptions options, size_t path = 0, int lun = 0) {
-  EventLoop loop;
+  static EventLoop loop;
   options.url = fmt::format("iscsi://127.0.0.1/iqn.a/{0},iscsi://[::1]:99/iqn.a/{0}", lun);
   return static_cast<IscsiPath&>(*make_paths(loop, options).value().at(path)).login();
 }
@@ -41,9 +41,16 @@ TEST(Identity, AGivenNameKeepsItsSessionIdAcrossAReboot) {
 TEST(Identity, AnObserverNeverSharesAHosts) {
   expect_guarded("observer_has_own_name", [] {
     OpenOptions observer{.initiator_name = "iqn.site:alpha"};
-    EXPECT_NE(login_of(observer).session_id, login_of(observer).session_id);
     return login_of(observer).initiator != observer.initiator_name;
   });
+}
+
+TEST(Identity, ObserversDifferOnlyWhileTheyRunTogether) {
+  OpenOptions observer{.initiator_name = fmt::format("iqn.site:{}", getpid())};
+  uint64_t alone = login_of(observer).session_id;
+  IscsiLogin first = login_of(observer), second = login_of(observer);
+  EXPECT_EQ(first.session_id, alone);
+  EXPECT_NE(second.session_id, alone);
 }
 
 TEST(Url, MistakesAreExplainedAndSecretsAreNotRepeated) {

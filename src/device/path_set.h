@@ -49,6 +49,7 @@ class PathSet {
   Task<Result<std::vector<uint64_t>>> read_keys();
   Task<Result<bool>> is_reserved();
   Task<Status> reserve();
+  Task<Status> release();
   Task<Result<Preemption>> preempt(Key victim);
 
  private:

@@ -190,6 +190,13 @@ Task<Status> PathSet::reserve() {
   co_return note_reservation(true);
 }
 
+Task<Status> PathSet::release() {
+  reservation_seen_ = false;
+  CO_ASSIGN(Reply reply, co_await send(scsi::reservation_out(Action::release, 0, 0)));
+  reservation_seen_ = false;  // a path that came up meanwhile has seen it again
+  co_return scsi::to_status(reply, "release the LUN");
+}
+
 Task<Result<Preemption>> PathSet::preempt(Key victim) {
   if (!key_ || victim == *key_ || victim.value == 0) {
     co_return fail(Code::invalid, "cannot preempt key {:016x} from this host", victim.value);

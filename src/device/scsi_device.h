@@ -37,6 +37,7 @@ class ScsiDevice final : public Device {
   Task<Result<std::vector<Key>>> registered_keys() override;
   Task<Result<bool>> is_reserved() override { return paths_.is_reserved(); }
   Task<Status> reserve() override { return paths_.reserve(); }
+  Task<Status> release() override { return paths_.release(); }
   Task<Result<Preemption>> preempt(Key victim) override { return paths_.preempt(victim); }
   Task<Status> reset() override { return paths_.reset(); }
 

@@ -9,12 +9,12 @@ constexpr Duration first_rejoin_delay = 100ms, longest_rejoin_delay = 5s;
 
 }  // namespace
 
-Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount)
+Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role)
     : loop_(loop),
       device_options_(std::move(device)),
       mount_options_(std::move(mount)),
       stop_requested_(loop) {
-  device_options_.role = KeyKind::host;
+  device_options_.role = role;
   device_options_.host_name = mount_options_.host_name;
   device_options_.machine_id = mount_options_.machine_id;
 }

@@ -15,7 +15,7 @@ namespace atsfs {
 
 class Rejoiner {
  public:
-  Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount);
+  Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role = KeyKind::host);
 
   Task<Status> join();
   // Rejoins after every fence. Returns after stop_rejoining(), or fails if it never can rejoin.

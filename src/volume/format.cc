@@ -209,9 +209,9 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   CO_TRY(allowed);
   CO_TRY(co_await take_reservation(device, key, registered, options.timed_fencing));
   CO_TRY(co_await write_metadata(session));
-  // As the last registrant, this ends an earlier volume's reservation.
-  if (options.timed_fencing && registered) co_return co_await device.unregister_key();
-  co_return ok();
+  if (!options.timed_fencing || !registered) co_return ok();
+  CO_TRY(co_await device.release());  // the earlier volume's reservation
+  co_return co_await device.unregister_key();
 }
 
 }  // namespace atsfs

@@ -43,6 +43,7 @@ class MemoryDevice final : public Device {
   Task<Result<std::vector<Key>>> registered_keys() override;
   Task<Result<bool>> is_reserved() override { co_return lun_.is_reserved; }
   Task<Status> reserve() override;
+  Task<Status> release() override;
   Task<Result<Preemption>> preempt(Key victim) override;
   Task<Status> reset() override { return reach({}); }
   void abandon(std::string) override { is_abandoned_ = true; }

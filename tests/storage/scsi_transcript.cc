@@ -30,6 +30,7 @@ class Transcript {
     co_await b->send(scsi::test_unit_ready());
     co_await data_commands(*a);
     co_await registrations(*a, *b);
+    CO_TRY(co_await namesake_of_the_holder());
     co_await preemptions(*a, *b);
     CO_TRY(co_await sessions(*a, *b));
     co_await endings(*a, *b);
@@ -109,6 +110,16 @@ class Transcript {
     co_await order("it replaces its key", b, Action::register_key, 7, 2);
     co_await order("it reserves too", b, Action::reserve, 2);
     co_await show_keys("of two hosts", b);
+  }
+
+  Task<Status> namesake_of_the_holder() {
+    CO_ASSIGN(Initiator * namesake, co_await log_in("a", 3));
+    co_await namesake->send(scsi::test_unit_ready());
+    co_await order("the holder's name registers with another ISID", *namesake, Action::register_key,
+                   0, 1);
+    co_await say("and it writes", *namesake, scsi::write({0}, {&piece_, 1}));
+    namesake->path().disconnect();
+    co_return ok();
   }
 
   Task<> preemptions(Initiator& a, Initiator& b) {

@@ -59,6 +59,17 @@ def test_a_lun_without_reservations_is_formatted_only_for_timed_fencing(tmp_path
         assert qualify(san.url, "--force", "--fencing", "timed") == (3, {})
 
 
+def test_only_a_format_for_timed_fencing_ends_a_reservation(tmp_path):
+    with San(tmp_path, size="1T", reservations="name") as san:
+        tool = [san.url, "--initiator-name", "iqn.2027-01.com.example:admin"]
+        succeed("format", *tool)
+        assert atsfs("format", *tool).returncode == 1
+        succeed("check", *tool)
+        assert san.status()["reservation_type"] == 8
+        succeed("format", *tool, "--force", "--fencing", "timed", "--max-io-delay", "1m")
+        assert san.status()["reservation_type"] == 0
+
+
 def test_a_volume_in_use_is_not_disturbed(make_lab):
     lab = make_lab(hosts=1)
     before = lab.san.counters()["qualify"]
