@@ -50,7 +50,7 @@ until dmesg | grep -q 'tcmu daemon'; do sleep 0.1; done
 disk=/sys/kernel/config/target/core/user_0/disk
 mkdir -p $disk
 echo -n dev_size={size},dev_config=qcow//mnt/disk.raw,hw_block_size={sector_bytes} > $disk/control
-echo 1 > $disk/enable
+until echo 1 > $disk/enable; do sleep 0.1; done  # refused while tcmu-runner is starting
 """,
 }
 EXPORT = """

@@ -8,6 +8,7 @@
 
 #include <asio/post.hpp>
 
+#include "base/hooks.h"
 #include "device/scsi.h"
 
 namespace atsfs {
@@ -82,7 +83,7 @@ IscsiConnection::IscsiConnection(EventLoop& loop, const IscsiLogin& login)
 }
 
 void IscsiConnection::configure() {
-  iscsi_set_noautoreconnect(context_, 1);
+  iscsi_set_noautoreconnect(context_, guard("libiscsi_never_reconnects"));
   iscsi_set_session_type(context_, ISCSI_SESSION_NORMAL);
   iscsi_set_targetname(context_, login_.target.c_str());
   iscsi_set_isid_random(context_, login_.session_id >> 16 & 0xFF'FFFF, login_.session_id & 0xFFFF);

@@ -83,7 +83,10 @@ Task<Result<std::vector<Key>>> MemoryDevice::registered_keys() {
   co_return std::vector(lun_.keys.begin(), lun_.keys.end());
 }
 
-Task<Status> MemoryDevice::release() { co_return fail(Code::unsupported, "never released"); }
+Task<Status> MemoryDevice::release() {
+  lun_.is_reserved = false;
+  return reach({});
+}
 
 Task<Status> MemoryDevice::reserve() {
   lun_.is_reserved = true;

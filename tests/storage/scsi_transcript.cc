@@ -113,7 +113,8 @@ class Transcript {
   }
 
   Task<Status> namesake_of_the_holder() {
-    CO_ASSIGN(Initiator * namesake, co_await log_in("a", 3));
+    // For this rule LIO compares only the first four bytes of the ISID.
+    CO_ASSIGN(Initiator * namesake, co_await log_in("a", 3 << 24));
     co_await namesake->send(scsi::test_unit_ready());
     co_await order("the holder's name registers with another ISID", *namesake, Action::register_key,
                    0, 1);

@@ -8,6 +8,7 @@ import os
 import time
 from pathlib import Path
 
+import pytest
 from storage_support import atsfs, succeed
 
 from lab import Host, wait_until
@@ -143,6 +144,25 @@ def test_a_restart_of_the_array_costs_only_time(make_lab):
         for _ in range(3):
             lab.san.restart()
             load.wait_for_progress()
+
+
+@pytest.mark.parametrize("removed_guard, identities", [("", 1), ("libiscsi_never_reconnects", 2)])
+def test_a_host_logs_in_again_under_the_same_identity(make_lab, removed_guard, identities):
+    lab = make_lab(hosts=0, bin_directory=Path(__file__).parents[2] / "build-hooks" / "bin")
+    host = Host("h0", lab.url, lab.directory / "h0", bin_directory=lab.bin_directory)
+    host.environment = {"ATSFS_REMOVE_GUARD": removed_guard}
+
+    def logins():
+        return [event["isid"] for event in lab.san.audit()
+                if event["event"] == "login" and event["host"] == "h0"]
+
+    try:
+        host.start()
+        lab.san.fault("drop", host="h0")
+        wait_until(lambda: len(logins()) > 1, "a second login")
+        assert len(set(logins())) == identities
+    finally:
+        host.remove()
 
 
 def test_chap_takes_its_secret_from_a_file_and_shows_it_nowhere(tmp_path):
