@@ -146,21 +146,23 @@ def test_a_restart_of_the_array_costs_only_time(make_lab):
             load.wait_for_progress()
 
 
-@pytest.mark.parametrize("removed_guard, identities", [("", 1), ("libiscsi_never_reconnects", 2)])
-def test_a_host_logs_in_again_under_the_same_identity(make_lab, removed_guard, identities):
+@pytest.mark.parametrize("removed_guard", ["", "libiscsi_never_reconnects"])
+def test_a_host_logs_in_again_under_the_same_identity(make_lab, removed_guard):
+    """Left to itself, libiscsi swaps the socket under the event loop, and draws a new ISID."""
     lab = make_lab(hosts=0, bin_directory=Path(__file__).parents[2] / "build-hooks" / "bin")
     host = Host("h0", lab.url, lab.directory / "h0", bin_directory=lab.bin_directory)
     host.environment = {"ATSFS_REMOVE_GUARD": removed_guard}
 
-    def logins():
-        return [event["isid"] for event in lab.san.audit()
-                if event["event"] == "login" and event["host"] == "h0"]
+    def is_back():
+        logins = [event["isid"] for event in lab.san.audit()
+                  if event["event"] == "login" and event["host"] == "h0"]
+        return len(logins) > 1 and len(set(logins)) == 1
 
     try:
         host.start()
         lab.san.fault("drop", host="h0")
-        wait_until(lambda: len(logins()) > 1, "a second login")
-        assert len(set(logins())) == identities
+        with pytest.raises(TimeoutError) if removed_guard else contextlib.nullcontext():
+            wait_until(is_back, "a second login", 5 if removed_guard else 60)
     finally:
         host.remove()
 
