@@ -21,3 +21,5 @@
 | Qualify passed LIO's iblock backstore, where COMPARE AND WRITE is not atomic after a refusal | A second run on the same LIO | It races again after the fencing checks |
 | Qualify left keys on tgt, and `format` then skipped its checks because the LUN looked used | The tgt test | CLEAR removes them, and only an atsfs volume is exempt |
 | On LIO with fixed initiator names, every command after a format was shut out by the key that the format had left | The LIO cluster test | Observers of one name reuse the lowest free ISID |
+| After a migration within one host, the source could be resumed although the target had written | real guests | an opening that unlocked QEMU's byte checks the write mark when it locks it again |
+| A migration's target on an export, still waiting for the lease when its resumed source ended, wrote old blocks over synced ones | real guests, with a stalled target | a source that runs on leaves a note on the image (export-lease.md) |

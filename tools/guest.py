@@ -47,8 +47,9 @@ class Guest:
         self._lines_read = 0
         self._open_streams = 2
         self._news = threading.Condition()
-        # With a round size, QEMU 7.2's emulation loses writes to memory during a migration, on any
-        # storage. See journal/test-guests.md.
+        # QEMU 7.2's emulation loses writes during a migration if memory has a round size, and drops
+        # memory barriers unless there could be two processors. See journal/test-guests.md.
+        processors = f"{cpus},maxcpus={max(cpus, 2)}"
         memory = f"{memory_mib * 1024 + 8}K"
         self._monitor, far_end = socket.socketpair()
         with far_end:
@@ -56,7 +57,7 @@ class Guest:
                 ["setpriv", "--pdeathsig", "KILL", *wrapper, "qemu-system-x86_64",
                  "-nodefaults", "-no-user-config", "-no-reboot", "-display", "none",
                  "-accel", "tcg,tb-size=128", "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt",
-                 "-smp", str(cpus), "-m", memory, "-machine", "pc,memory-backend=ram",
+                 "-smp", processors, "-m", memory, "-machine", "pc,memory-backend=ram",
                  "-object", f"memory-backend-memfd,id=ram,size={memory},share=on",
                  "-kernel", kernel(), "-initrd", initramfs, "-serial", "stdio",
                  "-append", f"{KERNEL_ARGUMENTS} {kernel_arguments}",

@@ -14,8 +14,9 @@ struct Options {
 Result<int> run(const Options& options) {
   Json request = {{"command", "unexport"}, {"force", options.force}};
   if (!options.socket.empty()) request["socket"] = fs::absolute(options.socket).lexically_normal();
+  // The mount of a fenced host cannot say what a path is, but the socket is enough.
   std::error_code ignored;
-  if (options.socket.empty() || !fs::is_directory(options.path, ignored)) {
+  if (options.socket.empty() || fs::is_regular_file(options.path, ignored)) {
     ASSIGN(request["inode"], file_at(options.path));
   }
   ASSIGN(Json sockets, call_daemon(options.path, request));

@@ -86,7 +86,18 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   if (stray && guard("stray_unlock_waits_for_release")) {
     co_await wait_for_closed_openings(request.filesystem.host.loop(), file);
   }
+  if (lock.range == qemu_writes) opening.gave_up_at = opening.handle->write_mark();
   co_return request.reply_done();
+}
+
+// A Handle notices only writes of other hosts, but a guest may also migrate within this one.
+Status check_unwritten_since_unlock(Opening& opening) {
+  if (opening.gave_up_at && *opening.gave_up_at != opening.handle->write_mark() &&
+      guard("local_source_is_superseded")) {
+    return fail(Code::superseded, "the image has been written since this QEMU gave it up");
+  }
+  opening.gave_up_at.reset();
+  return ok();
 }
 
 // False if a local process or another host stands in the way.
@@ -98,6 +109,10 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
   ByteLocks after = *file.locks;
   after.lock(lock);
   Status leased = co_await set_access(opening, after.access_for(opening.id()));
+  if (leased && lock.range == qemu_writes) {
+    leased = check_unwritten_since_unlock(opening);
+    if (!leased) CO_TRY(co_await give_up_unlocked_leases(file));
+  }
   if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {
     filesystem.failures.report(leased.error(), opening.handle->id());
     co_return false;

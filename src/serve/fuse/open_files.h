@@ -27,6 +27,7 @@ struct Opening {
   Access access = Access::none;  // what its locks have obtained
   bool flushed = false;          // a descriptor of it was closed, so its RELEASE may be on the way
   bool closing = false;
+  std::optional<WriteMark> gave_up_at;  // when it unlocked the byte by which QEMU writes
 
   // What the kernel calls a file handle.
   OpeningId id() const { return {reinterpret_cast<uintptr_t>(this)}; }

@@ -121,6 +121,7 @@ Result<ExportRecord> RecordFile::load() const try {
   ExportRecord record{.size = json.at("size"),
                       .guest = {json.at("guest").at(0), json.at("guest").at(1)},
                       .connected = json.at("connected"),
+                      .ran_on_at_arrival = json.value("ran_on_at_arrival", ""),
                       .refusal = json.at("refusal"),
                       .dead = json.at("dead")};
   ASSIGN(record.options, parse_options(json));
@@ -140,6 +141,7 @@ Status RecordFile::save(const ExportRecord& record) const {
   json.update({{"size", record.size},
                {"guest", {record.guest.id, record.guest.started}},
                {"connected", record.connected},
+               {"ran_on_at_arrival", record.ran_on_at_arrival},
                {"refusal", record.refusal},
                {"dead", record.dead}});
   if (const auto& tenure = record.tenure) {

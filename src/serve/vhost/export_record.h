@@ -48,6 +48,7 @@ struct ExportRecord {
   uint64_t size = 0;
   Process guest;
   bool connected = false;
+  std::string ran_on_at_arrival;  // see image_notes.h
   std::optional<Tenure> tenure;
   std::string refusal;  // why every request of this guest fails
   bool dead = false;    // and of any other, until the image is exported anew

@@ -3,6 +3,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hooks.h"
+
 namespace atsfs::vhost {
 namespace {
 
@@ -59,7 +61,8 @@ Task<> ImageDisk::restore(Restart restart) {
 }
 
 Task<> ImageDisk::connect(Process guest) {
-  if (guest != record_.guest) {
+  bool is_new = guest != record_.guest;
+  if (is_new) {
     record_.guest = guest;
     record_.tenure.reset();
     file_.set_unflushed_writes(false);
@@ -67,8 +70,9 @@ Task<> ImageDisk::connect(Process guest) {
   }
   record_.connected = true;
   write_through_ = false;
-  // For the size and the cache mode. If this fails, so will the claim, which reports it.
-  if (Status opened = co_await open()) (void)co_await learn_cache_mode();
+  // For the size and the notes. If this fails, so will the claim, which reports it.
+  if (Status opened = co_await open()) (void)co_await learn_notes();
+  if (is_new) record_.ran_on_at_arrival = ran_on_;
   save();
 }
 
@@ -128,26 +132,49 @@ Task<Status> ImageDisk::claim() {
   CO_TRY(co_await open());
   CO_TRY(
       co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
+  Status status = co_await begin_tenure();
+  if (!status) (void)co_await hold_->release();
+  co_return status;
+}
+
+Task<Status> ImageDisk::begin_tenure() {
   WriteMark mark = hold_->handle().write_mark();
-  Status status = co_await learn_cache_mode();
-  if (status && record_.tenure && !record_.tenure->explains(mark)) {
-    status = fail(Code::superseded, "the image has been written since this guest last held it");
+  CO_TRY(co_await learn_notes());
+  const std::optional<Tenure> last = record_.tenure;
+  if (last && !last->explains(mark)) {
+    co_return fail(Code::superseded, "the image has been written since this guest last held it");
+  }
+  bool source_ran_on = !ran_on_.empty() && ran_on_ != record_.ran_on_at_arrival;
+  if (!last && source_ran_on && guard("target_checks_that_source_stayed_stopped")) {
+    co_return fail(Code::superseded, "the source of this guest's migration was resumed");
+  }
+  if (last && last->ended && !is_read_only()) {
+    ran_on_ = fmt::format("{:016x}", host_.loop().random());
+    CO_TRY(co_await write_note(hold_->volume(), record_.options.file, ran_on_note, ran_on_));
   }
   ExportRecord holding = record_;
   holding.tenure = {.host = hold_->volume().incarnation(), .mark = mark};
-  if (status) status = file_.save(holding);
-  if (status) {
-    record_ = std::move(holding);
-  } else {
-    (void)co_await hold_->release();
-  }
-  co_return status;
+  CO_TRY(file_.save(holding));
+  record_ = std::move(holding);
+  co_return ok();
+}
+
+Task<Status> ImageDisk::learn_notes() {
+  CO_ASSIGN(ImageNotes notes,
+            co_await read_notes(host_.loop(), hold_->volume(), record_.options.file));
+  // Only ever off: QEMU may already have shown the guest that it has no cache.
+  write_through_ |= !notes.write_through.empty();
+  ran_on_ = notes.ran_on;
+  co_return ok();
 }
 
 Task<> ImageDisk::hand_over() {
   if (!record_.is_holding() || !record_.refusal.empty()) co_return;
   Instant started = host_.loop().now();
   Status status = co_await end_tenure();
+  if (status && !ran_on_.empty() && !is_read_only()) {
+    status = co_await write_note(hold_->volume(), record_.options.file, ran_on_note, "");
+  }
   if (status) status = co_await hold_->release();
   if (!status) co_return die(status.error());
   last_hand_over_ = host_.loop().now() - started;

@@ -11,6 +11,7 @@
 #include "serve/vhost/disk.h"
 #include "serve/vhost/export_record.h"
 #include "serve/vhost/image_hold.h"
+#include "serve/vhost/image_notes.h"
 
 namespace atsfs::vhost {
 
@@ -50,7 +51,8 @@ class ImageDisk final : public Disk {
  private:
   Task<Status> open();
   Task<Status> claim();
-  Task<Status> learn_cache_mode();
+  Task<Status> begin_tenure();
+  Task<Status> learn_notes();
   Task<Status> end_tenure();
   void refuse(const Error& reason);
   void die(const Error& reason);
@@ -65,6 +67,7 @@ class ImageDisk final : public Disk {
   std::unique_ptr<ImageHold> hold_;
   std::shared_ptr<Activity::Meter> meter_;
   bool write_through_ = false;
+  std::string ran_on_;  // the note, as last read or written
   bool leaving_ = false;
   uint64_t changes_ = 0;
   Duration last_claim_{}, last_hand_over_{};

@@ -2,11 +2,6 @@
 #include "serve/vhost/image_disk.h"
 
 namespace atsfs::vhost {
-namespace {
-
-constexpr const char* write_through_attribute = "user.atsfs.write_through";
-
-}  // namespace
 
 Result<Instant> ImageDisk::admit() const {
   if (!record_.refusal.empty()) return fail(Code::io, "{}", record_.refusal);
@@ -60,18 +55,7 @@ Task<Status> ImageDisk::set_write_through(bool on) {
   if (is_read_only() || !record_.refusal.empty()) co_return ok();
   if (on && record_.is_holding()) CO_TRY(co_await sync());
   std::shared_ptr<Volume> volume = host_.volume();
-  FileId file = record_.options.file;
-  if (on) co_return co_await volume->set_xattr(file, write_through_attribute, "1", XattrMode::any);
-  Status removed = co_await volume->remove_xattr(file, write_through_attribute);
-  co_return failed_with(removed, Code::no_attribute) ? ok() : removed;
-}
-
-// It only ever turns the cache off: QEMU may already have shown the guest that there is none.
-Task<Status> ImageDisk::learn_cache_mode() {
-  auto value = co_await hold_->volume().get_xattr(record_.options.file, write_through_attribute);
-  if (!value && value.error().code != Code::no_attribute) co_return fail(value.error());
-  write_through_ |= value.has_value();
-  co_return ok();
+  co_return co_await write_note(*volume, record_.options.file, write_through_note, on ? "1" : "");
 }
 
 }  // namespace atsfs::vhost

@@ -1,0 +1,97 @@
+"""A privileged libvirtd for one host of a lab, as if on a machine of its own.
+
+libvirt's system paths are fixed, so it runs in namespaces where they lead into the lab.
+"""
+
+import itertools
+import os
+import subprocess
+import uuid
+from pathlib import Path
+
+from lab_host import ROOT, wait_until
+
+QEMU_USER = 64055
+BOOT_OFFSETS = itertools.count(100, 100)  # libvirt tells its own labels by the time of the boot
+SYSTEM_PATHS = ["/etc/libvirt", "/run/libvirt", "/var/lib/libvirt", "/var/log/libvirt",
+                "/var/cache/libvirt", "/etc/passwd", "/etc/group"]
+
+# A copy of another lab's mount in here would keep that one from ending.
+START = """set -e
+awk -v own="$MOUNT" '$3 ~ /^fuse/ && $2 != own {print $2}' /proc/mounts | xargs -r umount -lc || true
+for path in $SYSTEM_PATHS; do mount --bind "$OWN$path" "$path"; done
+mount --bind "$MOUNT" "$VOLUME"
+mount -t sysfs sysfs /sys
+hostname "$NAME"
+libvirtd --pid-file /run/libvirt/pid &
+wait  # as process 1, the shell must stay to reap QEMU
+"""
+
+QEMU_CONF = """user = "libvirt-qemu"
+group = "libvirt-qemu"
+security_driver = "none"
+stdio_handler = "file"
+cgroup_controllers = []
+namespaces = []
+"""
+
+
+class LibvirtHost:
+    """It sees the host's mount at `volume`, a path that all hosts share."""
+
+    def __init__(self, host, volume):
+        self.host, self.own = host, host.directory / "libvirt"
+        self.uri = f"qemu+unix:///system?socket={self.own}/run/libvirt/libvirt-sock"
+        self._write_files()
+        environment = {"MOUNT": host.mount, "OWN": self.own, "VOLUME": volume, "NAME": host.name,
+                       "SYSTEM_PATHS": " ".join(SYSTEM_PATHS),
+                       "PATH": f"{Path(host.program).parent}:/usr/sbin:/usr/bin:/sbin:/bin"}
+        with open(self.own / "log", "w") as log:
+            # With a PID namespace, its guests end with it.
+            self.process = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", "unshare", "--mount", "--uts", "--pid",
+                 "--net", "--mount-proc", "--kill-child",
+                 "--time", "--boottime", str(next(BOOT_OFFSETS)), "sh", "-c", START],
+                env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def _write_files(self):
+        for path in SYSTEM_PATHS:
+            if not os.path.isfile(path):
+                os.makedirs(path, exist_ok=True)
+                Path(f"{self.own}{path}").mkdir(parents=True)
+        for name, text in {
+            "passwd": f"root:x:0:0::/root:/bin/sh\nlibvirt-qemu:x:{QEMU_USER}:{QEMU_USER}::/:\n",
+            "group": f"root:x:0:\nlibvirt-qemu:x:{QEMU_USER}:\n",
+            "libvirt/qemu.conf": QEMU_CONF,
+            "libvirt/libvirtd.conf": f'host_uuid = "{uuid.uuid4()}"\nauth_unix_rw = "none"\n'
+                                     'auth_unix_ro = "none"\n',
+        }.items():
+            (self.own / "etc" / name).write_text(text)
+        (self.own / "var/log/libvirt/qemu").mkdir()
+        hooks = self.own / "etc/libvirt/hooks/qemu.d"
+        hooks.mkdir(parents=True)
+        (hooks / "atsfs").symlink_to(ROOT / "packaging/libvirt/atsfs")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+        for log in (self.own / "log", *self.own.glob("var/log/libvirt/qemu/*.log")):
+            print(f"---- {log}\n{log.read_text()[-1500:]}")
+
+    def wait_until_ready(self):
+        def ready():
+            assert self.process.poll() is None, "libvirtd has ended"
+            return self.attempt("list").returncode == 0
+        wait_until(ready, "libvirtd to start")
+
+    def attempt(self, *arguments):
+        return subprocess.run(["virsh", "--connect", self.uri, *map(str, arguments)], text=True,
+                              capture_output=True, stdin=subprocess.DEVNULL, timeout=300)
+
+    def virsh(self, *arguments):
+        done = self.attempt(*arguments)
+        assert done.returncode == 0, done.stderr
+        return done.stdout.strip()

@@ -1,0 +1,176 @@
+"""What guests and their operators do to a disk, besides moving it."""
+
+import os
+import subprocess
+
+import pytest
+from lab import wait_until
+from machines import BOTH_PATHS, VHOST, Disk
+
+MIB = 2**20
+QCOW2 = Disk("blockdev", "qcow2")
+both_paths = pytest.mark.parametrize("disk", BOTH_PATHS, ids=str)
+
+
+def allocated_mib(path):
+    return os.stat(path).st_blocks * 512 // MIB
+
+
+def qemu_img(*arguments):
+    subprocess.run(["qemu-img", *arguments], check=True)
+
+
+def test_overlays_on_many_hosts_share_a_backing_image_that_nobody_can_write(make_fleet):
+    fleet = make_fleet(hosts=4)
+    *users, other = fleet.lab.hosts
+    with open(fleet.create_image(Disk("drive"), "base"), "r+b") as base:
+        os.pwrite(base.fileno(), b"golden", 100 * 1024)  # where the load does not go
+    machines = []
+    for host in users:
+        fleet.create_image(QCOW2, host.name, backing="base")
+        machines.append(fleet.wake(host, QCOW2, host.name).start_load())
+
+    with open(other.mount / "base", "r+b", buffering=0) as base, pytest.raises(OSError):
+        base.write(b"tin")
+    for host in (users[0], other):
+        writer = ["qemu-io", "-f", "raw", "-c", "write 0 512", host.mount / "base"]
+        assert "lock" in subprocess.run(writer, capture_output=True, text=True).stderr
+
+    moved = fleet.target(other, QCOW2, users[0].name)
+    machines[0].migrate_to(moved)
+    for machine in (moved, *machines[1:]):
+        machine.wait_for_progress().finish_load()
+        assert machine.run("dd if=/dev/vda bs=1k skip=100 count=1 2>&- | head -c 6") == "golden"
+
+
+def test_backing_image_cannot_be_written_from_a_host_that_reads_it(make_fleet):
+    fleet = make_fleet(hosts=1)
+    base = fleet.create_image(Disk("drive"), "base")
+    fleet.create_image(QCOW2, backing="base")
+    fleet.wake(fleet.lab.hosts[0], QCOW2)
+    with open(base, "r+b", buffering=0) as file, pytest.raises(OSError):
+        file.write(b"tin")
+
+
+def run_job_to_its_pivot(machine, command, arguments):
+    machine.qmp(command, {"job-id": "job", **arguments})
+    machine.wait_for_event("BLOCK_JOB_READY")
+    machine.qmp("job-complete", {"id": "job"})
+    assert "error" not in machine.wait_for_event("BLOCK_JOB_COMPLETED")["data"]
+    machine.wait_for_progress()
+
+
+@pytest.mark.parametrize("disk", [Disk("drive"), Disk("drive", "qcow2")], ids=str)
+def test_snapshot_commit_and_mirror_under_load(make_fleet, disk):
+    fleet = make_fleet()
+    here, there = fleet.lab.hosts
+    fleet.create_image(disk)
+    machine = fleet.wake(here, disk).start_load()
+
+    before_snapshot = machine.synced()
+    machine.qmp("blockdev-snapshot-sync",
+                {"device": "top", "snapshot-file": str(here.mount / "overlay"), "format": "qcow2"})
+    machine.wait_for_progress()
+    # Another host can back up what is now a backing image.
+    qemu_img("convert", "-f", disk.format, there.mount / "disk", there.mount / "backup")
+
+    run_job_to_its_pivot(machine, "block-commit", {"device": "top"})
+    run_job_to_its_pivot(machine, "drive-mirror", {
+        "device": "top", "target": str(here.mount / "copy"), "format": disk.format, "sync": "full"})
+    for left_behind in ("overlay", "disk"):
+        (there.mount / left_behind).unlink()
+    machine.finish_load()
+    machine.kill()
+    fleet.wake(there, disk, "copy").verify(machine.synced())
+    fleet.wake(there, Disk("drive"), "backup").verify(before_snapshot)
+    fleet.lab.check()
+
+
+@pytest.mark.parametrize("disk", [*BOTH_PATHS, QCOW2], ids=str)
+def test_discard_gives_space_back_and_reads_as_zeros(make_fleet, disk):
+    fleet = make_fleet(hosts=1)
+    image = fleet.create_image(disk)
+    machine = fleet.wake(fleet.lab.hosts[0], disk)
+    machine.run("tr '\\0' x </dev/zero | head -c 1048576 >/tmp/x; for n in $(seq 0 31); do "
+                "dd if=/tmp/x of=/dev/vda bs=1M seek=$n oflag=direct; done; sync /dev/vda")
+    full, free = allocated_mib(image), os.statvfs(image).f_bfree
+    assert full >= 32
+    machine.run("blkdiscard /dev/vda && sync /dev/vda")
+    wait_until(lambda: allocated_mib(image) <= full - 30, "the image to shrink")
+    wait_until(lambda: (os.statvfs(image).f_bfree - free) * os.statvfs(image).f_frsize >= 30 * MIB,
+               "the volume to have the space")
+    machine.run("cmp -n 33554432 /dev/vda /dev/zero")
+
+
+@both_paths
+def test_guest_waits_on_a_full_volume_and_goes_on_when_there_is_room(make_fleet, disk):
+    fleet = make_fleet(hosts=1, size="4G")
+    host = fleet.lab.hosts[0]
+    fleet.create_image(disk)
+    machine = fleet.wake(host, disk)
+    with open(host.mount / "ballast", "wb") as ballast:
+        room = os.statvfs(host.mount)
+        os.posix_fallocate(ballast.fileno(), 0, room.f_bavail * room.f_frsize - 128 * MIB)
+    machine.send("numbered-blocks run /dev/vda &")
+    if disk.way == "vhost":
+        wait_until(lambda: "the guest is waiting" in host.log_tail(), "the volume to fill")
+    else:
+        assert machine.wait_for_event("BLOCK_IO_ERROR")["data"]["nospace"]
+        wait_until(lambda: machine.status() == "io-error", "QEMU to pause the guest")
+    (host.mount / "ballast").unlink()
+    machine.qmp("cont")
+    machine.wait_for_progress().finish_load()
+    fleet.lab.check()
+
+
+@both_paths
+def test_resize_reaches_the_running_guest(make_fleet, disk):
+    fleet = make_fleet(hosts=1)
+    image = fleet.create_image(disk)
+    machine = fleet.boot(fleet.lab.hosts[0], disk)
+    if disk.way == "vhost":
+        os.truncate(image, 2048 * MIB)
+    else:
+        machine.qmp("block_resize", {"device": "top", "size": 2048 * MIB})
+    wait_until(lambda: machine.run("cat /sys/block/vda/size") == str(2048 * MIB // 512), "the size")
+    machine.run("echo far | dd of=/dev/vda bs=1M seek=2047 conv=fsync")
+    with open(image, "rb") as file:
+        assert os.pread(file.fileno(), 3, 2047 * MIB) == b"far"
+
+
+def test_export_uses_a_queue_for_each_processor(make_fleet):
+    fleet = make_fleet(hosts=1)
+    fleet.create_image(VHOST)
+    machine = fleet.boot(fleet.lab.hosts[0], VHOST, arguments=["-smp", "2"])
+    machine.run("for n in 1 2; do taskset $n dd if=/dev/vda of=/dev/null count=50 iflag=direct; done")
+    interrupts = machine.run("awk '/virtio0-req/ {print $2 + $3}' /proc/interrupts").split()
+    assert len(interrupts) == 2 and min(map(int, interrupts)) > 0
+    assert machine.run("cat /sys/block/vda/serial")
+
+
+def test_write_through_guest_loses_nothing_without_a_flush_even_after_migrating(make_fleet):
+    fleet = make_fleet()
+    first, second = fleet.lab.hosts
+    fleet.create_image(VHOST)
+    source = fleet.wake(first, VHOST)
+    target = fleet.target(second, VHOST)
+    assert source.run("cat /sys/block/vda/cache_type") == "write back"
+    source.run("echo 'write through' >/sys/block/vda/cache_type")
+    source.migrate_to(target)
+    target.run("echo precious | dd of=/dev/vda bs=512 conv=sync oflag=direct")
+    second.kill()
+    fleet.lab.san.fault("power-cut", lose="everything")
+    target.kill()
+    with open(second.start().mount / "disk", "rb") as image:
+        assert image.read(8) == b"precious"
+
+
+def test_read_only_exports_share_an_image_and_keep_writers_off(make_fleet):
+    fleet = make_fleet(hosts=3)
+    fleet.create_image(VHOST)
+    for host in fleet.lab.hosts[:2]:
+        reader = fleet.boot(host, VHOST, export_options=["--read-only"])
+        assert reader.run("cat /sys/block/vda/ro") == "1"
+        reader.run("cmp -n 4096 /dev/vda /dev/zero")
+    with pytest.raises(OSError):
+        os.truncate(fleet.lab.hosts[2].mount / "disk", 0)

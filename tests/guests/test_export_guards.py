@@ -1,0 +1,53 @@
+"""Each guard of the export is needed: without it, the test that covers it fails."""
+
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+from lab_host import ROOT
+
+HOOKS = ROOT / "build-hooks"
+
+UNIT_TESTS = {
+    "guest_requests_are_bounded": "*BoundsWhatOneGuestHasRunning",
+    "guest_writes_are_logged": "*LogsEveryPageThatItWrites",
+    "half_answered_request_is_not_repeated": "InflightTable.*",
+    "inflight_requests_are_recovered": "*NextSessionRepeats*",
+    "paused_guest_keeps_lease": "*OnlyAStopWithTheDirtyLogOn*",
+    "request_is_within_disk": "*RefusesRequestsOutsideTheDisk",
+    "shrunk_memory_is_replaced": "*SurvivesMemoryThatShrinks*",
+    "unsealed_memory_is_copied": "*NeverSeesMemoryThatCanVanish",
+    "write_through_is_synced": "*SyncsEachWrite*",
+}
+
+GUEST_TESTS = {
+    "cache_doubt_is_inherited": "test_news_of_a_lost_cache",
+    "export_checks_cache": "test_no_flush_vouches and False",
+    "export_checks_predecessor": "test_export_stays_dead_after_a_takeover",
+    "export_checks_write_mark": "test_export_stays_dead_if_another_host_wrote",
+    "local_source_is_superseded": "test_source_is_refused and same and drive",
+    "target_checks_that_source_stayed_stopped": "test_target_on_an_export_is_refused",
+    "export_respects_local_locks": "test_second_guest_is_refused and vhost-raw-vhost",
+}
+
+
+def run_without(guard, command):
+    environment = {name: value for name, value in os.environ.items() if "XDIST" not in name}
+    environment |= {"ATSFS_REMOVE_GUARD": guard, "ATSFS_BIN": str(HOOKS / "bin")}
+    return subprocess.run(command, env=environment, cwd=ROOT, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("guard", UNIT_TESTS)
+def test_unit_test_needs(guard):
+    command = [HOOKS / "tests/atsfs_vhost_test", f"--gtest_filter={UNIT_TESTS[guard]}"]
+    assert "[  PASSED  ] 1 test." in run_without("", command).stdout
+    assert run_without(guard, command).returncode != 0
+
+
+@pytest.mark.parametrize("guard", GUEST_TESTS)
+def test_guest_test_needs(guard, tmp_path):
+    done = run_without(guard, [sys.executable, "-m", "pytest", "tests/guests", "--tb=line",
+                               "--basetemp", tmp_path, "-k", GUEST_TESTS[guard]])
+    assert "1 failed" in done.stdout and re.search("assert|DID NOT RAISE", done.stdout), done.stdout

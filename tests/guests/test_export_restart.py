@@ -1,0 +1,168 @@
+"""An export outlives its daemon, unless the guest's disk may have changed behind its back."""
+
+import json
+import os
+import stat
+
+import pytest
+from lab import wait_until
+from machines import IO_ERROR, MOUNT, VHOST
+
+WRITE = "echo unflushed | dd of=/dev/vda bs=512 conv=sync oflag=direct"
+FLUSH = "sync /dev/vda"
+
+
+def exported_guest(fleet):
+    fleet.create_image(VHOST)
+    return fleet.wake(fleet.lab.hosts[0], VHOST)
+
+
+def assert_dead(machine, reason):
+    export = machine.export()
+    assert export["state"] == "dead" and reason in export["problem"]
+
+
+@pytest.mark.parametrize("ending", ["kill", "stop"])
+def test_guest_loses_no_request_when_the_daemon_restarts(make_fleet, record_property, ending):
+    fleet = make_fleet(hosts=1, latency="1ms")
+    machine = exported_guest(fleet).start_load()
+    for _ in range(4):
+        getattr(machine.host, ending)()
+        machine.host.start()
+        machine.wait_for_progress()
+    machine.finish_load()
+    record_property("longest_pause_ms", machine.longest_wait_ms())
+    print(f"the guest's longest pause: {machine.longest_wait_ms()} ms")
+    fleet.lab.check()
+
+
+def test_requests_that_were_in_flight_are_carried_out_by_the_next_daemon(make_fleet):
+    fleet = make_fleet(hosts=1)
+    machine = exported_guest(fleet).start_load()
+    # Later requests overtake this one, so the ring alone cannot tell that it is unanswered.
+    stall = fleet.lab.san.fault("stall", host="h0", op="read", count=1)
+    fleet.lab.san.wait_until_held()
+    machine.wait_for("synced")
+    machine.host.restart()
+    fleet.lab.san.clear(stall)
+    machine.wait_for_progress().finish_load()
+
+
+def test_paused_guest_has_its_lease_back_after_a_restart(make_fleet):
+    fleet = make_fleet()
+    machine = exported_guest(fleet).start_load()
+    machine.qmp("stop")
+    machine.host.restart()
+    with pytest.raises(OSError):
+        os.truncate(fleet.lab.hosts[1].mount / "disk", 0)
+    machine.qmp("cont")
+    machine.wait_for_progress().finish_load()
+
+
+def test_lease_is_free_if_the_guest_ended_while_the_daemon_was_down(make_fleet):
+    fleet = make_fleet()
+    machine = exported_guest(fleet).start_load()
+    machine.host.kill()
+    machine.kill()
+    machine.host.start()
+    assert machine.export()["state"] == "idle"
+    fleet.wake(fleet.lab.hosts[1], VHOST).verify(machine.synced())
+
+
+def test_export_stays_dead_after_a_takeover_until_it_is_exported_anew(make_fleet):
+    fleet = make_fleet()
+    host, peer = fleet.lab.hosts
+    machine = exported_guest(fleet).start_load()
+    host.kill()
+    fleet.lab.atsfs("evict", peer.mount, host.name)
+    host.start()
+    assert_dead(machine, "took this host over")
+    machine.wait_for(IO_ERROR)
+    host.restart()
+
+    anew = ["export", host.mount / "disk", "--socket", machine.socket]
+    assert "Stop it first" in fleet.lab.atsfs(*anew, check=False).stderr
+    machine.kill()
+    assert_dead(machine, "took this host over")
+    fleet.lab.atsfs(*anew)
+    assert machine.export()["state"] == "idle"
+
+
+def test_export_stays_dead_if_another_host_wrote_during_an_upgrade(make_fleet):
+    fleet = make_fleet()
+    host, peer = fleet.lab.hosts
+    machine = exported_guest(fleet).start_load()
+    host.stop()
+    with open(peer.mount / "disk", "r+b") as image:
+        image.write(b"intruder")
+    host.start()
+    assert_dead(machine, "has been written")
+    machine.wait_for(IO_ERROR)
+
+
+@pytest.mark.parametrize("flushed", [False, True])
+def test_no_flush_vouches_for_a_write_lost_while_the_daemon_was_down(make_fleet, flushed):
+    fleet = make_fleet(hosts=1)
+    machine = exported_guest(fleet)
+    machine.run(f"{WRITE} && {FLUSH}" if flushed else WRITE)
+    machine.host.kill()
+    fleet.lab.san.fault("power-cut", lose="everything")
+    machine.host.start()
+    assert (machine.attempt(FLUSH)[0] == 0) == flushed
+    if not flushed:
+        assert_dead(machine, "lost its cache")
+
+
+def test_news_of_a_lost_cache_outlives_the_daemon_that_heard_it(make_fleet):
+    fleet = make_fleet(hosts=1)
+    san, machine = fleet.lab.san, exported_guest(fleet)
+    machine.run(WRITE)
+    machine.host.pause()
+    san.fault("power-cut", lose="everything")
+    stall = san.fault("stall", host="h0", op="write")
+    machine.host.resume()
+    san.wait_until_held()  # it knows, and is sending the write again
+    machine.host.kill()
+    san.fault("drop", host="h0")
+    san.clear(stall)
+    machine.host.start()
+    assert machine.attempt(FLUSH)[0] != 0
+    assert_dead(machine, "lost its cache")
+
+
+def test_guest_on_the_mount_gets_errors_after_a_restart_and_starts_again(make_fleet):
+    fleet = make_fleet(hosts=1)
+    fleet.create_image(MOUNT)
+    with fleet.wake(fleet.lab.hosts[0], MOUNT).start_load() as machine:
+        machine.host.restart()
+        machine.wait_for(IO_ERROR)
+    fleet.wake(machine.host, MOUNT).verify(machine.synced())
+
+
+def test_commands_that_manage_exports(make_fleet):
+    fleet = make_fleet(hosts=1)
+    atsfs, mount = fleet.lab.atsfs, fleet.lab.hosts[0].mount
+    machine = exported_guest(fleet)
+    machine.run(WRITE)
+    assert stat.S_IMODE(machine.socket.stat().st_mode) == 0o600
+    rows = json.loads(atsfs("exports", mount, "--json").stdout)["exports"]
+    assert [row["guest_process"] for row in rows if row["state"] == "serving"] == [
+        machine.process.pid]
+    assert "serving" in atsfs("exports", mount).stdout
+
+    other = fleet.create_image(VHOST, "other")
+    for refused, complaint in [
+        (["export", other, "--socket", machine.socket], "already serves"),
+        (["export", other, "--socket", mount / "socket"], "cannot be on the volume"),
+        (["unexport", mount / "disk"], "Stop it first"),
+        (["unexport", other], "no such export"),
+    ]:
+        assert complaint in atsfs(*refused, check=False).stderr
+
+    atsfs("export", other, "--socket", fleet.sockets / "other", "--owner", "nobody")
+    assert (fleet.sockets / "other").owner() == "nobody"
+    machine.kill()
+    atsfs("unexport", mount / "disk")
+    machine.host.restart()
+    assert not machine.socket.exists() and (fleet.sockets / "other").exists()
+    wait_until(lambda: "disk" not in atsfs("exports", mount).stdout, "the export to be gone")

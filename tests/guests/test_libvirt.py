@@ -1,0 +1,169 @@
+"""Two real libvirtds, with the hook that we ship, start, label and migrate a guest."""
+
+import contextlib
+import os
+import re
+import shutil
+
+import pytest
+from guest import KERNEL_ARGUMENTS, build_initramfs, kernel
+from lab import wait_until
+from libvirt_host import QEMU_USER, LibvirtHost
+from machines import IO_ERROR, LOAD, MEMORY_MIB, MODULES, PROGRESS, WRONG_DATA
+
+DOMAIN = """<domain type='qemu'>
+  <name>guest</name><uuid>3d5ee0d2-52c5-4b0e-9a51-6c6f8a1f0a01</uuid>
+  <metadata>{metadata}</metadata>
+  <memory unit='KiB'>{memory_kib}</memory>
+  <vcpu current='1'>2</vcpu>
+  <memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>
+  <os>
+    <type arch='x86_64' machine='pc'>hvm</type>
+    <kernel>{boot}/vmlinux</kernel><initrd>{boot}/initramfs</initrd><cmdline>{arguments}</cmdline>
+  </os>
+  <features><acpi/></features>
+  <devices>
+    <emulator>{boot}/emulator</emulator>
+    {disk}
+    <serial type='file'><source path='/var/log/libvirt/console' append='on'/></serial>
+    <controller type='usb' model='none'/><memballoon model='none'/>
+  </devices>
+</domain>"""
+
+FILE_DISK = """<disk type='volume' device='disk'>
+  <driver name='qemu' type='qcow2' cache='none' discard='unmap' error_policy='stop'/>
+  <source pool='vms' volume='disk'/><target dev='vda' bus='virtio'/>
+</disk>"""
+
+VHOST_DISK = """<disk type='vhostuser' device='disk'>
+  <driver name='qemu' type='raw'/>
+  <source type='unix' path='{socket}'><reconnect enabled='yes' timeout='1'/></source>
+  <target dev='vda' bus='virtio'/>
+</disk>"""
+
+EXPORT = """<atsfs:exports xmlns:atsfs='urn:atsfs:libvirt'>
+  <atsfs:export image='{image}' socket='{socket}' owner='libvirt-qemu'/>
+</atsfs:exports>"""
+
+# libvirt rounds memory to a MiB, which tools/guest.py explains we must not have.
+EMULATOR = f"""#!/usr/bin/python3
+import os, sys
+words = [word.replace(":{MEMORY_MIB * 2**20}", ":{MEMORY_MIB * 2**20 + 8192}") for word in sys.argv]
+if "-m" in words:
+    words[words.index("-m") + 1] = "{MEMORY_MIB * 1024 + 8}K"
+os.execvp("qemu-system-x86_64", ["qemu-system-x86_64", *words[1:]])
+"""
+
+
+class Site:
+    def __init__(self, stack, lab, kind):
+        self.lab, self.kind = lab, kind
+        self.volume = self.lab.directory / "vms"
+        self.volume.mkdir()
+        shutil.copy(kernel(), self.lab.directory)
+        (lab.directory / "emulator").write_text(EMULATOR)
+        (lab.directory / "emulator").chmod(0o755)
+        build_initramfs(self.lab.directory / "initramfs", MODULES, [LOAD],
+                        script="numbered-blocks run /dev/vda &")
+        self.hosts = [stack.enter_context(LibvirtHost(host, self.volume)) for host in self.lab.hosts]
+        for host in self.hosts:
+            host.wait_until_ready()
+            host.virsh("pool-create-as", "vms", "dir", "--target", self.volume)
+        self.hosts[0].virsh("vol-create-as", "vms", "disk", "512M", "--allocation", "0",
+                            "--format", "raw" if kind == "vhost" else "qcow2")
+        self.hosts[1].virsh("pool-refresh", "vms")
+
+    def xml(self, host):
+        """The daemons share one machine, so each needs a socket of its own."""
+        places = {"image": self.volume / "disk", "socket": host.host.directory / "disk.socket"}
+        vhost = self.kind == "vhost"
+        path = host.own / "guest.xml"
+        path.write_text(DOMAIN.format(
+            metadata=EXPORT.format(**places) if vhost else "", boot=self.lab.directory,
+            disk=VHOST_DISK.format(**places) if vhost else FILE_DISK, arguments=KERNEL_ARGUMENTS,
+            memory_kib=MEMORY_MIB * 1024))
+        return path
+
+    def migration(self, source, target, *options):
+        address = self.lab.directory / "migration"
+        address.mkdir(exist_ok=True)
+        address.chmod(0o777)
+        return ["migrate", "guest", target.uri, f"unix://{address}/socket", *options]
+
+    def image(self):
+        return next(row for row in self.lab.json("ls")["files"] if row["path"] == "/disk")
+
+
+def wait_for_progress(host):
+    def synced():
+        console = (host.own / "var/log/libvirt/console").read_text(errors="replace")
+        assert IO_ERROR not in console and WRONG_DATA not in console, console[-2000:]
+        return min(map(int, (re.findall(PROGRESS, console) or ["0000"])[-1][:4]))
+    before = synced()
+    wait_until(lambda: synced() > before + 8, "the load to go on", seconds=120)
+
+
+@pytest.fixture
+def make_site(make_lab):
+    with contextlib.ExitStack() as stack:
+        yield lambda kind, **options: Site(stack, make_lab(size="16G", **options), kind)
+
+
+def test_pool_start_migrate_and_stop(make_site):
+    site = make_site("file", mount_options=["--subtype", "glusterfs"])
+    first, second = site.hosts
+    first.virsh("create", site.xml(first))
+    wait_for_progress(first)
+
+    second.virsh("pool-refresh", "vms")
+    assert "512.00 MiB" in second.virsh("vol-info", "--pool", "vms", "disk")
+
+    image = second.host.mount / "disk"
+    assert "trusted.libvirt.security.dac" in os.listxattr(image)
+    for source, target in [(first, second), (second, first)]:
+        os.chown(image, -1, 0)
+        source.virsh(*site.migration(source, target, "--live"))
+        wait_for_progress(target)
+        assert site.image()["holder"] == target.host.name
+        # The destination labelled the image while the source still held it.
+        assert (image.stat().st_uid, image.stat().st_gid) == (QEMU_USER, QEMU_USER)
+
+    assert "lock" in second.attempt("create", site.xml(second)).stderr
+    wait_for_progress(first)
+    first.virsh("destroy", "guest")
+    assert not os.listxattr(image)
+    wait_until(lambda: site.image()["holder"] is None, "the lease to be free")
+    site.lab.check()
+
+
+def test_libvirt_takes_a_plain_mount_for_unshared(make_site):
+    site = make_site("file")
+    first, second = site.hosts
+    first.virsh("create", site.xml(first))
+    assert "without shared storage" in first.attempt(*site.migration(first, second, "--live")).stderr
+
+
+def test_hook_keeps_a_third_host_out_between_release_and_claim(make_site):
+    site = make_site("file", mount_options=["--subtype", "glusterfs"])
+    first, second = site.hosts
+    third = site.lab.add_host()
+    first.virsh("create", site.xml(first))
+    wait_for_progress(first)
+    first.virsh(*site.migration(first, second, "--live", "--suspend"))
+    assert (site.image()["holder"], site.image()["successor"]) == (None, second.host.name)
+    with open(third.mount / "disk", "r+b", buffering=0) as image, pytest.raises(OSError):
+        image.write(b"intruder")
+    second.virsh("resume", "guest")
+    wait_for_progress(second)
+
+
+def test_hook_exports_the_disk_wherever_the_guest_goes(make_site):
+    site = make_site("vhost")
+    first, second = site.hosts
+    first.virsh("create", site.xml(first))
+    wait_for_progress(first)
+    for source, target, options in [(first, second, ["--live"]), (second, first, [])]:
+        source.virsh(*site.migration(source, target, "--xml", site.xml(target), *options))
+        wait_for_progress(target)
+        assert [row["state"] for row in target.host.call("exports")] == ["serving"]
+        assert source.host.call("exports") == []
