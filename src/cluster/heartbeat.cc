@@ -155,7 +155,10 @@ Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
     }
     return Decision::write;
   };
-  CO_TRY(co_await slot_->update(decide, ClaimedSector::Damage::overwrite));
+  // After a leave that won unseen, a damaged sector could be the next incarnation's.
+  using Damage = ClaimedSector::Damage;
+  CO_TRY(
+      co_await slot_->update(decide, state == SlotState::left ? Damage::fail : Damage::overwrite));
   registry_.note(self.slot, slot_->record(), slot_->version());
   co_return ok();
 }

@@ -180,6 +180,7 @@ Task<Result<std::vector<Discarded>>> Content::collect_discarded(LogicalBlock& cu
     }
     if (!any) pages_with_discards_.erase(page);
     cursor = std::min(page_end(page), logical_end);
+    co_await session_.runtime().yield();  // guests share this thread
   }
   co_return found;
 }

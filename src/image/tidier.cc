@@ -12,7 +12,7 @@ constexpr size_t parallel_regions = 16;
 // Others wait for a file that is in use to be tidied, so its batches are small and have gaps
 // between them. A deleted file's are large, so that each visit to a region frees more.
 constexpr size_t batch_blocks = 2048;
-constexpr size_t orphan_batch_blocks = 256 * 1024;
+constexpr size_t orphan_batch_blocks = 64 * 1024;
 constexpr Duration gap_between_spells = 100ms;
 
 }  // namespace
