@@ -19,7 +19,7 @@ from lab import Lab, program
 from lab_host import ROOT, device_number
 from mounted import MiB, pattern, run
 
-RUNNABLE = ["docs/operations.md", "docs/runbook.md", "docs/filesystem.md"]
+RUNNABLE = ["README.md", "docs/operations.md", "docs/runbook.md", "docs/filesystem.md"]
 URL = "iscsi://san/iqn.2027-01.com.example:vms/0"
 HAVE_THEIR_OWN_TESTS = re.compile(r"^\./dev (demo|test|bench|package)\b.*$", re.MULTILINE)
 
