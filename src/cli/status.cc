@@ -92,6 +92,7 @@ void print_host_summary(std::vector<check::HostView> hosts) {
     if (state_of(host) == "live") oldest = std::max(oldest, *host.heartbeat_age);
   }
   std::vector<std::string> parts;
+  parts.reserve(counts.size() + 1);
   for (const auto& [state, count] : counts) parts.push_back(fmt::format("{} {}", count, state));
   if (counts.contains("live")) {
     parts.push_back(fmt::format("oldest live heartbeat {:.1f} s ago", in_seconds(oldest)));
