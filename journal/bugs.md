@@ -23,3 +23,6 @@
 | On LIO with fixed initiator names, every command after a format was shut out by the key that the format had left | The LIO cluster test | Observers of one name reuse the lowest free ISID |
 | After a migration within one host, the source could be resumed although the target had written | real guests | an opening that unlocked QEMU's byte checks the write mark when it locks it again |
 | A migration's target on an export, still waiting for the lease when its resumed source ended, wrote old blocks over synced ones | real guests, with a stalled target | a source that runs on leaves a note on the image (export-lease.md) |
+| When a stranger replaced the reservation with one of another type, hosts hung for good instead of failing their requests | simulation, scenario for trap 5 | It counts as a lapsed reservation |
+| close() skipped its flush after an overwrite if the wall clock had been set back, so a power cut could lose what was closed (P10) | reading the code, then a scenario | Every change forces the next publish, whatever the time |
+| A recoverer's reset ended its own heartbeat, which then waited for the reset; if that was slow, the recoverer was evicted (P8) | seeded simulation | A path's commands are given a moment to end before it sends a reset |

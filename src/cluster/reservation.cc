@@ -43,7 +43,7 @@ Task<> watch_reservation(Session& session, Registry& registry, Heartbeat& heartb
     if (tick % ticks_between_looks != 0) continue;
     Result<bool> reserved = session.watch(co_await session.device().is_reserved());
     bool gone = reserved ? !*reserved : reserved.error().code == Code::unsupported;
-    if (gone && guard("host_stops_without_reservation")) {
+    if (gone) {
       session.fence("the LUN's reservation is gone, so nothing keeps a fenced host out");
     } else if (registry.is_janitor()) {
       (void)co_await sweep_keys(session, registry, heartbeat.healthy_time(), unnamed_since);

@@ -34,6 +34,7 @@ struct Link {
   // Resets of ours that it is carrying, and whether it has passed over a notice for their sake.
   uint32_t resets = 0;
   bool notice_deferred = false;
+  uint32_t holds = 0;  // it takes no new command, because a reset is about to be sent
 
   // For spreading load and noticing stalls.
   uint32_t outstanding = 0;

@@ -97,7 +97,7 @@ Link* PathSet::choose() {
   Link* best = nullptr;
   for (size_t i = 0; i < links_.size(); ++i) {
     Link& link = links_[(next_link_ + i) % links_.size()];
-    if (link.usable && (!best || load(link) < load(*best))) best = &link;
+    if (link.usable && link.holds == 0 && (!best || load(link) < load(*best))) best = &link;
   }
   if (best) next_link_ = best->index + 1;
   return best;
@@ -179,11 +179,24 @@ Task<Result<Reply>> PathSet::send(const Command& command) {
   }
 }
 
+// A reset ends its own path's commands in silence, and we cannot send them again until it has
+// returned. A heartbeat among them would wait for the slowest abort in the array.
+Task<> PathSet::let_commands_end(Link& link) {
+  constexpr int max_waits = 200;
+  ++link.holds;
+  for (int waits = 0; waits < max_waits && link.outstanding > 0 && !ended_; ++waits) {
+    co_await ending_.wait_for(1ms);
+  }
+  --link.holds;
+  changed_.notify_all();
+}
+
 Task<Status> PathSet::reset() {
   for (;;) {
     CO_ASSIGN(Link * link, co_await wait_for_usable_link());
     Session session = link->session;
     ++link->resets;
+    co_await let_commands_end(*link);
     Reply reply = co_await link->path->reset_unit();
     CO_TRY(check_not_ended());
     if (--link->resets == 0 && std::exchange(link->notice_deferred, false)) {

@@ -56,6 +56,7 @@ class PathSet {
   Link* choose();
   Task<Result<Link*>> wait_for_usable_link();
   Task<Reply> execute(Link& link, const Command& command);
+  Task<> let_commands_end(Link& link);
   void drop(Link& link, Session session, std::string_view why);
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
 

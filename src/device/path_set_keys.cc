@@ -77,8 +77,10 @@ Task<Status> PathSet::establish(Link& link) {
   auto command = scsi::read_reservation();
   Reply reply = co_await execute_patiently(runtime_, *link.path, command);
   CO_TRY(scsi::to_status(reply, "read the reservation"));
-  CO_ASSIGN(bool reserved, scsi::parse_is_reserved(command.received(reply)));
-  co_return note_reservation(reserved);
+  Result<bool> reserved = scsi::parse_is_reserved(command.received(reply));
+  // To a host that has relied on ours, a reservation of another type is as good as none.
+  if (!reservation_seen_ || !failed_with(reserved, Code::unsupported)) CO_TRY(reserved);
+  co_return note_reservation(reserved.value_or(false));
 }
 
 Task<Status> PathSet::register_path(Link& link, const std::vector<uint64_t>& present) {

@@ -53,7 +53,8 @@ class Content : public std::enable_shared_from_this<Content> {
   // content_checkpoint.cc
   bool needs_checkpoint() const { return map_.needs_checkpoint(); }
   static Task<Status> checkpoint(std::vector<std::shared_ptr<Content>> contents, Lane lane);
-  // A checkpoint that includes the time of the last write.
+  void note_change_ended() { has_unpublished_change_ = true; }
+  // A checkpoint that includes every change that has ended, and the time of the last.
   Task<Status> publish();
   // The last checkpoint of a tenure. Nothing may be in flight.
   Task<Status> finish();
@@ -95,6 +96,7 @@ class Content : public std::enable_shared_from_this<Content> {
   Sequence last_record_;
   WallTime written_at_;
   bool touched_ = false, scrub_due_, read_ahead_begun_ = false, retired_ = false;
+  bool has_unpublished_change_ = false;
   std::set<LogicalBlock> reviving_, freeable_;
   std::set<LogicalBlock> pages_with_discards_;  // by their first entry; a superset
   RangeLock ranges_;

@@ -28,7 +28,8 @@ Task<Status> Content::checkpoint(std::vector<std::shared_ptr<Content>> contents,
 }
 
 Task<Status> Content::publish() {
-  if (written_at_ > root().written_at) map_.amend_root().written_at = written_at_;
+  // Even an overwrite changes the root, so that the checkpoint and its flush are never skipped.
+  if (std::exchange(has_unpublished_change_, false)) map_.amend_root().written_at = written_at();
   if (!needs_checkpoint()) co_return ok();
   co_return co_await checkpoint({shared_from_this()}, Lane::metadata);
 }

@@ -21,6 +21,8 @@ san::Options draw_array(Dice& dice) {
   array.strict_unmap = dice.one_in(2);
   array.zeroing_per_mib = dice.one_in(4) ? dice.spread(1us, 500us) : 0s;
   array.silent_aborts = dice.one_in(3);
+  array.lio_preemption = array.reservations == san::Reservations::by_name && dice.one_in(4);
+  array.force_unit_access = !dice.one_in(8);
   array.login_attention = !dice.one_in(5);
   return array;
 }

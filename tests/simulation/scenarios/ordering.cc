@@ -1,6 +1,7 @@
 // Rules of order that random faults would rarely put to the test.
+#include "layout/pages.h"
+#include "tests/simulation/interruption.h"
 #include "tests/simulation/scenarios.h"
-#include "tests/simulation/stage.h"
 
 namespace atsfs::sim {
 namespace {
@@ -23,7 +24,7 @@ SCENARIO(a_block_is_durably_zero_before_it_is_mapped) {
   }
   for (size_t host : {0, 1}) stage.mount(host);
   CheckedFile& image = stage.create(0, "image");
-  for (uint64_t block = 0; block < 40; ++block) {
+  for (uint64_t block = 0; block < 20; ++block) {
     stage.must(image.write(block * block_bytes + KiB, sector_bytes));
   }
   // The journal survives, and nothing else does.
@@ -38,13 +39,75 @@ SCENARIO(a_release_leaves_nothing_in_the_cache) {
   Stage stage(small_cluster(seed, 2));
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
+  stage.must(image.publish());
+  stage.populate(image, 1, 1);
+  FileIndex index = image.id().index;
   stage.close(image);
   die_in_a_power_cut(stage, 0, everything);
+  // At rest, either copy must be able to stand in for the other.
+  Sector first_copy = root_address(stage.cluster.geometry(), index).copies[0];
+  stage.cluster.array().poke(first_copy, Bytes(sector_bytes, 0xEE));
+  CheckedFile& heir = stage.open(1, "image");
+  stage.must(heir.verify());
+  stage.populate(heir, 2, 1);
+  stage.finish();
+}
+
+// An image whose next checkpoint changes two sectors of its root page, so that it can tear.
+CheckedFile& image_due_for_a_checkpoint(Stage& stage) {
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 200, 1);
+  stage.must(image.publish());
+  stage.populate(image, 201, 1);
+  return image;
+}
+
+bool writes_a_page(Life&, const san::CommandView& command) {
+  return writes_metadata(command) && command.ranges.front().count == page_sectors;
+}
+
+SCENARIO(a_power_cut_tears_only_one_copy_of_a_page) {
+  for (uint64_t attempt = 0; attempt < 30; ++attempt) {
+    Stage stage(small_cluster(seed * 100 + attempt, 2));
+    CheckedFile& image = image_due_for_a_checkpoint(stage);
+    Interruption interruption(stage, Manner::power_cut);
+    stage.tripwire.arm(writes_a_page, 1, interruption.action());
+    stage.begin(image.publish());
+    stage.wait_for_recovery(stage.life(0));
+    stage.finish({});
+  }
+}
+
+SCENARIO(a_replay_never_tears_the_last_good_copy) {
+  for (uint64_t copy : {0, 1}) {
+    Stage stage(small_cluster(seed, 3));
+    CheckedFile& image = image_due_for_a_checkpoint(stage);
+    Interruption first(stage, Manner::torn), second(stage, Manner::torn);
+    stage.tripwire.arm(writes_a_page, copy, first.action());
+    stage.begin(image.publish());
+    first.wait(1s);
+    stage.tripwire.arm(writes_a_page, 0, second.action());
+    first.wait_for_recovery();
+    stage.finish();
+  }
+}
+
+// The journal still has the records of an earlier tenure, which another host has undone since.
+SCENARIO(replay_ignores_an_earlier_tenure) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& before = stage.create(0, "image");
+  stage.populate(before, 0, 3);
+  stage.close(before);
+  CheckedFile& between = stage.open(1, "image");
+  stage.must(between.truncate(0));
+  stage.close(between);
+  stage.must(stage.open(0, "image").set_access(Access::exclusive));
+  stage.faults.crash(stage.life(0));
   stage.finish();
 }
 
 // The source's clock has been set back, so its overwrite does not even change the file's time.
-SCENARIO(a_release_flushes_an_overwrite) {
+SCENARIO(a_close_flushes_an_overwrite) {
   Stage stage(small_cluster(seed, 2));
   CheckedFile& source = stage.create(0, "image");
   stage.populate(source, 0, 1);

@@ -117,6 +117,20 @@ SCENARIO(race_a_write_with_the_reuse_of_its_block) {
   });
 }
 
+Task<Status> discard_and_wait_for_the_free(Stage& stage, CheckedFile& image) {
+  CO_TRY(co_await image.zero(0, block_bytes, ZeroMode::punch, true));
+  co_await stage.cluster.world().sleep(stage.window() / 10);
+  co_return ok();
+}
+
+SCENARIO(race_a_free_with_a_write_to_its_block) {
+  hold_at_every_command(seed, [](Stage& stage) {
+    CheckedFile& image = stage.create(0, "image");
+    stage.populate(image, 0, 2);
+    return Race{discard_and_wait_for_the_free(stage, image), image.write(KiB / 2, KiB / 2)};
+  });
+}
+
 SCENARIO(a_new_reader_never_finds_a_map_with_a_reused_block) {
   Stage stage(small_cluster(seed, 2));
   auto [image, other] = fill_with_two_images(stage, 1);
@@ -127,15 +141,14 @@ SCENARIO(a_new_reader_never_finds_a_map_with_a_reused_block) {
 
 Task<Status> hand_over_and_write(Client& source, CheckedFile& target) {
   CO_TRY(co_await source.handoff(target.id(), "h1", HandoffMode::release));
-  co_return co_await target.write(0, KiB);
+  co_return co_await target.write(100, 100);  // in the same sector
 }
 
 SCENARIO(race_a_write_with_a_handoff) {
   hold_at_every_command(seed, [](Stage& stage) {
     CheckedFile& source = stage.create(0, "image");
     stage.populate(source, 0, 1);
-    return Race{source.write(0, block_bytes + KiB),
-                hand_over_and_write(stage.client(0), stage.open(1, "image"))};
+    return Race{source.write(0, 100), hand_over_and_write(stage.client(0), stage.open(1, "image"))};
   });
 }
 

@@ -73,6 +73,16 @@ SCENARIO(a_gap_in_the_journal_hides_nothing_acknowledged) {
   stage.finish();
 }
 
+SCENARIO(no_checkpoint_overtakes_the_journal) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  hold_a_record(stage, image, block_bytes);
+  stage.cluster.run_for(stage.window());
+  die(stage, 0);
+  stage.finish();
+}
+
 // Trap 9: the slot's next life writes less than the last, and dies too.
 SCENARIO(an_old_journal_is_not_the_next_lifes) {
   Stage stage(small_cluster(seed, 2));

@@ -1,0 +1,60 @@
+"""The shipping core under virtual time: random seeds, directed scenarios and crash points."""
+
+import pytest
+from campaign import CORES, ROOT, run_campaign
+from simulator import BROKEN_PROMISE, attempt, hook_names, program, run
+
+pytestmark = pytest.mark.compute
+
+CATALOGUE = run("list")[0]
+BREAKS_P3 = "timed_fencing_fails_beyond_its_delay"
+TOO_LONG_FOR_CI = "scale_to_256_hosts"
+SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, TOO_LONG_FOR_CI)]
+JOBS = max(2, CORES // 4)
+
+
+def regression_seeds():
+    lines = (ROOT / "tests/simulation/regression_seeds.txt").read_text().splitlines()
+    return [int(line.split()[0]) for line in lines if line and not line.startswith("#")]
+
+
+@pytest.mark.parametrize("first", [1, 1001, 2001])
+def test_a_thousand_seeds(first):
+    summary = run_campaign(program(), first, 1000, JOBS)
+    assert summary.failures == {}
+    assert summary.totals["seeds"] == 1000
+    assert summary.totals["takeovers"] > 500 and summary.totals["reruns"] > 0
+    print("never reached:", sorted(hook_names("reached") - summary.reached.keys()))
+
+
+def test_seeds_under_sanitizers():
+    summary = run_campaign(program("build-asan"), 5001, 200, JOBS)
+    assert summary.failures == {}
+
+
+def test_seeds_that_once_failed():
+    for seed in regression_seeds():
+        run("seeds", "--seed", seed)
+
+
+def test_a_seed_gives_the_same_run_in_another_process_and_build():
+    def fingerprints(build):
+        return [line["fingerprint"] for line in run("seeds", "--count", 20, build=build)]
+
+    assert fingerprints("build") == fingerprints("build-hooks")
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_scenario(name):
+    run("scenario", name, "--count", 3)
+
+
+def test_the_same_checker_catches_timed_fencing_beyond_its_delay():
+    result = attempt("scenario", BREAKS_P3)
+    assert result.returncode == BROKEN_PROMISE and result.stderr.startswith("broken P3 ")
+
+
+@pytest.mark.parametrize("operation", CATALOGUE["operations"])
+def test_every_crash_point(operation):
+    (totals,) = run("crash-points", operation)
+    assert totals["steps"] >= 3 and totals["double_crashes"] > totals["steps"]
