@@ -26,3 +26,5 @@
 | When a stranger replaced the reservation with one of another type, hosts hung for good instead of failing their requests | simulation, scenario for trap 5 | It counts as a lapsed reservation |
 | close() skipped its flush after an overwrite if the wall clock had been set back, so a power cut could lose what was closed (P10) | reading the code, then a scenario | Every change forces the next publish, whatever the time |
 | A recoverer's reset ended its own heartbeat, which then waited for the reset; if that was slow, the recoverer was evicted (P8) | seeded simulation | A path's commands are given a moment to end before it sends a reset |
+| A third host could unlink or rename over an image that was being kept for a named successor, in mid-migration | independent check on real processes | Removal respects the successor, as a write does |
+| The guarantees said that a reader with no lease lags by at most 2 s. Around a stall of the writer it lagged by 2.07 s, and by 10.7 s across a 10 s outage | independent check on real processes | Not fixed in the system: the document now gives the real conditions. Reading the writer's journal would close the gap |

@@ -87,8 +87,8 @@ std::optional<Lease::Obstacle> Lease::obstacle(const LeaseRecord& lease,
   if (!purpose || purpose == Purpose::tidy) return std::nullopt;
   if (auto reader = other_reader(lease); reader && guard("readers_exclude_writer")) return reader;
 
-  const bool exempt = lease.successor == self || purpose == Purpose::remove ||
-                      (purpose == Purpose::lock && lease.released_by == self);
+  const bool exempt =
+      lease.successor == self || (purpose == Purpose::lock && lease.released_by == self);
   if (exempt || registry.has_ended(lease.successor) || !guard("successor_comes_first")) {
     return std::nullopt;
   }

@@ -10,7 +10,7 @@ namespace atsfs {
 enum class Purpose {
   write,   // a change needs it
   lock,    // asked for outright, so the host that handed it off may take it back
-  remove,  // to delete the file, whoever it was being kept for
+  remove,  // to delete the file, even if its map is damaged
   tidy,    // in the background
 };
 

@@ -130,6 +130,8 @@ def test_handoff_keeps_a_third_host_out(make_lab):
         lab.atsfs("handoff", paths[0], "--to", "h1")
         with fails_with(errno.EBUSY):
             os.write(third, b"third")
+        with fails_with(errno.EBUSY):
+            paths[2].unlink()
         os.pwrite(target, b"target", MiB)
         assert os.pread(target, MiB, 0) == pattern("source", MiB)
 
