@@ -55,7 +55,8 @@ We looked for a way round it:
 - *The `user` backstore,* where tcmu-runner does the compare under its own lock and the kernel still does
   iSCSI and reservations. It passes every check.
 
-So qualify races a second time, after the fencing checks, and refuses iblock. The cluster test runs on the
+So qualify races a second time, after the fencing checks, and refuses iblock; so did `format`, in 10 of 10 fresh guests.
+The cluster test runs on the
 user backstore. That has a write cache and no FUA, which we had at first refused; claims now flush there.
 
 ## What the simulator learned
