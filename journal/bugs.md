@@ -28,3 +28,4 @@
 | A recoverer's reset ended its own heartbeat, which then waited for the reset; if that was slow, the recoverer was evicted (P8) | seeded simulation | A path's commands are given a moment to end before it sends a reset |
 | A third host could unlink or rename over an image that was being kept for a named successor, in mid-migration | independent check on real processes | Removal respects the successor, as a write does |
 | The guarantees said that a reader with no lease lags by at most 2 s. Around a stall of the writer it lagged by 2.07 s, and by 10.7 s across a 10 s outage | independent check on real processes | Not fixed in the system: the document now gives the real conditions. Reading the writer's journal would close the gap |
+| close() of a file with nothing to publish waited for a stalled array, which hung any fork and exec by a process that had it open | the demo | FLUSH publishes only an opening's unpublished changes |

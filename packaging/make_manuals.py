@@ -22,7 +22,7 @@ def entry(line):
     """A term that is too long for its column has its description on the next line."""
     fits = line[HELP_COLUMN - 1 : HELP_COLUMN] == " " and line[HELP_COLUMN : HELP_COLUMN + 1] != " "
     term, description = (line[:HELP_COLUMN], line[HELP_COLUMN:]) if fits else (line, "")
-    tag = [".TP", f".B {escape(term.strip())}"] if term.strip() else []
+    tag = [".TP", f".B {escape(term.strip())}"] if term.strip() else [".br"]
     return tag + ([escape(description)] if description else [])
 
 
@@ -49,10 +49,10 @@ def main(program, man_directory):
 
     version, overview = ask("--version").strip(), ask("--help")
     commands = re.findall(r"^  ([a-z][\w-]*) ", overview.partition("Subcommands:")[2], re.MULTILINE)
-    pages = {
-        f"atsfs-{command}": to_manual(f"atsfs-{command}", ask(command, "--help"), version, ["atsfs"])
-        for command in commands
-    }
+    pages = {}
+    for command in commands:
+        name = f"atsfs-{command}"
+        pages[name] = to_manual(name, ask(command, "--help"), version, ["atsfs"])
     pages["atsfs"] = to_manual("atsfs", overview, version, [*pages, "mount.atsfs"])
     pages["mount.atsfs"] = Path(__file__).with_name("mount.atsfs.8").read_text()
 

@@ -1,4 +1,9 @@
-"""Fixtures for every test that runs real processes."""
+"""Fixtures for every test that runs real processes.
+
+A trap: a child process closes the descriptors that it inherits. Such a close waits for a paused
+daemon, and for a stalled array if the file was changed since its last close. A test that starts a
+program then, as most methods of San and Lab do, hangs beyond the reach of any timeout.
+"""
 
 import contextlib
 import shutil

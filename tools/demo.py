@@ -1,6 +1,7 @@
 """A tour of atsfs on real processes: `./dev demo`. Every claim that it prints, it has checked."""
 
 import contextlib
+import ctypes
 import errno
 import os
 import random
@@ -14,6 +15,15 @@ from lab import Lab, scratch_parent, wait_until
 
 MiB, TiB = 1 << 20, 1 << 40
 HOSTS, STALE_SECONDS, WRITES_PER_IMAGE, LATE_WRITES = 4, 3, 500, 8
+CLONE_FILES = 0x400
+
+# A new process first closes the descriptors that it inherits, and on a stalled host that may wait.
+# So commands are run from a thread with a table of descriptors of its own, which has no images.
+operator = ThreadPoolExecutor(1)
+
+
+def operate(action, *arguments, **options):
+    return operator.submit(action, *arguments, **options).result()
 
 
 def say(line):
@@ -55,9 +65,9 @@ class Image:
         os.fsync(descriptor)
         self.saved[offset] = data
 
-    def grow(self, descriptor):
+    def grow(self, descriptor, writes=WRITES_PER_IMAGE):
         os.ftruncate(descriptor, 4 * TiB)
-        for block in random.sample(range(4 * TiB // MiB), WRITES_PER_IMAGE):
+        for block in random.sample(range(4 * TiB // MiB), writes):
             self.save(descriptor, block * MiB)
 
     def is_intact_on(self, host):
@@ -72,7 +82,7 @@ def grow_images(lab, images, descriptors):
     say(f"2. Each host grows a thin 4 TiB image at once: {WRITES_PER_IMAGE} synced first writes.")
     with ThreadPoolExecutor(HOSTS) as threads:
         list(threads.map(Image.grow, images, descriptors))
-    show(lab.atsfs("ls", lab.hosts[0].mount).stdout)
+    show(operate(lab.atsfs, "ls", lab.hosts[0].mount).stdout)
 
 
 def hand_over(lab, image):
@@ -82,8 +92,8 @@ def hand_over(lab, image):
     require(error_of(image.save, descriptor, 0) == errno.EBUSY, "EBUSY")
     show(f"log of {target.name}: {target.log_tail(1)}")
 
-    say(f"4. {source.name} hands {image.name} over, as in a migration. Now {target.name} writes it.")
-    lab.atsfs("handoff", source.mount / image.name, "--to", target.name)
+    say(f"4. {source.name} hands {image.name} over, as in a migration, and {target.name} writes.")
+    operate(lab.atsfs, "handoff", source.mount / image.name, "--to", target.name)
     image.save(descriptor, 0)
     require(image.is_intact_on(target), "the target to read all that the source saved")
     show(f"{target.name} reads all {WRITES_PER_IMAGE} blocks that {source.name} saved.")
@@ -94,7 +104,8 @@ def stall_and_take_over(lab, image, descriptor):
     offsets = list(image.saved)[:LATE_WRITES]
     say(f"5. The network stalls {victim.name}, with {LATE_WRITES} writes to {image.name} queued.")
     with ThreadPoolExecutor(LATE_WRITES) as threads:
-        stall = lab.san.fault("stall", host=victim.name, where="fabric")
+        image.grow(descriptor, 20)  # so that the journal has something to replay
+        stall = operate(lab.san.fault, "stall", host=victim.name, where="fabric")
         try:
             started = time.monotonic()
             late = [threads.submit(error_of, os.pwrite, descriptor, b"late" * 1024, offset)
@@ -102,13 +113,14 @@ def stall_and_take_over(lab, image, descriptor):
             say(f"6. After {STALE_SECONDS} s of silence a peer fences it, and replays its journal.")
             restarted = image.open_on(heir)
             wait_until(lambda: not error_of(image.save, restarted, offsets[0]), "the takeover")
-            show(f"{heir.name} writes {image.name}, {time.monotonic() - started:.1f} s after the stall.")
-            show(lab.atsfs("events", heir.mount).stdout)
+            seconds = time.monotonic() - started
+            show(f"{heir.name} writes {image.name}, {seconds:.1f} s after the stall began.")
+            show(operate(lab.atsfs, "events", heir.mount).stdout)
             for offset in offsets:
                 image.save(restarted, offset)
         finally:
-            lab.san.clear(stall)
-        say("7. The stall ends. The late writes arrive, aimed at newer data. The array refuses them.")
+            operate(lab.san.clear, stall)
+        say("7. The stall ends. Its writes arrive, aimed at newer data. The array refuses them.")
         require(all(write.result() == errno.EIO for write in late), "EIO for every late write")
 
     victim.wait_for_rejoin()
@@ -140,6 +152,8 @@ def tour(lab, files):
 
 
 def main():
+    require(operate(ctypes.CDLL(None).unshare, CLONE_FILES) == 0, "unshare(2) to work")
+    require(os.geteuid() == 0, "to be run as root, for its mounts")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that it cleans up
     say(f"1. Start a simulated SAN with a 200 TiB LUN, format it, and mount it on {HOSTS} hosts.")
     with (

@@ -125,6 +125,20 @@ def test_looking_disturbs_no_host(make_lab):
     assert "not running" in lab.atsfs("status", host.mount, check=False).stdout
 
 
+def test_systemd_is_told_once_the_mount_works(pair, tmp_path):
+    host = Host("notifier", pair.url, tmp_path)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind("")
+        systemd.settimeout(60)
+        host.environment = {"NOTIFY_SOCKET": "@" + systemd.getsockname()[1:].decode()}
+        try:
+            host.start(wait=False)
+            assert systemd.recv(99) == b"READY=1" and host.is_mounted()
+            host.stop()
+        finally:
+            host.remove()
+
+
 def test_a_configuration_file(pair, tmp_path):
     (tmp_path / "typo.toml").write_text('hots = "h9"\n')
     assert "hots" in pair.atsfs("mount", "--config", tmp_path / "typo.toml", check=False).stderr

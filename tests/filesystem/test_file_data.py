@@ -19,7 +19,8 @@ from mounted import (
 @pytest.mark.parametrize("flags", [0, os.O_DIRECT, os.O_DSYNC], ids=["buffered", "direct", "dsync"])
 def test_any_size_and_alignment(here, there, flags):
     model = bytearray(6 * MiB)
-    writes = [(0, 1), (511, 2), (4095, 4098), (MiB - 1, 3), (MiB + 7, 3 * MiB + 1), (6 * MiB - 5, 5)]
+    writes = [(0, 1), (511, 2), (4095, 4098), (MiB - 1, 3), (MiB + 7, 3 * MiB + 1)]
+    writes.append((len(model) - 5, 5))
     with opened(here / "file", os.O_RDWR | os.O_CREAT | flags) as file:
         for offset, length in writes:
             model[offset : offset + length] = pattern(offset, length)

@@ -25,7 +25,8 @@ class Tenant:
         self.together.wait()
         for number in range(IMAGES_PER_HOST):
             name = f"{self.host.name}-{number}.raw"
-            self.sizes[name] = (20 * GiB, 4 * TiB, self.random.randint(20, 4096) * GiB)[min(number, 2)]
+            extremes = {0: 20 * GiB, 1: 4 * TiB}
+            self.sizes[name] = extremes.get(number, self.random.randint(20, 4096) * GiB)
             flags = os.O_RDWR | os.O_CREAT | os.O_EXCL | os.O_DIRECT
             self.descriptors[name] = os.open(self.host.mount / name, flags)
             os.ftruncate(self.descriptors[name], self.sizes[name])

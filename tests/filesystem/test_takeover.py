@@ -146,3 +146,27 @@ def test_the_whole_cluster_dies_and_new_machines_take_its_place(make_lab):
             wait_until(lambda: succeeds(lambda: os.pwrite(image, b"x", MiB)), "the image", 90)
         verify(newcomer.mount / host.name, host.name)
     lab.check()
+
+
+def test_a_lost_reservation_stops_every_host_until_the_operator_restores_it(make_lab):
+    lab = make_lab(stale_window=SHORT_WINDOW)
+    first, second = lab.hosts
+    with doomed(first.mount / "image") as image:
+        write_and_sync(image, "saved")
+        os.close(os.dup(image))  # or starting the SAN would wait for the SAN: see tests/conftest.py
+        lab.san.stop()
+        (lab.san.directory / "reservations.json").unlink()
+        lab.san.start()
+        for host in lab.hosts:
+            wait_until(lambda: "--restore-reservation" in host.log_tail(), "a refused rejoin")
+        with fails_with(errno.EIO):
+            os.pwrite(image, b"unprotected", 0)
+    lab.stop_hosts()
+    assert first.start(wait=False).wait_for_exit() == 1
+
+    first.options.append("--restore-reservation")
+    first.start()
+    with opened(second.start().mount / "image") as image:
+        wait_until(lambda: succeeds(lambda: os.pwrite(image, b"x", MiB)), "the image", 90)
+    verify(second.mount / "image", "saved")
+    lab.check()

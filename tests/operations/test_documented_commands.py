@@ -39,7 +39,8 @@ def unknown_words(line):
     if f"\n  {command} " not in help_of():
         return [command]
     known = re.findall(r"^  (?:-.,)?(--[a-z-]+)", help_of() + help_of(command), re.MULTILINE)
-    return [word for word in re.findall(r"(?<!\S)--[a-z-]+", " ".join(arguments)) if word not in known]
+    used = re.findall(r"(?<!\S)--[a-z-]+", " ".join(arguments))
+    return [word for word in used if word not in known]
 
 
 def test_every_command_and_option_in_the_documents_exists():
@@ -102,7 +103,8 @@ def test_the_demo():
 
 def test_lab_up_and_down(scratch):
     run(ROOT / "dev", "lab", "up", scratch / "lab", "--hosts", "2", "--size", "100G",
-        "--stale-window", "5s", "--region-size", "64M", "--latency", "200us", "--cache", "protected")
+        "--stale-window", "5s", "--region-size", "64M", "--latency", "200us",
+        "--cache", "protected")
     lab = json.loads((scratch / "lab/lab.json").read_text())
     first, second = (Path(host["mount"]) for host in lab["hosts"])
     (first / "hello").write_text("hello")

@@ -13,7 +13,8 @@ from mounted import run
 # Namespaces make sure that mounts and processes end with the test. A new one starts with copies of
 # other tests' mounts, which would keep their daemons from seeing an unmount.
 UNSHARE = ["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec",
-           'umount --all --lazy --no-canonicalize --types fuse.atsfs,fuse.glusterfs || true; "$@"', "-"]
+           'umount --all --lazy --no-canonicalize --types fuse.atsfs,fuse.glusterfs || true; "$@"',
+           "-"]
 ENTER = """
 mount -t proc proc "$0/proc"; mount -t tmpfs tmpfs "$0/run"; mount --rbind /dev "$0/dev"
 exec chroot "$0" bash -euxc "$1"
