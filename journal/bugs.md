@@ -29,3 +29,7 @@
 | A third host could unlink or rename over an image that was being kept for a named successor, in mid-migration | independent check on real processes | Removal respects the successor, as a write does |
 | The guarantees said that a reader with no lease lags by at most 2 s. Around a stall of the writer it lagged by 2.07 s, and by 10.7 s across a 10 s outage | independent check on real processes | Not fixed in the system: the document now gives the real conditions. Reading the writer's journal would close the gap |
 | close() of a file with nothing to publish waited for a stalled array, which hung any fork and exec by a process that had it open | the demo | FLUSH publishes only an opening's unpublished changes |
+| An append that waited behind a truncate wrote at the old end of the file | seeded simulation | A truncate excludes appends |
+| After a crash of dozens of hosts, one recoverer's parallel resets kept ending each other, and healthy hosts were evicted in the storm (P8) | campaign of a million seeds | A host's resets go one at a time, and those that wait share the next |
+| On a volatile LUN without FUA, a host believed a slot that a power cut then took back, and never recovered that peer (P5) | campaign of a million seeds | There, a read of slots is followed by a flush |
+| A file that a dead host's rename had replaced was not freed if another host held it when the rename was finished | campaign of a million seeds | After a release the holder looks whether the file is still linked |

@@ -191,7 +191,18 @@ Task<> PathSet::let_commands_end(Link& link) {
   changed_.notify_all();
 }
 
+// Each reset disturbs every host, and the takeovers after a crash of all hosts each want one.
 Task<Status> PathSet::reset() {
+  const uint64_t needed = resets_begun_ + 1;
+  auto turn = co_await resetting_.acquire();
+  if (last_good_reset_ >= needed) co_return check_not_ended();
+  const uint64_t number = ++resets_begun_;
+  CO_TRY(co_await send_reset());
+  last_good_reset_ = number;
+  co_return ok();
+}
+
+Task<Status> PathSet::send_reset() {
   for (;;) {
     CO_ASSIGN(Link * link, co_await wait_for_usable_link());
     Session session = link->session;

@@ -14,6 +14,7 @@
 #include <set>
 #include <vector>
 
+#include "base/semaphore.h"
 #include "base/task_group.h"
 #include "device/link.h"
 #include "device/lun_traits.h"
@@ -56,6 +57,7 @@ class PathSet {
   Link* choose();
   Task<Result<Link*>> wait_for_usable_link();
   Task<Reply> execute(Link& link, const Command& command);
+  Task<Status> send_reset();
   Task<> let_commands_end(Link& link);
   void drop(Link& link, Session session, std::string_view why);
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
@@ -98,6 +100,9 @@ class PathSet {
   bool registered_ = false;  // register_key() has returned
   bool reservation_seen_ = false;
   std::set<uint64_t> replaced_keys_;
+
+  uint64_t resets_begun_ = 0, last_good_reset_ = 0;
+  Semaphore resetting_{runtime_};
 
   uint64_t tick_ = 1;
   uint64_t patience_ticks_ = 120;

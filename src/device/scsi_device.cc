@@ -129,10 +129,19 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Lane lane) {
       lane == Lane::control && !unflushed_.touches({first, total_bytes(into) / sector_bytes});
   Order order = may_overtake || !guard("reads_wait_for_resent_writes") ? Order::any
                                                                        : Order::after_resent_writes;
-  CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), lane, order));
-  CO_TRY(scsi::to_status(reply, "read from the LUN"));
-  if (reply.missing_bytes > 0) co_return fail(Code::io, "the array sent less than was read");
-  co_return ok();
+  for (;;) {
+    uint64_t disturbances = disturbances_;
+    CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), lane, order));
+    CO_TRY(scsi::to_status(reply, "read from the LUN"));
+    if (reply.missing_bytes > 0) co_return fail(Code::io, "the array sent less than was read");
+    // Without FUA a peer's claim shows before it is durable, and a slot that has been believed
+    // must never go back.
+    bool may_go_back = info().volatile_cache && !paths_.traits().force_unit_access;
+    if (lane != Lane::control || !may_go_back) co_return ok();
+    CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), lane, Order::any));
+    CO_TRY(scsi::to_status(reply, "flush the array's cache"));
+    if (disturbances == disturbances_) co_return ok();
+  }
 }
 
 Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Lane lane) {

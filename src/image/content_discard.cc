@@ -10,6 +10,7 @@ constexpr size_t extents_per_zeroing = 64;
 
 Task<Status> Content::truncate(uint64_t size) {
   CO_TRY(check_range(size, 0));
+  auto permit = co_await appending_.acquire();  // an append has chosen its offset before it waits
   Ticket ticket(ranges_, 0, max_file_bytes, RangeLock::Mode::exclusive);
   while (!ticket.is_granted()) co_await ticket.wait();
   CO_TRY(check_extension(size));

@@ -15,6 +15,15 @@ Task<Status> fetch_file(Session& session, FileId file, FileRecords& into) {
   co_return ok();
 }
 
+// A peer that finishes a dead host's rename unlinks the replaced file without its lease, and leaves
+// the freeing to whoever holds that.
+Task<> tidy_if_unlinked(ImageContext& context, FileId file) {
+  auto records = co_await read_file(context.session, file);
+  if (!records || records->is_linked()) co_return;
+  reached("held_file_was_unlinked");
+  context.tidy_queue.add(file);
+}
+
 Error superseded() {
   return {Code::superseded,
           "another host has written to this file since this handle gave it up; "
@@ -228,7 +237,9 @@ Task<Status> Image::release() {
     }
     // Only a foreground writer has kept the others out, and so may stay on as a reader.
     const bool may_read = lease_.is_reader() || lease_.is_foreground_writer();
+    const bool was_in_use = lease_.is_foreground_writer();
     CO_TRY(co_await lease_.release(tidy_due, may_read && needs_reader()));
+    if (was_in_use && !tidy_due) session_.background().spawn(tidy_if_unlinked(context_, id_));
     if (orphan_) health_ = fail(file_is_gone());
     orphan_ = tidying_ = false;
   } else if (lease_.is_reader()) {

@@ -15,8 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
-PROGRAM = ROOT / "build-hooks/bin/atsfs-sim"
+import simulator
+
 CORES = len(os.sched_getaffinity(0))
 
 
@@ -35,6 +35,9 @@ class Summary:
             host_hours=run["hosts"] * run["seconds"] / 3600,
         )
         self.reached.update(run.get("reached", {}).keys())
+
+    def never_reached(self):
+        return sorted(simulator.hook_names("reached", simulator.SIMULATED) - self.reached.keys())
 
     def add(self, other):
         self.totals.update(other.totals)
@@ -73,16 +76,18 @@ def main():
     parser.add_argument("--first", type=int, default=1)
     parser.add_argument("--count", type=int, default=2000)
     parser.add_argument("--jobs", type=int, default=CORES)
-    parser.add_argument("--program", default=PROGRAM)
+    parser.add_argument("--program", default=simulator.program())
     parser.add_argument("--merge", nargs="+", type=Path, help="add up earlier summaries instead")
     options = parser.parse_args()
     if options.merge:
         summary = Summary()
         for path in options.merge:
-            summary.add(Summary(**json.loads(path.read_text())))
+            part = json.loads(path.read_text())
+            summary.add(Summary(part["totals"], part["reached"], part["failures"]))
     else:
         summary = run_campaign(options.program, options.first, options.count, options.jobs)
-    print(json.dumps(vars(summary), indent=1, sort_keys=True))
+    report = vars(summary) | {"never_reached": summary.never_reached()}
+    print(json.dumps(report, indent=1, sort_keys=True))
     return 1 if summary.failures else 0
 
 

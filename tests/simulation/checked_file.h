@@ -39,7 +39,7 @@ class CheckedFile {
   Task<Status> close();
 
   // The handle came from a create, so it holds the lease.
-  void note_created(Moment began) { note_granted(true, {began, referee_.now()}, *releases_); }
+  void note_created(Moment began) { note_granted(true, {began, referee_.now()}, Releases{}); }
   // A handoff is about to take the lease from handles that only wrote.
   void note_handoff();
 

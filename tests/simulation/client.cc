@@ -30,6 +30,8 @@ bool Client::conclude(Assignment& assignment, const Place& place, const Error* e
                       const char* what) {
   assignment.succeeded = accept(error, what, place);
   assignment.refused = error && is_refusal(error->code) && !life_.has_crashed();
+  bool is_new = assignment.value != absent && !place.name.starts_with('/');
+  if (is_new && !assignment.refused) referee_.note_new_file();
   if (assignment.succeeded || assignment.refused) assignment.when.ended = referee_.now();
   if (assignment.refused && error->code == Code::exists) {
     referee_.names().check_present(place, assignment.when);

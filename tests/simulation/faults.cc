@@ -18,7 +18,9 @@ void Faults::observe(const san::AuditEvent& event) {
   if (!event.command) return;
   const san::CommandView& command = *event.command;
   // A reset in a takeover may delay everyone briefly (P9).
-  if (command.operation == san::Operation::management) referee_.note_all_stalled(reconnection);
+  if (command.operation == san::Operation::management) {
+    referee_.note_all_stalled(std::max(aborts_end_ - cluster_.world().elapsed(), reconnection));
+  }
   if (event.kind != san::EventKind::executed) return;
   if (command.operation == san::Operation::flush && event.reply->good())
     unflushed_metadata_.clear();

@@ -36,6 +36,10 @@ void Referee::note_failing_commands() {
   commands_may_fail_ = true;
 }
 
+void Referee::note_new_file() {
+  if (++new_files_ > cluster_.geometry().files * 3 / 4) note_scarcity();
+}
+
 void Referee::check_outcome(Life& life, const Error* error) {
   ++requests_;
   if (!error || life.fate.ended.has_come()) return;

@@ -42,6 +42,7 @@ class Referee {
   void note_disturbance() { is_disturbed_ = true; }   // some writer may be late to publish
   void note_failing_commands();                       // the array fails commands from now on
   void note_scarcity() { is_roomy_ = false; }         // the volume may fill up
+  void note_new_file();                               // or its file table
 
   // --- Verdicts.
 
@@ -61,7 +62,7 @@ class Referee {
   SimulatedCluster& cluster_;
   std::map<FileId, FileHistory> files_;
   NameHistory names_;
-  uint64_t stamps_ = 0, requests_ = 0;
+  uint64_t stamps_ = 0, requests_ = 0, new_files_ = 0;
 
   Duration all_stalled_until_ = -1h;
   bool is_disturbed_ = false, commands_may_fail_ = false, is_roomy_ = true;

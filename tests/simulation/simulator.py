@@ -1,12 +1,13 @@
-"""How the tests of this directory find and run atsfs-sim."""
+"""How to find and run atsfs-sim, and which hooks the code that ships has."""
 
 import json
 import os
 import re
 import subprocess
+from pathlib import Path
 
-from campaign import ROOT
-
+ROOT = Path(__file__).resolve().parents[2]
+SIMULATED = "device layout claim cluster redo space image names volume".split()
 BROKEN_PROMISE = 3  # its exit code
 
 
@@ -27,12 +28,13 @@ def run(*arguments, build="build-hooks"):
     return [json.loads(line) for line in result.stdout.splitlines()]
 
 
-def shipping_sources():
-    sources = (path for path in (ROOT / "src").rglob("*") if path.suffix in (".cc", ".h"))
-    return [path for path in sources if not re.search(r"_test|_fuzz|^hooks\.", path.name)]
-
-
-def hook_names(hook):
-    """The names given to guard() or reached() in the code that ships."""
+def hook_names(hook, layers=("",)):
+    """The names given to guard() or reached() in these directories of src/."""
     pattern = re.compile(rf'\b{hook}\(\s*"(\w+)"')
-    return {name for path in shipping_sources() for name in pattern.findall(path.read_text())}
+    return {
+        name
+        for layer in layers
+        for path in (ROOT / "src" / layer).rglob("*")
+        if path.suffix in (".cc", ".h") and not re.search(r"_test|_fuzz|^hooks\.", path.name)
+        for name in pattern.findall(path.read_text())
+    }

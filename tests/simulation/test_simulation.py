@@ -1,8 +1,8 @@
 """The shipping core under virtual time: random seeds, directed scenarios and crash points."""
 
 import pytest
-from campaign import CORES, ROOT, run_campaign
-from simulator import BROKEN_PROMISE, attempt, hook_names, program, run
+from campaign import CORES, run_campaign
+from simulator import BROKEN_PROMISE, ROOT, attempt, program, run
 
 pytestmark = pytest.mark.compute
 
@@ -24,7 +24,7 @@ def test_a_thousand_seeds(first):
     assert summary.failures == {}
     assert summary.totals["seeds"] == 1000
     assert summary.totals["takeovers"] > 500 and summary.totals["reruns"] > 0
-    print("never reached:", sorted(hook_names("reached") - summary.reached.keys()))
+    print("never reached:", summary.never_reached())
 
 
 def test_seeds_under_sanitizers():

@@ -102,7 +102,7 @@ uint64_t Workload::some_block() {
   uint64_t near = dice_.below(options_.hot_blocks);
   if (!options_.sparse || dice_.one_in(2)) return near;
   // Either side of the edges between the root, two leaves and two map blocks, and the very end.
-  constexpr uint64_t last = max_file_bytes / block_bytes - 16;
+  constexpr uint64_t last = max_file_bytes / block_bytes - 24;
   return dice_.pick<uint64_t>({254, 254, 1254, 5254, 9254, 128'254, last}) + near % 4;
 }
 
@@ -170,7 +170,7 @@ Task<Status> Workload::zero(Desk&, OpenFile& open) {
 Task<Status> Workload::reserve(Desk&, OpenFile& open) {
   uint64_t offset = some_offset(open);
   uint64_t length = dice_.spread(1, options_.max_reserve) * block_bytes;
-  length = std::min(length, max_file_bytes - offset - block_bytes);
+  if (offset + length > max_file_bytes) length = 1;
   return open.file->reserve(offset, length, dice_.one_in(3));
 }
 

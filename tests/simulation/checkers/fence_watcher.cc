@@ -1,5 +1,7 @@
 #include "tests/simulation/checkers/fence_watcher.h"
 
+#include <set>
+
 #include "tests/simulation/checkers/trace.h"
 
 namespace atsfs::sim {
@@ -10,12 +12,34 @@ void FenceWatcher::observe(const san::CommandView& command, Fate& sender) {
           name_of(command.operation), sender.name, first);
   bool is_slot =
       first >= geometry_.slot_table && first - geometry_.slot_table < geometry_.slot_count();
-  if (is_slot) observe_slot({uint16_t(first - geometry_.slot_table)}, sender);
+  if (!is_slot) return;
+  SlotWrite& write =
+      unflushed_.emplace_back(SlotIndex{uint16_t(first - geometry_.slot_table)}, &sender);
+  array_.peek(first, write.bytes);
+  if (!slots_wait_for_flush_) observe_flush();
 }
 
-void FenceWatcher::observe_slot(SlotIndex index, Fate& writer) {
-  SectorBytes bytes;
-  array_.peek(geometry_.slot(index), bytes);
+void FenceWatcher::observe_flush() {
+  for (const SlotWrite& write : unflushed_) observe_slot(write);
+  unflushed_.clear();
+}
+
+// A write has survived if it, or one that was built on it, is on the medium.
+void FenceWatcher::observe_power_cut() {
+  std::set<SlotIndex> survived;
+  for (size_t place = unflushed_.size(); place-- > 0;) {
+    const SlotWrite& write = unflushed_[place];
+    SectorBytes now;
+    array_.peek(geometry_.slot(write.index), now);
+    if (now == write.bytes) survived.insert(write.index);
+    if (!survived.contains(write.index)) unflushed_.erase(unflushed_.begin() + place);
+  }
+  observe_flush();
+}
+
+void FenceWatcher::observe_slot(const SlotWrite& write) {
+  const auto& [index, sender, bytes] = write;
+  Fate& writer = *sender;
   auto decoded = decode<SlotRecord>(bytes, geometry_, geometry_.slot(index));
   require(decoded.has_value(), "P3", "{} left slot {} unreadable", writer.name, index);
   const SlotRecord& slot = decoded->record;

@@ -12,19 +12,33 @@ namespace atsfs::sim {
 
 class FenceWatcher {
  public:
-  FenceWatcher(const san::Array& array, const Geometry& geometry, Timeline& timeline)
-      : array_(array), geometry_(geometry), timeline_(timeline) {}
+  FenceWatcher(const san::Array& array, const san::Options& options, const Geometry& geometry,
+               Timeline& timeline)
+      : array_(array),
+        slots_wait_for_flush_(options.volatile_cache && !options.force_unit_access),
+        geometry_(geometry),
+        timeline_(timeline) {}
 
   // For each command that has changed the medium.
   void observe(const san::CommandView& command, Fate& sender);
+  void observe_flush();
+  void observe_power_cut();
 
  private:
-  void observe_slot(SlotIndex index, Fate& writer);
+  struct SlotWrite {
+    SlotIndex index;
+    Fate* writer;
+    SectorBytes bytes;
+  };
+
+  void observe_slot(const SlotWrite& write);
 
   const san::Array& array_;
+  const bool slots_wait_for_flush_;  // a slot counts only once it is durable
   const Geometry& geometry_;
   Timeline& timeline_;
   std::map<Incarnation, Fate*> owners_;
+  std::vector<SlotWrite> unflushed_;
 };
 
 }  // namespace atsfs::sim

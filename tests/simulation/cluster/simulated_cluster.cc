@@ -56,11 +56,14 @@ void SimulatedCluster::format() {
 }
 
 Device& SimulatedCluster::open_device(std::string_view name) {
-  std::vector<std::unique_ptr<Path>> paths;
-  paths.push_back(make_path(world_, array_, name, 1));
-  auto device = run(open_paths(world_, std::move(paths)));
-  if (!device) require_setup(fail(device.error()), name);
-  return *tools_.emplace_back(*std::move(device));
+  // A takeover's reset may end the first login.
+  for (int attempt = 1;; ++attempt) {
+    std::vector<std::unique_ptr<Path>> paths;
+    paths.push_back(make_path(world_, array_, name, 1));
+    auto device = run(open_paths(world_, std::move(paths)));
+    if (device) return *tools_.emplace_back(*std::move(device));
+    if (attempt == 3) require_setup(fail(device.error()), name);
+  }
 }
 
 void SimulatedCluster::close_device(Device& device) {
@@ -122,6 +125,10 @@ void SimulatedCluster::observe(const san::AuditEvent& event) {
   Life* sender = event.nexus ? sender_of(event.session, *event.nexus) : nullptr;
   fingerprint_ = (fingerprint_ ^ world_.elapsed().count()) * 0x100'0000'01B3 + event.session.value;
   trace_event(event, geometry_, sender ? std::string_view(sender->fate.name) : "-");
+  if (event.kind == san::EventKind::power_cut) fence_watcher_.observe_power_cut();
+  bool is_flush = event.kind == san::EventKind::executed && event.reply->good() &&
+                  event.command->operation == san::Operation::flush;
+  if (is_flush) fence_watcher_.observe_flush();
   if (!sender) return;
   if (event.changed_medium) fence_watcher_.observe(*event.command, sender->fate);
   if (audit) audit(*sender, event);

@@ -87,7 +87,7 @@ class SimulatedCluster {
   Timeline timeline_{world_};
   san::Array array_;
   Geometry geometry_;
-  FenceWatcher fence_watcher_{array_, geometry_, timeline_};
+  FenceWatcher fence_watcher_{array_, options_.array, geometry_, timeline_};
   uint64_t fingerprint_ = 0;
 
   std::deque<Machine> machines_;

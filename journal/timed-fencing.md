@@ -1,0 +1,44 @@
+# Fencing by the device, or by waiting
+
+**The problem.** A write that a host has queued has passed every check that the host can make. Either
+the array refuses it (persistent reservations), or the survivors wait until it must have landed, as
+VMFS and sanlock do. Some LUNs have no reservations, so both are built; `--fencing timed
+--max-io-delay T` chooses the second at format time.
+
+**What timed fencing does.** A host sends nothing once its last heartbeat is half a window old. So a
+recoverer, having moved the slot to `fencing`, sleeps for half a window and T, and then calls the
+victim drained. All else is the same code.
+
+**Safety**, in the simulation, on an array with no reservations, a window of 15 s and T = 30 s. The
+victim loses its heartbeat and goes on writing for as long as it dares. The checker is the one that
+watches every other run: it holds the array's audit against the slots.
+
+| Scenario | Each write is delayed by | Result |
+|---|---|---|
+| `timed_fencing_holds_within_its_delay` | 29.99 s | P3 holds, in 20 seeds of 20 |
+| `timed_fencing_fails_beyond_its_delay` | 90 s | `broken P3: a write of h0/0 changed sector 126976 after its takeover` |
+| `stalled_host_is_shut_out`, with reservations | 90 s | P3 holds |
+
+In the second, the late write lands on an image that another host has rewritten, and nothing in the
+system notices. CI requires that run to stay red. The first goes red too if the guard
+`overdue_host_holds_requests` is removed.
+
+**Cost**: from a host's death until a peer has written to its image. Virtual time, a window of 15 s,
+20 seeds each (`atsfs-sim scenario failover_times --count 20`).
+
+| Fencing | Least | Median | Most |
+|---|---|---|---|
+| by the device | 15.1 s | 16.3 s | 16.9 s |
+| timed, T = 5 s | 27.6 s | 28.8 s | 29.4 s |
+| timed, T = 30 s | 52.6 s | 53.8 s | 54.4 s |
+| timed, T = 90 s | 112.6 s | 113.8 s | 114.4 s |
+
+**The choice.** The device, by default. The customer has seen stalls of 90 s, so T would have to be
+at least that: failover takes seven times as long, misses P5's window plus a minute, and is still
+only as safe as the guess. Timed fencing also trusts clocks, which nothing else here does: a
+recoverer whose clock runs fast or jumps forward waits too little. For that reason the random runs,
+which drift and jump clocks, use only device fencing.
+
+**A wrong guess.** The first version of the safe scenario held *all* of the victim's metadata commands
+for ten minutes, to stop its heartbeat, and broke P3 on its second seed: a compare-and-write on a
+record that nobody else had touched landed after the takeover. T bounds every command, not only data.

@@ -1,0 +1,39 @@
+"""The checks can fail: without any one of the core's guards, one of them goes red."""
+
+import subprocess
+import tomllib
+
+import pytest
+from simulator import ROOT, attempt, hook_names, program
+
+pytestmark = pytest.mark.compute
+
+MUTATIONS = tomllib.loads((ROOT / "tests/simulation/mutations.toml").read_text())
+
+
+@pytest.mark.parametrize("guard", MUTATIONS)
+def test_a_check_goes_red_without(guard):
+    """test_simulation.py shows the same runs green with the guard in place."""
+    result = attempt(*MUTATIONS[guard].split(), without_guard=guard)
+    print(result.stderr)
+    assert result.returncode != 0 and "broken " in result.stderr
+
+
+def test_every_guard_is_removed_by_some_test():
+    tests = [*ROOT.glob("src/**/*_test.cc"), *ROOT.glob("tests/**/*.py"), *ROOT.glob("tests/**/*.cc")]
+    text = "".join(path.read_text() for path in tests)
+    guards = hook_names("guard")
+    assert {name for name in guards - MUTATIONS.keys() if f'"{name}"' not in text} == set()
+    assert MUTATIONS.keys() <= guards
+
+
+def test_the_release_build_has_no_hooks():
+    def has_hooks(path):
+        symbols = subprocess.run(["nm", "-C", path], capture_output=True, text=True, check=True)
+        by_symbol = "atsfs::guard(" in symbols.stdout or "atsfs::reached(" in symbols.stdout
+        return by_symbol or b"ATSFS_REMOVE_GUARD" in path.read_bytes()
+
+    assert has_hooks(program("build-hooks"))
+    assert not has_hooks(ROOT / "build/bin/atsfs")
+    assert attempt("scenario", "a_restored_path_does_not_register_again", build="build",
+                   without_guard="device_fence").returncode == 0
