@@ -40,7 +40,7 @@ def array(options):
     settings = Settings.from_options(options)
     with machines.ArrayMachine(settings, options.folder, options.lun_folder, listen=options.listen) as machine:
         machine.serve()
-        print(machine.san.url, flush=True)
+        print(machine.url, flush=True)
         machine.start_faults(schedule.draw(settings))
         signal.pause()
 

@@ -3,6 +3,8 @@ boils it down to fences and late writes."""
 
 import collections
 import json
+import os
+import pickle
 import threading
 
 from history.mount import KEEP_SIZE, PUNCH_HOLE, libc
@@ -10,7 +12,8 @@ from history.settings import MIB
 
 CHANGING = {"write", "compare_and_write", "unmap", "write_same"}
 KEPT_BYTES = 256 * MIB
-POLL_SECONDS = 0.01
+POLL_SECONDS = 0.02
+BACKLOG_LINES = 1000
 
 
 def key_in(line, field):
@@ -21,6 +24,7 @@ class Auditor:
     def __init__(self):
         self.owners = {}  # key: host
         self.fenced_keys, self.fenced_hosts = set(), set()
+        self.withdrawn_keys = set()  # a host may preempt a path of its own, and register it again
         self.tally = collections.Counter()
 
     def digest(self, line):
@@ -31,7 +35,8 @@ class Auditor:
             yield from self._reservation(line)
         elif line.get("op") in CHANGING:
             key, sent_key = key_in(line, "key"), key_in(line, "sent_key")
-            stale = sent_key != key or key in self.fenced_keys or (not key and line["host"] in self.fenced_hosts)
+            stale = (sent_key != key or key in self.fenced_keys or key in self.withdrawn_keys
+                     or (not key and line["host"] in self.fenced_hosts))
             if line.get("changed"):
                 self.tally["changes to the medium"] += 1
                 if stale:
@@ -45,22 +50,28 @@ class Auditor:
             return
         if action.startswith("register") and key:
             self.owners[key] = line["host"]
+            self.withdrawn_keys.discard(key)
         elif action.startswith("preempt") and key in self.owners and key not in self.fenced_keys:
-            if line["event"] == "executed":
+            by_a_peer = self.owners[key] != line["host"]
+            if by_a_peer and line["event"] == "executed":
                 yield "fence", {"target": self.owners[key], "result": line["host"]}
             if line["event"] == "drained" or action == "preempt":
-                self.fenced_keys.add(key)
+                (self.fenced_keys if by_a_peer else self.withdrawn_keys).add(key)
                 self.fenced_hosts.add(self.owners[key])
 
 
 class AuditFollower(threading.Thread):
-    """Keeps only the newest part of the log on disk, unless that shows a late write."""
+    """Keeps only the newest part of the log on disk, unless that shows a late write. It saves its
+    place, and goes on from there after its machine has lost power."""
 
     def __init__(self, path, recorder):
         super().__init__(daemon=True)
         self.path, self.recorder = path, recorder
-        self.auditor, self.on_fence = Auditor(), lambda victim, actor: None
-        self._stopped, self._trims, self._sequence = threading.Event(), True, 0
+        self.on_fence = lambda victim, actor: None
+        self._stopped, self._trims = threading.Event(), True
+        self._place = path.with_suffix(".place")
+        self._offset, self._sequence, self.auditor = (
+            pickle.loads(self._place.read_bytes()) if self._place.exists() else (0, 0, Auditor()))
 
     def finish(self):
         self._stopped.set()
@@ -68,20 +79,25 @@ class AuditFollower(threading.Thread):
 
     def run(self):
         with open(self.path, "r+b") as log:
-            rest = b""
-            while True:
-                last_round = self._stopped.is_set()
-                chunk = log.read(MIB)
-                *lines, rest = (rest + chunk).split(b"\n")
-                for line in lines:
-                    self._digest(line)
-                if chunk and self._trims and log.tell() > KEPT_BYTES:
-                    libc.fallocate(log.fileno(), PUNCH_HOLE | KEEP_SIZE, 0, log.tell() - KEPT_BYTES)
-                if not chunk and last_round:
-                    break
-                if len(chunk) < MIB:
+            while not self._stopped.is_set():
+                if not self._advance(log.fileno()):
                     self._stopped.wait(POLL_SECONDS)
+            while self._advance(log.fileno()):
+                pass
         self.recorder.event("audit", result=self.auditor.tally)
+
+    def _advance(self, log):
+        lines = os.pread(log, MIB, self._offset).split(b"\n")[:-1]
+        for line in lines:
+            self._digest(line)
+            self._offset += len(line) + 1
+        if lines:
+            draft = self.path.with_suffix(".draft")
+            draft.write_bytes(pickle.dumps((self._offset, self._sequence, self.auditor)))
+            draft.replace(self._place)
+        if lines and self._trims and self._offset > KEPT_BYTES:
+            libc.fallocate(log, PUNCH_HOLE | KEEP_SIZE, 0, self._offset - KEPT_BYTES)
+        return len(lines) > BACKLOG_LINES or (lines and self._stopped.is_set())
 
     def _digest(self, text):
         try:

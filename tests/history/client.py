@@ -106,6 +106,8 @@ class Roamer(User):
         with mount.open(path, os.O_RDWR | self.caching()) as image:
             if self.choices.random() < 0.3:
                 self.io(image).verify()
+            if self.choices.random() < 0.3:
+                image.lock("lock")
             self.work(image, self.choices.randint(1, 25))
 
     def migrate(self, mount, path):
@@ -150,7 +152,7 @@ class VirtualMachine(User):
 
 
 class Reader(User):
-    """Reads without a lease, as a backup does, and replaces and reads small shared files."""
+    """Reads as a backup does, or as a backing image is read, and replaces and reads small shared files."""
 
     def round(self, mount):
         self.choices.choices([self.watch, self.publish, self.fetch], [3, 1, 4])[0](mount)
@@ -162,6 +164,8 @@ class Reader(User):
         path = self.choices.choice(paths)
         with self.client.alone_with(path), mount.open(path, os.O_RDONLY | self.caching()) as image:
             io = self.io(image)
+            if self.choices.random() < 0.2:
+                image.lock("share")
             image.size()
             for _ in range(self.choices.choice([3, 10, 40])):
                 io.read()

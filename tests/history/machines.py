@@ -125,8 +125,8 @@ class ArrayMachine(contextlib.ExitStack):
         self.settings, self.folder = settings, folder
         self.recorder = Recorder(folder, "array", Clock(settings.witness))
         self.san = San(Path(lun_folder), size=f"{settings.size_gib}G", latency=settings.latency,
-                       cache=settings.cache, **san_options)
-        self.follower = AuditFollower(Path(lun_folder, "audit.log"), self.recorder)
+                       cache=settings.cache, portals=settings.paths, **san_options)
+        self.follower = AuditFollower(Path(folder, "audit.log").resolve(), self.recorder)
         self.nemesis = ArrayNemesis(settings, self.recorder, self)
 
     def serve(self):
@@ -134,9 +134,18 @@ class ArrayMachine(contextlib.ExitStack):
         self.callback(stopped.set)
         watch_for_overload(self.recorder, [EVERYONE], stopped)
         self.callback(self.san.kill)
+        self.san.directory.mkdir(parents=True, exist_ok=True)
+        link = self.san.directory / "audit.log"  # the log belongs with the records, which lose nothing
+        link.unlink(missing_ok=True)
+        link.symlink_to(self.follower.path)
+        self.follower.path.touch()
         self.san.start()
         self.follower.start()
         self.callback(self.follower.finish)
+
+    @property
+    def url(self):
+        return ",".join(self.san.urls)
 
     def start_faults(self, faults):
         self.nemesis.start([fault for fault in faults if fault.kind not in DONE_ON_THE_HOST])

@@ -7,14 +7,17 @@ bytes behind it must be.
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
+import struct
 import subprocess
 
 from history import stamps
 from lab_host import program
 
 KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 0x01, 0x02, 0x10
+LEASE_BYTES = {"lock": 101, "share": 201}
 libc = ctypes.CDLL(None, use_errno=True)
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 
@@ -145,6 +148,15 @@ class Image(contextlib.AbstractContextManager):
         with self._request("size") as answer:
             answer["result"] = os.fstat(self.descriptor).st_size
         return answer["result"]
+
+    def lock(self, kind):
+        """Takes a lease as QEMU does: "lock" for writing, "share" for a backing image."""
+        wanted = struct.pack("hhqqi", fcntl.F_RDLCK, os.SEEK_SET, LEASE_BYTES[kind], 1, 0)
+        with self._request(kind):
+            try:
+                fcntl.fcntl(self.descriptor, fcntl.F_OFD_SETLK, wanted)
+            except BlockingIOError as error:
+                raise OSError(errno.EBUSY, "the way in which a lock is refused") from error
 
     def hand_off(self, successor):
         with self._request("handoff", target=successor):

@@ -163,5 +163,8 @@ class ArrayNemesis(Nemesis):
             return self.san.fault(kind, host=None if host == EVERYONE else host, **options)
 
     def _hold(self, fault, kind, **options):
+        choices = random.Random(fault.at)
+        if self.settings.paths > 1 and fault.host != EVERYONE and choices.random() < 0.5:
+            options["portal"] = choices.randint(1, self.settings.paths)
         self._order(kind, fault.host, seconds=fault.seconds, **options)
         time.sleep(fault.seconds)

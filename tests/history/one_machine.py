@@ -16,12 +16,12 @@ def run(settings, folder, faults=None):
     try:
         with machines.ArrayMachine(settings, folder, folder / "san") as array:
             array.serve()
-            machines.prepare(settings, folder, array.san.url)
-            with machines.HostMachine(settings, folder, array.san.url, settings.names) as hosts:
+            machines.prepare(settings, folder, array.url)
+            with machines.HostMachine(settings, folder, array.url, settings.names) as hosts:
                 load(settings, faults, array, hosts)
-                machines.inspect(settings, folder, array.san.url)
+                machines.inspect(settings, folder, array.url)
     finally:
-        keep_only_logs(folder / "san")
+        shutil.rmtree(folder / "san", ignore_errors=True)
     return judge_folder(folder)
 
 
@@ -35,11 +35,3 @@ def load(settings, faults, array, hosts):
     array.start_faults(faults)
     hosts.wait_for_load()
     array.nemesis.join()
-
-
-def keep_only_logs(directory):
-    for path in directory.glob("*"):
-        if path.is_dir():
-            shutil.rmtree(path)
-        elif not path.name.endswith("log"):
-            path.unlink()

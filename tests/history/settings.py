@@ -32,6 +32,7 @@ class Settings:
     fill: float = option(0.0, "share of the volume to take up before the load starts")
     region_size: str = option("64M", "passed to atsfs format")
     stale_window: float = option(5.0, "seconds; 0 leaves the system's default")
+    paths: int = option(1, "portals of the array, in a run on one machine")
     cache: str = option("volatile", "the array's write cache: volatile or protected")
     latency: str = option("200us", "the array's time for a command")
     format_arguments: str = option("", "more arguments for atsfs format")

@@ -94,6 +94,14 @@ def handoff_loses_a_flushed_write(story, doctored):
     story.holder("h1").read(ZEROS if doctored else flushed)
 
 
+@story_of("P4", leases.check_locks)
+def backing_image_changes_under_its_reader(story, doctored):
+    reader = story.open("h0")
+    reader.do("share")
+    story.open("h1").write(error="" if doctored else "EBUSY")
+    reader.read(ZEROS)
+
+
 @story_of("P4", leases.check_handoffs)
 def third_host_slips_into_a_handoff(story, doctored):
     story.holder("h0").do("handoff", target="h1")

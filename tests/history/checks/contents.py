@@ -20,7 +20,6 @@ class Change:
     first: int
     limit: float
     durable_at: float
-    public_at: float  # from when a reader without a lease must see it
 
     def overlaps(self, first, limit):
         return self.first < limit and first < self.limit
@@ -46,12 +45,8 @@ class FileContents:
 
     def _add(self, entry):
         handle = self.history.handles[entry.handle]
-        durable_at = handle.durable_at(entry)
-        public_at = durable_at + READER_LAG
-        if self.history.trouble(entry.host).touching(entry.start, public_at):
-            public_at = NEVER  # a writer that is stalled or dead cannot publish
         limit = NEVER if entry.kind == "truncate" else entry.limit
-        change = Change(entry, handle, entry.offset, limit, durable_at, public_at)
+        change = Change(entry, handle, entry.offset, limit, handle.durable_at(entry))
         if entry.kind == "truncate":
             self.truncates.append(change)
             return
@@ -66,15 +61,21 @@ class FileContents:
             return None
         reader = self.history.handles[read.handle]
         if change.durable_at < read.start:
-            if reader is change.handle or change.public_at < read.start:
+            if reader is change.handle or self._is_public(change, read):
                 return "P1"
-            if reader.taken and change.durable_at < reader.taken.end < read.start:
+            if reader.leased and change.durable_at < reader.leased.end < read.start:
                 return "P4" if change.handle.handoff else "P1"
         elif self.history.cache_losses.touching(change.entry.start, read.end):
             return None
         if change.handle.closed_at < reader.opened.start:
             return "P10"
         return "P8" if reader is change.handle else None
+
+    def _is_public(self, change, read):
+        """Without a lease, a read waits for a writer that has failed, but stat does not."""
+        due = change.durable_at + READER_LAG
+        excuses = self.history.trouble if read.kind == "size" else self.history.overload
+        return due < read.start and not excuses(change.entry.host).touching(change.entry.start, due)
 
     def check(self):
         for entry in self.entries:

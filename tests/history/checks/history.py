@@ -11,6 +11,7 @@ from history.schedule import EVERYONE
 
 AUDIT_LAG = 2.0  # a fence is recorded when the audit log is read, a little after it happened
 CHANGES = {"write", "discard", "zero", "truncate", "reserve"}
+LOCKS = {"lock", "share"}
 REFUSALS = {"EBUSY", "ENOSPC", "EAGAIN"}
 ENDS_THE_DAEMON = {"kill", "restart", "abandon", "machine_down"}
 EMPTIES_THE_CACHE = {"kill_array", "power_cycle"}
@@ -35,6 +36,11 @@ class Handle:
     def taken(self):
         """The request that shows that this handle had the writer lease, if any does."""
         return next((entry for entry in self.requests if entry.kind == "write" and entry.ok), None)
+
+    @functools.cached_property
+    def leased(self):
+        """The first request after which it had a lease of either kind."""
+        return next((entry for entry in self.requests if entry.kind in LOCKS and entry.ok), self.taken)
 
     @functools.cached_property
     def handoff(self):
@@ -79,10 +85,11 @@ class History:
                 fault.end = fault.start + fault.result
         self.cache_losses = Spans(
             (fault.start, fault.end) for fault in self.faults if fault.path in EMPTIES_THE_CACHE)
+        self.faults_of = functools.cache(self._faults_of)
         self.overload = functools.cache(self._overload)
         self.trouble = functools.cache(self._trouble)
 
-    def faults_of(self, *targets):
+    def _faults_of(self, *targets):
         return [fault for fault in self.faults if fault.target in targets]
 
     def _overload(self, host):
@@ -93,8 +100,7 @@ class History:
     def _trouble(self, host):
         """When the host was not to be relied on: its faults and the array's, each with a stale
         window to get over it, its fencings, and overload."""
-        events = self.faults_of(host, EVERYONE)
-        events += [fence for fence in self.fences if fence.target == host]
+        events = [*self.faults_of(host, EVERYONE), *(fence for fence in self.fences if fence.target == host)]
         return Spans([*((event.start, event.end + self.settings.window) for event in events),
                       *self.overload(host)])
 

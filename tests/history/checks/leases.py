@@ -2,7 +2,7 @@
 
 import itertools
 
-from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, LOCKS, Violation
 from history.record import NEVER
 
 NEED_THE_LEASE = {"create", "unlink", "publish"}
@@ -34,6 +34,21 @@ def check_one_writer(history):
                 yield from check_succession(history, earlier, later)
 
 
+def check_locks(history):
+    """No other host writes between a lock and a later read or write that its handle is allowed."""
+    for lock in (*history.by_kind["lock"], *history.by_kind["share"]):
+        uses = [entry for entry in history.handles[lock.handle].requests
+                if entry.kind in ("read", "write") and entry.ok]
+        if not lock.ok or not uses:
+            continue
+        history.tally["leases taken by a lock"] += 1
+        for entry in history.by_file[lock.file]:
+            if entry.kind in CHANGES and entry.ok and entry.host != lock.host:
+                if lock.end < entry.start and entry.end < uses[-1].start:
+                    yield Violation("P4", "a host wrote under another's lock", (lock, entry, uses[-1]))
+                    break
+
+
 def check_succession(history, earlier, later):
     host, handoff = earlier.opened.host, earlier.handoff
     released = handoff or next((entry for entry in earlier.requests if entry.kind == "close"), None)
@@ -58,7 +73,7 @@ def check_handoffs(history):
     """No third host gets in before the successor has tried, has failed, or has had its minute."""
     for handoff in history.by_kind["handoff"]:
         attempts = [entry for entry in history.by_file[handoff.file]
-                    if entry.kind in CHANGES | NEED_THE_LEASE and entry.end > handoff.start]
+                    if entry.kind in CHANGES | NEED_THE_LEASE | {"lock"} and entry.end > handoff.start]
         open_at = min([handoff.start + HANDOFF_SECONDS, gone_at(history, handoff.target, handoff.start),
                        *(entry.start for entry in attempts if entry.host == handoff.target)])
         for entry in attempts:
@@ -73,7 +88,7 @@ def claims(history, entries):
         if entry.kind in NEED_THE_LEASE and entry.error not in ("EBUSY", "ENOENT"):
             yield entry, entry.start if entry.end == NEVER else entry.end, entry.ok
     for handle in handles_of(history, entries):
-        attempts = [entry for entry in handle.requests if entry.kind in CHANGES and entry.error != "EBUSY"]
+        attempts = [entry for entry in handle.requests if entry.kind in CHANGES | LOCKS and entry.error != "EBUSY"]
         if handle.opened.kind == "create":
             attempts.insert(0, handle.opened)
         if attempts:

@@ -4,7 +4,7 @@ system that refused everything would pass."""
 import collections
 import itertools
 
-from history.checks.history import AUDIT_LAG, CHANGES, EMPTIES_THE_CACHE, ENDS_THE_DAEMON, Violation
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
 from history.checks.spans import Spans
 from history.record import NEVER, NO_ANSWER
 from history.schedule import EVERYONE
@@ -27,7 +27,7 @@ def saves(history):
 def outages(history, host, its_saves):
     """From each event that costs a host its leases until it has opened and saved an image again."""
     events = [(fault.start, fault.end) for fault in history.faults_of(host, EVERYONE)
-              if fault.path in ENDS_THE_DAEMON | EMPTIES_THE_CACHE | {"evict"}]
+              if fault.path in ENDS_THE_DAEMON | {"evict"}]
     events += [(fence.start - AUDIT_LAG, fence.end) for fence in history.fences if fence.target == host]
     return Spans((start, next((saved for opened, saved in its_saves if opened > end), NEVER))
                  for start, end in events)
@@ -94,11 +94,8 @@ def check_evictions(history):
         if any(fault.path in ENDS_THE_DAEMON | {"evict"} for fault in recent):
             continue
         silence = Spans([*((fault.start, fault.end) for fault in recent), *history.overload(fence.target)])
-        if silence.amount_within(since, fence.end) >= window / 2:
-            continue
-        if fence.result == fence.target and history.cache_losses.touching(since, fence.end):
-            continue  # it gave up its own leases
-        yield Violation("P8", f"{fence.target} was fenced by {fence.result} without cause", (fence, *recent))
+        if silence.amount_within(since, fence.end) < window / 2:
+            yield Violation("P8", f"{fence.target} was fenced by {fence.result} without cause", (fence, *recent))
 
 
 def check_isolation(history):

@@ -42,7 +42,7 @@ def check_completeness(history):
 
 CHECKS = [
     check_alarms, check_volume, check_completeness, contents.check_contents,
-    leases.check_one_writer, leases.check_handoffs, leases.check_refusals,
+    leases.check_one_writer, leases.check_locks, leases.check_handoffs, leases.check_refusals,
     names.check_names, names.check_publications, space.check_space, space.check_final_fill,
     progress.check_exits,
     progress.check_errors, progress.check_evictions, progress.check_isolation, progress.check_progress,
