@@ -57,6 +57,7 @@ def hosts(options):
         machine.mount()
         machine.start_load(schedule.draw(settings))
         machine.wait_for_load()
+        print("the load is over", flush=True)
         signal.pause()
 
 

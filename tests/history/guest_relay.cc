@@ -17,7 +17,7 @@ struct Request {
 };
 
 constexpr uint64_t largest_transfer = 2 * MiB;
-constexpr int reconnect_attempts = 200;
+constexpr int reconnect_attempts = 100;
 
 std::optional<uint8_t> perform(VhostClient& client, const Request& request) {
   client.submit({.type = uint32_t(request.type), .offset = request.offset, .bytes = request.bytes});

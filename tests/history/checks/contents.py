@@ -72,10 +72,10 @@ class FileContents:
         return "P8" if reader is change.handle else None
 
     def _is_public(self, change, read):
-        """Without a lease, a read waits for a writer that has failed, but stat does not."""
-        due = change.durable_at + READER_LAG
-        excuses = self.history.trouble if read.kind == "size" else self.history.overload
-        return due < read.start and not excuses(change.entry.host).touching(change.entry.start, due)
+        """Whether a reader without a lease must see it. A writer in trouble cannot publish, so
+        only time in which it was left alone counts."""
+        due, host = change.durable_at + READER_LAG, change.entry.host
+        return due < read.start and self.history.untroubled_time(host, change.durable_at, read.start) > READER_LAG
 
     def check(self):
         for entry in self.entries:
