@@ -86,10 +86,11 @@ def test_all_hosts_stall_for_90_seconds(run):
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("fill", [0, 0.9, 0.99])
-def test_40_of_48_hosts_grow_in_the_same_second(run, fill):
+@pytest.mark.parametrize("fill, size_gib", [(0, 16), (0.9, 48), (0.99, 256)])
+def test_40_of_48_hosts_grow_in_the_same_second(run, fill, size_gib):
+    """Each grows by more than a region, so each must claim one. The sizes leave room for all."""
     settings = Settings(hosts=48, seconds=6, bursts=1, fault_gap=0, pace=0.02, stale_window=0,
-                        size_gib=256, region_size="16M", fill=fill)
+                        size_gib=size_gib, region_size="16M", fill=fill)
     history = passed(run(settings))
     images = [handle for handle in history.handles.values()
               if handle.opened.kind == "create" and handle.opened.path.startswith("bursts/")]
