@@ -152,10 +152,11 @@ class ArrayNemesis(Nemesis):
                                    op=",".join(CHANGING_COMMANDS), skip=choices.randrange(12))
                 self.san.clear(gate)
                 time.sleep(1)
-                if choices.random() < 0.5:
-                    with self.recorded("kill", recoverer, 0), self.daemons[recoverer].down() as dying:
-                        dying.kill()
-                time.sleep(fault.seconds)
+                with contextlib.ExitStack() as death:
+                    if choices.random() < 0.5:
+                        death.enter_context(self.recorded("kill", recoverer, fault.seconds))
+                        death.enter_context(self.daemons[recoverer].down()).kill()
+                    time.sleep(fault.seconds)
                 self.san.clear(trap)
 
     def _order(self, kind, host, **options):

@@ -112,7 +112,7 @@ def test_replay_of_a_dead_hosts_journal_spares_what_survivors_rewrote(run):
 
 
 def test_timed_fencing_is_caught_when_a_stall_outlasts_its_declared_delay(run):
-    faults = [Fault(3, "stall_writes", "h0", 21), Fault(4, "stall_fabric", "h0", 20)]
+    faults = [Fault(3, "stall_writes", "h0", 20), Fault(4, "stall_fabric", "h0", 20)]
     verdict = run(Settings(hosts=3, tenants=1, seconds=28, stale_window=3,
                            format_arguments="--fencing timed --max-io-delay 2s"), faults)
     assert any("bytes that had been replaced" in violation.text for violation in verdict.violations), str(verdict)

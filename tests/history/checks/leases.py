@@ -69,13 +69,19 @@ def gone_at(history, host, since):
                default=NEVER)
 
 
+def resumes(entry, handoff):
+    """The source may take its image back with a lock, as after a cancelled migration."""
+    return entry.kind == "lock" and entry.ok and entry.host == handoff.host and entry.start > handoff.end
+
+
 def check_handoffs(history):
     """No third host gets in before the successor has tried, has failed, or has had its minute."""
     for handoff in history.by_kind["handoff"]:
         attempts = [entry for entry in history.by_file[handoff.file]
                     if entry.kind in CHANGES | NEED_THE_LEASE | {"lock"} and entry.end > handoff.start]
         open_at = min([handoff.start + HANDOFF_SECONDS, gone_at(history, handoff.target, handoff.start),
-                       *(entry.start for entry in attempts if entry.host == handoff.target)])
+                       *(entry.start for entry in attempts
+                         if entry.host == handoff.target or resumes(entry, handoff))])
         for entry in attempts:
             if handoff.ok and entry.ok and entry.end < open_at and entry.host not in (handoff.host, "inspector"):
                 yield Violation("P4", "a third host slipped into a handoff", (handoff, entry))
