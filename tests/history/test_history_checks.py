@@ -45,6 +45,15 @@ def reader_lags_too_long(story, doctored):
     reader.read(ZEROS)
 
 
+@story_of("P1", contents.check_contents)
+def reader_does_not_wait_for_a_stalled_writer(story, doctored):
+    reader = story.open("h1")
+    story.holder("h0").save()
+    story.fault("stall_fabric", "h0", 10)
+    story.wait(3.6 if doctored else 2.9)
+    reader.read(ZEROS)
+
+
 @story_of("P3", contents.check_contents)
 def stalled_write_lands_on_the_successors(story, doctored):
     stalled = story.holder("h0").do("write", length=BLOCK, error="EIO")

@@ -11,6 +11,8 @@ from history.settings import MIB
 from history.stamps import ZEROS
 
 READER_LAG = 2.0
+MISSED_HEARTBEAT = 3.0
+TIMER_SLACK = 0.5  # the array ends a fault by its own timer, a little before the nemesis wakes
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -72,10 +74,17 @@ class FileContents:
         return "P8" if reader is change.handle else None
 
     def _is_public(self, change, read):
-        """Whether a reader without a lease must see it. A writer in trouble cannot publish, so
-        only time in which it was left alone counts."""
-        due, host = change.durable_at + READER_LAG, change.entry.host
-        return due < read.start and self.history.untroubled_time(host, change.durable_at, read.start) > READER_LAG
+        """Whether a reader without a lease must see it. The 2 s count only while the writer's I/O
+        works. In the middle of its fault a read waits for it, though stat does not."""
+        history, writer = self.history, change.entry.host
+        if read.start <= change.durable_at + READER_LAG:
+            return False
+        if history.untroubled_time(writer, change.durable_at, read.start) > READER_LAG:
+            return True
+        since = read.start - MISSED_HEARTBEAT
+        return read.kind == "read" and not any(
+            spans.touching(since, read.end + TIMER_SLACK)
+            for spans in (history.fault_edges(writer), history.overload(writer)))
 
     def check(self):
         for entry in self.entries:
