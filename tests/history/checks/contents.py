@@ -75,7 +75,8 @@ class FileContents:
 
     def _is_public(self, change, read):
         """Whether a reader without a lease must see it. The 2 s count only while the writer's I/O
-        works. In the middle of its fault a read waits for it, though stat does not."""
+        works. In the middle of its fault a read waits for it, though stat does not; but a
+        host that has only just come back has not yet missed any heartbeat."""
         history, writer = self.history, change.entry.host
         if read.start <= change.durable_at + READER_LAG:
             return False
@@ -84,7 +85,7 @@ class FileContents:
         since = read.start - MISSED_HEARTBEAT
         return read.kind == "read" and not any(
             spans.touching(since, read.end + TIMER_SLACK)
-            for spans in (history.fault_edges(writer), history.overload(writer)))
+            for spans in (history.fault_edges(writer), history.overload(writer), history.trouble(read.host)))
 
     def check(self):
         for entry in self.entries:
