@@ -96,9 +96,10 @@ std::unexpected<Error> system_failure(std::string_view action) {
 
 Status adopt(asio::posix::stream_descriptor& stream, Descriptor descriptor) {
   std::error_code error;
-  stream.close(error);
-  stream.assign(descriptor.number(), error);
-  if (error) return fail(Code::io, "cannot watch a descriptor: {}", error.message());
+  stream.close();
+  if (stream.assign(descriptor.number(), error)) {
+    return fail(Code::io, "cannot watch a descriptor: {}", error.message());
+  }
   descriptor.release();
   return ok();
 }

@@ -29,6 +29,7 @@ Result<std::vector<uint16_t>> InflightTable::recover(uint16_t used_index, uint16
   }
   std::ranges::sort(by_order);
   std::vector<uint16_t> heads;
+  heads.reserve(by_order.size());
   for (auto [order, head] : by_order) heads.push_back(head);
   return heads;
 }

@@ -60,8 +60,7 @@ Task<Descriptor> Listener::accept() {
 }
 
 void Listener::close() {
-  std::error_code ignored;
-  socket_.close(ignored);
+  socket_.close();
   if (!path_.empty()) unlink(std::exchange(path_, {}).c_str());
 }
 

@@ -42,8 +42,7 @@ Status Queue::start() {
 
 void Queue::begin_stop() {
   stopping_ = true;
-  std::error_code ignored;
-  kick_.cancel(ignored);
+  if (kick_.is_open()) kick_.cancel();
   device_.changed.notify_all();
 }
 

@@ -24,7 +24,7 @@ Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_ki
 }  // namespace
 
 Session::Session(EventLoop& loop, Disk& disk, Descriptor socket) : device_(loop, disk) {
-  (void)adopt(socket_, std::move(socket));  // a failure looks like a hang-up
+  std::ignore = adopt(socket_, std::move(socket));  // a failure looks like a hang-up
 }
 
 Task<> Session::run() {
@@ -35,8 +35,7 @@ Task<> Session::run() {
   // QEMU must not see us go while we may still write to the guest's memory.
   co_await stop(started_queues());
   co_await claiming_.wait_until_fewer_than(1);
-  std::error_code ignored;
-  socket_.close(ignored);
+  socket_.close();
   // Or it could come straight back, and hold the event loop again.
   if (device_.jammed) co_await device_.loop.sleep(penalty_for_jamming);
 }
@@ -48,8 +47,7 @@ bool Session::is_connected() {
 
 void Session::leave() {
   device_.set_phase(BlockDevice::Phase::leaving);
-  std::error_code ignored;
-  socket_.cancel(ignored);
+  if (socket_.is_open()) socket_.cancel();
 }
 
 void Session::announce_size() {
