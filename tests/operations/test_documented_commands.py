@@ -98,7 +98,7 @@ def test_the_commands_of_a_guide_run(document, scratch):
 def test_the_demo():
     output = run(ROOT / "dev", "demo").stdout
     assert "Done, and cleaned up" in output
-    assert "atsfs-demo-" not in Path("/proc/mounts").read_text()
+    assert not Path(re.search(r"mounted on (\S+)/h\*", output)[1]).exists()
 
 
 def test_lab_up_and_down(scratch):
