@@ -28,7 +28,9 @@ Result<RequestServer::Transport::endpoint> RequestServer::listen(
 Task<> RequestServer::stop() {
   acceptor_.close();
   std::error_code ignored;
-  for (Transport::socket* client : clients_) client->shutdown(client->shutdown_receive, ignored);
+  for (Transport::socket* client : clients_) {
+    std::ignore = client->shutdown(client->shutdown_receive, ignored);
+  }
   (void)co_await tasks_.join();
 }
 
