@@ -33,3 +33,10 @@
 | After a crash of dozens of hosts, one recoverer's parallel resets kept ending each other, and healthy hosts were evicted in the storm (P8) | campaign of a million seeds | A host's resets go one at a time, and those that wait share the next |
 | On a volatile LUN without FUA, a host believed a slot that a power cut then took back, and never recovered that peer (P5) | campaign of a million seeds | There, a read of slots is followed by a flush |
 | A file that a dead host's rename had replaced was not freed if another host held it when the rename was finished | campaign of a million seeds | After a release the holder looks whether the file is still linked |
+| When a zeroing failed in part, the rest stayed unflushed after its region was given back. At the host's next reconnection it was sent again, over a peer's synced data (P1) | safety review, then a scenario | A failed zeroing is flushed too |
+| Likewise a scrub that failed in part: its sector outlived the lease, and overwrote the next holder's synced write (P1) | safety review, then a scenario | A failed scrub is flushed |
+| Likewise a replay that failed in part: the recoverer yielded, and could later write an old map page into a block that had been reused (P2) | safety review, then a scenario | A failed replay is flushed before the yield |
+| With timed fencing, a host that had been cut off and taken over sent its unflushed writes again when its path came back, though no command had been delayed (P3) | safety review, then a scenario | A host with no path fences itself before a peer can have finished waiting for it |
+| A writer that could not read a reader's slot judged the reader's mark by an old copy, and took the lease (P4) | safety review, then a scenario | Any mark of an unreadable slot counts |
+| A lease that was won with its reply lost, and could not be read back, kept every other host out for as long as this one stayed mounted | safety review, then a scenario | A failed claim is taken out of the record, in the background if need be |
+| One failed read, while a reader took the writer lease or tidied, left every read on that host failing until all its handles were closed | safety review, then a scenario | The map is loaded again |

@@ -11,6 +11,19 @@ namespace {
 constexpr int max_join_attempts = 8;
 constexpr int namesake_watch_ticks = 3;
 
+// When a path comes back, the device sends again what was in flight or unflushed. With timed
+// fencing the array would take it, so a host must stop before a peer can have finished waiting for
+// it.
+Task<> watch_for_cut_off(Session& session, const Heartbeat& heartbeat) {
+  const Duration period = session.beat_interval() / 4;
+  const Duration limit = session.confirmation_span() + session.superblock().max_io_delay - period;
+  while (co_await session.sleep(period)) {
+    if (heartbeat.age() <= limit || !guard("cut_off_host_fences_itself")) continue;
+    if (std::ranges::any_of(session.device().paths(), &PathState::usable)) continue;
+    session.fence("this host was cut off for longer than timed fencing allows");
+  }
+}
+
 }  // namespace
 
 Membership::Membership(Session& session, Replay replay)
@@ -47,7 +60,9 @@ Task<Status> Membership::join(HostIdentity identity) {
     takeovers_.start();
     CO_TRY(co_await recover_predecessors());
     if (session_.self().slot.value < session_.geometry().host_slots) {
-      if (!session_.superblock().timed_fencing) {
+      if (session_.superblock().timed_fencing) {
+        session_.background().spawn(watch_for_cut_off(session_, heartbeat_));
+      } else {
         session_.background().spawn(watch_reservation(session_, registry_, heartbeat_));
       }
       co_return ok();

@@ -146,7 +146,10 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   const bool has_journal = victim.slot.value < session_.geometry().host_slots;
   Replayed replayed;
   if (has_journal) {
-    CO_ASSIGN(replayed, co_await replay_(victim, slot->bulletin.journal_tail));
+    Result<Replayed> outcome = co_await replay_(victim, slot->bulletin.journal_tail);
+    // We are about to yield, and a write that is not flushed may be sent again at any time.
+    if (!outcome && guard("yield_is_flushed")) CO_TRY(co_await session_.barrier(Lane::metadata));
+    CO_ASSIGN(replayed, std::move(outcome));
   }
   EventRecord event{.victim = victim,
                     .recoverer = self,

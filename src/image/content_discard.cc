@@ -37,7 +37,12 @@ Task<Status> Content::scrub() {
   while (!ticket.is_granted()) co_await ticket.wait();
   if (scrub_due_ && root().mapped_end > block_at(root().size)) {
     CO_TRY(co_await context_.journal.flush(Lane::metadata));
-    CO_TRY(co_await clear_beyond_end());
+    Status cleared = co_await clear_beyond_end();
+    // No checkpoint need follow, and the part that succeeded must not outlive the lease.
+    if (!cleared && guard("failed_scrub_is_flushed")) {
+      CO_TRY(co_await session_.barrier(Lane::metadata));
+    }
+    CO_TRY(cleared);
   }
   scrub_due_ = false;
   co_return ok();

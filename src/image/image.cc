@@ -44,7 +44,9 @@ void Image::remove_user(const User& user) {
   users_.remove_if([&](const User& other) { return &other == &user; });
 }
 
-bool Image::is_unsettled() const { return transition_.is_free() && holds_too_much(); }
+bool Image::is_unsettled() const {
+  return transition_.is_free() && (holds_too_much() || lease_.is_in_doubt());
+}
 
 // A writer's mark as a reader goes with the release of the writer lease.
 bool Image::holds_too_much() const {
@@ -135,7 +137,7 @@ Task<Status> Image::take_reader_lease(Duration deadline) {
   if (phase_ != Phase::open) CO_TRY(co_await release());
   if (context_.closing) co_return fail(Code::fenced, "the volume is being unmounted");
   // A foreground writer becomes a reader in its release.
-  if (lease_.is_reader() || lease_.is_foreground_writer()) co_return health_;
+  if (lease_.is_reader() || lease_.is_foreground_writer()) co_return co_await check_health();
   CO_TRY(co_await lease_.share(deadline));
   if (!lease_.is_writer()) co_await load_leased();
   co_return health_;
@@ -162,6 +164,12 @@ Task<> Image::load_leased() {
   const ChosenPage<RootPage> blank{.page = {.file = id_}};
   replace_content(root ? *root : blank, lease_.is_writer() ? lease_.tenure() : Tenure{});
   phase_ = Phase::open;
+}
+
+// Under a lease. A reader keeps its lease when a load fails, so the load is tried again.
+Task<Status> Image::check_health() {
+  if (failed_with(health_, Code::io) && !lease_.is_writer()) co_await load_leased();
+  co_return health_;
 }
 
 void Image::replace_content(const ChosenPage<RootPage>& root, Tenure tenure) {
@@ -206,6 +214,7 @@ Task<Status> Image::settle() {
 
 Task<Status> Image::settle_locked() {
   while (holds_too_much()) CO_TRY(co_await release());
+  if (lease_.is_in_doubt()) CO_TRY(co_await lease_.end_doubt());
   co_return ok();
 }
 

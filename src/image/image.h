@@ -59,7 +59,7 @@ class Image : public std::enable_shared_from_this<Image> {
   // Null until something has been loaded.
   const std::shared_ptr<Content>& content() const { return content_; }
   bool is_writer() const { return lease_.is_writer() && phase_ != Phase::lease_unknown; }
-  bool holds_nothing() const { return !lease_.is_held(); }
+  bool holds_nothing() const { return !lease_.is_held() && !lease_.is_in_doubt(); }
   // It holds a lease that nobody needs, and is not already giving it up.
   bool is_unsettled() const;
   bool has_users() const { return !users_.empty(); }
@@ -112,6 +112,7 @@ class Image : public std::enable_shared_from_this<Image> {
   Task<Status> take_lease(Purpose purpose, Duration deadline);
   Task<Status> take_reader_lease(Duration deadline);
   Task<> load_leased();
+  Task<Status> check_health();
   Task<Status> load_view();
   Task<Status> wait_for_silent_writer(Incarnation writer);
   Task<> drain();

@@ -18,10 +18,10 @@ bool is_same_basis(const LeaseRecord& then, const LeaseRecord& now) {
 
 Task<Status> Image::refresh() {
   CO_TRY(co_await session_.confirmed());
-  if (is_protected()) co_return health_;
+  if (is_protected() && health_) co_return ok();
   auto permit = co_await transition_.acquire();
   if (phase_ != Phase::open) CO_TRY(co_await release());
-  if (is_protected()) co_return health_;
+  if (is_protected()) co_return co_await check_health();
   co_return co_await load_view();
 }
 
@@ -71,7 +71,7 @@ Task<Result<std::optional<Image::View>>> Image::view() {
       auto permit = co_await transition_.acquire();
       if (phase_ != Phase::open) CO_TRY(co_await release());
       if (is_protected()) {
-        CO_TRY(health_);
+        CO_TRY(co_await check_health());
         co_return std::nullopt;
       }
       if (!is_fresh()) CO_TRY(co_await load_view());

@@ -58,7 +58,9 @@ Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
                           .in_use = true,
                           .writer = session_.self(),
                           .tenure = claim_->tenure + 1};
-  CO_TRY(co_await claim_.try_write(fresh));
+  Result<bool> won = co_await claim_.try_write(fresh);
+  in_doubt_ |= !won;
+  CO_TRY(won);
   is_writer_ = is_ours(record());
   tenure_ = fresh.tenure;
   co_return is_writer_;
@@ -68,7 +70,9 @@ std::optional<Lease::Obstacle> Lease::other_reader(const LeaseRecord& lease) con
   for (const Peer& peer : context_.registry.peers()) {
     if (peer.slot.value >= max_host_slots || peer.slot == session_.self().slot) continue;
     const uint8_t mark = lease.readers[peer.slot.value];
-    if (mark == reader_mark(peer.record.number) && !peer.record.is_reusable()) {
+    const bool is_current = mark == reader_mark(peer.record.number) && !peer.record.is_reusable();
+    // A slot that we could not read may hold a later life than our copy shows.
+    if (is_current || (mark != 0 && !peer.intact && guard("unreadable_slot_may_be_a_reader"))) {
       return Obstacle{peer.incarnation(), "reading"};
     }
   }
@@ -117,13 +121,15 @@ Task<Status> Lease::contend(std::optional<Purpose> purpose, Duration deadline, T
 
     std::optional<Obstacle> found;
     bool taken = false;
-    CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
+    Status updated = co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
       if (!is_generation(next, file_)) return fail(file_is_gone());
       found = obstacle(next, purpose);
       taken = !found && (!purpose || claim_.version() == judged);
       if (taken) take(next);
       return taken ? Decision::write : Decision::leave;
-    }));
+    });
+    in_doubt_ |= !updated && taken && guard("failed_claim_is_undone");
+    CO_TRY(updated);
     if (taken) co_return ok();
 
     const bool brief = !found || (claim_->background && found->host == claim_->writer);
@@ -204,6 +210,21 @@ Task<Status> Lease::unshare() {
   });
   if (!failed_with(status, Code::damaged)) CO_TRY(status);
   is_reader_ = false;
+  co_return ok();
+}
+
+Task<Status> Lease::end_doubt() {
+  const Incarnation self = session_.self();
+  Status status = co_await claim_.load_and_update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_)) return Decision::leave;
+    const bool unmark = !is_reader_ && std::exchange(next.readers[self.slot.value], 0) != 0;
+    if (!is_ours(next)) return unmark ? Decision::write : Decision::leave;
+    if (!is_writer_) next.writer = {};
+    next.background = is_writer_ && background_;
+    return Decision::write;
+  });
+  if (!failed_with(status, Code::damaged)) CO_TRY(status);
+  in_doubt_ = false;
   co_return ok();
 }
 

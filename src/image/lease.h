@@ -38,6 +38,8 @@ class Lease {
   bool is_foreground_writer() const { return is_writer_ && !background_; }
   bool is_reader() const { return is_reader_; }
   bool is_held() const { return is_writer_ || is_reader_; }
+  // A claim failed, but may have won. Peers would wait for it for as long as this host lives.
+  bool is_in_doubt() const { return in_doubt_; }
   Tenure tenure() const { return tenure_; }
 
   // Takes an unused index, whose lease was read as `bytes`, as its next generation.
@@ -50,6 +52,8 @@ class Lease {
   // Everything must have been checkpointed. After a failure the lease may or may not be held.
   Task<Status> release(bool tidy_due, bool stay_reader);
   Task<Status> unshare();
+  // Takes out of the record whatever a failed claim has put there.
+  Task<Status> end_doubt();
   Task<Status> destroy();
 
   Task<Status> raise_reuse_count();
@@ -78,7 +82,7 @@ class Lease {
   Session& session_;
   const FileId file_;
   Claim<LeaseRecord> claim_;
-  bool is_writer_ = false, background_ = false, is_reader_ = false;
+  bool is_writer_ = false, background_ = false, is_reader_ = false, in_doubt_ = false;
   Tenure tenure_;
 };
 

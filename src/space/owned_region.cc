@@ -73,8 +73,13 @@ Task<Result<uint32_t>> OwnedRegion::zero(uint32_t limit) {
   }
   if (offsets.empty()) co_return 0;
 
-  if (guard("blocks_are_zeroed")) CO_TRY(co_await session_.zero(extents, Lane::background));
-  if (guard("zeroing_is_flushed")) CO_TRY(co_await session_.barrier(Lane::background));
+  Status zeroed;
+  if (guard("blocks_are_zeroed")) zeroed = co_await session_.zero(extents, Lane::background);
+  // After a failure too: the part that succeeded could be sent again, over the next owner's data.
+  if (zeroed ? guard("zeroing_is_flushed") : guard("failed_zeroing_is_flushed")) {
+    CO_TRY(co_await session_.barrier(Lane::background));
+  }
+  CO_TRY(zeroed);
   for (uint32_t offset : offsets) ready_.set(offset, true);
   ready_count_ += offsets.size();
   dirty_count_ -= offsets.size();

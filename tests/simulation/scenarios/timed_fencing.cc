@@ -50,6 +50,21 @@ SCENARIO(timed_fencing_holds_within_its_delay) { write_late(seed, declared_delay
 // This one breaks P3, and must.
 SCENARIO(timed_fencing_fails_beyond_its_delay) { write_late(seed, 3 * declared_delay); }
 
+// No command is delayed here. The danger is the host's own resending, when its path comes back.
+SCENARIO(timed_fencing_holds_through_a_long_cut_off) {
+  Stage stage(fenced_by(seed, declared_delay));
+  Life& victim = stage.life(0);
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.cluster.run_for(2s);
+  stage.must(image.write(0, KiB));
+  stage.faults.hinder(victim, {.effect = san::Effect::cut_off, .duration = 4 * declared_delay});
+  stage.wait_for_recovery(victim);
+  stage.populate(stage.open(1, "image"), 0, 1);
+  stage.cluster.run_for(4 * declared_delay);
+  stage.finish();
+}
+
 // From a host's death until a peer has written to its image.
 SCENARIO(failover_times) {
   for (Duration max_io_delay : {0s, 5s, 30s, 90s}) {

@@ -1,0 +1,148 @@
+// What a host leaves behind when the array fails some of its commands, and then works again.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+using san::Operation;
+
+// A host that loses its path sends again every write that it has not flushed.
+void reconnect(Stage& stage, Life& life) {
+  stage.faults.drop_connections(life, std::nullopt);
+  stage.cluster.run_for(1s);
+}
+
+void must_fail(Stage& stage, Task<Status> request) {
+  require(!stage.cluster.run(std::move(request)), "progress", "the fault missed its request");
+}
+
+SCENARIO(half_a_zeroing_does_not_outlive_the_region) {
+  ClusterOptions options = small_cluster(seed, 2);
+  options.array.unmap_zeroes = false;  // so each run of blocks takes a command of its own
+  Stage stage(options);
+  const Geometry& geometry = stage.cluster.geometry();
+  stage.referee.note_scarcity();
+  CheckedFile &full = stage.create(0, "full"), &image = stage.create(1, "image");
+  stage.populate(full, 0, geometry.data_blocks());
+
+  stage.referee.note_failing_commands();
+  stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    bool fails = &life == &stage.life(0) && command.operation == Operation::write_same &&
+                 geometry.offset_in_region(Block(command.ranges.front().first / block_sectors)) > 0;
+    return fails ? san::Treatment{medium_error} : san::Treatment{};
+  };
+  for (uint64_t block : {0, 2}) {
+    stage.must(full.zero(block * block_bytes, block_bytes, ZeroMode::punch, true));
+  }
+  stage.cluster.run_for(stage.window());
+  must_fail(stage, full.write(0, KiB));
+
+  stage.populate(image, 0, 2);
+  reconnect(stage, stage.life(0));
+  stage.must(image.verify());
+  stage.cluster.intercept = nullptr;
+  stage.finish();
+}
+
+SCENARIO(half_a_scrub_does_not_outlive_the_lease) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& first = stage.create(0, "image");
+  stage.populate(first, 0, 1);
+  stage.faults.fail_commands(
+      {medium_error, {.operations = {Operation::unmap, Operation::write_same}}});
+  must_fail(stage, first.truncate(100));
+  stage.close(first);
+  CheckedFile& second = stage.open(1, "image");
+  must_fail(stage, second.write(0, KiB));
+  stage.close(second);
+  stage.faults.heal();
+
+  CheckedFile& third = stage.open(0, "image");
+  stage.populate(third, 0, 1);
+  reconnect(stage, stage.life(1));
+  stage.must(third.verify());
+  stage.finish();
+}
+
+SCENARIO(half_a_replay_does_not_outlive_the_takeover) {
+  Stage stage(small_cluster(seed, 3));
+  stage.populate(stage.create(0, "image"), 10'000, 1);  // in a leaf, so a replay writes two pages
+  stage.faults.crash(stage.life(0));
+
+  Life* yielder = nullptr;
+  auto is_write = [&](Life& life, const san::CommandView& command) {
+    return command.operation == Operation::write && (!yielder || &life == yielder);
+  };
+  stage.referee.note_failing_commands();
+  stage.tripwire.arm(is_write, 1, [&](Life& life, const san::CommandView&) {
+    yielder = &life;
+    return san::Treatment{medium_error};
+  });
+  stage.wait_for_recovery(stage.life(0));
+  require(yielder != nullptr, "progress", "the fault missed the replay");
+
+  stage.tripwire.arm(is_write, 0, [](Life&, const san::CommandView&) { return san::Treatment{}; });
+  reconnect(stage, *yielder);
+  require(stage.tripwire.is_armed(), "P2", "a recoverer wrote to a map after it had yielded");
+  stage.finish();
+}
+
+SCENARIO(an_unreadable_slot_does_not_hide_a_reader) {
+  Stage stage(small_cluster(seed, 2));
+  stage.close(stage.create(0, "image"));
+  const Sector slot = stage.cluster.geometry().slot(stage.life(1).volume().incarnation().slot);
+  stage.faults.fail_commands({medium_error, {"h0", {}, {Operation::read}, {{slot.value, 1}}}});
+  stage.must(stage.life(1).unmount());
+  stage.mount(1);
+  stage.must(stage.open(1, "image").set_access(Access::shared));
+  require(!stage.cluster.run(stage.open(0, "image").set_access(Access::exclusive)), "P4",
+          "a writer got past a reader");
+  stage.finish();
+}
+
+SCENARIO(a_reader_outlives_a_failed_read_of_its_map) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.must(image.set_access(Access::exclusive));
+  stage.must(image.set_access(Access::shared));
+  const Sector inode = stage.cluster.geometry().inode(image.id().index);
+  stage.faults.fail_commands({medium_error, {"h0", {}, {Operation::read}, {{inode.value, 1}}}});
+  must_fail(stage, image.set_access(Access::exclusive));
+  stage.faults.heal();
+  stage.must(image.read(0, KiB));
+  stage.finish();
+}
+
+// The claim wins, its reply is lost, and the record cannot be read back.
+void win_a_lease_unawares(uint64_t seed, Access access) {
+  Stage stage(small_cluster(seed, 2));
+  stage.close(stage.create(0, "image"));
+  CheckedFile& image = stage.open(0, "image");
+  const Sector lease = stage.cluster.geometry().lease(image.id().index);
+  bool has_won = false;
+  stage.referee.note_failing_commands();
+  stage.cluster.intercept = [&](Life&, const san::CommandView& command) {
+    if (command.ranges.empty() || command.ranges.front().first != lease.value) {
+      return san::Treatment{};
+    }
+    if (has_won) return san::Treatment{medium_error};
+    has_won = command.operation == Operation::compare_and_write;
+    return has_won ? san::Treatment{lose_reply} : san::Treatment{};
+  };
+  must_fail(stage, image.set_access(access));
+  stage.cluster.run_for(stage.window());
+  stage.cluster.intercept = nullptr;
+  stage.cluster.run_for(stage.window());
+  stage.must(stage.open(1, "image").write(0, KiB));
+  stage.finish();
+}
+
+SCENARIO(a_lease_won_unawares_is_given_back) {
+  for (Access access : {Access::exclusive, Access::shared}) win_a_lease_unawares(seed, access);
+}
+
+}  // namespace
+}  // namespace atsfs::sim
