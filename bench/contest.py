@@ -8,8 +8,8 @@ from dataclasses import dataclass
 
 from subjects import SUBJECTS, Setting
 
-EVERYONE = tuple(SUBJECTS)
 OURS = ("baseline", "atsfs")
+EVERYONE = ("direct", "thick", "qcow2", *OURS)
 
 
 class WrongAnswer(Exception):

@@ -19,7 +19,8 @@ import report
 import scenarios_fleet
 import scenarios_growth
 import scenarios_image
-from contest import EVERYONE, Contest
+from contest import Contest
+from subjects import SUBJECTS
 
 FRONT_ENDS, LATENCIES = ["fuse", "vhost"], ["200us", "1ms"]
 
@@ -71,7 +72,7 @@ def parse_options():
     add("--quick", action="store_true", help="three hosts and one round: shows only that it works")
     add("--front-ends", type=some_of(FRONT_ENDS), default=FRONT_ENDS)
     add("--latencies", type=some_of(LATENCIES), default=LATENCIES)
-    add("--subjects", type=some_of(EVERYONE), default=list(EVERYONE))
+    add("--subjects", type=some_of(SUBJECTS), default=list(SUBJECTS))
     add("--rounds", type=int)
     add(
         "--baseline", metavar="COMMIT|DIRECTORY", help="also measure this commit, or these programs"

@@ -13,9 +13,9 @@ PUNCH_HOLE_AND_KEEP_SIZE = 3
 
 def one_image(contest):
     """4 KiB requests at depth 32: answers a second, and the server's CPU time for each."""
-    seconds, limit = contest.scaled((1, 100_000), (0.2, 2000))
+    seconds, limit = contest.scaled((0.5, 20_000), (0.2, 2000))
     with contest.subjects(
-        EVERYONE,
+        (*EVERYONE, "stock-qcow2"),
         working_blocks=64,
         pages_per_working_block=64,
         fresh_blocks=limit * contest.options.rounds,
@@ -77,21 +77,21 @@ def neighbour(contest):
 
 
 def round_trips(contest):
-    """Counts what a first write waits for, on an array so slow that nothing else matters."""
-    latency_ms, stall_ms = int(contest.latency.removesuffix("ms")), 400
-    stream = {
-        0: {"grow": {"images": [0], "depth": 1, "first_writes": 1, "flushed": 1, "limit": 10}}
-    }
-    with contest.subjects(OURS, fresh_blocks=20 * contest.options.rounds) as subjects:
+    """Counts what overlapping first writes wait for, on an array so slow that only that counts."""
+    latency_ms, stall_seconds = int(contest.latency.removesuffix("ms")), 0.4
+    stream = {0: {"grow": {"images": [0], "rate": 200, "first_writes": 1, "flushed": 1}}}
+    with contest.subjects(OURS, fresh_blocks=200 * contest.options.rounds) as subjects:
+        time.sleep(1)  # for the pool to fill
         for subject in contest.turns(subjects):
-            calm = contest.measure(subject, stream, seconds=5).traffic["grow"].latencies()
-            fault = subject.lab.san.fault("stall", op="compare_and_write", seconds=stall_ms / 1000)
-            stalled = contest.measure(subject, stream, seconds=5).traffic["grow"].latencies()
+            calm = contest.measure(subject, stream, seconds=0.4).traffic["grow"].latencies()
+            fault = subject.lab.san.fault("stall", op="compare_and_write", seconds=stall_seconds)
+            stalled = contest.measure(subject, stream, seconds=0.2).traffic["grow"].latencies()
             subject.lab.san.clear(fault)
             waited = sum(count for ms, count in stalled.count_by_ms.items() if ms > 3 * latency_ms)
             contest.record(
                 subject,
-                commands_in_series=round(calm.percentile(50) / latency_ms),
+                commands_in_series=round(calm.percentile(90) / latency_ms),
+                p50_ms=calm.percentile(50),
                 waited_for_compare_and_write=waited,
             )
 

@@ -78,10 +78,10 @@ class StorageDaemon:
             },
         )
 
-    def add_qcow2(self, node, offset, size):
+    def add_qcow2(self, node, offset, size, tuning=QCOW2_FORMAT):
         self.add_thick(f"{node}-slice", offset, size)
         qcow2 = {"driver": "qcow2", "file": f"{node}-slice"}
-        options = {**qcow2, "size": size, **QCOW2_FORMAT}
+        options = {**qcow2, "size": size, **tuning}
         self._call("blockdev-create", {"job-id": "create", "options": options})
         while (job := self._call("query-jobs", {})[0])["status"] != "concluded":
             pass

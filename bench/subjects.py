@@ -11,6 +11,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, field
+from functools import partial
 
 from crowd import Crowd
 from lab import Lab
@@ -154,6 +155,12 @@ class Qcow2(Thick):
     add_node = staticmethod(StorageDaemon.add_qcow2)
 
 
+class StockQcow2(Thick):
+    """qcow2 as qemu-img creates it by default."""
+
+    add_node = staticmethod(partial(StorageDaemon.add_qcow2, tuning={}))
+
+
 class Atsfs(Subject):
     """Under the name "baseline", it runs the programs of an earlier commit."""
 
@@ -214,4 +221,11 @@ class Atsfs(Subject):
         return {"address": str(address), "holes_of": str(path)}
 
 
-SUBJECTS = {"direct": Direct, "thick": Thick, "qcow2": Qcow2, "baseline": Atsfs, "atsfs": Atsfs}
+SUBJECTS = {
+    "direct": Direct,
+    "thick": Thick,
+    "qcow2": Qcow2,
+    "stock-qcow2": StockQcow2,
+    "baseline": Atsfs,
+    "atsfs": Atsfs,
+}

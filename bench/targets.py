@@ -48,6 +48,7 @@ TARGETS = [
     Target("one-image", "One image, overwrites/s", "overwrites", "thick", at_least=1),
     Target("one-image", "One image, first writes/s", "first_writes", "thick", at_least=0.9),
     Target("one-image", "One image, first writes/s", "first_writes", "qcow2", at_least=3),
+    Target("one-image", "One image, first writes/s", "first_writes", "stock-qcow2"),
     Target("one-image", "One image, reads/s", "reads", "direct", at_least=0.9, only_with="vhost"),
     Target(
         "one-image",

@@ -11,6 +11,8 @@
 #include <optional>
 #include <utility>
 
+#include "base/frame_pool.h"
+
 namespace atsfs {
 namespace detail {
 
@@ -40,6 +42,8 @@ class [[nodiscard]] Task {
         return self.promise().caller;
       }
     };
+    static void* operator new(size_t bytes) { return allocate_frame(bytes); }
+    static void operator delete(void* frame, size_t bytes) { free_frame(frame, bytes); }
     Task get_return_object() { return Task(Frame::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     ResumeCaller final_suspend() noexcept { return {}; }

@@ -175,10 +175,6 @@ Task<Result<uint32_t>> Content::write(uint64_t offset, Buffers from) {
     auto piece = [&](uint64_t at, Buffers part) { return write_piece(at, part, mapped); };
     CO_TRY(co_await in_parallel(session_.runtime(), offset, from, length, piece));
   }
-  if (!context_.journal.is_written(last_record_) &&
-      (mapped > 0 || guard("second_write_waits_for_mapping"))) {
-    CO_TRY(co_await acknowledgeable());
-  }
   co_return mapped;
 }
 
@@ -192,14 +188,23 @@ Task<Result<uint64_t>> Content::append(Buffers from) {
 Task<Status> Content::write_piece(uint64_t offset, Buffers from, uint32_t& mapped) {
   const uint64_t end = offset + total_bytes(from);
   auto entries = map_.entries(block_at(offset));
+  Mapped target;
   if (!entries.empty() && entries[0].is_live() && end <= root().size) {
-    co_return co_await write_within(entries[0].block(), offset, from);
+    target = {entries[0].block(), false};
+  } else {
+    // The record is only queued here, and goes out beside the data.
+    CO_ASSIGN(target, co_await make_live(block_at(offset), end));
+    mapped += target.is_new;
+    context_.first_writes += target.is_new;
   }
-  // The record is only queued here, and goes out beside the data.
-  CO_ASSIGN(Mapped target, co_await make_live(block_at(offset), end));
-  mapped += target.is_new;
-  context_.first_writes += target.is_new;
-  co_return co_await write_within(target.block, offset, from);
+  // The block and the size follow from these records. Later ones would cost a second round trip.
+  const Sequence needed = last_record_;
+  CO_TRY(co_await write_within(target.block, offset, from));
+  if (!context_.journal.is_written(needed) &&
+      (target.is_new || guard("second_write_waits_for_mapping"))) {
+    CO_TRY(co_await context_.journal.written(needed));
+  }
+  co_return ok();
 }
 
 Task<Status> Content::write_within(Block block, uint64_t offset, Buffers from) {

@@ -74,7 +74,9 @@ Task<> Export::watch() {
     disk_.look_around();
     if (session_) session_->announce_size();
     if (is_awaiting_guest() && !has_guest()) visit_.spawn(disk_.disconnect());
-    co_await stop_requested_.wait_for(watch_interval);
+    // On a tick that all exports share, so that an idle host wakes once for them all.
+    Duration into_tick = loop_.now().time_since_epoch() % watch_interval;
+    co_await stop_requested_.wait_for(watch_interval - into_tick);
   }
 }
 

@@ -7,7 +7,8 @@ namespace {
 
 // Reads of holes end without waiting, so the bound on running requests would never stop a batch.
 constexpr uint64_t max_batch_bytes = 4 * MiB;
-constexpr uint64_t least_request_bytes = max_batch_bytes / 64;
+// Eight at a time go to the array, which then works on them while we take the next eight.
+constexpr uint64_t least_request_bytes = max_batch_bytes / 8;
 
 }  // namespace
 
