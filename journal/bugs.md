@@ -40,3 +40,6 @@
 | A writer that could not read a reader's slot judged the reader's mark by an old copy, and took the lease (P4) | safety review, then a scenario | Any mark of an unreadable slot counts |
 | A lease that was won with its reply lost, and could not be read back, kept every other host out for as long as this one stayed mounted | safety review, then a scenario | A failed claim is taken out of the record, in the background if need be |
 | One failed read, while a reader took the writer lease or tidied, left every read on that host failing until all its handles were closed | safety review, then a scenario | The map is loaded again |
+| A joiner with no slot counted an outage of the whole array against the hosts in the rescue slots, and evicted them (P8) | campaign of a million seeds | It counts only time in which its own reads were prompt |
+| Three bad reads in a row made the tidier leave a deleted file to the routine sweep, ten minutes later | campaign of a million seeds | It tries once more, two heartbeats later |
+| A stat that was delayed past its file's deletion and the reuse of its index reported a size of 0 | campaign of a million seeds | A blank root is believed only if the file still exists |

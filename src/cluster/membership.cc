@@ -138,8 +138,15 @@ Task<Status> Membership::wait_for_host_slot() {
 // A rescue slot has no journal, so a host with no slot at all may take it over.
 Task<Status> Membership::free_a_rescue_slot() {
   const std::vector<Peer> at_first = registry_.peers();
-  CO_TRY(co_await session_.sleep(session_.superblock().stale_window));
-  CO_TRY(co_await registry_.refresh());
+  // With no heartbeat of our own, punctual reads are what shows that the array was working (P8).
+  const Duration interval = session_.beat_interval();
+  for (Duration watched{}; watched <= session_.superblock().stale_window;) {
+    const Instant began = session_.runtime().now();
+    CO_TRY(co_await session_.sleep(interval));
+    CO_TRY(co_await registry_.refresh());
+    if (session_.runtime().now() - began > 2 * interval) co_return ok();  // the caller looks again
+    watched += interval;
+  }
   for (const Peer& peer : std::span(registry_.peers()).subspan(session_.geometry().host_slots)) {
     if (peer.intact && peer.version == at_first[peer.slot.value].version) {
       reached("rescue_slot_taken_over");

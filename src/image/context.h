@@ -15,7 +15,7 @@ class TidyQueue {
   struct Job {
     Duration not_before{};   // in the heartbeat's healthy time
     uint64_t additions = 0;  // so that a pass can tell whether more came while it ran
-    bool running = false, seen_elsewhere = false;
+    bool running = false, retried = false;
     LogicalBlock cursor;
     uint64_t pending_blocks = 0;
     std::set<RegionIndex> wanted, wanted_in_pass;
@@ -27,7 +27,7 @@ class TidyQueue {
   void add(FileId file, Duration delay = {}) {
     Job& job = jobs_[file];
     job.not_before = heartbeat_.healthy_time() + delay;
-    job.seen_elsewhere = false;
+    job.retried = false;
     ++job.additions;
     raise_flag();
   }

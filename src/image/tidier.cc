@@ -79,8 +79,10 @@ Task<> Tidier::work(FileId file, Job& job) {
   --running_;
   if (!outcome) spdlog::debug("cannot tidy file {} now: {}", file.index, outcome.error().message);
 
-  if (failed_with(outcome, Code::busy) && !std::exchange(job.seen_elsewhere, true)) {
-    // The holder will do it. Our flag stays up until it has had time to raise its own.
+  const bool may_pass = failed_with(outcome, Code::busy) || failed_with(outcome, Code::damaged);
+  if (may_pass && !std::exchange(job.retried, true)) {
+    // A holder will do it, and our flag stays up until it has had time to raise its own. Damage
+    // may have been only a run of bad reads.
     job.not_before = context_.deadline(2 * session_.beat_interval());
   } else if (failed_with(outcome, Code::busy) || failed_with(outcome, Code::stale) ||
              failed_with(outcome, Code::damaged) || outcome == Outcome::done) {

@@ -38,6 +38,8 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileK
   // A file whose map is damaged can still be listed and deleted. Opening it fails.
   if (failed_with(root, Code::damaged)) co_return Extents{};
   CO_TRY(root);
+  // A root that the index's next file has written reads as blank.
+  if (root->page.write_count == 0) CO_TRY(co_await read_file(session_, file));
   co_return summary(root->page, root->page.written_at);
 }
 
