@@ -43,3 +43,7 @@
 | A joiner with no slot counted an outage of the whole array against the hosts in the rescue slots, and evicted them (P8) | campaign of a million seeds | It counts only time in which its own reads were prompt |
 | Three bad reads in a row made the tidier leave a deleted file to the routine sweep, ten minutes later | campaign of a million seeds | It tries once more, two heartbeats later |
 | A stat that was delayed past its file's deletion and the reuse of its index reported a size of 0 | campaign of a million seeds | A blank root is believed only if the file still exists |
+| A deleted file's map block could be rewritten as guest data before its free was in the journal. After a crash the file still owned it, read the data as a damaged map, and was never freed | safety review, then a scenario | The free is made durable before the block is zeroed |
+| A replay that found one copy of a page torn, and could not read the other just then, marked the file as damaged for good (P1) | safety review, then a scenario | It counts as a failed read, and the takeover is tried again |
+| A region that was won with its reply lost, and could not be read back, was kept from every other host (P7) | safety review, then a scenario | It is claimed again in the background, and given back |
+| On a LUN without FUA, a failure of the flush that follows a claim was forgotten, so a later fsync could vouch for writes that the array had dropped (P1) | safety review, then a unit test | Every failed flush has the unflushed writes sent again |

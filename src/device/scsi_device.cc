@@ -139,7 +139,7 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Lane lane) {
     bool may_go_back = info().volatile_cache && !paths_.traits().force_unit_access;
     if (lane != Lane::control || !may_go_back) co_return ok();
     CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), lane, Order::any));
-    CO_TRY(scsi::to_status(reply, "flush the array's cache"));
+    CO_TRY(judge_flush(reply));
     if (disturbances == disturbances_) co_return ok();
   }
 }
@@ -215,7 +215,7 @@ Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorByte
 
     // After a miscompare too, since an earlier copy may have won.
     CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), lane, Order::any));
-    CO_TRY(scsi::to_status(reply, "flush the array's cache"));
+    CO_TRY(judge_flush(reply));
     if (disturbances == disturbances_) co_return won;
   }
 }

@@ -59,6 +59,7 @@ class ScsiDevice final : public Device {
   Task<Result<Reply>> run(const Command& command, std::optional<Lane> lane, Order order);
 
   // scsi_device_cache.cc
+  Status judge_flush(const Reply& reply);
   void note_disturbance();
   Task<> resend_unflushed();
   Task<Status> resend(UnflushedLog::Piece piece);

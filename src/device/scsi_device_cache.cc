@@ -9,13 +9,15 @@ Task<Status> ScsiDevice::flush(Lane lane) {
   if (!info().volatile_cache) co_return paths_.check_not_ended();
   UnflushedLog::Mark covered = unflushed_.end();
   CO_ASSIGN(Reply reply, co_await run(scsi::synchronize_cache(), lane, Order::after_resent_writes));
+  CO_TRY(judge_flush(reply));
+  unflushed_.forget_before(covered);
+  co_return ok();
+}
+
+Status ScsiDevice::judge_flush(const Reply& reply) {
   Status status = scsi::to_status(reply, "flush the array's cache");
-  if (status) {
-    unflushed_.forget_before(covered);
-  } else {
-    note_disturbance();  // the array may have dropped what it could not save
-  }
-  co_return status;
+  if (!status) note_disturbance();  // the array may have dropped what it could not save
+  return status;
 }
 
 void ScsiDevice::note_disturbance() {

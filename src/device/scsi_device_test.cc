@@ -163,6 +163,17 @@ TEST(Cache, AClaimIsDurableWithOrWithoutFua) {
   expect_guarded("claim_without_fua_is_flushed", [&] { return survives(false); });
 }
 
+TEST(Cache, WritesAreResentAfterAClaimsFlushFails) {
+  DeviceRig rig({.force_unit_access = false});
+  Device& device = rig.join("alpha", alpha_key);
+  ASSERT_TRUE(rig.write(device, 5, 1));
+  rig.array.inject(
+      {.effect = Effect::medium_error, .scope = {"alpha", {}, {Operation::flush}}, .count = 1});
+  ASSERT_FALSE(rig.world.run(DeviceRig::swap(device, 9, 0, 1)));
+  ASSERT_TRUE(rig.world.run(device.flush(Lane::data)));
+  EXPECT_EQ(rig.count("alpha", Operation::write), 2);
+}
+
 TEST(Cache, FlushedWritesAreNotResentOverAnotherHosts) {
   DeviceRig rig;
   Device &alpha = rig.join("alpha", alpha_key), &beta = rig.join("beta", beta_key);

@@ -59,7 +59,8 @@ Result<ChosenPage<Page>> choose_copy(const std::array<std::span<const uint8_t>, 
     return ChosenPage<Page>{first->record, first->stamp.version, 0};
   }
   auto second = decode_copy<Page>(copies[1], geometry, address.copies[0], file);
-  if (!first && !second) return fail(first.error());
+  // Damage is final, but a copy that the array could not read may yet be good.
+  if (!first && !second) return fail((failed_with(second, Code::io) ? second : first).error());
   reached("page_copies_differ");
   if (first && (!second || first->stamp.version > second->stamp.version)) {
     uint8_t spare_copy = guard("spare_page_copy_first") ? 1 : 0;

@@ -56,6 +56,7 @@ void OwnedRegion::apply(const JournalRecord& record, Sequence end) {
     ++dirty_count_;
   }
   last_change_ = end;
+  if (record.change == Change::free_map_block) last_map_free_ = end;
 }
 
 Task<Result<uint32_t>> OwnedRegion::zero(uint32_t limit) {
@@ -73,6 +74,11 @@ Task<Result<uint32_t>> OwnedRegion::zero(uint32_t limit) {
   }
   if (offsets.empty()) co_return 0;
 
+  // After a crash, a file may still own a block whose free was not durable. It never reads a
+  // discarded block, but it does read its map.
+  if (guard("map_block_is_freed_before_reuse")) {
+    CO_TRY(co_await journal_.durable(last_map_free_, Lane::background));
+  }
   Status zeroed;
   if (guard("blocks_are_zeroed")) zeroed = co_await session_.zero(extents, Lane::background);
   // After a failure too: the part that succeeded could be sent again, over the next owner's data.

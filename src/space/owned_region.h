@@ -49,7 +49,7 @@ class OwnedRegion {
   bool owned_ = false;
   BlockBitmap used_, ready_;
   uint32_t ready_count_ = 0, dirty_count_ = 0;
-  Sequence last_change_, last_written_;
+  Sequence last_change_, last_written_, last_map_free_;
   Semaphore writing_, zeroing_;
 };
 

@@ -37,6 +37,9 @@ Task<Result<RegionPointer>> Regions::race_for(RegionPointer region) {
   changed_.notify_all();
   if (!won || !*won) {
     held_.erase(region->index());
+    if (!won && in_doubt_.insert(region->index()).second) {
+      session_.background().spawn(disown_later(region->index()));
+    }
     CO_TRY(won);
     reached("region_race_lost");
     co_return nullptr;
@@ -44,6 +47,16 @@ Task<Result<RegionPointer>> Regions::race_for(RegionPointer region) {
   region->phase = HeldRegion::Phase::owned;
   region->claimed_at = heartbeat_.healthy_time();
   co_return region;
+}
+
+// A claim that failed may have won, and no peer could then use the region or free blocks in it.
+Task<> Regions::disown_later(RegionIndex index) {
+  while (co_await session_.sleep(session_.beat_interval())) {
+    auto region = co_await borrow(index);
+    if (region && *region) (void)co_await give_back(std::move(*region));
+    if (!failed_with(region, Code::io) && !failed_with(region, Code::no_space)) break;
+  }
+  in_doubt_.erase(index);
 }
 
 Task<Status> Regions::release(RegionPointer region, Lane lane) {

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "space/owned_region.h"
 
@@ -47,12 +48,14 @@ class Regions {
 
  private:
   Task<Result<RegionPointer>> race_for(RegionPointer region);
+  Task<> disown_later(RegionIndex index);
 
   Session& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Journal& journal_;
   std::map<RegionIndex, RegionPointer> held_;
+  std::set<RegionIndex> in_doubt_;
   Signal changed_;
 };
 

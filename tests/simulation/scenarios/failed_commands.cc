@@ -1,4 +1,5 @@
 // What a host leaves behind when the array fails some of its commands, and then works again.
+#include "layout/pages.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/stage.h"
 
@@ -116,32 +117,68 @@ SCENARIO(a_reader_outlives_a_failed_read_of_its_map) {
   stage.finish();
 }
 
-// The claim wins, its reply is lost, and the record cannot be read back.
-void win_a_lease_unawares(uint64_t seed, Access access) {
-  Stage stage(small_cluster(seed, 2));
-  stage.close(stage.create(0, "image"));
-  CheckedFile& image = stage.open(0, "image");
-  const Sector lease = stage.cluster.geometry().lease(image.id().index);
-  bool has_won = false;
+// The next claim among `sectors` wins, its reply is lost, and its record cannot be read back.
+void hide_next_claim(Stage& stage, san::SectorRange sectors) {
   stage.referee.note_failing_commands();
-  stage.cluster.intercept = [&](Life&, const san::CommandView& command) {
-    if (command.ranges.empty() || command.ranges.front().first != lease.value) {
-      return san::Treatment{};
-    }
-    if (has_won) return san::Treatment{medium_error};
-    has_won = command.operation == Operation::compare_and_write;
-    return has_won ? san::Treatment{lose_reply} : san::Treatment{};
+  stage.cluster.intercept = [sectors, claimed = std::optional<uint64_t>()](
+                                Life&, const san::CommandView& command) mutable {
+    if (command.ranges.empty()) return san::Treatment{};
+    const uint64_t first = command.ranges.front().first;
+    if (claimed) return first == claimed ? san::Treatment{medium_error} : san::Treatment{};
+    const bool is_among = first - sectors.first < sectors.count;
+    if (command.operation != Operation::compare_and_write || !is_among) return san::Treatment{};
+    claimed = first;
+    return san::Treatment{lose_reply};
   };
-  must_fail(stage, image.set_access(access));
+}
+
+void stop_hiding(Stage& stage) {
   stage.cluster.run_for(stage.window());
   stage.cluster.intercept = nullptr;
   stage.cluster.run_for(stage.window());
-  stage.must(stage.open(1, "image").write(0, KiB));
-  stage.finish();
 }
 
 SCENARIO(a_lease_won_unawares_is_given_back) {
-  for (Access access : {Access::exclusive, Access::shared}) win_a_lease_unawares(seed, access);
+  for (Access access : {Access::exclusive, Access::shared}) {
+    Stage stage(small_cluster(seed, 2));
+    stage.close(stage.create(0, "image"));
+    CheckedFile& image = stage.open(0, "image");
+    hide_next_claim(stage, {stage.cluster.geometry().lease(image.id().index).value, 1});
+    must_fail(stage, image.set_access(access));
+    stop_hiding(stage);
+    stage.must(stage.open(1, "image").write(0, KiB));
+    stage.finish();
+  }
+}
+
+SCENARIO(a_region_won_unawares_is_given_back) {
+  Stage stage(small_cluster(seed, 2));
+  const Geometry& geometry = stage.cluster.geometry();
+  stage.referee.note_scarcity();
+  stage.cluster.run_for(stage.window());
+  hide_next_claim(stage, {geometry.region_table.value, geometry.regions});
+  stage.populate(stage.create(0, "image"), 0, geometry.region_blocks + 1);
+  stop_hiding(stage);
+  stage.populate(stage.create(1, "rest"), 0, geometry.data_blocks() - geometry.region_blocks - 1);
+  stage.finish();
+}
+
+SCENARIO(a_passing_read_error_does_not_condemn_a_file) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.faults.crash(stage.life(0));
+  const PageAddress root = root_address(stage.cluster.geometry(), image.id().index);
+  SectorBytes torn;
+  torn.fill(0x5A);
+  stage.cluster.array().poke(root.copies[0], torn);
+  stage.faults.fail_commands({medium_error,
+                              {"h1", {}, {Operation::read}, {{root.copies[1].value, 1}}},
+                              2 * stage.window()});
+  stage.wait_for_recovery(stage.life(0));
+  stage.cluster.run_for(2 * stage.window());
+  stage.must(stage.open(1, "image").verify(), "P1");
+  stage.finish();
 }
 
 }  // namespace

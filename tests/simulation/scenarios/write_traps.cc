@@ -1,4 +1,5 @@
 // Traps in the write path and the journal. The numbers are those of docs/testing.md.
+#include "layout/pages.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/stage.h"
 
@@ -8,17 +9,21 @@ namespace {
 using enum san::Effect;
 using enum san::PowerCut::Loss;
 
-// Begins a first write, and keeps its journal record from the array.
-void hold_a_record(Stage& stage, CheckedFile& image, uint64_t offset) {
+void hold_next_record(Stage& stage, uint64_t skip) {
   const Geometry& geometry = stage.cluster.geometry();
   auto is_journal_write = [&](Life&, const san::CommandView& command) {
     return command.operation == san::Operation::write &&
            command.ranges.front().first >= geometry.journal_area.value &&
            command.ranges.front().first < geometry.region_table.value;
   };
-  stage.tripwire.arm(is_journal_write, 0, [&](Life& life, const san::CommandView& command) {
+  stage.tripwire.arm(is_journal_write, skip, [&](Life& life, const san::CommandView& command) {
     return stage.faults.hold(life, command.id, hold_in_fabric, 1h);
   });
+}
+
+// Begins a first write, and keeps its journal record from the array.
+void hold_a_record(Stage& stage, CheckedFile& image, uint64_t offset) {
+  hold_next_record(stage, 0);
   stage.begin(image.write(offset, KiB));
   stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the record is held");
 }
@@ -43,6 +48,24 @@ SCENARIO(no_sync_vouches_for_a_lost_cache) {
   stage.faults.power_cut({everything});
   die(stage, 0);
   stage.finish();
+}
+
+// Each record of a delete is held in turn, while another file fills whatever it has freed.
+SCENARIO(a_map_block_is_not_reused_before_its_free_is_durable) {
+  for (uint64_t skip = 0; skip < 4; ++skip) {
+    Stage stage(small_cluster(seed, 2));
+    CheckedFile &image = stage.create(0, "image"), &other = stage.create(0, "other");
+    stage.populate(other, 0, 1);
+    stage.populate(image, direct_entries, 1);
+    stage.close(image);
+    hold_next_record(stage, skip);
+    stage.begin(stage.client(0).unlink(in_root("image")));
+    stage.cluster.run_for(stage.window() / 4);
+    stage.begin(other.write(block_bytes, 3 * block_bytes));
+    stage.cluster.run_for(stage.window() / 4);
+    die(stage, 0);
+    stage.finish();
+  }
 }
 
 // Trap 8.
