@@ -47,3 +47,7 @@
 | A replay that found one copy of a page torn, and could not read the other just then, marked the file as damaged for good (P1) | safety review, then a scenario | It counts as a failed read, and the takeover is tried again |
 | A region that was won with its reply lost, and could not be read back, was kept from every other host (P7) | safety review, then a scenario | It is claimed again in the background, and given back |
 | On a LUN without FUA, a failure of the flush that follows a claim was forgotten, so a later fsync could vouch for writes that the array had dropped (P1) | safety review, then a unit test | Every failed flush has the unflushed writes sent again |
+| `atsfs ls \| head` aborted on the broken pipe, leaving its key behind; a repair could have been cut short the same way | use from the shell | Commands print through `say`, which cannot throw |
+| A mount or a check that logged in during a stall of over 2 s failed, when the stall ended, with "the connection was lost" | use from the shell | A path that has logged in gets further tries until the 10 s of an open are over |
+| `format --region-size 1M` on 200 TiB set out to write a region table of 100 GiB | use from the shell | At most 2^24 regions; the refusal names the smallest size that fits |
+| After an interrupted `lab up`, `up` said that there was a lab and `down` that there was none | use from the shell | `down` looks for processes and mounts, and needs no lab.json |

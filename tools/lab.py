@@ -8,17 +8,14 @@
 `./dev lab up DIR --hosts N` leaves one running, and `./dev lab down DIR` ends it.
 """
 
-import argparse
 import json
-import os
 import shutil
 import signal
 import subprocess
-import sys
 from pathlib import Path
 
-from lab_host import Host, device_number, program, wait_until
-from san import San, is_running
+from lab_host import Host, program, wait_until
+from san import San
 
 __all__ = ["Host", "Lab", "program", "scratch_parent", "wait_until"]
 
@@ -139,90 +136,3 @@ class Lab:
                 for host in self.hosts
             ],
         }
-
-
-def processes_using(path):
-    """Programs of ours that name `path`. After a restart by hand, lab.json's pids are old."""
-    found = []
-    for process in Path("/proc").glob("[0-9]*"):
-        try:
-            words = (process / "cmdline").read_text(errors="replace").split("\0")
-        except OSError:
-            continue
-        is_server = Path(words[0]).name in ("atsfs", "atsfs-san") and words[1] in ("mount", "serve")
-        if is_server and str(path) in words:
-            found.append(int(process.name))
-    return found
-
-
-def end_processes(pids):
-    for numbers, seconds in (([signal.SIGTERM, signal.SIGCONT], 15), ([signal.SIGKILL], 60)):
-        for pid in pids:
-            for number in numbers:
-                try:
-                    os.kill(pid, number)
-                except ProcessLookupError:
-                    break
-        try:
-            wait_until(lambda: not any(map(is_running, pids)), "the lab to end", seconds)
-            return
-        except TimeoutError:
-            pids = [pid for pid in pids if is_running(pid)]
-    raise TimeoutError(f"these processes do not end: {pids}")
-
-
-def up(options):
-    description = options.directory / "lab.json"
-    san = options.directory.resolve() / "san"
-    if description.exists() or processes_using(san):
-        sys.exit(f"there is a lab in {options.directory}. End it with: ./dev lab down DIR")
-    if (san / "lun").is_dir():  # of a lab that has ended
-        shutil.rmtree(san)
-    elif san.exists():
-        sys.exit(f"{san} is in the way")
-    lab = Lab(
-        options.directory, options.hosts, options.size, options.stale_window, options.region_size,
-        options.latency, options.cache, mount_options=["--metrics", "127.0.0.1:0"],
-    ).start()
-    description.write_text(json.dumps(lab.describe(), indent=2) + "\n")
-    print(f"{lab.url} is mounted on {lab.directory}/h*/mnt. See {description}.")
-
-
-def down(options):
-    description = options.directory / "lab.json"
-    if not description.exists():
-        sys.exit(f"there is no lab in {options.directory}")
-    lab = json.loads(description.read_text())
-    mounts = [host["mount"] for host in lab["hosts"]]
-    end_processes([pid for mount in mounts for pid in processes_using(mount)])
-    for mount in filter(device_number, mounts):
-        subprocess.run(["fusermount3", "-uz", mount], check=True)
-    end_processes(processes_using(lab["san"]))
-    description.unlink()
-    print(f"The lab has ended. Its LUN and logs stay in {options.directory} until the next `up`.")
-
-
-def main():
-    parser = argparse.ArgumentParser(prog="./dev lab", description=__doc__.splitlines()[0])
-    commands = parser.add_subparsers(required=True)
-    start = commands.add_parser("up", help="start a lab, and describe it in DIR/lab.json")
-    start.add_argument("directory", metavar="DIR", type=Path)
-    start.add_argument("--hosts", type=int, default=3, metavar="N")
-    start.add_argument("--size", default="200T", help="of the LUN, which is a sparse file (200T)")
-    start.add_argument("--stale-window", metavar="TIME")
-    start.add_argument("--region-size", metavar="SIZE")
-    start.add_argument("--latency", metavar="TIME", help="that the array adds to each command")
-    start.add_argument("--cache", choices=["volatile", "protected"], default="volatile")
-    start.set_defaults(run=up)
-    end = commands.add_parser("down", help="unmount a lab's hosts, and end its SAN")
-    end.add_argument("directory", metavar="DIR", type=Path)
-    end.set_defaults(run=down)
-    options = parser.parse_args()
-    try:
-        options.run(options)
-    except (RuntimeError, TimeoutError) as error:
-        sys.exit(str(error))
-
-
-if __name__ == "__main__":
-    main()

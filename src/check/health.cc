@@ -108,6 +108,11 @@ Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
   CO_ASSIGN(const auto files, co_await survey_files(reader));
   count_files(files, status);
   CO_ASSIGN(status.hosts, co_await survey_hosts(reader));
+  // Hosts report their use with their next heartbeat, so the files may already show more.
+  uint64_t in_files = 0;
+  for (const FileView& file : files) in_files += file.live_blocks + file.map_blocks;
+  status.hosts.used_blocks =
+      std::max(status.hosts.used_blocks, std::min(in_files, reader.geometry().data_blocks()));
 
   warn_of_volume(status, reader, status.warnings);
   if (!reader.superblock().timed_fencing) {

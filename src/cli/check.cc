@@ -23,14 +23,14 @@ class ProgressLine {
  public:
   explicit ProgressLine(Runtime& runtime) : runtime_(runtime), shown_(runtime.now()) {}
   ~ProgressLine() {
-    if (is_terminal_) fmt::print(stderr, "\r\033[K");
+    if (is_terminal_) say(stderr, "\r\033[K");
   }
 
   void operator()(std::string_view stage, uint64_t done, uint64_t total) {
     if (runtime_.now() - shown_ < (is_terminal_ ? 100ms : 5000ms)) return;
     shown_ = runtime_.now();
-    fmt::print(stderr, "{}reading {}: {}%{}", is_terminal_ ? "\r\033[K" : "", stage,
-               100 * done / total, is_terminal_ ? "" : "\n");
+    say(stderr, "{}reading {}: {}%{}", is_terminal_ ? "\r\033[K" : "", stage, 100 * done / total,
+        is_terminal_ ? "" : "\n");
   }
 
  private:
@@ -70,31 +70,32 @@ void print_findings(const check::Report& report) {
   std::map<check::Problem, size_t> counts;
   for (const auto& [problem, message] : report.findings) {
     if (++counts[problem] > max_lines_of_a_kind) continue;
-    fmt::print("{}: {}\n", check::is_warning(problem) ? "warning" : "error", printable(message));
+    say("{}: {}\n", check::is_warning(problem) ? "warning" : "error", printable(message));
   }
   for (auto [problem, count] : counts) {
     if (count <= max_lines_of_a_kind) continue;
-    fmt::print("and {} more of the kind '{}', which --json lists\n", count - max_lines_of_a_kind,
-               name_of(problem));
+    say("and {} more of the kind '{}', which --json lists\n", count - max_lines_of_a_kind,
+        name_of(problem));
   }
 }
 
 void print(const check::Report& report) {
   print_findings(report);
   const check::BlockTotals& blocks = report.blocks;
-  fmt::print("{} files, {} directories, {} hosts mounted or not yet recovered\n", report.files,
-             report.directories, report.active_hosts);
-  fmt::print("{}: {} free, {} in files, {} in their maps, {} being freed\n",
-             format_blocks(blocks.data), format_blocks(blocks.free), format_blocks(blocks.in_files),
-             format_blocks(blocks.in_maps), format_blocks(blocks.being_freed));
+  say("{}, {}, {} mounted or not yet recovered\n", counted(report.files, "file", "files"),
+      counted(report.directories, "directory", "directories"),
+      counted(report.active_hosts, "host", "hosts"));
+  say("{}: {} free, {} in files, {} in their maps, {} being freed\n", format_blocks(blocks.data),
+      format_blocks(blocks.free), format_blocks(blocks.in_files), format_blocks(blocks.in_maps),
+      format_blocks(blocks.being_freed));
   if (blocks.changed_hands > 0) {
-    fmt::print("{} was changing hands during the check, and is left for the next\n",
-               format_blocks(blocks.changed_hands));
+    say("{} was changing hands during the check, and is left for the next\n",
+        format_blocks(blocks.changed_hands));
   }
-  fmt::print("{}\n", report.is_consistent()
-                         ? "The volume is consistent."
-                         : "The volume is NOT consistent. Unmount it on every host, and run "
-                           "'atsfs check --repair'.");
+  say("{}\n", report.is_consistent()
+                  ? "The volume is consistent."
+                  : "The volume is NOT consistent. Unmount it on every host, and run "
+                    "'atsfs check --repair'.");
 }
 
 int show(const Options& options, const check::Report& report, const OrderedJson& more) {
@@ -120,11 +121,11 @@ Task<Result<int>> only_check(const Options& options, Runtime& runtime, Device& d
 
 bool approve(const Options& options, const std::vector<std::string>& plan) {
   if (options.json) return options.yes;
-  fmt::print("\nThe repair would:\n");
-  for (const std::string& step : plan) fmt::print("  {}\n", printable(step));
+  say("\nThe repair would:\n");
+  for (const std::string& step : plan) say("  {}\n", printable(step));
   if (options.yes) return true;
   if (!isatty(STDIN_FILENO)) return false;
-  fmt::print("Go ahead? [y/N] ");
+  say("Go ahead? [y/N] ");
   std::fflush(stdout);
   std::string answer;
   std::getline(std::cin, answer);
@@ -148,7 +149,7 @@ Task<Result<int>> check_and_repair(const Options& options, Runtime& runtime, Dev
     } else {
       CO_TRY(repaired);
       outcome["repaired"] = true;
-      if (!options.json) fmt::print("\nDone. Checking again:\n");
+      if (!options.json) say("\nDone. Checking again:\n");
       CO_ASSIGN(report, co_await check_with_progress(runtime, device));
     }
   }

@@ -18,6 +18,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "cli/output.h"
 
 namespace atsfs::cli {
 

@@ -30,11 +30,11 @@ bool keep_writers_out(int file) {
 
 void show_progress(CopyProgress progress, Duration elapsed) {
   double seconds = std::chrono::duration<double>(elapsed).count();
-  fmt::print(stderr, "\r{:3.0f}%  {} of {}, {} written, {}/s    ",
-             100.0 * double(progress.position) / double(std::max<uint64_t>(progress.size, 1)),
-             format_size(progress.position), format_size(progress.size),
-             format_size(progress.written_bytes),
-             format_size(uint64_t(double(progress.written_bytes) / seconds)));
+  say(stderr, "\r{:3.0f}%  {} of {}, {} written, {}/s    ",
+      100.0 * double(progress.position) / double(std::max<uint64_t>(progress.size, 1)),
+      format_size(progress.position), format_size(progress.size),
+      format_size(progress.written_bytes),
+      format_size(uint64_t(double(progress.written_bytes) / seconds)));
 }
 
 Result<fs::path> choose_destination(const Options& options) {
@@ -74,7 +74,7 @@ Result<int> run(const Options& options) {
   };
   Result<CopyProgress> copied = copy_sparsely(from, copy->descriptor(), size, report);
   if (copied) report(*copied);
-  if (verbose) fmt::print(stderr, "\n");
+  if (verbose) say(stderr, "\n");
   TRY(copied);
   TRY(copy->commit(options.force));
   return 0;

@@ -36,7 +36,7 @@ Task<Result<int>> list_events(bool json, const check::Reader& reader) {
   if (json) {
     print_json({{"events", list}});
   } else if (events.empty()) {
-    fmt::print("No host has been taken over.\n");
+    say("No host has been taken over.\n");
   } else {
     print_table(table);
   }

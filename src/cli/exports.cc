@@ -33,7 +33,7 @@ Result<int> run(const ReportOptions& options) {
     for (const Json& row : rows) exports.push_back(for_scripts(row));
     print_json({{"exports", exports}});
   } else if (rows.empty()) {
-    fmt::print("This host exports no image of the volume.\n");
+    say("This host exports no image of the volume.\n");
   } else {
     print_for_people(rows);
   }

@@ -16,9 +16,8 @@ struct Options {
 
 Task<Result<int>> format_device(const FormatOptions& options, Runtime& runtime, Device& device) {
   CO_TRY(co_await format_volume(runtime, device, options));
-  fmt::print("Formatted {} ({}), with a stale window of {}.\n", device.info().description,
-             format_size(device.info().sectors * sector_bytes),
-             format_duration(options.stale_window));
+  say("Formatted {} ({}), with a stale window of {}.\n", device.info().description,
+      format_size(device.info().sectors * sector_bytes), format_duration(options.stale_window));
   co_return 0;
 }
 

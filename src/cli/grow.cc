@@ -6,9 +6,9 @@ namespace {
 
 int report(uint64_t gained_bytes) {
   if (gained_bytes == 0) {
-    fmt::print("The volume already fills its LUN. Enlarge the LUN on the array first.\n");
+    say("The volume already fills its LUN. Enlarge the LUN on the array first.\n");
   } else {
-    fmt::print("The volume has grown by {}.\n", format_size(gained_bytes));
+    say("The volume has grown by {}.\n", format_size(gained_bytes));
   }
   return 0;
 }

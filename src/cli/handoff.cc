@@ -23,10 +23,9 @@ Result<int> run(Options options) {
                                   {"to", options.successor},
                                   {"name_only", options.name_only || options.cancel}}));
   if (options.cancel) {
-    fmt::print("{} has no named successor now.\n", options.image);
+    say("{} has no named successor now.\n", options.image);
   } else {
-    fmt::print("{} is kept for {} for a minute after its release.\n", options.image,
-               options.successor);
+    say("{} is kept for {} for a minute after its release.\n", options.image, options.successor);
   }
   return 0;
 }

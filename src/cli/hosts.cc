@@ -8,7 +8,7 @@ Task<Result<int>> list_hosts(bool json, const check::Reader& reader) {
   if (json) {
     print_json({{"hosts", hosts_json(survey.hosts)}});
   } else if (survey.hosts.empty()) {
-    fmt::print("No host has mounted this volume yet.\n");
+    say("No host has mounted this volume yet.\n");
   } else {
     print_hosts(survey.hosts);
   }

@@ -13,10 +13,10 @@ void print_fields(const OrderedJson& fields, size_t indent) {
   for (const auto& [name, value] : fields.items()) {
     const std::string line = value.dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
     if (value.is_structured() && line.size() > 60) {
-      fmt::print("{:{}}{}:\n", "", indent, name);
+      say("{:{}}{}:\n", "", indent, name);
       print_fields(value, indent + 2);
     } else {
-      fmt::print("{:{}}{}: {}\n", "", indent, name, line);
+      say("{:{}}{}: {}\n", "", indent, name, line);
     }
   }
 }
@@ -27,10 +27,9 @@ Task<Result<int>> show(const Options& options, const check::Reader& reader) {
     print_json({{"records", records}});
     co_return 0;
   }
-  if (records.empty()) fmt::print("There are no records.\n");
+  if (records.empty()) say("There are no records.\n");
   for (OrderedJson record : records) {
-    fmt::print("sector {}: {}\n", record["sector"].get<uint64_t>(),
-               record["state"].get<std::string>());
+    say("sector {}: {}\n", record["sector"].get<uint64_t>(), record["state"].get<std::string>());
     record.erase("sector");
     record.erase("state");
     print_fields(record, 2);

@@ -44,14 +44,15 @@ int run(int argument_count, char** arguments) {
     return app.exit(error) == 0 ? 0 : exit_usage;
   }
   if (app.get_subcommands().empty()) {
-    fmt::print(stderr, "{}", app.help());
+    say(stderr, "{}", app.help());
     return exit_usage;
   }
 
   std::string name = app.get_subcommands().front()->get_name();
   Status configured = apply_config(app, config_file);
   Result<int> code = configured ? actions[name]() : fail(configured.error());
-  if (!code) fmt::print(stderr, "atsfs {}: {}\n", name, code.error().message);
+  if (Status printed = finish_output(); code && !printed) code = fail(printed.error());
+  if (!code) say(stderr, "atsfs {}: {}\n", name, code.error().message);
   return code.value_or(exit_failure);
 }
 

@@ -49,8 +49,7 @@ Result<Report> run_checks(const std::string& url, qualify::Options options) {
     if (cancelled) return;
     interrupted = true;
     signals.clear();
-    fmt::print(stderr,
-               "Finishing, so as to leave the LUN as it was. Interrupt again to stop now.\n");
+    say(stderr, "Finishing, so as to leave the LUN as it was. Interrupt again to stop now.\n");
   });
   auto maker = std::bind_front(make_path, std::ref(loop), url, loop.random());
   Result<Report> report = loop.run(qualify::qualify(loop, maker, options));
@@ -76,11 +75,11 @@ std::string conclusion(const Report& report) {
 }
 
 void print_text(const Report& report) {
-  fmt::print("{}{}\n\n", report.description, report.bytes ? ", " + format_size(report.bytes) : "");
+  say("{}{}\n\n", report.description, report.bytes ? ", " + format_size(report.bytes) : "");
   for (const auto& [check, verdict, detail] : report.findings) {
-    fmt::print("{:<19} {:<11} {}\n", check, name_of(verdict), detail);
+    say("{:<19} {:<11} {}\n", check, name_of(verdict), detail);
   }
-  fmt::print("\n{}\n", conclusion(report));
+  say("\n{}\n", conclusion(report));
 }
 
 void print_json(const Report& report) {
@@ -89,7 +88,7 @@ void print_json(const Report& report) {
   for (const auto& [check, verdict, detail] : report.findings) {
     json["checks"][check] = {{"verdict", name_of(verdict)}, {"detail", detail}};
   }
-  fmt::print("{}\n", json.dump(2));
+  say("{}\n", json.dump(2));
 }
 
 Result<int> run(Options options) {

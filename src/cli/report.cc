@@ -29,7 +29,7 @@ Result<int> report_on(const std::string& target, const ReportWork& work) {
 }
 
 void print_json(const OrderedJson& json) {
-  fmt::print("{}\n", json.dump(2, ' ', false, OrderedJson::error_handler_t::replace));
+  say("{}\n", json.dump(2, ' ', false, OrderedJson::error_handler_t::replace));
 }
 
 OrderedJson text_or_null(const std::string& text) {
@@ -43,6 +43,10 @@ std::string local_time(WallTime time) {
 }
 
 std::string format_blocks(uint64_t blocks) { return format_size(blocks * block_bytes); }
+
+std::string counted(uint64_t count, std::string_view one, std::string_view several) {
+  return fmt::format("{} {}", count, count == 1 ? one : several);
+}
 
 std::string printable(std::string text) {
   std::ranges::replace_if(text, [](unsigned char letter) { return std::iscntrl(letter); }, '?');
@@ -60,9 +64,9 @@ void print_table(const Table& table) {
     for (size_t column = 0; column < row.size(); ++column) {
       const std::string cell = row[column].empty() ? "-" : printable(row[column]);
       if (column + 1 < row.size()) {
-        fmt::print("{:{}}  ", cell, widths[column]);
+        say("{:{}}  ", cell, widths[column]);
       } else {
-        fmt::print("{}\n", cell);
+        say("{}\n", cell);
       }
     }
   }

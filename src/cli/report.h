@@ -30,6 +30,7 @@ OrderedJson text_or_null(const std::string& text);
 double in_seconds(Duration duration);
 std::string local_time(WallTime time);
 std::string format_blocks(uint64_t blocks);
+std::string counted(uint64_t count, std::string_view one, std::string_view several);
 // Names come from the disk, and must not be able to steer the terminal.
 std::string printable(std::string text);
 

@@ -53,9 +53,9 @@ OrderedJson health_json(const std::vector<Warning>& warnings) {
 }
 
 void print_health(const std::vector<Warning>& warnings) {
-  fmt::print("health:  {}\n", name_of(check::health_of(warnings)));
+  say("health:  {}\n", name_of(check::health_of(warnings)));
   for (const Warning& warning : warnings) {
-    fmt::print("       * {}\n         next: {}\n", printable(warning.message), warning.next_step);
+    say("       * {}\n         next: {}\n", printable(warning.message), warning.next_step);
   }
 }
 
@@ -97,14 +97,14 @@ void print_host_summary(std::vector<check::HostView> hosts) {
   if (counts.contains("live")) {
     parts.push_back(fmt::format("oldest live heartbeat {:.1f} s ago", in_seconds(oldest)));
   }
-  fmt::print("hosts:   {}{}\n", fmt::join(parts, ", "), parts.empty() ? "none" : "");
+  say("hosts:   {}{}\n", fmt::join(parts, ", "), parts.empty() ? "none" : "");
 
   const bool lists_all = hosts.size() <= max_hosts_listed;
   std::erase_if(hosts, [&](const check::HostView& host) {
     return host.slot.is_reusable() || (!lists_all && state_of(host) == "live");
   });
   if (hosts.empty()) return;
-  fmt::print("\n");
+  say("\n");
   print_hosts(hosts);
 }
 
@@ -112,16 +112,17 @@ void print(const VolumeStatus& status, const check::Reader& reader) {
   const Superblock& superblock = reader.superblock();
   const uint64_t total = reader.geometry().data_blocks(), used = status.hosts.used_blocks;
   print_health(status.warnings);
-  fmt::print("volume:  {}{}{:016x}, fenced by {}, stale after {}\n", printable(superblock.label),
-             superblock.label.empty() ? "" : ", ", reader.geometry().volume_id,
-             superblock.timed_fencing ? "timer" : "reservations",
-             format_duration(superblock.stale_window));
-  fmt::print("space:   {} of {} used ({}%), {} provisioned\n", format_blocks(used),
-             format_blocks(total), 100 * used / total, format_size(status.provisioned_bytes));
-  fmt::print("         {} free, of which hosts hold {}; {} waiting to be freed\n",
-             format_blocks(total - used), format_blocks(status.hosts.held_blocks),
-             format_blocks(status.blocks_being_freed));
-  fmt::print("files:   {}, and {} directories\n", status.files, status.directories);
+  say("volume:  {}{}{:016x}, fenced by {}, stale after {}\n", printable(superblock.label),
+      superblock.label.empty() ? "" : ", ", reader.geometry().volume_id,
+      superblock.timed_fencing ? "timer" : "reservations",
+      format_duration(superblock.stale_window));
+  say("space:   {} of {} used ({}%), {} provisioned\n", format_blocks(used), format_blocks(total),
+      100 * used / total, format_size(status.provisioned_bytes));
+  say("         {} free, of which hosts hold {}; {} waiting to be freed\n",
+      format_blocks(total - used), format_blocks(status.hosts.held_blocks),
+      format_blocks(status.blocks_being_freed));
+  say("files:   {}, and {}\n", status.files,
+      counted(status.directories, "directory", "directories"));
   print_host_summary(status.hosts.hosts);
 }
 
@@ -162,7 +163,11 @@ Result<int> run(const Options& options) {
     _exit(code);
   }
   Result<int> code = shown.get();
-  return code ? *code : show_failure(options, code.error().message, "check the URL and the array");
+  if (code) return *code;
+  return show_failure(options, code.error().message,
+                      is_device_url(options.target)
+                          ? "check the URL and the array"
+                          : "check that the volume is mounted there, or give the LUN's URL");
 }
 
 Action define(CLI::App& app) {

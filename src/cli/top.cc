@@ -101,14 +101,14 @@ std::string cells(const Json& rate, bool with_bytes) {
 }
 
 void print_table(const Options& options, size_t open_images, const std::vector<Json>& rows) {
-  if (isatty(STDOUT_FILENO) && options.count != 1) fmt::print("\033[H\033[2J");
-  fmt::print("{}: {} open on this host, {} in use. Latencies are means.\n\n", options.mountpoint,
-             open_images, rows.size());
-  fmt::print("{:>9}{:>13}{:>9}{:>9}{:>13}{:>9}{:>9}{:>9}  IMAGE\n", "READS/S", "READ", "LATENCY",
-             "WRITES/S", "WRITTEN", "LATENCY", "SYNCS/S", "LATENCY");
+  if (isatty(STDOUT_FILENO) && options.count != 1) say("\033[H\033[2J");
+  say("{}: {} open on this host, {} in use. Latencies are means.\n\n", options.mountpoint,
+      open_images, rows.size());
+  say("{:>9}{:>13}{:>9}{:>9}{:>13}{:>9}{:>9}{:>9}  IMAGE\n", "READS/S", "READ", "LATENCY",
+      "WRITES/S", "WRITTEN", "LATENCY", "SYNCS/S", "LATENCY");
   for (const Json& row : std::span(rows).first(std::min<size_t>(rows.size(), options.rows))) {
-    fmt::print("{}{}{}  {}\n", cells(row["read"], true), cells(row["write"], true),
-               cells(row["sync"], false), row.value("image", ""));
+    say("{}{}{}  {}\n", cells(row["read"], true), cells(row["write"], true),
+        cells(row["sync"], false), row.value("image", ""));
   }
 }
 
@@ -121,7 +121,7 @@ Result<int> run(const Options& options) {
     ASSIGN(Sample after, take_sample(mount.mountpoint));
     std::vector<Json> rows = compare(before, after, names);
     if (options.json) {
-      fmt::print("{}", to_line({{"open_images", after.images.size()}, {"images", rows}}));
+      say("{}", to_line({{"open_images", after.images.size()}, {"images", rows}}));
     } else {
       print_table(options, after.images.size(), rows);
     }

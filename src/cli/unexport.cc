@@ -20,7 +20,7 @@ Result<int> run(const Options& options) {
     ASSIGN(request["inode"], file_at(options.path));
   }
   ASSIGN(Json sockets, call_daemon(options.path, request));
-  for (const Json& socket : sockets) fmt::print("{} is closed.\n", socket.get<std::string>());
+  for (const Json& socket : sockets) say("{} is closed.\n", socket.get<std::string>());
   return 0;
 }
 

@@ -22,9 +22,16 @@ bool is_unfit(const Link& link) {
          failed_with(link.last_attempt, Code::invalid);
 }
 
+// A path that logged in and was then cut off, as the end of a stall can do, gets another try.
+bool may_yet_open(const Link& link) {
+  return link.attempts == 0 ||
+         (link.session != Session{} && failed_with(link.last_attempt, Code::not_ready));
+}
+
 Error path_error(const Link& link) {
-  Error error = link.last_attempt ? Error{Code::not_ready, "the array does not answer"}
-                                  : link.last_attempt.error();
+  Error error = link.last_attempt
+                    ? Error{Code::not_ready, "the array does not answer; try again when it does"}
+                    : link.last_attempt.error();
   return {error.code, fmt::format("{}: {}", link.path->name(), error.message)};
 }
 
@@ -46,8 +53,7 @@ Task<Status> PathSet::open() {
   tasks_.spawn(watch());
 
   Instant deadline = runtime_.now() + open_limit;
-  auto untried = [](const Link& link) { return link.attempts == 0; };
-  while (!choose() && std::ranges::any_of(links_, untried) && runtime_.now() < deadline) {
+  while (!choose() && std::ranges::any_of(links_, may_yet_open) && runtime_.now() < deadline) {
     co_await changed_.wait_for(deadline - runtime_.now());
   }
   if (!choose()) co_return fail(path_error(links_.front()));

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t default_growth = 16;
 constexpr uint64_t max_default_bytes = PiB;
 constexpr uint32_t records_per_write = 2048;
+constexpr uint64_t max_region_count = 1 << 24;  // format writes a sector for each: 8 GiB
 constexpr uint32_t min_data_blocks = 4;
 
 Result<Shape> choose_shape(const FormatOptions& options, uint64_t lun_bytes) {
@@ -30,10 +31,17 @@ Result<Shape> choose_shape(const FormatOptions& options, uint64_t lun_bytes) {
   shape.region_blocks = either(options.region_bytes / block_bytes,
                                std::clamp<uint64_t>(std::bit_floor(blocks / 1024), 4, 1024));
 
+  const uint64_t wanted = std::min(std::max(options.max_bytes / block_bytes, blocks), max_blocks);
+  if (wanted / shape.region_blocks > max_region_count) {
+    return fail(Code::invalid, "for {}, the region size must be at least {}",
+                format_size(wanted * block_bytes),
+                format_size(divide_up(wanted, max_region_count) * block_bytes));
+  }
   uint64_t limit = options.max_bytes ? options.max_bytes
                                      : std::min(default_growth * lun_bytes, max_default_bytes);
   limit = std::min(std::max(limit / block_bytes, blocks), max_blocks);
-  shape.max_regions = uint32_t(std::max<uint64_t>(limit / shape.region_blocks, 1));
+  shape.max_regions =
+      uint32_t(std::clamp<uint64_t>(limit / shape.region_blocks, 1, max_region_count));
   const uint64_t first = Geometry(0, shape).first_data_block.value;
   auto regions_below = [&](uint64_t end) {
     return uint32_t((end - std::min(first, end)) / shape.region_blocks);

@@ -71,6 +71,36 @@ def test_a_healthy_volume(make_lab):
     assert [host.state()["rejoins"] for host in lab.hosts] == [0, 0]
 
 
+def test_status_counts_a_closed_file_before_the_next_heartbeat(make_lab):
+    lab = make_lab(hosts=1)
+    for number in range(1, 4):
+        os.close(write_image(lab.hosts[0], f"{number}.raw"))
+        assert lab.json("status")["space"]["used_bytes"] == number * 3 * MiB
+
+
+def test_output_that_nobody_takes(make_lab):
+    lab = make_lab(hosts=1)
+    for number in range(100):  # more than one buffer of output
+        (lab.hosts[0].mount / str(number)).touch()
+
+    def list_into(output):
+        return subprocess.run([program("atsfs"), "ls", lab.url, "--json"], stdout=output,
+                              stderr=subprocess.PIPE, text=True, timeout=120)
+
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "w") as unread, open("/dev/full", "w") as full:
+        as_with_head, on_a_full_disk = list_into(unread), list_into(full)
+    assert (as_with_head.returncode, as_with_head.stderr) == (0, "")
+    assert on_a_full_disk.returncode == 1 and "No space left" in on_a_full_disk.stderr
+
+
+def test_looking_outlasts_a_stall_that_began_before_the_login(make_lab):
+    lab = make_lab(hosts=1)
+    lab.san.fault("stall", seconds=3)
+    lab.check()
+
+
 def test_inspect_finds_every_kind_of_record(make_lab):
     lab = make_lab(hosts=1, stale_window="3s")
     host = lab.hosts[0]

@@ -102,6 +102,11 @@ def test_a_superblock_that_cannot_be_trusted(make_lab, tmp_path, edit, words):
     assert changes(lab.san) == before
 
 
+def test_regions_so_small_that_their_table_would_fill_the_array(tmp_path):
+    with San(tmp_path / "san", size="32T") as san:
+        assert "at least 2 MiB" in refusal("format", san.url, "--region-size", "1M")
+
+
 def test_a_full_registry(make_lab, tmp_path):
     lab = make_lab(hosts=2, stale_window="3s", format_options=["--max-hosts", "2"])
     assert "slots" in refused_mount(lab.url, tmp_path)

@@ -1,0 +1,132 @@
+"""Starts and ends a lab: a simulated SAN, and hosts that have its LUN mounted.
+
+What is running is found by looking, since lab.json is missing after an interrupted start, and
+out of date once a host has been started by hand.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from lab import Lab
+from lab_host import device_number, wait_until
+from san import San, SanError, is_running
+
+
+def servers():
+    """Yields the pid and the arguments of each daemon and SAN, relative paths made absolute."""
+    for process in Path("/proc").glob("[0-9]*"):
+        try:
+            words = (process / "cmdline").read_text(errors="replace").split("\0")
+            if Path(words[0]).name in ("atsfs", "atsfs-san") and words[1] in ("mount", "serve"):
+                start = (process / "cwd").readlink()
+                paths = [os.path.normpath(start / word) for word in words[2:] if word]
+                yield int(process.name), {*words, *paths}
+        except OSError:
+            continue
+
+
+def processes_using(*names):
+    return [pid for pid, arguments in servers() if arguments & set(map(str, names))]
+
+
+def mountpoints_in(directory):
+    return [host / "mnt" for host in directory.glob("h[0-9]*")]
+
+
+def end_processes(pids, patience=15):
+    for numbers, seconds in (([signal.SIGTERM, signal.SIGCONT], patience), ([signal.SIGKILL], 60)):
+        for pid in pids:
+            for number in numbers:
+                try:
+                    os.kill(pid, number)
+                except ProcessLookupError:
+                    break
+        try:
+            wait_until(lambda: not any(map(is_running, pids)), "the lab to end", seconds)
+            return
+        except TimeoutError:
+            pids = [pid for pid in pids if is_running(pid)]
+    raise TimeoutError(f"these processes do not end: {pids}")
+
+
+def wake(directory):
+    """Makes the SAN answer again, so that hosts can unmount. Returns its URLs, if it runs."""
+    for pid in processes_using(directory):
+        with contextlib.suppress(ProcessLookupError, SanError, subprocess.TimeoutExpired):
+            os.kill(pid, signal.SIGCONT)
+            san = San.attach(directory)
+            san.clear()
+            return san.urls
+    return []
+
+
+def end_lab(directory):
+    urls, mounts = wake(directory / "san"), mountpoints_in(directory)
+    end_processes(processes_using(*urls, *mounts), patience=15 if urls else 0)
+    for mount in filter(device_number, mounts):
+        subprocess.run(["fusermount3", "-uz", mount], check=True)
+    end_processes(processes_using(directory / "san"))
+    (directory / "lab.json").unlink(missing_ok=True)
+
+
+def up(options):
+    directory = options.directory.resolve()
+    san, description = directory / "san", directory / "lab.json"
+    if processes_using(san, *mountpoints_in(directory)):
+        sys.exit(f"there is a lab in {directory}. End it with: ./dev lab down {directory}")
+    if (san / "lun").is_dir():  # of a lab that has ended, or was killed
+        end_lab(directory)
+        shutil.rmtree(san)
+    elif san.exists():
+        sys.exit(f"{san} is in the way")
+    # Each region costs a sector at format time, so small ones get a smaller LUN.
+    size = options.size or ("2T" if options.region_size else "200T")
+    lab = Lab(
+        directory, options.hosts, size, options.stale_window, options.region_size,
+        options.latency, options.cache, mount_options=["--metrics", "127.0.0.1:0"],
+    ).start()
+    description.write_text(json.dumps(lab.describe(), indent=2) + "\n")
+    print(f"{lab.url} is mounted on {directory}/h*/mnt. See {description}.")
+
+
+def down(options):
+    directory = options.directory.resolve()
+    if not (directory / "san/lun").is_dir() and not (directory / "lab.json").exists():
+        print(f"There is no lab in {directory}.")
+        return
+    end_lab(directory)
+    print(f"The lab has ended. Its LUN and logs stay in {directory} until the next `up`.")
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="./dev lab", description=__doc__.splitlines()[0])
+    commands = parser.add_subparsers(required=True)
+    start = commands.add_parser("up", help="start a lab, and describe it in DIR/lab.json")
+    start.add_argument("directory", metavar="DIR", type=Path)
+    start.add_argument("--hosts", type=int, default=3, metavar="N")
+    start.add_argument("--size", help="of the LUN, which is sparse (200T; 2T with --region-size)")
+    start.add_argument("--stale-window", metavar="TIME")
+    start.add_argument("--region-size", metavar="SIZE")
+    start.add_argument("--latency", metavar="TIME", help="that the array adds to each command")
+    start.add_argument("--cache", choices=["volatile", "protected"], default="volatile")
+    start.set_defaults(run=up)
+    end = commands.add_parser("down", help="unmount a lab's hosts, and end its SAN")
+    end.add_argument("directory", metavar="DIR", type=Path)
+    end.set_defaults(run=down)
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that half a lab is cleaned up
+    try:
+        options.run(options)
+    except (RuntimeError, OSError) as error:
+        sys.exit(str(error).strip())
+
+
+if __name__ == "__main__":
+    main()
