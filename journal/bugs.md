@@ -51,3 +51,4 @@
 | A mount or a check that logged in during a stall of over 2 s failed, when the stall ended, with "the connection was lost" | use from the shell | A path that has logged in gets further tries until the 10 s of an open are over |
 | `format --region-size 1M` on 200 TiB set out to write a region table of 100 GiB | use from the shell | At most 2^24 regions; the refusal names the smallest size that fits |
 | After an interrupted `lab up`, `up` said that there was a lab and `down` that there was none | use from the shell | `down` looks for processes and mounts, and needs no lab.json |
+| `atsfs evict` failed if a peer had just taken the host over, so a cluster manager's fencing step would fail at random | use from the shell | Evicting a host that has ended succeeds |

@@ -19,7 +19,7 @@ Result<int> run(const Options& options) {
   } else {
     TRY(call_daemon(options.target, {{"command", "evict"}, {"host", options.host}}));
   }
-  say("{} is fenced and recovered. Its images can be started on any host.\n", options.host);
+  say("{} is out of the volume. Its images can be started on any host.\n", options.host);
   return 0;
 }
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "device/open.h"
 #include "serve/activity.h"
 #include "serve/control.h"
 #include "serve/mount_table.h"
@@ -113,6 +114,9 @@ void print_table(const Options& options, size_t open_images, const std::vector<J
 }
 
 Result<int> run(const Options& options) {
+  if (is_device_url(options.mountpoint)) {
+    return fail(Code::invalid, "only a host knows its rates; give its mountpoint, not a URL");
+  }
   ASSIGN(MountEntry mount, find_mount(options.mountpoint));
   Names names(mount.mountpoint);
   ASSIGN(Sample before, take_sample(mount.mountpoint));

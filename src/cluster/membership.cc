@@ -169,7 +169,9 @@ Task<Status> Membership::evict(std::string name) {
     }
     victims.push_back(peer.incarnation());
   }
-  if (victims.empty()) {
+  // A peer may have been quicker, and then there is nothing left to do.
+  auto has_the_name = [&](const Peer& peer) { return peer.record.name == name; };
+  if (name.empty() || std::ranges::none_of(registry_.peers(), has_the_name)) {
     co_return fail(Code::not_found, "no host named '{}' is mounted; see 'atsfs hosts'", name);
   }
   const Duration deadline = heartbeat_.healthy_time() + session_.patience();

@@ -101,6 +101,15 @@ def test_a_stall_of_all_hosts_costs_only_time(make_lab):
         verify(lab.hosts[0].mount / host.name, seed)
 
 
+def test_evicting_a_host_that_was_already_taken_over_succeeds(make_lab):
+    lab = make_lab(hosts=2, stale_window=LONG_WINDOW)
+    dead, survivor = lab.hosts
+    dead.kill()
+    lab.atsfs("evict", survivor.mount, dead.name)
+    lab.atsfs("evict", survivor.mount, dead.name)
+    assert len(lab.json("events")["events"]) == 1
+
+
 def test_evict_does_not_wait_for_the_window(make_lab):
     lab = make_lab(hosts=3, stale_window=LONG_WINDOW)
     dead, running, survivor = lab.hosts
