@@ -52,3 +52,4 @@
 | `format --region-size 1M` on 200 TiB set out to write a region table of 100 GiB | use from the shell | At most 2^24 regions; the refusal names the smallest size that fits |
 | After an interrupted `lab up`, `up` said that there was a lab and `down` that there was none | use from the shell | `down` looks for processes and mounts, and needs no lab.json |
 | `atsfs evict` failed if a peer had just taken the host over, so a cluster manager's fencing step would fail at random | use from the shell | Evicting a host that has ended succeeds |
+| `atsfs-san fault --host Alpha` silently struck nobody, since the initiator calls itself alpha | use from the shell | Faults match a host in any case |

@@ -1,6 +1,7 @@
 #include "san/model/fault_table.h"
 
 #include <algorithm>
+#include <cctype>
 
 namespace atsfs::san {
 namespace {
@@ -14,6 +15,12 @@ bool covers(const Scope& scope, const Decoded& command) {
   });
 }
 
+// iSCSI names have no case, so an initiator on a host called Alpha says alpha.
+bool is_same_name(std::string_view first, std::string_view second) {
+  auto lower = [](unsigned char letter) { return std::tolower(letter); };
+  return std::ranges::equal(first, second, {}, lower, lower);
+}
+
 bool use_one(std::atomic<uint64_t>& remaining) {
   uint64_t seen = remaining;
   while (seen > 0 && !remaining.compare_exchange_weak(seen, seen - 1)) {
@@ -24,7 +31,7 @@ bool use_one(std::atomic<uint64_t>& remaining) {
 }  // namespace
 
 bool covers(const Scope& scope, const Nexus& nexus, SessionId session) {
-  return (scope.host.empty() || scope.host == nexus.host()) &&
+  return (scope.host.empty() || is_same_name(scope.host, nexus.host())) &&
          (!scope.portal || scope.portal == nexus.portal) &&
          (!scope.newest_session || session <= scope.newest_session);
 }

@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "san/model/fault_table.h"
 #include "san/model/test_rig.h"
 
 namespace atsfs::san::rig {
@@ -30,6 +31,12 @@ TEST(Faults, StallsAndDelaysGiveEveryOrderAndReplayFromTheSeed) {
     }
     EXPECT_EQ(orders.size(), 6u);
   }
+}
+
+TEST(Faults, AHostIsNamedInAnyCase) {
+  const Nexus nexus{.initiator = "iqn.2027-01.dev.atsfs:alpha:1"};
+  EXPECT_TRUE(covers(Scope{.host = "Alpha"}, nexus, {}));
+  EXPECT_FALSE(covers(Scope{.host = "Alph"}, nexus, {}));
 }
 
 TEST(Faults, LatencyDoesNotLimitConcurrency) {
