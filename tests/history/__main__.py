@@ -38,7 +38,9 @@ def witness(options):
 def array(options):
     """serve the LUN, inflict the array's faults and follow its audit log, until SIGTERM"""
     settings = Settings.from_options(options)
-    with machines.ArrayMachine(settings, options.folder, options.lun_folder, listen=options.listen) as machine:
+    with machines.ArrayMachine(
+        settings, options.folder, options.lun_folder, listen=options.listen
+    ) as machine:
         machine.serve()
         print(machine.url, flush=True)
         machine.start_faults(schedule.draw(settings))
@@ -53,7 +55,9 @@ def prepare(options):
 def hosts(options):
     """run some of the hosts with their clients and faults; they stay mounted until SIGTERM"""
     settings = Settings.from_options(options)
-    with machines.HostMachine(settings, options.folder, options.url, options.names.split(",")) as machine:
+    with machines.HostMachine(
+        settings, options.folder, options.url, options.names.split(",")
+    ) as machine:
         machine.mount()
         machine.start_load(schedule.draw(settings))
         machine.wait_for_load()
@@ -81,9 +85,14 @@ def client(options):
 
 # command: (its arguments, whether it takes the settings)
 COMMANDS = {
-    run: ("folder", True), check: ("folder", False), witness: ("address", False),
-    array: ("folder lun_folder listen", True), prepare: ("folder url", True),
-    hosts: ("folder url names", True), inspect: ("folder url", True), note: ("folder", False),
+    run: ("folder", True),
+    check: ("folder", False),
+    witness: ("address", False),
+    array: ("folder lun_folder listen", True),
+    prepare: ("folder url", True),
+    hosts: ("folder url names", True),
+    inspect: ("folder url", True),
+    note: ("folder", False),
     client: ("folder name mountpoint", False),
 }
 
@@ -92,7 +101,9 @@ def main():
     parser = argparse.ArgumentParser(prog="python3 tests/history", description=__doc__)
     commands = parser.add_subparsers(required=True)
     for command, (arguments, takes_settings) in COMMANDS.items():
-        subparser = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
+        subparser = commands.add_parser(
+            command.__name__, help=command.__doc__, description=command.__doc__
+        )
         subparser.set_defaults(command=command)
         for argument in arguments.split():
             subparser.add_argument(argument, metavar=argument.upper())

@@ -35,8 +35,12 @@ class Auditor:
             yield from self._reservation(line)
         elif line.get("op") in CHANGING:
             key, sent_key = key_in(line, "key"), key_in(line, "sent_key")
-            stale = (sent_key != key or key in self.fenced_keys or key in self.withdrawn_keys
-                     or (not key and line["host"] in self.fenced_hosts))
+            stale = (
+                sent_key != key
+                or key in self.fenced_keys
+                or key in self.withdrawn_keys
+                or (not key and line["host"] in self.fenced_hosts)
+            )
             if line.get("changed"):
                 self.tally["changes to the medium"] += 1
                 if stale:
@@ -71,7 +75,8 @@ class AuditFollower(threading.Thread):
         self._stopped, self._trims = threading.Event(), True
         self._place = path.with_suffix(".place")
         self._offset, self._sequence, self.auditor = (
-            pickle.loads(self._place.read_bytes()) if self._place.exists() else (0, 0, Auditor()))
+            pickle.loads(self._place.read_bytes()) if self._place.exists() else (0, 0, Auditor())
+        )
 
     def finish(self):
         self._stopped.set()

@@ -19,7 +19,15 @@ class Story:
         self.entries, self.time, self._ids = [], 0.0, itertools.count(1)
 
     def add(self, host, kind, seconds=0.001, error="", **fields):
-        entry = Entry(next(self._ids), kind, host, self.time + 0.001, self.time + 0.001 + seconds, error, **fields)
+        entry = Entry(
+            next(self._ids),
+            kind,
+            host,
+            self.time + 0.001,
+            self.time + 0.001 + seconds,
+            error,
+            **fields,
+        )
         self.entries.append(entry)
         self.time = entry.end
         return entry
@@ -50,7 +58,9 @@ class Opened:
         self.story, self.entry = story, entry
 
     def do(self, kind, **fields):
-        return self.story.add(self.entry.host, kind, file=self.entry.file, handle=self.entry.id, **fields)
+        return self.story.add(
+            self.entry.host, kind, file=self.entry.file, handle=self.entry.id, **fields
+        )
 
     def write(self, **fields):
         return self.do("write", length=BLOCK, **fields).id

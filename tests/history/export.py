@@ -1,4 +1,4 @@
-"""An image used through a vhost-user-blk export. It is recorded like one that is open on the mount."""
+"""An image used through a vhost-user-blk export. It is recorded like an open file."""
 
 import contextlib
 import errno
@@ -25,7 +25,10 @@ class ExportedImage(Image):
             run_atsfs("export", f"{mount.mountpoint}/{path}", "--socket", self._socket)
         self.handle = answer["id"]
         self._relay = subprocess.Popen(
-            [program("atsfs-guest-relay"), self._socket], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            [program("atsfs-guest-relay"), self._socket],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
 
     def __exit__(self, *_):
         with self._request("close"):

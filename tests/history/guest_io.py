@@ -44,9 +44,15 @@ class GuestIo:
 
     def run(self, steps, stopped):
         actions, weights = zip(
-            (self.write, 40), (self.read, 18), (self.image.fsync, 18), (self.discard_blocks, 6),
-            (self.discard_sectors, 4), (self.race, 3), (self.large, 1),
-            (self.shrink, self.image.can_resize))
+            (self.write, 40),
+            (self.read, 18),
+            (self.image.fsync, 18),
+            (self.discard_blocks, 6),
+            (self.discard_sectors, 4),
+            (self.race, 3),
+            (self.large, 1),
+            (self.shrink, self.image.can_resize),
+        )
         for action in self.choices.choices(actions, weights, k=steps):
             if stopped():
                 break

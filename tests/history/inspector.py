@@ -69,7 +69,7 @@ class Inspector:
             io.verify(LARGE)
 
     def patiently(self, action, *arguments):
-        """Waits out a takeover. The checker sees each refusal and decides whether it came too late."""
+        """Waits out a takeover. The checker decides whether a refusal came too late."""
         give_up = time.monotonic() + self.settings.reclaim_deadline + 5
         while True:
             try:

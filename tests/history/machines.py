@@ -31,6 +31,7 @@ OVERLOAD_SECONDS = 0.2
 
 def watch_for_overload(recorder, hosts, stopped):
     """A thread that only sleeps, and notes whenever the machine did not wake it in time."""
+
     def pulse():
         before = recorder.clock.now()
         while not stopped.wait(PULSE_SECONDS):
@@ -69,8 +70,11 @@ class Daemon(Host):
     def supervise(self, recorder):
         if self._turn.acquire(blocking=False):
             if not self._abandoned and not self.is_running():
-                recorder.event("exit", target=self.name,
-                               result={"code": self.process.returncode, "log": self.log_tail(8)})
+                recorder.event(
+                    "exit",
+                    target=self.name,
+                    result={"code": self.process.returncode, "log": self.log_tail(8)},
+                )
                 self.start(wait=False)
             self._turn.release()
 
@@ -98,10 +102,24 @@ class HostMachine(contextlib.ExitStack):
         self.settings.save(self.folder)
         for name, daemon in self.daemons.items():
             self._clients[name] = subprocess.Popen(
-                [sys.executable, "-B", Path(__file__).parent, "client", self.folder, name, daemon.mount])
+                [
+                    sys.executable,
+                    "-B",
+                    Path(__file__).parent,
+                    "client",
+                    self.folder,
+                    name,
+                    daemon.mount,
+                ]
+            )
             self.callback(self._clients[name].kill)
-        self.nemesis.start([fault for fault in faults
-                            if fault.kind in DONE_ON_THE_HOST and fault.host in self.daemons])
+        self.nemesis.start(
+            [
+                fault
+                for fault in faults
+                if fault.kind in DONE_ON_THE_HOST and fault.host in self.daemons
+            ]
+        )
 
     def wait_for_load(self):
         """A client that does not end is stuck in a request, which its record shows."""
@@ -124,8 +142,14 @@ class ArrayMachine(contextlib.ExitStack):
         super().__init__()
         self.settings, self.folder = settings, folder
         self.recorder = Recorder(folder, "array", Clock(settings.witness))
-        self.san = San(Path(lun_folder), size=f"{settings.size_gib}G", latency=settings.latency,
-                       cache=settings.cache, portals=settings.paths, **san_options)
+        self.san = San(
+            Path(lun_folder),
+            size=f"{settings.size_gib}G",
+            latency=settings.latency,
+            cache=settings.cache,
+            portals=settings.paths,
+            **san_options,
+        )
         self.follower = AuditFollower(Path(folder, "audit.log").resolve(), self.recorder)
         self.nemesis = ArrayNemesis(settings, self.recorder, self)
 
@@ -135,7 +159,9 @@ class ArrayMachine(contextlib.ExitStack):
         watch_for_overload(self.recorder, [EVERYONE], stopped)
         self.callback(self.san.kill)
         self.san.directory.mkdir(parents=True, exist_ok=True)
-        link = self.san.directory / "audit.log"  # the log belongs with the records, which lose nothing
+        link = (
+            self.san.directory / "audit.log"
+        )  # the log belongs with the records, which lose nothing
         link.unlink(missing_ok=True)
         link.symlink_to(self.follower.path)
         self.follower.path.touch()
@@ -175,8 +201,12 @@ def inspection(settings, folder, url):
 def prepare(settings, folder, url):
     options = ["--region-size", settings.region_size] if settings.region_size else []
     options += ["--stale-window", f"{settings.stale_window:g}s"] if settings.stale_window else []
-    subprocess.run([program("atsfs"), "format", url, *options, *shlex.split(settings.format_arguments)],
-                   check=True, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    subprocess.run(
+        [program("atsfs"), "format", url, *options, *shlex.split(settings.format_arguments)],
+        check=True,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.DEVNULL,
+    )
     with inspection(settings, folder, url) as steps:
         steps.prepare()
 
@@ -186,9 +216,16 @@ def inspect(settings, folder, url):
     recorder = Recorder(folder, inspector.NAME, Clock(settings.witness))
 
     def check_volume():
-        done = subprocess.run([program("atsfs"), "check", url], text=True, timeout=600,
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-        recorder.event("volume_check", result={"exit_code": done.returncode, "output": done.stdout[-4000:]})
+        done = subprocess.run(
+            [program("atsfs"), "check", url],
+            text=True,
+            timeout=600,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+        )
+        recorder.event(
+            "volume_check", result={"exit_code": done.returncode, "output": done.stdout[-4000:]}
+        )
 
     try:
         with inspection(settings, folder, url) as steps:

@@ -35,7 +35,7 @@ def run_atsfs(*arguments):
 
 
 class Mount(contextlib.AbstractContextManager):
-    """Holds the root open: once the daemon is gone, calls fail rather than reach the bare folder."""
+    """Holds the root open: without a daemon, calls fail rather than reach the bare folder."""
 
     def __init__(self, recorder, mountpoint):
         self.recorder, self.mountpoint = recorder, mountpoint
@@ -62,8 +62,13 @@ class Mount(contextlib.AbstractContextManager):
 
     def create(self, directory, flags=0):
         file = self.recorder.new_id()
-        return Image(self, "create", self.new_path(directory, file), file,
-                     flags | os.O_RDWR | os.O_CREAT | os.O_EXCL)
+        return Image(
+            self,
+            "create",
+            self.new_path(directory, file),
+            file,
+            flags | os.O_RDWR | os.O_CREAT | os.O_EXCL,
+        )
 
     def open(self, path, flags):
         return Image(self, "open", path, file_id(path), flags)
@@ -171,7 +176,7 @@ class Image(contextlib.AbstractContextManager):
 
     def _get(self, offset, length):
         with mmap.mmap(-1, length) as aligned:
-            return aligned[:os.preadv(self.descriptor, [aligned], offset)]
+            return aligned[: os.preadv(self.descriptor, [aligned], offset)]
 
     def _fallocate(self, kind, mode, offset, length):
         with self._request(kind, offset=offset, length=length):

@@ -116,12 +116,18 @@ class ArrayNemesis(Nemesis):
         self._order("drop", fault.host)
 
     def lose_replies(self, fault):
-        self._hold(fault, "lose-reply", op=random.Random(fault.at).choice(CHANGING_COMMANDS), count=3)
+        self._hold(
+            fault, "lose-reply", op=random.Random(fault.at).choice(CHANGING_COMMANDS), count=3
+        )
 
     def evict(self, fault):
         """It may be refused, since its victim or the array may be down already."""
-        subprocess.run([program("atsfs"), "evict", self.san.url, fault.host], stdin=subprocess.DEVNULL,
-                       capture_output=True, timeout=300)
+        subprocess.run(
+            [program("atsfs"), "evict", self.san.url, fault.host],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            timeout=300,
+        )
 
     def power_cycle(self, fault):
         self._order("power-cut", EVERYONE, lose="random", seconds=fault.seconds)
@@ -138,18 +144,28 @@ class ArrayNemesis(Nemesis):
             self.san.start()
 
     def ambush(self, fault):
-        """Kills a host and catches whoever recovers it: from some step on, that host's commands stay
+        """Kills a host and catches whoever recovers it: from some step on, its commands stay
         in the fabric until a third has finished the job. Half of the time it dies there as well."""
         choices = random.Random(fault.at)
         fences = []
-        self.array.follower.on_fence = lambda victim, actor: victim == fault.host and fences.append(actor)
+        self.array.follower.on_fence = lambda victim, actor: victim == fault.host and fences.append(
+            actor
+        )
         gate = self._order("stall", EVERYONE, where="reply", op="reserve_out")
-        with self.recorded("kill", fault.host, fault.seconds), self.daemons[fault.host].down() as host:
+        with self.recorded("kill", fault.host, fault.seconds), self.daemons[
+            fault.host
+        ].down() as host:
             host.kill()
             recoverer = wait_until(lambda: fences, "a takeover", self.settings.reclaim_deadline)[0]
             with self.recorded("stall_recoverer", recoverer, fault.seconds):
-                trap = self._order("stall", recoverer, where="fabric", existing=True,
-                                   op=",".join(CHANGING_COMMANDS), skip=choices.randrange(12))
+                trap = self._order(
+                    "stall",
+                    recoverer,
+                    where="fabric",
+                    existing=True,
+                    op=",".join(CHANGING_COMMANDS),
+                    skip=choices.randrange(12),
+                )
                 self.san.clear(gate)
                 time.sleep(1)
                 with contextlib.ExitStack() as death:

@@ -10,7 +10,7 @@ CLIENT_START_SECONDS = 1.0
 
 
 def run(settings, folder, faults=None):
-    """Returns the verdict. The records and the daemons' logs stay in the folder; the LUN does not."""
+    """Returns the verdict. The records and the logs stay in the folder; the LUN does not."""
     folder = Path(folder).resolve()
     faults = schedule.draw(settings) if faults is None else faults
     try:

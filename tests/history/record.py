@@ -84,7 +84,9 @@ class Entry:
 
     def __str__(self):
         words = [f"{self.host} {self.kind} {self.id:x} at {self.start:.3f}..{self.end:.3f}"]
-        words += [f"{name} {getattr(self, name):x}" for name in ("file", "handle") if getattr(self, name)]
+        words += [
+            f"{name} {getattr(self, name):x}" for name in ("file", "handle") if getattr(self, name)
+        ]
         words += [f"bytes {self.offset}+{self.length}"] if self.offset or self.length else []
         return ", ".join(words + [word for word in (self.path, self.target, self.error) if word])
 

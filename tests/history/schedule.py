@@ -8,8 +8,16 @@ EVERYONE = "*"
 
 # kind: weight
 HOST_FAULTS = {
-    "kill": 5, "pause": 4, "stall_fabric": 4, "stall_array": 2, "stall_and_tear": 2,
-    "cut": 3, "evict": 2, "restart": 1, "drop": 2, "lose_replies": 2,
+    "kill": 5,
+    "pause": 4,
+    "stall_fabric": 4,
+    "stall_array": 2,
+    "stall_and_tear": 2,
+    "cut": 3,
+    "evict": 2,
+    "restart": 1,
+    "drop": 2,
+    "lose_replies": 2,
 }
 ARRAY_FAULTS = {"stall_all": 1, "pause_array": 1, "kill_array": 1, "power_cycle": 2}
 DONE_ON_THE_HOST = {"kill", "pause", "restart", "abandon"}
@@ -46,8 +54,10 @@ def draw(settings):
         return []
     choices = random.Random(settings.seed)
     per_array_fault = max(1, settings.hosts // 8)
-    kinds = deck({kind: weight * per_array_fault for kind, weight in HOST_FAULTS.items()} | ARRAY_FAULTS,
-                 choices)
+    kinds = deck(
+        {kind: weight * per_array_fault for kind, weight in HOST_FAULTS.items()} | ARRAY_FAULTS,
+        choices,
+    )
     faults, free_at, at = [], dict.fromkeys([*settings.names, EVERYONE], 0), 1.0
     last = settings.seconds - settings.calm
     while (at := at + settings.fault_gap * choices.uniform(0.1, 1.9)) < last:

@@ -76,9 +76,14 @@ class Settings:
     def add_options(cls, parser):
         for field in dataclasses.fields(cls):
             parser.add_argument(
-                "--" + field.name.replace("_", "-"), type=field.type, default=field.default,
-                help=field.metadata["help"] + " (%(default)s)")
+                "--" + field.name.replace("_", "-"),
+                type=field.type,
+                default=field.default,
+                help=field.metadata["help"] + " (%(default)s)",
+            )
 
     @classmethod
     def from_options(cls, options):
-        return cls(**{field.name: getattr(options, field.name) for field in dataclasses.fields(cls)})
+        return cls(
+            **{field.name: getattr(options, field.name) for field in dataclasses.fields(cls)}
+        )

@@ -15,7 +15,11 @@ ZERO_SECTOR = bytes(SECTOR)
 
 def stamped(file, write, offset, length):
     return b"".join(
-        [STAMP.pack(MAGIC, file, write, at) * COPIES for at in range(offset, offset + length, SECTOR)])
+        [
+            STAMP.pack(MAGIC, file, write, at) * COPIES
+            for at in range(offset, offset + length, SECTOR)
+        ]
+    )
 
 
 def file_of(data):
@@ -27,7 +31,7 @@ def identify(sector, file, offset):
     """ZEROS, the id of a write to this very place, or words for bytes that do not belong here."""
     if sector == ZERO_SECTOR:
         return ZEROS
-    if not sector.startswith(MAGIC) or sector != sector[:STAMP.size] * COPIES:
+    if not sector.startswith(MAGIC) or sector != sector[: STAMP.size] * COPIES:
         return f"garbage that starts {sector[:16].hex()}"
     _, its_file, write, its_offset = STAMP.unpack_from(sector)
     if its_file != file:
@@ -43,7 +47,7 @@ def describe(data, file, offset):
         return [[len(data), ZEROS]] if data else []
     runs = []
     for at in range(0, len(data), SECTOR):
-        sector = data[at:at + SECTOR]
+        sector = data[at : at + SECTOR]
         content = identify(sector, file, offset + at)
         if runs and runs[-1][1] == content:
             runs[-1][0] += len(sector)

@@ -16,6 +16,7 @@ def story_of(promise, check):
     def register(tell):
         STORIES.append(pytest.param(tell, check, promise, id=f"{promise}-{tell.__name__}"))
         return tell
+
     return register
 
 
@@ -320,21 +321,36 @@ TAKEOVER = [
     {**REGISTER, "host": "h0", "action_key": "a"},
     {**REGISTER, "host": "h1", "action_key": "b"},
     {**REGISTER, "host": "h1", "action": "preempt_and_abort", "action_key": "a"},
-    {**REGISTER, "host": "h1", "action": "preempt_and_abort", "action_key": "a", "event": "drained"},
+    {
+        **REGISTER,
+        "host": "h1",
+        "action": "preempt_and_abort",
+        "action_key": "a",
+        "event": "drained",
+    },
     {**REGISTER, "host": "h0", "action_key": "c"},
 ]
 
 
-@pytest.mark.parametrize("sent_key, key, changed, late", [
-    ("c", "c", True, False),  # the new incarnation's own write
-    ("a", "0", False, False),  # the old one's, refused
-    ("a", "a", True, True),
-    ("a", "c", True, True),  # the old one's, carried out under the new registration
-    ("0", "c", True, True),
-])
+@pytest.mark.parametrize(
+    "sent_key, key, changed, late",
+    [
+        ("c", "c", True, False),  # the new incarnation's own write
+        ("a", "0", False, False),  # the old one's, refused
+        ("a", "a", True, True),
+        ("a", "c", True, True),  # the old one's, carried out under the new registration
+        ("0", "c", True, True),
+    ],
+)
 def test_audit_finds_a_write_of_a_fenced_incarnation(sent_key, key, changed, late):
     auditor = Auditor()
-    write = {"event": "executed" if changed else "refused", "op": "write", "host": "h0",
-             "sent_key": sent_key, "key": key, "changed": changed}
+    write = {
+        "event": "executed" if changed else "refused",
+        "op": "write",
+        "host": "h0",
+        "sent_key": sent_key,
+        "key": key,
+        "changed": changed,
+    }
     events = [kind for line in [*TAKEOVER, write] for kind, _ in auditor.digest(line)]
     assert events == ["fence"] + ["late_write"] * late

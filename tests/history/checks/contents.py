@@ -85,7 +85,12 @@ class FileContents:
         since = read.start - MISSED_HEARTBEAT
         return read.kind == "read" and not any(
             spans.touching(since, read.end + TIMER_SLACK)
-            for spans in (history.fault_edges(writer), history.overload(writer), history.trouble(read.host)))
+            for spans in (
+                history.fault_edges(writer),
+                history.overload(writer),
+                history.trouble(read.host),
+            )
+        )
 
     def check(self):
         for entry in self.entries:
@@ -95,11 +100,20 @@ class FileContents:
                 yield from self._check_size(entry)
 
     def _check_read(self, read):
-        nearby = {change for block in blocks(read.offset, read.limit) for change in self.by_block[block]}
-        nearby = [change for change in (*nearby, *self.truncates)
-                  if change.entry.start < read.end and change.overlaps(read.offset, read.limit)]
+        nearby = {
+            change for block in blocks(read.offset, read.limit) for change in self.by_block[block]
+        }
+        nearby = [
+            change
+            for change in (*nearby, *self.truncates)
+            if change.entry.start < read.end and change.overlaps(read.offset, read.limit)
+        ]
         nearby.sort(key=lambda change: -change.entry.start)
-        bound = [(change, promise) for change in nearby if (promise := self.binding_promise(change, read))]
+        bound = [
+            (change, promise)
+            for change in nearby
+            if (promise := self.binding_promise(change, read))
+        ]
         for first, limit, content in runs(read):
             if isinstance(content, str):
                 violation = Violation("P6", f"the read returned {content}")
@@ -118,19 +132,26 @@ class FileContents:
                 self.reads_by_block[block].append(read)
 
     def _judge_zeros(self, first, limit, nearby, bound):
-        erasers = [change for change in nearby
-                   if change.entry.kind != "write" and change.overlaps(first, limit)]
+        erasers = [
+            change
+            for change in nearby
+            if change.entry.kind != "write" and change.overlaps(first, limit)
+        ]
         for write, promise in bound:
             if write.entry.kind == "write" and write.overlaps(first, limit):
                 later = [eraser for eraser in erasers if not eraser.precedes(write)]
                 if not erased(later, max(first, write.first), min(limit, write.limit)):
-                    return Violation(promise, "a write was lost: the read returned zeros", (write.entry,))
+                    return Violation(
+                        promise, "a write was lost: the read returned zeros", (write.entry,)
+                    )
         return None
 
     def _judge_write(self, read, first, limit, content, bound):
         write = self.writes.get(content)
         if not write or write.entry.start > read.end or first < write.first or limit > write.limit:
-            return Violation("P4", f"the read returned write {content:x}, which was refused or never made")
+            return Violation(
+                "P4", f"the read returned write {content:x}, which was refused or never made"
+            )
         if write.entry.host != read.host:
             self.history.tally["writes seen from another host"] += 1
         for change, promise in bound:
@@ -139,39 +160,66 @@ class FileContents:
                     promise = "P3"
                 elif change.entry.kind != "write":
                     promise = "P6"
-                return Violation(promise, "the read returned bytes that had been replaced",
-                                 (write.entry, change.entry))
+                return Violation(
+                    promise,
+                    "the read returned bytes that had been replaced",
+                    (write.entry, change.entry),
+                )
         return None if write.entry.ok else self._judge_late_arrival(read, write, first, limit)
 
     def _judge_late_arrival(self, read, write, first, limit):
-        """A write that failed may have landed, but not after the next holder saw what it replaces."""
+        """A write that failed may have landed, but not after the next holder has looked."""
         for earlier in self.reads_by_block[first // MIB]:
             holder = self.history.handles[earlier.handle].taken
-            if not (write.handle.taken and write.handle.taken.end < holder.start and earlier.end < read.start):
+            if not (
+                write.handle.taken
+                and write.handle.taken.end < holder.start
+                and earlier.end < read.start
+            ):
                 continue
             for low, high, content in runs(earlier):
                 low, high = max(low, first), min(high, limit)
                 if low < high and self._is_older(content, write, low, high, earlier):
-                    return Violation("P3", "a write arrived after the next holder had read the place",
-                                     (write.entry, earlier))
+                    return Violation(
+                        "P3",
+                        "a write arrived after the next holder had read the place",
+                        (write.entry, earlier),
+                    )
         return None
 
     def _is_older(self, content, write, first, limit, read):
         if content != ZEROS:
             return content in self.writes and self.writes[content].precedes(write)
-        erasers = [change for change in (*self.by_block[first // MIB], *self.by_block[limit // MIB],
-                                         *self.truncates)
-                   if change.entry.kind != "write" and change.entry.start < read.end]
-        return not erased([eraser for eraser in erasers if not eraser.precedes(write)], first, limit)
+        erasers = [
+            change
+            for change in (
+                *self.by_block[first // MIB],
+                *self.by_block[limit // MIB],
+                *self.truncates,
+            )
+            if change.entry.kind != "write" and change.entry.start < read.end
+        ]
+        return not erased(
+            [eraser for eraser in erasers if not eraser.precedes(write)], first, limit
+        )
 
     def _check_size(self, query):
         size = query.result
-        started = [change for change in (*self.writes.values(), *self.truncates)
-                   if change.entry.start < query.end]
-        shrinkers = [change for change in self.truncates if change.first <= size and change.entry.start < query.end]
+        started = [
+            change
+            for change in (*self.writes.values(), *self.truncates)
+            if change.entry.start < query.end
+        ]
+        shrinkers = [
+            change
+            for change in self.truncates
+            if change.first <= size and change.entry.start < query.end
+        ]
         sources = [change for change in started if could_set_size(change, size)]
         for change in started:
-            if change.entry.limit == size or not (change.entry.limit > size or change.entry.kind == "truncate"):
+            if change.entry.limit == size or not (
+                change.entry.limit > size or change.entry.kind == "truncate"
+            ):
                 continue
             promise = self.binding_promise(change, query)
             undoers = shrinkers if change.entry.limit > size else sources
@@ -185,8 +233,11 @@ class FileContents:
 
 def could_set_size(change, size):
     entry = change.entry
-    return entry.limit == size or (not entry.ok and entry.offset < size < entry.limit) or (
-        entry.length > MIB and entry.offset < size < entry.limit)  # the kernel splits a large write
+    return (
+        entry.limit == size
+        or (not entry.ok and entry.offset < size < entry.limit)
+        or (entry.length > MIB and entry.offset < size < entry.limit)
+    )  # the kernel splits a large write
 
 
 def blocks(first, limit):
@@ -204,8 +255,9 @@ def runs(read):
 
 
 def erased(erasers, first, limit):
-    return (any(eraser.first <= first and limit <= eraser.limit for eraser in erasers)
-            or Spans((eraser.first, eraser.limit) for eraser in erasers).covers(first, limit))
+    return any(eraser.first <= first and limit <= eraser.limit for eraser in erasers) or Spans(
+        (eraser.first, eraser.limit) for eraser in erasers
+    ).covers(first, limit)
 
 
 def check_contents(history):

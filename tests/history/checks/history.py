@@ -1,4 +1,4 @@
-"""The merged record, arranged for the checks: by file, by handle, and by who was in trouble when."""
+"""The merged record, arranged for the checks: by file, by handle, and by who was in trouble."""
 
 import bisect
 import collections
@@ -41,11 +41,20 @@ class Handle:
     @functools.cached_property
     def leased(self):
         """The first request after which it had a lease of either kind."""
-        return next((entry for entry in self.requests if entry.kind in LOCKS and entry.ok), self.taken)
+        return next(
+            (entry for entry in self.requests if entry.kind in LOCKS and entry.ok), self.taken
+        )
 
     @functools.cached_property
     def handoff(self):
-        return next((entry for entry in self.requests if entry.kind == "handoff" and entry.error != "ENOENT"), None)
+        return next(
+            (
+                entry
+                for entry in self.requests
+                if entry.kind == "handoff" and entry.error != "ENOENT"
+            ),
+            None,
+        )
 
     @functools.cached_property
     def closed_at(self):
@@ -85,7 +94,8 @@ class History:
             if fault.end == NEVER:  # the nemesis went down with its machine
                 fault.end = fault.start + fault.result
         self.cache_losses = Spans(
-            (fault.start, fault.end) for fault in self.faults if fault.path in EMPTIES_THE_CACHE)
+            (fault.start, fault.end) for fault in self.faults if fault.path in EMPTIES_THE_CACHE
+        )
         self.faults_of = functools.cache(self._faults_of)
         self.fault_edges = functools.cache(self._fault_edges)
         self.overload = functools.cache(self._overload)
@@ -96,19 +106,32 @@ class History:
 
     def _overload(self, host):
         """When the machine of the host, or of the array, was too busy to run a sleeping thread."""
-        return Spans((entry.start, entry.end) for entry in self.by_kind["overload"]
-                     if host in entry.result or EVERYONE in entry.result)
+        return Spans(
+            (entry.start, entry.end)
+            for entry in self.by_kind["overload"]
+            if host in entry.result or EVERYONE in entry.result
+        )
 
     def _trouble(self, host):
         """When the host was not to be relied on: its faults and the array's, each with a stale
         window to get over it, its fencings, and overload."""
-        events = [*self.faults_of(host, EVERYONE), *(fence for fence in self.fences if fence.target == host)]
-        return Spans([*((event.start, event.end + self.settings.window) for event in events),
-                      *self.overload(host)])
+        events = [
+            *self.faults_of(host, EVERYONE),
+            *(fence for fence in self.fences if fence.target == host),
+        ]
+        return Spans(
+            [
+                *((event.start, event.end + self.settings.window) for event in events),
+                *self.overload(host),
+            ]
+        )
 
     def _fault_edges(self, host):
-        return Spans(edge for fault in self.faults_of(host, EVERYONE)
-                     for edge in ((fault.start, fault.start + ONSET), (fault.end, fault.end)))
+        return Spans(
+            edge
+            for fault in self.faults_of(host, EVERYONE)
+            for edge in ((fault.start, fault.start + ONSET), (fault.end, fault.end))
+        )
 
     def untroubled_time(self, host, start, end):
         return end - start - self.trouble(host).amount_within(start, end)

@@ -23,11 +23,20 @@ def check_one_writer(history):
         for handle in handles:
             last = [entry for entry in handle.requests if entry.kind == "write" and entry.ok][-1]
             for rival in rivals:
-                if rival.host != last.host and handle.taken.end < rival.start and rival.end < last.start:
-                    fenced = any(fence.target == last.host and handle.opened.start < fence.end < last.end
-                                 for fence in history.fences)
-                    yield Violation("P3" if fenced else "P4", "a host wrote behind its successor",
-                                    (handle.taken, rival, last))
+                if (
+                    rival.host != last.host
+                    and handle.taken.end < rival.start
+                    and rival.end < last.start
+                ):
+                    fenced = any(
+                        fence.target == last.host and handle.opened.start < fence.end < last.end
+                        for fence in history.fences
+                    )
+                    yield Violation(
+                        "P3" if fenced else "P4",
+                        "a host wrote behind its successor",
+                        (handle.taken, rival, last),
+                    )
         handles.sort(key=lambda handle: handle.taken.end)
         for earlier, later in itertools.pairwise(handles):
             if earlier.opened.host != later.opened.host:
@@ -37,15 +46,20 @@ def check_one_writer(history):
 def check_locks(history):
     """No other host writes between a lock and a later read or write that its handle is allowed."""
     for lock in (*history.by_kind["lock"], *history.by_kind["share"]):
-        uses = [entry for entry in history.handles[lock.handle].requests
-                if entry.kind in ("read", "write") and entry.ok]
+        uses = [
+            entry
+            for entry in history.handles[lock.handle].requests
+            if entry.kind in ("read", "write") and entry.ok
+        ]
         if not lock.ok or not uses:
             continue
         history.tally["leases taken by a lock"] += 1
         for entry in history.by_file[lock.file]:
             if entry.kind in CHANGES and entry.ok and entry.host != lock.host:
                 if lock.end < entry.start and entry.end < uses[-1].start:
-                    yield Violation("P4", "a host wrote under another's lock", (lock, entry, uses[-1]))
+                    yield Violation(
+                        "P4", "a host wrote under another's lock", (lock, entry, uses[-1])
+                    )
                     break
 
 
@@ -57,44 +71,84 @@ def check_succession(history, earlier, later):
         history.tally["images taken from a failed host"] += 1
     elif handoff and handoff.ok and handoff.target == later.opened.host:
         history.tally["handoffs taken up"] += 1
-    if released and later.taken.end < released.start and earlier.taken.end < later.taken.start and not troubled:
-        yield Violation("P4", "an image was taken from a healthy holder", (earlier.taken, later.taken))
+    if (
+        released
+        and later.taken.end < released.start
+        and earlier.taken.end < later.taken.start
+        and not troubled
+    ):
+        yield Violation(
+            "P4", "an image was taken from a healthy holder", (earlier.taken, later.taken)
+        )
 
 
 def gone_at(history, host, since):
     """When the incarnation that the host had at that time ended or was fenced."""
     events = [fence for fence in history.fences if fence.target == host]
-    events += [fault for fault in history.faults_of(host) if fault.path in ENDS_THE_DAEMON | {"evict"}]
-    return min((event.start - AUDIT_LAG for event in events if event.end + history.settings.window > since),
-               default=NEVER)
+    events += [
+        fault for fault in history.faults_of(host) if fault.path in ENDS_THE_DAEMON | {"evict"}
+    ]
+    return min(
+        (
+            event.start - AUDIT_LAG
+            for event in events
+            if event.end + history.settings.window > since
+        ),
+        default=NEVER,
+    )
 
 
 def resumes(entry, handoff):
     """The source may take its image back with a lock, as after a cancelled migration."""
-    return entry.kind == "lock" and entry.ok and entry.host == handoff.host and entry.start > handoff.end
+    return (
+        entry.kind == "lock"
+        and entry.ok
+        and entry.host == handoff.host
+        and entry.start > handoff.end
+    )
 
 
 def check_handoffs(history):
     """No third host gets in before the successor has tried, has failed, or has had its minute."""
     for handoff in history.by_kind["handoff"]:
-        attempts = [entry for entry in history.by_file[handoff.file]
-                    if entry.kind in CHANGES | NEED_THE_LEASE | {"lock"} and entry.end > handoff.start]
-        open_at = min([handoff.start + HANDOFF_SECONDS, gone_at(history, handoff.target, handoff.start),
-                       *(entry.start for entry in attempts
-                         if entry.host == handoff.target or resumes(entry, handoff))])
+        attempts = [
+            entry
+            for entry in history.by_file[handoff.file]
+            if entry.kind in CHANGES | NEED_THE_LEASE | {"lock"} and entry.end > handoff.start
+        ]
+        open_at = min(
+            [
+                handoff.start + HANDOFF_SECONDS,
+                gone_at(history, handoff.target, handoff.start),
+                *(
+                    entry.start
+                    for entry in attempts
+                    if entry.host == handoff.target or resumes(entry, handoff)
+                ),
+            ]
+        )
         for entry in attempts:
-            if handoff.ok and entry.ok and entry.end < open_at and entry.host not in (handoff.host, "inspector"):
+            if (
+                handoff.ok
+                and entry.ok
+                and entry.end < open_at
+                and entry.host not in (handoff.host, "inspector")
+            ):
                 yield Violation("P4", "a third host slipped into a handoff", (handoff, entry))
                 break
 
 
 def claims(history, entries):
-    """(first request, when it let go, whether in good order) for all that may have held the lease."""
+    """(first request, when it let go, whether in good order) for each possible holder."""
     for entry in entries:
         if entry.kind in NEED_THE_LEASE and entry.error not in ("EBUSY", "ENOENT"):
             yield entry, entry.start if entry.end == NEVER else entry.end, entry.ok
     for handle in handles_of(history, entries):
-        attempts = [entry for entry in handle.requests if entry.kind in CHANGES | LOCKS and entry.error != "EBUSY"]
+        attempts = [
+            entry
+            for entry in handle.requests
+            if entry.kind in CHANGES | LOCKS and entry.error != "EBUSY"
+        ]
         if handle.opened.kind == "create":
             attempts.insert(0, handle.opened)
         if attempts:
@@ -116,15 +170,21 @@ def explains(history, claim, refusal):
         return True
     if orderly and not history.trouble(first.host).touching(first.start, let_go + RELEASE_SECONDS):
         return False
-    stuck_until = max([let_go, *(end for _, end in history.overload(first.host).touching(let_go, let_go))])
+    stuck_until = max(
+        [let_go, *(end for _, end in history.overload(first.host).touching(let_go, let_go))]
+    )
     return history.untroubled_time(refusal.host, stuck_until, refusal.start) < deadline
 
 
 def check_refusals(history):
     """EBUSY needs a holder: one that has not closed yet, or has failed within the deadline."""
     for entries in history.by_file.values():
-        refusals = [entry for entry in entries if entry.error == "EBUSY" and entry.kind != "publish"]
-        known = sorted(claims(history, entries), key=lambda claim: -claim[0].start) if refusals else []
+        refusals = [
+            entry for entry in entries if entry.error == "EBUSY" and entry.kind != "publish"
+        ]
+        known = (
+            sorted(claims(history, entries), key=lambda claim: -claim[0].start) if refusals else []
+        )
         for refusal in refusals:
             history.tally["refusals of a held image"] += 1
             if not any(explains(history, claim, refusal) for claim in known):

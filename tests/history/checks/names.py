@@ -20,12 +20,18 @@ class Name:
     removals: list = dataclasses.field(default_factory=list)
 
     def must_exist(self, query):
-        return self.given.ok and self.given.end < query.start and not any(
-            removal.start < query.end for removal in self.removals if removal is not query)
+        return (
+            self.given.ok
+            and self.given.end < query.start
+            and not any(
+                removal.start < query.end for removal in self.removals if removal is not query
+            )
+        )
 
     def cannot_exist(self, query):
         return self.given.start > query.end or any(
-            removal.ok and removal.end < query.start for removal in self.removals)
+            removal.ok and removal.end < query.start for removal in self.removals
+        )
 
     @property
     def gone_at(self):
@@ -34,8 +40,12 @@ class Name:
 
 def gather_names(history):
     names = {}
-    effective = [entry for kind in ("create", "rename", "publish", "unlink")
-                 for entry in history.by_kind[kind] if entry.error not in WITHOUT_EFFECT]
+    effective = [
+        entry
+        for kind in ("create", "rename", "publish", "unlink")
+        for entry in history.by_kind[kind]
+        if entry.error not in WITHOUT_EFFECT
+    ]
     for entry in effective:
         if entry.kind in ("create", "rename"):
             names[entry.target or entry.path] = Name(entry)
@@ -47,7 +57,11 @@ def gather_names(history):
 
 def judge(name, path, query, found):
     if found and (name is None or name.cannot_exist(query)):
-        yield Violation("P10", f"{path} was found, but should not exist", (query, *(name.removals if name else ())))
+        yield Violation(
+            "P10",
+            f"{path} was found, but should not exist",
+            (query, *(name.removals if name else ())),
+        )
     elif not found and name and name.must_exist(query):
         yield Violation("P10", f"{path} is missing", (query, name.given))
 
@@ -87,20 +101,31 @@ def check_survivors(history):
         counts = collections.Counter(census.result)
         for file, entries in history.by_file.items():
             made = entries[0].kind == "create" and entries[0].ok and entries[0].end < census.start
-            removable = any(entry.kind in ("unlink", "publish") and entry.error not in WITHOUT_EFFECT
-                            and entry.start < census.start for entry in entries)
+            removable = any(
+                entry.kind in ("unlink", "publish")
+                and entry.error not in WITHOUT_EFFECT
+                and entry.start < census.start
+                for entry in entries
+            )
             if counts[file] > 1 or (made and not removable and not counts[file]):
                 yield Violation("P10", f"the file ended with {counts[file]} names", (entries[0],))
 
 
 def check_publications(history):
     """A name that is renamed over always leads to one whole file, and never to a replaced one."""
-    publications = {entry.file: entry for entry in history.by_kind["publish"]
-                    if entry.error not in WITHOUT_EFFECT}
+    publications = {
+        entry.file: entry
+        for entry in history.by_kind["publish"]
+        if entry.error not in WITHOUT_EFFECT
+    }
     confirmed = collections.defaultdict(list)  # by name: (end, the latest to start of those ended)
-    for entry in sorted((entry for entry in publications.values() if entry.ok), key=lambda entry: entry.end):
+    for entry in sorted(
+        (entry for entry in publications.values() if entry.ok), key=lambda entry: entry.end
+    ):
         known = confirmed[entry.target]
-        known.append((entry.end, known[-1][1] if known and known[-1][1].start > entry.start else entry))
+        known.append(
+            (entry.end, known[-1][1] if known and known[-1][1].start > entry.start else entry)
+        )
     for fetch in history.by_kind["fetch"]:
         index = bisect.bisect_left(confirmed[fetch.path], fetch.start, key=lambda pair: pair[0])
         latest = confirmed[fetch.path][index - 1][1] if index else None
@@ -110,8 +135,21 @@ def check_publications(history):
             continue
         history.tally["fetches"] += 1
         source = publications.get(fetch.file)
-        whole = [[entry.length, entry.id] for entry in history.by_file.get(fetch.file, ()) if entry.kind == "write"]
-        if not source or source.target != fetch.path or source.start > fetch.end or fetch.result != whole:
-            yield Violation("P6", f"a published file read as {fetch.result}, not {whole}", (fetch, source))
+        whole = [
+            [entry.length, entry.id]
+            for entry in history.by_file.get(fetch.file, ())
+            if entry.kind == "write"
+        ]
+        if (
+            not source
+            or source.target != fetch.path
+            or source.start > fetch.end
+            or fetch.result != whole
+        ):
+            yield Violation(
+                "P6", f"a published file read as {fetch.result}, not {whole}", (fetch, source)
+            )
         elif latest and source.ok and source.end < latest.start:
-            yield Violation("P10", "a name led to the file that had been replaced", (fetch, source, latest))
+            yield Violation(
+                "P10", "a name led to the file that had been replaced", (fetch, source, latest)
+            )

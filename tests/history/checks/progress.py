@@ -26,21 +26,34 @@ def saves(history):
 
 def outages(history, host, its_saves):
     """From each event that costs a host its leases until it has opened and saved an image again."""
-    events = [(fault.start, fault.end) for fault in history.faults_of(host, EVERYONE)
-              if fault.path in ENDS_THE_DAEMON | {"evict"}]
-    events += [(fence.start - AUDIT_LAG, fence.end) for fence in history.fences if fence.target == host]
-    return Spans((start, next((saved for opened, saved in its_saves if opened > end), NEVER))
-                 for start, end in events)
+    events = [
+        (fault.start, fault.end)
+        for fault in history.faults_of(host, EVERYONE)
+        if fault.path in ENDS_THE_DAEMON | {"evict"}
+    ]
+    events += [
+        (fence.start - AUDIT_LAG, fence.end) for fence in history.fences if fence.target == host
+    ]
+    return Spans(
+        (start, next((saved for opened, saved in its_saves if opened > end), NEVER))
+        for start, end in events
+    )
 
 
 def was_removed(history, entry):
     """A file that is deleted or replaced under a handle without a lease turns stale."""
     if entry.kind == "fetch":
-        return any(other.target == entry.path and other.start < entry.end and entry.start < other.end
-                   for other in history.by_kind["publish"])
-    return any(other.kind in ("unlink", "rename") and other.start < entry.end and other.error != "EBUSY"
-               and (other.kind == "unlink" or entry.start < other.end)
-               for other in history.by_file.get(entry.file, ()))
+        return any(
+            other.target == entry.path and other.start < entry.end and entry.start < other.end
+            for other in history.by_kind["publish"]
+        )
+    return any(
+        other.kind in ("unlink", "rename")
+        and other.start < entry.end
+        and other.error != "EBUSY"
+        and (other.kind == "unlink" or entry.start < other.end)
+        for other in history.by_file.get(entry.file, ())
+    )
 
 
 def is_expected(history, entry):
@@ -48,11 +61,18 @@ def is_expected(history, entry):
     if handle and handle.handoff and handle.handoff.start < entry.start:
         return True
     if entry.kind == "handoff":  # the successor may be down
-        return bool(history.trouble(entry.target).touching(entry.start - history.settings.reclaim_deadline, entry.end))
+        return bool(
+            history.trouble(entry.target).touching(
+                entry.start - history.settings.reclaim_deadline, entry.end
+            )
+        )
     if entry.error == "EAGAIN":
         since = entry.start - history.settings.reclaim_deadline
-        return history.settings.fill > 0 or entry.host == "inspector" or any(
-            fault.start < entry.end and since < fault.end for fault in history.faults)
+        return (
+            history.settings.fill > 0
+            or entry.host == "inspector"
+            or any(fault.start < entry.end and since < fault.end for fault in history.faults)
+        )
     holds = handle and handle.taken and handle.taken.end < entry.start
     return entry.error == "ESTALE" and not holds and was_removed(history, entry)
 
@@ -61,26 +81,37 @@ def check_errors(history):
     saved = saves(history)
     known = {}
     for entry in history.entries:
-        unexplained_absence = entry.error == "ENOENT" and entry.kind in CHANGES | {"read", "fsync", "create", "list"}
+        unexplained_absence = entry.error == "ENOENT" and entry.kind in CHANGES | {
+            "read",
+            "fsync",
+            "create",
+            "list",
+        }
         if entry.kind == "fault" or (entry.error in ORDINARY and not unexplained_absence):
             continue
         if entry.host not in known:
             known[entry.host] = outages(history, entry.host, saved[entry.host])
         since = history.handles[entry.handle].opened.start if entry.handle else entry.start
         if entry.error == NO_ANSWER:
-            if not any(fault.path == "machine_down" and fault.end > entry.start
-                       for fault in history.faults_of(entry.host)):
+            if not any(
+                fault.path == "machine_down" and fault.end > entry.start
+                for fault in history.faults_of(entry.host)
+            ):
                 yield Violation("progress", "a request was never answered", (entry,))
         elif known[entry.host].touching(since, entry.end):
             history.tally["errors on a failed host"] += 1
         elif not is_expected(history, entry):
-            yield Violation("P8", "an error on a host that was neither killed nor taken over", (entry,))
+            yield Violation(
+                "P8", "an error on a host that was neither killed nor taken over", (entry,)
+            )
 
 
 def check_exits(history):
     """A daemon may fail to start while it cannot reach the array. Otherwise it must not end."""
     for entry in history.by_kind["exit"]:
-        if entry.result["code"] < 0 or not history.trouble(entry.target).touching(entry.start, entry.end):
+        if entry.result["code"] < 0 or not history.trouble(entry.target).touching(
+            entry.start, entry.end
+        ):
             yield Violation("progress", "a daemon ended by itself", (entry, entry.result))
 
 
@@ -90,12 +121,20 @@ def check_evictions(history):
     for fence in history.fences:
         history.tally["fences"] += 1
         since = fence.start - history.settings.reclaim_deadline
-        recent = [fault for fault in history.faults_of(fence.target) if fault.start < fence.end and since < fault.end]
+        recent = [
+            fault
+            for fault in history.faults_of(fence.target)
+            if fault.start < fence.end and since < fault.end
+        ]
         if any(fault.path in ENDS_THE_DAEMON | {"evict"} for fault in recent):
             continue
-        silence = Spans([*((fault.start, fault.end) for fault in recent), *history.overload(fence.target)])
+        silence = Spans(
+            [*((fault.start, fault.end) for fault in recent), *history.overload(fence.target)]
+        )
         if silence.amount_within(since, fence.end) < window / 2:
-            yield Violation("P8", f"{fence.target} was fenced by {fence.result} without cause", (fence, *recent))
+            yield Violation(
+                "P8", f"{fence.target} was fenced by {fence.result} without cause", (fence, *recent)
+            )
 
 
 def check_isolation(history):
@@ -109,11 +148,13 @@ def check_isolation(history):
                 continue
             if handle.taken and handle.taken.end < entry.start and not handle.handoff:
                 if history.untroubled_time(entry.host, entry.start, entry.end) > limit:
-                    yield Violation("P9", f"a healthy host waited {entry.end - entry.start:.1f} s", (entry,))
+                    yield Violation(
+                        "P9", f"a healthy host waited {entry.end - entry.start:.1f} s", (entry,)
+                    )
 
 
 def check_progress(history):
-    """Each host keeps saving data whenever it is left alone, and does so again after its last fault."""
+    """Each host saves data whenever it is left alone, and again after its last fault."""
     settings, saved = history.settings, saves(history)
     for host in settings.names:
         times = sorted(time for _, time in saved[host])
@@ -121,7 +162,11 @@ def check_progress(history):
         for start, end in itertools.pairwise([settings.begin, *times, settings.end]):
             if history.untroubled_time(host, start, end) > settings.reclaim_deadline:
                 yield Violation("progress", f"{host} saved nothing from {start:.1f} to {end:.1f}")
-        last_fault = max((fault.start for fault in history.faults_of(host, EVERYONE) if fault.path != "abandon"),
-                         default=settings.begin)
+        last_fault = max(
+            (fault.start for fault in history.faults_of(host, EVERYONE) if fault.path != "abandon"),
+            default=settings.begin,
+        )
         if not times or times[-1] < last_fault:
-            yield Violation("progress", f"{host} saved nothing after its last fault, at {last_fault:.1f}")
+            yield Violation(
+                "progress", f"{host} saved nothing after its last fault, at {last_fault:.1f}"
+            )

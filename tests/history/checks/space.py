@@ -16,15 +16,23 @@ GIB_BLOCKS = 1024
 def usage_changes(history):
     """(time, blocks) steps of an upper bound on the space in use. Only unlink gives space back."""
     replaced_at = {}
-    for entries in itertools.groupby(sorted(history.by_kind["publish"], key=lambda entry: entry.target),
-                                     key=lambda entry: entry.target):
+    for entries in itertools.groupby(
+        sorted(history.by_kind["publish"], key=lambda entry: entry.target),
+        key=lambda entry: entry.target,
+    ):
         published = [entry for entry in entries[1] if entry.ok]
         for index, entry in enumerate(published):
-            later = (other.end for other in itertools.islice(published, index, None) if other.start > entry.end)
+            later = (
+                other.end
+                for other in itertools.islice(published, index, None)
+                if other.start > entry.end
+            )
             replaced_at[entry.file] = next(later, NEVER)
     for file, entries in history.by_file.items():
-        gone_at = next((entry.end for entry in entries if entry.kind == "unlink" and entry.ok),
-                       replaced_at.get(file, NEVER))
+        gone_at = next(
+            (entry.end for entry in entries if entry.kind == "unlink" and entry.ok),
+            replaced_at.get(file, NEVER),
+        )
         touched, areas, total = set(), set(), 0
         for entry in entries:
             if entry.kind in ("write", "zero", "reserve") and entry.start < gone_at:
@@ -48,17 +56,30 @@ def check_space(history):
     usage = [0, *itertools.accumulate(change for _, change in steps)]
     for refusal in refusals:
         history.tally["ENOSPC"] += 1
-        most = max(usage[bisect.bisect_left(times, refusal.start):bisect.bisect_right(times, refusal.end) + 1])
+        most = max(
+            usage[
+                bisect.bisect_left(times, refusal.start) : bisect.bisect_right(times, refusal.end)
+                + 1
+            ]
+        )
         if refusal.kind in ("discard", "unlink", "read"):
             yield Violation("P7", f"{refusal.kind} must work on a full volume", (refusal,))
         elif most < needed:
-            yield Violation("P7", f"ENOSPC with at most {most} of {needed / REACHABLE:.0f} MiB in use", (refusal,))
+            yield Violation(
+                "P7",
+                f"ENOSPC with at most {most} of {needed / REACHABLE:.0f} MiB in use",
+                (refusal,),
+            )
 
 
 def check_final_fill(history):
     """After all is deleted, one host gets the space of the idle and the dead as well."""
     for filled in history.by_kind["filled"]:
         capacity = history.by_kind["capacity"][0].result
-        history.tally["per mille of the volume filled by one host"] = 1000 * filled.result // capacity
+        history.tally["per mille of the volume filled by one host"] = (
+            1000 * filled.result // capacity
+        )
         if filled.result < REACHABLE * capacity:
-            yield Violation("P7", f"one host reached {filled.result} of {capacity} free bytes", (filled,))
+            yield Violation(
+                "P7", f"one host reached {filled.result} of {capacity} free bytes", (filled,)
+            )

@@ -29,7 +29,9 @@ def check_alarms(history):
 def check_volume(history):
     for entry in history.by_kind["volume_check"]:
         if entry.result["exit_code"] != 0:
-            yield Violation("P2", "atsfs check finds fault with the volume", (entry.result["output"],))
+            yield Violation(
+                "P2", "atsfs check finds fault with the volume", (entry.result["output"],)
+            )
 
 
 def check_completeness(history):
@@ -41,11 +43,23 @@ def check_completeness(history):
 
 
 CHECKS = [
-    check_alarms, check_volume, check_completeness, contents.check_contents,
-    leases.check_one_writer, leases.check_locks, leases.check_handoffs, leases.check_refusals,
-    names.check_names, names.check_publications, space.check_space, space.check_final_fill,
+    check_alarms,
+    check_volume,
+    check_completeness,
+    contents.check_contents,
+    leases.check_one_writer,
+    leases.check_locks,
+    leases.check_handoffs,
+    leases.check_refusals,
+    names.check_names,
+    names.check_publications,
+    space.check_space,
+    space.check_final_fill,
     progress.check_exits,
-    progress.check_errors, progress.check_evictions, progress.check_isolation, progress.check_progress,
+    progress.check_errors,
+    progress.check_evictions,
+    progress.check_isolation,
+    progress.check_progress,
 ]
 
 
@@ -60,8 +74,11 @@ class Verdict:
 
     def __str__(self):
         history, shown = self.history, collections.Counter()
-        lines = [f"FAILED: {len(self.violations)} violations of {', '.join(sorted(self.broken))}"
-                 if self.violations else "PASSED"]
+        lines = [
+            f"FAILED: {len(self.violations)} violations of {', '.join(sorted(self.broken))}"
+            if self.violations
+            else "PASSED"
+        ]
         for violation in self.violations:
             kind = violation.promise, violation.text[:12]
             shown[kind] += 1
@@ -70,9 +87,14 @@ class Verdict:
         faults = collections.Counter(fault.path for fault in history.faults)
         errors = collections.Counter(entry.error[:40] for entry in history.entries if entry.error)
         overload = history.overload(history.settings.names[0]).amount_within(0, record.NEVER)
-        lines += [str(history.settings), f"entries: {len(history.entries)}, files: {len(history.by_file)}",
-                  f"faults: {listed(faults)}", f"errors: {listed(errors)}", f"checked: {listed(history.tally)}",
-                  f"overloaded for {overload:.1f} s"]
+        lines += [
+            str(history.settings),
+            f"entries: {len(history.entries)}, files: {len(history.by_file)}",
+            f"faults: {listed(faults)}",
+            f"errors: {listed(errors)}",
+            f"checked: {listed(history.tally)}",
+            f"overloaded for {overload:.1f} s",
+        ]
         return "\n".join(lines)
 
 
