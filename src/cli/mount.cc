@@ -102,7 +102,8 @@ Result<int> run(Options options) {
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("URL", options->url, "The LUN; several with commas, one for each path");
+  app.add_option("URL", options->url,
+                 "The LUN: a device under /dev, or iscsi:// URLs with commas, one for each path");
   app.add_option("MOUNTPOINT", options->mountpoint, "A directory");
   app.add_option("--host", options->mount.host_name, "This host's name (that of the machine)")
       ->type_name("NAME");
@@ -124,6 +125,7 @@ Action define(CLI::App& app) {
   app.add_flag("--restore-reservation", options->mount.restore_reservation,
                "The array lost its reservation, and you have made sure that no host is running");
   add_examples(app, {"atsfs mount iscsi://san/iqn.2027-01.com.example:vms/0 /srv/vms",
+                     "atsfs mount /dev/mapper/vms /srv/vms",
                      "atsfs mount --config /etc/atsfs/vms.toml --background"});
   return [options] { return run(*options); };
 }

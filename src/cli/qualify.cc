@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/target.h"
+#include "device/kernel_path.h"
 #include "qualify/qualify.h"
 
 namespace atsfs::cli {
@@ -13,6 +14,10 @@ namespace {
 using qualify::Occupancy;
 using qualify::Report;
 using qualify::Verdict;
+
+constexpr std::string_view fencing_untested =
+    "Fencing was not tested, because that takes two paths to the LUN. Qualify it through a "
+    "multipath map or an iscsi:// URL before you trust it.";
 
 struct Options {
   std::string url;
@@ -40,6 +45,24 @@ Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const std::string& url,
   return std::move(paths[identity % paths.size()]);
 }
 
+// The identities are the machine's paths to the LUN, and there are no others.
+Result<qualify::PathMaker> kernel_path_maker(EventLoop& loop, const std::string& device_file,
+                                             qualify::Options& options) {
+  constexpr Duration patience = 100s;  // the kernel keeps a command that was aborted in silence
+  ASSIGN(auto disks, find_kernel_disks(device_file));
+  std::vector<std::shared_ptr<PathLock>> locks;
+  for (const KernelDisk& disk : disks) {
+    locks.push_back(std::make_shared<PathLock>(disk.address, PathLock::Notes::only_read));
+    ASSIGN(bool ours, locks.back()->try_to_take());
+    if (!ours) return fail(Code::busy, "another atsfs on this machine is using {}", device_file);
+  }
+  options.kernel_paths = uint32_t(disks.size());
+  return [&loop, disks, locks, patience](uint32_t identity) {
+    size_t index = identity % disks.size();
+    return std::make_unique<KernelPath>(loop, disks[index], locks[index], patience);
+  };
+}
+
 Result<Report> run_checks(const std::string& url, qualify::Options options) {
   EventLoop loop;
   // Stopping halfway would leave a reservation behind, so the first interrupt only warns.
@@ -51,7 +74,10 @@ Result<Report> run_checks(const std::string& url, qualify::Options options) {
     signals.clear();
     say(stderr, "Finishing, so as to leave the LUN as it was. Interrupt again to stop now.\n");
   });
-  auto maker = std::bind_front(make_path, std::ref(loop), url, loop.random());
+  qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), url, loop.random());
+  if (is_kernel_device(url)) {
+    ASSIGN(maker, kernel_path_maker(loop, url, options));
+  }
   Result<Report> report = loop.run(qualify::qualify(loop, maker, options));
   if (interrupted) return fail(Code::not_ready, "interrupted");
   return report;
@@ -70,6 +96,7 @@ std::string conclusion(const Report& report) {
     case Verdict::failed:
       return "This LUN is not fit for atsfs: it could lose or corrupt data.";
     case Verdict::not_tested:
+      if (report.occupancy == Occupancy::free) return std::string(fencing_untested);
       return fmt::format("Nothing was tested: {}.", reason_not_to_test(report.occupancy));
   }
 }
@@ -127,6 +154,7 @@ Status qualify_for_format(const std::string& url, const FormatOptions& format) {
   if (const char* reason = reason_not_to_test(report.occupancy)) {
     return fail(Code::exists, "{}", reason);
   }
+  if (report.verdict() == Verdict::not_tested) fmt::print(stderr, "{}\n", fencing_untested);
   if (report.verdict() != Verdict::failed) return ok();
   std::string reasons;
   for (const auto& [check, verdict, detail] : report.findings) {

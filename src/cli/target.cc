@@ -20,8 +20,8 @@ OpenOptions options_for(const std::string& url) {
   return options;
 }
 
-Task<Result<int>> open_and_run(EventLoop& loop, std::string url, const ObserverWork& work) {
-  CO_ASSIGN(std::unique_ptr<Device> device, co_await open_device(loop, options_for(url)));
+Task<Result<int>> open_and_run(EventLoop& loop, OpenOptions options, const ObserverWork& work) {
+  CO_ASSIGN(std::unique_ptr<Device> device, co_await open_device(loop, options));
   Result<int> result = co_await work(loop, *device);
   co_await device->close();
   co_return result;
@@ -86,11 +86,14 @@ Task<Status> register_if_possible(Device& device, Key key) {
 
 Result<int> with_device(const std::string& url, const ObserverWork& work) {
   EventLoop loop;
-  return loop.run(open_and_run(loop, url, work));
+  return loop.run(open_and_run(loop, options_for(url), work));
 }
 
 Result<int> observe(const std::string& url, const ObserverWork& work) {
-  return with_device(url, std::bind_front(register_and_run, std::cref(work)));
+  EventLoop loop;
+  OpenOptions options = options_for(url);
+  options.read_only = true;
+  return loop.run(open_and_run(loop, options, std::bind_front(register_and_run, std::cref(work))));
 }
 
 Result<int> as_member(const std::string& url, const MemberWork& work) {

@@ -9,6 +9,7 @@
 
 #include "base/hooks.h"
 #include "device/iscsi_path.h"
+#include "device/kernel_path.h"
 
 namespace atsfs {
 namespace {
@@ -81,9 +82,35 @@ Result<std::string> read_secret(const std::string& file) {
   return secret;
 }
 
+// Sets `options` to borrow a key if it only reads and another program has any of the paths.
+Result<std::vector<std::unique_ptr<Path>>> make_kernel_paths(EventLoop& loop,
+                                                             OpenOptions& options) {
+  ASSIGN(auto disks, find_kernel_disks(options.url));
+  // A tool that came between two daemons must not use up the news that the second needs.
+  auto notes = options.device.on_cache_doubt ? PathLock::Notes::write : PathLock::Notes::only_read;
+  bool& borrows = options.device.borrows_key;
+  std::vector<std::shared_ptr<PathLock>> locks;
+  for (const KernelDisk& disk : disks) {
+    locks.push_back(std::make_shared<PathLock>(disk.address, notes));
+    ASSIGN(bool ours, locks.back()->try_to_take());
+    borrows |= options.read_only && !ours;
+  }
+  std::vector<std::unique_ptr<Path>> paths;
+  for (size_t i = 0; i < disks.size(); ++i) {
+    paths.push_back(std::make_unique<KernelPath>(loop, disks[i], borrows ? nullptr : locks[i]));
+  }
+  return paths;
+}
+
 }  // namespace
 
-bool is_device_url(std::string_view text) { return text.contains("://"); }
+bool is_device_url(std::string_view text) { return text.contains("://") || is_kernel_device(text); }
+
+// Mount points lie under /dev too (/dev/shm), and looking at a stalled one would block.
+bool is_kernel_device(std::string_view text) {
+  return text.starts_with("/dev/") && !text.starts_with("/dev/shm/") &&
+         !text.starts_with("/dev/fd/");
+}
 
 Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options) {
   ASSIGN(std::string secret, read_secret(options.chap_secret_file));
@@ -106,7 +133,12 @@ Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const Ope
 }
 
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options) {
-  CO_ASSIGN(auto paths, make_paths(loop, options));
+  std::vector<std::unique_ptr<Path>> paths;
+  if (is_kernel_device(options.url)) {
+    CO_ASSIGN(paths, make_kernel_paths(loop, options));
+  } else {
+    CO_ASSIGN(paths, make_paths(loop, options));
+  }
   co_return co_await open_paths(loop, std::move(paths), options.device);
 }
 

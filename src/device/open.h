@@ -14,6 +14,7 @@ namespace atsfs {
 
 struct OpenOptions {
   // iscsi://[USER@]HOST[:PORT]/TARGET/LUN, or several of them with commas: one for each path.
+  // Or a SCSI disk or multipath map under /dev, whose path identities are the machine's own.
   std::string url;
   // A host's path identity follows from host_name and machine_id, so opening it again ends every
   // command of its predecessor. An observer (format, status, check, qualify) gets an identity
@@ -27,16 +28,19 @@ struct OpenOptions {
   std::string initiator_name;
   // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.
   std::string chap_secret_file;
+  // It will not write. On a kernel device it can then share the key of a daemon on this machine.
+  bool read_only = false;
   DeviceOptions device;
 };
 
 // Whether `text` names a LUN, and not a mount point.
 bool is_device_url(std::string_view text);
+bool is_kernel_device(std::string_view text);
 
 // Fails within seconds if no path can log in. Once open, a Device waits out any outage.
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options);
 
-// The same paths, not yet connected, for tools that send their own commands.
+// The same iSCSI paths, not yet connected, for tools that send their own commands.
 Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options);
 
 }  // namespace atsfs

@@ -51,12 +51,15 @@ class Path {
   virtual ~Path() = default;
 
   virtual std::string name() const = 0;  // for messages; never holds a secret
+  virtual uint64_t max_transfer_bytes() const { return UINT64_MAX; }
 
   // Drops any present session and logs in. It gives up within seconds if the array is silent.
   virtual Task<Status> connect() = 0;
   // Makes a waiting connect() fail, and every waiting and later command return Outcome::lost,
   // through the run queue. Once they have returned, the path may be destroyed.
   virtual void disconnect() = 0;
+  // Disconnects for good, and lets another Path have this identity.
+  virtual void retire() { disconnect(); }
   virtual bool is_connected() const = 0;
 
   // Waits for as long as the session lasts. `command` and its buffers outlive the call.
@@ -64,6 +67,10 @@ class Path {
   // LOGICAL UNIT RESET: good, lost, or check_condition if the array refused. This path's own
   // commands return too, as aborted or lost, even if the array drops them in silence.
   virtual Task<Reply> reset_unit() = 0;
+
+  // For a path whose session others use too: since the last call, by this Path or the one before
+  // it, somebody else may have been told that the array lost its cache.
+  virtual bool may_have_missed_a_notice() { return false; }
 };
 
 }  // namespace atsfs

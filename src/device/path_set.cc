@@ -79,7 +79,7 @@ void PathSet::end(std::string reason) {
   ended_ = Error{Code::fenced, std::move(reason)};
   for (Link& link : links_) {
     link.usable = false;
-    link.path->disconnect();
+    link.path->retire();
   }
   changed_.notify_all();
   ending_.notify_all();
@@ -139,6 +139,7 @@ Task<Reply> PathSet::execute(Link& link, const Command& command) {
     reached("path_met_notice");
     drop(link, session, scsi::to_status(reply, "use it").error().message);
   }
+  if (info_.volatile_cache && link.path->may_have_missed_a_notice()) disturbed_();
   co_return reply;
 }
 

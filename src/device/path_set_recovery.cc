@@ -66,6 +66,7 @@ Task<Status> PathSet::log_in(Link& link) {
   ++link.session;
   changed_.notify_all();
 
+  if (!registered_ && link.path->may_have_missed_a_notice()) met_power_on_ = true;
   constexpr int max_notices = 32;
   Reply reply;
   for (int notices = 0; notices < max_notices; ++notices) {
@@ -91,6 +92,10 @@ void PathSet::adopt(LunTraits traits) {
   // A cache that has been seen once may hold our writes still.
   if (!traits.write_cache || traits_.write_cache == true) traits.write_cache = traits_.write_cache;
   traits.write_same = traits_.write_same;
+  for (const Link& link : links_) {
+    traits.max_transfer_sectors =
+        std::min(traits.max_transfer_sectors, link.path->max_transfer_bytes() / sector_bytes);
+  }
   traits_ = traits;
 
   info_.sectors = traits_.sectors;

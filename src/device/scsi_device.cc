@@ -55,6 +55,10 @@ Task<Status> ScsiDevice::refresh_info() {
   co_return ok();
 }
 
+Task<Status> ScsiDevice::register_key(Key key) {
+  co_return options_.borrows_key ? ok() : co_await paths_.register_key(key);
+}
+
 Task<Result<std::vector<Key>>> ScsiDevice::registered_keys() {
   CO_ASSIGN(auto present, co_await paths_.read_keys());
   std::set<Key> owners;

@@ -32,7 +32,7 @@ class ScsiDevice final : public Device {
   Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
                                        const SectorBytes& desired, Lane lane) override;
 
-  Task<Status> register_key(Key key) override { return paths_.register_key(key); }
+  Task<Status> register_key(Key key) override;
   Task<Status> unregister_key() override { return paths_.unregister_key(); }
   Task<Result<std::vector<Key>>> registered_keys() override;
   Task<Result<bool>> is_reserved() override { return paths_.is_reserved(); }

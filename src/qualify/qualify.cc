@@ -120,6 +120,13 @@ Task<Status> restore(Trial& trial, const Bytes& content) {
 }
 
 Task<Finding> run_check(Trial& trial, const Check& check) {
+  if (trial.options.kernel_paths == 1 && check.fencing) {
+    co_return {check.name, Verdict::not_tested, "it needs two paths"};
+  }
+  if (trial.options.kernel_paths > 0 &&
+      (check.run == check_rejoin || check.run == check_registrations)) {
+    co_return {check.name, Verdict::not_tested, "it needs logins, which are the kernel's to make"};
+  }
   if (!trial.judge->path().is_connected()) std::ignore = co_await trial.judge->connect();
   if (check.fencing && check.run != check_reservation) {
     auto reserved = co_await within_limit(trial, trial.judge->is_reserved());
@@ -150,12 +157,13 @@ const char* reason_not_to_test(Occupancy occupancy) {
 
 Verdict Report::verdict() const {
   if (std::ranges::count(findings, Verdict::failed, &Finding::verdict) > 0) return Verdict::failed;
-  return occupancy == Occupancy::free ? Verdict::passed : Verdict::not_tested;
+  return occupancy == Occupancy::free && !fencing_was_out_of_reach ? Verdict::passed
+                                                                   : Verdict::not_tested;
 }
 
 Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options) {
   Trial trial{.runtime = runtime, .make_path = std::move(make_path), .options = options};
-  Report report;
+  Report report{.fencing_was_out_of_reach = options.reservations && options.kernel_paths == 1};
   CO_ASSIGN(Bytes content, co_await within_limit(trial, survey(trial, report)));
 
   const char* obstacle = reason_not_to_test(report.occupancy);

@@ -24,6 +24,8 @@ struct Options {
   bool reservations = true;      // false for timed fencing
   bool force = false;            // nobody is using the data that the LUN holds
   uint32_t registrations = 256;  // how many to try to fit
+  // If not 0, there are only this many identities, and connect() does not log in anew.
+  uint32_t kernel_paths = 0;
 };
 
 enum class Verdict { passed, failed, not_tested };
@@ -43,6 +45,7 @@ struct Report {
   uint64_t bytes = 0;  // 0 if a reservation hides it
   Occupancy occupancy = Occupancy::free;
   std::vector<Finding> findings;
+  bool fencing_was_out_of_reach = false;  // it takes two identities
 
   // Failed if any check failed; passed only if the LUN was free to be tested.
   Verdict verdict() const;

@@ -1,0 +1,213 @@
+// The parts of the kernel back end that need no kernel. tests/storage/ has the rest, in a guest.
+#include "device/kernel_disk.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <latch>
+
+#include "base/hooks.h"
+#include "device/blocking_calls.h"
+#include "device/multipath_config.h"
+#include "device/notice_watch.h"
+#include "device/pass_through.h"
+
+namespace atsfs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+template <typename T>
+std::string refusal(const Result<T>& result) {
+  return result ? "" : result.error().message;
+}
+
+// The root directory of a machine with one map, 254:0, of two iSCSI disks.
+class KernelDiskTest : public testing::Test {
+ protected:
+  KernelDiskTest() {
+    std::string pattern = testing::TempDir() + "atsfs-sysfs-XXXXXX";
+    root_ = fs::canonical(mkdtemp(pattern.data()));
+    put("sys/dm-0/dm/uuid", "mpath-3600abc");
+    link("sys/dev/block/254:0", "sys/dm-0");
+    add_disk("sdb", 2);
+    add_disk("sda", 3);
+  }
+  ~KernelDiskTest() override { fs::remove_all(root_); }
+
+  void put(const fs::path& file, const std::string& text) {
+    fs::create_directories((root_ / file).parent_path());
+    std::ofstream(root_ / file) << text << "\n";
+  }
+  void link(const fs::path& from, const fs::path& to) {
+    fs::create_directories((root_ / from).parent_path());
+    fs::create_symlink(root_ / to, root_ / from);
+  }
+  static fs::path device(int host) {
+    return fmt::format("sys/host{0}/session{0}/target{0}:0:0/{0}:0:0:0", host);
+  }
+  void add_disk(const std::string& name, int host) {
+    fs::path block = device(host) / "block" / name;
+    put(device(host) / "scsi_disk", "");
+    put(device(host) / "ioerr_cnt", "0x9");
+    put(block / "queue/max_hw_sectors_kb", "32767");
+    put(block / "queue/max_segments", "64");
+    put(fmt::format("sys/class/iscsi_session/session{}/targetname", host), "iqn.target");
+    put(fmt::format("sys/class/iscsi_connection/connection{}:0/local_port", host), "40000");
+    link(block / "device", device(host));
+    link(fmt::format("sys/class/scsi_device/{}:0:0:0/device", host), device(host));
+    link("sys/dm-0/slaves/" + name, block);
+  }
+  std::string refusal_under(const std::string& config) {
+    put("etc/multipath.conf", config);
+    return refusal(disks_behind("254:0", root_));
+  }
+  std::shared_ptr<PathLock> lock(PathLock::Notes notes = PathLock::Notes::write) {
+    auto made = std::make_shared<PathLock>("2:0:0:0", notes, root_ / "run");
+    EXPECT_EQ(made->try_to_take(), true);
+    return made;
+  }
+  NoticeWatch watch(PathLock::Notes notes = PathLock::Notes::write) {
+    return {*disk_at("2:0:0:0", root_), lock(notes)};
+  }
+  NoticeWatch settled_watch() {
+    NoticeWatch made = watch();
+    made.has_news();
+    EXPECT_FALSE(made.has_news());
+    return made;
+  }
+  void count_failures(int count) { put(device(2) / "ioerr_cnt", fmt::format("{:#x}", 9 + count)); }
+
+  fs::path root_;
+};
+
+TEST_F(KernelDiskTest, AMapGivesItsMembersByAddress) {
+  auto disks = disks_behind("254:0", root_);
+  ASSERT_EQ(refusal(disks), "");
+  ASSERT_EQ(disks->size(), 2u);
+  EXPECT_EQ(disks->front().name, "sdb");
+  EXPECT_EQ(disks->front().nexus, "session2");
+  EXPECT_EQ(disks->front().max_transfer_bytes, 256 * KiB);
+}
+
+TEST_F(KernelDiskTest, AFibreChannelPathIsKnownByItsPort) {
+  put("sys/host5/rport-5:0-1/target5:0:1/5:0:1:7/block/sdq/size", "1");
+  link("sys/class/scsi_device/5:0:1:7/device", "sys/host5/rport-5:0-1/target5:0:1/5:0:1:7");
+  put("sys/class/fc_transport/target5:0:1/port_name", "0x5001");
+  EXPECT_EQ(disk_at("5:0:1:7", root_)->nexus, "0x5001");
+}
+
+TEST_F(KernelDiskTest, AMapOfPartitionsIsRefused) {
+  put(device(3) / "block/sda/partition", "1");
+  EXPECT_THAT(refusal_under(""), HasSubstr("sda is a partition"));
+}
+
+TEST_F(KernelDiskTest, PathsThatLioTakesForOneAreRefused) {
+  for (int host : {2, 3}) put(device(host) / "vendor", "LIO-ORG ");
+  EXPECT_THAT(refusal_under(""), HasSubstr("give each path its own"));
+  put("sys/class/iscsi_session/session3/initiatorname", "iqn.second");
+  EXPECT_EQ(refusal_under(""), "");
+}
+
+TEST_F(KernelDiskTest, OnlyAKeyForThisLunIsRefused) {
+  auto entry = [](const std::string& wwid) {
+    return "multipaths {\n multipath {\n reservation_key 0x1\n wwid \"" + wwid + "\"\n }\n" +
+           " multipath{\n wwid 3600abc\n alias vms\n }\n}";
+  };
+  EXPECT_EQ(refusal_under("defaults {\n no_path_retry queue\n # reservation_key 0x1\n}"), "");
+  EXPECT_EQ(refusal_under(entry("3600other")), "");
+  EXPECT_THAT(refusal_under(entry("3600abc")), HasSubstr("reservation_key"));
+  EXPECT_THAT(refusal_under("defaults\n{\n\treservation_key 0x1 }"), HasSubstr("reservation_key"));
+
+  put("etc/multipath/conf.d/keys.conf", "defaults {\n reservation_key file\n}");
+  put("etc/multipath/prkeys", "#x0000000000000001 3600abc\n0x0000000000000001 3600other");
+  EXPECT_EQ(refusal_under(""), "");
+  put("etc/multipath/prkeys", "0x0000000000000001 3600abc");
+  EXPECT_THAT(refusal_under(""), HasSubstr("prkeys"));
+}
+
+TEST_F(KernelDiskTest, ALockHasOneHolder) {
+  auto first = lock();
+  PathLock second("2:0:0:0", PathLock::Notes::write, root_ / "run");
+  EXPECT_EQ(second.try_to_take(), false);
+  first.reset();
+  EXPECT_EQ(second.try_to_take(), true);
+}
+
+TEST_F(KernelDiskTest, OnlyAFailureThatWeDidNotSeeIsNews) {
+  NoticeWatch seen = settled_watch();
+  count_failures(1);
+  seen.explain_failure(seen.round());
+  EXPECT_FALSE(seen.has_news());
+  count_failures(2);
+  EXPECT_TRUE(seen.has_news());
+  EXPECT_FALSE(seen.has_news());
+#ifdef ATSFS_TEST_HOOKS
+  remove_guard("kernel_failures_are_counted");
+  count_failures(3);
+  EXPECT_FALSE(seen.has_news());
+  remove_guard("");
+#endif
+}
+
+TEST_F(KernelDiskTest, OurOwnLateFailureDoesNotHideAnother) {
+  NoticeWatch seen = settled_watch();
+  uint64_t sent_in = seen.round();
+  count_failures(1);  // ours, and its reply is still on its way
+  EXPECT_TRUE(seen.has_news());
+  count_failures(2);
+  seen.explain_failure(sent_in);
+  EXPECT_TRUE(seen.has_news());
+}
+
+TEST_F(KernelDiskTest, NewsWaitsForTheNextDaemon) {
+  settled_watch();
+  EXPECT_FALSE(watch().has_news());
+  put("sys/class/iscsi_connection/connection2:0/local_port", "40001");
+  EXPECT_TRUE(watch().has_news());  // and it is killed before it can act
+  {
+    NoticeWatch tool = watch(PathLock::Notes::only_read);
+    EXPECT_TRUE(tool.has_news());
+    EXPECT_FALSE(tool.has_news());
+  }
+  EXPECT_TRUE(watch().has_news());
+}
+
+TEST(PassThroughTest, OnlyTheArraysOwnAnswerEndsACommand) {
+  auto decode = [](uint8_t status, uint16_t host_status, Bytes sense = {}) {
+    return decode_reply({.sbp = sense.data(),
+                         .status = status,
+                         .sb_len_wr = uint8_t(sense.size()),
+                         .host_status = host_status});
+  };
+  EXPECT_EQ(decode(0x00, 0).outcome, Outcome::good);
+  for (uint16_t host_status = 1; host_status <= 0x14; ++host_status) {
+    EXPECT_EQ(decode(0x00, host_status).outcome, Outcome::lost) << host_status;
+  }
+  EXPECT_EQ(decode(0x18, 0x11).outcome, Outcome::reservation_conflict);
+  EXPECT_EQ(decode(0x02, 0).outcome, Outcome::lost);
+  EXPECT_EQ(decode(0x02, 0x10, {0x72, 0x0E, 0x1D, 0}).sense.key, 0x0E);
+  EXPECT_EQ(decode(0x02, 0, {0xF0, 0, 6, 0, 0, 0, 0, 10, 0, 0, 0, 0, 0x29, 1}).sense.code, 0x2901);
+}
+
+TEST(BlockingCallsTest, AbandonedWorkIsBusyUntilItEnds) {
+  EventLoop loop;
+  BlockingCalls calls(loop);
+  auto began = std::make_shared<std::latch>(1), may_end = std::make_shared<std::latch>(1);
+  loop.schedule(0ms, [&] {
+    began->wait();
+    calls.abandon();
+  });
+  EXPECT_FALSE(loop.run(calls.run([began, may_end] {
+    began->count_down();
+    may_end->wait();
+  })));
+  EXPECT_TRUE(loop.run(calls.run([] {})));
+  EXPECT_TRUE(calls.is_busy());
+  may_end->count_down();
+  while (calls.is_busy()) std::this_thread::sleep_for(1ms);
+}
+
+}  // namespace
+}  // namespace atsfs

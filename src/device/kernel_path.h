@@ -1,0 +1,63 @@
+// A Path through one of the kernel's SCSI disks. docs/storage.md has the argument.
+//
+// The session is the kernel's, and we can neither end it nor take a command back. So connect()
+// waits until the kernel has given back every earlier command, of any process, and then has one
+// answered: a transport that lost a command logs in again, which ends it, before it carries more.
+#pragma once
+
+#include <optional>
+
+#include "device/blocking_calls.h"
+#include "device/notice_watch.h"
+#include "device/pass_through.h"
+
+namespace atsfs {
+
+class KernelPath final : public Path {
+ public:
+  // Without a lock, the path only reads, under whatever key the lock's holder has registered.
+  // `patience` is how long connect() waits for the kernel.
+  KernelPath(EventLoop& loop, KernelDisk disk, std::shared_ptr<PathLock> lock,
+             Duration patience = 3s);
+
+  std::string name() const override { return "/dev/" + disk_.name; }
+  uint64_t max_transfer_bytes() const override { return disk_.max_transfer_bytes; }
+
+  Task<Status> connect() override;
+  void disconnect() override;
+  void retire() override;
+  bool is_connected() const override { return connected_; }
+
+  Task<Reply> execute(const Command& command) override;
+  Task<Reply> reset_unit() override;
+  bool may_have_missed_a_notice() override;
+
+ private:
+  // What each call into the kernel keeps alive.
+  struct Opening {
+    std::shared_ptr<PathLock> lock;
+    FileDescriptor disk;
+    KernelDisk found;
+    Status status;
+  };
+
+  Task<Status> wait_until_drained(uint64_t attempt);
+  Task<Status> open_and_probe(uint64_t attempt);
+  Task<Result<Reply>> send(const Command& command);
+  static Status open_disk(const KernelDisk& wanted, Opening& opening);
+
+  EventLoop& loop_;
+  KernelDisk disk_;
+  std::shared_ptr<PathLock> lock_;
+  const Duration patience_;
+
+  std::shared_ptr<Opening> opening_;
+  std::optional<NoticeWatch> watch_;
+  BlockingCalls calls_;
+  bool connected_ = false, retired_ = false;
+  uint64_t attempt_ = 0;  // every disconnect() begins a new one
+  uint32_t resets_ = 0, failed_resets_ = 0;
+  Signal changed_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,39 @@
+// An array tells a path once that it has lost its cache. On a kernel path that notice may go to
+// multipathd's checker or the kernel's ALUA handler, and the kernel logs in again without a word.
+// Both leave a trace in sysfs: the disk's count of failed commands, whoever sent them, and the
+// connection's port. A change that our own replies do not explain may have been such a notice.
+#pragma once
+
+#include <memory>
+
+#include "device/kernel_disk.h"
+#include "device/path_lock.h"
+
+namespace atsfs {
+
+class NoticeWatch {
+ public:
+  // It goes on from what the lock's last holder had accounted for.
+  NoticeWatch(const KernelDisk& disk, std::shared_ptr<PathLock> lock);
+
+  // A failure explains one count, unless a call to has_news() has taken that count for news
+  // already. So quote the round in which the command was sent.
+  uint64_t round() const { return round_; }
+  void explain_failure(uint64_t sent_in_round);
+
+  // Since the last call. The caller must act on it before it calls again.
+  bool has_news();
+
+ private:
+  struct Trace {
+    uint64_t failures = 0, port = 0;
+    bool operator==(const Trace&) const = default;
+  };
+
+  std::shared_ptr<PathLock> lock_;
+  FileDescriptor failures_file_, port_file_;
+  Trace expected_, noted_;
+  uint64_t round_ = 0;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,36 @@
+// All programs on a machine share the kernel's paths, and so share their registrations. Only the
+// holder of a path's lock may register on it or write through it.
+//
+// Invariant: the lock is held for as long as the kernel has any command of its holder. Each
+// command keeps the PathLock alive, and a process that is killed keeps its files open until its
+// last thread has come back from SG_IO, which no signal cuts short.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+
+namespace atsfs {
+
+class PathLock {
+ public:
+  enum class Notes { write, only_read };
+
+  PathLock(const std::string& address, Notes notes,
+           const std::filesystem::path& directory = "/run/atsfs/paths");
+
+  Result<bool> try_to_take();  // true if it is ours, now or already
+
+  // One line that the holder leaves for the next.
+  std::string note() const;
+  void leave_note(const std::string& line);
+
+ private:
+  std::filesystem::path file_;
+  Notes notes_;
+  FileDescriptor descriptor_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,88 @@
+"""A host in a Linux guest, which reaches the SAN through open-iscsi and dm-multipath.
+
+The map is made by hand. multipathd does not run: a test that needs its checker sends TEST UNIT
+READY itself.
+"""
+
+import json
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from guest import Guest, build_initramfs
+from lab import program, wait_until
+
+NAME = "linux"
+MAP = "/dev/mapper/vms"
+MODULES = ["crc32c_generic", "crct10dif_generic", "crc64_rocksoft_generic", "virtio_pci",
+           "virtio_net", "sd_mod", "iscsi_tcp", "dm_multipath", "dm_service_time", "fuse"]
+PROGRAMS = ["/usr/sbin/iscsid", "/usr/bin/iscsiadm", "/usr/sbin/dmsetup", "sg_turs", "fusermount3"]
+FILES = {
+    "/etc/passwd": "root:x:0:0::/:/bin/sh\n",
+    "/etc/iscsi/initiatorname.iscsi": f"InitiatorName=iqn.2027-01.dev.atsfs:{NAME}\n",
+    "/etc/iscsi/iscsid.conf": "",
+    "/lib/x86_64-linux-gnu/libgcc_s.so.1": Path("/lib/x86_64-linux-gnu/libgcc_s.so.1"),
+}
+START = """
+ip link set lo up; ip link set eth0 up; ip address add 10.0.2.15/24 dev eth0
+mkdir -p /run/lock /other
+iscsid --foreground > /tmp/iscsid.log 2>&1 &
+"""
+
+
+class KernelHost:
+    def __init__(self, directory, bin_directory=None):
+        initramfs = build_initramfs(
+            Path(directory) / "initramfs", modules=MODULES, files=FILES, script=START,
+            programs=[*PROGRAMS, program("atsfs", bin_directory)])
+        self.guest = Guest(initramfs, ["-nic", "user,model=virtio-net-pci"], memory_mib=768)
+        self.run, self.attempt = self.guest.run, self.guest.attempt
+        self.disks = []
+
+    def log_in(self, url):
+        """Adds a disk: sda, then sdb."""
+        parts, disk = urlsplit(url), "sd" + "abcd"[len(self.disks)]
+        node = f"iscsiadm -m node -T {parts.path.split('/')[1]} -p 10.0.2.2:{parts.port}"
+        self.run(f"{node} -o new; until {node} --login; do sleep 0.2; done")
+        self.run(f"until [ -e /dev/{disk} ]; do sleep 0.1; done")
+        self.disks.append(disk)
+
+    def make_map(self):
+        """With queue_if_no_path, the setting that would hurt most if atsfs sent I/O through it."""
+        paths = " ".join(f"/dev/{disk}" for disk in self.disks)
+        self.run(f'dmsetup create vms --noudevsync --uuid mpath-3600test --table "0 '
+                 f'$(cat /sys/block/sda/size) multipath 1 queue_if_no_path 0 1 1 service-time 0 '
+                 f'{len(self.disks)} 0 {paths}" && dmsetup mknodes')
+
+    def start(self, device=MAP, mountpoint="/mnt", options="", without_guard=""):
+        """Whether it mounted. The guest's shell has its process id in $daemon."""
+        self.run(f"ATSFS_REMOVE_GUARD={without_guard} atsfs mount {device} {mountpoint} "
+                 f"--host {NAME} --metrics off {options} >> /tmp/log 2>&1 & daemon=$!")
+        status, _ = self.attempt(
+            f'until grep -q "{mountpoint} fuse" /proc/mounts || ! kill -0 $daemon; do sleep 0.1; '
+            f'done; kill -0 $daemon')
+        return status == 0
+
+    def stop(self):
+        self.run("kill $daemon; wait $daemon")
+
+    def log(self):
+        return self.run("touch /tmp/log; cat /tmp/log")
+
+    def wait_for_log(self, text, times=1):
+        self.wait_until(f'[ $(grep -c "{text}" /tmp/log) -ge {times} ]')
+
+    def wait_until(self, condition):
+        """Polls from outside, so that the shell is free to show the log if this fails."""
+        wait_until(lambda: self.attempt(f"sleep 0.2; {condition}")[0] == 0, condition, 120)
+
+    def json(self, command, target):
+        return json.loads(self.attempt(f"atsfs {command} {target} --json 2>> /tmp/log")[1])
+
+    def wait_for_paths(self, usable):
+        def paths():
+            return [path["usable"] for path in self.json("status", "/mnt")["daemon"]["paths"]]
+        wait_until(lambda: paths() == usable, f"paths {usable}", 120)
+
+    def commands_in_kernel(self):
+        """The daemon's threads that wait for SG_IO."""
+        return int(self.run("cat /proc/$daemon/task/*/stat | awk '$3 == \"D\"' | wc -l"))

@@ -1,0 +1,297 @@
+"""atsfs inside a Linux guest, on a dm-multipath device with two paths to the SAN."""
+
+import contextlib
+import hashlib
+import time
+
+import pytest
+
+from guest import GuestError
+from kernel_host import MAP, NAME, KernelHost
+from lab import wait_until
+from lio import Lio
+from san import ROOT, San
+
+HOOKS = ROOT / "build-hooks/bin"
+IMAGES = range(8)
+SECTORS = 56  # no write but those to the images has this length
+DD = f"dd bs={SECTORS * 512} count=1 conv=notrunc status=none"
+
+
+@pytest.fixture
+def boot(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+
+        def report(host):
+            with contextlib.suppress(GuestError):
+                print(host.attempt("tail -n 60 /tmp/log; dmesg | tail -n 20", timeout=10)[1])
+
+        def make(urls, bin_directory=None):
+            host = KernelHost(tmp_path, bin_directory)
+            cleanup.enter_context(host.guest).wait_until_ready()
+            cleanup.callback(report, host)
+            for url in urls:
+                host.log_in(url)
+            if len(urls) > 1:
+                host.make_map()
+            return host
+
+        yield make
+
+
+@pytest.fixture
+def mounted(make_lab, boot):
+    """A lab with no hosts yet, and the guest, which has the volume mounted."""
+    def make(without_guard="", stale_window="60s", **san_options):
+        lab = make_lab(hosts=0, size="16G", stale_window=stale_window,
+                       san_options={"portals": 2, **san_options})
+        host = boot(lab.san.urls, HOOKS if without_guard else None)
+        assert host.start(without_guard=without_guard)
+        return lab, host
+    return make
+
+
+def events_since(lab, start):
+    return [event for event in list(lab.san.audit())[start:] if event.get("host") == NAME]
+
+
+def end_of_audit(lab):
+    return len(list(lab.san.audit()))
+
+
+def is_image_write(event):
+    return event.get("op") == "write" and event["ranges"][0][1] == SECTORS
+
+
+def landed(events):
+    return [event for event in events if is_image_write(event) and event.get("changed")]
+
+
+def queue_writes(lab, host, queue_depth):
+    """A write to each image waits in the fabric, or behind `queue_depth` of them in the kernel."""
+    # Each dd writes twice. The first write takes the lease, and the second is the one to be held.
+    host.run(f"{DD} if=/dev/urandom of=/tmp/old; writers=")
+    for image in IMAGES:
+        host.run(f"mkfifo /tmp/go{image}; cat /tmp/old /tmp/go{image} /tmp/old | dd of=/mnt/{image} "
+                 f'bs={SECTORS * 512} iflag=fullblock oflag=direct 2> /dev/null & '
+                 f'writers="$writers $!"')
+    wait_until(lambda: len(landed(events_since(lab, 0))) >= len(IMAGES), "the first writes")
+    for event in landed(events_since(lab, 0)):
+        lab.san.fault("stall", host=NAME, op="write", existing=True,
+                      sectors=f"{event['ranges'][0][0] + SECTORS}+{SECTORS}")
+    for disk in host.disks:
+        host.run(f"echo {queue_depth} > /sys/block/{disk}/device/queue_depth")
+    host.run("for go in /tmp/go?; do : > $go; done")
+    lab.san.wait_until_held(min(len(IMAGES), 2 * queue_depth))
+    wait_until(lambda: host.commands_in_kernel() >= len(IMAGES), "the kernel to have the writes")
+
+
+def after_registration(events, old_keys):
+    """Each path's events from the moment that it has a key of a new incarnation."""
+    registered = set()
+    for event in events:
+        if int(event.get("key", "0"), 16) != 0 and event["key"] not in old_keys:
+            registered.add(event["portal"])
+        if event.get("portal") in registered:
+            yield event
+
+
+def keys_so_far(lab):
+    return {event["key"] for event in events_since(lab, 0) if "key" in event}
+
+
+def test_from_qualify_to_check(boot, tmp_path):
+    with San(tmp_path / "san", size="16G", portals=2) as san:
+        host = boot(san.urls)
+        report = host.json("qualify", MAP)
+        untested = {name for name, check in report["checks"].items() if check["verdict"] != "passed"}
+        assert report["verdict"] == "passed"
+        assert untested == {"rejoin", "registrations", "power loss", "long stalls"}
+        host.run(f"atsfs format {MAP}")
+        assert host.start()
+        host.run("dd if=/dev/urandom of=/tmp/data bs=1M count=3 && cp /tmp/data /mnt/data")
+
+        # Observers read under the daemon's key, and whatever would write is turned away.
+        start = len(list(san.audit()))
+        assert [peer["name"] for peer in host.json("hosts", MAP)["hosts"]] == [NAME]
+        assert host.json("check", MAP)["consistent"]
+        assert host.json("status", "/mnt")["daemon"]["rejoins"] == 0
+        for command in (f"format {MAP} --force --skip-qualify", f"qualify {MAP}",
+                        f"mount {MAP} /other --host second"):
+            status, output = host.attempt(f"atsfs {command}")
+            assert status == 1 and "another atsfs on this machine is using" in output, output
+        actions = {event.get("action") for event in list(san.audit())[start:]}
+        assert not actions & {"register", "register_and_ignore"}
+
+        # With no daemon, an observer has a key of its own.
+        host.stop()
+        assert host.json("check", MAP)["consistent"]
+        host.run("dmsetup remove --noudevsync vms")
+        assert host.start("/dev/sdb")
+        host.run("cmp /tmp/data /mnt/data")
+        host.stop()
+
+
+def test_unsafe_devices_are_refused(make_lab, boot):
+    lab = make_lab(hosts=0, size="16G", san_options={"portals": 2})
+    host = boot(lab.san.urls)
+
+    def refusal(device):
+        status, output = host.attempt(f"timeout 60 atsfs mount {device} /mnt --host {NAME}")
+        assert status == 1, output
+        return output
+
+    assert "is part of /dev/mapper/vms" in refusal("/dev/sda")
+    host.run(f"dmsetup create part --noudevsync --table '0 99999 linear {MAP} 2048'; dmsetup mknodes")
+    assert "needs a whole LUN" in refusal("/dev/mapper/part")
+    assert "in use by LVM" in refusal(MAP)
+    host.run("dmsetup remove --noudevsync part")
+    host.run("printf 'defaults {\\n reservation_key 0x12\\n}\\n' > /etc/multipath.conf")
+    assert "/etc/multipath.conf gives this LUN a reservation_key" in refusal(MAP)
+    assert not any(event.get("op") == "reserve_out" for event in events_since(lab, 0))
+
+
+def test_4_kib_sectors_are_refused(boot, tmp_path):
+    with Lio(tmp_path / "lio", backstore="iblock", size=64 << 20, sector_bytes=4096) as lio:
+        host = boot([lio.url])
+        for command in ("format /dev/sda", "mount /dev/sda /mnt --host a"):
+            status, output = host.attempt(f"atsfs {command}")
+            assert status == 1 and "has 4096-byte sectors" in output, output
+
+
+def test_losing_one_path_under_load_costs_no_error(mounted):
+    lab, host = mounted()
+    host.run("dd if=/dev/urandom of=/tmp/data bs=64k count=8")
+    # Each pass puts other bytes in each place, so a lost or late write shows.
+    host.run("load() { n=0; until [ -e /tmp/stop ]; do n=$((n + 1)); "
+             "(echo $n; cat /tmp/data) > /tmp/$1; "
+             "dd if=/tmp/$1 of=/mnt/$1 bs=64k conv=notrunc,fsync status=none && "
+             "dd if=/mnt/$1 bs=64k status=none | cmp - /tmp/$1 || return 1; "
+             "echo >> /tmp/passes; done; }; "
+             "touch /tmp/passes; load a & a=$!; load b & b=$!")
+
+    def wait_for_progress():
+        host.run("goal=$(($(wc -l < /tmp/passes) + 4))")
+        host.wait_until("[ $(wc -l < /tmp/passes) -ge $goal ] || ! kill -0 $a $b")
+        host.run("kill -0 $a $b")
+
+    # One path breaks with a write inside the array. The other falls silent, with its link up.
+    for portal, breaks in ((1, True), (2, False)):
+        lab.san.fault("stall", host=NAME, portal=portal, where="inside" if breaks else "fabric",
+                      op="write" if breaks else None)
+        lab.san.wait_until_held()
+        if breaks:
+            lab.san.fault("cut-off", host=NAME, portal=portal)
+        host.wait_for_log(f"{host.disks[portal - 1]} is down")
+        wait_for_progress()
+        lab.san.clear()
+        host.wait_for_paths([True, True])
+        wait_for_progress()
+
+    host.run("touch /tmp/stop; wait $a && wait $b")
+    digests = host.run("md5sum /tmp/a /tmp/b").split()[::2]
+    assert "fenced" not in host.log()
+    host.stop()
+    peer = lab.add_host()
+    assert [hashlib.md5((peer.mount / name).read_bytes()).hexdigest() for name in "ab"] == digests
+    lab.check()
+
+
+def test_nothing_lands_when_paths_return_after_a_takeover(mounted):
+    lab, host = mounted(stale_window="8s")
+    queue_writes(lab, host, queue_depth=2)
+    start = end_of_audit(lab)
+    lab.san.fault("cut-off", host=NAME)
+
+    peer = lab.add_host()
+    wait_until(lambda: lab.json("events")["events"], "the takeover")
+    theirs = b"peer" * 20_000
+    for image in IMAGES:
+        with open(peer.mount / str(image), "r+b") as file:
+            file.write(theirs)
+    lab.san.clear()
+    host.wait_for_log("joined in slot", times=2)
+    host.wait_for_paths([True, True])
+
+    events = events_since(lab, start)
+    assert landed(events) == []
+    new_sessions = {event["session"] for event in events if event["event"] == "login"}
+    assert any(is_image_write(event) and event["session"] in new_sessions for event in events), \
+        "the kernel sent no queued write when the paths returned, so this showed nothing"
+    assert host.run("for each in $writers; do wait $each; echo $?; done").split() == ["1"] * len(IMAGES)
+    assert all((peer.mount / str(image)).read_bytes() == theirs for image in IMAGES)
+    host.run("echo again > /mnt/new && sync /mnt/new")
+    host.stop()
+    lab.check()
+
+
+@pytest.mark.parametrize("without_guard", ["", "kernel_path_drains_first"])
+def test_a_killed_daemons_writes_do_not_land_after_a_restart(mounted, without_guard):
+    lab, host = mounted(without_guard)
+    queue_writes(lab, host, queue_depth=32)
+    start, old_keys = end_of_audit(lab), keys_so_far(lab)
+    host.run("killed=$daemon; kill -KILL $killed")
+
+    # Another run directory, or its lock would turn the new daemon away before the paths' locks do.
+    started = host.start(mountpoint="/other", options="--run-directory /tmp/run",
+                         without_guard=without_guard)
+    assert started == bool(without_guard)
+    lab.san.clear()
+    host.attempt("wait $killed")
+    if not started:
+        assert "the kernel still holds its commands" in host.log()
+        host.run("umount -l /mnt")
+        assert host.start()
+        host.run("dd if=/dev/urandom of=/tmp/new bs=64k count=1")
+        host.run("dd if=/tmp/new of=/mnt/0 bs=64k conv=notrunc,fsync && cmp /tmp/new /mnt/0")
+        host.stop()
+        lab.check()
+    late = landed(after_registration(events_since(lab, start), old_keys))
+    assert bool(late) == bool(without_guard), late
+
+
+@pytest.mark.parametrize("without_guard", ["", "kernel_path_drains_first"])
+def test_a_fenced_daemon_rejoins_only_after_its_writes_are_back(mounted, without_guard):
+    lab, host = mounted(without_guard)
+    queue_writes(lab, host, queue_depth=32)
+    start = end_of_audit(lab)
+    lab.atsfs("evict", lab.url, NAME)
+    if without_guard:
+        host.wait_for_log("joined in slot", times=2)
+    else:
+        host.wait_for_log("stays down: the kernel still holds", times=2)
+    lab.san.clear()
+    host.wait_for_log("joined in slot", times=2)
+    assert bool(landed(events_since(lab, start))) == bool(without_guard)
+
+
+@pytest.mark.parametrize("notice, without_guard", [
+    ("eaten", ""), ("never sent", ""), ("never sent", "kernel_logins_are_noticed")])
+def test_a_lost_cache_is_noticed_without_its_notice(mounted, notice, without_guard):
+    lab, host = mounted(without_guard, no_login_attention=notice == "never sent")
+    host.run(f"{DD} if=/dev/zero of=/mnt/image conv=fsync; {DD} if=/dev/urandom of=/tmp/data")
+    # The file stays open, and the daemon sleeps through the power cut with nothing in flight.
+    wait_for_quiet(lab)
+    host.run(f"mkfifo /tmp/pipe; dd if=/tmp/pipe of=/mnt/image bs={SECTORS * 512} iflag=fullblock "
+             f"conv=notrunc,fsync status=none & writer=$!; exec 3> /tmp/pipe; cat /tmp/data >&3")
+    wait_until(lambda: len(landed(events_since(lab, 0))) == 2, "the write")
+    host.run("kill -STOP $daemon")
+    wait_until(lambda: host.commands_in_kernel() == 0, "the daemon's commands to end")
+    start = end_of_audit(lab)
+    lab.san.fault("power-cut", lose="everything")
+    wait_until(lambda: sum(event["event"] == "login" for event in events_since(lab, start)) >= 2,
+               "the kernel to log in again")
+    for disk in host.disks:  # as multipathd's checker does
+        host.run(f"until sg_turs /dev/{disk}; do sleep 0.2; done")
+
+    host.run("kill -CONT $daemon; exec 3>&-; wait $writer")
+    host.stop()
+    stored = hashlib.md5((lab.add_host().mount / "image").read_bytes()).hexdigest()
+    assert (stored == host.run("md5sum /tmp/data").split()[0]) == (not without_guard)
+
+
+def wait_for_quiet(lab):
+    """Until zeroing in the background has ended, and with it the flushes that it brings."""
+    flushes = None
+    while flushes != (flushes := lab.san.counters()[NAME]["flush"]["commands"]):
+        time.sleep(1.5)
