@@ -116,6 +116,7 @@ Result<KernelDisk> disk_at(const std::string& address, const fs::path& root) {
       disk.directory.empty() ? std::set<std::string>() : names_in(disk.directory / "block");
   if (names.empty()) return fail(Code::not_ready, "the kernel has removed SCSI disk {}", address);
   disk.name = *names.begin();
+  disk.state = first_line(disk.directory / "state");
 
   fs::path target = disk.directory.parent_path();
   std::string parent = target.parent_path().filename();

@@ -17,6 +17,7 @@ struct KernelDisk {
   std::string nexus;
   std::filesystem::path directory;        // of the SCSI device
   std::filesystem::path local_port_file;  // of its iSCSI connection; empty if there is none
+  std::string state;                      // running, blocked, offline and so on
   uint64_t max_transfer_bytes = 0;
   uint32_t timeout_seconds = 0;  // after which the kernel aborts a command
 };

@@ -70,13 +70,18 @@ Task<Status> KernelPath::open_and_probe(uint64_t attempt) {
   if (lock_) watch_.emplace(opening->found, lock_);
 
   // INQUIRY leaves the array's notices for our caller. A borrower has no use for a path on which
-  // the lender has no key.
+  // the lender has no key, and only a read shows that.
+  constexpr int max_notices = 32;
   SectorBytes sector;
   iovec into = as_iovec(sector);
   auto inquiry = scsi::inquiry();
-  CO_ASSIGN(Reply reply, co_await send(lock_ ? inquiry : scsi::read({0}, {&into, 1})));
+  Reply reply;
+  for (int notices = 0; notices < max_notices; ++notices) {
+    CO_ASSIGN(reply, co_await send(lock_ ? inquiry : scsi::read({0}, {&into, 1})));
+    if (!scsi::is_unit_attention(reply)) break;
+  }
   if (reply.outcome == Outcome::lost) co_return no_answer();
-  if (reply.outcome == Outcome::reservation_conflict) {
+  if (waits_for_lender(reply)) {
     co_return fail(Code::not_ready,
                    "another atsfs on this machine has it, and no key: it is fenced or starting. "
                    "Try again, or from another host");
@@ -84,9 +89,17 @@ Task<Status> KernelPath::open_and_probe(uint64_t attempt) {
   co_return ok();
 }
 
+// A lender that is still there will register again. One that has gone leaves us the conflict.
+bool KernelPath::waits_for_lender(const Reply& reply) const {
+  return !lock_ && reply.outcome == Outcome::reservation_conflict &&
+         PathLock(disk_.address, PathLock::Notes::only_read).try_to_take() == false;
+}
+
 // Read-only, since udev reads a disk that a writer closes. SG_IO needs only CAP_SYS_RAWIO.
 Status KernelPath::open_disk(const KernelDisk& wanted, Opening& opening) {
   ASSIGN(KernelDisk named, disk_at(wanted.address));
+  // A command would wait in the kernel, and this process could not end until it came back.
+  if (named.state != "running") return fail(Code::not_ready, "the kernel has it {}", named.state);
   std::string file = "/dev/" + named.name;
   opening.disk = FileDescriptor(open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   struct stat status;
@@ -126,6 +139,7 @@ Task<Reply> KernelPath::execute(const Command& command) {
   if (!lock_ && scsi::changes_state(command)) co_return write_protected;
   uint64_t attempt = attempt_;
   Reply reply = (co_await send(command)).value_or(Reply{Outcome::lost});
+  if (waits_for_lender(reply)) reply = {Outcome::lost};
   if (reply.outcome != Outcome::lost) co_return reply;
   // Our own reset fails commands so. Disconnecting now would lose its reply, every time.
   while (resets_ > 0 && attempt == attempt_) co_await changed_.wait();

@@ -44,6 +44,7 @@ class KernelPath final : public Path {
   Task<Status> wait_until_drained(uint64_t attempt);
   Task<Status> open_and_probe(uint64_t attempt);
   Task<Result<Reply>> send(const Command& command);
+  bool waits_for_lender(const Reply& reply) const;
   static Status open_disk(const KernelDisk& wanted, Opening& opening);
 
   EventLoop& loop_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <cstring>
 #include <fstream>
@@ -13,8 +14,9 @@ PathLock::PathLock(const std::string& address, Notes notes, const std::filesyste
 
 Result<bool> PathLock::try_to_take() {
   if (!descriptor_) {
-    std::error_code ignored;  // opening the file tells
-    std::filesystem::create_directories(file_.parent_path(), ignored);
+    // If either fails, opening the file tells.
+    mkdir(file_.parent_path().parent_path().c_str(), 0711);
+    mkdir(file_.parent_path().c_str(), 0700);
     descriptor_ =
         FileDescriptor(open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   }

@@ -15,7 +15,8 @@ NAME = "linux"
 MAP = "/dev/mapper/vms"
 MODULES = ["crc32c_generic", "crct10dif_generic", "crc64_rocksoft_generic", "virtio_pci",
            "virtio_net", "sd_mod", "iscsi_tcp", "dm_multipath", "dm_service_time", "fuse"]
-PROGRAMS = ["/usr/sbin/iscsid", "/usr/bin/iscsiadm", "/usr/sbin/dmsetup", "sg_turs", "fusermount3"]
+PROGRAMS = ["/usr/sbin/iscsid", "/usr/bin/iscsiadm", "/usr/sbin/dmsetup", "sg_persist", "sg_turs",
+            "fusermount3"]
 FILES = {
     "/etc/passwd": "root:x:0:0::/:/bin/sh\n",
     "/etc/iscsi/initiatorname.iscsi": f"InitiatorName=iqn.2027-01.dev.atsfs:{NAME}\n",
@@ -65,6 +66,9 @@ class KernelHost:
     def stop(self):
         self.run("kill $daemon; wait $daemon")
 
+    def kill(self):
+        self.run("kill -KILL $daemon; wait $daemon; umount -l /mnt")
+
     def log(self):
         return self.run("touch /tmp/log; cat /tmp/log")
 
@@ -76,11 +80,13 @@ class KernelHost:
         wait_until(lambda: self.attempt(f"sleep 0.2; {condition}")[0] == 0, condition, 120)
 
     def json(self, command, target):
-        return json.loads(self.attempt(f"atsfs {command} {target} --json 2>> /tmp/log")[1])
+        return json.loads(self.attempt(f"atsfs {command} {target} --json 2>> /tmp/tools")[1])
 
     def wait_for_paths(self, usable):
         def paths():
-            return [path["usable"] for path in self.json("status", "/mnt")["daemon"]["paths"]]
+            status = self.json("status", "/mnt")
+            assert status.get("daemon"), status
+            return [path["usable"] for path in status["daemon"]["paths"]]
         wait_until(lambda: paths() == usable, f"paths {usable}", 120)
 
     def commands_in_kernel(self):

@@ -24,7 +24,7 @@ def boot(tmp_path):
 
         def report(host):
             with contextlib.suppress(GuestError):
-                print(host.attempt("tail -n 60 /tmp/log; dmesg | tail -n 20", timeout=10)[1])
+                print(host.attempt("tail -n 60 /tmp/log /tmp/tools; dmesg | tail -n 20", timeout=10)[1])
 
         def make(urls, bin_directory=None):
             host = KernelHost(tmp_path, bin_directory)
@@ -132,6 +132,34 @@ def test_from_qualify_to_check(boot, tmp_path):
         host.stop()
 
 
+def test_one_path_to_linux_lio(boot, tmp_path):
+    with Lio(tmp_path / "lio") as lio:
+        host = boot([lio.url])
+        assert "Fencing was not tested" in host.run("atsfs format /dev/sda")
+        assert host.start("/dev/sda")
+        host.run("dd if=/dev/urandom of=/tmp/data bs=1M count=2")
+        host.run("dd if=/tmp/data of=/mnt/data bs=1M conv=fsync")
+        host.kill()
+        assert host.start("/dev/sda")
+        host.run("dd if=/mnt/data bs=1M | cmp - /tmp/data")
+        assert host.json("check", "/dev/sda")["consistent"]
+        host.stop()
+
+
+def test_a_restart_resets_the_lun_if_an_observer_took_the_old_key(mounted):
+    lab, host = mounted()
+    lab.add_host()  # whose key lets the observer remove its own
+    host.run("echo kept > /mnt/file && sync /mnt/file")
+    host.kill()
+    host.json("hosts", MAP)
+    start = end_of_audit(lab)
+    assert host.start()
+    assert any(event.get("op") == "management" for event in events_since(lab, start))
+    assert host.run("cat /mnt/file") == "kept"
+    host.stop()
+    lab.check()
+
+
 def test_unsafe_devices_are_refused(make_lab, boot):
     lab = make_lab(hosts=0, size="16G", san_options={"portals": 2})
     host = boot(lab.san.urls)
@@ -184,6 +212,8 @@ def test_losing_one_path_under_load_costs_no_error(mounted):
             lab.san.fault("cut-off", host=NAME, portal=portal)
         host.wait_for_log(f"{host.disks[portal - 1]} is down")
         wait_for_progress()
+        if breaks:
+            host.wait_for_paths([False, True])
         lab.san.clear()
         host.wait_for_paths([True, True])
         wait_for_progress()
@@ -195,6 +225,21 @@ def test_losing_one_path_under_load_costs_no_error(mounted):
     peer = lab.add_host()
     assert [hashlib.md5((peer.mount / name).read_bytes()).hexdigest() for name in "ab"] == digests
     lab.check()
+
+
+def test_an_observer_outlasts_a_path_that_loses_its_key(mounted):
+    lab, host = mounted()
+    host.run("kill -STOP $daemon")
+    wait_until(lambda: host.commands_in_kernel() == 0, "the daemon's commands to end")
+    start = end_of_audit(lab)
+    # The observer's first read on a path is its test of that path's key.
+    stall = lab.san.fault("stall", host=NAME, op="read", portal=2, skip=1)
+    host.run(f"atsfs check {MAP} > /tmp/check 2>&1 & check=$!")
+    lab.san.wait_until_held()
+    host.run("sg_persist --no-inquiry --out --register-ignore --param-aptpl /dev/sdb")
+    lab.san.clear(stall)
+    host.run("wait $check || { cat /tmp/check; false; }")
+    assert any(event.get("status") == "conflict" for event in events_since(lab, start))
 
 
 def test_nothing_lands_when_paths_return_after_a_takeover(mounted):
