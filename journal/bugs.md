@@ -53,3 +53,4 @@
 | After an interrupted `lab up`, `up` said that there was a lab and `down` that there was none | use from the shell | `down` looks for processes and mounts, and needs no lab.json |
 | `atsfs evict` failed if a peer had just taken the host over, so a cluster manager's fencing step would fail at random | use from the shell | Evicting a host that has ended succeeds |
 | `atsfs-san fault --host Alpha` silently struck nobody, since the initiator calls itself alpha | use from the shell | Faults match a host in any case |
+| On a kernel device, `status` and `check` failed with "the LUN is reserved" if one of the daemon's paths was without its key | a Linux guest on dm-multipath | An observer that borrows the key moves to another path |
