@@ -18,7 +18,7 @@ class KernelPath final : public Path {
   // Without a lock, the path only reads, under whatever key the lock's holder has registered.
   // `patience` is how long connect() waits for the kernel.
   KernelPath(EventLoop& loop, KernelDisk disk, std::shared_ptr<PathLock> lock,
-             Duration patience = 3s);
+             Duration patience = 4s);
 
   std::string name() const override { return "/dev/" + disk_.name; }
   uint64_t max_transfer_bytes() const override { return disk_.max_transfer_bytes; }

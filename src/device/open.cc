@@ -38,8 +38,9 @@ Result<Identity> take_observer_seat(EventLoop& loop, const std::string& name) {
     // An abstract socket is a lock that needs no directory, and ends with its process.
     auto lock = std::make_shared<Socket>(loop.context());
     std::error_code error;
-    lock->open({}, error);
-    if (!error) lock->bind({fmt::format("{}atsfs-observer-{:016x}", '\0', number)}, error);
+    std::ignore = lock->open({}, error);
+    if (!error)
+      std::ignore = lock->bind({fmt::format("{}atsfs-observer-{:016x}", '\0', number)}, error);
     if (!error) return Identity{number, lock};
   }
   return fail(Code::busy, "{} commands are already looking at LUNs as {}; try again later",
@@ -96,6 +97,7 @@ Result<std::vector<std::unique_ptr<Path>>> make_kernel_paths(EventLoop& loop,
     borrows |= options.read_only && !ours;
   }
   std::vector<std::unique_ptr<Path>> paths;
+  paths.reserve(disks.size());
   for (size_t i = 0; i < disks.size(); ++i) {
     paths.push_back(std::make_unique<KernelPath>(loop, disks[i], borrows ? nullptr : locks[i]));
   }

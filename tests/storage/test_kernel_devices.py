@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import time
 
 import pytest
 
@@ -24,7 +23,7 @@ def boot(tmp_path):
 
         def report(host):
             with contextlib.suppress(GuestError):
-                print(host.attempt("tail -n 60 /tmp/log /tmp/tools; dmesg | tail -n 20", timeout=10)[1])
+                print(host.attempt("tail -n 60 /tmp/log /tmp/tools; dmesg | tail", timeout=10)[1])
 
         def make(urls, bin_directory=None):
             host = KernelHost(tmp_path, bin_directory)
@@ -72,9 +71,9 @@ def queue_writes(lab, host, queue_depth):
     # Each dd writes twice. The first write takes the lease, and the second is the one to be held.
     host.run(f"{DD} if=/dev/urandom of=/tmp/old; writers=")
     for image in IMAGES:
-        host.run(f"mkfifo /tmp/go{image}; cat /tmp/old /tmp/go{image} /tmp/old | dd of=/mnt/{image} "
-                 f'bs={SECTORS * 512} iflag=fullblock oflag=direct 2> /dev/null & '
-                 f'writers="$writers $!"')
+        host.run(f"mkfifo /tmp/go{image}; cat /tmp/old /tmp/go{image} /tmp/old | "
+                 f"dd of=/mnt/{image} bs={SECTORS * 512} iflag=fullblock oflag=direct "
+                 f'2> /dev/null & writers="$writers $!"')
     wait_until(lambda: len(landed(events_since(lab, 0))) >= len(IMAGES), "the first writes")
     for event in landed(events_since(lab, 0)):
         lab.san.fault("stall", host=NAME, op="write", existing=True,
@@ -100,11 +99,33 @@ def keys_so_far(lab):
     return {event["key"] for event in events_since(lab, 0) if "key" in event}
 
 
+def pause_with_an_unflushed_write(lab, host):
+    """Of /tmp/data to /mnt/image, by $writer, which calls fsync once the shell closes file 3."""
+    def flushes():
+        return lab.san.counters()[NAME]["flush"]["commands"]
+
+    host.run(f"{DD} if=/dev/zero of=/mnt/image conv=fsync; mkfifo /tmp/pipe")
+    for _ in range(20):  # the daemon also flushes for reasons of its own
+        host.run(f"{DD} if=/dev/urandom of=/tmp/data")
+        host.run(f"dd if=/tmp/pipe of=/mnt/image bs={SECTORS * 512} iflag=fullblock status=none "
+                 f"conv=notrunc,fsync & writer=$!; exec 3> /tmp/pipe")
+        before = flushes()
+        host.run("cat /tmp/data >&3")
+        host.run(f"until grep -q 'wchar: {SECTORS * 512}' /proc/$writer/io; do sleep 0.01; done; "
+                 f"kill -STOP $daemon")
+        wait_until(lambda: host.commands_in_kernel() == 0, "the daemon's commands to end")
+        if flushes() == before:
+            return
+        host.run("kill -CONT $daemon; exec 3>&-; wait $writer")
+    pytest.fail("every write was flushed before the daemon could be paused")
+
+
 def test_from_qualify_to_check(boot, tmp_path):
     with San(tmp_path / "san", size="16G", portals=2) as san:
         host = boot(san.urls)
         report = host.json("qualify", MAP)
-        untested = {name for name, check in report["checks"].items() if check["verdict"] != "passed"}
+        checks = report["checks"].items()
+        untested = {name for name, check in checks if check["verdict"] != "passed"}
         assert report["verdict"] == "passed"
         assert untested == {"rejoin", "registrations", "power loss", "long stalls"}
         host.run(f"atsfs format {MAP}")
@@ -170,7 +191,8 @@ def test_unsafe_devices_are_refused(make_lab, boot):
         return output
 
     assert "is part of /dev/mapper/vms" in refusal("/dev/sda")
-    host.run(f"dmsetup create part --noudevsync --table '0 99999 linear {MAP} 2048'; dmsetup mknodes")
+    host.run(f"dmsetup create part --noudevsync --table '0 99999 linear {MAP} 2048'")
+    host.run("dmsetup mknodes")
     assert "needs a whole LUN" in refusal("/dev/mapper/part")
     assert "in use by LVM" in refusal(MAP)
     host.run("dmsetup remove --noudevsync part")
@@ -263,7 +285,8 @@ def test_nothing_lands_when_paths_return_after_a_takeover(mounted):
     new_sessions = {event["session"] for event in events if event["event"] == "login"}
     assert any(is_image_write(event) and event["session"] in new_sessions for event in events), \
         "the kernel sent no queued write when the paths returned, so this showed nothing"
-    assert host.run("for each in $writers; do wait $each; echo $?; done").split() == ["1"] * len(IMAGES)
+    exits = host.run("for each in $writers; do wait $each; echo $?; done").split()
+    assert exits == ["1"] * len(IMAGES)
     assert all((peer.mount / str(image)).read_bytes() == theirs for image in IMAGES)
     host.run("echo again > /mnt/new && sync /mnt/new")
     host.stop()
@@ -314,14 +337,7 @@ def test_a_fenced_daemon_rejoins_only_after_its_writes_are_back(mounted, without
     ("eaten", ""), ("never sent", ""), ("never sent", "kernel_logins_are_noticed")])
 def test_a_lost_cache_is_noticed_without_its_notice(mounted, notice, without_guard):
     lab, host = mounted(without_guard, no_login_attention=notice == "never sent")
-    host.run(f"{DD} if=/dev/zero of=/mnt/image conv=fsync; {DD} if=/dev/urandom of=/tmp/data")
-    # The file stays open, and the daemon sleeps through the power cut with nothing in flight.
-    wait_for_quiet(lab)
-    host.run(f"mkfifo /tmp/pipe; dd if=/tmp/pipe of=/mnt/image bs={SECTORS * 512} iflag=fullblock "
-             f"conv=notrunc,fsync status=none & writer=$!; exec 3> /tmp/pipe; cat /tmp/data >&3")
-    wait_until(lambda: len(landed(events_since(lab, 0))) == 2, "the write")
-    host.run("kill -STOP $daemon")
-    wait_until(lambda: host.commands_in_kernel() == 0, "the daemon's commands to end")
+    pause_with_an_unflushed_write(lab, host)
     start = end_of_audit(lab)
     lab.san.fault("power-cut", lose="everything")
     wait_until(lambda: sum(event["event"] == "login" for event in events_since(lab, start)) >= 2,
@@ -333,10 +349,3 @@ def test_a_lost_cache_is_noticed_without_its_notice(mounted, notice, without_gua
     host.stop()
     stored = hashlib.md5((lab.add_host().mount / "image").read_bytes()).hexdigest()
     assert (stored == host.run("md5sum /tmp/data").split()[0]) == (not without_guard)
-
-
-def wait_for_quiet(lab):
-    """Until zeroing in the background has ended, and with it the flushes that it brings."""
-    flushes = None
-    while flushes != (flushes := lab.san.counters()[NAME]["flush"]["commands"]):
-        time.sleep(1.5)
