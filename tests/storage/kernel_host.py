@@ -25,7 +25,7 @@ FILES = {
 }
 START = """
 ip link set lo up; ip link set eth0 up; ip address add 10.0.2.15/24 dev eth0
-mkdir -p /run/lock /other
+mkdir -p /run/lock /other; touch /tmp/log /tmp/tools
 iscsid --foreground > /tmp/iscsid.log 2>&1 &
 """
 
@@ -70,7 +70,7 @@ class KernelHost:
         self.run("kill -KILL $daemon; wait $daemon; umount -l /mnt")
 
     def log(self):
-        return self.run("touch /tmp/log; cat /tmp/log")
+        return self.run("cat /tmp/log")
 
     def wait_for_log(self, text, times=1):
         self.wait_until(f'[ $(grep -c "{text}" /tmp/log) -ge {times} ]')

@@ -101,20 +101,21 @@ def keys_so_far(lab):
 
 def pause_with_an_unflushed_write(lab, host):
     """Of /tmp/data to /mnt/image, by $writer, which calls fsync once the shell closes file 3."""
-    def flushes():
-        return lab.san.counters()[NAME]["flush"]["commands"]
+    def is_unflushed():
+        events = events_since(lab, 0)
+        later = events[events.index(landed(events)[-1]):]
+        return all(event.get("op") != "flush" for event in later)
 
     host.run(f"{DD} if=/dev/zero of=/mnt/image conv=fsync; mkfifo /tmp/pipe")
     for _ in range(20):  # the daemon also flushes for reasons of its own
         host.run(f"{DD} if=/dev/urandom of=/tmp/data")
         host.run(f"dd if=/tmp/pipe of=/mnt/image bs={SECTORS * 512} iflag=fullblock status=none "
                  f"conv=notrunc,fsync & writer=$!; exec 3> /tmp/pipe")
-        before = flushes()
         host.run("cat /tmp/data >&3")
         host.run(f"until grep -q 'wchar: {SECTORS * 512}' /proc/$writer/io; do sleep 0.01; done; "
                  f"kill -STOP $daemon")
         wait_until(lambda: host.commands_in_kernel() == 0, "the daemon's commands to end")
-        if flushes() == before:
+        if is_unflushed():
             return
         host.run("kill -CONT $daemon; exec 3>&-; wait $writer")
     pytest.fail("every write was flushed before the daemon could be paused")
@@ -336,7 +337,7 @@ def test_a_fenced_daemon_rejoins_only_after_its_writes_are_back(mounted, without
 @pytest.mark.parametrize("notice, without_guard", [
     ("eaten", ""), ("never sent", ""), ("never sent", "kernel_logins_are_noticed")])
 def test_a_lost_cache_is_noticed_without_its_notice(mounted, notice, without_guard):
-    lab, host = mounted(without_guard, no_login_attention=notice == "never sent")
+    lab, host = mounted(without_guard, audit="all", no_login_attention=notice == "never sent")
     pause_with_an_unflushed_write(lab, host)
     start = end_of_audit(lab)
     lab.san.fault("power-cut", lose="everything")
