@@ -54,3 +54,4 @@
 | `atsfs evict` failed if a peer had just taken the host over, so a cluster manager's fencing step would fail at random | use from the shell | Evicting a host that has ended succeeds |
 | `atsfs-san fault --host Alpha` silently struck nobody, since the initiator calls itself alpha | use from the shell | Faults match a host in any case |
 | On a kernel device, `status` and `check` failed with "the LUN is reserved" if one of the daemon's paths was without its key | a Linux guest on dm-multipath | An observer that borrows the key moves to another path |
+| A create or an unlink that won with its reply lost, and could not be read back, left an orphan until the next routine sweep | safety review: seeds with long runs of errors, then a scenario | The file is handed to the tidier |

@@ -225,6 +225,7 @@ Task<Status> Lease::end_doubt() {
   });
   if (!failed_with(status, Code::damaged)) CO_TRY(status);
   in_doubt_ = false;
+  context_.tidy_queue.add(file_);  // a create that won has left an orphan
   co_return ok();
 }
 

@@ -286,11 +286,13 @@ Directories::Attempt Directories::remove_locked(FileId directory, NameEntry entr
   CO_ASSIGN(auto named, co_await index_.resolve(directory, entry));
   if (!named || named->id != held.id()) co_return false;
   Claim<InodeRecord> inode(session_, context_.geometry().inode(held.id().index));
-  CO_TRY(co_await inode.load_and_update([&](InodeRecord& next) {
+  Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
     next.linked = false;
     next.changed = session_.runtime().wall_time();
     return Decision::write;
-  }));
+  });
+  if (!unlinked) context_.tidy_queue.add(held.id());  // it may have won, and the tidier will look
+  CO_TRY(unlinked);
   held.image().set_linked(false);
   co_return true;
 }

@@ -17,7 +17,7 @@ Task<Status> ignore_value(Task<Result<Attributes>> request) {
 bool Client::accept(const Error* error, const char* what, const Place& place) {
   trace("{}: {} {}.{}/{:.20} -> {}", life_.fate.name, what, place.owner.index,
         place.owner.generation, place.name, error ? std::string_view(error->message) : "ok");
-  referee_.check_outcome(life_, error);
+  referee_.check_outcome(life_, error, /*is_about_names=*/true);
   return !error && !life_.has_crashed();
 }
 

@@ -36,22 +36,20 @@ void Referee::note_failing_commands() {
   commands_may_fail_ = true;
 }
 
-void Referee::note_new_file() {
-  if (++new_files_ > cluster_.geometry().files * 3 / 4) note_scarcity();
-}
-
-void Referee::check_outcome(Life& life, const Error* error) {
+void Referee::check_outcome(Life& life, const Error* error, bool is_about_names) {
   ++requests_;
   if (!error || life.fate.ended.has_come()) return;
+  const bool has_room =
+      is_roomy_ && !(is_about_names && new_files_ > cluster_.geometry().files * 3 / 4);
   const std::string& name = life.fate.name;
   switch (error->code) {
     case Code::fenced:
       return check_survival(life);
     case Code::no_space:
-      return require(!is_roomy_ || commands_may_fail_, "P7",
+      return require(!has_room || commands_may_fail_, "P7",
                      "{} was told that a volume with room is full: {}", name, error->message);
     case Code::not_ready:
-      return require(!is_roomy_ || is_disturbed_, "P7",
+      return require(!has_room || is_disturbed_, "P7",
                      "{} was told to try again, with room and no fault: {}", name, error->message);
     case Code::io:
     case Code::damaged:

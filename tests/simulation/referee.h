@@ -42,12 +42,12 @@ class Referee {
   void note_disturbance() { is_disturbed_ = true; }   // some writer may be late to publish
   void note_failing_commands();                       // the array fails commands from now on
   void note_scarcity() { is_roomy_ = false; }         // the volume may fill up
-  void note_new_file();                               // or its file table
+  void note_new_file() { ++new_files_; }              // or its file table
 
   // --- Verdicts.
 
   // Every request passes here as it returns.
-  void check_outcome(Life& life, const Error* error);
+  void check_outcome(Life& life, const Error* error, bool is_about_names = false);
   // P9, for I/O to an image whose lease the host held throughout.
   void check_prompt(Life& life, Interval request);
   // P8: nobody is deposed, and nobody fences itself, without a cause.

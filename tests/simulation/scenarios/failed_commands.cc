@@ -15,7 +15,8 @@ void reconnect(Stage& stage, Life& life) {
   stage.cluster.run_for(1s);
 }
 
-void must_fail(Stage& stage, Task<Status> request) {
+template <typename T>
+void must_fail(Stage& stage, Task<Result<T>> request) {
   require(!stage.cluster.run(std::move(request)), "progress", "the fault missed its request");
 }
 
@@ -147,6 +148,26 @@ SCENARIO(a_lease_won_unawares_is_given_back) {
     must_fail(stage, image.set_access(access));
     stop_hiding(stage);
     stage.must(stage.open(1, "image").write(0, KiB));
+    stage.finish();
+  }
+}
+
+SCENARIO(a_file_made_or_unlinked_unawares_is_freed) {
+  for (bool unlinks : {false, true}) {
+    Stage stage(small_cluster(seed, 2));
+    const Geometry& geometry = stage.cluster.geometry();
+    CheckedFile& image = stage.create(0, "image");
+    const Sector inode = geometry.inode(image.id().index);
+    stage.populate(image, 0, 1);
+    stage.close(image);
+    if (unlinks) {
+      hide_next_claim(stage, {inode.value, 1});
+      must_fail(stage, stage.client(0).unlink(in_root("image")));
+    } else {
+      hide_next_claim(stage, {geometry.file_table.value, 2 * geometry.files});
+      must_fail(stage, stage.client(0).create(in_root("other")));
+    }
+    stop_hiding(stage);
     stage.finish();
   }
 }

@@ -1,0 +1,83 @@
+# An independent review of the safety argument
+
+The reviewer wrote none of the code, and read it against docs/guarantees.md, architecture.md and
+takeover.md.
+
+**Read:** `claim`, `cluster`, `redo`, `space`, `image`, `names`, `volume` (not `format.cc`), and in
+`device` the path set, the cache log, zeroing and iSCSI. **Not read:** the kernel block path, the
+SCSI encoders and LUN traits, most of `layout`, `serve`, `check`. The questions were: is ownership
+checked before a wait and used after it; can an error acknowledge a write, or leave memory and disk
+disagreeing; is an unknown outcome settled; does an object outlive its awaits; is each wait bounded.
+
+## Found
+
+Each has a row in bugs.md and a test that failed before its fix. All but the last were found by
+reading.
+
+| What | Breaks | Test |
+|---|---|---|
+| Half a zeroing was sent again after its region had gone | P1 | `half_a_zeroing_does_not_outlive_the_region` |
+| Half a scrub, after its lease had gone | P1 | `half_a_scrub_does_not_outlive_the_lease` |
+| Half a replay, after its recoverer had yielded | P2 | `half_a_replay_does_not_outlive_the_takeover` |
+| Timed fencing: a cut-off host resent its writes after its takeover | P3 | `timed_fencing_holds_through_a_long_cut_off` |
+| An unreadable slot hid a reader | P4 | `an_unreadable_slot_does_not_hide_a_reader` |
+| Without FUA, a failed flush after a claim was forgotten | P1 | `Cache.WritesAreResentAfterAClaimsFlushFails` |
+| A passing read error in a replay condemned a file | P1 | `a_passing_read_error_does_not_condemn_a_file` |
+| A map block was reused before its free was durable | P5 | `a_map_block_is_not_reused_before_its_free_is_durable` |
+| A lease, or a region, won unawares was never given back | P4, P7 | `a_lease_won_unawares_is_given_back`, `a_region_...` |
+| One failed read broke a reader lease's reads for good | | `a_reader_outlives_a_failed_read_of_its_map` |
+| A create or unlink that won unawares left an orphan | P5 | `a_file_made_or_unlinked_unawares_is_freed` |
+
+The first four have one cause. **A write that has returned is not over until it is flushed**, since
+the device sends it again whenever a path comes back. The core flushed on every path that succeeded,
+and took "every command has returned" to be enough on those that failed. Any new code that gives up
+a lease, a region or a takeover must flush first, on its error paths too. The fixes flush where the
+failure happens. A flush in every release would have been harder to forget, at the cost of a round
+trip for each; that was not built or measured.
+
+## Why the seeds missed them
+
+The nemesis fails one to four commands, and a claim tries six times, so no claim ever ended with its
+outcome unknown. The resends need a partial failure, then an idle host, a new owner and a lost path.
+
+`safety-review-long-errors.patch` (against 287d7b2) makes the nemesis fail up to 200 commands, and
+pairs a lost reply with failed reads. With the other fixes in, it broke 5 of 8,790 seeds, all by the
+last finding above. It is not part of the suite, because it changes what every recorded seed means.
+
+## Suspected, and not shown
+
+- **Timed fencing and a stall.** The new guard acts only when no path is up. A host that keeps a
+  path goes on resending what the array answers with BUSY, however long that lasts. A pause longer
+  than the declared delay is outside the promise, and still corrupts.
+- **A flush that fails for one host** may have dropped another host's cached writes, and that host
+  is told nothing unless the array sends it a notice. The simulated array drops nothing on a failed
+  flush, so the test above checks only that the writes are sent again.
+- **An evicted host answers from memory** until its next heartbeat: a hole reads as zeros, and a
+  punch of a hole succeeds, though a peer may have written there. Nothing reaches the disk. The
+  simulation's checker excuses this.
+- **A region whose record cannot be written holds back the journal's tail**, so one bad sector
+  would in time fail every first write on that host.
+- **Garbage in a claim.** Compare-and-write is taken to be atomic across a power cut. A dead host
+  whose slot is garbage is never taken over, and its reader marks now keep writers out as well.
+- A lease whose map fails to load is released without `tidy_due`, so its discarded blocks wait for
+  the next writer.
+- A release that wins unseen as "stay a reader", and is retried after the last reader has closed,
+  leaves this host's reader mark in the record.
+
+## Tests that were changed after they were first committed
+
+| Change | As strict? |
+|---|---|
+| da64341: path writers in processes | Yes. A writer's failure shows in its exit code. |
+| 349ff57, 1a99a80: `check` under renames, random slices | Stricter. |
+| 36d2d54: a crowded file table counted as a full volume | **No**: it turned off P7 and P9 for writes too. Now it excuses only requests about names. |
+| 36d2d54: a slot counts once durable; a create that raced a release | Yes; the old checks were wrong. |
+| 36d2d54: a reset excuses delay until a slow abort ends | Looser, within P9's stated exception. |
+| An evicted host's late edits are not owed | Looser; see above. |
+| 520f965: `heal()` waits out outages | Yes. |
+| 10aa424: locks, paths, self-preemption, power cuts | Stricter. |
+| 60cf0fe: a source may take its image back; held writes land 1 s earlier | Yes. |
+| 60cf0fe: a killed recoverer stays dead | Same checks. Its immediate restart is no longer part of that test. |
+| bc705f0: smaller volumes for the burst | Same checks, on fewer regions. |
+| 0145788, 1574b3c, c5bcf9b: the lag of a reader with no lease | Looser than 10aa424, because the promise was weakened and the system was not fixed. A reader is excused for a stale window after a fault of its own, which is more than the document says. |
+| b8da5e0: the demo's own directory; 88cec51, 13a712c: guests' memory and processors | Yes. |
