@@ -41,8 +41,11 @@ The nemesis fails one to four commands, and a claim tries six times, so no claim
 outcome unknown. The resends need a partial failure, then an idle host, a new owner and a lost path.
 
 `safety-review-long-errors.patch` (against 287d7b2) makes the nemesis fail up to 200 commands, and
-pairs a lost reply with failed reads. With the other fixes in, it broke 5 of 8,790 seeds, all by the
-last finding above. It is not part of the suite, because it changes what every recorded seed means.
+pairs a lost reply with failed reads. With the other fixes in, it broke 5 of 8,790 seeds, each with an
+orphan that was not freed. The last fix above cured those five. In 7,677 seeds after it, one (2535)
+still left an empty orphan past P5's limit, and **that one is not explained**. A guess is an unlink
+that wins unawares while another handle keeps the lease; the sweep every ten minutes should free it.
+The patch is not part of the suite, because it changes what every recorded seed means.
 
 ## Suspected, and not shown
 
