@@ -55,3 +55,8 @@
 | `atsfs-san fault --host Alpha` silently struck nobody, since the initiator calls itself alpha | use from the shell | Faults match a host in any case |
 | On a kernel device, `status` and `check` failed with "the LUN is reserved" if one of the daemon's paths was without its key | a Linux guest on dm-multipath | An observer that borrows the key moves to another path |
 | A create or an unlink that won with its reply lost, and could not be read back, left an orphan until the next routine sweep | safety review: seeds with long runs of errors, then a scenario | The file is handed to the tidier |
+| A host fenced itself just after mounting if one path's READ KEYS, sent before any path had registered, came back late (P8) | campaign of a million seeds | Only keys asked for after the registration must show a witness |
+| The key of a joiner that had waited long for a slot was swept just after it got one | campaign of a million seeds | The slots are read again first, which narrows the race to a round trip |
+| A joiner that won a slot unseen, and was taken over, went on to take a second slot under the key being preempted | campaign of a million seeds | It fences itself |
+| A deleted file was left to the routine sweep if a slow host held a reader lease on it for two heartbeats | campaign of a million seeds | That reader takes the job |
+| A directory could be opened and written as a file while its own host was making or removing it | campaign of a million seeds | An Image remembers that it is a directory |

@@ -49,7 +49,10 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
     }));
     const SlotRecord& record = slot_->record();
     registry_.note(peer.slot, record, slot_->version());
-    if (record.state != SlotState::live || record.key != identity.key.value) continue;
+    if (record.key != identity.key.value || record.state == SlotState::left) continue;
+    if (record.state != SlotState::live) {
+      co_return session_.fence("another host took this one over while it was joining");
+    }
 
     session_.become({peer.slot, record.number});
     session_.confirm_until(sent + session_.confirmation_span());

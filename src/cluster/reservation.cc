@@ -29,6 +29,8 @@ Task<Status> sweep_keys(Session& session, Registry& registry, Duration now,
     // A joiner registers before it has a slot, and may wait a whole window for one.
     Duration grace = is_host ? 2 * session.superblock().stale_window : observer_grace;
     if (now - unnamed_since.try_emplace(key, now).first->second <= grace) continue;
+    CO_TRY(co_await registry.refresh());  // it may have just found one
+    if (is_named(registry, key)) continue;
     reached("leftover_key_swept");
     CO_TRY(session.watch(co_await session.device().preempt(key)));
   }

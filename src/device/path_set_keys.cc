@@ -66,11 +66,15 @@ Task<Status> PathSet::establish(Link& link) {
     if (reply.outcome == Outcome::reservation_conflict) note_key_missing(link);
     CO_TRY(scsi::to_status(reply, "confirm this host's key"));
   } else {
+    // Until register_key() returns, no slot names the key and so nobody can have fenced it. Keys
+    // that were asked for before then need no witness, and may show none.
+    bool needs_witness = registered_;
     CO_ASSIGN(auto present, co_await read_keys_on(link));
-    CO_TRY(check_witness(present));  // spares the array a key that could not be used
+    if (needs_witness) CO_TRY(check_witness(present));  // spares the array a key of no use
     CO_TRY(co_await register_path(link, present));
+    needs_witness = registered_;
     CO_ASSIGN(present, co_await read_keys_on(link));
-    if (guard("new_path_needs_witness")) CO_TRY(check_witness(present));
+    if (needs_witness && guard("new_path_needs_witness")) CO_TRY(check_witness(present));
     if (registered_) reached("path_registered_again");
     link.established = key_.has_value();
   }
@@ -110,8 +114,6 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys_on(Link& link) {
 }
 
 Status PathSet::check_witness(const std::vector<uint64_t>& present) {
-  // Until register_key() returns, no slot names the key and so nobody can have fenced it.
-  if (!registered_) return ok();
   auto witnesses = [&](const Link& link) {
     return link.established && std::ranges::count(present, key_of(link)) > 0;
   };

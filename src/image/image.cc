@@ -153,6 +153,7 @@ Task<> Image::load_leased() {
   auto root = co_await read_root(session_, id_);
   health_ = co_await group.join();
 
+  is_directory_ |= records.inode.kind == FileKind::directory;
   if (health_ && !root) health_ = fail(root.error());
   if (health_ && records.lease.damaged) health_ = fail(map_is_incomplete());
   if (health_ && !records.is_linked()) {
@@ -253,6 +254,8 @@ Task<Status> Image::release() {
     orphan_ = tidying_ = false;
   } else if (lease_.is_reader()) {
     CO_TRY(co_await lease_.unshare());
+    // Its tidier may have given up waiting for us.
+    if (failed_with(health_, Code::stale)) context_.tidy_queue.add(id_);
   }
   phase_ = Phase::open;
   co_return ok();

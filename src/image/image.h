@@ -85,6 +85,7 @@ class Image : public std::enable_shared_from_this<Image> {
   // For operations on names.
   Task<Result<bool>> create(User& user, std::span<const uint8_t> lease_bytes);
   Task<Status> hold_for_removal(User& user);
+  void mark_as_directory() { is_directory_ = true; }
   void set_linked(bool linked) { orphan_ = !linked; }
   Task<Status> hand_off(Incarnation successor, bool now);
 
@@ -132,6 +133,7 @@ class Image : public std::enable_shared_from_this<Image> {
   bool view_follows_replay_ = false;  // its writer had ended before it was loaded
   bool orphan_ = false;               // unlinked here, and kept for its open handles
   bool tidying_ = false;              // the background lease is needed
+  bool is_directory_ = false;         // whose lease is held only to make or remove it
   std::list<User> users_;
   ImageCounters counters_;
   uint32_t passes_ = 0;

@@ -18,8 +18,9 @@ bool is_same_basis(const LeaseRecord& then, const LeaseRecord& now) {
 
 Task<Status> Image::refresh() {
   CO_TRY(co_await session_.confirmed());
-  if (is_protected() && health_) co_return ok();
+  if (is_protected() && health_ && !is_directory_) co_return ok();
   auto permit = co_await transition_.acquire();
+  if (is_directory_) co_return fail(Code::is_directory, "a directory");
   if (phase_ != Phase::open) CO_TRY(co_await release());
   if (is_protected()) co_return co_await check_health();
   co_return co_await load_view();

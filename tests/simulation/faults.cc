@@ -130,10 +130,12 @@ void Faults::heal() {
   for (TimerId timer : std::exchange(timers_, {})) cluster_.world().cancel(timer);
   cluster_.array().clear_faults();
   for (size_t host = 0; host < cluster_.hosts(); ++host) cluster_.machine(host).runtime.resume();
-  cluster_.run_for(50ms);
-  cluster_.array().clear_faults();  // what one fault let go may have reached the next
-  Duration left = std::max(outage_ends_, aborts_end_) - cluster_.world().elapsed();
-  cluster_.run_for(std::max(left, Duration(0)));
+  // A command that was let go, or whose abort has ended, may yet reach the place where it is held.
+  Duration end = std::max({outage_ends_, aborts_end_, cluster_.world().elapsed()});
+  while (cluster_.world().elapsed() <= end) {
+    cluster_.run_for(50ms);
+    cluster_.array().clear_faults();
+  }
 }
 
 san::SectorRange Faults::metadata_area() const {
