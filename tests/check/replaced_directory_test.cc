@@ -21,13 +21,18 @@ bool create_succeeds_in_a_replaced_directory() {
   scene.crash(0);
   (void)scene.run(rename.join());
 
-  const san::FaultId no_sweep = scene.array().inject(
-      {.scope = {.host = "h1", .sectors = {{scene.geometry().lease(scene.b.index).value, 1}}}});
+  // Only a sweep reads the whole file table at once. A create reads a random part of it.
+  const san::SectorRange table{scene.geometry().file_table.value, 2 * scene.geometry().files};
+  scene.array().intercept([table](const san::CommandView& command) {
+    const bool is_sweep = std::ranges::count(command.ranges, table) > 0;
+    return is_sweep ? san::Treatment{san::Effect::hold_in_fabric} : san::Treatment{};
+  });
   must(scene.run(scene.volume(1).evict("h0")));
   EXPECT_TRUE(scene.peek<InodeRecord>(scene.geometry().inode(old.index)).linked);
   const bool created = scene.run(scene.volume(1).make_directory(old, "child", {})).has_value();
 
-  scene.array().clear(no_sweep);
+  scene.array().intercept(nullptr);
+  scene.array().clear_faults();
   scene.run_for(10s);
   EXPECT_EQ(scene.problems().contains(Problem::bad_name), created);
   return created;
