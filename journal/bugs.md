@@ -60,3 +60,4 @@
 | A joiner that won a slot unseen, and was taken over, went on to take a second slot under the key being preempted | campaign of a million seeds | It fences itself |
 | A deleted file was left to the routine sweep if a slow host held a reader lease on it for two heartbeats | campaign of a million seeds | That reader takes the job |
 | A directory could be opened and written as a file while its own host was making or removing it | campaign of a million seeds | An Image remembers that it is a directory |
+| On LIO, just after a format, two commands under one `--initiator-name` shut each other out, and the loser said that the LUN held no volume and suggested formatting it | two runs of the LIO test at once | It says that it is kept out. Running one such command at a time is still the rule (docs/storage.md) |

@@ -154,7 +154,7 @@ Status qualify_for_format(const std::string& url, const FormatOptions& format) {
   if (const char* reason = reason_not_to_test(report.occupancy)) {
     return fail(Code::exists, "{}", reason);
   }
-  if (report.verdict() == Verdict::not_tested) fmt::print(stderr, "{}\n", fencing_untested);
+  if (report.verdict() == Verdict::not_tested) say(stderr, "{}\n", fencing_untested);
   if (report.verdict() != Verdict::failed) return ok();
   std::string reasons;
   for (const auto& [check, verdict, detail] : report.findings) {
