@@ -27,7 +27,7 @@
 | close() skipped its flush after an overwrite if the wall clock had been set back, so a power cut could lose what was closed (P10) | reading the code, then a scenario | Every change forces the next publish, whatever the time |
 | A recoverer's reset ended its own heartbeat, which then waited for the reset; if that was slow, the recoverer was evicted (P8) | seeded simulation | A path's commands are given a moment to end before it sends a reset |
 | A third host could unlink or rename over an image that was being kept for a named successor, in mid-migration | independent check on real processes | Removal respects the successor, as a write does |
-| The guarantees said that a reader with no lease lags by at most 2 s. Around a stall of the writer it lagged by 2.07 s, and by 10.7 s across a 10 s outage | independent check on real processes | Not fixed in the system: the document now gives the real conditions. Reading the writer's journal would close the gap |
+| The guarantees said that a reader with no lease lags by at most 2 s. Around a stall of the writer it lagged by 2.07 s, and by 10.7 s across a 10 s outage | independent check on real processes | At first only the document was weakened. Now the reader looks in the writer's journal, and waits (reader-lag.md) |
 | close() of a file with nothing to publish waited for a stalled array, which hung any fork and exec by a process that had it open | the demo | FLUSH publishes only an opening's unpublished changes |
 | An append that waited behind a truncate wrote at the old end of the file | seeded simulation | A truncate excludes appends |
 | After a crash of dozens of hosts, one recoverer's parallel resets kept ending each other, and healthy hosts were evicted in the storm (P8) | campaign of a million seeds | A host's resets go one at a time, and those that wait share the next |

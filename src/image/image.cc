@@ -38,6 +38,7 @@ Image::Image(ImageContext& context, FileId id)
       id_(id),
       lease_(context, id),
       transition_(session_.runtime()),
+      viewing_(session_.runtime()),
       drained_(session_.runtime()) {}
 
 void Image::remove_user(const User& user) {

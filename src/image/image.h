@@ -115,7 +115,8 @@ class Image : public std::enable_shared_from_this<Image> {
   Task<> load_leased();
   Task<Status> check_health();
   Task<Status> load_view();
-  Task<Status> wait_for_silent_writer(Incarnation writer);
+  Task<Status> wait_until_published();
+  bool may_have_unpublished_changes(const LeaseRecord& lease) const;
   Task<> drain();
   void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
   Task<Status> settle_locked();
@@ -130,14 +131,13 @@ class Image : public std::enable_shared_from_this<Image> {
   Status health_;  // why the leased Content must not be used: the file is damaged, or deleted
   LeaseRecord view_basis_;
   Instant view_expires_;
-  bool view_follows_replay_ = false;  // its writer had ended before it was loaded
-  bool orphan_ = false;               // unlinked here, and kept for its open handles
-  bool tidying_ = false;              // the background lease is needed
-  bool is_directory_ = false;         // whose lease is held only to make or remove it
+  bool orphan_ = false;        // unlinked here, and kept for its open handles
+  bool tidying_ = false;       // the background lease is needed
+  bool is_directory_ = false;  // whose lease is held only to make or remove it
   std::list<User> users_;
   ImageCounters counters_;
   uint32_t passes_ = 0;
-  Semaphore transition_;
+  Semaphore transition_, viewing_;
   Signal drained_;
 };
 

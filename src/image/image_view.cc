@@ -1,12 +1,13 @@
 // Reading with no lease, while another host may be writing.
 #include "base/hooks.h"
 #include "image/image.h"
+#include "redo/peer_journal.h"
 
 namespace atsfs {
 namespace {
 
-// With a checkpoint each second, this keeps a reader within 2 s of the writer.
-constexpr Duration view_life = 500ms;
+// A view has everything that was acknowledged before its loading began. The promise is 2 s.
+constexpr Duration view_life = 1500ms;
 
 bool is_same_basis(const LeaseRecord& then, const LeaseRecord& now) {
   return (then.reuse_count == now.reuse_count && then.tenure == now.tenure &&
@@ -33,58 +34,71 @@ Task<Status> Image::load_view() {
   if (!records.is_linked()) co_return fail(file_is_gone());
   if (records.inode.kind == FileKind::directory) co_return fail(Code::is_directory, "a directory");
   if (records.lease.damaged) co_return fail(map_is_incomplete());
-  view_follows_replay_ = context_.registry.has_ended(records.lease.writer);
+  const bool is_complete = !may_have_unpublished_changes(records.lease);
   CO_ASSIGN(auto root, co_await read_root(session_, id_));
   replace_content(root, {});
   view_basis_ = records.lease;
-  view_expires_ = began + view_life;
+  if (is_complete) view_expires_ = began + view_life;
   co_return ok();
 }
 
-// A writer that has died may have fsynced what only its journal knows. Until it beats again or has
-// been replayed, its last checkpoint could be too old to answer from.
-Task<Status> Image::wait_for_silent_writer(Incarnation writer) {
+// The writer may have fsynced what only its journal knows. That is published within a second, or
+// when its stall ends, or by its takeover.
+Task<Status> Image::wait_until_published() {
   Registry& registry = context_.registry;
-  auto is_silent = [&] {
-    return !registry.has_ended(writer) && guard("reader_waits_for_silent_writer") &&
-           (registry.is_being_fenced(writer) || registry.peer(writer.slot).silent_ticks > 0);
-  };
+  CO_ASSIGN(const FileRecords first, co_await read_file(session_, id_));
+  if (!may_have_unpublished_changes(first.lease)) co_return ok();
+  const Incarnation writer = first.lease.writer;
+  CO_ASSIGN(Sequence end, co_await find_end_of_changes(session_, registry, writer, id_.index));
+
   const Duration deadline = context_.deadline(session_.patience());
-  Backoff backoff(session_, 1ms, 100ms);
-  while (is_silent()) {
+  Backoff backoff(session_, 2ms, 50ms);
+  while (!registry.has_ended(writer) &&
+         registry.peer(writer.slot).record.bulletin.journal_tail < end) {
     if (context_.has_passed(deadline)) {
-      co_return fail(Code::not_ready, "{} was writing this file, and has not been recovered yet",
+      co_return fail(Code::not_ready,
+                     "{} has not published what it wrote to this file; see 'atsfs status'",
                      registry.name_of(writer));
     }
-    reached("reader_waited_for_silent_writer");
+    reached("reader_waited_for_writer");
     CO_TRY(co_await backoff.pause());
     CO_TRY(co_await registry.refresh(writer));
-    view_expires_ = {};
+    CO_ASSIGN(FileRecords now, co_await read_file(session_, id_));
+    if (now.lease.writer != writer || now.lease.tenure != first.lease.tenure) break;  // released
   }
   co_return ok();
+}
+
+bool Image::may_have_unpublished_changes(const LeaseRecord& lease) const {
+  return lease.writer != session_.self() && !lease.background &&
+         !context_.registry.has_ended(lease.writer) && guard("reader_waits_for_writers_journal");
 }
 
 Task<Result<std::optional<Image::View>>> Image::view() {
   CO_TRY(co_await session_.confirmed());
-  auto is_fresh = [&] { return session_.runtime().now() < view_expires_; };
-  for (bool waited = false;; waited = true) {
-    if (phase_ != Phase::open || lease_.is_held() || !is_fresh()) {
-      auto permit = co_await transition_.acquire();
-      if (phase_ != Phase::open) CO_TRY(co_await release());
-      if (is_protected()) {
-        CO_TRY(co_await check_health());
-        co_return std::nullopt;
-      }
-      if (!is_fresh()) CO_TRY(co_await load_view());
-    }
-    View current{content_, view_basis_};
-    const Incarnation writer = current.basis.writer;
-    if (waited || current.basis.background || writer == session_.self()) co_return current;
-    CO_TRY(co_await wait_for_silent_writer(writer));
-    // Its replay may have come after the view was loaded.
-    if (writer && context_.registry.has_ended(writer) && !view_follows_replay_) view_expires_ = {};
-    if (view_expires_ != Instant{}) co_return current;
+  const Instant asked = session_.runtime().now();
+  auto is_usable = [&] {
+    return phase_ == Phase::open && !lease_.is_held() && asked < view_expires_;
+  };
+  if (is_usable()) co_return View{content_, view_basis_};
+
+  // This wait must not keep a migration's target from taking the lease.
+  auto turn = co_await viewing_.acquire();
+  if (is_usable()) co_return View{content_, view_basis_};
+  const Instant began = session_.runtime().now();
+  // A lease of ours, even one that is released before we look again, means no earlier writer is
+  // left.
+  if (!lease_.is_held()) CO_TRY(co_await wait_until_published());
+
+  auto permit = co_await transition_.acquire();
+  if (phase_ != Phase::open) CO_TRY(co_await release());
+  if (is_protected()) {
+    CO_TRY(co_await check_health());
+    co_return std::nullopt;
   }
+  CO_TRY(co_await load_view());
+  view_expires_ = began + view_life;
+  co_return View{content_, view_basis_};
 }
 
 Task<Result<bool>> Image::is_still_true(const View& view) {

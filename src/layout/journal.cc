@@ -5,14 +5,13 @@
 #include "base/hooks.h"
 
 namespace atsfs {
-namespace {
 
-std::optional<JournalSector> find_sector(std::span<const uint8_t> ring, const Geometry& geometry,
-                                         Incarnation owner, Sequence sequence) {
+std::optional<JournalSector> decode_journal_sector(std::span<const uint8_t> copies,
+                                                   const Geometry& geometry, Incarnation owner,
+                                                   Sequence sequence) {
   Sector address = geometry.journal(owner.slot, sequence);
-  uint64_t position = address - geometry.journal(owner.slot, {});
   for (uint64_t copy : {0, 1}) {
-    auto bytes = ring.subspan((position + copy) * sector_bytes, sector_bytes);
+    auto bytes = copies.subspan(copy * sector_bytes, sector_bytes);
     Envelope envelope;
     Decoder{bytes}(envelope);
     if (envelope.stamp.version != sequence.value) continue;
@@ -21,8 +20,6 @@ std::optional<JournalSector> find_sector(std::span<const uint8_t> ring, const Ge
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 bool JournalRecord::is_valid(const Geometry& geometry) const {
   if (file.value >= geometry.files || logical >= logical_end) return false;
@@ -63,7 +60,8 @@ Result<std::vector<SequencedRecord>> parse_journal(std::span<const uint8_t> ring
   std::optional<Sequence> gap;
   for (uint32_t step = 0; step < geometry.journal_capacity; ++step) {
     Sequence sequence = tail + step;
-    auto sector = find_sector(ring, geometry, owner, sequence);
+    auto copies = ring.subspan(sequence.value % geometry.journal_capacity * 2 * sector_bytes);
+    auto sector = decode_journal_sector(copies, geometry, owner, sequence);
     if (!sector) {
       if (!gap) gap = sequence;
     } else if (!gap || !guard("journal_ends_at_gap")) {

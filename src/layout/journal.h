@@ -59,6 +59,11 @@ struct JournalSector {
   bool is_valid(const Geometry& geometry) const;
 };
 
+// From the two copies at its place in the ring. Nothing unless one of them is that very sector.
+std::optional<JournalSector> decode_journal_sector(std::span<const uint8_t> copies,
+                                                   const Geometry& geometry, Incarnation owner,
+                                                   Sequence sequence);
+
 struct SequencedRecord {
   Sequence sequence;
   JournalRecord record;

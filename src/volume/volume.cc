@@ -13,7 +13,7 @@
 namespace atsfs {
 namespace {
 
-// Also how far a reader on another host can lag.
+// Also how long a reader on another host may have to wait.
 constexpr Duration checkpoint_period = 1s;
 constexpr uint64_t ticks_between_size_checks = 4;
 constexpr Duration tidying_before_unmount = 3s;

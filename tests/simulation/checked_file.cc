@@ -51,7 +51,9 @@ bool CheckedFile::accept(const Error* error, std::string_view what) {
 
 Reader CheckedFile::reader(Moment began) {
   bool leased = hold_ && hold_->when.began < began;
-  return referee_.reader(life_, {began, referee_.now()}, opened_, leased);
+  Reader who = referee_.reader(life_, {began, referee_.now()}, opened_, leased);
+  who.waits = true;
+  return who;
 }
 
 Task<Status> CheckedFile::read(uint64_t offset, uint64_t length) {

@@ -22,6 +22,8 @@ bool is_owed(const Edit& edit, const Reader& reader) {
   if (reader.life->deposed.has_come()) return false;
   if (edit.published < reader.opened) return true;
   if (edit.published.time + reader.lag < start.time) return true;
+  if (reader.waits && edit.synced < start && edit.synced.time + reader.lag < start.time)
+    return true;
   if (edit.author->saw_power_cut && edit.synced > start) return false;
   if (reader.leased || edit.author->recovered < reader.opened) return true;
   return reader.writers_well && edit.when.ended.time + reader.lag < start.time;

@@ -43,6 +43,7 @@ struct Reader {
   bool leased = false;
   Duration lag{};             // how far a reader with no lease may be behind
   bool writers_well = false;  // no fault keeps a writer from publishing in time
+  bool waits = false;         // a read waits for a writer that is not well; a stat does not
 };
 
 class ContentHistory {
