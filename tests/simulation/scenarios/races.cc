@@ -11,7 +11,7 @@ struct Race {
   Task<Status> second;
 };
 
-void hold_at_every_command(uint64_t seed, Race (*prepare)(Stage&)) {
+void hold_at_every_command(uint64_t seed, Race (*prepare)(Stage&), Duration hold = 1500ms) {
   for (uint64_t skip = 0;; ++skip) {
     Stage stage(small_cluster(seed, 3));
     Race race = prepare(stage);
@@ -21,7 +21,7 @@ void hold_at_every_command(uint64_t seed, Race (*prepare)(Stage&)) {
              command.ranges.front().first >= geometry.journal_area.value;
     };
     stage.tripwire.arm(is_its_command, skip, [&](Life& life, const san::CommandView& command) {
-      return stage.faults.hold(life, command.id, san::Effect::hold_in_fabric, stage.window() / 2);
+      return stage.faults.hold(life, command.id, san::Effect::hold_in_fabric, hold);
     });
     const auto& first = stage.begin(std::move(race.first));
     stage.wait_until([&] { return first || !stage.tripwire.is_armed(); }, "the first is held");
@@ -108,6 +108,15 @@ SCENARIO(race_a_reader_with_the_reuse_of_its_block) {
     auto [image, other] = fill_with_two_images(stage, 1);
     return Race{stage.open(0, "image").read(0, KiB), move_block(image, other)};
   });
+}
+
+// Held for less than a checkpoint's period, so that only the tidier can have published the discard.
+SCENARIO(race_a_quick_reader_with_the_reuse_of_its_block) {
+  auto prepare = [](Stage& stage) {
+    auto [image, other] = fill_with_two_images(stage, 1);
+    return Race{stage.open(0, "image").read(0, KiB), move_block(image, other)};
+  };
+  hold_at_every_command(seed, prepare, 400ms);
 }
 
 SCENARIO(race_a_write_with_the_reuse_of_its_block) {
