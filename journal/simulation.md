@@ -46,7 +46,8 @@ Hours and counts are of the seeds that passed.
 
 No red seed reported lost data, a block in two files, a read of another file's bytes or a write after a
 takeover. Some of each kind of report were traced, not all. They were mistakes of the harness, and the rows of bugs.md that name the campaign. The
-fixes for the third were checked against its 57 seeds, and not by a fourth campaign.
+fixes for the third were checked against its 57 seeds and 30,000 new ones (at 1e61913, none red), and
+not by a fourth campaign.
 
 **Still red**, a few seeds in a million, both against P8 and both seen only with a window of 3 s:
 
