@@ -73,7 +73,8 @@ class Handle {
   Task<Result<uint64_t>> seek_hole(uint64_t offset);
 
   // Lowering the access also drops the hold that earlier changes gave this handle. If no other
-  // handle needs the lease, it has been released when this returns.
+  // handle needs the lease, it has been released when this returns. A lowering takes effect
+  // even if it fails; the release is then finished in the background.
   Task<Status> set_access(Access access);
 
   // Lets every host see the data and the size. For close(2), which may come many times.

@@ -19,7 +19,8 @@ Task<Status> fetch_file(Session& session, FileId file, FileRecords& into) {
 // the freeing to whoever holds that.
 Task<> tidy_if_unlinked(ImageContext& context, FileId file) {
   auto records = co_await read_file(context.session, file);
-  if (!records || records->is_linked()) co_return;
+  // If the array will not say, the tidier asks again.
+  if (records ? records->is_linked() : records.error().code != Code::io) co_return;
   reached("held_file_was_unlinked");
   context.tidy_queue.add(file);
 }
@@ -188,14 +189,16 @@ Task<Status> Image::set_access(User& user, Access access) {
   CO_TRY(co_await session_.confirmed());
   const Duration deadline = context_.deadline(lease_wait);
   auto permit = co_await transition_.acquire();
-  if (access == Access::exclusive) {
+  if (access < user.access) {
+    user.has_changed = false;
+    user.access = access;
+  } else if (access == Access::exclusive) {
     CO_TRY(co_await hold(user, Purpose::lock, deadline));
   } else if (access == Access::shared) {
     Status status = co_await take_reader_lease(deadline);
     if (!status) (void)co_await settle_locked();
     CO_TRY(status);
   }
-  if (access < user.access) user.has_changed = false;
   user.access = access;
   co_return co_await settle_locked();
 }
@@ -242,7 +245,8 @@ Task<Status> Image::release() {
   view_expires_ = {};
   if (lease_.is_writer()) {
     const bool deleted = orphan_ || failed_with(health_, Code::stale);
-    const bool tidy_due = deleted || needs_tidying(content_->root());
+    // A map that could not be read may need it too.
+    const bool tidy_due = deleted || needs_tidying(content_->root()) || failed_with(health_, Code::io);
     if (tidy_due && lease_.is_foreground_writer()) {
       context_.tidy_queue.add(id_, deleted ? 0s : tidy_delay_after_release);
     }

@@ -202,12 +202,13 @@ Task<Result<uint16_t>> NameIndex::choose_winner(Name name, NameEntry entry) {
 
   const FileId replaced = (*settled)->id;
   Claim<InodeRecord> inode(session_, context_.geometry().inode(replaced.index));
-  CO_TRY(co_await inode.load_and_update([&](InodeRecord& next) {
+  Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
     if (next.generation != replaced.generation || !next.linked) return Decision::leave;
     next.linked = false;
     return Decision::write;
-  }));
-  context_.tidy_queue.add(replaced);
+  });
+  context_.tidy_queue.add(replaced);  // a failure may have won all the same
+  CO_TRY(unlinked);
   co_return entry.incoming;
 }
 

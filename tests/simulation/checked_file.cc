@@ -214,6 +214,7 @@ Task<Status> CheckedFile::set_access(Access access) {
   Releases before = *releases_;
   Status status = co_await handle_->set_access(access);
   if (may_release) --releases_->running, --before.running;
+  access_ = std::min(access_, access);  // even if it failed
   if (accept(error_of(status), fmt::format("set access {}", int(access)))) {
     access_ = access;
     if (access != Access::none) {

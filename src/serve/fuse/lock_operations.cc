@@ -39,6 +39,7 @@ void test_lock(fuse_req_t raw, fuse_ino_t, fuse_file_info* info, flock* lock) {
 
 Task<Status> set_access(Opening& opening, Access access) {
   if (access == opening.access) co_return ok();
+  opening.access = std::min(opening.access, access);  // even if it fails
   CO_TRY(co_await opening.handle->set_access(access));
   opening.access = access;
   co_return ok();
