@@ -63,3 +63,4 @@
 | On LIO, just after a format, two commands under one `--initiator-name` shut each other out, and the loser said that the LUN held no volume and suggested formatting it | two runs of the LIO test at once | It says that it is kept out. Running one such command at a time is still the rule (docs/storage.md) |
 | A lease whose lowering failed was given up all the same, while the mount believed that it was still held | seeded simulation with long runs of errors | A lowering always takes effect, and the mount knows that |
 | An orphan waited for the ten-minute sweep when the read after its release failed, or when the unlink of a replaced file won unawares | seeded simulation with long runs of errors | Both go to the tidier, which asks again |
+| A sweep that could not read some records counted as done, so an orphan waited ten minutes (P5) | seeded simulation with long runs of errors | An incomplete sweep is repeated, at growing intervals |

@@ -84,3 +84,9 @@ The patch is not part of the suite, because it changes what every recorded seed 
 | bc705f0: smaller volumes for the burst | Same checks, on fewer regions. |
 | 0145788, 1574b3c, c5bcf9b: the lag of a reader with no lease | Looser than 10aa424, because the promise was weakened and the system was not fixed. A reader is excused for a stale window after a fault of its own, which is more than the document says. |
 | b8da5e0: the demo's own directory; 88cec51, 13a712c: guests' memory and processors | Yes. |
+
+## Afterwards
+
+Three causes of the unexplained orphan were found with the same patch (the last rows on orphans in
+bugs.md). The first of the small suspicions, `tidy_due` after a failed load, is fixed. The reader's lag
+is now bounded by the system (reader-lag.md).

@@ -20,49 +20,61 @@ Task<> Sweeper::run(bool inherited) {
   // Our flag stays up from the moment that a sweep is ours until it has succeeded.
   bool begun = false;
   Duration routine = context_.deadline(routine_period);
+  // What one sweep missed may be damaged for good, so the retries thin out and keep no flag up.
+  Duration retry_delay{};
   do {
     const bool asked = std::ranges::any_of(context_.registry.peers(),
                                            [](const Peer& peer) { return peer.record.sweep_due; });
-    const bool due = context_.registry.is_janitor() && (asked || context_.has_passed(routine));
+    const bool due = context_.registry.is_janitor()
+                         ? asked || context_.has_passed(routine)
+                         : retry_delay > 0s && context_.has_passed(routine);
     if (!begun && (std::exchange(inherited, false) || due)) {
       context_.tidy_queue.begin_sweep();
       begun = true;
     }
     if (!begun || context_.closing) continue;
-    Status status = co_await sweep();
-    if (!status) continue;
+    Result<bool> complete = co_await sweep();
+    if (!complete) continue;
     context_.tidy_queue.end_sweep();
     begun = false;
-    routine = context_.deadline(routine_period);
+    retry_delay =
+        *complete ? 0s : std::clamp(2 * retry_delay, 2 * session_.beat_interval(), routine_period);
+    routine = context_.deadline(*complete ? routine_period : retry_delay);
   } while (co_await context_.heartbeat.next_tick());
 }
 
-Task<Status> Sweeper::sweep() {
+Task<Result<bool>> Sweeper::sweep() {
   std::vector<Incarnation> ended;
   for (const Peer& peer : context_.registry.peers()) {
     if (peer.record.sweep_due) ended.push_back(peer.incarnation());
   }
-  if (guard("sweep_finds_orphans")) CO_TRY(co_await find_work());
+  bool complete = true;
+  if (guard("sweep_finds_orphans")) {
+    CO_ASSIGN(complete, co_await find_work());
+  }
   // If we die now, our own slot will ask for a sweep.
   CO_TRY(co_await context_.tidy_queue.announced());
   for (Incarnation incarnation : ended) CO_TRY(co_await clear_flag(incarnation));
-  co_return ok();
+  co_return complete;
 }
 
-Task<Status> Sweeper::find_work() {
+Task<Result<bool>> Sweeper::find_work() {
   const Geometry& geometry = context_.geometry();
   std::set<NameHash> names;
+  bool complete = true;
   for (FileIndex first; first.value < geometry.files; first = first + files_per_read) {
     const uint32_t count = std::min(files_per_read, geometry.files - first.value);
     CO_ASSIGN(Bytes table,
               co_await session_.read_table(geometry.lease(first), 2 * count, Lane::background));
     for (uint32_t step = 0; step < count; ++step) {
       auto file = decode_file(sector_at(table, 2 * step, 2), geometry, first + step);
+      complete &= file.has_value();
       if (!file || !file->lease.in_use || first + step == root_directory.index) continue;
       const auto& [lease, inode] = *file;
       if (inode.linked && !names.insert(hash_name(geometry, inode.parent, inode.name)).second) {
         reached("sweep_found_replaced_file");
-        (void)co_await directories_.settle(inode.parent, inode.name);
+        Status settled = co_await directories_.settle(inode.parent, inode.name);
+        complete &= settled.has_value();
       }
       if (!context_.registry.has_ended(lease.writer)) continue;
       if (!inode.linked || lease.tidy_due || lease.writer) {
@@ -70,7 +82,8 @@ Task<Status> Sweeper::find_work() {
       }
     }
   }
-  co_return session_.alive();
+  CO_TRY(session_.alive());
+  co_return complete;
 }
 
 Task<Status> Sweeper::clear_flag(Incarnation ended) {

@@ -14,8 +14,9 @@ class Sweeper {
 
  private:
   Task<> run(bool inherited);
-  Task<Status> sweep();
-  Task<Status> find_work();
+  // False if some records could not be read, or names settled.
+  Task<Result<bool>> sweep();
+  Task<Result<bool>> find_work();
   Task<Status> clear_flag(Incarnation ended);
 
   ImageContext& context_;
