@@ -246,7 +246,8 @@ Task<Status> Image::release() {
   if (lease_.is_writer()) {
     const bool deleted = orphan_ || failed_with(health_, Code::stale);
     // A map that could not be read may need it too.
-    const bool tidy_due = deleted || needs_tidying(content_->root()) || failed_with(health_, Code::io);
+    const bool tidy_due =
+        deleted || needs_tidying(content_->root()) || failed_with(health_, Code::io);
     if (tidy_due && lease_.is_foreground_writer()) {
       context_.tidy_queue.add(id_, deleted ? 0s : tidy_delay_after_release);
     }

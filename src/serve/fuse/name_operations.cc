@@ -49,7 +49,8 @@ Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t
   if (!created) co_return fail(created.error());
   Opening& opening = request.filesystem.files.add(volume, std::move(created->handle));
   opening.unnamed = name == no_name;
-  if (!opening.unnamed) request.filesystem.failures.remember(created->attributes.id, file_id(parent), name);
+  if (!opening.unnamed)
+    request.filesystem.failures.remember(created->attributes.id, file_id(parent), name);
   co_return co_await request.reply_opened(opening, &created->attributes);
 }
 

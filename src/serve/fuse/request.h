@@ -17,7 +17,8 @@ namespace atsfs::fuse {
 
 // What all requests of one mount share.
 struct Filesystem {
-  explicit Filesystem(Host& daemon) : host(daemon), files(daemon), failures(daemon.loop()), requests(daemon.loop()) {}
+  explicit Filesystem(Host& daemon)
+      : host(daemon), files(daemon), failures(daemon.loop()), requests(daemon.loop()) {}
 
   Host& host;
   BufferPool buffers;
@@ -34,7 +35,9 @@ struct Filesystem {
 class Request {
  public:
   explicit Request(fuse_req_t request)
-      : filesystem(*static_cast<Filesystem*>(fuse_req_userdata(request))), raw(request), inode(filesystem.incoming_inode) {}
+      : filesystem(*static_cast<Filesystem*>(fuse_req_userdata(request))),
+        raw(request),
+        inode(filesystem.incoming_inode) {}
 
   // The present incarnation. While the daemon is rejoining, this waits a little for the next.
   Task<std::shared_ptr<Volume>> volume() const;
