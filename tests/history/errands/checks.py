@@ -1,0 +1,237 @@
+"""Each check takes the guests' History and the errands' entries by kind, and yields Violations."""
+
+import bisect
+import collections
+import itertools
+import os
+
+from history.checks.contents import READER_LAG, FileContents
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
+from history.checks.spans import Spans
+from history.errands.work import BOXES, LEDGERS
+from history.record import NEVER, NO_ANSWER
+
+DEAD = {"EIO", "ENOTCONN", "ECONNABORTED"}  # the last is for a call in flight as the daemon ends
+PATH_FAILOVER = 5.0
+HEARTBEAT = 1.0
+RELAY_PATIENCE = 10.0  # the test's guest gives up on a daemon that stays down for this long
+ORDINARY = {
+    "append": {"EBUSY"},
+    "poke": {"EBUSY"},
+    "race": {"EEXIST"},
+    "walk": {"ENOENT"},
+    "move": {"ENOENT", "EINVAL"},
+}
+
+
+def grouped(entries, key):
+    groups = collections.defaultdict(list)
+    for entry in entries:
+        groups[key(entry)].append(entry)
+    return groups
+
+
+class StrictContents(FileContents):
+    def _is_public(self, change, read):
+        """P10 gives a read no excuse after 2 s. Only a size may lag a failed writer."""
+        if read.kind == "read":
+            return read.start > change.durable_at + READER_LAG
+        return super()._is_public(change, read)
+
+
+def check_contents(history, _):
+    """Takes the place of the first checker's."""
+    for entries in history.by_file.values():
+        yield from StrictContents(history, entries).check()
+
+
+def check_ledgers(history, errands):
+    """Each synced line is there once, in its turn. A refused line is not."""
+    appends = grouped(errands["append"], lambda entry: entry.path)
+    for ledger in (entry for entry in errands["ledger"] if entry.ok):
+        counts = collections.Counter(ledger.result)
+        known = {entry.id: entry for entry in appends[ledger.path]}
+        for entry in known.values():
+            history.tally["synced appends"] += entry.ok
+            if not entry.ok <= counts[entry.id] <= (entry.error != "EBUSY"):
+                yield Violation("P1", f"an append is there {counts[entry.id]} times", (entry,))
+        if counts.keys() - known.keys():
+            yield Violation("P6", "a ledger holds another's lines", (ledger,))
+        for first, second in itertools.pairwise(filter(None, map(known.get, ledger.result))):
+            if second.ok and second.end < first.start:
+                yield Violation("P4", "appends are out of order", (first, second))
+
+
+def check_attributes(history, errands):
+    """An attribute is a register. A change that failed may take effect at any later time."""
+    changes = grouped(errands["set"], lambda entry: (entry.path, entry.target))
+    for key, gets in grouped(errands["get"], lambda entry: (entry.path, entry.target)).items():
+        by_value = {entry.result: entry for entry in changes[key]}
+        done = sorted((entry for entry in changes[key] if entry.ok), key=lambda entry: entry.end)
+        newest = [None, *itertools.accumulate(done, lambda a, b: a if a.start > b.start else b)]
+        for get in (entry for entry in gets if entry.ok):
+            history.tally["attributes read"] += 1
+            bound = newest[bisect.bisect_left(done, get.start, key=lambda entry: entry.end)]
+            source = by_value.get(get.result)
+            if get.result and (not source or source.start > get.end):
+                yield Violation("P1", "an attribute has a value that nobody gave it", (get,))
+            elif bound and (not source or (source.ok and source.end < bound.start)):
+                yield Violation("P1", "an attribute is out of date", (get, source, bound))
+
+
+def check_races(history, errands):
+    """A name has one winner and stays. EEXIST means that the name does exist."""
+    for stock in errands["stock"]:
+        names = set(stock.result["races"])
+        for path, attempts in grouped(errands["race"], lambda entry: entry.path).items():
+            history.tally["contested names"] += len(attempts) > 1
+            winners = tuple(entry for entry in attempts if entry.ok)
+            if len(winners) > 1:
+                yield Violation("P10", "a name was given twice", winners)
+            if path not in names and any(entry.error in ("", "EEXIST") for entry in attempts):
+                yield Violation("P1", "a name that was taken is missing", tuple(attempts))
+
+
+def check_boxes(history, errands):
+    history.tally["directories moved"] = sum(entry.ok for entry in errands["move"])
+    for stock in errands["stock"]:
+        if sorted(map(os.path.basename, stock.result["boxes"])) != BOXES:
+            yield Violation("P10", "a directory was lost or doubled", (stock.result["boxes"],))
+
+
+def has_cause(history, host, start, end):
+    """Whether the host was ended, evicted, or silent for nearly a window around that time. A fault
+    of one path counts only for as long as a failover takes."""
+    window = history.settings.window
+    since, silence = start - 2 * window, list(history.overload(host))
+    for fault in history.faults_of(host):
+        if fault.start < end and since < fault.end:
+            if fault.path in ENDS_THE_DAEMON | {"evict"}:
+                return True
+            one_path = any(
+                note.target == host and fault.start <= note.start <= fault.end
+                for note in history.by_kind["one_path"]
+            )
+            limit = fault.start + PATH_FAILOVER if one_path else NEVER
+            silence.append((fault.start, min(fault.end, limit)))
+    return Spans(silence).amount_within(since, end) > window - 2 * HEARTBEAT
+
+
+def check_failed_handles(history, errands):
+    """A handle that has failed has failed for good."""
+    for pokes in grouped(errands["poke"], lambda entry: entry.handle).values():
+        failure = next((entry for entry in pokes if entry.error in DEAD), None)
+        for entry in pokes[pokes.index(failure) + 1 :] if failure else ():
+            history.tally["calls on a failed handle"] += 1
+            if entry.error not in DEAD:
+                yield Violation("P3", "a failed handle came back to life", (failure, entry))
+                break
+
+
+def met_a_rename(entry, renames):
+    """Another host's move of a directory, or any rename on the same host."""
+    return entry.kind in ("walk", "move") and any(
+        rename.start < entry.end
+        and entry.start < rename.end
+        and rename is not entry
+        and (rename.host == entry.host or rename.kind == "move")
+        for rename in renames
+    )
+
+
+def check_errors(history, errands):
+    """Only the documented errors, and only on a host that had a reason to fail just then."""
+    failed = set()
+    renames = [*errands["move"], *history.by_kind["rename"], *history.by_kind["publish"]]
+    renames += [entry for entry in errands["race"] if entry.target == "rename"]
+    for entry in sorted(itertools.chain(*errands.values()), key=lambda entry: entry.start):
+        if entry.ok or entry.error in ORDINARY.get(entry.kind, ()) or entry.handle in failed:
+            continue
+        if entry.error == "ESTALE" and met_a_rename(entry, renames):
+            history.tally["ESTALE beside a rename"] += 1
+            continue
+        if entry.handle:
+            failed.add(entry.handle)
+        if entry.error == NO_ANSWER:
+            yield Violation("progress", "an errand was never answered", (entry,))
+        elif entry.error not in DEAD:
+            yield Violation("P8", f"{entry.error} is not an answer to {entry.kind}", (entry,))
+        elif not has_cause(history, entry.host, entry.start, entry.end):
+            yield Violation("P8", "a host failed without enough cause", (entry,))
+
+
+def check_guests_errors(history, _):
+    """EAGAIN comes only after the whole wait, and a failure has one of the documented codes."""
+    for kind in CHANGES | {"read", "fsync"}:
+        for entry in history.by_kind[kind]:
+            if entry.error == "EAGAIN":
+                if entry.end - entry.start < history.settings.reclaim_deadline - HEARTBEAT:
+                    yield Violation("P7", "EAGAIN came without the wait", (entry,))
+            elif entry.error not in DEAD | {"", "EBUSY", "ENOSPC", "ESTALE", NO_ANSWER}:
+                yield Violation("P3", "an undocumented error", (entry,))
+
+
+def check_exports(history, _):
+    """A restart alone does not cost a guest its export: docs/guests.md lists what does."""
+    for export in (entry for entry in history.by_kind["export"] if entry.ok):
+        handle, host = history.handles[export.id], export.host
+        requests = [entry for entry in handle.requests if entry.kind != "close"]
+        if not handle.taken:
+            continue
+        failure = next((entry for entry in requests if entry.error), None)
+        start, end = handle.taken.end, (failure or requests[-1]).end
+        faults = [f for f in history.faults_of(host) if f.start < end and start < f.end]
+        restarts = [fault for fault in faults if fault.path in ENDS_THE_DAEMON]
+        if not failure:
+            history.tally["restarts that a guest outlived"] += len(restarts)
+            continue
+        if failure.error == "ENOTCONN" and any(
+            min(fault.end, end) - max(fault.start, failure.start) > RELAY_PATIENCE - HEARTBEAT
+            for fault in restarts
+        ):
+            continue
+        window = history.settings.window
+        if not (
+            any(fault.path in ("evict", "abandon") for fault in faults)
+            or any(f.target == host and start < f.end < end + AUDIT_LAG for f in history.fences)
+            or any(
+                history.cache_losses.touching(fault.start - window, end) for fault in restarts
+            )
+            or any(
+                entry.host != host
+                and entry.kind in CHANGES | {"unlink", "lock", "share"}
+                and entry.error != "EBUSY"
+                and entry.start < end
+                for entry in history.by_file[export.file]
+            )
+        ):
+            yield Violation("restart", "an export died for no listed reason", (failure, *faults))
+
+
+def check_surveys(history, errands):
+    """`atsfs check` may fail to reach the array while hosts run, but must find nothing wrong."""
+    for survey in errands["survey"]:
+        report = survey.result
+        history.tally["checks of the volume in use"] += report["exit_code"] == 0
+        if report["exit_code"] and report["output"]:
+            yield Violation("P2", "atsfs check finds fault with the volume in use", (report,))
+
+
+def check_completeness(_, errands):
+    if not errands["stock"] or {e.path for e in errands["ledger"] if e.ok} != set(LEDGERS):
+        yield Violation("test", "the errands' results were not all read in the end")
+
+
+CHECKS = [
+    check_contents,
+    check_ledgers,
+    check_attributes,
+    check_races,
+    check_boxes,
+    check_failed_handles,
+    check_errors,
+    check_guests_errors,
+    check_exports,
+    check_surveys,
+    check_completeness,
+]

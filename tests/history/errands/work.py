@@ -1,0 +1,189 @@
+"""What hosts do besides guests' I/O. Every call is recorded, apart from the guests' record."""
+
+import collections
+import contextlib
+import ctypes
+import os
+import random
+import re
+import time
+
+from history.mount import Mount, libc
+
+TOP = "errands"
+LEDGERS = [f"{TOP}/ledger{index}" for index in range(16)]
+BOXES = [f"box{index}" for index in range(6)]
+ATTRIBUTE = "user.errand"
+RACE_SECONDS = 3
+KEPT_HANDLES = 3
+RENAME_NOREPLACE = 1
+LINE = re.compile(rb"<([0-9a-f]{16})(\.*)>")
+
+
+def line_of(request):
+    """Its length follows from its id, and is hardly ever a multiple of a sector."""
+    return b"<%016x%s>" % (request, b"." * (request * 7919 % 1400))
+
+
+def lines_in(data):
+    """The ids of the whole lines, in order."""
+    found = ((int(match[1], 16), match[0]) for match in LINE.finditer(data))
+    return [request for request, text in found if text == line_of(request)]
+
+
+@contextlib.contextmanager
+def opened(mount, path, flags):
+    with mount.recorder.request("reach", path=path):
+        descriptor = os.open(path, flags, 0o644, dir_fd=mount.root)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def at(mount, path):
+    return f"/proc/self/fd/{mount.root}/{path}"
+
+
+def boxes_in(mount):
+    with mount.recorder.request("walk") as answer:
+        answer["result"] = found = []
+        waiting = [f"{TOP}/boxes"]
+        while waiting and len(found) < 4 * len(BOXES):
+            parent = waiting.pop()
+            inside = [f"{parent}/{name}" for name in os.listdir(at(mount, parent))]
+            found += inside
+            waiting += inside
+    return found
+
+
+def read_attributes(mount, path):
+    with mount.recorder.request("get", path=path, target="owner") as answer:
+        answer["result"] = os.stat(path, dir_fd=mount.root).st_uid
+    with mount.recorder.request("get", path=path, target="xattr") as answer:
+        answer["result"] = int(os.getxattr(at(mount, path), ATTRIBUTE))
+
+
+def prepare(mount):
+    for directory in ["", "/races", "/own", "/boxes", *(f"/boxes/{box}" for box in BOXES)]:
+        os.mkdir(TOP + directory, dir_fd=mount.root)
+    for path in LEDGERS:
+        with opened(mount, path, os.O_CREAT | os.O_WRONLY) as descriptor:
+            os.setxattr(descriptor, ATTRIBUTE, b"0")
+            os.chown(descriptor, 0, -1)
+
+
+def read_ledger(mount, path):
+    with opened(mount, path, os.O_RDWR | os.O_APPEND) as descriptor:
+        os.write(descriptor, b"end")  # takes the lease, from the dead too
+        with mount.recorder.request("ledger", path=path) as answer:
+            answer["result"] = lines_in(os.pread(descriptor, os.fstat(descriptor).st_size, 0))
+    read_attributes(mount, path)
+
+
+def take_stock(mount):
+    mount.recorder.event(
+        "stock", result={"boxes": boxes_in(mount), "races": mount.list(f"{TOP}/races")}
+    )
+
+
+class Errands:
+    """Each public method is one round of one thread."""
+
+    def __init__(self, recorder, mountpoint, settings):
+        self.recorder, self.mountpoint, self.settings = recorder, mountpoint, settings
+        self.choices = random.Random(f"errands {settings.seed} {recorder.host}")
+        self._held, self._failed = None, collections.deque()
+
+    def repeat(self, errand, rest):
+        while self.recorder.clock.now() < self.settings.end:
+            with contextlib.suppress(OSError), Mount(self.recorder, self.mountpoint) as mount:
+                errand(mount)
+            time.sleep(self.choices.uniform(0, 2 * rest))
+
+    def append(self, mount):
+        """Hosts take turns at one file, so each rewrites a sector that holds another's line."""
+        path, sync = self.choices.choice(LEDGERS), self.choices.choice([0, os.O_SYNC, os.O_DSYNC])
+        with opened(mount, path, os.O_WRONLY | os.O_APPEND | sync) as descriptor:
+            for _ in range(self.choices.randint(1, 4)):
+                with self.recorder.request("append", path=path) as answer:
+                    line = line_of(answer["id"])
+                    if os.write(descriptor, line) < len(line):
+                        raise OSError("a short write")
+                    if not sync:
+                        os.fdatasync(descriptor)
+
+    def label(self, mount):
+        """Changes the attributes of files that other hosts are writing, as libvirt does."""
+        path, value = self.choices.choice(LEDGERS), self.choices.randrange(1, 1 << 31)
+        which = self.choices.choice(["owner", "xattr"])
+        with self.recorder.request("set", path=path, target=which, result=value):
+            if which == "owner":
+                os.chown(path, value, -1, dir_fd=mount.root)
+            else:
+                os.setxattr(at(mount, path), ATTRIBUTE, b"%d" % value)
+        read_attributes(mount, self.choices.choice(LEDGERS))
+
+    def race(self, mount):
+        """A quarter of the hosts go for one new name at one instant, each in its own way."""
+        heat = int(self.recorder.clock.now() / RACE_SECONDS) + 1
+        path, draft = f"{TOP}/races/{heat}", f"{TOP}/own/{self.recorder.new_id():x}"
+        way = self.choices.choices(["create", "mkdir", "rename", None], [1, 1, 1, 9])[0]
+        if way == "rename":
+            with opened(mount, draft, os.O_CREAT | os.O_WRONLY):
+                pass
+        self.recorder.clock.sleep_until(heat * RACE_SECONDS)
+        if not way:
+            return
+        with contextlib.suppress(FileExistsError), self.recorder.request(
+            "race", path=path, target=way
+        ):
+            if way == "create":
+                os.close(os.open(path, os.O_CREAT | os.O_EXCL, dir_fd=mount.root))
+            elif way == "mkdir":
+                os.mkdir(path, dir_fd=mount.root)
+            elif libc.renameat2(
+                mount.root, draft.encode(), mount.root, path.encode(), RENAME_NOREPLACE
+            ):
+                raise OSError(ctypes.get_errno(), "renameat2")
+        if way == "rename":
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(draft, dir_fd=mount.root)
+
+    def move(self, mount):
+        """Directories go into each other. Two moves that cross would make a loop."""
+        if boxes := boxes_in(mount):
+            box, parent = self.choices.choice(boxes), self.choices.choice([*boxes, f"{TOP}/boxes"])
+            target = f"{parent}/{os.path.basename(box)}"
+            with self.recorder.request("move", path=box, target=target):
+                os.rename(box, target, src_dir_fd=mount.root, dst_dir_fd=mount.root)
+
+    def cling(self, mount):
+        """Keeps one file open for as long as it works, and goes on trying those that failed."""
+        for handle in self._failed:
+            with contextlib.suppress(OSError):
+                self._poke(*handle)
+        if not self._held:
+            path = f"{TOP}/own/{self.recorder.host}"
+            with self.recorder.request("hold", path=path) as answer:
+                descriptor = os.open(path, os.O_CREAT | os.O_RDWR, 0o644, dir_fd=mount.root)
+            self._held = answer["id"], descriptor
+        try:
+            self._poke(*self._held)
+        except OSError:
+            self._failed.append(self._held)
+            self._held = None
+            if len(self._failed) > KEPT_HANDLES:
+                os.close(self._failed.popleft()[1])
+
+    def _poke(self, handle, descriptor):
+        what, call = self.choices.choice(
+            [
+                ("write", lambda: os.pwrite(descriptor, b"x" * 700, 100)),
+                ("read", lambda: os.pread(descriptor, 700, 100)),
+                ("fsync", lambda: os.fsync(descriptor)),
+                ("truncate", lambda: os.ftruncate(descriptor, 1000)),
+            ]
+        )
+        with self.recorder.request("poke", handle=handle, target=what):
+            call()
