@@ -84,6 +84,32 @@ The patch is not part of the suite, because it changes what every recorded seed 
 | bc705f0: smaller volumes for the burst | Same checks, on fewer regions. |
 | 0145788, 1574b3c, c5bcf9b: the lag of a reader with no lease | Looser than 10aa424, because the promise was weakened and the system was not fixed. A reader is excused for a stale window after a fault of its own, which is more than the document says. |
 | b8da5e0: the demo's own directory; 88cec51, 13a712c: guests' memory and processors | Yes. |
+| **From here on, a second reviewer: 520f965 to e561e25** | |
+| 287d7b2, 62e9e14: `hide_next_claim`, `hold_next_record` | Yes. The old scenarios keep their faults, times and assertions. |
+| 62e9e14: a crowded file table excuses only names | Stricter, but still wider than P7: it excused EAGAIN too, and lookups, unlinks and renames. **Narrowed** to ENOSPC from a create or mkdir. "Crowded" is still an estimate: more names given so far than 3/4 of the table. |
+| 1e61913: `heal()` lets held commands go until the last abort has ended | Yes. It changes nothing before the faults end, and starts P5's clock at most 50 ms later. |
+| 440fb15: only the sweep's read is held | Yes. The assertions are the same, and it still goes red without its guard (40 of 40 runs). |
+| 8342257: a read with no lease owes what was synced 2 s before | Stricter, but after any fault the 2 s were 2.5 s, which P10 does not allow. **Narrowed** to 2 s. |
+| bbc130a: a shorter hold in a new race; a mutation names that race | Yes. The old races keep their hold (1.5 s is half of their window). The mutation's old scenario still runs, but no longer goes red without the guard; the new one does, on P6. |
+| 6dd0d0e: a failed lowering of access counts as a lowering | Looser in one case, within P4: a later handoff may take the lease from a handle whose unlock had failed. It follows the new contract in `image/handle.h`. |
+| An evicted reader is owed nothing by its peers (older) | Wider than P3, which allows only an answer from memory. **Narrowed**: a read that returns data is judged like any other. Zeros and sizes are still excused, and not only for a heartbeat. |
+| An evicted host's late edits are not owed (older) | **Wider than P3, and it could not be narrowed.** See below. |
+| 1302486, 8f237ff, 57014c4: kernel devices (read, not run) | Stricter. The loop repeats only the set-up, until the write is really unflushed, and fails if it never is. |
+| 4c4b7ad: `tests/history` reformatted | Yes. The syntax trees differ only in docstrings and imports. But at e561e25 `_is_public` still has the excuses of 0145788, 1574b3c and c5bcf9b for reads, which P10 no longer allows. |
+| 531a896, c43d77d, 2f993e8 | They only add tests. |
+
+With the three narrowings, seeds 1 to 40,000, the scenarios, the crash points and the regression
+seeds are green, and every mutation still goes red.
+
+The fourth narrowing was to require that the only change granted after a takeover be a punch, as P3
+said at e561e25. It broke 6 of those 40,000 seeds, so it is not in the suite. In 14955 an evicted host
+granted a truncate to the size that the file had. In 3694, 19505, 25775, 36747 and 39849 it granted
+an fallocate of blocks that it held already. Each came within 0.6 s of the eviction, and needed no
+command, so nothing reached the disk. To see them, make the P3 check in `CheckedFile::apply` pass only
+`Edit::Kind::zero`.
+
+Not a later change, but looser than P5: the calm phase gives the takeover and the frees a deadline
+each, where the promise has one for both.
 
 ## Afterwards
 

@@ -63,6 +63,7 @@ Task<Status> CheckedFile::read(uint64_t offset, uint64_t length) {
   Result<uint64_t> count = co_await handle_->read(offset, pieces);
   if (accept(error_of(count), fmt::format("read {}+{}", offset, length))) {
     Reader who = reader(began);
+    who.got_data = std::ranges::any_of(std::span(bytes).first(*count), std::identity{});
     history_.content.check_read(who, offset, length, std::span(bytes).first(*count));
     if (who.leased) referee_.check_prompt(life_, who.when);
   }

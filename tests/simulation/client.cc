@@ -14,10 +14,10 @@ Task<Status> ignore_value(Task<Result<Attributes>> request) {
 
 }  // namespace
 
-bool Client::accept(const Error* error, const char* what, const Place& place) {
+bool Client::accept(const Error* error, const char* what, const Place& place, bool makes_a_file) {
   trace("{}: {} {}.{}/{:.20} -> {}", life_.fate.name, what, place.owner.index,
         place.owner.generation, place.name, error ? std::string_view(error->message) : "ok");
-  referee_.check_outcome(life_, error, /*is_about_names=*/true);
+  referee_.check_outcome(life_, error, makes_a_file);
   return !error && !life_.has_crashed();
 }
 
@@ -28,7 +28,7 @@ Assignment& Client::begin(const Place& place, Assignment assignment) {
 
 bool Client::conclude(Assignment& assignment, const Place& place, const Error* error,
                       const char* what) {
-  assignment.succeeded = accept(error, what, place);
+  assignment.succeeded = accept(error, what, place, assignment.value == some_new_file);
   assignment.refused = error && is_refusal(error->code) && !life_.has_crashed();
   bool is_new = assignment.value != absent && !place.name.starts_with('/');
   if (is_new && !assignment.refused) referee_.note_new_file();
@@ -73,7 +73,7 @@ Task<Result<SharedFile>> Client::create(Place place) {
 Task<Result<SharedFile>> Client::create_unnamed() {
   Moment began = referee_.now();
   auto created = co_await volume().create_unnamed(by_root);
-  accept(error_of(created), "create unnamed", {});
+  accept(error_of(created), "create unnamed", {}, /*makes_a_file=*/true);
   if (!created) co_return fail(created.error());
   co_return adopt(std::move(created->handle), began);
 }

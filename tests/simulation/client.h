@@ -42,7 +42,7 @@ class Client {
   // Records the outcome, and checks what a refusal says about the place.
   Task<Status> assign(Place place, Assignment assignment, Task<Status> request, const char* what);
   bool conclude(Assignment& assignment, const Place& place, const Error* error, const char* what);
-  bool accept(const Error* error, const char* what, const Place& place);
+  bool accept(const Error* error, const char* what, const Place& place, bool makes_a_file = false);
   void check_attributes(const Attributes& attributes, Moment began);
   SharedFile adopt(std::unique_ptr<Handle> handle, Moment opened);
 

@@ -36,11 +36,11 @@ void Referee::note_failing_commands() {
   commands_may_fail_ = true;
 }
 
-void Referee::check_outcome(Life& life, const Error* error, bool is_about_names) {
+void Referee::check_outcome(Life& life, const Error* error, bool makes_a_file) {
   ++requests_;
   if (!error || life.fate.ended.has_come()) return;
   const bool has_room =
-      is_roomy_ && !(is_about_names && new_files_ > cluster_.geometry().files * 3 / 4);
+      is_roomy_ && !(makes_a_file && new_files_ > cluster_.geometry().files * 3 / 4);
   const std::string& name = life.fate.name;
   switch (error->code) {
     case Code::fenced:
@@ -49,7 +49,7 @@ void Referee::check_outcome(Life& life, const Error* error, bool is_about_names)
       return require(!has_room || commands_may_fail_, "P7",
                      "{} was told that a volume with room is full: {}", name, error->message);
     case Code::not_ready:
-      return require(!has_room || is_disturbed_, "P7",
+      return require(!is_roomy_ || is_disturbed_, "P7",
                      "{} was told to try again, with room and no fault: {}", name, error->message);
     case Code::io:
     case Code::damaged:
@@ -81,9 +81,7 @@ void Referee::check_survival(Life& life) {
 }
 
 Reader Referee::reader(Life& life, Interval when, Moment opened, bool leased) const {
-  auto lag = std::chrono::duration_cast<Duration>(promised_reader_lag *
-                                                  (is_disturbed_ ? max_clock_rate : 1.0));
-  return {&life.fate, when, opened, leased, lag, !is_disturbed_};
+  return {&life.fate, when, opened, leased, promised_reader_lag, !is_disturbed_};
 }
 
 }  // namespace atsfs::sim

@@ -47,7 +47,7 @@ class Referee {
   // --- Verdicts.
 
   // Every request passes here as it returns.
-  void check_outcome(Life& life, const Error* error, bool is_about_names = false);
+  void check_outcome(Life& life, const Error* error, bool makes_a_file = false);
   // P9, for I/O to an image whose lease the host held throughout.
   void check_prompt(Life& life, Interval request);
   // P8: nobody is deposed, and nobody fences itself, without a cause.

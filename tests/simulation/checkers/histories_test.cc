@@ -55,6 +55,18 @@ TEST_F(Histories, OnlyAReaderWithNoLeaseMayLagAndOnlyUntilTheClose) {
   EXPECT_BREAKS(read_back(older, false), "P10");
 }
 
+TEST_F(Histories, AnEvictedReaderMayMissAWriteOnlyByAnsweringFromMemory) {
+  Edit& older = write(1);
+  write(2);
+  content.note_published(writer, interval());
+  reader.deposed = timeline.now();
+  Moment opened = timeline.now();
+  Reader evicted{&reader, interval(), opened, false, 2s};
+  content.check_read(evicted, 0, 1, Bytes{0});
+  evicted.got_data = true;
+  EXPECT_BREAKS(content.check_read(evicted, 0, 1, Bytes{older.byte_at(0)}), "P10");
+}
+
 TEST_F(Histories, ForeignAndDiscardedBytesAreNeverAllowed) {
   Edit& discarded = write(1);
   EXPECT_BREAKS(read_back({.stamp = 99}, false), "P6");
