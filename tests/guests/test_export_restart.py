@@ -36,6 +36,23 @@ def test_guest_loses_no_request_when_the_daemon_restarts(make_fleet, record_prop
     fleet.lab.check()
 
 
+def test_an_orderly_restart_survives_a_peer_taking_the_slot_that_it_left(make_fleet):
+    fleet = make_fleet()
+    host, peer = fleet.lab.hosts
+    machine = exported_guest(fleet).start_load()
+    peer.stop()
+    # Whichever of the two slots is lower, the peer takes this host's in one of the rounds.
+    for _ in range(2):
+        host.stop()
+        peer.start()
+        host.start()
+        machine.wait_for_progress()
+        peer.stop()
+        host.stop()
+        host.start()
+    machine.wait_for_progress().finish_load()
+
+
 def test_requests_that_were_in_flight_are_carried_out_by_the_next_daemon(make_fleet):
     fleet = make_fleet(hosts=1)
     machine = exported_guest(fleet).start_load()

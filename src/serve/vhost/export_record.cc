@@ -53,7 +53,8 @@ bool Tenure::explains(WriteMark now) const {
 }
 
 Status check_continuity(const Tenure& tenure, bool had_unflushed_writes, Restart restart) {
-  if (tenure.host != restart.undisturbed_predecessor && guard("export_checks_predecessor")) {
+  if (!tenure.set_down && tenure.host != restart.undisturbed_predecessor &&
+      guard("export_checks_predecessor")) {
     return fail(Code::fenced, "a peer took this host over");
   }
   if (had_unflushed_writes && restart.cache_may_have_been_lost && guard("export_checks_cache")) {
@@ -129,7 +130,8 @@ Result<ExportRecord> RecordFile::load() const try {
     const Json& tenure = json["tenure"];
     record.tenure = {parse_incarnation(tenure.at("host")),
                      {tenure.at("mark"), parse_incarnation(tenure.at("writer"))},
-                     tenure.at("ended")};
+                     tenure.at("ended"),
+                     tenure.value("set_down", false)};
   }
   return record;
 } catch (const Json::exception& error) {
@@ -148,7 +150,8 @@ Status RecordFile::save(const ExportRecord& record) const {
     json["tenure"] = {{"host", to_json(tenure->host)},
                       {"mark", tenure->mark.count},
                       {"writer", to_json(tenure->mark.writer)},
-                      {"ended", tenure->ended}};
+                      {"ended", tenure->ended},
+                      {"set_down", tenure->set_down}};
   }
   fs::path draft = fs::path(path_).replace_extension("draft");
   std::ofstream file(draft);

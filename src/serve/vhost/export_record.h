@@ -38,6 +38,8 @@ struct Tenure {
   Incarnation host;
   WriteMark mark;  // when the hold began or, once it has, when it ended
   bool ended = false;
+  // Its daemon flushed and let go before it stopped, so what became of the slot does not matter.
+  bool set_down = false;
 
   // Whether `now` shows no write but this guest's own.
   bool explains(WriteMark now) const;

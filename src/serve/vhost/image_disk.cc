@@ -90,6 +90,12 @@ Task<> ImageDisk::close() {
   record_.size = size();
   std::unique_ptr<ImageHold> closing = std::move(hold_);
   co_await closing->close();
+  // A slot that is left in order can be reused at once, and then shows nothing of this life.
+  if (leaving_ && record_.is_holding() && !file_.has_unflushed_writes() &&
+      !closing->volume().is_fenced()) {
+    record_.tenure->set_down = true;
+    save();
+  }
 }
 
 void ImageDisk::look_around() {
