@@ -65,3 +65,5 @@
 | An orphan waited for the ten-minute sweep when the read after its release failed, or when the unlink of a replaced file won unawares | seeded simulation with long runs of errors | Both go to the tidier, which asks again |
 | A sweep that could not read some records counted as done, so an orphan waited ten minutes (P5) | seeded simulation with long runs of errors | An incomplete sweep is repeated, at growing intervals |
 | An orderly restart killed the host's exports if another host took its slot in the meantime: the daemon concluded that it had been taken over | final independent check | An export records that it was set down in order, and then checks only that nobody else wrote |
+| Overlapping first writes took two round trips: each waited for later writes' journal records | benchmark | A write waits only for the records before it (second-round-trip.md) |
+| A host with 125 exports used over 1% of a core when idle, waking for each export's timer | benchmark | The exports share a tick |
