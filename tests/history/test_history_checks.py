@@ -51,7 +51,7 @@ def reader_does_not_wait_for_a_stalled_writer(story, doctored):
     reader = story.open("h1")
     story.holder("h0").save()
     story.fault("stall_fabric", "h0", 10)
-    story.wait(3.6 if doctored else 2.9)
+    story.wait(2.1 if doctored else 1.9)
     reader.read(ZEROS)
 
 

@@ -11,8 +11,6 @@ from history.settings import MIB
 from history.stamps import ZEROS
 
 READER_LAG = 2.0
-MISSED_HEARTBEAT = 3.0
-TIMER_SLACK = 0.5  # the array ends a fault by its own timer, a little before the nemesis wakes
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -74,22 +72,13 @@ class FileContents:
         return "P8" if reader is change.handle else None
 
     def _is_public(self, change, read):
-        """Whether a reader without a lease must see it. The 2 s count only while the writer's I/O
-        works. In the middle of its fault a read waits for it, though stat does not; but a
-        host that has only just come back has not yet missed any heartbeat."""
-        history, writer = self.history, change.entry.host
+        """Whether a reader without a lease must see it. A read waits for a writer that has failed.
+        stat does not, so its 2 s count only while the writer's I/O works."""
         if read.start <= change.durable_at + READER_LAG:
             return False
-        if history.untroubled_time(writer, change.durable_at, read.start) > READER_LAG:
-            return True
-        since = read.start - MISSED_HEARTBEAT
-        return read.kind == "read" and not any(
-            spans.touching(since, read.end + TIMER_SLACK)
-            for spans in (
-                history.fault_edges(writer),
-                history.overload(writer),
-                history.trouble(read.host),
-            )
+        return read.kind == "read" or (
+            self.history.untroubled_time(change.entry.host, change.durable_at, read.start)
+            > READER_LAG
         )
 
     def check(self):

@@ -10,7 +10,6 @@ from history.record import NEVER, Entry
 from history.schedule import EVERYONE
 
 AUDIT_LAG = 2.0  # a fence is recorded when the audit log is read, a little after it happened
-ONSET = 0.5  # from the record of a fault to its effect
 CHANGES = {"write", "discard", "zero", "truncate", "reserve"}
 LOCKS = {"lock", "share"}
 REFUSALS = {"EBUSY", "ENOSPC", "EAGAIN"}
@@ -97,7 +96,6 @@ class History:
             (fault.start, fault.end) for fault in self.faults if fault.path in EMPTIES_THE_CACHE
         )
         self.faults_of = functools.cache(self._faults_of)
-        self.fault_edges = functools.cache(self._fault_edges)
         self.overload = functools.cache(self._overload)
         self.trouble = functools.cache(self._trouble)
 
@@ -124,13 +122,6 @@ class History:
                 *((event.start, event.end + self.settings.window) for event in events),
                 *self.overload(host),
             ]
-        )
-
-    def _fault_edges(self, host):
-        return Spans(
-            edge
-            for fault in self.faults_of(host, EVERYONE)
-            for edge in ((fault.start, fault.start + ONSET), (fault.end, fault.end))
         )
 
     def untroubled_time(self, host, start, end):
