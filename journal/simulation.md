@@ -35,7 +35,7 @@ the most productive kind.
 
 ## Campaigns
 
-Seeds 1 to 1,000,000, three times, with fixes between. Each took 2 to 5 minutes on 128 or 200 cores.
+Seeds 1 to 1,000,000, three times, with fixes between, and then a million new ones. Each took 2 to 5 minutes on 128 or 200 cores.
 Hours and counts are of the seeds that passed.
 
 | Commit | Cluster-hours | Requests | Takeovers | Red seeds |
@@ -43,13 +43,14 @@ Hours and counts are of the seeds that passed.
 | just before 36d2d54 | 16,068 | 631 million | 1,869,679 | 138 |
 | 36d2d54 | 16,384 | 626 million | 1,870,900 | 11 |
 | 520f965 | 16,387 | 627 million | 1,871,044 | 57 |
+| e97807f, seeds 1,000,001 to 2,000,000 | 16,431 | 628 million | 1,865,901 | **0** |
 
 No red seed reported lost data, a block in two files, a read of another file's bytes or a write after a
 takeover. Some of each kind of report were traced, not all. They were mistakes of the harness, and the rows of bugs.md that name the campaign. The
-fixes for the third were checked against its 57 seeds and 30,000 new ones (at 1e61913, none red), and
-not by a fourth campaign.
+fixes for the third were checked against its 57 seeds and 30,000 new ones (at 1e61913, none red). The
+fourth had the narrower excuses of [safety-review.md](safety-review.md), and 3,449 seeds with 48 hosts.
 
-**Still red**, a few seeds in a million, both against P8 and both seen only with a window of 3 s:
+**Not fixed**, though the fourth campaign met neither. Both are against P8, and were seen only with a window of 3 s:
 
 - An array that aborts commands in silence costs a host 1 to 2 s for each LUN reset. Resets by several
   recoverers in a row can add up to a short window, and a healthy host is evicted (seed 612078).
