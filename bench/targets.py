@@ -15,7 +15,7 @@ class Target:
 
     @property
     def more_is_better(self):
-        return self.at_least is not None
+        return self.at_least is not None or self.figure == "first_writes"
 
     def is_met_by(self, value):
         if self.at_least is not None:
