@@ -133,5 +133,3 @@ def draw_panel(axes, settings, figure):
                 )
                 axes.plot([x] * len(values), values, "k.", markersize=3)
     axes.set_xticks(range(len(settings)), [setting.replace(" ", "\n") for setting in settings])
-    if figure.endswith("_ms"):
-        axes.set_yscale("log")
