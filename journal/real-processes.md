@@ -16,8 +16,8 @@ so no machine commands another.
 **Errors need a cause.** Every error, EBUSY, ENOSPC, eviction and long wait must be explained by
 something in the record. Otherwise a system that refuses everything passes.
 
-**A late write must be aimed.** With only the random load, timed fencing beyond its delay showed as
-one wrong sector in 15,417 reads, too close to luck for CI. Now one client overwrites one place
+**A late write must be aimed.** With only the random load, timed fencing beyond its delay showed only
+if a held write happened to hit a place that was read later, which is no basis for CI. Now one client overwrites one place
 until its host stalls, and another takes the image, rewrites that place and watches it.
 
 ## An hour at 48 hosts
