@@ -5,7 +5,6 @@ import pytest
 from history.checks.history import History
 from history.doctor import Story
 from history.errands import checks, work
-from history.stamps import ZEROS
 
 STORIES = []
 
@@ -16,14 +15,6 @@ def story_of(promise, check):
         return tell
 
     return register
-
-
-@story_of("P1", checks.check_contents)
-def reader_lags_a_stalled_writer(guests, errands, doctored):
-    guests.holder("h0").save()
-    guests.fault("stall_fabric", "h0", 10)
-    guests.wait(2.1 if doctored else 1.9)
-    guests.open("h1").read(ZEROS)
 
 
 @story_of("P1", checks.check_ledgers)

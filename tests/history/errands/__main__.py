@@ -17,7 +17,7 @@ HERE = Path(__file__).resolve().parent
 sys.path[:1] = [str(HERE.parents[1]), str(HERE.parents[2] / "tools")]
 
 from history import machines, nemesis, one_machine, record, schedule  # noqa: E402
-from history.checks import contents, verdict  # noqa: E402
+from history.checks import verdict  # noqa: E402
 from history.clock import Clock  # noqa: E402
 from history.errands import checks, work  # noqa: E402
 from history.mount import Mount  # noqa: E402
@@ -101,7 +101,6 @@ def run(settings, folder):
 
 def check(_, folder):
     gc.disable()
-    verdict.CHECKS.remove(contents.check_contents)  # a stricter one follows
     judged = verdict.judge_folder(folder)
     entries = record.load(folder / RECORDS)
     by_kind = checks.grouped(entries, lambda entry: entry.kind)

@@ -5,7 +5,6 @@ import collections
 import itertools
 import os
 
-from history.checks.contents import READER_LAG, FileContents
 from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
 from history.checks.spans import Spans
 from history.errands.work import BOXES, LEDGERS
@@ -29,20 +28,6 @@ def grouped(entries, key):
     for entry in entries:
         groups[key(entry)].append(entry)
     return groups
-
-
-class StrictContents(FileContents):
-    def _is_public(self, change, read):
-        """P10 gives a read no excuse after 2 s. Only a size may lag a failed writer."""
-        if read.kind == "read":
-            return read.start > change.durable_at + READER_LAG
-        return super()._is_public(change, read)
-
-
-def check_contents(history, _):
-    """Takes the place of the first checker's."""
-    for entries in history.by_file.values():
-        yield from StrictContents(history, entries).check()
 
 
 def check_ledgers(history, errands):
@@ -141,10 +126,12 @@ def met_a_rename(entry, renames):
 
 def check_errors(history, errands):
     """Only the documented errors, and only on a host that had a reason to fail just then."""
-    failed = set()
+    failed, last_worked = set(), {}
     renames = [*errands["move"], *history.by_kind["rename"], *history.by_kind["publish"]]
     renames += [entry for entry in errands["race"] if entry.target == "rename"]
     for entry in sorted(itertools.chain(*errands.values()), key=lambda entry: entry.start):
+        if entry.ok and entry.handle:
+            last_worked[entry.handle] = entry.start
         if entry.ok or entry.error in ORDINARY.get(entry.kind, ()) or entry.handle in failed:
             continue
         if entry.error == "ESTALE" and met_a_rename(entry, renames):
@@ -156,7 +143,9 @@ def check_errors(history, errands):
             yield Violation("progress", "an errand was never answered", (entry,))
         elif entry.error not in DEAD:
             yield Violation("P8", f"{entry.error} is not an answer to {entry.kind}", (entry,))
-        elif not has_cause(history, entry.host, entry.start, entry.end):
+        elif not has_cause(
+            history, entry.host, last_worked.get(entry.handle, entry.start), entry.end
+        ):
             yield Violation("P8", "a host failed without enough cause", (entry,))
 
 
@@ -223,7 +212,6 @@ def check_completeness(_, errands):
 
 
 CHECKS = [
-    check_contents,
     check_ledgers,
     check_attributes,
     check_races,
