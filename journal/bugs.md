@@ -67,3 +67,4 @@
 | An orderly restart killed the host's exports if another host took its slot in the meantime: the daemon concluded that it had been taken over | final independent check | An export records that it was set down in order, and then checks only that nobody else wrote |
 | Overlapping first writes took two round trips: each waited for later writes' journal records | benchmark | A write waits only for the records before it (second-round-trip.md) |
 | A host with 125 exports used over 1% of a core when idle, waking for each export's timer | benchmark | The exports share a tick |
+| After a fence with writes unflushed, the daemon doubted the array's cache for good, so a later crash killed healthy exports | final independent check | A rejoin ends the old device's doubt |

@@ -83,6 +83,8 @@ Task<Status> Rejoiner::rejoin() {
     // The kernel still knows files by their ids on the old volume.
     bool same_volume = (*life)->volume->volume_id() == life_->volume->volume_id();
     if (same_volume && !stopping_) {
+      // The old device's doubt was about writes of a life that no guest can go on from.
+      if (const auto& doubt = device_options_.device.on_cache_doubt) doubt(false);
       life_ = *life;
       ++rejoins_;
       break;

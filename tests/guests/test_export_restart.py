@@ -53,6 +53,21 @@ def test_an_orderly_restart_survives_a_peer_taking_the_slot_that_it_left(make_fl
     machine.wait_for_progress().finish_load()
 
 
+def test_an_earlier_fence_casts_no_doubt_on_a_later_guests_writes(make_fleet):
+    fleet = make_fleet()
+    host, peer = fleet.lab.hosts
+    machine = exported_guest(fleet)
+    machine.run(WRITE)
+    fleet.lab.atsfs("evict", peer.mount, host.name)
+    host.wait_for_rejoin()
+    machine.kill()
+    wait_until(lambda: machine.export()["guest_process"] is None, "the guest has gone")
+    machine = fleet.wake(host, VHOST)
+    machine.run(WRITE)
+    host.restart()
+    machine.run(FLUSH)
+
+
 def test_requests_that_were_in_flight_are_carried_out_by_the_next_daemon(make_fleet):
     fleet = make_fleet(hosts=1)
     machine = exported_guest(fleet).start_load()
