@@ -72,3 +72,15 @@ python3 tests/history/errands run DIR --hosts 48 --exports 1 --paths 2 --size-gi
   One shorter run (6dd0d0e, 20 hosts, 240 s) began 90% full, and showed only findings 2 and 3.
 - Short delays: P9 is held only to 60% of a window, and not within a window of a fault of the array.
 - Media errors, garbage in torn sectors, jumps of clocks, `atsfs grow`, kernel block devices and real QEMU.
+
+## Afterwards (added by the author of the fix, who did not write these checks)
+
+Finding 1 is fixed in 778844e, with a test that failed before. The change to the check, from the
+handle's last success, is sound: a fence is final for a handle, however late its client notices.
+
+The same checker then ran once on that code, for 400 s at 48 hosts (seed 990521, window 10 s; 904,119
+entries, 254 faults). It found nothing against P1 to P10 and no needless loss of the cache, but it
+was **red on one report** of an export that died. h27 was killed for 8 s, and the whole array was
+paused for 10 s across its restart, so it mounted 12 s after the kill, as soon as the array answered.
+The test's guest gives up after 10 s without a daemon, and the check allows for that only when the kill
+alone lasts so long. That reads as a gap in the check. It has not been changed, and the run was not repeated.
