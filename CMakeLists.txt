@@ -44,10 +44,10 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 enable_testing()
 include(cmake/targets.cmake)
 
-# Each layer may include only those before it.
-foreach(directory src/base src/device src/layout src/qualify src/claim src/cluster src/redo src/space src/image
-                  src/names src/volume src/check src/serve src/cli san tests bench)
-  if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+# Each layer may include only those before it, which tests/tree/test_layers.py checks.
+foreach(layer base device layout qualify claim cluster redo space image names volume check serve cli)
+  add_subdirectory(src/${layer})
 endforeach()
+add_subdirectory(san)
+add_subdirectory(tests)
+add_subdirectory(bench)

@@ -1,16 +1,19 @@
-# A library of every source in the calling directory, except tests and main.cc. Its *_test.cc files
-# become one GoogleTest program, <name>_test.
+# A library of every source in the calling directory and in those under PARTS, except tests and
+# main.cc. Their *_test.cc files become one GoogleTest program, <name>_test.
 #
-#   atsfs_library(<name> [LINK <library>...] [TEST_LINK <library>...])
+#   atsfs_library(<name> [PARTS <directory>...] [LINK <library>...] [TEST_LINK <library>...])
 function(atsfs_library name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "LINK;TEST_LINK")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "PARTS;LINK;TEST_LINK")
+  list(TRANSFORM arg_PARTS APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${arg_PARTS})
+  set(tests ${sources})
+  set(fuzzers ${sources})
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzz|/main)\\.cc$")
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC ${CMAKE_SOURCE_DIR}/src ${CMAKE_SOURCE_DIR})
   target_link_libraries(${name} PUBLIC ${arg_LINK})
 
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  list(FILTER tests INCLUDE REGEX "_test\\.cc$")
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE ${name} ${arg_TEST_LINK} GTest::gmock_main)
@@ -18,7 +21,7 @@ function(atsfs_library name)
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()
 
-  file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzz.cc)
+  list(FILTER fuzzers INCLUDE REGEX "_fuzz\\.cc$")
   if(ATSFS_FUZZ)
     foreach(source ${fuzzers})
       get_filename_component(fuzzer ${source} NAME_WE)

@@ -5,7 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/target.h"
-#include "device/kernel_path.h"
+#include "device/kernel/kernel_path.h"
 #include "qualify/qualify.h"
 
 namespace atsfs::cli {

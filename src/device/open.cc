@@ -8,8 +8,8 @@
 #include <sstream>
 
 #include "base/hooks.h"
-#include "device/iscsi_path.h"
-#include "device/kernel_path.h"
+#include "device/iscsi/iscsi_path.h"
+#include "device/kernel/kernel_path.h"
 
 namespace atsfs {
 namespace {

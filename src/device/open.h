@@ -8,7 +8,7 @@
 #include "base/event_loop.h"
 #include "device/device.h"
 #include "device/open_paths.h"
-#include "device/path.h"
+#include "device/scsi/path.h"
 
 namespace atsfs {
 

@@ -8,7 +8,7 @@
 
 #include "base/runtime.h"
 #include "device/device.h"
-#include "device/path.h"
+#include "device/scsi/path.h"
 
 namespace atsfs {
 

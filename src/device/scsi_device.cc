@@ -4,8 +4,8 @@
 #include <climits>
 
 #include "base/hooks.h"
-#include "device/path_keys.h"
-#include "device/scsi.h"
+#include "device/paths/path_keys.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 namespace {

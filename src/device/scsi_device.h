@@ -10,7 +10,7 @@
 #include <array>
 
 #include "device/lane_budget.h"
-#include "device/path_set.h"
+#include "device/paths/path_set.h"
 #include "device/unflushed_log.h"
 #include "device/zeroing.h"
 

@@ -1,6 +1,6 @@
 // How a ScsiDevice keeps its acknowledged writes when the array loses its cache.
 #include "base/hooks.h"
-#include "device/scsi.h"
+#include "device/scsi/scsi.h"
 #include "device/scsi_device.h"
 
 namespace atsfs {

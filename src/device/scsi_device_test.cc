@@ -2,7 +2,7 @@
 #include <numeric>
 
 #include "device/device_test_fixture.h"
-#include "device/lun_traits.h"
+#include "device/scsi/lun_traits.h"
 
 namespace atsfs {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "device/device.h"
-#include "device/lun_traits.h"
+#include "device/scsi/lun_traits.h"
 
 namespace atsfs {
 

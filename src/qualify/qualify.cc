@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
-#include "device/path_keys.h"
+#include "device/paths/path_keys.h"
 #include "layout/superblock.h"
 #include "qualify/trial.h"
 

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "device/path.h"
+#include "device/scsi/path.h"
 
 namespace atsfs::qualify {
 

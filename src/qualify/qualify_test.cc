@@ -1,7 +1,7 @@
 #include "qualify/qualify.h"
 
 #include "device/device_test_fixture.h"
-#include "device/scsi.h"
+#include "device/scsi/scsi.h"
 #include "qualify/trial.h"
 
 namespace atsfs::qualify {

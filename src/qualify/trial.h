@@ -1,8 +1,8 @@
 // What the checks share: initiators that send bare commands, and the window that they may write.
 #pragma once
 
-#include "device/lun_traits.h"
-#include "device/scsi.h"
+#include "device/scsi/lun_traits.h"
+#include "device/scsi/scsi.h"
 #include "qualify/qualify.h"
 
 namespace atsfs::qualify {

@@ -2,7 +2,7 @@
 // be compared line by line. It covers what atsfs depends on, and the corners next to that.
 #include <algorithm>
 
-#include "device/iscsi_path.h"
+#include "device/iscsi/iscsi_path.h"
 #include "qualify/trial.h"
 
 namespace atsfs {

@@ -1,4 +1,4 @@
-#include "device/kernel_path.h"
+#include "device/kernel/kernel_path.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "base/hooks.h"
-#include "device/scsi.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "device/notice_watch.h"
+#include "device/kernel/notice_watch.h"
 
 #include <fcntl.h>
 

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/event_loop.h"
-#include "device/path.h"
+#include "device/scsi/path.h"
 
 struct iscsi_context;
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/runtime.h"
-#include "device/path.h"
+#include "device/scsi/path.h"
 
 namespace atsfs {
 

@@ -1,4 +1,4 @@
-#include "device/path_lock.h"
+#include "device/kernel/path_lock.h"
 
 #include <fcntl.h>
 #include <sys/file.h>

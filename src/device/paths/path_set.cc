@@ -1,11 +1,11 @@
-#include "device/path_set.h"
+#include "device/paths/path_set.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/hooks.h"
-#include "device/scsi.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 namespace {

@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "base/hooks.h"
-#include "device/path_set.h"
-#include "device/scsi.h"
+#include "device/paths/path_set.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 namespace {

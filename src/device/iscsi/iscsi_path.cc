@@ -1,4 +1,4 @@
-#include "device/iscsi_path.h"
+#include "device/iscsi/iscsi_path.h"
 
 #include <iscsi/iscsi.h>
 

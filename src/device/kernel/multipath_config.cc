@@ -1,4 +1,4 @@
-#include "device/multipath_config.h"
+#include "device/kernel/multipath_config.h"
 
 #include <fstream>
 #include <iomanip>

@@ -1,4 +1,4 @@
-#include "device/iscsi_connection.h"
+#include "device/iscsi/iscsi_connection.h"
 
 #include <iscsi/iscsi.h>
 #include <iscsi/scsi-lowlevel.h>
@@ -9,7 +9,7 @@
 #include <asio/post.hpp>
 
 #include "base/hooks.h"
-#include "device/scsi.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 namespace {

@@ -16,9 +16,9 @@
 
 #include "base/semaphore.h"
 #include "base/task_group.h"
-#include "device/link.h"
-#include "device/lun_traits.h"
 #include "device/open_paths.h"
+#include "device/paths/link.h"
+#include "device/scsi/lun_traits.h"
 
 namespace atsfs {
 

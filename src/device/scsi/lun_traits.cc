@@ -1,8 +1,8 @@
-#include "device/lun_traits.h"
+#include "device/scsi/lun_traits.h"
 
 #include <algorithm>
 
-#include "device/scsi.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 namespace {

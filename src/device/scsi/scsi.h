@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "device/device.h"
-#include "device/path.h"
+#include "device/scsi/path.h"
 
 namespace atsfs::scsi {
 

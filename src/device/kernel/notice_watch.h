@@ -6,8 +6,8 @@
 
 #include <memory>
 
-#include "device/kernel_disk.h"
-#include "device/path_lock.h"
+#include "device/kernel/kernel_disk.h"
+#include "device/kernel/path_lock.h"
 
 namespace atsfs {
 

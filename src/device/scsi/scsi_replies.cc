@@ -1,4 +1,4 @@
-#include "device/scsi.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs::scsi {
 namespace {

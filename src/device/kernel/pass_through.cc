@@ -1,4 +1,4 @@
-#include "device/pass_through.h"
+#include "device/kernel/pass_through.h"
 
 #include <sys/ioctl.h>
 
@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/assert.h"
-#include "device/scsi.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 namespace {

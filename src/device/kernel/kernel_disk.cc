@@ -1,4 +1,4 @@
-#include "device/kernel_disk.h"
+#include "device/kernel/kernel_disk.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -11,7 +11,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
-#include "device/multipath_config.h"
+#include "device/kernel/multipath_config.h"
 
 namespace atsfs {
 namespace {

@@ -7,9 +7,9 @@
 
 #include <optional>
 
-#include "device/blocking_calls.h"
-#include "device/notice_watch.h"
-#include "device/pass_through.h"
+#include "device/kernel/blocking_calls.h"
+#include "device/kernel/notice_watch.h"
+#include "device/kernel/pass_through.h"
 
 namespace atsfs {
 

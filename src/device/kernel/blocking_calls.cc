@@ -1,4 +1,4 @@
-#include "device/blocking_calls.h"
+#include "device/kernel/blocking_calls.h"
 
 #include <asio/post.hpp>
 #include <condition_variable>

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "device/iscsi_connection.h"
+#include "device/iscsi/iscsi_connection.h"
 
 namespace atsfs {
 

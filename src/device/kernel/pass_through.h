@@ -6,7 +6,7 @@
 
 #include <memory>
 
-#include "device/path.h"
+#include "device/scsi/path.h"
 
 namespace atsfs {
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "device/path.h"
+#include "device/scsi/path.h"
 
 namespace atsfs {
 

@@ -1,5 +1,5 @@
 // The parts of the kernel back end that need no kernel. tests/storage/ has the rest, in a guest.
-#include "device/kernel_disk.h"
+#include "device/kernel/kernel_disk.h"
 
 #include <gmock/gmock.h>
 
@@ -7,10 +7,10 @@
 #include <latch>
 
 #include "base/hooks.h"
-#include "device/blocking_calls.h"
-#include "device/multipath_config.h"
-#include "device/notice_watch.h"
-#include "device/pass_through.h"
+#include "device/kernel/blocking_calls.h"
+#include "device/kernel/multipath_config.h"
+#include "device/kernel/notice_watch.h"
+#include "device/kernel/pass_through.h"
 
 namespace atsfs {
 namespace {
