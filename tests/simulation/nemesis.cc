@@ -5,6 +5,7 @@ namespace {
 
 using enum san::Effect;
 constexpr Duration tending_interval = 50ms;
+constexpr uint32_t long_errors_weight = 30;
 
 }  // namespace
 
@@ -19,12 +20,13 @@ const Nemesis::Kind Nemesis::kinds[] = {
     {2, &Nemesis::unmount},        {1, &Nemesis::grow},
 };
 
-Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice)
+Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors)
     : referee_(referee),
       cluster_(referee.cluster()),
       faults_(faults),
       workload_(workload),
       dice_(dice),
+      errors_(errors),
       tripwire_(cluster_),
       hosts_(cluster_.hosts()),
       errands_(cluster_.world()) {
@@ -32,7 +34,9 @@ Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dic
   size_t favourite = dice.below(std::size(kinds));
   for (const Kind& kind : kinds) {
     bool is_used = weights_.size() == favourite || dice.one_in(rarity);
-    weights_.push_back(is_used ? kind.weight * dice.spread(1, 4) : 0);
+    bool is_stressed = kind.strike == &Nemesis::fail_commands && errors == Errors::long_lasting;
+    uint32_t weight = is_stressed ? long_errors_weight : kind.weight;
+    weights_.push_back(is_used ? weight * dice.spread(1, 4) : 0);
   }
 }
 
@@ -173,7 +177,29 @@ void Nemesis::fail_commands(Life& life) {
   } else if (!dice_.one_in(4)) {
     fault.scope.sectors = {cluster_.geometry().journal_area.value, UINT64_MAX / 2};
   }
+  if (errors_ == Errors::long_lasting && fault.effect != flip_bit) prolong(life, fault);
   faults_.fail_commands(std::move(fault));
+}
+
+void Nemesis::prolong(Life& life, san::Fault& fault) {
+  using enum san::Operation;
+  fault.count = dice_.spread(1, 200);
+  fault.skip = dice_.below(8);
+  fault.scope.sectors = {cluster_.geometry().journal_area.value, UINT64_MAX / 2};
+  for (san::Operation operation : {read, write, compare_and_write, unmap, write_same}) {
+    if (dice_.one_in(2)) fault.scope.operations.push_back(operation);
+  }
+  if (fault.scope.operations.empty()) fault.scope.operations = {read};
+  if (dice_.one_in(2)) fault.scope.host = "";
+  if (!dice_.one_in(2)) return;
+
+  // A claim's reply is lost, and then its record cannot be read back.
+  faults_.hinder(
+      life,
+      {lose_reply, {.operations = {compare_and_write}, .sectors = fault.scope.sectors}, 1s, 1});
+  fault.effect = medium_error;
+  fault.scope.operations = {read};
+  fault.count = dice_.spread(20, 200);
 }
 
 void Nemesis::power_cut(Life& life) {

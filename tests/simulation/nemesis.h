@@ -9,7 +9,11 @@ namespace atsfs::sim {
 
 class Nemesis {
  public:
-  Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice);
+  // Brief errors fail up to four commands, which a claim outlasts. Long ones come often and fail
+  // hundreds, so that claims end with their outcome unknown.
+  enum class Errors { brief, long_lasting };
+
+  Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors);
 
   // With no `mean_gap` there are no faults.
   void run(Duration duration, std::optional<Duration> mean_gap);
@@ -38,6 +42,7 @@ class Nemesis {
   void spoil_commands(Life& life);
   void spoil_aborts(Life& life);
   void fail_commands(Life& life);
+  void prolong(Life& life, san::Fault& fault);
   void power_cut(Life& life);
   void disturb_clock(Life& life);
   void evict(Life& life);
@@ -63,6 +68,7 @@ class Nemesis {
   Faults& faults_;
   Workload& workload_;
   Dice& dice_;
+  Errors errors_;
   Tripwire tripwire_;
   std::vector<uint32_t> weights_;
   std::vector<HostState> hosts_;

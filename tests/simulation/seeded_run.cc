@@ -86,7 +86,9 @@ RunSummary run_seed(uint64_t seed, bool check_in_use) {
 
   Faults faults(referee);
   Workload workload(referee, dice, draw_workload(dice, cluster.hosts(), duration));
-  Nemesis nemesis(referee, faults, workload, dice);
+  Nemesis nemesis(
+      referee, faults, workload, dice,
+      seed < first_seed_with_long_errors ? Nemesis::Errors::brief : Nemesis::Errors::long_lasting);
   std::optional<Inspector> inspector;
   if (check_in_use) inspector.emplace(cluster, duration / 20);
   nemesis.run(duration, fault_gap);

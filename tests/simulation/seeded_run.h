@@ -5,6 +5,9 @@
 
 namespace atsfs::sim {
 
+// From here on the array fails long runs of commands. The seeds below keep their meaning.
+inline constexpr uint64_t first_seed_with_long_errors = 1'000'000'000;
+
 struct RunSummary {
   size_t hosts = 0;
   Duration simulated{};

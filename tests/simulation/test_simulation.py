@@ -10,6 +10,7 @@ CATALOGUE = run("list")[0]
 BREAKS_P3 = "timed_fencing_fails_beyond_its_delay"
 TOO_LONG_FOR_CI = "scale_to_256_hosts"
 SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, TOO_LONG_FOR_CI)]
+LONG_ERRORS = 1_000_000_000  # see seeded_run.h
 JOBS = max(2, CORES // 4)
 
 
@@ -18,7 +19,7 @@ def regression_seeds():
     return [int(line.split()[0]) for line in lines if line and not line.startswith("#")]
 
 
-@pytest.mark.parametrize("first", [1, 1001, 2001])
+@pytest.mark.parametrize("first", [1, 1001, 2001, LONG_ERRORS + 1, LONG_ERRORS + 1001])
 def test_a_thousand_seeds(first):
     summary = run_campaign(program(), first, 1000, JOBS)
     assert summary.failures == {}
