@@ -8,8 +8,8 @@
 
 #include "check/block_set.h"
 #include "check/bucket_editor.h"
-#include "check/catalog.h"
-#include "check/registry.h"
+#include "check/reading/catalog.h"
+#include "check/reading/registry.h"
 #include "layout/pages.h"
 
 namespace atsfs::bench {

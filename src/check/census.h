@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "check/block_set.h"
-#include "check/catalog.h"
 #include "check/check.h"
-#include "check/maps.h"
+#include "check/reading/catalog.h"
+#include "check/reading/maps.h"
 
 namespace atsfs::check {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "check/findings.h"
-#include "check/name_index.h"
+#include "check/reading/name_index.h"
 
 namespace atsfs::check {
 

@@ -1,7 +1,7 @@
 #include "check/records_check.h"
 
 #include "check/names_check.h"
-#include "check/registry.h"
+#include "check/reading/registry.h"
 
 namespace atsfs::check {
 namespace {

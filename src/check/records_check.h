@@ -5,7 +5,7 @@
 #pragma once
 
 #include "check/check.h"
-#include "check/reader.h"
+#include "check/reading/reader.h"
 
 namespace atsfs::check {
 

@@ -4,7 +4,7 @@
 
 #include "check/block_set.h"
 #include "check/check.h"
-#include "check/reader.h"
+#include "check/reading/reader.h"
 
 namespace atsfs::check {
 

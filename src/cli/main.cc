@@ -5,7 +5,7 @@
 #include <csignal>
 #include <map>
 
-#include "cli/commands.h"
+#include "cli/command.h"
 #include "cli/config.h"
 #include "cli/target.h"
 

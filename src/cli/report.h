@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "check/reader.h"
-#include "check/record_json.h"
-#include "cli/commands.h"
+#include "check/reading/reader.h"
+#include "check/views/record_json.h"
+#include "cli/command.h"
 #include "cli/target.h"
 
 namespace atsfs::cli {

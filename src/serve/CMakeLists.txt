@@ -4,3 +4,4 @@ atsfs_library(atsfs_serve LINK atsfs_device atsfs_volume nlohmann_json::nlohmann
 
 add_subdirectory(fuse)
 add_subdirectory(vhost)
+add_subdirectory(export)

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/hooks.h"
-#include "check/survey.h"
+#include "check/views/survey.h"
 #include "layout/bucket.h"
 #include "layout/journal.h"
 #include "tests/check/damage.h"

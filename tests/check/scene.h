@@ -6,8 +6,8 @@
 
 #include <set>
 
-#include "check/catalog.h"
 #include "check/check.h"
+#include "check/reading/catalog.h"
 #include "check/repair/repair.h"
 #include "layout/pages.h"
 #include "layout/region.h"

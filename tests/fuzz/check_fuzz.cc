@@ -1,8 +1,8 @@
 // Check, status and repair on a volume with any records spoiled. A repair that says it has
 // succeeded must leave nothing for check to find.
 #include "check/check.h"
-#include "check/health.h"
 #include "check/repair/repair.h"
+#include "check/views/health.h"
 #include "tests/fuzz/sample_volume.h"
 
 namespace atsfs::fuzz {

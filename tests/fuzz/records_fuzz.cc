@@ -1,6 +1,6 @@
 // Every decoder, on any bytes behind a right envelope. What one accepts must encode again to the
 // same fields.
-#include "check/record_json.h"
+#include "check/views/record_json.h"
 #include "layout/bucket.h"
 #include "layout/file.h"
 #include "layout/journal.h"

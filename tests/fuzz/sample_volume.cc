@@ -3,7 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 #include <spdlog/spdlog.h>
 
-#include "check/record_json.h"
+#include "check/views/record_json.h"
 #include "layout/pages.h"
 #include "layout/superblock.h"
 #include "volume/format.h"

@@ -1,9 +1,6 @@
 add_subdirectory(checkers)
-if(NOT TARGET atsfs_volume)
-  return()
-endif()
 add_subdirectory(cluster)
-atsfs_library(atsfs_simulation LINK atsfs_simulated_cluster atsfs_check)
+atsfs_library(atsfs_simulation PARTS users faults crashes LINK atsfs_simulated_cluster atsfs_check)
 
 file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.cc)
 add_executable(atsfs-sim main.cc ${scenarios})

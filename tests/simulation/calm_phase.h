@@ -2,7 +2,7 @@
 #pragma once
 
 #include "check/check.h"
-#include "tests/simulation/client.h"
+#include "tests/simulation/users/client.h"
 
 namespace atsfs::sim {
 

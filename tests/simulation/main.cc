@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/hooks.h"
-#include "tests/simulation/crash_points.h"
+#include "tests/simulation/crashes/crash_points.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/seeded_run.h"
 

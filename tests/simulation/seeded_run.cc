@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "tests/simulation/faults/nemesis.h"
 #include "tests/simulation/inspector.h"
-#include "tests/simulation/nemesis.h"
 #include "tests/simulation/stage.h"
 
 namespace atsfs::sim {

@@ -4,8 +4,8 @@
 #include <list>
 
 #include "tests/simulation/calm_phase.h"
-#include "tests/simulation/faults.h"
-#include "tests/simulation/tripwire.h"
+#include "tests/simulation/faults/faults.h"
+#include "tests/simulation/faults/tripwire.h"
 
 namespace atsfs::sim {
 

@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "check/catalog.h"
-#include "check/maps.h"
+#include "check/reading/catalog.h"
+#include "check/reading/maps.h"
 
 namespace atsfs::check {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "check/block_set.h"
-#include "check/name_index.h"
+#include "check/reading/name_index.h"
 #include "check/repair/plan.h"
 #include "check/repair/salvage.h"
 

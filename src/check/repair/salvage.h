@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "check/journals.h"
+#include "check/reading/journals.h"
 
 namespace atsfs::check {
 

@@ -1,5 +1,5 @@
 // The customer's three failures.
-#include "tests/simulation/interruption.h"
+#include "tests/simulation/crashes/interruption.h"
 #include "tests/simulation/scenarios.h"
 
 namespace atsfs::sim {

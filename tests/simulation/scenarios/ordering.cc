@@ -1,6 +1,6 @@
 // Rules of order that random faults would rarely put to the test.
 #include "layout/pages.h"
-#include "tests/simulation/interruption.h"
+#include "tests/simulation/crashes/interruption.h"
 #include "tests/simulation/scenarios.h"
 
 namespace atsfs::sim {

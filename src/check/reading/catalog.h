@@ -1,0 +1,47 @@
+// The file table as one read found it: each file's lease and inode.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "check/reading/reader.h"
+#include "layout/file.h"
+
+namespace atsfs::check {
+
+struct CatalogEntry {
+  Found<LeaseRecord> lease;
+  Found<InodeRecord> inode;
+
+  bool is_in_use() const { return lease && lease->record.in_use; }
+  // The inode, if the file is in use and the inode is intact and of the same generation.
+  const InodeRecord* current_inode() const;
+  bool is_linked() const { return current_inode() && current_inode()->linked; }
+  bool is_directory() const {
+    return current_inode() && current_inode()->kind == FileKind::directory;
+  }
+  bool is_damaged() const;
+  // Differs between two reads if either record changed in between.
+  uint64_t evidence() const;
+};
+
+class Catalog {
+ public:
+  static Task<Result<Catalog>> read(const Reader& reader);
+
+  // Those whose records are not both blank.
+  const std::map<FileIndex, CatalogEntry>& files() const { return files_; }
+  std::map<FileIndex, CatalogEntry>& files() { return files_; }
+  const CatalogEntry& at(FileIndex index) const;
+
+  // The generation is the inode's if the lease is lost.
+  FileId id_of(FileIndex index) const;
+  bool is_linked_directory(FileId id) const;
+  // "/vms/web.raw", or "file 17" for one whose names do not lead to the root.
+  std::string path_of(FileIndex index) const;
+
+ private:
+  std::map<FileIndex, CatalogEntry> files_;
+};
+
+}  // namespace atsfs::check

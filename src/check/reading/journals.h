@@ -1,0 +1,79 @@
+// The journals of all active hosts, as they stood when a reading began, and what was added to them
+// while it ran.
+//
+// No block changes hands without a journal record, and no page or bitmap is ahead of the journal.
+// So pages and bitmaps read at any time after begin(), with the first kind of record applied, are
+// exact about every block and file that the second kind does not name.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <unordered_set>
+
+#include "base/signal.h"
+#include "check/reading/registry.h"
+#include "layout/journal.h"
+#include "layout/region.h"
+
+namespace atsfs::check {
+
+using Records = std::span<const SequencedRecord>;
+
+class Journals {
+ public:
+  explicit Journals(const Reader& reader) : reader_(reader), stop_requested_(reader.runtime()) {}
+
+  Task<Status> begin();
+  const Registry& registry_at_start() const { return at_start_; }
+
+  // The records from before the start that replay would apply under this claim, in order.
+  Records of_file(FileIndex file, const LeaseRecord& lease) const;
+  Records of_region(RegionIndex region, const RegionRecord& claim) const;
+  uint64_t record_count() const { return record_count_; }
+  int64_t used_change() const { return used_change_; }
+
+  // Keeps up with the hosts until stop(), and then catches up once more.
+  Task<Status> follow();
+  void stop();
+  const Registry& registry() const { return latest_; }
+
+  // A host came or went, or its ring wrapped between two polls, so records may have been missed.
+  bool has_gaps() const { return !gaps_.empty(); }
+  bool has_gaps(SlotIndex slot) const { return gaps_.contains(slot); }
+  bool is_still() const { return !has_gaps() && changed_files_.empty(); }
+  bool has_changed(FileIndex file) const { return changed_files_.contains(file.value); }
+  // With gaps, the records from before the start are not to be relied on either.
+  std::vector<Block> changed_blocks() const;
+
+  // Looks for a durable sector that is lost in both copies, which would stop a replay.
+  Task<Result<std::optional<Error>>> find_damage(Incarnation host) const;
+
+ private:
+  struct Cursor {
+    Incarnation host;  // none if the slot is not active
+    Sequence next;
+  };
+  // The index of a file or a region, its owner, and the tenure.
+  using Claim = std::tuple<uint32_t, Incarnation, Tenure>;
+  using RecordsByClaim = std::map<Claim, std::vector<SequencedRecord>>;
+
+  Task<Status> poll();
+  Task<Status> catch_up(SlotIndex slot);
+  void note(Incarnation host, const SequencedRecord& record);
+
+  const Reader& reader_;
+  Registry at_start_, latest_;
+  std::vector<Cursor> cursors_;
+  bool has_begun_ = false, stopping_ = false;
+  std::set<SlotIndex> gaps_;
+  Signal stop_requested_;
+
+  RecordsByClaim by_file_, by_region_;
+  uint64_t record_count_ = 0;
+  int64_t used_change_ = 0;
+  std::unordered_set<uint32_t> changed_files_;
+  std::vector<Block> earlier_blocks_, later_blocks_;
+};
+
+}  // namespace atsfs::check

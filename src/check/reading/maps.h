@@ -1,0 +1,43 @@
+// A file's map pages as a replay would leave them: the newer intact copy, with the writer's journal
+// records applied. Written apart from the code that does replay, so that each checks the other.
+#pragma once
+
+#include <vector>
+
+#include "check/reading/journals.h"
+#include "layout/pages.h"
+
+namespace atsfs::check {
+
+enum class Mirror { intact, degraded, disagrees, lost };
+
+template <typename Page>
+struct MapPage {
+  Page page;  // only what the journal says, if both copies are lost
+  PageAddress address;
+  uint64_t version = 0;
+  uint8_t spare_copy = 0;
+  Mirror mirror = Mirror::intact;
+  bool journal_is_ahead = false;
+};
+
+struct Leaf : MapPage<LeafPage> {
+  LeafIndex index;
+};
+
+Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, Records records);
+
+// The leaves in the map block that is root.map_blocks[position], except those that are blank.
+Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const RootPage& root,
+                                            uint32_t position, Records records);
+
+// What a root page's counters should say.
+struct EntryCounts {
+  uint32_t live = 0;
+  uint32_t discarded = 0;
+  LogicalBlock live_end;
+
+  void add(std::span<const MapEntry> entries, LogicalBlock first);
+};
+
+}  // namespace atsfs::check

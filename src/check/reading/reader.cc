@@ -1,0 +1,118 @@
+#include "check/reading/reader.h"
+
+#include <algorithm>
+
+#include "base/task_group.h"
+
+namespace atsfs::check {
+namespace {
+
+constexpr size_t parallel_reads = 16;
+constexpr uint64_t piece_sectors = MiB / sector_bytes;
+constexpr uint8_t unreadable_byte = 0xBD;
+
+Task<Status> work_through(uint64_t& next, uint64_t count, const IndexedWork& work) {
+  while (next < count) {
+    Status status = co_await work(next++);
+    if (!status) {
+      next = count;
+      co_return status;
+    }
+  }
+  co_return ok();
+}
+
+// A crashed grow leaves the copy ahead in `regions`, and in nothing else.
+bool is_copy_of(const VolumeDescription& copy, const VolumeDescription& original) {
+  Shape grown = copy.superblock.shape;
+  grown.regions = original.superblock.shape.regions;
+  return copy.geometry.volume_id == original.geometry.volume_id &&
+         grown == original.superblock.shape;
+}
+
+}  // namespace
+
+Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> into) {
+  const uint64_t sectors = into.size() / sector_bytes;
+  if (first.value + sectors <= device.info().sectors) {
+    const iovec buffer = as_iovec(into);
+    Status status = co_await device.read(first, {&buffer, 1}, Lane::background);
+    if (!failed_with(status, Code::io)) co_return status;
+  }
+  if (sectors == 1 || first.value >= device.info().sectors) {
+    std::ranges::fill(into, unreadable_byte);
+    co_return ok();
+  }
+  const uint64_t half = sectors / 2;
+  CO_TRY(co_await read_sectors(device, first, into.first(half * sector_bytes)));
+  co_return co_await read_sectors(device, first + half, into.subspan(half * sector_bytes));
+}
+
+Task<Status> for_each_index(Runtime& runtime, uint64_t count, IndexedWork work) {
+  uint64_t next = 0;
+  TaskGroup workers(runtime);
+  for (size_t worker = 0; worker < parallel_reads && next < count; ++worker) {
+    workers.spawn(work_through(next, count, work));
+  }
+  co_return co_await workers.join();
+}
+
+Task<Result<Reader>> Reader::open(Runtime& runtime, Device& device) {
+  if (device.info().sectors == 0) {  // unreadable is not the same as blank
+    co_return fail(Code::denied,
+                   "the array keeps this initiator out of the LUN; if another atsfs command ran "
+                   "under the same --initiator-name just now, try again in two stale windows");
+  }
+  SectorBytes bytes;
+  CO_TRY(co_await read_sectors(device, superblock_address, bytes));
+  const auto original = decode_superblock(bytes, superblock_address);
+  CO_TRY(co_await read_sectors(device, superblock_copy_address, bytes));
+  const auto copy = decode_superblock(bytes, superblock_copy_address);
+  if (failed_with(original, Code::unsupported)) co_return fail(original.error());
+  if (!original && !copy) {
+    if (original.error().code == Code::invalid && copy.error().code == Code::invalid) {
+      co_return fail(original.error());
+    }
+    co_return fail(Code::damaged,
+                   "the superblock and its copy are both damaged; restore sector {} or {} from a "
+                   "snapshot of the LUN",
+                   superblock_address, superblock_copy_address);
+  }
+
+  Reader reader(runtime, device);
+  reader.volume_ = original ? *original : *copy;
+  if (!original) {
+    reader.flaws_.push_back({superblock_address, "the superblock is damaged; its copy is intact"});
+  } else if (!copy || !is_copy_of(*copy, *original)) {
+    reader.flaws_.push_back({superblock_copy_address, "the copy of the superblock is damaged"});
+  }
+  if (reader.geometry().end().value > device.info().sectors) {
+    CO_TRY(co_await device.refresh_info());
+  }
+  if (reader.geometry().end().value > device.info().sectors) {
+    co_return fail(Code::damaged, "the volume needs {} but the LUN has only {}; enlarge the LUN",
+                   format_size(reader.geometry().end().value * sector_bytes),
+                   format_size(device.info().sectors * sector_bytes));
+  }
+  co_return reader;
+}
+
+Task<Status> Reader::scan(Extent extent, SectorVisitor visit) const {
+  IndexedWork work = [&](uint64_t piece) { return scan_piece(extent, piece, visit); };
+  co_return co_await for_each_index(runtime(), divide_up(extent.sectors, piece_sectors), work);
+}
+
+Task<Status> Reader::scan_piece(Extent extent, uint64_t piece, const SectorVisitor& visit) const {
+  const Sector first = extent.first + piece * piece_sectors;
+  const uint64_t sectors = std::min(piece_sectors, extent.sectors - piece * piece_sectors);
+  Bytes bytes(sectors * sector_bytes);
+  CO_TRY(co_await read_sectors(device(), first, bytes));
+  for (uint64_t index = 0; index < sectors; ++index) {
+    visit(first + index, std::span(bytes).subspan(index * sector_bytes, sector_bytes));
+  }
+  co_return ok();
+}
+
+std::string flaw_in(const Error& error) { return error.message.substr(0, error.message.find(';')); }
+
+}  // namespace atsfs::check

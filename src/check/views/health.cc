@@ -1,0 +1,143 @@
+#include "check/views/health.h"
+
+#include <algorithm>
+
+namespace atsfs::check {
+namespace {
+
+using Warnings = std::vector<Warning>;
+
+constexpr uint64_t warning_percent = 90, critical_percent = 99;
+constexpr Duration missed_for = 24h;  // after that, a host that never came back is taken as retired
+
+void warn_of_host(const HostView& host, const Reader& reader, bool anyone_beats, Warnings& out) {
+  const std::string& name = host.slot.name;
+  const std::string age = format_duration(host.heartbeat_age.value_or(0s));
+  const char* mount_one = "mount the volume on any host; it will recover the others";
+  if (host.is_silent && anyone_beats) {
+    out.push_back({Health::warning, "host_silent",
+                   fmt::format("{} has had no heartbeat for {}", name, age),
+                   fmt::format("a peer takes it over after {}; if you know that it is dead, "
+                               "'atsfs evict' does so now",
+                               format_duration(reader.superblock().stale_window))});
+  } else if (host.is_silent) {
+    out.push_back({Health::critical, "host_silent",
+                   fmt::format("{} has had no heartbeat for {}, and no host is there to take over",
+                               name, age),
+                   mount_one});
+  } else if (host.slot.state == SlotState::fencing) {
+    out.push_back(
+        {anyone_beats ? Health::warning : Health::critical, "takeover",
+         fmt::format("{} is being taken over{}{}", name, host.recoverer.empty() ? "" : " by ",
+                     host.recoverer),
+         anyone_beats ? "wait; if it takes over a minute, read the recoverer's log" : mount_one});
+  } else if (host.slot.state == SlotState::recovered &&
+             host.slot.beat_at > reader.runtime().wall_time() - missed_for) {
+    out.push_back({Health::warning, "host_down",
+                   fmt::format("{} was taken over and has not come back", name),
+                   "start its VMs on another host, and mount the volume on it again"});
+  } else if (host.slot.state == SlotState::live && host.slot.bulletin.hungry) {
+    out.push_back({Health::warning, "host_hungry",
+                   fmt::format("{} is waiting for other hosts to give it space", name),
+                   "if this lasts, free some space"});
+  }
+}
+
+void warn_of_room(const VolumeStatus& status, const Geometry& geometry, Warnings& out) {
+  const uint64_t percent = 100 * status.hosts.used_blocks / geometry.data_blocks();
+  if (percent >= warning_percent) {
+    out.push_back({percent >= critical_percent ? Health::critical : Health::warning, "space_low",
+                   fmt::format("the volume is {}% full", percent),
+                   "delete or trim images, or enlarge the LUN and run 'atsfs grow'"});
+  }
+  if (100 * status.indexes_in_use / geometry.files >= warning_percent) {
+    out.push_back({Health::warning, "files_low",
+                   fmt::format("{} of {} files are in use", status.indexes_in_use, geometry.files),
+                   "delete files, or move some to another volume"});
+  }
+  if (status.hosts.free_slots == 0) {
+    out.push_back({Health::warning, "registry_full",
+                   fmt::format("all {} host slots are taken", geometry.host_slots),
+                   "unmount a host before you add another"});
+  }
+}
+
+void warn_of_volume(const VolumeStatus& status, const Reader& reader, Warnings& out) {
+  const Superblock& superblock = reader.superblock();
+  const char* run_check = "run 'atsfs check'";
+  for (const Reader::Flaw& flaw : reader.flaws()) {
+    out.push_back({Health::critical, "damage", flaw.message, run_check});
+  }
+  if (status.hosts.damaged_slots + status.damaged_files > 0) {
+    out.push_back({Health::critical, "damage",
+                   fmt::format("damaged metadata in {} host slots and {} files",
+                               status.hosts.damaged_slots, status.damaged_files),
+                   run_check});
+  }
+  if (superblock.under_repair) {
+    out.push_back({Health::critical, "under_repair", "a repair has begun, and no host can mount",
+                   "if it is not still running, run 'atsfs check --repair' again"});
+  }
+  if (superblock.timed_fencing) {
+    out.push_back({Health::warning, "timed_fencing",
+                   fmt::format("fencing is by timer: a write or a host that stalls for over {} "
+                               "can corrupt images",
+                               format_duration(superblock.max_io_delay)),
+                   "move to a LUN with persistent reservations"});
+  }
+}
+
+void count_files(const std::vector<FileView>& files, VolumeStatus& status) {
+  for (const FileView& file : files) {
+    ++status.indexes_in_use;
+    status.damaged_files += file.is_damaged;
+    status.blocks_being_freed += file.discarded_blocks;
+    if (file.path.empty()) {
+      status.blocks_being_freed += file.live_blocks + file.map_blocks;
+    } else {
+      ++(file.kind == FileKind::directory ? status.directories : status.files);
+      status.provisioned_bytes += file.size;
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
+  VolumeStatus status;
+  CO_ASSIGN(const auto files, co_await survey_files(reader));
+  count_files(files, status);
+  CO_ASSIGN(status.hosts, co_await survey_hosts(reader));
+  // Hosts report their use with their next heartbeat, so the files may already show more.
+  uint64_t in_files = 0;
+  for (const FileView& file : files) in_files += file.live_blocks + file.map_blocks;
+  status.hosts.used_blocks =
+      std::max(status.hosts.used_blocks, std::min(in_files, reader.geometry().data_blocks()));
+
+  warn_of_volume(status, reader, status.warnings);
+  if (!reader.superblock().timed_fencing) {
+    CO_ASSIGN(const bool is_reserved, co_await reader.device().is_reserved());
+    if (!is_reserved) {
+      status.warnings.push_back(
+          {Health::critical, "no_reservation", "the array has lost the LUN's reservation",
+           "stop atsfs on every host, then mount one with --restore-reservation"});
+    }
+  }
+  const bool anyone_beats = std::ranges::any_of(status.hosts.hosts, [](const HostView& host) {
+    return host.slot.state == SlotState::live && !host.is_silent;
+  });
+  for (const HostView& host : status.hosts.hosts) {
+    warn_of_host(host, reader, anyone_beats, status.warnings);
+  }
+  warn_of_room(status, reader.geometry(), status.warnings);
+  std::ranges::sort(status.warnings, std::greater(), &Warning::level);
+  co_return status;
+}
+
+Health health_of(const std::vector<Warning>& warnings) {
+  Health health = Health::ok;
+  for (const Warning& warning : warnings) health = std::max(health, warning.level);
+  return health;
+}
+
+}  // namespace atsfs::check

@@ -1,0 +1,190 @@
+#include "check/views/record_json.h"
+
+#include <fmt/chrono.h>
+
+#include "layout/bucket.h"
+#include "layout/file.h"
+#include "layout/journal.h"
+#include "layout/region.h"
+#include "layout/superblock.h"
+
+namespace atsfs::check {
+namespace {
+
+using Json = OrderedJson;
+
+std::string_view pick(std::initializer_list<std::string_view> names, auto value) {
+  return size_t(value) < names.size() ? names.begin()[size_t(value)] : "unknown";
+}
+
+// A struct, so that the overloads can call each other in any order.
+struct Render {
+#define FIELD(name) {#name, of(record.name)}
+  static Json of(std::integral auto value) { return value; }
+  static Json of(const std::string& text) { return text; }
+  static Json of(Duration duration) { return duration.count(); }
+  static Json of(WallTime time) { return format_time(time); }
+  static Json of(SlotState state) { return name_of(state); }
+  static Json of(TakeoverReason reason) { return name_of(reason); }
+  static Json of(FileKind kind) { return pick({"regular", "directory"}, kind); }
+  static Json of(Change change) {
+    return pick(
+        {"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize", "touch"},
+        change);
+  }
+  template <typename Tag, typename Integer>
+  static Json of(Number<Tag, Integer> number) {
+    return number.value;
+  }
+  template <typename T>
+  static Json of(const std::vector<T>& elements) {
+    Json list = Json::array();
+    for (const T& element : elements) list.push_back(of(element));
+    return list;
+  }
+  // By position, without the elements that are zero.
+  template <typename T, size_t size>
+  static Json of(const std::array<T, size>& elements) {
+    Json sparse = Json::object();
+    for (size_t index = 0; index < size; ++index) {
+      if (elements[index] != T{}) sparse[std::to_string(index)] = of(elements[index]);
+    }
+    return sparse;
+  }
+  static Json of(MapEntry entry) {
+    return entry.is_discarded() ? Json{{"discarded", entry.block().value}} : Json(entry.bits);
+  }
+  static Json of(const BlockBitmap& bitmap) {
+    std::vector<std::string> runs;
+    for (uint32_t next = 0; next < max_region_blocks; ++next) {
+      const uint32_t first = next;
+      while (next < max_region_blocks && bitmap.test(next)) ++next;
+      if (next == first + 1) runs.push_back(std::to_string(first));
+      if (next > first + 1) runs.push_back(fmt::format("{}-{}", first, next - 1));
+    }
+    return fmt::to_string(fmt::join(runs, ","));
+  }
+
+  static Json of(Incarnation record) { return {FIELD(slot), FIELD(number)}; }
+  static Json of(FileId record) { return {FIELD(index), FIELD(generation)}; }
+  static Json of(const Ownership& record) { return {FIELD(mode), FIELD(user), FIELD(group)}; }
+  static Json of(const Xattr& record) { return {FIELD(name), FIELD(value)}; }
+  static Json of(const Shape& record) {
+    return {FIELD(host_slots),    FIELD(journal_capacity), FIELD(files),
+            FIELD(region_blocks), FIELD(max_regions),      FIELD(regions)};
+  }
+  static Json of(const Superblock& record) {
+    return {FIELD(format),       FIELD(shape),   FIELD(stale_window), FIELD(timed_fencing),
+            FIELD(max_io_delay), FIELD(created), FIELD(under_repair), FIELD(label)};
+  }
+  static Json of(const Bulletin& record) {
+    return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),   FIELD(held_blocks),
+            FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted)};
+  }
+  static Json of(const SlotRecord& record) {
+    return {FIELD(state),     FIELD(number), FIELD(key),       FIELD(machine_id), FIELD(joined),
+            FIELD(beat_at),   FIELD(beats),  FIELD(recoverer), FIELD(drained),    FIELD(reason),
+            FIELD(sweep_due), FIELD(name),   FIELD(bulletin)};
+  }
+  static Json of(const EventRecord& record) {
+    return {FIELD(victim), FIELD(recoverer),        FIELD(reason),      FIELD(time),
+            FIELD(took),   FIELD(records_replayed), FIELD(victim_name), FIELD(recoverer_name)};
+  }
+  static Json of(const JournalRecord& record) {
+    return {FIELD(change), FIELD(file),  FIELD(file_tenure),   FIELD(logical),
+            FIELD(count),  FIELD(block), FIELD(region_tenure), FIELD(value)};
+  }
+  static Json of(const JournalSector& record) { return {FIELD(durable_end), FIELD(records)}; }
+  static Json of(const RegionRecord& record) {
+    return {FIELD(owner), FIELD(tenure), FIELD(zeroed), FIELD(used)};
+  }
+  static Json of(const LeaseRecord& record) {
+    return {FIELD(generation),  FIELD(in_use),
+            FIELD(writer),      FIELD(tenure),
+            FIELD(background),  FIELD(reuse_count),
+            FIELD(tidy_due),    FIELD(damaged),
+            FIELD(successor),   FIELD(successor_deadline),
+            FIELD(released_by), FIELD(readers)};
+  }
+  static Json of(const InodeRecord& record) {
+    return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),
+            FIELD(ownership),      FIELD(accessed), FIELD(changed), FIELD(modified),
+            FIELD(modified_basis), FIELD(name)};
+  }
+  static Json of(const XattrRecord& record) { return {FIELD(generation), FIELD(xattrs)}; }
+  static Json of(const NameEntry& record) {
+    return {FIELD(hash), FIELD(directory), FIELD(file), FIELD(incoming), FIELD(holder)};
+  }
+  static Json of(const BucketRecord& record) {
+    return {FIELD(generation), FIELD(overflowed), FIELD(entries)};
+  }
+  static Json of(const RootPage& record) {
+    return {
+        FIELD(file),       FIELD(size),           FIELD(live_blocks),      FIELD(discarded_blocks),
+        FIELD(mapped_end), FIELD(written_at),     FIELD(write_count),      FIELD(last_writer),
+        FIELD(unclean),    FIELD(applied_tenure), FIELD(applied_sequence), FIELD(entries),
+        FIELD(map_blocks)};
+  }
+  static Json of(const LeafPage& record) { return {FIELD(file), FIELD(entries)}; }
+#undef FIELD
+};
+
+// Calls `action` with an empty record of the kind, if there is such a kind.
+void with_kind(Magic magic, auto action) {
+  auto try_each = [&]<typename... R>() { ((magic == R::magic ? action(R{}) : void()), ...); };
+  try_each.template
+  operator()<Superblock, SlotRecord, EventRecord, JournalSector, RegionRecord, LeaseRecord,
+             InodeRecord, XattrRecord, BucketRecord, RootPage, LeafPage>();
+}
+
+}  // namespace
+
+std::string_view name_of(SlotState state) {
+  return pick({"empty", "live", "fencing", "recovered", "left"}, state);
+}
+
+std::string_view name_of(TakeoverReason reason) {
+  return pick({"stale", "evicted", "restarted"}, reason);
+}
+
+std::string format_time(WallTime time) {
+  const uint64_t nanoseconds = time.time_since_epoch().count();
+  return fmt::format("{:%FT%T}.{:09}Z", fmt::gmtime(time_t(nanoseconds / 1'000'000'000)),
+                     nanoseconds % 1'000'000'000);
+}
+
+std::optional<size_t> record_bytes(Magic magic) {
+  if (magic == RootPage::magic || magic == LeafPage::magic) return page_bytes;
+  std::optional<size_t> size;
+  with_kind(magic, [&](auto) { size = sector_bytes; });
+  return size;
+}
+
+Json envelope_json(const Envelope& envelope) {
+  return {{"checksum", fmt::format("{:016x}", envelope.checksum)},
+          {"magic", std::string(envelope.magic.begin(), envelope.magic.end())},
+          {"volume_id", fmt::format("{:016x}", envelope.volume_id)},
+          {"address", envelope.address.value},
+          {"version", envelope.stamp.version},
+          {"author", Render::of(envelope.stamp.author)}};
+}
+
+Json fields_json(Magic magic, std::span<const uint8_t> record) {
+  Json json;
+  with_kind(magic, [&](auto fields) {
+    Decoder{record.subspan(envelope_bytes)}(fields);
+    json = Render::of(fields);
+  });
+  return json;
+}
+
+Status verify_record(Magic magic, std::span<const uint8_t> record, const Geometry& geometry,
+                     Sector address) {
+  Status status;
+  with_kind(magic, [&]<typename R>(R) {
+    if (auto found = decode<R>(record, geometry, address); !found) status = fail(found.error());
+  });
+  return status;
+}
+
+}  // namespace atsfs::check

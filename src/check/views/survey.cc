@@ -1,0 +1,178 @@
+#include "check/views/survey.h"
+
+#include <algorithm>
+#include <set>
+
+#include "check/reading/catalog.h"
+#include "check/reading/maps.h"
+
+namespace atsfs::check {
+namespace {
+
+constexpr Duration watch_interval = 50ms;
+
+// Long enough for two heartbeats.
+Duration patience(const Superblock& superblock) {
+  return std::min<Duration>(superblock.stale_window / 2, 2500ms);
+}
+
+// Clamped first, because the disk can say anything.
+Duration age_of(WallTime time, WallTime now) {
+  return now - std::clamp<WallTime>(time, WallTime(), now + 24h);
+}
+
+void forget_those_that_beat(std::set<SlotIndex>& silent, const Registry& before,
+                            const Registry& now) {
+  std::erase_if(silent, [&](SlotIndex slot) {
+    const Found<SlotRecord>& found = now.slots[slot.value];
+    return !found || found->stamp != before.slots[slot.value]->stamp;
+  });
+}
+
+HostView view_of(SlotIndex index, const Registry& registry, bool is_silent, WallTime now,
+                 Duration watched) {
+  const SlotRecord& slot = *registry.slot(index);
+  HostView host{.incarnation = {index, slot.number}, .slot = slot, .is_silent = is_silent};
+  const Duration age = age_of(slot.beat_at, now);
+  if (is_silent || slot.state == SlotState::fencing) {
+    host.heartbeat_age = std::max(age, is_silent ? watched : 0s);
+  } else if (slot.state == SlotState::live) {
+    host.heartbeat_age = std::clamp<Duration>(age, 0s, watched);
+  }
+  if (slot.state == SlotState::fencing && slot.recoverer) {
+    host.recoverer = registry.name_of(slot.recoverer);
+  }
+  return host;
+}
+
+void drop_superseded_lives(std::vector<HostView>& hosts) {
+  std::ranges::sort(hosts, std::greater(), [](const HostView& host) {
+    return std::pair(!host.slot.is_reusable(), host.slot.joined);
+  });
+  std::set<std::string> seen;
+  std::vector<HostView> kept;
+  for (HostView& host : hosts) {
+    bool is_last = seen.insert(host.slot.name).second;
+    if (is_last || !host.slot.is_reusable()) kept.push_back(std::move(host));
+  }
+  hosts = std::move(kept);
+  std::ranges::sort(hosts, [](const HostView& first, const HostView& second) {
+    return strverscmp(first.slot.name.c_str(), second.slot.name.c_str()) < 0;
+  });
+}
+
+FileView view_of(FileIndex index, const Catalog& catalog, const Registry& registry) {
+  const CatalogEntry& entry = catalog.at(index);
+  FileView file{.id = catalog.id_of(index), .is_damaged = entry.is_damaged()};
+  if (entry.is_linked() || file.is_damaged) file.path = catalog.path_of(index);
+  if (const InodeRecord* inode = entry.current_inode()) {
+    file.kind = inode->kind;
+    file.ownership = inode->ownership;
+  }
+  if (!entry.lease) return file;
+  const LeaseRecord& lease = entry.lease->record;
+  file.is_damaged |= lease.damaged;
+  if (registry.is_active(lease.writer) && !lease.background) {
+    file.writer = registry.name_of(lease.writer);
+  }
+  for (Incarnation reader : registry.readers_of(lease)) {
+    file.readers.push_back(registry.name_of(reader));
+  }
+  if (registry.is_active(lease.successor) &&
+      (lease.successor_deadline == 0 ||
+       registry.slot(lease.successor.slot)->beats < lease.successor_deadline)) {
+    file.successor = registry.name_of(lease.successor);
+  }
+  return file;
+}
+
+Task<Status> add_sizes(const Reader& reader, Records records, FileView& file) {
+  if (file.kind == FileKind::directory) co_return ok();
+  CO_ASSIGN(const auto root, co_await read_root(reader, file.id, records));
+  file.is_damaged |= root.mirror == Mirror::lost;
+  file.size = root.page.size;
+  file.live_blocks = root.page.live_blocks;
+  file.discarded_blocks = root.page.discarded_blocks;
+  file.map_blocks = max_map_blocks - std::ranges::count(root.page.map_blocks, Block{});
+  co_return ok();
+}
+
+}  // namespace
+
+Task<Result<HostSurvey>> survey_hosts(const Reader& reader) {
+  Runtime& runtime = reader.runtime();
+  const Duration limit = patience(reader.superblock());
+  CO_ASSIGN(const Registry first, co_await Registry::read(reader));
+  std::set<SlotIndex> silent;
+  for (Incarnation host : first.active()) {
+    const SlotRecord& slot = *first.slot(host.slot);
+    const Duration age = age_of(slot.beat_at, runtime.wall_time());
+    if (slot.state == SlotState::live && std::chrono::abs(age) > limit) silent.insert(host.slot);
+  }
+  Registry registry = first;
+  for (const Instant end = runtime.now() + limit; !silent.empty() && runtime.now() < end;) {
+    co_await runtime.sleep(watch_interval);
+    CO_ASSIGN(registry, co_await Registry::read(reader));
+    forget_those_that_beat(silent, first, registry);
+  }
+
+  HostSurvey survey;
+  for (SlotIndex index; index.value < registry.slots.size(); ++index) {
+    const SlotRecord* slot = registry.slot(index);
+    const bool is_rescue = index.value >= reader.geometry().host_slots;
+    if (!slot) {
+      ++survey.damaged_slots;
+      continue;
+    }
+    survey.used_blocks += slot->bulletin.used;
+    if (slot->is_reusable()) {
+      survey.free_slots += !is_rescue;
+      if (is_rescue || slot->state == SlotState::empty) continue;
+    } else {
+      survey.held_blocks += slot->bulletin.held_blocks;
+      survey.pending_frees += slot->bulletin.pending_frees;
+    }
+    survey.hosts.push_back(
+        view_of(index, registry, silent.contains(index), runtime.wall_time(), limit));
+  }
+  // Each host's count is a heartbeat old, so for a moment the sum can be out of range.
+  survey.used_blocks = std::clamp<int64_t>(survey.used_blocks, 0, reader.geometry().data_blocks());
+  drop_superseded_lives(survey.hosts);
+  co_return survey;
+}
+
+Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
+  Journals journals(reader);
+  CO_TRY(co_await journals.begin());
+  CO_ASSIGN(const Catalog catalog, co_await Catalog::read(reader));
+  CO_ASSIGN(const Registry registry, co_await Registry::read(reader));
+  std::vector<FileView> files;
+  for (const auto& [index, entry] : catalog.files()) {
+    if (index != root_directory.index && (entry.is_in_use() || entry.is_damaged())) {
+      files.push_back(view_of(index, catalog, registry));
+    }
+  }
+  IndexedWork work = [&](uint64_t position) {
+    const FileIndex index = files[position].id.index;
+    const Found<LeaseRecord>& lease = catalog.at(index).lease;
+    return add_sizes(reader, lease ? journals.of_file(index, lease->record) : Records(),
+                     files[position]);
+  };
+  CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
+  std::ranges::sort(files, {}, &FileView::path);
+  co_return files;
+}
+
+Task<Result<std::vector<EventRecord>>> survey_events(const Reader& reader) {
+  const Geometry& geometry = reader.geometry();
+  const Extent table{geometry.event_table, geometry.slot_count() * events_per_slot};
+  CO_ASSIGN(const auto records, co_await reader.table<EventRecord>(table));
+  std::vector<EventRecord> events;
+  for (const Found<EventRecord>& found : records) {
+    if (found && found->record.victim) events.push_back(found->record);
+  }
+  std::ranges::sort(events, {}, &EventRecord::time);
+  co_return events;
+}
+
+}  // namespace atsfs::check

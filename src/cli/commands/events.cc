@@ -1,0 +1,57 @@
+#include "check/views/survey.h"
+#include "cli/report.h"
+
+namespace atsfs::cli {
+namespace {
+
+const char* explain(TakeoverReason reason) {
+  switch (reason) {
+    case TakeoverReason::stale:
+      return "its heartbeat stopped";
+    case TakeoverReason::evicted:
+      return "an operator evicted it";
+    case TakeoverReason::restarted:
+      return "its daemon restarted";
+  }
+  std::unreachable();
+}
+
+Task<Result<int>> list_events(bool json, const check::Reader& reader) {
+  CO_ASSIGN(const auto events, co_await check::survey_events(reader));
+  OrderedJson list = OrderedJson::array();
+  Table table{{"TIME", "HOST", "TAKEN OVER BY", "TOOK", "REPLAYED", "WHY"}};
+  for (const EventRecord& event : events) {
+    list.push_back({{"time", check::format_time(event.time)},
+                    {"victim", event.victim_name},
+                    {"slot", event.victim.slot.value},
+                    {"incarnation", event.victim.number},
+                    {"recoverer", event.recoverer_name},
+                    {"reason", check::name_of(event.reason)},
+                    {"took_seconds", in_seconds(event.took)},
+                    {"records_replayed", event.records_replayed}});
+    table.push_back({local_time(event.time), event.victim_name, event.recoverer_name,
+                     format_duration(event.took), fmt::format("{} records", event.records_replayed),
+                     explain(event.reason)});
+  }
+  if (json) {
+    print_json({{"events", list}});
+  } else if (events.empty()) {
+    say("No host has been taken over.\n");
+  } else {
+    print_table(table);
+  }
+  co_return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<ReportOptions>();
+  add_report_options(app, *options);
+  add_examples(app, {"atsfs events /mnt/vms", "atsfs events /mnt/vms --json"});
+  return
+      [options] { return report_on(options->target, std::bind_front(list_events, options->json)); };
+}
+
+const Command command("events", "Show who took over whom, when and why", define);
+
+}  // namespace
+}  // namespace atsfs::cli

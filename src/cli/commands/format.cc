@@ -1,0 +1,63 @@
+#include "volume/format.h"
+
+#include "cli/command.h"
+#include "cli/commands/qualify.h"
+#include "cli/target.h"
+
+namespace atsfs::cli {
+namespace {
+
+struct Options {
+  std::string url;
+  std::string fencing = "reservations";
+  bool skip_qualify = false;
+  FormatOptions format;
+};
+
+Task<Result<int>> format_device(const FormatOptions& options, Runtime& runtime, Device& device) {
+  CO_TRY(co_await format_volume(runtime, device, options));
+  say("Formatted {} ({}), with a stale window of {}.\n", device.info().description,
+      format_size(device.info().sectors * sector_bytes), format_duration(options.stale_window));
+  co_return 0;
+}
+
+Result<int> run(Options options) {
+  options.format.timed_fencing = options.fencing == "timed";
+  if (options.format.timed_fencing != (options.format.max_io_delay > 0s)) {
+    return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
+  }
+  if (!options.skip_qualify) TRY(qualify_for_format(options.url, options.format));
+  return with_device(options.url, std::bind_front(format_device, std::cref(options.format)));
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  FormatOptions& format = options->format;
+  app.add_option("URL", options->url, "The LUN")->required();
+  app.add_option("--label", format.label, "A name for the volume");
+  app.add_flag("--force", format.force, "Overwrite a LUN that holds data, unless it is in use");
+  app.add_flag("--skip-qualify", options->skip_qualify,
+               "Do not test the LUN first. On one that is not fit, data can be corrupted");
+  add_duration_option(app, "--stale-window", format.stale_window,
+                      "How long a host may be silent before it is taken over (15s)");
+  app.add_option("--fencing", options->fencing,
+                 "How a dead host's writes are kept out. timed is safe only while no delay or "
+                 "pause exceeds --max-io-delay (reservations)")
+      ->check(CLI::IsMember({"reservations", "timed"}));
+  add_duration_option(app, "--max-io-delay", format.max_io_delay,
+                      "With timed fencing, the longest that a write can be on its way");
+  add_size_option(app, "--region-size", format.region_bytes,
+                  "How much space a host claims at a time (by the size of the LUN)");
+  add_size_option(app, "--journal-size", format.journal_bytes, "Of each host's journal (likewise)");
+  add_size_option(app, "--max-size", format.max_bytes, "How far `grow` can take it (likewise)");
+  app.add_option("--max-hosts", format.max_hosts, "How many hosts can mount at once (likewise)");
+  app.add_option("--max-files", format.max_files, "How many files and directories (likewise)");
+  add_examples(app, {"atsfs format iscsi://san/iqn.2027-01.com.example:vms/0 --label vms",
+                     "atsfs format iscsi://san/iqn.2027-01.com.example:vms/0 --stale-window 2m"});
+  return [options] { return run(*options); };
+}
+
+const Command command("format", "Make a LUN an empty volume", define);
+
+}  // namespace
+}  // namespace atsfs::cli

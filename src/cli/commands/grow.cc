@@ -1,0 +1,38 @@
+#include "cli/command.h"
+#include "cli/target.h"
+
+namespace atsfs::cli {
+namespace {
+
+int report(uint64_t gained_bytes) {
+  if (gained_bytes == 0) {
+    say("The volume already fills its LUN. Enlarge the LUN on the array first.\n");
+  } else {
+    say("The volume has grown by {}.\n", format_size(gained_bytes));
+  }
+  return 0;
+}
+
+Task<Result<int>> grow(Volume& volume) {
+  CO_ASSIGN(uint64_t gained_bytes, co_await volume.grow());
+  co_return report(gained_bytes);
+}
+
+Result<int> run(const std::string& target) {
+  if (is_device_url(target)) return as_member(target, grow);
+  ASSIGN(Json answer, call_daemon(target, {{"command", "grow"}}));
+  ASSIGN(uint64_t gained_bytes, field<uint64_t>(answer, "gained_bytes"));
+  return report(gained_bytes);
+}
+
+Action define(CLI::App& app) {
+  auto target = std::make_shared<std::string>();
+  app.add_option("TARGET", *target, "A mountpoint, or the LUN's URL")->required();
+  add_examples(app, {"atsfs grow /srv/vms"});
+  return [target] { return run(*target); };
+}
+
+const Command command("grow", "Take in an enlarged LUN, while all hosts run", define);
+
+}  // namespace
+}  // namespace atsfs::cli

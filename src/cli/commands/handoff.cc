@@ -1,0 +1,50 @@
+#include "cli/command.h"
+#include "serve/control.h"
+
+namespace atsfs::cli {
+namespace {
+
+struct Options {
+  std::string image, successor;
+  bool here = false, name_only = false, cancel = false;
+};
+
+Result<int> run(Options options) {
+  if (options.here) {
+    ASSIGN(Json state, call_daemon(options.image, {{"command", "state"}}));
+    ASSIGN(options.successor, field<std::string>(state, "host"));
+  }
+  if (options.successor.empty() && !options.cancel) {
+    return fail(Code::invalid, "give --to HOST, --here or --cancel");
+  }
+  ASSIGN(uint64_t inode, file_at(options.image));
+  TRY(call_daemon(options.image, {{"command", "handoff"},
+                                  {"inode", inode},
+                                  {"to", options.successor},
+                                  {"name_only", options.name_only || options.cancel}}));
+  if (options.cancel) {
+    say("{} has no named successor now.\n", options.image);
+  } else {
+    say("{} is kept for {} for a minute after its release.\n", options.image, options.successor);
+  }
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("IMAGE", options->image, "A file on a mounted volume")->required();
+  CLI::Option* to =
+      app.add_option("--to", options->successor, "The next host to write it")->type_name("HOST");
+  app.add_flag("--name-only", options->name_only,
+               "Do not release it now. An image that QEMU has locked is never released early");
+  CLI::Option* here = app.add_flag("--here", options->here, "The next is this host")->excludes(to);
+  app.add_flag("--cancel", options->cancel, "Let any host be the next again")->excludes(to, here);
+  add_examples(app, {"atsfs handoff /srv/vms/web.raw --to host7",
+                     "atsfs handoff /srv/vms/web.raw --cancel"});
+  return [options] { return run(*options); };
+}
+
+const Command command("handoff", "Pass an image to a named host, so no other can slip in", define);
+
+}  // namespace
+}  // namespace atsfs::cli

@@ -1,0 +1,77 @@
+#include "check/views/survey.h"
+#include "cli/report.h"
+
+namespace atsfs::cli {
+namespace {
+
+using check::FileView;
+
+struct Options : ReportOptions {
+  std::string holder;
+};
+
+bool is_held_by(const FileView& file, const std::string& host) {
+  return file.writer == host || std::ranges::count(file.readers, host) > 0;
+}
+
+std::string describe_holder(const FileView& file) {
+  std::string text = file.writer;
+  if (file.readers.size() > 3) {
+    text = fmt::format("{} readers", file.readers.size());
+  } else if (text.empty() && !file.readers.empty()) {
+    text = fmt::format("{} (reading)", fmt::join(file.readers, ","));
+  }
+  if (!file.successor.empty()) text += (text.empty() ? "-> " : " -> ") + file.successor;
+  return text;
+}
+
+OrderedJson to_json(const FileView& file) {
+  return {{"path", file.path},
+          {"type", file.kind == FileKind::directory ? "directory" : "file"},
+          {"number", file.id.index.value},
+          {"size_bytes", file.size},
+          {"allocated_bytes", file.live_blocks * block_bytes},
+          {"holder", text_or_null(file.writer)},
+          {"readers", file.readers},
+          {"successor", text_or_null(file.successor)},
+          {"damaged", file.is_damaged}};
+}
+
+std::vector<std::string> to_row(const FileView& file) {
+  const char* note = file.is_damaged ? "  (damaged; run 'atsfs check')" : "";
+  if (file.kind == FileKind::directory) return {"", "", "", file.path + "/" + note};
+  return {format_size(file.size), format_blocks(file.live_blocks), describe_holder(file),
+          file.path + note};
+}
+
+Task<Result<int>> list_files(const Options& options, const check::Reader& reader) {
+  CO_ASSIGN(const auto files, co_await check::survey_files(reader));
+  OrderedJson list = OrderedJson::array();
+  Table table{{"SIZE", "ALLOCATED", "HOLDER", "PATH"}};
+  for (const FileView& file : files) {
+    if (file.path.empty()) continue;
+    if (!options.holder.empty() && !is_held_by(file, options.holder)) continue;
+    list.push_back(to_json(file));
+    table.push_back(to_row(file));
+  }
+  if (options.json) {
+    print_json({{"files", list}});
+  } else {
+    print_table(table);
+  }
+  co_return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_report_options(app, *options);
+  app.add_option("--holder", options->holder, "Only the files that this host holds")
+      ->type_name("HOST");
+  add_examples(app, {"atsfs ls /mnt/vms", "atsfs ls /mnt/vms --holder kvm17 --json"});
+  return [options] { return report_on(options->target, std::bind_front(list_files, *options)); };
+}
+
+const Command command("ls", "List every file with its size, its space and its holder", define);
+
+}  // namespace
+}  // namespace atsfs::cli

@@ -1,0 +1,136 @@
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <asio/ip/host_name.hpp>
+
+#include "cli/command.h"
+#include "cli/startup.h"
+#include "cli/target.h"
+#include "serve/daemon.h"
+#include "serve/export/export_service.h"
+#include "serve/fuse/fuse_service.h"
+#include "serve/host_lock.h"
+#include "serve/metrics.h"
+#include "serve/mount_table.h"
+
+namespace atsfs::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  std::string url, mountpoint, run_directory;
+  std::string metrics{default_metrics_address};
+  std::string subtype = "atsfs";
+  bool background = false, verbose = false;
+  MountOptions mount;
+};
+
+Result<std::string> choose_host_name(std::string name) {
+  if (name.empty()) {
+    name = asio::ip::host_name();
+    name = name.substr(0, name.find('.'));
+  }
+  auto is_allowed = [](unsigned char c) { return isalnum(c) || c == '-' || c == '.' || c == '_'; };
+  if (name.empty() || name.size() > 63 || !std::ranges::all_of(name, is_allowed)) {
+    return fail(Code::invalid,
+                "\"{}\" cannot name a host. Give --host up to 63 letters, digits, '-', '.' or '_'",
+                name);
+  }
+  return name;
+}
+
+Result<fs::path> choose_run_directory(const Options& options) {
+  if (!options.run_directory.empty()) return fs::absolute(options.run_directory);
+  TRY(make_own_directory(runtime_root(geteuid())));
+  return runtime_root(geteuid()) / fmt::format("{}-{:08x}", options.mount.host_name,
+                                               XXH32(options.url.data(), options.url.size(), 0));
+}
+
+// Each exported image takes several descriptors.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Status serve(const Options& options, DaemonOptions daemon_options) {
+  ASSIGN(vhost::CacheDoubt doubt, vhost::CacheDoubt::open(daemon_options.run_directory));
+  daemon_options.device.device.on_cache_doubt = [&](bool value) { doubt.set_by_device(value); };
+  EventLoop loop;
+  Daemon daemon(loop, daemon_options);
+  daemon.add_service(vhost::make_export_service(daemon, doubt));
+  if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
+  daemon.add_service(fuse::make_fuse_service(
+      daemon, {.mountpoint = daemon_options.mountpoint,
+               .source = options.url,
+               .subtype = options.subtype,
+               .on_unmounted = [&] { daemon.request_stop("the directory was unmounted"); }}));
+  return loop.run(daemon.run());
+}
+
+Result<int> run(Options options) {
+  // Not required of the command line, because a configuration file may give them.
+  if (options.url.empty() || options.mountpoint.empty()) {
+    return fail(Code::invalid, "give a URL and a MOUNTPOINT. See `atsfs mount --help`");
+  }
+  spdlog::set_level(options.verbose ? spdlog::level::debug : spdlog::level::info);
+  Startup startup;
+  if (options.background) {
+    ASSIGN(std::optional<int> parents_exit_code, startup.go_into_background());
+    if (parents_exit_code) return *parents_exit_code;
+  }
+  raise_descriptor_limit();
+
+  ASSIGN(options.mount.host_name, choose_host_name(options.mount.host_name));
+  DaemonOptions daemon{.device = login_options(), .on_ready = [&] { startup.announce_ready(); }};
+  daemon.device.url = options.url;
+  std::string& secret_file = daemon.device.chap_secret_file;
+  if (!secret_file.empty()) secret_file = fs::absolute(secret_file);
+  ASSIGN(daemon.run_directory, choose_run_directory(options));
+  // Before any login, which would end the sessions of a daemon that is still running.
+  ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(daemon.run_directory));
+  ASSIGN(daemon.mountpoint, prepare_mountpoint(options.mountpoint));
+  daemon.mount = options.mount;
+  daemon.mount.machine_id = lock->machine_id();
+  TRY(serve(options, daemon));
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("URL", options->url,
+                 "The LUN: a device under /dev, or iscsi:// URLs with commas, one for each path");
+  app.add_option("MOUNTPOINT", options->mountpoint, "A directory");
+  app.add_option("--host", options->mount.host_name, "This host's name (that of the machine)")
+      ->type_name("NAME");
+  app.add_flag("--background", options->background, "Return once mounted, and log to syslog");
+  app.add_flag("--verbose", options->verbose, "Log more");
+  app.add_option("--metrics", options->metrics,
+                 fmt::format("Where Prometheus metrics are served, or off ({})", options->metrics))
+      ->type_name("ADDRESS:PORT");
+  app.add_option("--subtype", options->subtype,
+                 "The mount's type is fuse.SUBTYPE. libvirt takes glusterfs for shared (atsfs)")
+      ->check(CLI::IsMember({"atsfs", "glusterfs"}));
+  add_size_option(app, "--map-cache", options->mount.map_cache_bytes,
+                  "Memory for block maps (128M)");
+  app.add_option("--pool-blocks", options->mount.pool_blocks,
+                 "Zeroed blocks of 1 MiB to keep ready (by the size of the volume)");
+  app.add_option("--run-directory", options->run_directory,
+                 "For this host's lock and its record of exports (one under /run/atsfs)")
+      ->type_name("DIRECTORY");
+  app.add_flag("--restore-reservation", options->mount.restore_reservation,
+               "The array lost its reservation, and you have made sure that no host is running");
+  add_examples(app, {"atsfs mount iscsi://san/iqn.2027-01.com.example:vms/0 /srv/vms",
+                     "atsfs mount /dev/mapper/vms /srv/vms",
+                     "atsfs mount --config /etc/atsfs/vms.toml --background"});
+  return [options] { return run(*options); };
+}
+
+const Command command("mount", "Join a volume and serve it, until SIGTERM or umount", define);
+
+}  // namespace
+}  // namespace atsfs::cli

@@ -1,0 +1,170 @@
+#include "cli/commands/qualify.h"
+
+#include <asio/signal_set.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/target.h"
+#include "device/kernel/kernel_path.h"
+#include "qualify/qualify.h"
+
+namespace atsfs::cli {
+namespace {
+
+using qualify::Occupancy;
+using qualify::Report;
+using qualify::Verdict;
+
+constexpr std::string_view fencing_untested =
+    "Fencing was not tested, because that takes two paths to the LUN. Qualify it through a "
+    "multipath map or an iscsi:// URL before you trust it.";
+
+struct Options {
+  std::string url;
+  std::string fencing = "reservations";
+  bool json = false;
+  qualify::Options checks;
+};
+
+// Identities take the URLs in turn, so that a preemption has to cross the array's controllers.
+Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const std::string& url, uint64_t run_id,
+                                        uint32_t identity) {
+  OpenOptions options = login_options();
+  options.url = url;
+  options.role = KeyKind::host;
+  options.host_name = "qualify";
+  options.machine_id = run_id + identity;
+  if (!options.initiator_name.empty()) {
+    // The array may admit only this machine's two names. The host's own is used only once the LUN
+    // is known to be free.
+    options.host_name += std::to_string(options.machine_id);
+    if (identity != 1) options.initiator_name += ":observer";
+  }
+  ASSIGN(auto paths, make_paths(loop, options));
+  if (paths.empty()) return fail(Code::invalid, "the URL is empty");
+  return std::move(paths[identity % paths.size()]);
+}
+
+// The identities are the machine's paths to the LUN, and there are no others.
+Result<qualify::PathMaker> kernel_path_maker(EventLoop& loop, const std::string& device_file,
+                                             qualify::Options& options) {
+  constexpr Duration patience = 100s;  // the kernel keeps a command that was aborted in silence
+  ASSIGN(auto disks, find_kernel_disks(device_file));
+  std::vector<std::shared_ptr<PathLock>> locks;
+  for (const KernelDisk& disk : disks) {
+    locks.push_back(std::make_shared<PathLock>(disk.address, PathLock::Notes::only_read));
+    ASSIGN(bool ours, locks.back()->try_to_take());
+    if (!ours) return fail(Code::busy, "another atsfs on this machine is using {}", device_file);
+  }
+  options.kernel_paths = uint32_t(disks.size());
+  return [&loop, disks, locks, patience](uint32_t identity) {
+    size_t index = identity % disks.size();
+    return std::make_unique<KernelPath>(loop, disks[index], locks[index], patience);
+  };
+}
+
+Result<Report> run_checks(const std::string& url, qualify::Options options) {
+  EventLoop loop;
+  // Stopping halfway would leave a reservation behind, so the first interrupt only warns.
+  asio::signal_set signals(loop.context(), SIGINT, SIGTERM);
+  bool interrupted = false;
+  signals.async_wait([&](std::error_code cancelled, int) {
+    if (cancelled) return;
+    interrupted = true;
+    signals.clear();
+    say(stderr, "Finishing, so as to leave the LUN as it was. Interrupt again to stop now.\n");
+  });
+  qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), url, loop.random());
+  if (is_kernel_device(url)) {
+    ASSIGN(maker, kernel_path_maker(loop, url, options));
+  }
+  Result<Report> report = loop.run(qualify::qualify(loop, maker, options));
+  if (interrupted) return fail(Code::not_ready, "interrupted");
+  return report;
+}
+
+const char* name_of(Verdict verdict) {
+  return verdict == Verdict::passed   ? "passed"
+         : verdict == Verdict::failed ? "failed"
+                                      : "not tested";
+}
+
+std::string conclusion(const Report& report) {
+  switch (report.verdict()) {
+    case Verdict::passed:
+      return "This LUN is fit for atsfs.";
+    case Verdict::failed:
+      return "This LUN is not fit for atsfs: it could lose or corrupt data.";
+    case Verdict::not_tested:
+      if (report.occupancy == Occupancy::free) return std::string(fencing_untested);
+      return fmt::format("Nothing was tested: {}.", reason_not_to_test(report.occupancy));
+  }
+}
+
+void print_text(const Report& report) {
+  say("{}{}\n\n", report.description, report.bytes ? ", " + format_size(report.bytes) : "");
+  for (const auto& [check, verdict, detail] : report.findings) {
+    say("{:<19} {:<11} {}\n", check, name_of(verdict), detail);
+  }
+  say("\n{}\n", conclusion(report));
+}
+
+void print_json(const Report& report) {
+  nlohmann::ordered_json json{
+      {"lun", report.description}, {"bytes", report.bytes}, {"verdict", name_of(report.verdict())}};
+  for (const auto& [check, verdict, detail] : report.findings) {
+    json["checks"][check] = {{"verdict", name_of(verdict)}, {"detail", detail}};
+  }
+  say("{}\n", json.dump(2));
+}
+
+Result<int> run(Options options) {
+  options.checks.reservations = options.fencing != "timed";
+  ASSIGN(Report report, run_checks(options.url, options.checks));
+  (options.json ? print_json : print_text)(report);
+  Verdict verdict = report.verdict();
+  return verdict == Verdict::passed ? 0 : verdict == Verdict::failed ? 1 : 3;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("URL", options->url, "The LUN, which should be empty")->required();
+  app.add_flag("--force", options->checks.force,
+               "Nobody is using the data on the LUN: test in 32 MiB of it, and put that back");
+  app.add_option("--fencing", options->fencing, "With timed, reservations are not tested")
+      ->check(CLI::IsMember({"reservations", "timed"}));
+  app.add_option("--registrations", options->checks.registrations,
+                 "How many keys to try to fit: hosts times paths, and some to spare (256)")
+      ->check(CLI::Range(4, 8000));
+  app.add_flag("--json", options->json, "Print JSON");
+  add_examples(app, {"atsfs qualify iscsi://san/iqn.2027-01.com.example:vms/0"});
+  return [options] { return run(*options); };
+}
+
+const Command command("qualify", "Test whether a LUN can keep data safe", define);
+
+}  // namespace
+
+Status qualify_for_format(const std::string& url, const FormatOptions& format) {
+  ASSIGN(Report report, run_checks(url, {.essentials_only = true,
+                                         .reservations = !format.timed_fencing,
+                                         .force = format.force}));
+  // A volume that is already there passed when it was made, and formatting judges its use.
+  if (report.occupancy == Occupancy::holds_volume) return ok();
+  if (const char* reason = reason_not_to_test(report.occupancy)) {
+    return fail(Code::exists, "{}", reason);
+  }
+  if (report.verdict() == Verdict::not_tested) say(stderr, "{}\n", fencing_untested);
+  if (report.verdict() != Verdict::failed) return ok();
+  std::string reasons;
+  for (const auto& [check, verdict, detail] : report.findings) {
+    if (verdict == Verdict::failed) reasons += fmt::format("\n  {}: {}", check, detail);
+    if (verdict == Verdict::failed && check == "reservation") {
+      reasons += "\n    The weaker --fencing timed needs none: see `atsfs format --help`.";
+    }
+  }
+  return fail(Code::unsupported, "{} is not fit for atsfs (see `atsfs qualify`):{}",
+              report.description, reasons);
+}
+
+}  // namespace atsfs::cli

@@ -1,0 +1,187 @@
+#include <unistd.h>
+
+#include <future>
+
+#include "check/views/health.h"
+#include "cli/commands/host_list.h"
+
+namespace atsfs::cli {
+namespace {
+
+using check::Health;
+using check::VolumeStatus;
+using check::Warning;
+
+// With more, one screen has room only for those that are not well.
+constexpr size_t max_hosts_listed = 12;
+
+struct Options : ReportOptions {
+  Duration timeout = 30s;
+};
+
+const char* name_of(Health health) {
+  return health == Health::ok ? "ok" : health == Health::warning ? "warning" : "critical";
+}
+
+void warn_of_daemon(const Target& target, std::vector<Warning>& warnings) {
+  if (target.daemon_problem) {
+    warnings.push_back(
+        {Health::critical, "daemon_down", *target.daemon_problem, "restart atsfs on this host"});
+  }
+  if (!target.daemon) return;
+  if (target.daemon->value("state", "") != "mounted") {
+    warnings.push_back({Health::critical, "fenced", "this host was fenced and has not rejoined",
+                        "read its log; VMs that ran here must be restarted"});
+  }
+  for (const Json& path : target.daemon->value("paths", Json::array())) {
+    if (path.value("usable", true)) continue;
+    warnings.push_back({Health::warning, "path_down",
+                        fmt::format("this host's path {} is down", path.value("name", "")),
+                        "check the network and the array's port"});
+  }
+}
+
+OrderedJson health_json(const std::vector<Warning>& warnings) {
+  OrderedJson list = OrderedJson::array();
+  for (const Warning& warning : warnings) {
+    list.push_back({{"level", name_of(warning.level)},
+                    {"code", warning.code},
+                    {"message", warning.message},
+                    {"next_step", warning.next_step}});
+  }
+  return {{"health", name_of(check::health_of(warnings))}, {"warnings", list}};
+}
+
+void print_health(const std::vector<Warning>& warnings) {
+  say("health:  {}\n", name_of(check::health_of(warnings)));
+  for (const Warning& warning : warnings) {
+    say("       * {}\n         next: {}\n", printable(warning.message), warning.next_step);
+  }
+}
+
+OrderedJson to_json(const VolumeStatus& status, const check::Reader& reader, const Target& target) {
+  const Geometry& geometry = reader.geometry();
+  const Superblock& superblock = reader.superblock();
+  OrderedJson json = health_json(status.warnings);
+  json["volume"] = {{"label", superblock.label},
+                    {"id", fmt::format("{:016x}", geometry.volume_id)},
+                    {"fencing", superblock.timed_fencing ? "timed" : "reservations"},
+                    {"stale_window_seconds", in_seconds(superblock.stale_window)},
+                    {"region_bytes", geometry.region_blocks * block_bytes},
+                    {"max_hosts", geometry.host_slots},
+                    {"max_files", geometry.files}};
+  json["space"] = {
+      {"total_bytes", geometry.data_blocks() * block_bytes},
+      {"used_bytes", status.hosts.used_blocks * block_bytes},
+      {"free_bytes", (geometry.data_blocks() - status.hosts.used_blocks) * block_bytes},
+      {"provisioned_bytes", status.provisioned_bytes},
+      {"held_bytes", status.hosts.held_blocks * block_bytes},
+      {"being_freed_bytes", status.blocks_being_freed * block_bytes}};
+  json["files"] = status.files;
+  json["directories"] = status.directories;
+  json["hosts"] = hosts_json(status.hosts.hosts);
+  json["daemon"] = target.daemon ? OrderedJson(*target.daemon) : OrderedJson();
+  return json;
+}
+
+void print_host_summary(std::vector<check::HostView> hosts) {
+  std::map<std::string, size_t> counts;
+  Duration oldest{};
+  for (const check::HostView& host : hosts) {
+    ++counts[state_of(host)];
+    if (state_of(host) == "live") oldest = std::max(oldest, *host.heartbeat_age);
+  }
+  std::vector<std::string> parts;
+  parts.reserve(counts.size() + 1);
+  for (const auto& [state, count] : counts) parts.push_back(fmt::format("{} {}", count, state));
+  if (counts.contains("live")) {
+    parts.push_back(fmt::format("oldest live heartbeat {:.1f} s ago", in_seconds(oldest)));
+  }
+  say("hosts:   {}{}\n", fmt::join(parts, ", "), parts.empty() ? "none" : "");
+
+  const bool lists_all = hosts.size() <= max_hosts_listed;
+  std::erase_if(hosts, [&](const check::HostView& host) {
+    return host.slot.is_reusable() || (!lists_all && state_of(host) == "live");
+  });
+  if (hosts.empty()) return;
+  say("\n");
+  print_hosts(hosts);
+}
+
+void print(const VolumeStatus& status, const check::Reader& reader) {
+  const Superblock& superblock = reader.superblock();
+  const uint64_t total = reader.geometry().data_blocks(), used = status.hosts.used_blocks;
+  print_health(status.warnings);
+  say("volume:  {}{}{:016x}, fenced by {}, stale after {}\n", printable(superblock.label),
+      superblock.label.empty() ? "" : ", ", reader.geometry().volume_id,
+      superblock.timed_fencing ? "timer" : "reservations",
+      format_duration(superblock.stale_window));
+  say("space:   {} of {} used ({}%), {} provisioned\n", format_blocks(used), format_blocks(total),
+      100 * used / total, format_size(status.provisioned_bytes));
+  say("         {} free, of which hosts hold {}; {} waiting to be freed\n",
+      format_blocks(total - used), format_blocks(status.hosts.held_blocks),
+      format_blocks(status.blocks_being_freed));
+  say("files:   {}, and {}\n", status.files,
+      counted(status.directories, "directory", "directories"));
+  print_host_summary(status.hosts.hosts);
+}
+
+Task<Result<int>> show(const Options& options, const Target& target, const check::Reader& reader) {
+  CO_ASSIGN(VolumeStatus status, co_await check::survey_status(reader));
+  warn_of_daemon(target, status.warnings);
+  if (options.json) {
+    print_json(to_json(status, reader, target));
+  } else {
+    print(status, reader);
+  }
+  co_return int(check::health_of(status.warnings));
+}
+
+Result<int> resolve_and_show(const Options& options) {
+  ASSIGN(const Target target, resolve_target(options.target));
+  return report_on(target, std::bind_front(show, options, target));
+}
+
+int show_failure(const Options& options, std::string message, std::string next_step) {
+  const std::vector<Warning> warnings{{Health::critical, "unreachable", message, next_step}};
+  if (options.json) {
+    print_json(health_json(warnings));
+  } else {
+    print_health(warnings);
+  }
+  return int(Health::critical);
+}
+
+// A Device waits out any outage, and a monitor must not.
+Result<int> run(const Options& options) {
+  auto shown = std::async(std::launch::async, resolve_and_show, options);
+  if (shown.wait_for(options.timeout) == std::future_status::timeout) {
+    int code = show_failure(
+        options, fmt::format("the LUN has not answered in {}", format_duration(options.timeout)),
+        "check the array and the network; hosts wait, and go on when it answers");
+    std::fflush(stdout);
+    _exit(code);
+  }
+  Result<int> code = shown.get();
+  if (code) return *code;
+  return show_failure(options, code.error().message,
+                      is_device_url(options.target)
+                          ? "check the URL and the array"
+                          : "check that the volume is mounted there, or give the LUN's URL");
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  add_report_options(app, *options);
+  add_duration_option(app, "--timeout", options->timeout,
+                      "Report the LUN as unreachable after this long (default 30s)");
+  add_examples(app, {"atsfs status /mnt/vms", "atsfs status /mnt/vms --json --timeout 10s"});
+  app.footer("Exits with 0 if all is well, 1 for a warning and 2 if it is critical.\n\n" +
+             app.get_footer());
+  return [options] { return run(*options); };
+}
+
+const Command command("status", "Say whether all is well and, if not, what to do", define);
+
+}  // namespace
+}  // namespace atsfs::cli

@@ -1,0 +1,152 @@
+#include <dirent.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "cli/command.h"
+#include "device/open.h"
+#include "serve/activity.h"
+#include "serve/control.h"
+#include "serve/mount_table.h"
+
+namespace atsfs::cli {
+namespace {
+
+struct Options {
+  std::string mountpoint;
+  Duration interval = 1s;
+  uint64_t count = 0, rows = 20;
+  bool json = false;
+};
+
+// The daemon knows images by inode number only.
+class Names {
+ public:
+  explicit Names(std::filesystem::path mountpoint) : mountpoint_(std::move(mountpoint)) {}
+
+  const std::string& of(uint64_t inode) {
+    if (!names_.contains(inode)) walk("");
+    return names_.try_emplace(inode, fmt::format("(inode {})", inode)).first->second;
+  }
+
+ private:
+  void walk(const std::filesystem::path& directory) {
+    std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir((mountpoint_ / directory).c_str()),
+                                               closedir);
+    while (const dirent* entry = stream ? readdir(stream.get()) : nullptr) {
+      std::string_view name = entry->d_name;
+      if (name == "." || name == "..") continue;
+      names_[entry->d_ino] = directory / name;
+      if (entry->d_type == DT_DIR) walk(directory / name);
+    }
+  }
+
+  std::filesystem::path mountpoint_;
+  std::map<uint64_t, std::string> names_;
+};
+
+struct Sample {
+  Duration time{};
+  std::map<uint64_t, Json> images;  // by inode number
+};
+
+Result<Sample> take_sample(const std::string& mountpoint) {
+  ASSIGN(Json answer, call_daemon(mountpoint, {{"command", "activity"}}, 5s));
+  Sample sample{Duration(answer.value("nanoseconds", int64_t(0)))};
+  for (const Json& image : answer["images"]) sample.images[image.at("inode")] = image;
+  return sample;
+}
+
+Json rates(const Json& before, const Json& after, double seconds) {
+  // An image that was closed and opened again counts from zero.
+  bool continues = before.is_object() && before.at("requests") <= after.at("requests") &&
+                   before.at("nanoseconds") <= after.at("nanoseconds");
+  auto rise = [&](const char* name) {
+    return after.value(name, 0.0) - (continues ? before.value(name, 0.0) : 0.0);
+  };
+  return {{"per_second", rise("requests") / seconds},
+          {"bytes_per_second", rise("bytes") / seconds},
+          {"mean_latency_seconds", rise("nanoseconds") / 1e9 / std::max(rise("requests"), 1.0)}};
+}
+
+// Of the images that were in use, the busiest first.
+std::vector<Json> compare(Sample& before, const Sample& after, Names& names) {
+  double seconds = std::chrono::duration<double>(after.time - before.time).count();
+  std::vector<Json> rows;
+  for (const auto& [inode, image] : after.images) {
+    Json row;
+    double requests = 0;
+    for (std::string_view name : operation_names) {
+      std::string operation(name);
+      row[operation] = rates(before.images[inode][operation], image.at(operation), seconds);
+      requests += row[operation].value("per_second", 0.0);
+    }
+    if (requests == 0) continue;
+    row["image"] = names.of(inode);
+    row["requests_per_second"] = requests;
+    rows.push_back(std::move(row));
+  }
+  std::ranges::sort(rows, std::greater(),
+                    [](const Json& row) { return row.value("requests_per_second", 0.0); });
+  return rows;
+}
+
+std::string cells(const Json& rate, bool with_bytes) {
+  auto latency = Duration(int64_t(rate.value("mean_latency_seconds", 0.0) * 1e9));
+  std::string bytes = format_size(uint64_t(rate.value("bytes_per_second", 0.0))) + "/s";
+  return fmt::format("{:>9.0f}{}{:>9}", rate.value("per_second", 0.0),
+                     with_bytes ? fmt::format("{:>13}", bytes) : "",
+                     latency == 0s ? "-" : format_duration(latency));
+}
+
+void print_table(const Options& options, size_t open_images, const std::vector<Json>& rows) {
+  if (isatty(STDOUT_FILENO) && options.count != 1) say("\033[H\033[2J");
+  say("{}: {} open on this host, {} in use. Latencies are means.\n\n", options.mountpoint,
+      open_images, rows.size());
+  say("{:>9}{:>13}{:>9}{:>9}{:>13}{:>9}{:>9}{:>9}  IMAGE\n", "READS/S", "READ", "LATENCY",
+      "WRITES/S", "WRITTEN", "LATENCY", "SYNCS/S", "LATENCY");
+  for (const Json& row : std::span(rows).first(std::min<size_t>(rows.size(), options.rows))) {
+    say("{}{}{}  {}\n", cells(row["read"], true), cells(row["write"], true),
+        cells(row["sync"], false), row.value("image", ""));
+  }
+}
+
+Result<int> run(const Options& options) {
+  if (is_device_url(options.mountpoint)) {
+    return fail(Code::invalid, "only a host knows its rates; give its mountpoint, not a URL");
+  }
+  ASSIGN(MountEntry mount, find_mount(options.mountpoint));
+  Names names(mount.mountpoint);
+  ASSIGN(Sample before, take_sample(mount.mountpoint));
+  for (uint64_t round = 0; options.count == 0 || round < options.count; ++round) {
+    std::this_thread::sleep_for(options.interval);
+    ASSIGN(Sample after, take_sample(mount.mountpoint));
+    std::vector<Json> rows = compare(before, after, names);
+    if (options.json) {
+      say("{}", to_line({{"open_images", after.images.size()}, {"images", rows}}));
+    } else {
+      print_table(options, after.images.size(), rows);
+    }
+    if (std::fflush(stdout) != 0) break;  // the reader of a pipe has seen enough
+    before = std::move(after);
+  }
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("MOUNTPOINT", options->mountpoint, "A mounted volume")->required();
+  add_duration_option(app, "--interval", options->interval, "Time between reports (1s)");
+  app.add_option("--count", options->count, "Stop after this many reports");
+  app.add_option("--rows", options->rows, "How many images the table shows (20)");
+  app.add_flag("--json", options->json, "One line of JSON for each report");
+  add_examples(app, {"atsfs top /srv/vms", "atsfs top /srv/vms --count 1 --json"});
+  return [options] { return run(*options); };
+}
+
+const Command command("top", "Show this host's busiest images, live", define);
+
+}  // namespace
+}  // namespace atsfs::cli

@@ -1,0 +1,41 @@
+#include "cli/command.h"
+#include "serve/control.h"
+
+namespace atsfs::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  std::string path, socket;
+  bool force = false;
+};
+
+Result<int> run(const Options& options) {
+  Json request = {{"command", "unexport"}, {"force", options.force}};
+  if (!options.socket.empty()) request["socket"] = fs::absolute(options.socket).lexically_normal();
+  // The mount of a fenced host cannot say what a path is, but the socket is enough.
+  std::error_code ignored;
+  if (options.socket.empty() || fs::is_regular_file(options.path, ignored)) {
+    ASSIGN(request["inode"], file_at(options.path));
+  }
+  ASSIGN(Json sockets, call_daemon(options.path, request));
+  for (const Json& socket : sockets) say("{} is closed.\n", socket.get<std::string>());
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("IMAGE", options->path, "An exported image; with --socket, the mountpoint will do")
+      ->required();
+  app.add_option("--socket", options->socket, "Only the export on this socket")->type_name("PATH");
+  app.add_flag("--force", options->force, "Even under a guest, whose disk then hangs");
+  add_examples(
+      app, {"atsfs unexport /srv/vms/web.raw", "atsfs unexport /srv/vms --socket /run/web.sock"});
+  return [options] { return run(*options); };
+}
+
+const Command command("unexport", "End this host's exports of an image", define);
+
+}  // namespace
+}  // namespace atsfs::cli

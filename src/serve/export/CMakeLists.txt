@@ -1,0 +1,1 @@
+atsfs_library(atsfs_export LINK atsfs_vhost)

@@ -1,0 +1,83 @@
+#include "serve/export/export.h"
+
+#include <spdlog/spdlog.h>
+
+namespace atsfs::vhost {
+namespace {
+
+constexpr Duration watch_interval = 250ms;
+constexpr Duration pause_after_turning_away = 100ms;
+
+}  // namespace
+
+Export::Export(Host& host, RecordFile file, ExportRecord record)
+    : loop_(host.loop()), disk_(host, std::move(file), std::move(record)) {}
+
+Task<Status> Export::start(std::optional<Restart> restart) {
+  const ExportOptions& options = disk_.record().options;
+  CO_TRY(listener_.listen(options.socket, options.owner));
+  if (restart) {
+    co_await disk_.restore(*restart);
+  } else {
+    CO_TRY(co_await disk_.create());
+  }
+  tasks_.spawn(accept_guests());
+  tasks_.spawn(watch());
+  co_return ok();
+}
+
+Task<> Export::stop() {
+  stopping_ = true;
+  stop_requested_.notify_all();
+  disk_.begin_leaving();
+  listener_.close();
+  if (session_) session_->leave();
+  co_await tasks_.wait_until_fewer_than(1);
+  co_await visit_.wait_until_fewer_than(1);
+  co_await disk_.close();
+}
+
+// The last daemon's guest has yet to reconnect.
+bool Export::is_awaiting_guest() const { return visit_.running() == 0 && disk_.record().connected; }
+
+bool Export::has_guest() {
+  return session_ ? session_->is_connected()
+                  : is_awaiting_guest() && disk_.record().guest.is_alive();
+}
+
+Task<> Export::accept_guests() {
+  while (Descriptor socket = co_await listener_.accept()) {
+    Process guest = Process::peer_of(socket);
+    bool returning = is_awaiting_guest() && guest == disk_.record().guest;
+    if (has_guest() && !returning) {
+      spdlog::debug("{}: turned process {} away, as it has a guest", disk_.name(), guest.id);
+      socket = {};
+      co_await loop_.sleep(pause_after_turning_away);
+      continue;
+    }
+    if (is_awaiting_guest() && !returning) visit_.spawn(disk_.disconnect());
+    co_await visit_.wait_until_fewer_than(1);
+    if (!stopping_) visit_.spawn(serve(std::move(socket), guest));
+  }
+}
+
+Task<> Export::serve(Descriptor socket, Process guest) {
+  session_.emplace(loop_, disk_, std::move(socket));
+  co_await disk_.connect(guest);
+  co_await session_->run();
+  session_.reset();
+  if (!stopping_) co_await disk_.disconnect();
+}
+
+Task<> Export::watch() {
+  while (!stopping_) {
+    disk_.look_around();
+    if (session_) session_->announce_size();
+    if (is_awaiting_guest() && !has_guest()) visit_.spawn(disk_.disconnect());
+    // On a tick that all exports share, so that an idle host wakes once for them all.
+    Duration into_tick = loop_.now().time_since_epoch() % watch_interval;
+    co_await stop_requested_.wait_for(watch_interval - into_tick);
+  }
+}
+
+}  // namespace atsfs::vhost

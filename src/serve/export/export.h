@@ -1,0 +1,37 @@
+// One image on one socket, served to one QEMU at a time.
+#pragma once
+
+#include "serve/export/image_disk.h"
+#include "serve/vhost/session.h"
+
+namespace atsfs::vhost {
+
+class Export {
+ public:
+  Export(Host& host, RecordFile file, ExportRecord record);
+
+  const ImageDisk& disk() const { return disk_; }
+  bool has_guest();
+
+  // A new export, or with `restart` an earlier daemon's.
+  Task<Status> start(std::optional<Restart> restart);
+  // Leaves the record for the next daemon.
+  Task<> stop();
+
+ private:
+  Task<> accept_guests();
+  Task<> serve(Descriptor socket, Process guest);
+  Task<> watch();
+  bool is_awaiting_guest() const;
+
+  EventLoop& loop_;
+  ImageDisk disk_;
+  Listener listener_{loop_};
+  std::optional<Session> session_;
+  bool stopping_ = false;
+  Signal stop_requested_{loop_};
+  TaskGroup visit_{loop_};  // at most one task, which alone connects and disconnects the disk
+  TaskGroup tasks_{loop_};
+};
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,171 @@
+#include "serve/export/export_record.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <xxhash.h>
+
+#include <fstream>
+
+#include "base/hooks.h"
+
+namespace atsfs::vhost {
+namespace {
+
+namespace fs = std::filesystem;
+
+// 0 if the process is gone or hidden from us.
+uint64_t start_time(pid_t process) {
+  constexpr int start_time_field = 22, first_field_after_name = 3;
+  std::ifstream file(fmt::format("/proc/{}/stat", process));
+  std::string line;
+  if (!std::getline(file, line, '\0')) return 0;
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string state, skipped;
+  fields >> state;
+  for (int field = first_field_after_name + 1; field < start_time_field; ++field) fields >> skipped;
+  uint64_t ticks = 0;
+  fields >> ticks;
+  return state == "Z" ? 0 : ticks;
+}
+
+Json to_json(Incarnation host) { return {host.slot.value, host.number}; }
+Incarnation parse_incarnation(const Json& json) { return {{json.at(0)}, json.at(1)}; }
+
+fs::path flag_path(fs::path record) { return record.replace_extension("unflushed"); }
+
+}  // namespace
+
+Process Process::peer_of(const Descriptor& socket) {
+  ucred peer{};
+  socklen_t bytes = sizeof peer;
+  getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &bytes);
+  return {peer.pid, start_time(peer.pid)};
+}
+
+// One that we could never see, in another PID namespace, may be.
+bool Process::is_alive() const { return start_time(id) == started; }
+
+bool Tenure::explains(WriteMark now) const {
+  // The mark moves at the guest's own first write, which the record does not wait for.
+  return now == mark || (!ended && now == WriteMark{mark.count + 1, host}) ||
+         !guard("export_checks_write_mark");
+}
+
+Status check_continuity(const Tenure& tenure, bool had_unflushed_writes, Restart restart) {
+  if (!tenure.set_down && tenure.host != restart.undisturbed_predecessor &&
+      guard("export_checks_predecessor")) {
+    return fail(Code::fenced, "a peer took this host over");
+  }
+  if (had_unflushed_writes && restart.cache_may_have_been_lost && guard("export_checks_cache")) {
+    return fail(Code::io, "the array may have lost its cache, with writes of the guest in it");
+  }
+  return ok();
+}
+
+Json to_json(const ExportOptions& options) {
+  Json json = {{"inode", options.file.inode_number()},
+               {"image", options.image},
+               {"socket", options.socket},
+               {"read_only", options.read_only},
+               {"wait_nanoseconds", options.wait.count()}};
+  if (options.owner) json["owner"] = {options.owner->user, options.owner->group};
+  return json;
+}
+
+Result<ExportOptions> parse_options(const Json& json) try {
+  ExportOptions options{.file = FileId::from_inode_number(json.at("inode")),
+                        .image = json.at("image"),
+                        .socket = json.at("socket"),
+                        .read_only = json.at("read_only"),
+                        .wait = Duration(json.at("wait_nanoseconds").get<int64_t>())};
+  if (json.contains("owner")) options.owner = {json["owner"].at(0), json["owner"].at(1)};
+  return options;
+} catch (const Json::exception& error) {
+  return fail(Code::invalid, "an export is not fully described: {}", error.what());
+}
+
+std::vector<fs::path> RecordFile::list(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code ignored;
+  for (const fs::path& path : fs::directory_iterator(directory, ignored)) {
+    if (path.extension() == ".json") paths.push_back(path);
+  }
+  return paths;
+}
+
+fs::path RecordFile::path_for(const fs::path& directory, const std::string& socket) {
+  return directory / fmt::format("{:016x}.json", XXH3_64bits(socket.data(), socket.size()));
+}
+
+Result<RecordFile> RecordFile::open(fs::path path) {
+  std::error_code ignored;
+  fs::create_directory(path.parent_path(), ignored);
+  Descriptor flag(::open(flag_path(path).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  void* byte = MAP_FAILED;
+  if (flag && fallocate(flag.number(), 0, 0, 1) == 0) {
+    byte = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, flag.number(), 0);
+  }
+  if (byte == MAP_FAILED) return system_failure(fmt::format("use {}", flag_path(path).native()));
+  RecordFile file;
+  file.path_ = std::move(path);
+  file.unflushed_.reset(static_cast<uint8_t*>(byte));
+  return file;
+}
+
+void RecordFile::Unmap::operator()(volatile uint8_t* byte) const {
+  munmap(const_cast<uint8_t*>(byte), 1);
+}
+
+Result<ExportRecord> RecordFile::load() const try {
+  const Json json = Json::parse(std::ifstream(path_));
+  ExportRecord record{.size = json.at("size"),
+                      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
+                      .connected = json.at("connected"),
+                      .ran_on_at_arrival = json.value("ran_on_at_arrival", ""),
+                      .refusal = json.at("refusal"),
+                      .dead = json.at("dead")};
+  ASSIGN(record.options, parse_options(json));
+  if (json.contains("tenure")) {
+    const Json& tenure = json["tenure"];
+    record.tenure = {parse_incarnation(tenure.at("host")),
+                     {tenure.at("mark"), parse_incarnation(tenure.at("writer"))},
+                     tenure.at("ended"),
+                     tenure.value("set_down", false)};
+  }
+  return record;
+} catch (const Json::exception& error) {
+  return fail(Code::damaged, "{} is damaged: {}", path_.native(), error.what());
+}
+
+Status RecordFile::save(const ExportRecord& record) const {
+  Json json = to_json(record.options);
+  json.update({{"size", record.size},
+               {"guest", {record.guest.id, record.guest.started}},
+               {"connected", record.connected},
+               {"ran_on_at_arrival", record.ran_on_at_arrival},
+               {"refusal", record.refusal},
+               {"dead", record.dead}});
+  if (const auto& tenure = record.tenure) {
+    json["tenure"] = {{"host", to_json(tenure->host)},
+                      {"mark", tenure->mark.count},
+                      {"writer", to_json(tenure->mark.writer)},
+                      {"ended", tenure->ended},
+                      {"set_down", tenure->set_down}};
+  }
+  fs::path draft = fs::path(path_).replace_extension("draft");
+  std::ofstream file(draft);
+  file << json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  file.close();
+  if (file && rename(draft.c_str(), path_.c_str()) == 0) return ok();
+  auto failure = system_failure(fmt::format("write {}", path_.native()));
+  unlink(path_.c_str());  // no record is safer than an old one
+  return failure;
+}
+
+void RecordFile::remove(const fs::path& path) {
+  unlink(path.c_str());
+  unlink(flag_path(path).c_str());
+}
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,178 @@
+#include "serve/export/export_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <functional>
+
+#include "base/hooks.h"
+#include "base/semaphore.h"
+#include "serve/export/export.h"
+
+namespace atsfs::vhost {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t max_exports = 4096;
+
+class ExportService final : public Service {
+ public:
+  ExportService(Host& host, CacheDoubt& doubt) : host_(host), doubt_(doubt) {}
+
+  Task<Status> start() override {
+    const DeviceInfo& device = host_.device_info();
+    Restart restart{
+        host_.volume()->undisturbed_predecessor(),
+        device.cache_may_have_been_lost || (device.volatile_cache && doubt_.was_inherited())};
+    TaskGroup restoring(host_.loop());
+    for (const fs::path& path : RecordFile::list(directory())) {
+      restoring.spawn(restore_or_drop(path, restart));
+    }
+    co_await restoring.wait_until_fewer_than(1);
+    doubt_.end_start_up();
+
+    host_.add_command("export", std::bind_front(&ExportService::add, this));
+    host_.add_command("unexport", std::bind_front(&ExportService::remove, this));
+    host_.add_command("exports", std::bind_front(&ExportService::list, this));
+    co_return ok();
+  }
+
+  Task<> stop() override {
+    auto permit = co_await changing_.acquire();
+    TaskGroup stopping(host_.loop());
+    for (auto& [socket, served] : exports_) stopping.spawn(served->stop());
+    co_await stopping.wait_until_fewer_than(1);
+    exports_.clear();
+  }
+
+ private:
+  fs::path directory() const { return host_.run_directory() / "exports"; }
+
+  Task<Status> launch(RecordFile file, ExportRecord record, std::optional<Restart> restart) {
+    std::string socket = record.options.socket;
+    auto served = std::make_unique<Export>(host_, std::move(file), std::move(record));
+    CO_TRY(co_await served->start(restart));
+    exports_[socket] = std::move(served);
+    co_return ok();
+  }
+
+  Task<Status> restore(fs::path path, Restart restart) {
+    CO_ASSIGN(RecordFile file, RecordFile::open(path));
+    CO_ASSIGN(ExportRecord record, file.load());
+    co_return co_await launch(std::move(file), std::move(record), restart);
+  }
+
+  // A record that sat out one incarnation could never be trusted again.
+  Task<> restore_or_drop(fs::path path, Restart restart) {
+    Status status = co_await restore(path, restart);
+    if (status) co_return;
+    spdlog::error("an export could not be restored: {}", status.error().message);
+    RecordFile::remove(path);
+  }
+
+  Task<> erase(std::string socket) {
+    co_await exports_.at(socket)->stop();
+    exports_.erase(socket);
+    RecordFile::remove(RecordFile::path_for(directory(), socket));
+  }
+
+  Task<Result<Json>> add(Json request) {
+    CO_ASSIGN(ExportOptions options, parse_options(request));
+    auto permit = co_await changing_.acquire();
+    if (auto found = exports_.find(options.socket); found != exports_.end()) {
+      const ExportRecord& record = found->second->disk().record();
+      if (record.options.file != options.file) {
+        co_return fail(Code::exists,
+                       "{} already serves {}. Unexport that, or choose another socket",
+                       options.socket, record.options.image);
+      }
+      if (found->second->has_guest()) {
+        if (record.options == options && record.refusal.empty()) co_return Json::object();
+        co_return still_in_use(record);
+      }
+      co_await erase(options.socket);
+    }
+    if (exports_.size() >= max_exports) {
+      co_return fail(Code::no_space, "a host can have {} exports; unexport some", max_exports);
+    }
+    fs::path path = RecordFile::path_for(directory(), options.socket);
+    CO_ASSIGN(RecordFile file, RecordFile::open(path));
+    Status status = co_await launch(std::move(file), {.options = options}, std::nullopt);
+    if (!status) RecordFile::remove(path);
+    CO_TRY(status);
+    co_return Json::object();
+  }
+
+  // By socket, by inode, or by both.
+  Task<Result<Json>> remove(Json request) {
+    Result<uint64_t> inode = field<uint64_t>(request, "inode");
+    Result<std::string> socket = field<std::string>(request, "socket");
+    CO_ASSIGN(bool force, field<bool>(request, "force"));
+    auto permit = co_await changing_.acquire();
+    std::vector<std::string> chosen;
+    for (auto& [path, served] : exports_) {
+      const ExportRecord& record = served->disk().record();
+      if (socket && *socket != path) continue;
+      if (inode ? *inode != record.options.file.inode_number() : !socket) continue;
+      if (served->has_guest() && !force) co_return still_in_use(record);
+      chosen.push_back(path);
+    }
+    if (chosen.empty()) {
+      co_return fail(Code::not_found, "this host has no such export; see `atsfs exports`");
+    }
+    for (const std::string& path : chosen) co_await erase(path);
+    co_return Json(chosen);
+  }
+
+  Task<Result<Json>> list(Json) {
+    Json all = Json::array();
+    for (const auto& [socket, served] : exports_) all.push_back(served->disk().describe());
+    co_return all;
+  }
+
+  static std::unexpected<Error> still_in_use(const ExportRecord& record) {
+    return fail(Code::busy, "the guest in process {} is using {}. Stop it first", record.guest.id,
+                record.options.socket);
+  }
+
+  Host& host_;
+  CacheDoubt& doubt_;
+  Semaphore changing_{host_.loop()};
+  std::map<std::string, std::unique_ptr<Export>> exports_;  // by socket
+};
+
+}  // namespace
+
+Result<CacheDoubt> CacheDoubt::open(const fs::path& run_directory) {
+  CacheDoubt doubt;
+  doubt.marker_ = run_directory / "cache-in-doubt";
+  doubt.inherited_ = access(doubt.marker_.c_str(), F_OK) == 0 && guard("cache_doubt_is_inherited");
+  TRY(doubt.update());
+  return doubt;
+}
+
+void CacheDoubt::set_by_device(bool doubt) {
+  device_doubts_ = doubt;
+  if (Status status = update(); !status) spdlog::error("{}", status.error().message);
+}
+
+void CacheDoubt::end_start_up() {
+  starting_ = false;
+  set_by_device(device_doubts_);
+}
+
+Status CacheDoubt::update() const {
+  if (!starting_ && !device_doubts_) {
+    unlink(marker_.c_str());
+  } else if (!std::ofstream(marker_)) {
+    return system_failure(fmt::format("write {}", marker_.native()));
+  }
+  return ok();
+}
+
+std::unique_ptr<Service> make_export_service(Host& host, CacheDoubt& doubt) {
+  return std::make_unique<ExportService>(host, doubt);
+}
+
+}  // namespace atsfs::vhost

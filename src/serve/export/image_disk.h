@@ -1,0 +1,76 @@
+// An image as the disk of one guest after another. It decides when the guest holds the lease, and
+// when the guest must never touch the image again.
+//
+// Invariants:
+// - No request reaches the image unless the record says that this guest holds it.
+// - The record is saved before what it describes matters: a hold before its first request, its end
+//   before the release, an unflushed write before its answer.
+// - A refusal is for good. The guest's memory no longer matches the disk.
+#pragma once
+
+#include "serve/export/export_record.h"
+#include "serve/export/image_hold.h"
+#include "serve/export/image_notes.h"
+#include "serve/vhost/disk.h"
+
+namespace atsfs::vhost {
+
+class ImageDisk final : public Disk {
+ public:
+  ImageDisk(Host& host, RecordFile file, ExportRecord record);
+
+  const ExportRecord& record() const { return record_; }
+  Json describe() const;
+
+  // One of these two comes first. A restored disk stays connected if its guest may come back.
+  Task<Status> create();
+  Task<> restore(Restart restart);
+
+  Task<> connect(Process guest);
+  Task<> disconnect();
+  // Now and then: notices a fence or a new size even while the guest is idle.
+  void look_around();
+  // From here on, the record stays as the next daemon needs it.
+  void begin_leaving() { leaving_ = true; }
+  // Lets the image go. No request may be running.
+  Task<> close();
+
+  std::string name() const override { return record_.options.image; }
+  std::string serial() const override;
+  uint64_t size() const override { return hold_ ? hold_->handle().size() : record_.size; }
+  bool is_read_only() const override { return record_.options.read_only; }
+  bool writes_through() const override { return write_through_; }
+  Task<Status> set_write_through(bool on) override;
+  Task<bool> try_claim(Duration waited) override;
+  Task<> hand_over() override;
+  Task<Status> read(uint64_t offset, Buffers into) override;
+  Task<Status> write(uint64_t offset, Buffers from) override;
+  Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) override;
+  Task<Status> sync() override;
+
+ private:
+  Task<Status> open();
+  Task<Status> claim();
+  Task<Status> begin_tenure();
+  Task<Status> learn_notes();
+  Task<Status> end_tenure();
+  void refuse(const Error& reason);
+  void die(const Error& reason);
+  void save();
+  // The time at which the request starts, if it may.
+  Result<Instant> admit() const;
+  Status account(Operation operation, uint64_t bytes, Instant started, Status status);
+
+  Host& host_;
+  RecordFile file_;
+  ExportRecord record_;
+  std::unique_ptr<ImageHold> hold_;
+  std::shared_ptr<Activity::Meter> meter_;
+  bool write_through_ = false;
+  std::string ran_on_;  // the note, as last read or written
+  bool leaving_ = false;
+  uint64_t changes_ = 0;
+  Duration last_claim_{}, last_hand_over_{};
+};
+
+}  // namespace atsfs::vhost

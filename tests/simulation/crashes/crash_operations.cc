@@ -1,0 +1,154 @@
+#include "tests/simulation/crashes/crash_operations.h"
+
+namespace atsfs::sim {
+namespace {
+
+using Act = std::function<void()>;
+
+constexpr uint64_t in_a_leaf = 300;  // a block whose entry is not in the root page
+
+// An image that has lived on two hosts, so that it has blocks in a peer's region, and a leaf.
+CheckedFile& migrated_image(Stage& stage, const char* name = "image") {
+  CheckedFile& source = stage.create(1, name);
+  stage.populate(source, 0, 2);
+  stage.close(source);
+  CheckedFile& file = stage.open(0, name);
+  stage.populate(file, 2, 1);
+  stage.populate(file, in_a_leaf, 1);
+  return file;
+}
+
+void settle(Stage& stage) { stage.cluster.run_for(stage.window()); }
+
+Task<Status> grow(CheckedFile& file, uint64_t first_block, uint64_t blocks) {
+  for (uint64_t block = first_block; block < first_block + blocks; ++block) {
+    CO_TRY(co_await file.write(block * block_bytes + 100, 2 * KiB));
+  }
+  co_return co_await file.sync();
+}
+
+Task<Status> discard_and_rewrite(CheckedFile& file) {
+  CO_TRY(co_await file.zero(100, (in_a_leaf + 1) * block_bytes, ZeroMode::punch, true));
+  CO_TRY(co_await file.sync());
+  co_return co_await file.write(block_bytes + 3 * KiB, 100);
+}
+
+Task<Status> shrink_and_extend(CheckedFile& file) {
+  CO_TRY(co_await file.truncate(block_bytes + 700));
+  co_return co_await file.truncate(3 * block_bytes);
+}
+
+Task<Status> create_and_write(Client& client) {
+  CO_ASSIGN(FileId directory, co_await client.make_directory(in_root("directory")));
+  CO_ASSIGN(SharedFile file, co_await client.create({directory, "new"}));
+  Status written = co_await grow(*file, 0, 1);
+  CO_TRY(co_await file->close());
+  co_return written;
+}
+
+Task<Status> hand_over(Client& source, CheckedFile& from, CheckedFile& to) {
+  CO_TRY(co_await source.handoff(from.id(), "h2", HandoffMode::release));
+  co_return co_await grow(to, 1, 3);
+}
+
+Act mount(Stage& stage) {
+  stage.close(migrated_image(stage));
+  stage.must(stage.life(0).unmount());
+  settle(stage);
+  return [&] { stage.cluster.start(0); };
+}
+
+Act unmount(Stage& stage) {
+  migrated_image(stage);
+  return [&] { stage.begin(stage.life(0).unmount()); };
+}
+
+// More blocks than a region has, so that it claims one and gives back another.
+Act claim(Stage& stage) {
+  CheckedFile& file = stage.create(0, "image");
+  settle(stage);
+  return [&] { stage.begin(grow(file, 0, 6)); };
+}
+
+Act first_write(Stage& stage) {
+  CheckedFile& file = stage.create(0, "image");
+  settle(stage);
+  return [&] { stage.begin(grow(file, in_a_leaf, 1)); };
+}
+
+Act checkpoint(Stage& stage) {
+  CheckedFile& file = migrated_image(stage);
+  settle(stage);
+  stage.populate(file, in_a_leaf + 1, 1);
+  stage.populate(file, 3, 1);
+  return [&] { stage.begin(file.publish()); };
+}
+
+Act discard(Stage& stage) {
+  CheckedFile& file = migrated_image(stage);
+  settle(stage);
+  return [&] { stage.begin(discard_and_rewrite(file)); };
+}
+
+Act truncate(Stage& stage) {
+  CheckedFile& file = migrated_image(stage);
+  settle(stage);
+  return [&] { stage.begin(shrink_and_extend(file)); };
+}
+
+Act create(Stage& stage) {
+  settle(stage);
+  return [&] { stage.begin(create_and_write(stage.client(0))); };
+}
+
+Act unlink(Stage& stage) {
+  stage.close(migrated_image(stage));
+  settle(stage);
+  return [&] { stage.begin(stage.client(0).unlink(in_root("image"))); };
+}
+
+// Into another directory, and over a file that has data.
+Act rename(Stage& stage) {
+  stage.close(migrated_image(stage));
+  Place target{stage.must(stage.client(1).make_directory(in_root("directory"))), "old"};
+  SharedFile old = stage.must(stage.client(1).create(target));
+  stage.populate(*old, 0, 1);
+  stage.must(old->close());
+  settle(stage);
+  return [&stage, target] {
+    stage.begin(stage.client(0).rename(in_root("image"), target, RenameMode::replace));
+  };
+}
+
+Act handoff(Stage& stage) {
+  CheckedFile& from = migrated_image(stage);
+  CheckedFile& to = stage.open(2, "image");
+  return [&] { stage.begin(hand_over(stage.client(0), from, to)); };
+}
+
+// Host 0 is the recoverer, of a host with maps and discards in its journal.
+Act takeover(Stage& stage) {
+  stage.close(migrated_image(stage));
+  CheckedFile& file = stage.open(3, "image");
+  settle(stage);
+  stage.populate(file, in_a_leaf + 1, 2);
+  stage.must(file.zero(0, block_bytes, ZeroMode::punch, true));
+  stage.populate(file, 4, 1);
+  stage.faults.crash(stage.life(3));
+  return [&] { stage.begin(stage.client(0).evict(stage.life(3))); };
+}
+
+constexpr CrashOperation operations[] = {
+    {"mount", mount},           {"unmount", unmount},
+    {"claim", claim},           {"first_write", first_write},
+    {"checkpoint", checkpoint}, {"discard", discard},
+    {"truncate", truncate},     {"create", create},
+    {"unlink", unlink},         {"rename", rename},
+    {"handoff", handoff},       {"takeover", takeover},
+};
+
+}  // namespace
+
+std::span<const CrashOperation> crash_operations() { return operations; }
+
+}  // namespace atsfs::sim

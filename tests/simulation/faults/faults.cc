@@ -1,0 +1,145 @@
+#include "tests/simulation/faults/faults.h"
+
+#include "tests/simulation/faults/tripwire.h"
+
+namespace atsfs::sim {
+namespace {
+
+// What a host may lose, beyond the fault itself, in finding out and logging in again.
+constexpr Duration reconnection = 1s;
+
+}  // namespace
+
+Faults::Faults(Referee& referee) : referee_(referee), cluster_(referee.cluster()) {
+  cluster_.audit = [this](Life&, const san::AuditEvent& event) { observe(event); };
+}
+
+void Faults::observe(const san::AuditEvent& event) {
+  if (!event.command) return;
+  const san::CommandView& command = *event.command;
+  // A reset in a takeover may delay everyone briefly (P9).
+  if (command.operation == san::Operation::management) {
+    referee_.note_all_stalled(std::max(aborts_end_ - cluster_.world().elapsed(), reconnection));
+  }
+  if (event.kind != san::EventKind::executed) return;
+  if (command.operation == san::Operation::flush && event.reply->good())
+    unflushed_metadata_.clear();
+  if (event.changed_medium && !command.force_unit_access && writes_metadata(command)) {
+    san::SectorRange range = command.ranges.front();
+    unflushed_metadata_.push_back({range.first + cluster_.world().random() % range.count});
+  }
+}
+
+void Faults::later(Duration delay, std::function<void()> action) {
+  timers_.push_back(cluster_.world().schedule(delay, std::move(action)));
+}
+
+void Faults::crash(Life& life) {
+  referee_.note_disturbance();
+  life.crash();
+}
+
+void Faults::pause(Life& life, Duration duration) {
+  if (life.runtime().is_paused() || life.is_over() || life.has_crashed()) return;
+  trace("{} pauses for {}", life.fate.name, format_duration(duration));
+  referee_.note_impaired(life, duration);
+  life.runtime().pause();
+  later(duration, [&life] { life.runtime().resume(); });
+}
+
+void Faults::hinder(Life& life, san::Fault fault) {
+  trace("{} meets fault {} for {} on portal {}", life.fate.name, int(fault.effect),
+        format_duration(fault.duration.value()), fault.scope.portal.value_or(0));
+  bool drops = fault.count || fault.effect == san::Effect::cut_off;
+  referee_.note_impaired(life, *fault.duration + fault.delay + (drops ? reconnection : 0s));
+  if (fault.delay > 0s) aborts_end_ = std::max(aborts_end_, life.fate.impaired_until);
+  fault.scope.host = life.machine().name;
+  cluster_.array().inject(std::move(fault));
+}
+
+void Faults::stall(Life& life, san::Effect place, Duration duration) {
+  hinder(life, {.effect = place, .duration = duration});
+}
+
+void Faults::stall_all(san::Effect place, Duration duration) {
+  trace("all stall at {} for {}", int(place), format_duration(duration));
+  referee_.note_all_stalled(duration);
+  cluster_.array().inject({.effect = place, .duration = duration});
+}
+
+san::Treatment Faults::hold(Life& life, san::CommandId command, san::Effect place,
+                            Duration duration) {
+  trace("{} has a command held at {} for {}", life.fate.name, int(place),
+        format_duration(duration));
+  referee_.note_impaired(life, duration);
+  later(duration, [=, this] { release(command, place, 10ms); });
+  return {.effect = place};
+}
+
+// It may not have reached the place yet, or may be gone.
+void Faults::release(san::CommandId command, san::Effect place, Duration retry) {
+  for (const san::HeldCommand& held : cluster_.array().held()) {
+    if (held.id == command && held.place == place) return void(cluster_.array().release(command));
+  }
+  later(retry, [=, this] { release(command, place, std::min<Duration>(2 * retry, 100ms)); });
+}
+
+void Faults::drop_connections(Life& life, std::optional<uint16_t> portal) {
+  trace("{} loses portal {}", life.fate.name, portal.value_or(0));
+  referee_.note_impaired(life, reconnection);
+  cluster_.array().drop_connections({.host = life.machine().name, .portal = portal});
+}
+
+void Faults::fail_commands(san::Fault fault) {
+  trace("commands of '{}' fail with {}", fault.scope.host, int(fault.effect));
+  referee_.note_failing_commands();
+  cluster_.array().inject(std::move(fault));
+}
+
+void Faults::power_cut(san::PowerCut cut) {
+  bool garbage = std::exchange(cut.garbage, false) && cluster_.options().array.volatile_cache &&
+                 cut.loss == san::PowerCut::Loss::random;
+  referee_.note_all_stalled(cut.outage + reconnection);
+  outage_ends_ = cluster_.world().elapsed() + cut.outage;
+  cluster_.power_cut(cut);
+  if (garbage && !unflushed_metadata_.empty()) {
+    Sector sector = unflushed_metadata_[cluster_.world().random() % unflushed_metadata_.size()];
+    trace("sector {} is garbage", sector);
+    SectorBytes bytes;
+    for (uint8_t& byte : bytes) byte = uint8_t(cluster_.world().random());
+    cluster_.array().poke(sector, bytes);
+  }
+  unflushed_metadata_.clear();
+}
+
+void Faults::set_clock_rate(Life& life, double rate) {
+  trace("the clock of {} runs at {:.2f}", life.fate.name, rate);
+  referee_.note_disturbance();
+  life.runtime().set_rate(rate);
+}
+
+void Faults::jump_clock(Life& life, Duration forward, Duration wall_shift) {
+  trace("the clock of {} jumps {}", life.fate.name, format_duration(forward));
+  referee_.note_disturbance();
+  life.runtime().jump_forward(forward);
+  life.runtime().shift_wall_time(wall_shift);
+}
+
+void Faults::heal() {
+  trace("all faults end");
+  for (TimerId timer : std::exchange(timers_, {})) cluster_.world().cancel(timer);
+  cluster_.array().clear_faults();
+  for (size_t host = 0; host < cluster_.hosts(); ++host) cluster_.machine(host).runtime.resume();
+  // A command that was let go, or whose abort has ended, may yet reach the place where it is held.
+  Duration end = std::max({outage_ends_, aborts_end_, cluster_.world().elapsed()});
+  while (cluster_.world().elapsed() <= end) {
+    cluster_.run_for(50ms);
+    cluster_.array().clear_faults();
+  }
+}
+
+san::SectorRange Faults::metadata_area() const {
+  return {0, first_sector(cluster_.geometry().first_data_block).value};
+}
+
+}  // namespace atsfs::sim

@@ -1,0 +1,252 @@
+#include "tests/simulation/faults/nemesis.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+constexpr Duration tending_interval = 50ms;
+constexpr uint32_t long_errors_weight = 30;
+
+}  // namespace
+
+const Nemesis::Kind Nemesis::kinds[] = {
+    {8, &Nemesis::crash},          {4, &Nemesis::crash_with_queue},
+    {1, &Nemesis::crash_all},      {6, &Nemesis::pause},
+    {8, &Nemesis::stall},          {2, &Nemesis::stall_all},
+    {3, &Nemesis::cut_off},        {3, &Nemesis::drop_connections},
+    {4, &Nemesis::spoil_commands}, {3, &Nemesis::spoil_aborts},
+    {1, &Nemesis::fail_commands},  {5, &Nemesis::power_cut},
+    {3, &Nemesis::disturb_clock},  {3, &Nemesis::evict},
+    {2, &Nemesis::unmount},        {1, &Nemesis::grow},
+};
+
+Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors)
+    : referee_(referee),
+      cluster_(referee.cluster()),
+      faults_(faults),
+      workload_(workload),
+      dice_(dice),
+      errors_(errors),
+      tripwire_(cluster_),
+      hosts_(cluster_.hosts()),
+      errands_(cluster_.world()) {
+  uint64_t rarity = dice.pick({1, 2, 2, 4});
+  size_t favourite = dice.below(std::size(kinds));
+  for (const Kind& kind : kinds) {
+    bool is_used = weights_.size() == favourite || dice.one_in(rarity);
+    bool is_stressed = kind.strike == &Nemesis::fail_commands && errors == Errors::long_lasting;
+    uint32_t weight = is_stressed ? long_errors_weight : kind.weight;
+    weights_.push_back(is_used ? weight * dice.spread(1, 4) : 0);
+  }
+}
+
+void Nemesis::run(Duration duration, std::optional<Duration> mean_gap) {
+  for (size_t host = 0; host < cluster_.hosts(); ++host) cluster_.start(host);
+  for (Duration passed = 0s; passed < duration; passed += tending_interval) {
+    if (mean_gap && dice_.one_in(std::max<uint64_t>(*mean_gap / tending_interval, 1))) plan_fault();
+    cluster_.run_for(tending_interval);
+    tend_hosts();
+  }
+  tripwire_.disarm();
+}
+
+void Nemesis::tend_hosts() {
+  Duration now = cluster_.world().elapsed();
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    Life& life = cluster_.life(host);
+    HostState& state = hosts_[host];
+    if (life.is_serving() && !std::exchange(state.has_users, true)) workload_.begin_on(life);
+    if (!life.is_over()) continue;
+    if (!state.restart_at) state.restart_at = now + (dice_.one_in(3) ? 0s : some_duration());
+    if (now < *state.restart_at) continue;
+    // With a new local disk it has no proof that its predecessor is dead.
+    if (dice_.one_in(6)) life.machine().mount.machine_id += hosts_.size();
+    state = {};
+    cluster_.start(host);
+  }
+}
+
+void Nemesis::plan_fault() {
+  if (dice_.one_in(3)) return strike(some_life());
+  auto act = [this](Life& life, const san::CommandView& command) {
+    return strike_at(life, command);
+  };
+  const Geometry& geometry = cluster_.geometry();
+  if (dice_.one_in(3)) {
+    // At some step of the next takeover.
+    tripwire_.arm([&](Life&, auto& command) { return fences_a_peer(command, geometry); }, 0,
+                  [this, act](Life& recoverer, auto&) {
+                    tripwire_.arm_for_step(recoverer, dice_.spread(1, 16) - 1, act);
+                    return san::Treatment{};
+                  });
+    return strike(some_life());
+  }
+  tripwire_.arm([&](Life&, auto& command) { return is_step(command, geometry); },
+                dice_.spread(1, 40) - 1, act);
+}
+
+san::Treatment Nemesis::strike_at(Life& life, const san::CommandView& command) {
+  faults_.later(dice_.one_in(2) ? 0s : dice_.spread(10us, 2ms), [this, &life] {
+    if (!life.is_over()) strike(life);
+  });
+  if (dice_.one_in(3)) return faults_.hold(life, command.id, some_place(), some_duration());
+  if (command.operation != san::Operation::write || !dice_.one_in(3)) return {};
+  referee_.note_disturbance();
+  return {.effect = tear, .garbage = writes_metadata(command) && dice_.one_in(2)};
+}
+
+void Nemesis::strike(Life& life) { (this->*kinds[dice_.weighted(weights_)].strike)(life); }
+
+// Short, near the stale window, or long.
+Duration Nemesis::some_duration() {
+  Duration window = cluster_.options().format.stale_window;
+  if (dice_.one_in(3)) return dice_.spread(1ms, window);
+  return dice_.one_in(2) ? dice_.spread(window * 4 / 5, window * 3 / 2)
+                         : dice_.spread(window, window * 6);
+}
+
+san::Effect Nemesis::some_place() { return dice_.pick({hold_in_fabric, hold_inside, hold_reply}); }
+
+std::optional<uint16_t> Nemesis::some_portal() {
+  if (dice_.one_in(2)) return std::nullopt;
+  return dice_.between(1, cluster_.options().paths);
+}
+
+void Nemesis::crash(Life& life) { faults_.crash(life); }
+
+void Nemesis::crash_with_queue(Life& life) {
+  faults_.stall(life, dice_.pick({hold_in_fabric, hold_inside}), some_duration());
+  faults_.later(dice_.spread(1ms, 2s), [this, &life] { faults_.crash(life); });
+}
+
+void Nemesis::crash_all(Life& life) {
+  for (size_t host = 0; host < cluster_.hosts(); ++host) faults_.crash(cluster_.life(host));
+  if (dice_.one_in(2)) power_cut(life);
+}
+
+void Nemesis::pause(Life& life) { faults_.pause(life, some_duration()); }
+
+void Nemesis::stall(Life& life) {
+  faults_.hinder(life, {some_place(), {.portal = some_portal()}, some_duration()});
+}
+
+void Nemesis::stall_all(Life&) {
+  san::Effect place = some_place();
+  faults_.stall_all(place, some_duration());
+}
+
+void Nemesis::cut_off(Life& life) {
+  faults_.hinder(life, {san::Effect::cut_off, {.portal = some_portal()}, some_duration()});
+}
+
+void Nemesis::drop_connections(Life& life) { faults_.drop_connections(life, some_portal()); }
+
+void Nemesis::spoil_commands(Life& life) {
+  using enum san::Operation;
+  san::Fault fault{dice_.pick({lose_reply, lose_reply, tear, busy}), {}, 2s, dice_.between(1, 3)};
+  if (fault.effect == lose_reply && dice_.one_in(2)) {
+    fault.scope.operations = {
+        dice_.pick({compare_and_write, compare_and_write, write, reserve_out})};
+    // Past the slots, or heartbeats would take all of it.
+    Sector regions = cluster_.geometry().region_table;
+    if (dice_.one_in(2)) fault.scope.sectors = {regions.value, UINT64_MAX / 2};
+  }
+  faults_.hinder(life, std::move(fault));
+}
+
+void Nemesis::spoil_aborts(Life& life) {
+  Duration duration = some_duration();
+  if (dice_.one_in(2)) {
+    faults_.hinder(life, {.effect = slow_abort, .duration = duration, .delay = some_duration()});
+  } else {
+    faults_.hinder(life, {.effect = tear_aborted, .duration = duration});
+  }
+  faults_.stall(life, hold_inside, duration);
+}
+
+void Nemesis::fail_commands(Life& life) {
+  san::Fault fault{dice_.pick({medium_error, no_space, flip_bit}),
+                   {.host = life.machine().name},
+                   5s,
+                   dice_.spread(1, 4)};
+  if (fault.effect == flip_bit) {
+    // Guest data has no checksum, and two flips could hit both copies of a page.
+    fault.scope.operations = {san::Operation::read};
+    fault.scope.sectors = faults_.metadata_area();
+    fault.count = 1;
+  } else if (!dice_.one_in(4)) {
+    fault.scope.sectors = {cluster_.geometry().journal_area.value, UINT64_MAX / 2};
+  }
+  if (errors_ == Errors::long_lasting && fault.effect != flip_bit) prolong(life, fault);
+  faults_.fail_commands(std::move(fault));
+}
+
+void Nemesis::prolong(Life& life, san::Fault& fault) {
+  using enum san::Operation;
+  fault.count = dice_.spread(1, 200);
+  fault.skip = dice_.below(8);
+  fault.scope.sectors = {cluster_.geometry().journal_area.value, UINT64_MAX / 2};
+  for (san::Operation operation : {read, write, compare_and_write, unmap, write_same}) {
+    if (dice_.one_in(2)) fault.scope.operations.push_back(operation);
+  }
+  if (fault.scope.operations.empty()) fault.scope.operations = {read};
+  if (dice_.one_in(2)) fault.scope.host = "";
+  if (!dice_.one_in(2)) return;
+
+  // A claim's reply is lost, and then its record cannot be read back.
+  faults_.hinder(
+      life,
+      {lose_reply, {.operations = {compare_and_write}, .sectors = fault.scope.sectors}, 1s, 1});
+  fault.effect = medium_error;
+  fault.scope.operations = {read};
+  fault.count = dice_.spread(20, 200);
+}
+
+void Nemesis::power_cut(Life& life) {
+  using enum san::PowerCut::Loss;
+  faults_.power_cut({dice_.pick({random, random, everything}), dice_.one_in(2),
+                     dice_.one_in(2) ? 0s : some_duration()});
+  // A host that lives on sends its lost writes again, which hides a missing flush.
+  if (dice_.one_in(2)) faults_.crash(life);
+}
+
+void Nemesis::disturb_clock(Life& life) {
+  if (dice_.one_in(2)) {
+    double speedup = 1 + (max_clock_rate - 1) * double(dice_.below(101)) / 100;
+    return faults_.set_clock_rate(life, dice_.one_in(2) ? speedup : 1 / speedup);
+  }
+  Duration forward = dice_.spread(10ms, 10h);
+  faults_.jump_clock(life, forward, dice_.spread(1s, 1000h) * (dice_.one_in(2) ? 1 : -1));
+}
+
+void Nemesis::evict(Life& victim) { errands_.spawn(evict_from(some_life(), victim)); }
+void Nemesis::unmount(Life& life) { errands_.spawn(unmount_on(life)); }
+
+void Nemesis::grow(Life& life) {
+  uint64_t regions = dice_.spread(1, 8);
+  uint64_t added = regions * cluster_.geometry().region_blocks * block_bytes;
+  ATSFS_ASSERT(cluster_.array().grow(cluster_.array().options().bytes + added).has_value());
+  errands_.spawn(grow_from(life));
+}
+
+Task<> Nemesis::evict_from(Life& life, Life& victim) {
+  co_await life.runtime().yield();
+  if (!life.is_serving() || &life.machine() == &victim.machine()) co_return;
+  Client client(referee_, life);
+  std::ignore = co_await client.evict(victim);
+}
+
+Task<> Nemesis::unmount_on(Life& life) {
+  co_await life.runtime().yield();
+  referee_.note_disturbance();
+  if (life.is_serving()) std::ignore = co_await life.unmount();
+}
+
+Task<> Nemesis::grow_from(Life& life) {
+  co_await life.runtime().yield();
+  if (!life.is_serving()) co_return;
+  Result<uint64_t> gained = co_await life.volume().grow();
+  trace("{} grows the volume -> {}", life.fate.name, gained ? "ok" : gained.error().message);
+}
+
+}  // namespace atsfs::sim

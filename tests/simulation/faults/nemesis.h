@@ -1,0 +1,78 @@
+// Draws faults at random, in a mix that the seed chooses, and restarts the hosts that end.
+#pragma once
+
+#include "tests/simulation/faults/faults.h"
+#include "tests/simulation/faults/tripwire.h"
+#include "tests/simulation/users/workload.h"
+
+namespace atsfs::sim {
+
+class Nemesis {
+ public:
+  // Brief errors fail up to four commands, which a claim outlasts. Long ones come often and fail
+  // hundreds, so that claims end with their outcome unknown.
+  enum class Errors { brief, long_lasting };
+
+  Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors);
+
+  // With no `mean_gap` there are no faults.
+  void run(Duration duration, std::optional<Duration> mean_gap);
+  bool is_idle() const { return errands_.running() == 0; }
+
+ private:
+  struct Kind {
+    uint32_t weight;
+    void (Nemesis::*strike)(Life&);
+  };
+  static const Kind kinds[];
+
+  void tend_hosts();
+  void plan_fault();
+  san::Treatment strike_at(Life& life, const san::CommandView& command);
+  void strike(Life& life);
+
+  void crash(Life& life);
+  void crash_with_queue(Life& life);
+  void crash_all(Life&);
+  void pause(Life& life);
+  void stall(Life& life);
+  void stall_all(Life&);
+  void cut_off(Life& life);
+  void drop_connections(Life& life);
+  void spoil_commands(Life& life);
+  void spoil_aborts(Life& life);
+  void fail_commands(Life& life);
+  void prolong(Life& life, san::Fault& fault);
+  void power_cut(Life& life);
+  void disturb_clock(Life& life);
+  void evict(Life& life);
+  void unmount(Life& life);
+  void grow(Life& life);
+
+  Task<> evict_from(Life& life, Life& victim);
+  Task<> unmount_on(Life& life);
+  Task<> grow_from(Life& life);
+
+  Life& some_life() { return cluster_.life(dice_.below(cluster_.hosts())); }
+  Duration some_duration();
+  san::Effect some_place();
+  std::optional<uint16_t> some_portal();
+
+  struct HostState {
+    bool has_users = false;
+    std::optional<Duration> restart_at;
+  };
+
+  Referee& referee_;
+  SimulatedCluster& cluster_;
+  Faults& faults_;
+  Workload& workload_;
+  Dice& dice_;
+  Errors errors_;
+  Tripwire tripwire_;
+  std::vector<uint32_t> weights_;
+  std::vector<HostState> hosts_;
+  TaskGroup errands_;
+};
+
+}  // namespace atsfs::sim

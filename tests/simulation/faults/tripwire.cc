@@ -1,0 +1,65 @@
+#include "tests/simulation/faults/tripwire.h"
+
+#include <algorithm>
+
+namespace atsfs::sim {
+namespace {
+
+// What a compare-and-write expects of a slot, and what it would make of it.
+std::optional<std::pair<SlotRecord, SlotRecord>> slot_change(const san::CommandView& command,
+                                                             const Geometry& geometry) {
+  if (command.operation != san::Operation::compare_and_write) return std::nullopt;
+  Sector address{command.ranges.front().first};
+  if (address < geometry.slot_table || address >= geometry.event_table) return std::nullopt;
+  std::span bytes(command.request.data);
+  auto before = decode<SlotRecord>(bytes.first(sector_bytes), geometry, address);
+  auto after = decode<SlotRecord>(bytes.last(sector_bytes), geometry, address);
+  if (!before || !after) return std::nullopt;
+  return std::pair(before->record, after->record);
+}
+
+}  // namespace
+
+bool is_step(const san::CommandView& command, const Geometry& geometry) {
+  using enum san::Operation;
+  if (auto change = slot_change(command, geometry)) {
+    auto& [before, after] = *change;
+    return before.state != SlotState::live || after.state != SlotState::live ||
+           before.bulletin.journal_tail != after.bulletin.journal_tail;
+  }
+  san::Operation operation = command.operation;
+  return operation != read && operation != reserve_in && operation != other;
+}
+
+bool writes_metadata(const san::CommandView& command) {
+  return command.operation == san::Operation::write &&
+         std::ranges::any_of(command.request.data,
+                             [](uint8_t byte) { return byte && byte < 0x80; });
+}
+
+bool fences_a_peer(const san::CommandView& command, const Geometry& geometry) {
+  auto change = slot_change(command, geometry);
+  return change && change->second.state == SlotState::fencing;
+}
+
+Tripwire::Tripwire(SimulatedCluster& cluster) : cluster_(cluster) {
+  cluster.intercept = [this](Life& life, const san::CommandView& command) {
+    if (!action_ || !filter_(life, command) || skip_-- > 0) return san::Treatment{};
+    return std::exchange(action_, nullptr)(life, command);
+  };
+}
+
+void Tripwire::arm(Filter filter, uint64_t skip, Action action) {
+  filter_ = std::move(filter);
+  skip_ = skip;
+  action_ = std::move(action);
+}
+
+void Tripwire::arm_for_step(Life& life, uint64_t skip, Action action) {
+  auto is_its_step = [this, &life](Life& sender, const san::CommandView& command) {
+    return &sender == &life && is_step(command, cluster_.geometry());
+  };
+  arm(is_its_step, skip, std::move(action));
+}
+
+}  // namespace atsfs::sim

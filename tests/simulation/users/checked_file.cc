@@ -1,0 +1,284 @@
+#include "tests/simulation/users/checked_file.h"
+
+#include <algorithm>
+#include <set>
+
+namespace atsfs::sim {
+namespace {
+
+constexpr uint8_t never_data = 0x55;  // shows a read that left its buffer alone
+
+Bytes data_of(const Edit& edit, uint64_t length) {
+  Bytes bytes(length);
+  for (uint64_t index = 0; index < length; ++index) bytes[index] = edit.byte_at(edit.first + index);
+  return bytes;
+}
+
+// In two pieces, cut anywhere.
+std::array<iovec, 2> pieces_of(const Bytes& bytes, Runtime& runtime) {
+  size_t cut = runtime.random() % (bytes.size() + 1);
+  return {as_iovec(std::span(bytes).first(cut)), as_iovec(std::span(bytes).subspan(cut))};
+}
+
+template <typename T>
+Status status_of(const Result<T>& result) {
+  return result ? ok() : fail(result.error());
+}
+
+}  // namespace
+
+bool is_refusal(Code code) {
+  return code != Code::io && code != Code::fenced && code != Code::damaged &&
+         code != Code::no_space && code != Code::not_ready;
+}
+
+CheckedFile::CheckedFile(Referee& referee, Life& life, std::unique_ptr<Handle> handle,
+                         Moment opened, Releases& releases)
+    : referee_(referee),
+      life_(life),
+      handle_(std::move(handle)),
+      id_(handle_->id()),
+      history_(referee.file(id_)),
+      opened_(opened),
+      releases_(&releases) {}
+
+bool CheckedFile::accept(const Error* error, std::string_view what) {
+  trace("{} file {}.{}: {} -> {}", life_.fate.name, id_.index, id_.generation, what,
+        error ? std::string_view(error->message) : "ok");
+  referee_.check_outcome(life_, error);
+  return !error && !life_.has_crashed();
+}
+
+Reader CheckedFile::reader(Moment began) {
+  bool leased = hold_ && hold_->when.began < began;
+  Reader who = referee_.reader(life_, {began, referee_.now()}, opened_, leased);
+  who.waits = true;
+  return who;
+}
+
+Task<Status> CheckedFile::read(uint64_t offset, uint64_t length) {
+  Bytes bytes(length, never_data);
+  auto pieces = pieces_of(bytes, life_.runtime());
+  Moment began = referee_.now();
+  Result<uint64_t> count = co_await handle_->read(offset, pieces);
+  if (accept(error_of(count), fmt::format("read {}+{}", offset, length))) {
+    Reader who = reader(began);
+    who.got_data = std::ranges::any_of(std::span(bytes).first(*count), std::identity{});
+    history_.content.check_read(who, offset, length, std::span(bytes).first(*count));
+    if (who.leased) referee_.check_prompt(life_, who.when);
+  }
+  co_return status_of(count);
+}
+
+Task<Status> CheckedFile::seek_data(uint64_t offset) {
+  Moment began = referee_.now();
+  Result<uint64_t> found = co_await handle_->seek_data(offset);
+  bool only_holes = failed_with(found, Code::no_more_data);
+  if (!accept(only_holes ? nullptr : error_of(found), fmt::format("seek data {}", offset))) {
+    co_return status_of(found);
+  }
+  history_.content.check_hole(reader(began), offset, only_holes ? max_file_bytes : *found);
+  co_return ok();
+}
+
+Task<Status> CheckedFile::seek_hole(uint64_t offset) {
+  Moment began = referee_.now();
+  Result<uint64_t> found = co_await handle_->seek_hole(offset);
+  if (accept(error_of(found), fmt::format("seek hole {}", offset))) {
+    Reader who = reader(began);
+    history_.content.check_size(who, *found, end_of_everything);
+    history_.content.check_hole(who, *found, *found + 1);
+  }
+  co_return status_of(found);
+}
+
+Task<Status> CheckedFile::verify() {
+  constexpr uint64_t span = 2 * KiB;
+  std::set<uint64_t> offsets{0};
+  for (const Edit& edit : history_.content.edits()) {
+    if (edit.stamp == 0 || edit.refused || edit.last == end_of_everything) continue;
+    offsets.insert(round_down(edit.first, span));
+    offsets.insert(round_down(edit.last, span));
+  }
+  for (uint64_t offset : offsets) CO_TRY(co_await read(offset, span));
+  uint64_t size = handle_->size();
+  co_return co_await read(size - std::min(size, span / 2), span);
+}
+
+Edit& CheckedFile::begin(Edit edit) {
+  edit.author = &life_.fate;
+  edit.when.began = referee_.now();
+  return history_.content.begin(edit);
+}
+
+Task<Status> CheckedFile::apply(Edit& edit, Task<Status> request) {
+  constexpr const char* kinds[] = {"write", "append", "zero", "truncate", "reserve"};
+  auto what = fmt::format("{} #{} [{}, {}) size {}", kinds[int(edit.kind)], edit.stamp, edit.first,
+                          int64_t(edit.last), edit.size);
+  trace("{} file {}.{}: {} ...", life_.fate.name, id_.index, id_.generation, what);
+  Releases before = *releases_;
+  Hold* held = hold_ && hold_->writable ? hold_ : nullptr;
+  Status status = co_await request;
+  edit.when.ended = referee_.now();
+  edit.succeeded = accept(error_of(status), what);
+  edit.refused = !status && is_refusal(status.error().code);
+  if (!edit.succeeded) co_return status;
+
+  require(edit.stamp == 0 || life_.fate.shut_out > edit.when.began, "P3",
+          "a write that {} began after its takeover succeeded", life_.fate.name);
+  if (held && held == hold_) referee_.check_prompt(life_, edit.when);
+  note_granted(true, edit.when, before);
+  co_return status;
+}
+
+Task<Status> CheckedFile::write(uint64_t offset, uint64_t length) {
+  uint64_t end = offset + length;
+  Edit& edit = begin({.first = offset, .last = end, .size = end, .stamp = referee_.new_stamp()});
+  Bytes bytes = data_of(edit, length);
+  auto pieces = pieces_of(bytes, life_.runtime());
+  co_return co_await apply(edit, handle_->write(offset, pieces));
+}
+
+Task<Status> CheckedFile::append(uint64_t length) {
+  Edit& edit = begin({.kind = Edit::Kind::append,
+                      .last = end_of_everything,
+                      .appended_bytes = length,
+                      .stamp = referee_.new_stamp()});
+  Bytes bytes = data_of(edit, length);
+  auto pieces = pieces_of(bytes, life_.runtime());
+  co_return co_await apply(edit, append_into(edit, pieces));
+}
+
+Task<Status> CheckedFile::append_into(Edit& edit, Buffers from) {
+  CO_ASSIGN(uint64_t offset, co_await handle_->append(from));
+  edit.appended_bytes = 0;
+  if (!life_.has_crashed()) {
+    Reader who = referee_.reader(life_, {edit.when.began, referee_.now()}, opened_, true);
+    history_.content.check_size(who, offset, offset);
+  }
+  edit.first = offset;
+  edit.size = edit.last = offset + total_bytes(from);
+  co_return ok();
+}
+
+Task<Status> CheckedFile::truncate(uint64_t size) {
+  Edit& edit =
+      begin({.kind = Edit::Kind::truncate, .first = size, .last = end_of_everything, .size = size});
+  co_return co_await apply(edit, handle_->truncate(size));
+}
+
+Task<Status> CheckedFile::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
+  uint64_t end = offset + length;
+  Edit& edit =
+      begin({.kind = Edit::Kind::zero, .first = offset, .last = end, .size = keep_size ? 0 : end});
+  co_return co_await apply(edit, handle_->zero(offset, length, mode, keep_size));
+}
+
+Task<Status> CheckedFile::reserve(uint64_t offset, uint64_t length, bool keep_size) {
+  Edit& edit = begin({.kind = Edit::Kind::reserve,
+                      .first = offset,
+                      .last = offset,
+                      .size = keep_size ? 0 : offset + length});
+  co_return co_await apply(edit, handle_->reserve(offset, length, keep_size));
+}
+
+Task<Status> CheckedFile::sync() {
+  Moment began = referee_.now();
+  Status status = co_await handle_->sync();
+  if (accept(error_of(status), "sync")) {
+    require(sync_failed_ > began, "P1", "a sync of {} vouched for one that had failed",
+            life_.fate.name);
+    history_.content.note_synced(life_.fate, {began, referee_.now()});
+  } else if (hold_ && hold_->writable) {
+    sync_failed_ = std::min(sync_failed_, referee_.now());
+  }
+  co_return status;
+}
+
+Task<Status> CheckedFile::publish() {
+  Moment began = referee_.now();
+  bool has_written = first_held_ < began;
+  Status status = co_await handle_->publish();
+  if (accept(error_of(status), "publish") && has_written) {
+    history_.content.note_published(life_.fate, {began, referee_.now()});
+  }
+  co_return status;
+}
+
+Task<Status> CheckedFile::set_access(Access access) {
+  Moment began = referee_.now();
+  bool may_release = access != Access::exclusive;
+  if (may_release) {
+    end_hold();
+    ++releases_->begun, ++releases_->running;
+  }
+  Releases before = *releases_;
+  Status status = co_await handle_->set_access(access);
+  if (may_release) --releases_->running, --before.running;
+  access_ = std::min(access_, access);  // even if it failed
+  if (accept(error_of(status), fmt::format("set access {}", int(access)))) {
+    access_ = access;
+    if (access != Access::none) {
+      note_granted(access == Access::exclusive, {began, referee_.now()}, before);
+      if (access == Access::exclusive) pin_size();
+    }
+  }
+  co_return status;
+}
+
+Task<Status> CheckedFile::close() {
+  Moment began = referee_.now();
+  end_hold();
+  Status status = co_await handle_->close();
+  if (accept(error_of(status), "close") && first_held_ < began) {
+    history_.content.note_published(life_.fate, {began, referee_.now()});
+  }
+  co_return status;
+}
+
+// Whichever way a dead host's last changes went, they must stay that way once a new holder has seen
+// the size: what lies beyond it is zeros, as after a truncate.
+void CheckedFile::pin_size() {
+  auto is_open = [&](const Edit& edit) {
+    return edit.author == &life_.fate && !edit.succeeded && !edit.refused;
+  };
+  if (life_.fate.deposed.has_come() || std::ranges::any_of(history_.content.edits(), is_open))
+    return;
+  uint64_t size = handle_->size();
+  history_.content.check_size(reader(referee_.now()), size, size);
+  Edit& edit =
+      begin({.kind = Edit::Kind::truncate, .first = size, .last = end_of_everything, .size = size});
+  edit.when.ended = referee_.now();
+  edit.succeeded = true;
+}
+
+void CheckedFile::note_handoff() {
+  if (access_ != Access::exclusive && hold_ && hold_->writable) end_hold();
+}
+
+// This handle had the lease, and another host has written since: it must have been given up.
+void CheckedFile::check_not_superseded(Interval request) const {
+  for (const Edit& edit : history_.content.edits()) {
+    bool between = edit.when.began > first_held_ && edit.when.ended < request.began;
+    require(!between || !edit.succeeded || edit.stamp == 0 || edit.author == &life_.fate ||
+                life_.fate.deposed.has_come(),
+            "P4", "an old handle of {} took the lease back after {} had written", life_.fate.name,
+            edit.author->name);
+  }
+}
+
+void CheckedFile::note_granted(bool writable, Interval request, Releases before) {
+  history_.leases.check_granted(life_.fate, writable, request);
+  if (writable && !(hold_ && hold_->writable)) check_not_superseded(request);
+  if (writable) first_held_ = std::min(first_held_, request.ended);
+  bool raced_a_release = before.running > 0 || releases_->begun != before.begun;
+  if (raced_a_release || (hold_ && hold_->writable >= writable)) return;
+  end_hold();
+  hold_ = &history_.leases.begin({&life_.fate, writable, {referee_.now()}});
+}
+
+void CheckedFile::end_hold() {
+  if (hold_) std::exchange(hold_, nullptr)->when.ended = referee_.now();
+}
+
+}  // namespace atsfs::sim

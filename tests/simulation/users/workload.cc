@@ -1,0 +1,203 @@
+#include "tests/simulation/users/workload.h"
+
+namespace atsfs::sim {
+namespace {
+
+constexpr size_t max_open_files = 5;
+
+}  // namespace
+
+const Workload::Kind Workload::kinds[] = {
+    {20, true, &Workload::read},
+    {20, true, &Workload::write},
+    {4, false, &Workload::write_together},
+    {2, false, &Workload::append},
+    {6, true, &Workload::sync},
+    {2, false, &Workload::publish},
+    {3, false, &Workload::truncate},
+    {6, false, &Workload::zero},
+    {3, false, &Workload::reserve},
+    {2, false, &Workload::seek},
+    {4, false, &Workload::set_access},
+    {2, false, &Workload::handoff},
+    {4, true, &Workload::close},
+    {5, true, nullptr, &Workload::open},
+    {1, false, nullptr, &Workload::create_and_link},
+    {2, false, nullptr, &Workload::unlink},
+    {2, false, nullptr, &Workload::rename},
+    {1, false, nullptr, &Workload::make_directory},
+    {1, false, nullptr, &Workload::remove_directory},
+    {1, false, nullptr, &Workload::list},
+    {2, false, nullptr, &Workload::use_attributes},
+};
+
+Workload::Workload(Referee& referee, Dice& dice, WorkloadOptions options)
+    : referee_(referee),
+      dice_(dice),
+      options_(options),
+      wound_down_(referee.cluster().world()),
+      users_(referee.cluster().world()) {
+  for (const Kind& kind : kinds) {
+    bool is_left_out = !kind.is_essential && dice.one_in(3);
+    weights_.push_back(is_left_out ? 0 : kind.weight * dice.spread(1, 8));
+  }
+}
+
+void Workload::begin_on(Life& life) {
+  Desk& desk = desks_.emplace_back(referee_, life);
+  desk.users = options_.users_per_host;
+  for (size_t user = 0; user < options_.users_per_host; ++user) users_.spawn(work(desk));
+}
+
+void Workload::wind_down() {
+  is_winding_down_ = true;
+  wound_down_.notify_all();
+}
+
+Task<> Workload::work(Desk& desk) {
+  Life& life = desk.client.life();
+  auto is_at_work = [&] { return !is_winding_down_ && !life.fate.ended.has_come(); };
+  // A fenced host is given a few more requests, which must fail.
+  for (bool was_serving = true; was_serving && is_at_work();) {
+    co_await wound_down_.wait_for(dice_.spread(options_.longest_rest / 100, options_.longest_rest));
+    was_serving = life.is_serving();
+    for (uint64_t burst = dice_.spread(1, 12); burst > 0; --burst) {
+      co_await life.runtime().sleep(dice_.spread(1us, 5ms));  // which a pause stretches
+      if (is_at_work()) co_await make_request(desk);
+    }
+  }
+  if (--desk.users > 0) co_return;
+  co_await life.runtime().yield();
+  for (auto& file : std::exchange(desk.files, {})) co_await put_away(std::move(file));
+}
+
+// Whoever lets go of a file last closes it, so no request is running then.
+Task<> Workload::put_away(std::shared_ptr<OpenFile> file) {
+  if (file.use_count() == 1) std::ignore = co_await file->file->close();
+}
+
+Task<> Workload::make_request(Desk& desk) {
+  const Kind& kind = kinds[dice_.weighted(weights_)];
+  if (kind.on_name) {
+    std::ignore = co_await (this->*kind.on_name)(desk);
+  } else if (desk.files.empty()) {
+    std::ignore = co_await open(desk);
+  } else {
+    std::shared_ptr<OpenFile> file = dice_.pick_from(desk.files);
+    Status status = co_await (this->*kind.on_file)(desk, *file);
+    if (failed_with(status, Code::stale) || failed_with(status, Code::superseded) ||
+        (failed_with(status, Code::busy) && dice_.one_in(2))) {
+      std::erase(desk.files, file);
+    }
+    co_await put_away(std::move(file));
+  }
+  if (desk.files.size() > max_open_files) {
+    std::shared_ptr<OpenFile> oldest = std::move(desk.files.front());
+    desk.files.erase(desk.files.begin());
+    co_await put_away(std::move(oldest));
+  }
+}
+
+uint64_t Workload::some_block() {
+  uint64_t near = dice_.below(options_.hot_blocks);
+  if (!options_.sparse || dice_.one_in(2)) return near;
+  // Either side of the edges between the root, two leaves and two map blocks, and the very end.
+  constexpr uint64_t last = max_file_bytes / block_bytes - 24;
+  return dice_.pick<uint64_t>({254, 254, 1254, 5254, 9254, 128'254, last}) + near % 4;
+}
+
+uint64_t Workload::some_offset(OpenFile& open) {
+  const auto& edits = open.file->history().content.edits();
+  if (!edits.empty() && dice_.one_in(2)) {
+    uint64_t earlier = edits[edits.size() - dice_.spread(1, edits.size())].first;
+    return earlier - std::min<uint64_t>(earlier, dice_.pick({0, 0, 100, 512}));
+  }
+  // Few places in a block, so that stale bytes in a reused block are likely to be looked at.
+  uint64_t within = dice_.one_in(5) ? block_bytes - dice_.below(2 * KiB) : dice_.below(4 * KiB);
+  return some_block() * block_bytes + (dice_.one_in(2) ? round_down(within, sector_bytes) : within);
+}
+
+uint64_t Workload::some_length() {
+  if (dice_.one_in(4000)) return dice_.between(block_bytes, 2 * block_bytes);
+  return dice_.one_in(2) ? dice_.between(1, 8) * sector_bytes : dice_.spread(1, 4 * KiB);
+}
+
+Task<Status> Workload::read(Desk&, OpenFile& open) {
+  uint64_t offset = some_offset(open);
+  return open.file->read(offset, some_length());
+}
+
+Task<Status> Workload::write(Desk&, OpenFile& open) {
+  uint64_t offset = some_offset(open);
+  return open.file->write(offset, some_length());
+}
+
+// Neighbours that share a block and often a sector, all at once.
+Task<Status> Workload::write_together(Desk& desk, OpenFile& open) {
+  TaskGroup writes(desk.client.life().runtime());
+  uint64_t offset = some_offset(open);
+  for (uint64_t count = dice_.between(2, 4); count > 0; --count) {
+    uint64_t length = dice_.spread(1, KiB);
+    writes.spawn(open.file->write(offset, length));
+    offset += length;
+  }
+  co_return co_await writes.join();
+}
+
+Task<Status> Workload::append(Desk&, OpenFile& open) {
+  return open.file->append(dice_.spread(1, 2 * KiB));
+}
+
+Task<Status> Workload::sync(Desk&, OpenFile& open) { return open.file->sync(); }
+Task<Status> Workload::publish(Desk&, OpenFile& open) { return open.file->publish(); }
+
+Task<Status> Workload::truncate(Desk&, OpenFile& open) {
+  return open.file->truncate(dice_.one_in(4) ? 0 : some_offset(open));
+}
+
+Task<Status> Workload::zero(Desk&, OpenFile& open) {
+  auto mode = dice_.one_in(5) ? ZeroMode::reserve : ZeroMode::punch;
+  uint64_t offset = some_offset(open), length = some_length();
+  if (!dice_.one_in(3)) {
+    if (!dice_.one_in(4)) offset = round_down(offset, block_bytes);
+    length = dice_.spread(1, mode == ZeroMode::punch ? 8 : 3) * block_bytes;
+  }
+  if (mode == ZeroMode::punch && dice_.one_in(10)) length = max_file_bytes - offset;
+  bool keep_size = offset + length >= max_file_bytes || dice_.one_in(2);
+  return open.file->zero(offset, length, mode, keep_size);
+}
+
+Task<Status> Workload::reserve(Desk&, OpenFile& open) {
+  uint64_t offset = some_offset(open);
+  uint64_t length = dice_.spread(1, options_.max_reserve) * block_bytes;
+  if (offset + length > max_file_bytes) length = 1;
+  return open.file->reserve(offset, length, dice_.one_in(3));
+}
+
+Task<Status> Workload::seek(Desk&, OpenFile& open) {
+  uint64_t offset = some_offset(open);
+  return dice_.one_in(2) ? open.file->seek_data(offset) : open.file->seek_hole(offset);
+}
+
+Task<Status> Workload::set_access(Desk&, OpenFile& open) {
+  if (std::exchange(open.is_changing_access, true)) co_return ok();
+  Access access = dice_.pick({Access::none, Access::none, Access::shared, Access::exclusive});
+  Status status = co_await open.file->set_access(access);
+  open.is_changing_access = false;
+  co_return status;
+}
+
+Task<Status> Workload::handoff(Desk& desk, OpenFile& open) {
+  SimulatedCluster& cluster = referee_.cluster();
+  std::string host = cluster.machine(dice_.below(cluster.hosts())).name;
+  if (dice_.one_in(4)) host = "";
+  auto mode = dice_.one_in(4) ? HandoffMode::name_only : HandoffMode::release;
+  return desk.client.handoff(open.file->id(), host, mode);
+}
+
+Task<Status> Workload::close(Desk& desk, OpenFile& open) {
+  std::erase_if(desk.files, [&](const auto& file) { return file.get() == &open; });
+  co_return ok();
+}
+
+}  // namespace atsfs::sim

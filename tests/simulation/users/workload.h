@@ -1,0 +1,96 @@
+// Random requests from several users on every host, on few enough names and blocks that they meet.
+#pragma once
+
+#include <list>
+
+#include "tests/simulation/dice.h"
+#include "tests/simulation/users/client.h"
+
+namespace atsfs::sim {
+
+struct WorkloadOptions {
+  size_t users_per_host = 2;
+  size_t names = 6;
+  uint64_t locality = 0;       // requests for a name of the host's own, to one for any name
+  size_t hot_blocks = 8;       // most I/O goes to so many blocks at the start of a file
+  uint64_t max_reserve = 4;    // blocks
+  bool sparse = false;         // also far into a file, where its map has leaves
+  Duration longest_rest = 5s;  // between one user's bursts
+};
+
+class Workload {
+ public:
+  // Each kind of request gets a weight from `dice`, and many get none.
+  Workload(Referee& referee, Dice& dice, WorkloadOptions options);
+
+  void begin_on(Life& life);  // it has mounted
+  // Users finish their requests and close their files.
+  void wind_down();
+  bool is_idle() const { return users_.running() == 0; }
+
+ private:
+  struct OpenFile {
+    SharedFile file;
+    bool is_changing_access = false;
+  };
+  struct Desk {
+    Desk(Referee& referee, Life& life) : client(referee, life) {}
+    Client client;
+    std::vector<std::shared_ptr<OpenFile>> files;
+    size_t users = 0;
+  };
+  using FileRequest = Task<Status> (Workload::*)(Desk&, OpenFile&);
+  using NameRequest = Task<Status> (Workload::*)(Desk&);
+  struct Kind {
+    uint32_t weight;
+    bool is_essential;
+    FileRequest on_file = nullptr;
+    NameRequest on_name = nullptr;
+  };
+  static const Kind kinds[];
+
+  Task<> work(Desk& desk);
+  Task<> make_request(Desk& desk);
+  Task<> put_away(std::shared_ptr<OpenFile> file);
+
+  Task<Status> read(Desk&, OpenFile&);
+  Task<Status> write(Desk&, OpenFile&);
+  Task<Status> write_together(Desk&, OpenFile&);
+  Task<Status> append(Desk&, OpenFile&);
+  Task<Status> sync(Desk&, OpenFile&);
+  Task<Status> publish(Desk&, OpenFile&);
+  Task<Status> truncate(Desk&, OpenFile&);
+  Task<Status> zero(Desk&, OpenFile&);
+  Task<Status> reserve(Desk&, OpenFile&);
+  Task<Status> seek(Desk&, OpenFile&);
+  Task<Status> set_access(Desk&, OpenFile&);
+  Task<Status> handoff(Desk&, OpenFile&);
+  Task<Status> close(Desk&, OpenFile&);
+
+  Task<Status> open(Desk&);
+  Task<Status> create_and_link(Desk&);
+  Task<Status> unlink(Desk&);
+  Task<Status> rename(Desk&);
+  Task<Status> make_directory(Desk&);
+  Task<Status> remove_directory(Desk&);
+  Task<Status> list(Desk&);
+  Task<Status> use_attributes(Desk&);
+
+  uint64_t some_block();
+  uint64_t some_offset(OpenFile& open);
+  uint64_t some_length();
+  Place some_place();
+  Place some_directory_place();
+
+  Referee& referee_;
+  Dice& dice_;
+  WorkloadOptions options_;
+  std::vector<uint32_t> weights_;
+  std::vector<FileId> directories_{root_directory};
+  std::list<Desk> desks_;
+  bool is_winding_down_ = false;
+  Signal wound_down_;
+  TaskGroup users_;
+};
+
+}  // namespace atsfs::sim

@@ -1,0 +1,104 @@
+// The Workload's requests on names and attributes.
+#include "tests/simulation/users/workload.h"
+
+namespace atsfs::sim {
+namespace {
+
+constexpr size_t max_directories = 4;
+
+template <typename T>
+Task<Status> status_of(Task<Result<T>> request) {
+  CO_TRY(co_await request);
+  co_return ok();
+}
+
+}  // namespace
+
+Place Workload::some_place() {
+  FileId directory = dice_.one_in(3) ? dice_.pick_from(directories_) : root_directory;
+  uint64_t number = dice_.below(options_.names);
+  std::string name = fmt::format("f{}", number);
+  if (number == 3) name.resize(max_name_bytes, 'x');
+  return {directory, name};
+}
+
+Place Workload::some_directory_place() {
+  if (dice_.one_in(10)) return some_place();
+  return {dice_.pick_from(directories_), fmt::format("d{}", dice_.below(2))};
+}
+
+Task<Status> Workload::open(Desk& desk) {
+  Place place = some_place();
+  if (!dice_.one_in(options_.locality + 1)) {
+    uint64_t own = desk.client.life().machine().mount.machine_id * 2 + dice_.below(2);
+    place = in_root(fmt::format("f{}", own % options_.names));
+  }
+  Result<SharedFile> file = fail(Code::not_found, "not looked for");
+  if (!dice_.one_in(4)) file = co_await desk.client.open(place);
+  if (failed_with(file, Code::not_found)) file = co_await desk.client.create(place);
+  if (!file) co_return fail(file.error());
+  desk.files.push_back(std::make_shared<OpenFile>(OpenFile{*file}));
+  co_return ok();
+}
+
+Task<Status> Workload::create_and_link(Desk& desk) {
+  CO_ASSIGN(SharedFile file, co_await desk.client.create_unnamed());
+  auto open = std::make_shared<OpenFile>(OpenFile{file});
+  Status status = co_await write(desk, *open);
+  if (status && !dice_.one_in(4)) {
+    auto mode = dice_.pick({RenameMode::replace, RenameMode::no_replace});
+    status = co_await desk.client.link(*file, some_place(), mode);
+  }
+  desk.files.push_back(std::move(open));
+  co_return status;
+}
+
+Task<Status> Workload::unlink(Desk& desk) { return desk.client.unlink(some_place()); }
+
+Task<Status> Workload::rename(Desk& desk) {
+  bool of_directory = dice_.one_in(4);
+  Place from = of_directory ? some_directory_place() : some_place();
+  Place to = of_directory ? some_directory_place() : some_place();
+  if (from == to) co_return ok();
+  auto mode = dice_.one_in(3) ? RenameMode::no_replace : RenameMode::replace;
+  co_return co_await desk.client.rename(from, to, mode);
+}
+
+Task<Status> Workload::make_directory(Desk& desk) {
+  CO_ASSIGN(FileId made, co_await desk.client.make_directory(some_directory_place()));
+  // One that has been removed stays in use for a while, since hosts may race with its removal.
+  if (directories_.size() == max_directories) directories_.erase(directories_.begin() + 1);
+  directories_.push_back(made);
+  co_return ok();
+}
+
+Task<Status> Workload::remove_directory(Desk& desk) {
+  return desk.client.remove_directory(some_directory_place());
+}
+
+Task<Status> Workload::list(Desk& desk) {
+  return status_of(desk.client.list(dice_.pick_from(directories_)));
+}
+
+Task<Status> Workload::use_attributes(Desk& desk) {
+  Client& client = desk.client;
+  CO_ASSIGN(Attributes found, co_await client.lookup(some_place()));
+  std::string name = dice_.one_in(2) ? "user.a" : "user.b";
+  auto mode = dice_.pick({XattrMode::any, XattrMode::create, XattrMode::replace});
+  switch (dice_.below(7)) {
+    case 0:
+      co_return co_await client.change_owner(found.id);
+    case 1:
+      co_return co_await status_of(client.attributes(found.id));
+    case 2:
+      co_return co_await client.remove_xattr(found.id, name);
+    case 3:
+      co_return co_await client.get_xattr(found.id, name);
+    case 4:
+      co_return co_await client.list_xattrs(found.id, name);
+    default:
+      co_return co_await client.set_xattr(found.id, name, mode);
+  }
+}
+
+}  // namespace atsfs::sim
