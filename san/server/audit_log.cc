@@ -83,7 +83,7 @@ void add_command_fields(Text& text, const AuditEvent& event) {
 
 }  // namespace
 
-AuditLog::AuditLog(Descriptor file, AuditLevel level, uint64_t limit_bytes, Runtime& runtime)
+AuditLog::AuditLog(FileDescriptor file, AuditLevel level, uint64_t limit_bytes, Runtime& runtime)
     : file_(std::move(file)), level_(level), limit_bytes_(limit_bytes), runtime_(runtime) {
   Text text;
   add_time(text, "time", runtime_.wall_time());
@@ -127,7 +127,7 @@ void AuditLog::add(std::string_view fields) {
 
 bool AuditLog::has_room() const {
   struct stat status{};
-  return fstat(file_.get(), &status) == 0 && uint64_t(status.st_blocks) * 512 < limit_bytes_;
+  return fstat(file_.number(), &status) == 0 && uint64_t(status.st_blocks) * 512 < limit_bytes_;
 }
 
 void AuditLog::flush() {
@@ -138,10 +138,10 @@ void AuditLog::flush() {
     writing_.swap(pending_);
   }
   if (writing_.empty()) return;
-  ssize_t written = has_room() ? write(file_.get(), writing_.data(), writing_.size()) : 0;
+  ssize_t written = has_room() ? write(file_.number(), writing_.data(), writing_.size()) : 0;
   if (written == std::ssize(writing_)) return;
   if (written > 0) {  // leave no half line
-    std::ignore = ftruncate(file_.get(), lseek(file_.get(), 0, SEEK_END) - written);
+    std::ignore = ftruncate(file_.number(), lseek(file_.number(), 0, SEEK_END) - written);
   }
   std::lock_guard lock(mutex_);
   if (lost_lines_ == 0) spdlog::warn("the audit log is losing lines: it or its disk is full");

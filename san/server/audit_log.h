@@ -9,9 +9,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/file_descriptor.h"
 #include "base/runtime.h"
 #include "san/model/audit.h"
-#include "san/server/descriptor.h"
 
 namespace atsfs::san {
 
@@ -20,7 +20,7 @@ enum class AuditLevel { off, changes, all };
 class AuditLog {
  public:
   // `limit_bytes` is of disk space, so a reader can make room by punching out what it has read.
-  AuditLog(Descriptor file, AuditLevel level, uint64_t limit_bytes, Runtime& runtime);
+  AuditLog(FileDescriptor file, AuditLevel level, uint64_t limit_bytes, Runtime& runtime);
   ~AuditLog() { flush(); }
 
   void record(const AuditEvent& event);
@@ -31,7 +31,7 @@ class AuditLog {
   void add(std::string_view fields);
   bool has_room() const;
 
-  const Descriptor file_;
+  const FileDescriptor file_;
   const AuditLevel level_;
   const uint64_t limit_bytes_;
   Runtime& runtime_;

@@ -18,9 +18,9 @@ constexpr size_t max_order_bytes = 64 * KiB;
 struct SocketName {
   explicit SocketName(const std::filesystem::path& path)
       : directory(open(path.c_str(), O_PATH | O_CLOEXEC)),
-        endpoint(fmt::format("/proc/self/fd/{}/{}", directory.get(), socket_name)) {}
+        endpoint(fmt::format("/proc/self/fd/{}/{}", directory.number(), socket_name)) {}
 
-  Descriptor directory;
+  FileDescriptor directory;
   Local::endpoint endpoint;
 };
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "san/server/state_files.h"
+#include "san/server/system_failure.h"
 
 namespace atsfs::san {
 namespace {
@@ -54,17 +55,17 @@ Result<std::unique_ptr<FileStore>> FileStore::open(const std::filesystem::path& 
   std::filesystem::create_directories(directory / "lun", ignored);
   for (size_t i = 0; i < file_count; ++i) {
     std::filesystem::path path = directory / "lun" / fmt::format("{:03}", i);
-    Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+    FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
     if (!file) return system_failure(path.string());
-    posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+    posix_fadvise(file.number(), 0, 0, POSIX_FADV_RANDOM);
     store->files_.push_back(std::move(file));
   }
-  if (durable && !is_in_memory(store->files_[0].get())) {
+  if (durable && !is_in_memory(store->files_[0].number())) {
     store->syncer_.emplace(file_count + 1, files_per_band,
                            [self = store.get()](size_t file) { return self->sync_one(file); });
     // A process that was killed may have left writes in the page cache, for our flush to cover.
     for (size_t i = 0; i < file_count; ++i) {
-      if (lseek(store->files_[i].get(), 0, SEEK_END) > 0) store->mark_dirty(i);
+      if (lseek(store->files_[i].number(), 0, SEEK_END) > 0) store->mark_dirty(i);
     }
     store->mark_dirty(state_files);
   }
@@ -85,7 +86,7 @@ Status FileStore::read(uint64_t first, std::span<uint8_t> into) {
   SectorRange range{first, into.size() / sector_bytes};
   return for_each_stripe(range, [&](SectorRange part, size_t file, off_t offset) -> Status {
     for (std::span rest = range.bytes_of(part, into); !rest.empty();) {
-      ssize_t count = pread(files_[file].get(), rest.data(), rest.size(), offset);
+      ssize_t count = pread(files_[file].number(), rest.data(), rest.size(), offset);
       if (count < 0) return system_failure("read");
       if (count == 0) {  // past the end of the file
         std::memset(rest.data(), 0, rest.size());
@@ -102,7 +103,7 @@ Status FileStore::write(uint64_t first, std::span<const uint8_t> from) {
   SectorRange range{first, from.size() / sector_bytes};
   return for_each_stripe(range, [&](SectorRange part, size_t file, off_t offset) -> Status {
     for (std::span rest = range.bytes_of(part, from); !rest.empty();) {
-      ssize_t count = pwrite(files_[file].get(), rest.data(), rest.size(), offset);
+      ssize_t count = pwrite(files_[file].number(), rest.data(), rest.size(), offset);
       if (count < 0) return system_failure("write");
       mark_dirty(file);
       rest = rest.subspan(count);
@@ -114,7 +115,7 @@ Status FileStore::write(uint64_t first, std::span<const uint8_t> from) {
 
 Status FileStore::erase(SectorRange range) {
   return for_each_stripe(range, [&](SectorRange part, size_t file, off_t offset) -> Status {
-    if (fallocate(files_[file].get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
+    if (fallocate(files_[file].number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
                   off_t(part.count * sector_bytes)) != 0) {
       return system_failure("punch a hole");
     }
@@ -130,13 +131,13 @@ void FileStore::find_data(size_t file, SectorRange within, std::vector<SectorRan
     SectorRange part = within.clipped_to(stripe_of(file, row++));
     const off_t start = offset_of(part.first), end = start + off_t(part.count * sector_bytes);
     for (off_t at = start; at < end;) {
-      off_t data = lseek(files_[file].get(), at, SEEK_DATA);
+      off_t data = lseek(files_[file].number(), at, SEEK_DATA);
       if (data < 0) return;
       if (data >= end) {
         row = std::max(row, band_row + data / row_pitch_bytes);
         break;
       }
-      at = std::clamp(lseek(files_[file].get(), data, SEEK_HOLE), data, end);
+      at = std::clamp(lseek(files_[file].number(), data, SEEK_HOLE), data, end);
       uint64_t first = (data - start) / sector_bytes;
       found.push_back({part.first + first, divide_up(at - start, sector_bytes) - first});
     }
@@ -172,7 +173,7 @@ void FileStore::mark_dirty(size_t file) {
 }
 
 bool FileStore::sync_one(size_t file) const {
-  if (file != state_files) return fdatasync(files_[file].get()) == 0;
+  if (file != state_files) return fdatasync(files_[file].number()) == 0;
   return sync_path(directory_ / reservations_file) && sync_path(directory_ / identity_file) &&
          sync_path(directory_ / "lun") && sync_path(directory_);
 }

@@ -9,8 +9,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/file_descriptor.h"
 #include "san/model/store.h"
-#include "san/server/descriptor.h"
 #include "san/server/syncer.h"
 
 namespace atsfs::san {
@@ -39,7 +39,7 @@ class FileStore final : public Store {
   bool sync_one(size_t file) const;
 
   std::filesystem::path directory_;
-  std::vector<Descriptor> files_;
+  std::vector<FileDescriptor> files_;
   ReservationState saved_;
   std::optional<Syncer> syncer_;
 };

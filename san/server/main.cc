@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/parsed_option.h"
 #include "san/server/control.h"
 #include "san/server/serve.h"
 
@@ -27,18 +28,6 @@ constexpr auto fault_kinds = R"(Kinds:
   clear [ID]    end one fault, or all
 
 A fault that lasts prints its id.)";
-
-// An option whose text `parse` turns into the value of `into`.
-template <typename T, typename Parse>
-CLI::Option* add_parsed(CLI::App& app, const std::string& name, T& into, Parse parse,
-                        const std::string& help) {
-  auto store = [&into, parse, name](const std::string& text) {
-    auto value = parse(text);
-    if (!value) throw CLI::ValidationError(name, value.error().message);
-    into = *value;
-  };
-  return app.add_option_function<std::string>(name, store, help);
-}
 
 template <typename T>
 void add_choice(CLI::App& app, const std::string& name, T& into,

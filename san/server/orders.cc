@@ -2,6 +2,7 @@
 
 #include "san/iscsi/keys.h"
 #include "san/server/state_files.h"
+#include "san/server/system_failure.h"
 
 namespace atsfs::san {
 namespace {

@@ -2,26 +2,26 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 
 #include <asio/signal_set.hpp>
 
 #include "san/server/control.h"
 #include "san/server/file_store.h"
 #include "san/server/state_files.h"
+#include "san/server/system_failure.h"
 #include "san/server/target.h"
 #include "san/server/threaded_runtime.h"
 
 namespace atsfs::san {
 namespace {
 
-Result<Descriptor> lock_directory(const std::filesystem::path& path) {
+Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
   if (error) return fail(Code::io, "cannot create {}: {}", path.string(), error.message());
-  Descriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory) return system_failure(path.string());
-  if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+  if (flock(directory.number(), LOCK_EX | LOCK_NB) != 0) {
     return fail(Code::busy, "another atsfs-san is serving {}", path.string());
   }
   return directory;
@@ -43,30 +43,23 @@ Status settle_identity(ServeOptions& options, Runtime& runtime) {
 Result<std::unique_ptr<AuditLog>> open_audit_log(const ServeOptions& options, Runtime& runtime) {
   if (options.audit == AuditLevel::off) return nullptr;
   std::filesystem::path path = options.directory / "audit.log";
-  Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!file) return system_failure(path.string());
   return std::make_unique<AuditLog>(std::move(file), options.audit, options.audit_limit_bytes,
                                     runtime);
 }
 
-void prepare_process() {
-  signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then a full disk like any other
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-}
-
 }  // namespace
 
 Status serve(ServeOptions options) {
-  prepare_process();
+  signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then a full disk like any other
+  raise_descriptor_limit();
   EventLoop loop;
   ThreadedRuntime runtime(loop);
   asio::signal_set signals(loop.context(), SIGINT, SIGTERM);
   signals.async_wait([&](std::error_code, int) { loop.context().stop(); });
 
-  ASSIGN(Descriptor lock, lock_directory(options.directory));
+  ASSIGN(FileDescriptor lock, lock_directory(options.directory));
   TRY(settle_identity(options, runtime));
   ASSIGN(std::unique_ptr<AuditLog> audit, open_audit_log(options, runtime));
   ASSIGN(auto store, FileStore::open(options.directory, options.array.volatile_cache));

@@ -4,7 +4,8 @@
 
 #include <fstream>
 
-#include "san/server/descriptor.h"
+#include "base/file_descriptor.h"
+#include "san/server/system_failure.h"
 
 namespace atsfs::san {
 
@@ -27,8 +28,8 @@ Result<nlohmann::json> load_json(const std::filesystem::path& path) {
 }
 
 bool sync_path(const std::filesystem::path& path) {
-  Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  return file ? fsync(file.get()) == 0 : errno == ENOENT;
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return file ? fsync(file.number()) == 0 : errno == ENOENT;
 }
 
 }  // namespace atsfs::san

@@ -95,7 +95,7 @@ void Target::accept(tcp::acceptor& acceptor, uint16_t portal) {
     if (!error && workers_.size() < max_connections) {
       std::ignore = socket.set_option(tcp::no_delay(true), error);
       std::ignore = socket.set_option(tcp::socket::keep_alive(true), error);
-      start_worker(Descriptor(socket.release()), portal);
+      start_worker(FileDescriptor(socket.release()), portal);
     } else {
       spdlog::warn("turned a connection away: {}", error ? error.message() : "too many are open");
     }
@@ -103,21 +103,21 @@ void Target::accept(tcp::acceptor& acceptor, uint16_t portal) {
   });
 }
 
-void Target::start_worker(Descriptor socket, uint16_t portal) {
-  Descriptor wake(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+void Target::start_worker(FileDescriptor socket, uint16_t portal) {
+  FileDescriptor wake(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wake) return;
   Worker& worker = workers_.emplace_back();
   worker.wake = std::move(wake);
   worker.thread = std::jthread(
       [this, &worker, portal, socket = std::move(socket)](const std::stop_token& stop) mutable {
-        auto rouse = [&worker] { eventfd_write(worker.wake.get(), 1); };
+        auto rouse = [&worker] { eventfd_write(worker.wake.number(), 1); };
         std::stop_callback on_stop(stop, rouse);
         ThreadTimers timers;
         {
           Connection connection(array_, config_, portal, rouse);
-          converse(connection, socket.get(), worker.wake.get(), timers, stop);
+          converse(connection, socket.number(), worker.wake.number(), timers, stop);
         }
-        socket = Descriptor();
+        socket = FileDescriptor();
         // The sender is gone, but its commands are not.
         while (!timers.empty() && !stop.stop_requested()) timers.wait({}, 100ms);
         worker.ended = true;

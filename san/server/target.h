@@ -7,9 +7,9 @@
 #include <list>
 #include <thread>
 
+#include "base/file_descriptor.h"
 #include "san/iscsi/login.h"
 #include "san/model/array.h"
-#include "san/server/descriptor.h"
 
 namespace atsfs::san {
 
@@ -23,13 +23,13 @@ class Target {
 
  private:
   struct Worker {
-    Descriptor wake;
+    FileDescriptor wake;
     std::atomic<bool> ended = false;
     std::jthread thread;
   };
 
   void accept(asio::ip::tcp::acceptor& acceptor, uint16_t portal);
-  void start_worker(Descriptor socket, uint16_t portal);
+  void start_worker(FileDescriptor socket, uint16_t portal);
 
   asio::io_context& context_;
   Array& array_;

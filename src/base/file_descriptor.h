@@ -1,6 +1,7 @@
 // An open file, which is closed with its owner.
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <utility>
@@ -27,5 +28,12 @@ class FileDescriptor {
  private:
   int number_ = -1;
 };
+
+inline void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 }  // namespace atsfs

@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include <cerrno>
+#include <cstring>
 #include <expected>
 #include <string>
 #include <utility>
@@ -52,6 +54,15 @@ template <typename... Arguments>
 }
 [[nodiscard]] inline std::unexpected<Error> fail(Error error) {
   return std::unexpected(std::move(error));
+}
+
+// For a system call that has just failed: the message ends with the text of errno.
+template <typename... Arguments>
+[[nodiscard]] std::unexpected<Error> fail_with_errno(Code code,
+                                                     fmt::format_string<Arguments...> format,
+                                                     Arguments&&... arguments) {
+  const char* cause = std::strerror(errno);
+  return fail(code, "{}: {}", fmt::format(format, std::forward<Arguments>(arguments)...), cause);
 }
 
 template <typename T>

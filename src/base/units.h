@@ -39,6 +39,10 @@ constexpr uint64_t divide_up(uint64_t value, uint64_t unit) { return (value + un
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) { return divide_up(value, unit) * unit; }
 constexpr uint64_t round_down(uint64_t value, uint64_t unit) { return value - value % unit; }
 
+constexpr double in_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 Result<uint64_t> parse_size(std::string_view text);      // 4096, 200T, 1.5GiB: always binary
 Result<Duration> parse_duration(std::string_view text);  // 200us, 15s, 1.5m, 1h
 std::string format_size(uint64_t bytes);                 // 1.5 GiB

@@ -27,7 +27,6 @@ Result<int> report_on(const Target& target, const ReportWork& work);
 
 void print_json(const OrderedJson& json);
 OrderedJson text_or_null(const std::string& text);
-double in_seconds(Duration duration);
 std::string local_time(WallTime time);
 std::string format_blocks(uint64_t blocks);
 std::string counted(uint64_t count, std::string_view one, std::string_view several);

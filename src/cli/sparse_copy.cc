@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <cstring>
 #include <future>
 #include <mutex>
 
@@ -14,10 +13,6 @@ namespace atsfs::cli {
 namespace {
 
 constexpr int copier_threads = 8;
-
-std::unexpected<Error> failure_to(std::string_view action) {
-  return fail(Code::io, "cannot {}: {}", action, std::strerror(errno));
-}
 
 class SparseCopy {
  public:
@@ -41,7 +36,8 @@ class SparseCopy {
       if (data < 0 && errno == ENXIO) return position_ = size_;
       // A block device may not know of holes.
       off_t hole = data < 0 ? off_t(size_) : lseek(from_, data, SEEK_HOLE);
-      if (hole < 0 || (data < 0 && errno != EINVAL)) return failure_to("seek in the source");
+      if (hole < 0 || (data < 0 && errno != EINVAL))
+        return fail_with_errno(Code::io, "cannot seek in the source");
       if (data >= 0) position_ = round_down(data, block_bytes);
       data_end_ = hole;
     }
@@ -65,7 +61,7 @@ class SparseCopy {
                          std::string_view action) {
     for (size_t done = 0; done < bytes.size();) {
       ssize_t count = call(file, &bytes[done], bytes.size() - done, off_t(offset + done));
-      if (count < 0) return failure_to(action);
+      if (count < 0) return fail_with_errno(Code::io, "cannot {}", action);
       if (count == 0) return fail(Code::io, "the source shrank during the copy");
       done += count;
     }
@@ -85,7 +81,8 @@ class SparseCopy {
 Result<CopyProgress> copy_sparsely(int from, int to, uint64_t size,
                                    const std::function<void(CopyProgress)>& report) {
   // First, because the kernel does not run writes past the end in parallel.
-  if (ftruncate(to, off_t(size)) != 0) return failure_to("set the size of the copy");
+  if (ftruncate(to, off_t(size)) != 0)
+    return fail_with_errno(Code::io, "cannot set the size of the copy");
   SparseCopy copy(from, to, size);
   std::vector<std::future<Status>> copiers(copier_threads);
   for (auto& copier : copiers) copier = std::async(std::launch::async, &SparseCopy::work, &copy);

@@ -9,6 +9,15 @@
 namespace atsfs::cli {
 
 namespace fs = std::filesystem;
+namespace {
+
+// One that we may write to but not read cannot be synced, which is no failure of the copy.
+bool sync_directory(const fs::path& path) {
+  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY));
+  return !directory || fsync(directory.number()) == 0;
+}
+
+}  // namespace
 
 StagedFile::StagedFile(const fs::path& path)
     : path_(fs::absolute(path)),
@@ -16,24 +25,25 @@ StagedFile::StagedFile(const fs::path& path)
 
 Result<std::unique_ptr<StagedFile>> StagedFile::create(const fs::path& path, mode_t mode) {
   std::unique_ptr<StagedFile> file(new StagedFile(path));
-  file->descriptor_ = open(file->path_.parent_path().c_str(), O_TMPFILE | O_WRONLY, mode);
-  if (file->descriptor_ < 0 && errno == EOPNOTSUPP) {
-    file->descriptor_ = open(file->hidden_path_.c_str(), O_CREAT | O_EXCL | O_WRONLY, mode);
-    file->has_hidden_name_ = file->descriptor_ >= 0;
+  file->descriptor_ =
+      FileDescriptor(open(file->path_.parent_path().c_str(), O_TMPFILE | O_WRONLY, mode));
+  if (!file->descriptor_ && errno == EOPNOTSUPP) {
+    file->descriptor_ =
+        FileDescriptor(open(file->hidden_path_.c_str(), O_CREAT | O_EXCL | O_WRONLY, mode));
+    file->has_hidden_name_ = bool(file->descriptor_);
   }
-  if (file->descriptor_ < 0) {
-    return fail(Code::io, "cannot create {}: {}", path.string(), std::strerror(errno));
+  if (!file->descriptor_) {
+    return fail_with_errno(Code::io, "cannot create {}", path.string());
   }
   return file;
 }
 
 StagedFile::~StagedFile() {
   if (has_hidden_name_) unlink(hidden_path_.c_str());
-  if (descriptor_ >= 0) close(descriptor_);
 }
 
 bool StagedFile::link_as(const fs::path& name) const {
-  std::string self = fmt::format("/proc/self/fd/{}", descriptor_);
+  std::string self = fmt::format("/proc/self/fd/{}", descriptor());
   return linkat(AT_FDCWD, self.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
 }
 
@@ -52,13 +62,9 @@ bool StagedFile::take_name(bool replace) {
 }
 
 Status StagedFile::commit(bool replace) {
-  bool done = fsync(descriptor_) == 0 && take_name(replace);
-  int directory = done ? open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY) : -1;
-  if (directory >= 0) done = fsync(directory) == 0;
-  int error = errno;
-  if (directory >= 0) close(directory);
-  if (!done) return fail(Code::io, "cannot finish {}: {}", path_.string(), std::strerror(error));
-  return ok();
+  if (fsync(descriptor()) == 0 && take_name(replace) && sync_directory(path_.parent_path()))
+    return ok();
+  return fail_with_errno(Code::io, "cannot finish {}", path_.native());
 }
 
 }  // namespace atsfs::cli

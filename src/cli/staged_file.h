@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace atsfs::cli {
@@ -19,7 +20,7 @@ class StagedFile {
   StagedFile(const StagedFile&) = delete;
   ~StagedFile();
 
-  int descriptor() const { return descriptor_; }
+  int descriptor() const { return descriptor_.number(); }
   Status commit(bool replace);
 
  private:
@@ -28,7 +29,7 @@ class StagedFile {
   bool take_name(bool replace);
 
   std::filesystem::path path_, hidden_path_;
-  int descriptor_ = -1;
+  FileDescriptor descriptor_;
   bool has_hidden_name_ = false;
 };
 

@@ -13,7 +13,7 @@ namespace atsfs::cli {
 Result<std::optional<int>> Startup::go_into_background() {
   int ends[2];
   pid_t child = pipe2(ends, O_CLOEXEC) == 0 ? fork() : -1;
-  if (child < 0) return fail(Code::io, "cannot start the daemon: {}", std::strerror(errno));
+  if (child < 0) return fail_with_errno(Code::io, "cannot start the daemon");
   if (child == 0) {
     close(ends[0]);
     pipe_to_parent_ = ends[1];

@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <asio/local/stream_protocol.hpp>
-#include <cstring>
 #include <fstream>
 #include <sstream>
 
@@ -73,7 +72,7 @@ Result<std::string> read_secret(const std::string& file) {
   constexpr size_t max_secret_bytes = 255;
   if (file.empty()) return "";
   std::ifstream stream(file);
-  if (!stream) return fail(Code::invalid, "cannot read {}: {}", file, std::strerror(errno));
+  if (!stream) return fail_with_errno(Code::invalid, "cannot read {}", file);
   std::string secret;
   std::getline(stream, secret);
   if (secret.empty() || secret.size() > max_secret_bytes) {

@@ -6,7 +6,6 @@
 #include <asio/local/stream_protocol.hpp>
 #include <asio/read_until.hpp>
 #include <asio/write.hpp>
-#include <cstring>
 
 #include "serve/mount_table.h"
 
@@ -63,7 +62,7 @@ Result<Json> call_daemon(const std::filesystem::path& path, const Json& request,
 Result<uint64_t> file_at(const std::filesystem::path& path) {
   struct stat status;
   if (stat(path.c_str(), &status) != 0) {
-    return fail(Code::not_found, "{}: {}", path.string(), std::strerror(errno));
+    return fail_with_errno(Code::not_found, "{}", path.string());
   }
   if (!S_ISREG(status.st_mode)) return fail(Code::invalid, "{} is not a file", path.string());
   return status.st_ino;

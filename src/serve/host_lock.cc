@@ -7,7 +7,6 @@
 #include <unistd.h>
 #include <xxhash.h>
 
-#include <cstring>
 #include <fstream>
 #include <optional>
 #include <thread>
@@ -40,7 +39,7 @@ Result<std::unique_ptr<HostLock>> HostLock::acquire(const std::filesystem::path&
   TRY(make_own_directory(run_directory));
   std::string path = run_directory / "lock";
   int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);
-  if (descriptor < 0) return fail(Code::denied, "cannot open {}: {}", path, std::strerror(errno));
+  if (descriptor < 0) return fail_with_errno(Code::denied, "cannot open {}", path);
   std::unique_ptr<HostLock> lock(new HostLock(descriptor));
   if (!lock_patiently(descriptor)) {
     return fail(Code::busy,
@@ -52,7 +51,7 @@ Result<std::unique_ptr<HostLock>> HostLock::acquire(const std::filesystem::path&
   std::optional<uint64_t> token = read_or_make_token(descriptor);
   struct stat status;
   if (!token || fstat(descriptor, &status) != 0) {
-    return fail(Code::io, "cannot write {}: {}", path, std::strerror(errno));
+    return fail_with_errno(Code::io, "cannot write {}", path);
   }
   // A copy of the file, here or on a cloned machine, is not the same lock.
   std::string boot;

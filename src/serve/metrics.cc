@@ -19,8 +19,6 @@ using prometheus::MetricFamily;
 using prometheus::MetricType;
 using Families = std::vector<MetricFamily>;
 
-double in_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 MetricFamily to_family(const Reading& reading) {
   ClientMetric metric;
   metric.counter.value = metric.gauge.value = reading.value;

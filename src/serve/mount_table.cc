@@ -71,7 +71,7 @@ Result<fs::path> resolve(const fs::path& path) {
   while (text.size() > 1 && text.ends_with('/')) text.pop_back();
   char resolved[PATH_MAX];
   if (!realpath(text.c_str(), resolved)) {
-    return fail(Code::not_found, "{}: {}", text, std::strerror(errno));
+    return fail_with_errno(Code::not_found, "{}", text);
   }
   return resolved;
 }

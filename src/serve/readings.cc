@@ -27,7 +27,7 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner) {
       total("takeovers", counters.takeovers, "Other hosts that this host recovered"),
       total("fences", rejoiner.fences(), "Times that this host was fenced"),
       level("fenced", volume->is_fenced(), "1 while this host is fenced and has not rejoined"),
-      level("heartbeat_age_seconds", std::chrono::duration<double>(counters.heartbeat_age).count(),
+      level("heartbeat_age_seconds", in_seconds(counters.heartbeat_age),
             "Time since this host's last heartbeat"),
       level("pool_blocks", counters.pool_blocks, "Zeroed blocks that are ready"),
       level("owned_regions", counters.owned_regions, "Regions that this host owns"),

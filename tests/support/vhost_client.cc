@@ -53,7 +53,7 @@ Status VhostClient::reconnect() {
   path_.native().copy(address.sun_path, sizeof address.sun_path - 1);
   socket_ = Descriptor(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (::connect(socket(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
-    return system_failure(fmt::format("connect to {}", path_.native()));
+    return fail_with_errno(Code::io, "cannot connect to {}", path_.native());
   }
   TRY(negotiate());
   return started_ ? start() : ok();
@@ -91,7 +91,7 @@ Status VhostClient::negotiate() {
 
   int ends[2];
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
-    return system_failure("make a socket pair");
+    return fail_with_errno(Code::io, "cannot make a socket pair");
   }
   back_channel_ = Descriptor(ends[0]);
   return tell({{Verb::set_back_channel}}, Descriptor(ends[1]).number());
@@ -181,7 +181,7 @@ bool VhostClient::is_logged(const void* place) const {
 
 Result<std::span<uint8_t>> VhostClient::map_whole(const Descriptor& file, uint64_t bytes) {
   void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.number(), 0);
-  if (start == MAP_FAILED) return system_failure("map shared memory");
+  if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot map shared memory");
   return std::span(static_cast<uint8_t*>(start), bytes);
 }
 

@@ -43,7 +43,8 @@ Status VhostClient::make_memory() {
     ASSIGN(memory_file_, make_memory_file("guest", bytes));
   } else {
     memory_file_ = Descriptor(memfd_create("guest", MFD_CLOEXEC));
-    if (ftruncate(memory_file(), bytes) != 0) return system_failure("make a memory file");
+    if (ftruncate(memory_file(), bytes) != 0)
+      return fail_with_errno(Code::io, "cannot make a memory file");
   }
   ASSIGN(memory_, map_whole(memory_file_, bytes));
 

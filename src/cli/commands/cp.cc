@@ -2,8 +2,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cstring>
-
 #include "cli/command.h"
 #include "cli/sparse_copy.h"
 #include "cli/staged_file.h"
@@ -29,7 +27,7 @@ bool keep_writers_out(int file) {
 }
 
 void show_progress(CopyProgress progress, Duration elapsed) {
-  double seconds = std::chrono::duration<double>(elapsed).count();
+  double seconds = in_seconds(elapsed);
   say(stderr, "\r{:3.0f}%  {} of {}, {} written, {}/s    ",
       100.0 * double(progress.position) / double(std::max<uint64_t>(progress.size, 1)),
       format_size(progress.position), format_size(progress.size),
@@ -52,7 +50,7 @@ Result<int> run(const Options& options) {
   int from = open(options.from.c_str(), O_RDONLY);
   struct stat status;
   if (from < 0 || fstat(from, &status) != 0) {
-    return fail(Code::not_found, "cannot open {}: {}", options.from, std::strerror(errno));
+    return fail_with_errno(Code::not_found, "cannot open {}", options.from);
   }
   if (!S_ISREG(status.st_mode) && !S_ISBLK(status.st_mode)) {
     return fail(Code::invalid, "{} is neither a file nor a block device", options.from);
@@ -63,7 +61,7 @@ Result<int> run(const Options& options) {
                 options.from);
   }
   off_t size = lseek(from, 0, SEEK_END);
-  if (size < 0) return fail(Code::io, "cannot seek in {}: {}", options.from, std::strerror(errno));
+  if (size < 0) return fail_with_errno(Code::io, "cannot seek in {}", options.from);
 
   ASSIGN(fs::path to, choose_destination(options));
   ASSIGN(auto copy, StagedFile::create(to, status.st_mode & 0777));

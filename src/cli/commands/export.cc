@@ -18,7 +18,7 @@ struct Options {
 Status check_outside_volume(const fs::path& socket, const fs::path& image) {
   struct stat directory, file;
   if (stat(socket.parent_path().c_str(), &directory) != 0 || stat(image.c_str(), &file) != 0) {
-    return vhost::system_failure(fmt::format("use the directory of {}", socket.native()));
+    return fail_with_errno(Code::io, "cannot use the directory of {}", socket.native());
   }
   if (directory.st_dev != file.st_dev) return ok();
   return fail(Code::invalid, "the socket cannot be on the volume. Put it under /run");

@@ -1,10 +1,10 @@
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <unistd.h>
 #include <xxhash.h>
 
 #include <asio/ip/host_name.hpp>
 
+#include "base/file_descriptor.h"
 #include "cli/command.h"
 #include "cli/startup.h"
 #include "cli/target.h"
@@ -49,14 +49,6 @@ Result<fs::path> choose_run_directory(const Options& options) {
                                                XXH32(options.url.data(), options.url.size(), 0));
 }
 
-// Each exported image takes several descriptors.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 Status serve(const Options& options, DaemonOptions daemon_options) {
   ASSIGN(vhost::CacheDoubt doubt, vhost::CacheDoubt::open(daemon_options.run_directory));
   daemon_options.device.device.on_cache_doubt = [&](bool value) { doubt.set_by_device(value); };
@@ -83,7 +75,7 @@ Result<int> run(Options options) {
     ASSIGN(std::optional<int> parents_exit_code, startup.go_into_background());
     if (parents_exit_code) return *parents_exit_code;
   }
-  raise_descriptor_limit();
+  raise_descriptor_limit();  // each exported image takes several
 
   ASSIGN(options.mount.host_name, choose_host_name(options.mount.host_name));
   DaemonOptions daemon{.device = login_options(), .on_ready = [&] { startup.announce_ready(); }};

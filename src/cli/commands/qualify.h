@@ -1,3 +1,4 @@
+// What `atsfs format` borrows from `atsfs qualify`.
 #pragma once
 
 #include <string>

@@ -73,7 +73,7 @@ Json rates(const Json& before, const Json& after, double seconds) {
 
 // Of the images that were in use, the busiest first.
 std::vector<Json> compare(Sample& before, const Sample& after, Names& names) {
-  double seconds = std::chrono::duration<double>(after.time - before.time).count();
+  double seconds = in_seconds(after.time - before.time);
   std::vector<Json> rows;
   for (const auto& [inode, image] : after.images) {
     Json row;

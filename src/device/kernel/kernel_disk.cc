@@ -155,7 +155,7 @@ Result<std::vector<KernelDisk>> disks_behind(const std::string& number, const fs
 Result<std::vector<KernelDisk>> find_kernel_disks(const std::string& device_file) {
   struct stat status;
   if (stat(device_file.c_str(), &status) != 0) {
-    return fail(Code::not_found, "cannot find {}: {}", device_file, std::strerror(errno));
+    return fail_with_errno(Code::not_found, "cannot find {}", device_file);
   }
   if (!S_ISBLK(status.st_mode)) return fail(Code::invalid, "{} is no block device", device_file);
   ASSIGN(auto disks,

@@ -104,7 +104,7 @@ Status KernelPath::open_disk(const KernelDisk& wanted, Opening& opening) {
   opening.disk = FileDescriptor(open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   struct stat status;
   if (!opening.disk || fstat(opening.disk.number(), &status) != 0) {
-    return fail(Code::not_ready, "cannot open it: {}", std::strerror(errno));
+    return fail_with_errno(Code::not_ready, "cannot open it");
   }
   // Looked up again while it is open, since the name could have passed to another disk.
   ASSIGN(opening.found, disk_at(wanted.address));

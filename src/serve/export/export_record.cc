@@ -106,7 +106,8 @@ Result<RecordFile> RecordFile::open(fs::path path) {
   if (flag && fallocate(flag.number(), 0, 0, 1) == 0) {
     byte = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, flag.number(), 0);
   }
-  if (byte == MAP_FAILED) return system_failure(fmt::format("use {}", flag_path(path).native()));
+  if (byte == MAP_FAILED)
+    return fail_with_errno(Code::io, "cannot use {}", flag_path(path).native());
   RecordFile file;
   file.path_ = std::move(path);
   file.unflushed_.reset(static_cast<uint8_t*>(byte));
@@ -158,7 +159,7 @@ Status RecordFile::save(const ExportRecord& record) const {
   file << json.dump(-1, ' ', false, Json::error_handler_t::replace);
   file.close();
   if (file && rename(draft.c_str(), path_.c_str()) == 0) return ok();
-  auto failure = system_failure(fmt::format("write {}", path_.native()));
+  auto failure = fail_with_errno(Code::io, "cannot write {}", path_.native());
   unlink(path_.c_str());  // no record is safer than an old one
   return failure;
 }

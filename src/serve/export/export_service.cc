@@ -166,7 +166,7 @@ Status CacheDoubt::update() const {
   if (!starting_ && !device_doubts_) {
     unlink(marker_.c_str());
   } else if (!std::ofstream(marker_)) {
-    return system_failure(fmt::format("write {}", marker_.native()));
+    return fail_with_errno(Code::io, "cannot write {}", marker_.native());
   }
   return ok();
 }

@@ -90,10 +90,6 @@ void clear_event(int descriptor) {
   preadv2(descriptor, &into, 1, -1, RWF_NOWAIT);
 }
 
-std::unexpected<Error> system_failure(std::string_view action) {
-  return fail(Code::io, "cannot {}: {}", action, std::strerror(errno));
-}
-
 Status adopt(asio::posix::stream_descriptor& stream, Descriptor descriptor) {
   std::error_code error;
   stream.close();

@@ -3,10 +3,10 @@
 #pragma once
 
 #include <asio/posix/stream_descriptor.hpp>
-#include <coroutine>
 #include <utility>
 
 #include "base/result.h"
+#include "serve/completion.h"
 
 namespace atsfs::vhost {
 
@@ -39,24 +39,9 @@ class Descriptor {
 
 void clear_event(int descriptor);
 
-// An error that ends with the text of errno.
-std::unexpected<Error> system_failure(std::string_view action);
-
-// co_await readable(stream): false if the stream was cancelled or closed meanwhile.
+// co_await readable(stream): an error if the stream was cancelled or closed meanwhile.
 inline auto readable(asio::posix::stream_descriptor& stream) {
-  struct Awaiter : std::suspend_always {
-    asio::posix::stream_descriptor& stream;
-    bool ready = false;
-
-    void await_suspend(std::coroutine_handle<> self) {
-      stream.async_wait(stream.wait_read, [this, self](std::error_code error) {
-        ready = !error;
-        self.resume();
-      });
-    }
-    bool await_resume() const { return ready; }
-  };
-  return Awaiter{{}, stream};
+  return completion([&stream](auto done) { stream.async_wait(stream.wait_read, done); });
 }
 
 // Hands `descriptor` to the event loop, closing what `stream` had before.

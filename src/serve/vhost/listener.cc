@@ -39,19 +39,21 @@ Status Listener::listen(const std::filesystem::path& path, std::optional<SocketO
   // Linux gives the socket's mode to the file that bind() makes.
   if (fchmod(socket.number(), S_IRUSR | S_IWUSR) != 0 ||
       bind(socket.number(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
-    return system_failure(fmt::format("make the socket {}", path.native()));
+    return fail_with_errno(Code::io, "cannot make the socket {}", path.native());
   }
   path_ = path;
   if (owner && lchown(path.c_str(), owner->user, owner->group) != 0) {
-    return system_failure(fmt::format("change the owner of {}", path.native()));
+    return fail_with_errno(Code::io, "cannot change the owner of {}", path.native());
   }
-  if (::listen(socket.number(), backlog) != 0) return system_failure("listen on a socket");
+  if (::listen(socket.number(), backlog) != 0)
+    return fail_with_errno(Code::io, "cannot listen on a socket");
   return adopt(socket_, std::move(socket));
 }
 
 Task<Descriptor> Listener::accept() {
   while (socket_.is_open()) {
-    if (!co_await readable(socket_) || !socket_.is_open()) break;
+    std::error_code cancelled = co_await readable(socket_);
+    if (cancelled || !socket_.is_open()) break;
     Descriptor connection(accept4(socket_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC));
     if (connection) co_return connection;
     co_await loop_.sleep(pause_after_failure);

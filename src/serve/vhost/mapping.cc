@@ -34,7 +34,8 @@ Result<std::unique_ptr<Mapping>> Mapping::map(const Descriptor& file, FileWindow
   }
   bool stable = cannot_fault(file);  // before the size is read, or it could shrink in between
   struct stat status;
-  if (fstat(file.number(), &status) != 0) return system_failure("examine a memory file");
+  if (fstat(file.number(), &status) != 0)
+    return fail_with_errno(Code::io, "cannot examine a memory file");
   uint64_t size = status.st_size;
   if (window.bytes == 0 || window.offset > size || window.bytes > size - window.offset) {
     return fail(Code::invalid, "a shared region lies outside its file");
@@ -43,7 +44,7 @@ Result<std::unique_ptr<Mapping>> Mapping::map(const Descriptor& file, FileWindow
   uint64_t length = round_up(window.offset + window.bytes, status.st_blksize);
   void* start =
       mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, file.number(), 0);
-  if (start == MAP_FAILED) return system_failure("map a memory file");
+  if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot map a memory file");
   madvise(start, length, MADV_DONTDUMP);
   return std::unique_ptr<Mapping>(
       new Mapping({static_cast<uint8_t*>(start), length}, window, stable));
@@ -83,7 +84,7 @@ Result<Descriptor> make_memory_file(const char* name, uint64_t bytes) {
   Descriptor file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ftruncate(file.number(), bytes) != 0 ||
       fcntl(file.number(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
-    return system_failure("make a memory file");
+    return fail_with_errno(Code::io, "cannot make a memory file");
   }
   return file;
 }

@@ -30,7 +30,7 @@ Status send_message(int socket, const Message& message) {
                            &Descriptor::number);
   }
   ssize_t sent = sendmsg(socket, &envelope, MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent < 0) return system_failure("send a message");
+  if (sent < 0) return fail_with_errno(Code::io, "cannot send a message");
   if (uint64_t(sent) < total_bytes(pieces)) return fail(Code::io, "the peer is not reading");
   return ok();
 }
