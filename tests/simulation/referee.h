@@ -54,7 +54,6 @@ class Referee {
   void check_survival(Life& life);
 
   Reader reader(Life& life, Interval when, Moment opened, bool leased) const;
-  bool commands_may_fail() const { return commands_may_fail_; }
 
  private:
   Duration window() const { return cluster_.options().format.stale_window; }
