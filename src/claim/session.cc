@@ -70,11 +70,9 @@ Task<Result<T>> Session::send(Task<Result<T>> command, Lane lane) {
   CO_TRY(alive());
   if (lane == Lane::control) co_return watch(co_await command);
   if (!is_confirmed()) CO_TRY(co_await confirmed());
-  if (quiescent_) co_return fail(Code::fenced, "the volume is being unmounted");
-  ++in_flight_;
-  Result<T> outcome = co_await command;
-  if (--in_flight_ == 0) idle_.notify_all();
-  co_return watch(std::move(outcome));
+  if (quiescent_) co_return fail(being_unmounted());
+  auto entry = in_flight_.enter();
+  co_return watch(co_await command);
 }
 
 Task<Status> Session::within_volume(Sector sector, Task<Status> change) {
@@ -153,7 +151,7 @@ Task<Status> Session::read_what_can_be(Sector first, std::span<uint8_t> into, La
 
 Task<Status> Session::quiesce() {
   quiescent_ = true;
-  while (in_flight_ > 0) CO_TRY(co_await wait(idle_));
+  while (!in_flight_.is_empty()) CO_TRY(co_await wait(in_flight_.emptied()));
   co_return co_await barrier(Lane::control);
 }
 

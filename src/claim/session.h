@@ -1,8 +1,7 @@
 // One incarnation's use of the LUN. Every command and every long wait of the core goes through it.
 //
 // Invariants:
-// - Fencing is final. It fails every command and ends every wait, so all tasks unwind by
-// themselves.
+// - Fencing is final. It fails every command and ends every wait, so all tasks unwind.
 // - While the heartbeat is overdue, only the control lane sends anything.
 // - A failed flush fences: the array may have dropped what it could not write, so no later flush
 //   could vouch for it.
@@ -11,6 +10,7 @@
 #include <list>
 #include <optional>
 
+#include "base/gate.h"
 #include "base/task_group.h"
 #include "device/device.h"
 #include "layout/superblock.h"
@@ -92,11 +92,13 @@ class Session {
   std::optional<Error> fenced_;
   Instant confirmed_until_ = Instant::max();
   bool quiescent_ = false;
-  uint64_t in_flight_ = 0;  // outside the control lane
+  Gate in_flight_{runtime_};  // outside the control lane
   std::list<Signal*> waits_;
-  Signal never_{runtime_}, confirmation_{runtime_}, idle_{runtime_};
+  Signal never_{runtime_}, confirmation_{runtime_};
   TaskGroup background_{runtime_};
 };
+
+inline Error being_unmounted() { return {Code::fenced, "the volume is being unmounted"}; }
 
 inline std::span<const uint8_t> sector_at(const Bytes& table, uint64_t index, uint64_t count = 1) {
   return std::span(table).subspan(index * sector_bytes, count * sector_bytes);

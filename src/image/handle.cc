@@ -35,9 +35,7 @@ Task<Result<T>> change(Image& image, User& user, Apply apply) {
     CO_ASSIGN(Image::Pass granted, co_await image.begin_change(user));
     pass.emplace(std::move(granted));
   }
-  Result<T> result = co_await apply(**pass);
-  (*pass)->note_change_ended();
-  co_return result;
+  co_return co_await apply(**pass);
 }
 
 }  // namespace

@@ -9,39 +9,23 @@
 //   was loaded, the answer is thrown away (P6).
 #pragma once
 
-#include <list>
-
+#include "base/gate.h"
 #include "image/content.h"
 #include "image/lease.h"
+#include "image/users.h"
 
 namespace atsfs {
 
-// What an Image knows about one of its users: a Handle, or an operation on the file's name.
-struct User {
-  Access access = Access::none;
-  bool has_changed = false;  // which holds the writer lease
-  // The file's write count when this host last gave the lease up while this user was open.
-  std::optional<uint32_t> released_at;
-  bool superseded = false;
-
-  bool needs_writer() const { return has_changed || access == Access::exclusive; }
-};
-
-class Image : public std::enable_shared_from_this<Image> {
+class Image {
  public:
   class Pass {
    public:
-    explicit Pass(Image& image) : image_(&image), content_(image.content_) { ++image.passes_; }
-    Pass(Pass&& other) noexcept
-        : image_(std::exchange(other.image_, nullptr)), content_(std::move(other.content_)) {}
-    ~Pass() {
-      if (image_ && --image_->passes_ == 0) image_->drained_.notify_all();
-    }
+    explicit Pass(Image& image) : entry_(image.passes_.enter()), content_(image.content_) {}
     Content& operator*() const { return *content_; }
     Content* operator->() const { return content_.get(); }
 
    private:
-    Image* image_;
+    Gate::Entry entry_;
     std::shared_ptr<Content> content_;
   };
 
@@ -62,22 +46,16 @@ class Image : public std::enable_shared_from_this<Image> {
   bool holds_nothing() const { return !lease_.is_held() && !lease_.is_in_doubt(); }
   // It holds a lease that nobody needs, and is not already giving it up.
   bool is_unsettled() const;
-  bool has_users() const { return !users_.empty(); }
+  bool has_users() const { return !users_.is_empty(); }
 
-  User& add_user() { return users_.emplace_back(); }
+  User& add_user() { return users_.add(); }
   // Does no I/O; settle() gives up what is no longer needed.
-  void remove_user(const User& user);
+  void remove_user(const User& user) { users_.remove(user); }
 
   // Requests. The try_ forms are the fast path, and never wait.
   std::optional<Pass> try_read();
   std::optional<Pass> try_change(const User& user);
   Task<Result<Pass>> begin_change(User& user);
-  // Nothing if this host has a lease after all.
-  Task<Result<std::optional<View>>> view();
-  Task<Result<bool>> is_still_true(const View& view);
-  // For an open: what follows sees every close on another host (P10).
-  Task<Status> refresh();
-
   Task<Status> set_access(User& user, Access access);
   Task<Status> publish();
   Task<Status> settle();
@@ -89,7 +67,15 @@ class Image : public std::enable_shared_from_this<Image> {
   void set_linked(bool linked) { orphan_ = !linked; }
   Task<Status> hand_off(Incarnation successor, bool now);
 
-  // For the tidier. A spell ends early if a user's lease is released in the middle of it.
+  // image_view.cc: reading with no lease.
+  // Nothing if this host has a lease after all.
+  Task<Result<std::optional<View>>> view();
+  Task<Result<bool>> is_still_true(const View& view);
+  // For an open: what follows sees every close on another host (P10).
+  Task<Status> refresh();
+
+  // image_tidying.cc: for the tidier. A spell ends early if a user's lease is released in the
+  // middle of it.
   enum class Spell { shared_with_users, background, orphan };
   Task<Result<Spell>> begin_tidying();
   Result<Pass> tidy_step(Tenure tenure);
@@ -106,21 +92,24 @@ class Image : public std::enable_shared_from_this<Image> {
   };
 
   bool is_protected() const { return phase_ == Phase::open && lease_.is_held(); }
+  Task<Status> hold(User& user, Purpose purpose, Duration deadline);
+
+  // image_lease.cc: taking and releasing. Those that wait need `transition_`.
   bool holds_too_much() const;
   bool needs_writer() const;
   bool needs_reader() const;
-  Task<Status> hold(User& user, Purpose purpose, Duration deadline);
   Task<Status> take_lease(Purpose purpose, Duration deadline);
-  Task<Status> take_reader_lease(Duration deadline);
   Task<> load_leased();
   Task<Status> check_health();
+  void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
+  Task<> drain();
+  Task<Status> settle_locked();
+  Task<Status> release();
+  Task<Status> release_as_writer();
+
   Task<Status> load_view();
   Task<Status> wait_until_published();
   bool may_have_unpublished_changes(const LeaseRecord& lease) const;
-  Task<> drain();
-  void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
-  Task<Status> settle_locked();
-  Task<Status> release();
 
   ImageContext& context_;
   Session& session_;
@@ -134,11 +123,10 @@ class Image : public std::enable_shared_from_this<Image> {
   bool orphan_ = false;        // unlinked here, and kept for its open handles
   bool tidying_ = false;       // the background lease is needed
   bool is_directory_ = false;  // whose lease is held only to make or remove it
-  std::list<User> users_;
+  Users users_;
   ImageCounters counters_;
-  uint32_t passes_ = 0;
+  Gate passes_;
   Semaphore transition_, viewing_;
-  Signal drained_;
 };
 
 }  // namespace atsfs

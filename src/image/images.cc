@@ -91,11 +91,11 @@ Task<Status> Images::checkpoint() {
   std::erase_if(images_, [](const auto& entry) {
     return entry.second.use_count() == 1 && entry.second->holds_nothing();
   });
-  std::vector<std::shared_ptr<Content>> changed;
+  std::vector<std::shared_ptr<JournalledMap>> changed;
   std::vector<std::shared_ptr<Image>> unsettled;
   for (const auto& [file, image] : images_) {
-    if (image->content() && image->content()->needs_checkpoint())
-      changed.push_back(image->content());
+    const auto& content = image->content();
+    if (content && content->map()->needs_checkpoint()) changed.push_back(content->map());
     if (image->is_unsettled()) unsettled.push_back(image);
   }
   for (auto& image : unsettled) context_.session.background().spawn(settle_image(std::move(image)));
@@ -106,7 +106,7 @@ Task<Status> Images::checkpoint() {
   for (auto next = changed.begin(); next != changed.end();) {
     auto first = std::exchange(next, next + std::min<size_t>(batch, changed.end() - next));
     co_await group.wait_until_fewer_than(parallel_checkpoints);
-    group.spawn(Content::checkpoint({first, next}, Lane::background));
+    group.spawn(JournalledMap::checkpoint({first, next}, Lane::background));
   }
   co_return co_await group.join();
 }

@@ -6,40 +6,8 @@ namespace atsfs {
 namespace {
 
 constexpr Duration successor_wait = 60s;
-constexpr int read_attempts = 3;
-
-bool is_generation(const LeaseRecord& lease, FileId file) {
-  return lease.in_use && lease.generation == file.generation;
-}
 
 }  // namespace
-
-Error file_is_gone() { return {Code::stale, "the file has been deleted"}; }
-
-Error map_is_incomplete() {
-  return {Code::damaged, "this file's map was found damaged in a takeover; run 'atsfs check'"};
-}
-
-Result<FileRecords> decode_file(std::span<const uint8_t> pair, const Geometry& geometry,
-                                FileIndex index) {
-  ASSIGN(auto lease,
-         decode<LeaseRecord>(pair.first(sector_bytes), geometry, geometry.lease(index)));
-  ASSIGN(auto inode, decode<InodeRecord>(pair.last(sector_bytes), geometry, geometry.inode(index)));
-  if (inode.record.generation != lease.record.generation) inode.record = {};
-  return FileRecords{lease.record, std::move(inode.record)};
-}
-
-Task<Result<FileRecords>> read_file(Session& session, FileId file) {
-  if (file.index.value >= session.geometry().files) co_return fail(file_is_gone());
-  // Callers treat damage as lasting, so one bad read is not enough to report it.
-  for (int attempt = 1;; ++attempt) {
-    std::array<uint8_t, 2 * sector_bytes> pair;
-    CO_TRY(co_await session.read(session.geometry().lease(file.index), pair, Lane::metadata));
-    Result<FileRecords> records = decode_file(pair, session.geometry(), file.index);
-    if (records && !is_generation(records->lease, file)) co_return fail(file_is_gone());
-    if (records || attempt == read_attempts) co_return records;
-  }
-}
 
 Lease::Lease(ImageContext& context, FileId file)
     : context_(context),
@@ -66,45 +34,8 @@ Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
   co_return is_writer_;
 }
 
-std::optional<Lease::Obstacle> Lease::other_reader(const LeaseRecord& lease) const {
-  for (const Peer& peer : context_.registry.peers()) {
-    if (peer.slot.value >= max_host_slots || peer.slot == session_.self().slot) continue;
-    const uint8_t mark = lease.readers[peer.slot.value];
-    const bool is_current = mark == reader_mark(peer.record.number) && !peer.record.is_reusable();
-    // A slot that we could not read may hold a later life than our copy shows.
-    if (is_current || (mark != 0 && !peer.intact && guard("unreadable_slot_may_be_a_reader"))) {
-      return Obstacle{peer.incarnation(), "reading"};
-    }
-  }
-  return std::nullopt;
-}
-
-// No purpose means a reader.
-std::optional<Lease::Obstacle> Lease::obstacle(const LeaseRecord& lease,
-                                               std::optional<Purpose> purpose) const {
-  const Registry& registry = context_.registry;
-  const Incarnation self = session_.self();
-  if (lease.writer != self && !registry.has_ended(lease.writer) && guard("lease_has_one_writer") &&
-      (purpose || !lease.background)) {
-    return Obstacle{lease.writer, lease.background ? "tidying" : "writing"};
-  }
-  if (!purpose || purpose == Purpose::tidy) return std::nullopt;
-  if (auto reader = other_reader(lease); reader && guard("readers_exclude_writer")) return reader;
-
-  const bool exempt =
-      lease.successor == self || (purpose == Purpose::lock && lease.released_by == self);
-  if (exempt || registry.has_ended(lease.successor) || !guard("successor_comes_first")) {
-    return std::nullopt;
-  }
-  // A deadline of 0 was left by a holder that died before it could hand over.
-  if (registry.peer(lease.successor.slot).record.beats >= lease.successor_deadline) {
-    return std::nullopt;
-  }
-  return Obstacle{lease.successor, "about to take"};
-}
-
 template <typename Take>
-Task<Status> Lease::contend(std::optional<Purpose> purpose, Duration deadline, Take take) {
+Task<Status> Lease::contend(Purpose purpose, Duration deadline, Take take) {
   const Duration tidier_deadline = context_.deadline(session_.patience());
   Backoff backoff(session_, 1ms, 50ms);
   for (;;) {
@@ -112,7 +43,7 @@ Task<Status> Lease::contend(std::optional<Purpose> purpose, Duration deadline, T
     CO_TRY(co_await claim_.load());
     // Whether a reader's mark is current can be told only from slots read after the mark was.
     const uint64_t judged = claim_.version();
-    if (purpose && !is_all_zeros(claim_->readers)) {
+    if (purpose != Purpose::read && !is_all_zeros(claim_->readers)) {
       CO_TRY(co_await context_.registry.refresh());
     }
     for (Incarnation host : {claim_->writer, claim_->successor}) {
@@ -123,8 +54,8 @@ Task<Status> Lease::contend(std::optional<Purpose> purpose, Duration deadline, T
     bool taken = false;
     Status updated = co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
       if (!is_generation(next, file_)) return fail(file_is_gone());
-      found = obstacle(next, purpose);
-      taken = !found && (!purpose || claim_.version() == judged);
+      found = find_obstacle(next, purpose, context_.registry, session_.self());
+      taken = !found && (purpose == Purpose::read || claim_.version() == judged);
       if (taken) take(next);
       return taken ? Decision::write : Decision::leave;
     });
@@ -147,6 +78,7 @@ Task<Status> Lease::contend(std::optional<Purpose> purpose, Duration deadline, T
 }
 
 Task<Status> Lease::acquire(Purpose purpose, Duration deadline) {
+  ATSFS_ASSERT(purpose != Purpose::read);
   ATSFS_ASSERT(!is_writer_ || (background_ && purpose != Purpose::tidy));
   const Incarnation self = session_.self();
   CO_TRY(co_await contend(purpose, deadline, [&](LeaseRecord& next) {
@@ -167,7 +99,7 @@ Task<Status> Lease::acquire(Purpose purpose, Duration deadline) {
 
 Task<Status> Lease::share(Duration deadline) {
   const Incarnation self = session_.self();
-  CO_TRY(co_await contend(std::nullopt, deadline, [&](LeaseRecord& next) {
+  CO_TRY(co_await contend(Purpose::read, deadline, [&](LeaseRecord& next) {
     next.readers[self.slot.value] = reader_mark(self.number);
   }));
   is_reader_ = true;
@@ -274,7 +206,7 @@ Task<Result<bool>> Lease::has_other_readers() {
   if (is_all_zeros(claim_->readers)) co_return false;
   CO_TRY(co_await claim_.load());
   CO_TRY(co_await context_.registry.refresh());
-  co_return other_reader(record()).has_value();
+  co_return find_other_reader(record(), context_.registry, session_.self()).has_value();
 }
 
 }  // namespace atsfs

@@ -3,31 +3,10 @@
 #pragma once
 
 #include "image/context.h"
-#include "layout/file.h"
+#include "image/file_records.h"
+#include "image/lease_rules.h"
 
 namespace atsfs {
-
-enum class Purpose {
-  write,   // a change needs it
-  lock,    // asked for outright, so the host that handed it off may take it back
-  remove,  // to delete the file, even if its map is damaged
-  tidy,    // in the background
-};
-
-// A lease and its inode, in one read.
-struct FileRecords {
-  LeaseRecord lease;
-  InodeRecord inode;  // blank if it is of another generation
-
-  bool is_linked() const { return lease.in_use && inode.linked; }
-};
-
-Result<FileRecords> decode_file(std::span<const uint8_t> pair, const Geometry& geometry,
-                                FileIndex index);
-// Code::stale unless that generation is in use.
-Task<Result<FileRecords>> read_file(Session& session, FileId file);
-Error file_is_gone();
-Error map_is_incomplete();
 
 class Lease {
  public:
@@ -64,15 +43,8 @@ class Lease {
   Task<Result<bool>> has_other_readers();
 
  private:
-  struct Obstacle {
-    Incarnation host;
-    const char* doing;
-  };
-
-  std::optional<Obstacle> other_reader(const LeaseRecord& lease) const;
-  std::optional<Obstacle> obstacle(const LeaseRecord& lease, std::optional<Purpose> purpose) const;
   template <typename Take>
-  Task<Status> contend(std::optional<Purpose> purpose, Duration deadline, Take take);
+  Task<Status> contend(Purpose purpose, Duration deadline, Take take);
   template <typename Amend>
   Task<Status> amend(Amend change);
   bool is_ours(const LeaseRecord& lease) const;

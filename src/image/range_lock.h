@@ -1,7 +1,10 @@
 // Orders the requests to one image. Most share; a discard or a read-modify-write excludes whatever
 // overlaps it. Overlapping requests that conflict go in order of arrival.
+//
+//   auto ticket = co_await lock.exclusive(begin, end);
 #pragma once
 
+#include <algorithm>
 #include <list>
 
 #include "base/signal.h"
@@ -14,44 +17,50 @@ class RangeLock {
     uint64_t begin, end;
     bool exclusive;
   };
+  using Position = std::list<Range>::iterator;
 
  public:
-  enum class Mode { shared, exclusive };
-
-  //   RangeLock::Ticket ticket(lock, begin, end, mode);
-  //   while (!ticket.is_granted()) co_await ticket.wait();
   class Ticket {
    public:
-    Ticket(RangeLock& lock, uint64_t begin, uint64_t end, Mode mode)
-        : lock_(lock),
-          range_(lock.ranges_.insert(lock.ranges_.end(), {begin, end, mode == Mode::exclusive})) {
-      lock_.exclusive_count_ += range_->exclusive;
-    }
-    Ticket(const Ticket&) = delete;
+    Ticket(RangeLock& lock, Position range) : lock_(&lock), range_(range) {}
+    Ticket(Ticket&& other) noexcept
+        : lock_(std::exchange(other.lock_, nullptr)), range_(other.range_) {}
     ~Ticket() {
-      lock_.exclusive_count_ -= range_->exclusive;
-      lock_.ranges_.erase(range_);
-      lock_.released_.notify_all();
+      if (lock_) lock_->release(range_);
     }
-
-    bool is_granted() const {
-      if (lock_.exclusive_count_ == 0) return true;
-      for (auto earlier = lock_.ranges_.begin(); earlier != range_; ++earlier) {
-        bool overlaps = earlier->begin < range_->end && range_->begin < earlier->end;
-        if (overlaps && (earlier->exclusive || range_->exclusive)) return false;
-      }
-      return true;
-    }
-    Signal::Waiter wait() { return lock_.released_.wait(); }
 
    private:
-    RangeLock& lock_;
-    std::list<Range>::iterator range_;
+    RangeLock* lock_;
+    Position range_;
   };
 
   explicit RangeLock(Runtime& runtime) : released_(runtime) {}
 
+  Task<Ticket> shared(uint64_t begin, uint64_t end) { return acquire({begin, end, false}); }
+  Task<Ticket> exclusive(uint64_t begin, uint64_t end) { return acquire({begin, end, true}); }
+
  private:
+  Task<Ticket> acquire(Range range) {
+    const Position position = ranges_.insert(ranges_.end(), range);
+    exclusive_count_ += range.exclusive;
+    while (must_wait(position)) co_await released_.wait();
+    co_return Ticket(*this, position);
+  }
+
+  bool must_wait(Position range) {
+    if (exclusive_count_ == 0) return false;
+    return std::any_of(ranges_.begin(), range, [&](const Range& earlier) {
+      const bool overlaps = earlier.begin < range->end && range->begin < earlier.end;
+      return overlaps && (earlier.exclusive || range->exclusive);
+    });
+  }
+
+  void release(Position range) {
+    exclusive_count_ -= range->exclusive;
+    ranges_.erase(range);
+    released_.notify_all();
+  }
+
   std::list<Range> ranges_;  // granted and waiting, oldest first
   size_t exclusive_count_ = 0;
   Signal released_;

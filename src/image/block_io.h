@@ -1,0 +1,41 @@
+// One image's commands to its data blocks: any bytes within a block, as whole sectors.
+//
+// Offsets are the file's; only their part within a block counts. The caller has locked the sectors,
+// exclusively if it changes part of one.
+#pragma once
+
+#include "base/semaphore.h"
+#include "claim/session.h"
+
+namespace atsfs {
+
+// One image's flood must leave room in the device's queue for its neighbours.
+constexpr uint32_t max_commands_per_image = 64;
+
+inline bool is_whole_sectors(uint64_t offset, uint64_t length) {
+  return (offset | length) % sector_bytes == 0;
+}
+
+class BlockIo {
+ public:
+  explicit BlockIo(Session& session);
+
+  Task<Status> read(Block block, uint64_t offset, Buffers into);
+  Task<Status> write(Block block, uint64_t offset, Buffers from);
+  Task<Status> zero(Block block, uint64_t begin, uint64_t end);
+  Task<Status> zero(std::span<const Block> blocks);
+
+  // Whether a change has returned since the last call. Even one that failed is not over until it is
+  // flushed: the device sends its finished parts again when a path comes back.
+  bool take_flush_due() { return std::exchange(flush_due_, false); }
+
+ private:
+  Task<Status> write_part_of_sectors(Sector first, uint64_t head, Buffers from);
+  Task<Status> zero_sectors(std::span<const Extent> extents);
+
+  Session& session_;
+  Semaphore commands_;
+  bool flush_due_ = false;
+};
+
+}  // namespace atsfs

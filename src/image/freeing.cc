@@ -1,0 +1,151 @@
+#include "image/freeing.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr size_t parallel_regions = 16;
+// Others wait for a file that is in use to be tidied, so its batches are small and have gaps
+// between them. A deleted file's are large, so that each visit to a region frees more.
+constexpr size_t batch_blocks = 2048;
+constexpr size_t orphan_batch_blocks = 64 * 1024;
+
+// What is done under the lease. A user can release that at any wait, so each step asks for a Pass.
+struct Turn {
+  Image& image;
+  Regions& regions;
+  TidyQueue::Job& job;
+
+  Task<Result<Tidied>> tidy(Image::Spell spell);
+  Task<Status> free_batch(Tenure tenure, size_t limit);
+  Task<Result<RegionPointer>> borrow(Block block);
+  Task<Status> free_in_region(Tenure tenure, std::span<const Discarded> blocks);
+  Task<Result<Tidied>> remove_orphan();
+};
+
+Task<Result<Tidied>> Turn::tidy(Image::Spell spell) {
+  const std::shared_ptr<Content> content = image.content();
+  const Tenure tenure = content->tenure();
+  const bool orphan = spell == Image::Spell::orphan;
+  {
+    CO_ASSIGN(Image::Pass pass, image.tidy_step(tenure));
+    CO_TRY(co_await (orphan ? pass->discard_everything() : pass->scrub()));
+  }
+  if (job.cursor == LogicalBlock{}) job.wanted_in_pass.clear();
+  do {
+    job.pending_blocks = content->root().discarded_blocks;
+    CO_TRY(co_await free_batch(tenure, orphan ? orphan_batch_blocks : batch_blocks));
+  } while (job.cursor < logical_end && spell != Image::Spell::background);
+  job.pending_blocks = content->root().discarded_blocks;
+  if (job.cursor < logical_end) co_return Tidied::more;
+
+  job.cursor = {};
+  Result<Tidied> outcome = job.pending_blocks == 0 ? Tidied::done : Tidied::blocked;
+  if (orphan && outcome == Tidied::done) outcome = co_await remove_orphan();
+  job.wanted = job.wanted_in_pass;
+  co_return outcome;
+}
+
+Task<Status> Turn::free_batch(Tenure tenure, size_t limit) {
+  std::vector<Discarded> blocks;
+  {
+    CO_ASSIGN(Image::Pass pass, image.tidy_step(tenure));
+    CO_ASSIGN(blocks, co_await pass->discards().collect(job.cursor, limit));
+    if (blocks.empty()) co_return ok();
+    if (guard("discard_is_published_before_free")) CO_TRY(co_await pass->publish());
+  }
+  CO_TRY(co_await image.raise_reuse_count(tenure));
+
+  std::ranges::sort(blocks, {}, &Discarded::block);
+  const Geometry& geometry = image.context().geometry();
+  TaskGroup group(image.context().session.runtime());
+  for (auto first = blocks.begin(); first != blocks.end() && image.tidy_step(tenure);) {
+    auto end = std::find_if(first, blocks.end(), [&](const Discarded& other) {
+      return geometry.region_of(other.block) != geometry.region_of(first->block);
+    });
+    co_await group.wait_until_fewer_than(parallel_regions);
+    group.spawn(free_in_region(tenure, {std::exchange(first, end), end}));
+  }
+  co_return co_await group.join();
+}
+
+Task<Result<RegionPointer>> Turn::borrow(Block block) {
+  const RegionIndex index = image.context().geometry().region_of(block);
+  CO_ASSIGN(RegionPointer region, co_await regions.borrow(index));
+  if (!region && job.wanted_in_pass.size() < max_wanted_regions) {
+    reached("free_waits_for_region");
+    job.wanted_in_pass.insert(index);
+  }
+  co_return region;
+}
+
+Task<Status> Turn::free_in_region(Tenure tenure, std::span<const Discarded> blocks) {
+  CO_ASSIGN(RegionPointer region, co_await borrow(blocks[0].block));
+  if (!region) co_return ok();
+  Status status;
+  for (const Discarded& discarded : blocks) {
+    auto pass = image.tidy_step(tenure);
+    if (!pass) break;
+    status = co_await (*pass)->discards().free(discarded, *region);
+    if (!status) break;
+  }
+  CO_TRY(co_await regions.give_back(std::move(region)));
+  co_return status;
+}
+
+Task<Result<Tidied>> Turn::remove_orphan() {
+  const auto map_blocks = image.content()->root().map_blocks;
+  if (image.content()->root().live_blocks != 0) {
+    co_return fail(Code::damaged, "its map and its count of blocks disagree; run 'atsfs check'");
+  }
+  // A replay must not write to leaves in a block that has been reused.
+  const bool has_map_blocks = std::ranges::count(map_blocks, Block{}) < max_map_blocks;
+  if (has_map_blocks && guard("map_blocks_freed_in_new_tenure")) CO_TRY(co_await image.renew());
+
+  const Tenure tenure = image.content()->tenure();
+  bool blocked = false;
+  for (uint32_t index = 0; index < max_map_blocks; ++index) {
+    if (map_blocks[index] == Block{}) continue;
+    CO_ASSIGN(RegionPointer region, co_await borrow(map_blocks[index]));
+    blocked |= !region;
+    if (!region) continue;
+    Status status = fail(Code::not_ready, "the lease was released");
+    if (auto pass = image.tidy_step(tenure)) {
+      status = co_await (*pass)->discards().free_map_block(index, *region);
+    }
+    CO_TRY(co_await regions.give_back(std::move(region)));
+    CO_TRY(status);
+  }
+  if (blocked) co_return Tidied::blocked;
+  CO_TRY(co_await image.destroy());
+  co_return Tidied::done;
+}
+
+}  // namespace
+
+Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
+                               TidyQueue::Job& job) {
+  Session& session = image->context().session;
+  if (!image->is_writer()) {
+    // Most files that a sweep brings need nothing, and their leases are wanted elsewhere.
+    CO_ASSIGN(FileRecords records, co_await read_file(session, image->id()));
+    if (records.lease.damaged) co_return Tidied::done;
+    CO_ASSIGN(auto root, co_await read_root(session, image->id()));
+    if (records.is_linked() && !needs_tidying(root.page)) co_return Tidied::done;
+  }
+  Result<Image::Spell> spell = co_await image->begin_tidying();
+  Result<Tidied> outcome = Tidied::blocked;
+  if (spell) {
+    Turn turn{*image, regions, job};
+    outcome = co_await turn.tidy(*spell);
+  } else {
+    outcome = fail(spell.error());
+  }
+  // Nobody else wants a deleted file, so its lease and its map are kept between turns.
+  if (spell == Image::Spell::orphan && outcome) co_return outcome;
+  CO_TRY(co_await image->end_tidying());
+  co_return outcome;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,50 @@
+#include "image/lease_rules.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+bool is_kept_for_successor(const LeaseRecord& lease, Purpose purpose, const Registry& registry,
+                           Incarnation self) {
+  if (lease.successor == self || registry.has_ended(lease.successor)) return false;
+  if (purpose == Purpose::lock && lease.released_by == self) return false;
+  // A deadline of 0 was left by a holder that died before it could hand over.
+  return registry.peer(lease.successor.slot).record.beats < lease.successor_deadline;
+}
+
+}  // namespace
+
+std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
+                                      const Registry& registry, Incarnation self) {
+  const bool has_other_writer = lease.writer != self && !registry.has_ended(lease.writer);
+  // Tidying changes no content, so it and reading can overlap.
+  const bool may_overlap = purpose == Purpose::read && lease.background;
+  if (has_other_writer && !may_overlap && guard("lease_has_one_writer")) {
+    return Obstacle{lease.writer, lease.background ? "tidying" : "writing"};
+  }
+  if (purpose == Purpose::read || purpose == Purpose::tidy) return std::nullopt;
+
+  auto reader = find_other_reader(lease, registry, self);
+  if (reader && guard("readers_exclude_writer")) return reader;
+  if (is_kept_for_successor(lease, purpose, registry, self) && guard("successor_comes_first")) {
+    return Obstacle{lease.successor, "about to take"};
+  }
+  return std::nullopt;
+}
+
+std::optional<Obstacle> find_other_reader(const LeaseRecord& lease, const Registry& registry,
+                                          Incarnation self) {
+  for (const Peer& peer : registry.peers()) {
+    if (peer.slot.value >= max_host_slots || peer.slot == self.slot) continue;
+    const uint8_t mark = lease.readers[peer.slot.value];
+    const bool is_current = mark == reader_mark(peer.record.number) && !peer.record.is_reusable();
+    // A slot that we could not read may hold a later life than our copy shows.
+    if (is_current || (mark != 0 && !peer.intact && guard("unreadable_slot_may_be_a_reader"))) {
+      return Obstacle{peer.incarnation(), "reading"};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,31 @@
+// Who may take a lease, given its record and this host's copy of the slots. No I/O.
+//
+// The slots must have been read after the record, or a live host could pass for an ended one.
+#pragma once
+
+#include <optional>
+
+#include "cluster/registry.h"
+#include "layout/file.h"
+
+namespace atsfs {
+
+enum class Purpose {
+  read,    // with other readers; all the rest make a writer
+  write,   // a change needs it
+  lock,    // asked for outright, so the host that handed it off may take it back
+  remove,  // to delete the file, even if its map is damaged
+  tidy,    // in the background
+};
+
+struct Obstacle {
+  Incarnation host;
+  const char* doing;  // for a message
+};
+
+std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
+                                      const Registry& registry, Incarnation self);
+std::optional<Obstacle> find_other_reader(const LeaseRecord& lease, const Registry& registry,
+                                          Incarnation self);
+
+}  // namespace atsfs
