@@ -1,3 +1,4 @@
 add_subdirectory(age)
+add_subdirectory(guest)
 add_subdirectory(load)
 add_subdirectory(san)

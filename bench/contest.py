@@ -6,10 +6,11 @@ import time
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 
-from subjects import SUBJECTS, Setting
+from subjects import SUBJECTS, Setting, in_parallel
 
 OURS = ("baseline", "atsfs")
 EVERYONE = ("direct", "thick", "qcow2", *OURS)
+SETTLING_SECONDS = 1  # for the work that starting leaves behind
 
 
 class WrongAnswer(Exception):
@@ -20,6 +21,17 @@ class WrongAnswer(Exception):
 class Measured:
     traffic: dict  # by the stream's name
     counters: dict  # how much each rose
+
+    def percentiles(self, stream):
+        latencies = self.traffic[stream].latencies()
+        return {
+            "p50_ms": latencies.percentile(50),
+            "p99_ms": latencies.percentile(99),
+            "p999_ms": latencies.percentile(99.9),
+        }
+
+    def p99(self, stream):
+        return self.traffic[stream].latencies().percentile(99)
 
 
 class Contest:
@@ -40,12 +52,14 @@ class Contest:
         scratch.mkdir()
         with ExitStack() as stack:
             stack.callback(shutil.rmtree, scratch)
-            subjects = []
-            for name in (name for name in names if name in self.options.subjects):
-                self.say(f"starting {name}")
-                subject = SUBJECTS[name](name, scratch / name, setting, self.options)
-                subjects.append(stack.enter_context(subject))
-                subject.start()
+            names = [name for name in names if name in self.options.subjects]
+            subjects = [
+                SUBJECTS[name](name, scratch / name, setting, self.options) for name in names
+            ]
+            stack.callback(in_parallel, lambda subject: subject.close(), subjects)
+            self.say(f"starting {', '.join(names)}")
+            in_parallel(lambda subject: subject.start(), subjects)
+            time.sleep(self.scaled(SETTLING_SECONDS, 0))
             yield subjects
 
     def turns(self, subjects):

@@ -17,12 +17,11 @@ class Traffic:
 
     outcomes: list
 
-    def latencies(self, second=None):
+    def latencies(self):
         latencies = Latencies()
         for outcome in self.outcomes:
-            for index, counts in enumerate(outcome["seconds"]):
-                if second in (None, index):
-                    latencies.add_second(counts)
+            for second in outcome["seconds"]:
+                latencies.add_second(second)
         return latencies
 
     def rate(self):

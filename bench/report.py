@@ -1,12 +1,14 @@
 """The table and the plots. Figures are {"scenario front_end latency": {subject: {figure: [one for
-each round]}}}, and a ratio is taken within a round."""
+each round]}}}."""
 
 import math
+from itertools import repeat
 from statistics import median
 
 from targets import TARGETS
 
-HEADINGS = ["Work", "Setting", "atsfs", "Against", "Ratio", "Target", "Verdict", "Baseline"]
+COLUMNS = ["atsfs", "baseline", "direct", "thick", "qcow2"]
+HEADINGS = ["Work", "Setting", "atsfs", "Ratio", "Target", "Verdict", *COLUMNS[1:]]
 COLOURS = {
     "direct": "#999999",
     "thick": "#0072b2",
@@ -55,23 +57,35 @@ def cell(target, values):
     return "{} ({})".format(*map(number, median_and_worst(target, values))) if values else ""
 
 
-def row(target, setting, by_subject):
-    ours = by_subject.get("atsfs", {})
-    values = judged = ours.get(target.figure)
-    others = ours.get(target.against) or by_subject.get(target.against, {}).get(target.figure)
-    if not values or (target.against and not others) or target.only_with not in setting:
-        return None
-    against = ratio = ""
-    if others:
-        judged = [value / other for value, other in zip(values, others)]
-        against = f"{target.against.split('_')[0]} {number(median(others))}"
-        ratio = cell(target, judged)
-    typical, worst = map(target.is_met_by, median_and_worst(target, judged))
-    bound = f">= {target.at_least}" if target.more_is_better else f"<= {target.at_most}"
+def ratios(target, by_subject):
+    """To another subject in the same round, or to the median of another figure of ours, so that a
+    round in which that figure was disturbed neither excuses nor condemns."""
+    ours = by_subject["atsfs"]
+    if target.against in ours:
+        others = repeat(median(ours[target.against]))
+    else:
+        others = by_subject.get(target.against, {}).get(target.figure, [])
+    return [value / other for value, other in zip(ours[target.figure], others)]
+
+
+def judgement(target, values):
+    if target.bound is None:
+        return ["", ""]
+    typical, worst = map(target.is_met_by, median_and_worst(target, values))
     verdict = "met" if worst else "met at the median" if typical else "MISSED"
-    baseline = cell(target, by_subject.get("baseline", {}).get(target.figure))
-    judgement = ["", ""] if typical is None else [bound, verdict]
-    return [target.title, setting, cell(target, values), against, ratio, *judgement, baseline]
+    return [f"{'>=' if target.more_is_better else '<='} {target.bound}", verdict]
+
+
+def row(target, setting, by_subject):
+    values = {name: by_subject.get(name, {}).get(target.figure) for name in COLUMNS}
+    if not values["atsfs"] or target.only_with not in setting:
+        return None
+    judged = ratios(target, by_subject) if target.against else values["atsfs"]
+    if not judged:
+        return None
+    ratio = f"{cell(target, judged)} of {target.against.split('_')[0]}" if target.against else ""
+    cells = [cell(target, values[name]) for name in COLUMNS]
+    return [target.title, setting, cells[0], ratio, *judgement(target, judged), *cells[1:]]
 
 
 def table(figures):

@@ -19,6 +19,7 @@ import report
 import scenarios_fleet
 import scenarios_growth
 import scenarios_image
+import scenarios_tails
 from contest import Contest
 from subjects import SUBJECTS
 
@@ -34,11 +35,14 @@ SCENARIOS = {
     "sequential": (scenarios_image.sequential, FRONT_ENDS, LATENCIES),
     "fleet": (scenarios_fleet.calm_fleet, FRONT_ENDS, LATENCIES),
     "failures": (scenarios_fleet.failures, FRONT_ENDS, LATENCIES),
-    "handoff": (scenarios_fleet.handoff, ["fuse"], ["200us"]),
+    "handoff": (scenarios_fleet.handoff, FRONT_ENDS, ["200us"]),
     "mount": (scenarios_fleet.mount_and_check, ["fuse"], LATENCIES),
-    "neighbour": (scenarios_image.neighbour, FRONT_ENDS, ["200us"]),
-    "trim": (scenarios_image.trim, ["fuse"], ["200us"]),
-    "slow-zeroing": (scenarios_growth.slow_zeroing, ["vhost"], ["200us"]),
+    "neighbour": (scenarios_tails.neighbour, FRONT_ENDS, LATENCIES),
+    "slow-fsync": (scenarios_tails.slow_fsync, FRONT_ENDS, LATENCIES),
+    "heartbeat": (scenarios_tails.heartbeat, FRONT_ENDS, LATENCIES),
+    "checkpoints": (scenarios_tails.checkpoints, FRONT_ENDS, LATENCIES),
+    "trim": (scenarios_tails.trim, FRONT_ENDS, LATENCIES),
+    "slow-zeroing": (scenarios_tails.slow_zeroing, FRONT_ENDS, ["200us"]),
 }
 
 
@@ -68,7 +72,7 @@ def parse_options():
         default=["storm", "one-image"],
         help="with commas (default: storm,one-image)",
     )
-    add("--all", dest="every_scenario", action="store_true", help="every scenario; about an hour")
+    add("--all", dest="every_scenario", action="store_true", help="every scenario; about two hours")
     add("--quick", action="store_true", help="three hosts and one round: shows only that it works")
     add("--front-ends", type=some_of(FRONT_ENDS), default=FRONT_ENDS)
     add("--latencies", type=some_of(LATENCIES), default=LATENCIES)

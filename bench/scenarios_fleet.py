@@ -1,20 +1,21 @@
 """The whole fleet on a full, fragmented volume: 48 hosts with 125 open images each."""
 
 import os
-import random
 import re
 import time
-from contextlib import closing
+from contextlib import ExitStack
 from functools import partial
+from itertools import count
 from pathlib import Path
 
-from contest import OURS
+from contest import EVERYONE, OURS
+from guests import Guests
 from latency import Latencies
-from migration import Guest
-from subjects import LARGEST_IMAGE, MIB, in_parallel
+from subjects import LARGEST_IMAGE, MIB, image_name, in_parallel
 
 REQUESTS_PER_HOST = 50_000 / 48
 STALE_SECONDS = 5
+STARTERS_PER_VICTIM = 4  # so many of a failed host's guests are being started at any time
 
 
 class Fleet:
@@ -39,35 +40,29 @@ class Fleet:
             "flushed": 0.1,
         }
         self.streams = dict.fromkeys(range(self.hosts), {"fleet": stream})
+        self.spare_images = self.images_of(self.hosts)  # no load touches these
+        self.extra_image = self.images_of(self.hosts + 1)[0]
 
-    def spare_image(self, subject, host, index=0):
-        return subject.image_path(host, self.hosts * self.images + index)
-
-
-def migrate_once(fleet, subject):
-    with closing(Guest(fleet.spare_image(subject, 0))) as guest:
-        time.sleep(0.5)
-        guest.move_to(subject.lab.hosts[1].mount)
+    def images_of(self, host):
+        return [image_name(host * self.images + index) for index in range(self.images)]
 
 
 def calm_fleet(contest):
     """50,000 requests a second, three times that for a fifth of each second, and a migration."""
     seconds = contest.scaled(4, 1)
     fleet = Fleet(contest, seconds)
-    with contest.subjects(("direct", "thick", *OURS), **fleet.setting) as subjects:
+
+    def migrate(subject):
+        with Guests(subject) as guests:
+            guests.start(fleet.spare_images[0], host=0)
+            time.sleep(0.5)
+            guests.move(fleet.spare_images[0], host=1)
+
+    with contest.subjects(EVERYONE, **fleet.setting) as subjects:
         for subject in contest.turns(subjects):
-            migration = partial(migrate_once, fleet, subject) if subject.name in OURS else None
-            latencies = (
-                contest.measure(subject, fleet.streams, seconds, migration)
-                .traffic["fleet"]
-                .latencies()
-            )
-            contest.record(
-                subject,
-                p50_ms=latencies.percentile(50),
-                p99_ms=latencies.percentile(99),
-                p999_ms=latencies.percentile(99.9),
-            )
+            migration = partial(migrate, subject) if subject.name in OURS else None
+            measured = contest.measure(subject, fleet.streams, seconds, migration)
+            contest.record(subject, **measured.percentiles("fleet"))
         for subject in contest.turns([subject for subject in subjects if subject.name in OURS]):
             contest.record(subject, **footprint(fleet, subject, host=contest.round % fleet.hosts))
 
@@ -75,14 +70,12 @@ def calm_fleet(contest):
 def footprint(fleet, subject, host):
     """Of a host that has read from every 256 MiB of its images, so that it has all their maps."""
 
-    def read_through(index):
-        with open(
-            subject.image_path(host, host * fleet.images + index), "rb", buffering=0
-        ) as image:
-            for offset in range(0, os.fstat(image.fileno()).st_size, 256 * MIB):
-                os.pread(image.fileno(), 512, offset)
+    def read_through(image):
+        with open(subject.path(image, host), "rb", buffering=0) as file:
+            for offset in range(0, os.fstat(file.fileno()).st_size, 256 * MIB):
+                os.pread(file.fileno(), 512, offset)
 
-    in_parallel(read_through, range(fleet.images))
+    in_parallel(read_through, fleet.images_of(host))
     started, before = time.monotonic(), subject.counters([host])["cpu_seconds"]
     time.sleep(2)
     idle = (subject.counters([host])["cpu_seconds"] - before) / (time.monotonic() - started)
@@ -93,88 +86,106 @@ def footprint(fleet, subject, host):
 
 def failures(contest):
     """The fleet's load while 1, and then 8, hosts fail. Half are killed, and half stalled."""
-    calm_seconds, seconds, counts = 3, STALE_SECONDS + 3, contest.scaled((1, 8), (1,))
+    calm_seconds, seconds, counts = (
+        contest.scaled(5, 1),
+        STALE_SECONDS + 3,
+        contest.scaled((1, 8), (1,)),
+    )
     fleet = Fleet(contest, calm_seconds + seconds * len(counts))
     with contest.subjects(OURS, **fleet.setting) as subjects:
         for subject in contest.turns(subjects):
-            calm = contest.measure(subject, fleet.streams, calm_seconds).traffic["fleet"]
-            figures = {"calm_p99_ms": calm.latencies().percentile(99)}
-            for count in counts:
-                outage = Outage(fleet, subject, range(count), stalls_first=contest.round % 2)
+            calm = contest.measure(subject, fleet.streams, calm_seconds)
+            figures = {"calm_p99_ms": calm.p99("fleet")}
+            for failed in counts:
+                outage = Outage(fleet, subject, range(failed), stalls_first=contest.round % 2)
                 measured = contest.measure(
                     subject, fleet.streams, seconds, outage.run, outage.victims
                 )
-                figures[f"p99_ms_{count}"] = measured.traffic["fleet"].latencies().percentile(99)
-                figures[f"writable_s_{count}"] = outage.seconds - STALE_SECONDS
+                figures[f"p99_ms_{failed}"] = measured.p99("fleet")
+                figures[f"writable_s_{failed}"] = outage.seconds - STALE_SECONDS
                 outage.mend()
             contest.record(subject, **figures)
 
 
 class Outage:
     def __init__(self, fleet, subject, victims, stalls_first):
-        self.fleet, self.subject, self.victims = fleet, subject, victims
+        self.subject, self.victims = subject, victims
         hosts = subject.lab.hosts
         self.stalled = [hosts[victim] for victim in victims if victim % 2 != stalls_first]
         self.killed = [hosts[victim] for victim in victims if victim % 2 == stalls_first]
+        survivors = range(len(victims), fleet.hosts)
+        images = [image for victim in victims for image in fleet.images_of(victim)]
+        self.new_homes = [
+            (image, survivors[index % len(survivors)]) for index, image in enumerate(images)
+        ]
 
     def run(self):
         """Returns once every image of the victims has been written and synced on a survivor."""
+        starters = STARTERS_PER_VICTIM * len(self.victims)
+
+        def start_share(index):
+            for image, host in self.new_homes[index::starters]:
+                guests[index].start(image, host)
+
+        self.restarted = ExitStack()
+        guests = [self.restarted.enter_context(Guests(self.subject)) for _ in range(starters)]
         time.sleep(0.2)
         started = time.monotonic()
         for host in self.stalled:
             host.pause()
-        for host in self.killed:
-            host.kill()
-        in_parallel(self.restart_guests_elsewhere, self.victims)
+        in_parallel(lambda host: host.kill(), self.killed)
+        in_parallel(start_share, range(starters))
         self.seconds = time.monotonic() - started
 
-    def restart_guests_elsewhere(self, victim):
-        for index in range(self.fleet.images):
-            number = victim * self.fleet.images + index
-            Guest(self.subject.image_path(victim + len(self.victims), number)).close()
-
     def mend(self):
-        for host in self.stalled:
-            host.kill()
+        in_parallel(lambda host: host.kill(), self.stalled)
         for victim in self.victims:
             self.subject.crowd.dismiss(victim)
+        self.restarted.close()
         in_parallel(lambda host: host.start(), self.stalled + self.killed)
         self.subject.start_guests(self.victims)
 
 
 def handoff(contest):
     """Migrations under the fleet's load: an ordinary image, the largest, and a whole host's."""
-    seconds, moves = contest.scaled((5, 100), (1, 5))
-    fleet = Fleet(contest, seconds)
+    seconds = contest.scaled(3, 0.5)
+    fleet = Fleet(contest, 3 * seconds)
 
-    def p99_of_moves(subject, path):
-        mounts, generator = [host.mount for host in subject.lab.hosts], random.Random(contest.round)
-        with closing(Guest(path)) as guest:
-            times = []
-            for move in range(1, moves + 1):
-                guest.scribble(generator)
-                times.append(guest.move_to(mounts[move % len(mounts)]))
-        return Latencies.of(times).percentile(99)
+    def under_load(subject, work, *arguments):
+        outcome = []
+        contest.measure(subject, fleet.streams, seconds, lambda: outcome.append(work(*arguments)))
+        return outcome[0]
 
-    def migrate(subject):
-        hosts = subject.lab.hosts
-        guests = [Guest(fleet.spare_image(subject, 0, index)) for index in range(fleet.images)]
+    def drain(guests):
+        """One image after another. A drain that outlasts the load has missed its target anyway."""
         started = time.monotonic()
-        for index, guest in enumerate(guests):
-            guest.move_to(hosts[1 + index % (len(hosts) - 1)].mount)
-        drained = time.monotonic() - started
-        for guest in guests:
-            guest.close()
-        contest.record(
-            subject,
-            drain_s=drained,
-            p99_ms=p99_of_moves(subject, fleet.spare_image(subject, 0)),
-            p99_ms_4t=p99_of_moves(subject, hosts[0].mount / LARGEST_IMAGE),
-        )
+        for index, image in enumerate(fleet.spare_images):
+            guests.move(image, host=1 + index % (fleet.hosts - 1))
+        return time.monotonic() - started
+
+    def tour(guests, image):
+        """From host to host, for as long as the load lasts."""
+        end, times = time.monotonic() + seconds, []
+        for move in count(1):
+            guests.scatter(image, blocks=8)  # so that the move has changed map pages to save
+            milliseconds = guests.move(image, host=move % fleet.hosts)
+            if times and time.monotonic() > end:
+                return Latencies.of(times)
+            times.append(milliseconds)
 
     with contest.subjects(OURS, **fleet.setting) as subjects:
         for subject in contest.turns(subjects):
-            contest.measure(subject, fleet.streams, seconds, partial(migrate, subject))
+            with Guests(subject) as guests:
+                for image in fleet.spare_images:
+                    guests.start(image, host=0)
+                figures = {"drain_s": under_load(subject, drain, guests)}
+                for suffix, image in (("", fleet.extra_image), ("_4t", LARGEST_IMAGE)):
+                    guests.start(image, host=0)
+                    moves = under_load(subject, tour, guests, image)
+                    figures[f"p50_ms{suffix}"] = moves.percentile(50)
+                    figures[f"p99_ms{suffix}"] = moves.percentile(99)
+                    figures[f"moves{suffix}"] = moves.answered
+            contest.record(subject, **figures)
 
 
 def mount_and_check(contest):

@@ -1,4 +1,4 @@
-"""First writes: many hosts at once, and on arrays that make them hard."""
+"""First writes: many hosts at once, on a volume that is aged and nearly full."""
 
 from contest import EVERYONE, OURS
 
@@ -46,13 +46,10 @@ def storm(contest, percent_full=90, names=EVERYONE):
     ) as subjects:
         for subject in contest.turns(subjects):
             measured = contest.measure(subject, streams, seconds)
-            grow, stand_by = (measured.traffic[name].latencies() for name in ("grow", "stand by"))
             contest.record(
                 subject,
-                p50_ms=grow.percentile(50),
-                p99_ms=grow.percentile(99),
-                p999_ms=grow.percentile(99.9),
-                bystander_p99_ms=stand_by.percentile(99),
+                **measured.percentiles("grow"),
+                bystander_p99_ms=measured.p99("stand by"),
                 **claim_figures(measured.counters),
             )
 
@@ -67,7 +64,7 @@ def growth(contest):
     sizes, seconds, limit = contest.scaled(((1, 4, 16, 48), 1, 3000), ((1, 2), 0.3, 500))
     fresh_blocks = contest.options.rounds * len(sizes) * limit
     with contest.subjects(
-        ("direct", "thick", *OURS),
+        EVERYONE,
         hosts=max(sizes),
         images=GROWING_IMAGES,
         fresh_blocks=fresh_blocks,
@@ -80,24 +77,3 @@ def growth(contest):
                 measured = contest.measure(subject, dict.fromkeys(range(size), streams), seconds)
                 rates[f"rate_{size}"] = measured.traffic["grow"].rate()
             contest.record(subject, **rates)
-
-
-def slow_zeroing(contest):
-    """An array that takes 1 ms to zero a MiB: growth below that pace, and then far above it."""
-    seconds, rates = contest.scaled((3, (250, 4000)), (0.5, (250,)))
-    options = {"no_unmap_zeroes": True, "zeroing_time": "1ms"}
-    fresh_blocks = int(sum(rates) * seconds * contest.options.rounds)
-    with contest.subjects(
-        ("thick", *OURS), images=GROWING_IMAGES, fresh_blocks=fresh_blocks, array_options=options
-    ) as subjects:
-        for subject in contest.turns(subjects):
-            for rate in rates:
-                measured = contest.measure(subject, {0: {"grow": growing(rate=rate)}}, seconds)
-                latencies = measured.traffic["grow"].latencies()
-                contest.record(
-                    subject,
-                    **{
-                        f"p50_ms_{rate}": latencies.percentile(50),
-                        f"p99_ms_{rate}": latencies.percentile(99),
-                    },
-                )

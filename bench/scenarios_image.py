@@ -1,19 +1,14 @@
-"""One host, and one or two images."""
+"""One host, and one image."""
 
-import ctypes
-import os
 import time
 
 from contest import EVERYONE, OURS
 from subjects import MIB
 
-TIB = 1 << 40
-PUNCH_HOLE_AND_KEEP_SIZE = 3
-
 
 def one_image(contest):
     """4 KiB requests at depth 32: answers a second, and the server's CPU time for each."""
-    seconds, limit = contest.scaled((0.5, 20_000), (0.2, 2000))
+    seconds, limit = contest.scaled((1, 30_000), (0.2, 2000))
     with contest.subjects(
         (*EVERYONE, "stock-qcow2"),
         working_blocks=64,
@@ -57,25 +52,6 @@ def sequential(contest):
             contest.record(subject, mib_per_s=measured.traffic["fill"].rate())
 
 
-def neighbour(contest):
-    """A quiet image, beside one that is flooded with overwrites and fsyncs at depth 128."""
-    seconds = contest.scaled(2, 0.3)
-    streams = {
-        "flood": {"images": [0], "depth": 128, "overwrites": 1, "flushed": 0.01},
-        "quiet": {"images": [1], "rate": 1000, "reads": 1, "overwrites": 3, "flushed": 0.1},
-    }
-    with contest.subjects(
-        ("direct", "thick", *OURS), images=2, working_blocks=16, pages_per_working_block=64
-    ) as subjects:
-        for subject in contest.turns(subjects):
-            traffic = contest.measure(subject, {0: streams}, seconds).traffic
-            contest.record(
-                subject,
-                quiet_p99_ms=traffic["quiet"].latencies().percentile(99),
-                flood_rate=traffic["flood"].rate(),
-            )
-
-
 def round_trips(contest):
     """Counts what overlapping first writes wait for, on an array so slow that only that counts."""
     latency_ms, stall_seconds = int(contest.latency.removesuffix("ms")), 0.4
@@ -92,31 +68,5 @@ def round_trips(contest):
                 subject,
                 commands_in_series=round(calm.percentile(90) / latency_ms),
                 p50_ms=calm.percentile(50),
-                waited_for_compare_and_write=waited,
-            )
-
-
-def trim(contest):
-    """Discards the whole of a 4 TiB image and of a 4 GiB one. Each has 100 blocks."""
-    fallocate = ctypes.CDLL(None).fallocate
-    fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
-
-    def milliseconds(path, size):
-        with open(path, "wb", buffering=0) as image:
-            image.truncate(size)
-            for block in range(100):
-                os.pwrite(image.fileno(), b"x" * 4096, block * (size // 100))
-            started = time.monotonic()
-            if fallocate(image.fileno(), PUNCH_HOLE_AND_KEEP_SIZE, 0, size) != 0:
-                raise RuntimeError(f"cannot discard {path}")
-            os.fsync(image.fileno())
-            return (time.monotonic() - started) * 1000
-
-    with contest.subjects(OURS) as subjects:
-        for subject in contest.turns(subjects):
-            mount = subject.lab.hosts[0].mount
-            contest.record(
-                subject,
-                trim_4t_ms=milliseconds(mount / f"large{contest.round}", 4 * TIB),
-                trim_4g_ms=milliseconds(mount / f"small{contest.round}", 4 * TIB >> 10),
+                waited=waited,
             )

@@ -4,6 +4,7 @@ import json
 import os
 import socket
 import subprocess
+import time
 from pathlib import Path
 from urllib.parse import urlparse
 
@@ -84,7 +85,7 @@ class StorageDaemon:
         options = {**qcow2, "size": size, **tuning}
         self._call("blockdev-create", {"job-id": "create", "options": options})
         while (job := self._call("query-jobs", {})[0])["status"] != "concluded":
-            pass
+            time.sleep(0.005)
         if "error" in job:
             raise RuntimeError(f"qemu-storage-daemon cannot create {node}: {job['error']}")
         self._call("job-dismiss", {"id": "create"})

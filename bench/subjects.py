@@ -20,7 +20,7 @@ from storage_daemon import StorageDaemon
 
 MIB = 1 << 20
 LARGEST_IMAGE = "image-0000.raw"  # fully mapped by atsfs-age
-SPARE_IMAGES = 126
+SPARE_IMAGES = 127
 
 
 @dataclass(frozen=True)
@@ -34,14 +34,21 @@ class Setting:
     working_blocks: int = 4  # in each image, and so are the next two
     pages_per_working_block: int = 8
     fresh_blocks: int = 0
+    whole_blocks_on: int | None = None  # this host's guests read and overwrite a MiB at a time
+    one_daemon: bool = False  # atsfs only: the guests of all "hosts" are on the same one
     sequential: bool = False
     percent_full: int = 0  # atsfs only: the volume is aged, and the images are among its old ones
     stale_window: str = "15s"
+    cache: str = "protected"
     array_options: dict = field(default_factory=dict)
 
     @property
     def image_bytes(self):
         return (self.working_blocks + self.fresh_blocks) * MIB
+
+
+def image_name(number):
+    return f"image-{number + 1:04}.raw"
 
 
 def cpu_seconds(pid):
@@ -82,14 +89,15 @@ class Subject(ExitStack):
         return {}
 
     def _guests_plan(self, host):
-        images = []
+        images, whole = [], host == self.setting.whole_blocks_on
         for index in range(self.setting.images):
             number = host * self.setting.images + index
             images.append(
                 {
                     "id": self.openings << 32 | number,
                     "working_blocks": self.setting.working_blocks,
-                    "pages_per_working_block": self.setting.pages_per_working_block,
+                    "pages_per_working_block": 1 if whole else self.setting.pages_per_working_block,
+                    "working_page_bytes": MIB if whole else 4096,
                     "fresh_blocks": self.setting.fresh_blocks,
                     "sequential": self.setting.sequential,
                     **self.provide_image(host, number),
@@ -110,7 +118,7 @@ class Direct(Subject):
             self.directory / "san",
             size=self.options.size,
             latency=self.setting.latency,
-            cache="protected",
+            cache=self.setting.cache,
             audit="off",
             **self.setting.array_options,
         )
@@ -169,11 +177,11 @@ class Atsfs(Subject):
         self.lab = self.enter_context(
             Lab(
                 self.directory,
-                setting.hosts,
+                1 if setting.one_daemon else setting.hosts,
                 options.size,
                 setting.stale_window,
                 latency=setting.latency,
-                cache="protected",
+                cache=setting.cache,
                 format_options=options.format_option,
                 mount_options=options.mount_option,
                 san_options={"audit": "off", **setting.array_options},
@@ -197,28 +205,40 @@ class Atsfs(Subject):
             stdout=subprocess.DEVNULL,
         )
 
+    def host(self, number):
+        return self.lab.hosts[0 if self.setting.one_daemon else number]
+
     def counters_of(self, host):
-        host = self.lab.hosts[host]
+        host = self.host(host)
         return {**host.counters(), "cpu_seconds": cpu_seconds(host.pid)}
 
-    def image_path(self, host, number):
-        return self.lab.hosts[host].mount / f"image-{number + 1:04}.raw"
+    def path(self, image, host):
+        return self.host(host).mount / image
+
+    def lengthen(self, image, host, extra_bytes):
+        with open(self.path(image, host), "ab") as file:
+            file.truncate(os.fstat(file.fileno()).st_size + extra_bytes)
+
+    def offer(self, image, host):
+        """Returns the address at which a guest on `host` finds the image."""
+        path = self.path(image, host)
+        if self.front_end == "fuse":
+            return str(path)
+        socket = str(self.directory / f"{host}-{image}")
+        self.host(host).call(  # as `atsfs export` does, without 6,000 processes
+            "export",
+            inode=path.stat().st_ino,
+            image=str(path),
+            socket=socket,
+            read_only=False,
+            wait_nanoseconds=60 * 10**9,
+        )
+        return socket
 
     def provide_image(self, host, number):
-        path = address = self.image_path(host, number)
-        with open(path, "ab") as image:  # longer, in case its holes are too few
-            image.truncate(os.fstat(image.fileno()).st_size + self.setting.image_bytes)
-        if self.front_end == "vhost":
-            address = self.directory / f"{number}-{self.openings}.socket"
-            self.lab.hosts[host].call(  # as `atsfs export` does, without 6,000 processes
-                "export",
-                inode=path.stat().st_ino,
-                image=str(path),
-                socket=str(address),
-                read_only=False,
-                wait_nanoseconds=10**10,
-            )
-        return {"address": str(address), "holes_of": str(path)}
+        image = image_name(number)
+        self.lengthen(image, host, self.setting.image_bytes)  # in case its holes are too few
+        return {"address": self.offer(image, host), "holes_of": str(self.path(image, host))}
 
 
 SUBJECTS = {

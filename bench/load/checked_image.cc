@@ -22,7 +22,7 @@ CheckedImage::CheckedImage(Runtime& runtime, std::unique_ptr<Disk> disk, ImagePl
     : disk_(std::move(disk)), plan_(std::move(plan)), page_freed_(runtime), runtime_(runtime) {
   for (uint64_t page = 0; page < plan_.pages_per_working_block; ++page) {
     for (uint64_t block = 0; block < plan_.working_blocks; ++block) {
-      pages_.push_back({.offset = block * block_bytes + page * page_bytes});
+      pages_.push_back({.offset = block * block_bytes + page * plan_.working_page_bytes});
     }
   }
 }
@@ -121,11 +121,11 @@ void CheckedImage::give_back(Page& page) {
 }
 
 Task<Status> CheckedImage::read_page(Page& page) {
-  return expect({page.offset, page_bytes}, page.oldest, page.newest);
+  return expect({page.offset, plan_.working_page_bytes}, page.oldest, page.newest);
 }
 
 Task<Status> CheckedImage::write_page(Page& page) {
-  Pages data(page_bytes);
+  Pages data(plan_.working_page_bytes);
   data.fill({plan_.id, page.offset, ++page.newest});
   page.unverified = true;
   CO_TRY(co_await disk_->write(plan_.start + page.offset, data.bytes()));

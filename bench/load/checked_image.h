@@ -19,9 +19,10 @@ struct ImagePlan {
   uint64_t id = 0;              // makes its data differ from every other image's
   uint32_t working_blocks = 0;  // the image's first
   uint32_t pages_per_working_block = 0;
-  uint32_t fresh_blocks = 0;  // for first writes: the ones that follow, or else
-  std::string holes_of;       // the first holes of this file, which is the image
-  bool sequential = false;    // the order in which they are taken
+  uint64_t working_page_bytes = page_bytes;  // the size of its reads and overwrites
+  uint32_t fresh_blocks = 0;                 // for first writes: the ones that follow, or else
+  std::string holes_of;                      // the first holes of this file, which is the image
+  bool sequential = false;                   // the order in which they are taken
 };
 
 // Every call returns Code::damaged for a wrong answer.

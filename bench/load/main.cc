@@ -17,8 +17,8 @@ namespace atsfs::bench {
 using nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ImagePlan, address, start, id, working_blocks,
-                                                pages_per_working_block, fresh_blocks, holes_of,
-                                                sequential)
+                                                pages_per_working_block, working_page_bytes,
+                                                fresh_blocks, holes_of, sequential)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StreamPlan, images, rate, burst, depth, limit,
                                                 reads, overwrites, first_writes, flushed,
                                                 first_write_bytes)

@@ -1,0 +1,133 @@
+"""What averages hide: neighbours, the heartbeat, checkpoints, trims and a pool that runs dry."""
+
+import time
+from functools import partial
+
+from contest import OURS
+from guests import Guests
+
+GIB, TIB = 1 << 30, 1 << 40
+BEAT_SECONDS = 1
+JOURNAL_BYTES_PER_WRITE = 1024  # at least
+
+# Three guests on one host, each a process with an image of its own.
+NEIGHBOURS = {
+    "hosts": 3,
+    "one_daemon": True,
+    "whole_blocks_on": 2,
+    "working_blocks": 32,
+    "pages_per_working_block": 32,
+}
+TRICKLE = {"images": [0], "rate": 1000, "reads": 1, "overwrites": 3}
+OVERWRITES = {"images": [0], "overwrites": 1}
+QUIET = {0: {"quiet": {**TRICKLE, "flushed": 0.1}}}
+NOISES = {
+    "flood": {1: {"flood": {**OVERWRITES, "depth": 128, "flushed": 0.01}}},
+    "fsyncs": {1: {"fsyncs": {**OVERWRITES, "depth": 32, "flushed": 1}}},
+    "large": {2: {"large": {**OVERWRITES, "depth": 32}}},
+}
+
+
+def neighbour(contest):
+    """A quiet image: alone, and beside a flood of small writes, of fsyncs, or of large writes."""
+    seconds = contest.scaled(1, 0.2)
+    with contest.subjects(("direct", "thick", *OURS), **NEIGHBOURS) as subjects:
+        for subject in contest.turns(subjects):
+            figures = {"alone_p99_ms": contest.measure(subject, QUIET, seconds).p99("quiet")}
+            for name, noise in NOISES.items():
+                measured = contest.measure(subject, QUIET | noise, seconds)
+                figures[f"{name}_p99_ms"] = measured.p99("quiet")
+                figures[f"{name}_rate"] = measured.traffic[name].rate()
+            contest.record(subject, **figures)
+
+
+def slow_fsync(contest):
+    """A quiet image, while an array with a volatile cache sits on its neighbour's flushes."""
+    seconds = contest.scaled(1, 0.2)
+    quiet = {0: {"quiet": TRICKLE}}
+    with contest.subjects(OURS, cache="volatile", **NEIGHBOURS) as subjects:
+        for subject in contest.turns(subjects):
+            alone = contest.measure(subject, quiet, seconds)
+            subject.lab.san.fault("stall", op="flush", seconds=seconds + 0.3)
+            held = contest.measure(subject, quiet | NOISES["fsyncs"], seconds)
+            contest.record(
+                subject,
+                alone_p99_ms=alone.p99("quiet"),
+                p99_ms=held.p99("quiet"),
+                fsync_ms=held.p99("fsyncs"),
+            )
+
+
+def heartbeat(contest):
+    """How late a host's heartbeats are, while it floods the array with small and large writes."""
+    seconds, streams = contest.scaled(2.2, 1.1), NOISES["flood"] | NOISES["large"]
+
+    def watch(subject):
+        """An upper bound: a beat is seen to be overdue, and then to have been answered."""
+        end, delay, last_age = time.monotonic() + seconds, 0, 0
+        while time.monotonic() < end:
+            age = subject.lab.hosts[0].counters()["heartbeat_age_seconds"]
+            delay, last_age = max(delay, age if age < last_age else age - BEAT_SECONDS), age
+            time.sleep(0.001)
+        contest.record(subject, delay_ms=1000 * delay)
+
+    with contest.subjects(OURS, **NEIGHBOURS) as subjects:
+        for subject in contest.turns(subjects):
+            contest.measure(subject, streams, seconds, partial(watch, subject))
+
+
+def checkpoints(contest):
+    """First writes on one host, so many that its journal wraps in every round."""
+    seconds, rate, images = contest.scaled(3, 0.3), 4000, 16
+    stream = {"images": list(range(images)), "rate": rate, "first_writes": 1, "flushed": 0.1}
+    fresh_blocks = int(rate * seconds * contest.options.rounds / 2)  # for the busiest image
+    with contest.subjects(("thick", *OURS), images=images, fresh_blocks=fresh_blocks) as subjects:
+        for subject in contest.turns(subjects):
+            measured = contest.measure(subject, {0: {"grow": stream}}, seconds)
+            figures = measured.percentiles("grow")
+            if subject.name in OURS:
+                written = measured.counters["journal_writes"] * JOURNAL_BYTES_PER_WRITE
+                figures["wraps"] = written / subject.counters([0])["journal_bytes"]
+                figures["checkpoints"] = measured.counters["checkpoints"]
+            contest.record(subject, **figures)
+
+
+def trim(contest):
+    """A guest discards its whole disk, as mkfs does: large or small, and empty or not."""
+    cases = {
+        "4t_0": (4 * TIB, 0),
+        "4t_100": (4 * TIB, 100),
+        "4t_1000": (4 * TIB, contest.scaled(1000, 10)),
+        "4g_100": (4 * GIB, 100),
+    }
+    with contest.subjects(OURS) as subjects:
+        for subject in contest.turns(subjects):
+            figures = {}
+            with Guests(subject) as guests:
+                for name, (size, blocks) in cases.items():
+                    image = f"{name}-{contest.round}"
+                    subject.lengthen(image, 0, size)
+                    guests.start(image, host=0)
+                    guests.scatter(image, blocks)
+                    figures[f"ms_{name}"] = guests.trim(image)
+            contest.record(subject, **figures)
+
+
+SLOW_ZEROING_RATES = (250, 500, 1000, 2000, 4000)
+
+
+def slow_zeroing(contest):
+    """An array that takes 1 ms to zero a MiB: growth below that pace, and then far above it."""
+    seconds, rates = contest.scaled((2, SLOW_ZEROING_RATES), (0.5, SLOW_ZEROING_RATES[:1]))
+    options = {"no_unmap_zeroes": True, "zeroing_time": "1ms"}
+    fresh_blocks = int(sum(rates) * seconds * contest.options.rounds)
+    with contest.subjects(
+        ("thick", *OURS), images=4, fresh_blocks=fresh_blocks, array_options=options
+    ) as subjects:
+        for subject in contest.turns(subjects):
+            figures = {}
+            for rate in rates:
+                stream = {"images": [0, 1, 2, 3], "rate": rate, "first_writes": 1, "flushed": 1}
+                measured = contest.measure(subject, {0: {"grow": stream}}, seconds)
+                figures[f"p99_ms_{rate}"] = measured.p99("grow")
+            contest.record(subject, **figures)
