@@ -85,6 +85,7 @@ class Engine {
 
   std::optional<Reply> reason_to_refuse(Job& job);
   void after(Duration delay, const JobHandle& job, Step next);
+  Duration time_to_zero(uint64_t bytes);
   Duration draw(Delay delay);
   bool hold(Job& job, Effect place);
   std::optional<Treatment> suffers(Job& job, Effect effect);
@@ -112,6 +113,8 @@ class Engine {
   void start_session(Login request);
 
   Instant powered_at_{};
+  std::mutex zeroing_mutex_;
+  Instant zeroing_ends_at_{};
 };
 
 void add_counters(Counters& totals, const Session& session);

@@ -41,6 +41,7 @@ struct Options {
   bool unmap_zeroes = true;       // if false LBPRZ is 0, and UNMAP leaves the old data in place
   bool strict_unmap = false;      // UNMAP ignores whatever is not a whole, aligned granule
   Duration zeroing_per_mib{};     // added service time of UNMAP and WRITE SAME
+  uint64_t zeroing_bytes_per_second = 0;  // for all sessions together; 0 is no limit
   bool force_unit_access = true;  // if false DPOFUA is 0 and the bit is ignored, as on LIO's TCMU
   // As on Linux LIO, whose vendor name it then takes: PREEMPT AND ABORT aborts nothing.
   bool lio_preemption = false;

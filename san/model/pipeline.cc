@@ -83,9 +83,21 @@ void Engine::accept(const JobHandle& job) {
   Duration service = draw(options.service_delay);
   if (operation == Operation::unmap || operation == Operation::write_same) {
     uint64_t sectors = std::min(sectors_of(job->decoded), options.bytes / sector_bytes);
-    service += options.zeroing_per_mib * int64_t(divide_up(sectors * sector_bytes, MiB));
+    service += time_to_zero(sectors * sector_bytes);
   }
   after(service, job, &Engine::leave_queue);
+}
+
+// With a limit on the rate, zeroings queue for it in the order in which they were accepted.
+Duration Engine::time_to_zero(uint64_t bytes) {
+  Duration alone = options.zeroing_per_mib * int64_t(divide_up(bytes, MiB));
+  if (options.zeroing_bytes_per_second == 0) return alone;
+  double seconds = std::min(double(bytes) / double(options.zeroing_bytes_per_second), 3600.0);
+  std::lock_guard exclusive(zeroing_mutex_);
+  Instant now = runtime.now();
+  zeroing_ends_at_ =
+      std::max(zeroing_ends_at_, now) + std::chrono::duration_cast<Duration>(seconds * 1s);
+  return std::max(alone, zeroing_ends_at_ - now);
 }
 
 void Engine::leave_queue(const JobHandle& job) {

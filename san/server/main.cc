@@ -60,6 +60,8 @@ void add_personality(CLI::App& serve, Options& array) {
   serve.add_option("--max-registrations", array.max_registrations)->capture_default_str();
   add_parsed(serve, "--zeroing-time", array.zeroing_per_mib, parse_duration,
              "Added time of UNMAP and WRITE SAME, for each MiB");
+  add_parsed(serve, "--zeroing-rate", array.zeroing_bytes_per_second, parse_size,
+             "The most that UNMAP and WRITE SAME cover in a second, for all hosts together");
   serve.add_flag("!--no-unmap-zeroes", array.unmap_zeroes, "LBPRZ=0: UNMAP leaves the old data");
   serve.add_flag("--strict-unmap", array.strict_unmap, "UNMAP ignores parts of a 4 KiB granule");
   serve.add_flag("!--no-compare-and-write", array.compare_and_write,

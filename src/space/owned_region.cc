@@ -9,8 +9,7 @@ OwnedRegion::OwnedRegion(Session& session, Journal& journal, RegionIndex index)
       journal_(journal),
       index_(index),
       claim_(session, session.geometry().region(index)),
-      writing_(session.runtime()),
-      zeroing_(session.runtime()) {}
+      writing_(session.runtime()) {}
 
 Task<Result<bool>> OwnedRegion::acquire() {
   RegionRecord next = claim_.record();
@@ -59,20 +58,42 @@ void OwnedRegion::apply(const JournalRecord& record, Sequence end) {
   if (record.change == Change::free_map_block) last_map_free_ = end;
 }
 
-Task<Result<uint32_t>> OwnedRegion::zero(uint32_t limit) {
-  auto permit = co_await zeroing_.acquire();
-  const Block first = session_.geometry().first_block(index_);
+std::vector<uint32_t> OwnedRegion::begin_batch(uint32_t limit) {
   std::vector<uint32_t> offsets;
-  std::vector<Extent> extents;
-  for (uint32_t offset = 0; offset < session_.geometry().region_blocks; ++offset) {
-    if (used_.test(offset) || ready_.test(offset) || offsets.size() == limit) continue;
-    if (offsets.empty() || offsets.back() + 1 != offset) {
-      extents.push_back({first_sector(first + offset), 0});
-    }
-    extents.back().sectors += block_sectors;
+  for (uint32_t offset = 0; offset < session_.geometry().region_blocks && offsets.size() < limit;
+       ++offset) {
+    if (used_.test(offset) || ready_.test(offset)) continue;
+    if (busy_.test(offset) && guard("batches_share_no_block")) continue;
+    busy_.set(offset, true);
     offsets.push_back(offset);
   }
-  if (offsets.empty()) co_return 0;
+  busy_count_ = busy_.count();
+  return offsets;
+}
+
+void OwnedRegion::end_batch(std::span<const uint32_t> offsets, bool zeroed) {
+  for (uint32_t offset : offsets) {
+    if (!busy_.test(offset)) continue;
+    busy_.set(offset, false);
+    ready_.set(offset, zeroed);
+    --busy_count_;
+    ready_count_ += zeroed;
+    dirty_count_ -= zeroed;
+  }
+}
+
+Task<Status> OwnedRegion::zero(uint32_t limit) {
+  const std::vector<uint32_t> offsets = begin_batch(limit);
+  if (offsets.empty()) co_return ok();
+  Status zeroed = co_await zero_durably(offsets);
+  end_batch(offsets, zeroed.has_value());
+  co_return zeroed;
+}
+
+Task<Status> OwnedRegion::zero_durably(std::span<const uint32_t> offsets) {
+  const Block first = session_.geometry().first_block(index_);
+  std::vector<Extent> extents;  // the device joins neighbours
+  for (uint32_t offset : offsets) extents.push_back({first_sector(first + offset), block_sectors});
 
   // After a crash, a file may still own a block whose free was not durable. It never reads a
   // discarded block, but it does read its map.
@@ -85,11 +106,7 @@ Task<Result<uint32_t>> OwnedRegion::zero(uint32_t limit) {
   if (zeroed ? guard("zeroing_is_flushed") : guard("failed_zeroing_is_flushed")) {
     CO_TRY(co_await session_.barrier(Lane::background));
   }
-  CO_TRY(zeroed);
-  for (uint32_t offset : offsets) ready_.set(offset, true);
-  ready_count_ += offsets.size();
-  dirty_count_ -= offsets.size();
-  co_return offsets.size();
+  co_return zeroed;
 }
 
 Task<Status> OwnedRegion::write_back(bool release, Lane lane) {

@@ -3,6 +3,7 @@
 // Invariants:
 // - A block is ready only if a durable zeroing came after anything else that was written to it.
 //   Only an orderly release passes that knowledge on.
+// - A dirty block is in at most one batch, which is flushed before it ends, even if it failed.
 // - The bitmap reaches the disk only after the journal records that it reflects are durable.
 #pragma once
 
@@ -24,7 +25,7 @@ class OwnedRegion {
   RegionIndex index() const { return index_; }
   Tenure tenure() const { return tenure_; }
   uint32_t ready_blocks() const { return ready_count_; }
-  uint32_t dirty_blocks() const { return dirty_count_; }
+  uint32_t idle_dirty_blocks() const { return dirty_count_ - busy_count_; }
   uint32_t free_blocks() const { return ready_count_ + dirty_count_; }
   bool is_used(Block block) const;
 
@@ -32,13 +33,17 @@ class OwnedRegion {
   // The region half of a record that has just been appended.
   void apply(const JournalRecord& record, Sequence end);
 
-  // Makes up to `limit` dirty blocks ready, and returns how many.
-  Task<Result<uint32_t>> zero(uint32_t limit);
+  // Makes up to `limit` idle dirty blocks ready. Calls may overlap.
+  Task<Status> zero(uint32_t limit);
   Task<Status> checkpoint(Lane lane) { return write_back(false, lane); }
   // Nothing may be applied from here on, and no zeroing may be running.
   Task<Status> release(Lane lane) { return write_back(true, lane); }
 
  private:
+  // Chooses idle dirty blocks, and marks them as busy.
+  std::vector<uint32_t> begin_batch(uint32_t limit);
+  void end_batch(std::span<const uint32_t> offsets, bool zeroed);
+  Task<Status> zero_durably(std::span<const uint32_t> offsets);
   Task<Status> write_back(bool release, Lane lane);
 
   Session& session_;
@@ -47,10 +52,10 @@ class OwnedRegion {
   Claim<RegionRecord> claim_;
   Tenure tenure_;
   bool owned_ = false;
-  BlockBitmap used_, ready_;
-  uint32_t ready_count_ = 0, dirty_count_ = 0;
+  BlockBitmap used_, ready_, busy_;
+  uint32_t ready_count_ = 0, dirty_count_ = 0, busy_count_ = 0;
   Sequence last_change_, last_written_, last_map_free_;
-  Semaphore writing_, zeroing_;
+  Semaphore writing_;
 };
 
 }  // namespace atsfs

@@ -1,11 +1,10 @@
-// Zeroed blocks, ready before a write needs them. In the background the pool claims regions, zeroes
-// their free blocks, and gives regions back when peers ask or when it has too many.
-//
-// It says Code::no_space only after it has seen, since the caller began to wait and in this order,
-// slots that promise no more space and a region table with no free block (P7).
+// Zeroed blocks, ready before a write needs them. In the background the pool has regions claimed
+// and their free blocks zeroed, and gives regions back when peers ask or when it has too many.
+// When it is dry, writes are served in the order in which they came.
 #pragma once
 
-#include "space/search.h"
+#include "space/claimer.h"
+#include "space/zeroer.h"
 
 namespace atsfs {
 
@@ -34,43 +33,33 @@ class Pool {
   Task<Result<bool>> might_supply(uint64_t blocks);
 
   uint64_t ready_blocks() const;
-  const PoolCounters& counters() const { return counters_; }
+  PoolCounters counters() const;
 
  private:
+  // Free blocks in pooled regions. It only says when to act, so it may lag.
+  struct Stock {
+    uint64_t held = 0, ready = 0;
+  };
+
   Task<> run();
-  void give_back_regions();
-  void start_zeroing();
-  void start_claims();
-  Task<> claim(Candidate candidate);
-  Task<> search();
-  Task<Status> search_and_judge();
-  Task<> zero(RegionPointer region);
+  void take_stock();
+  void tend_regions();
+  bool should_give_back(const HeldRegion& region, bool famine) const;
   Task<> release(RegionPointer region);
-  void set_hungry(bool hungry);
 
   Session& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Regions& regions_;
-  const uint32_t resting_blocks_;
-  uint32_t target_blocks_;
-  Duration target_raised_at_{};
-  uint64_t held_blocks_ = 0;  // free in pooled regions, zeroed or not
+  Depth depth_;
+  Waiters waiters_;
+  Semaphore first_in_line_;
+  Claimer claimer_;
+  Zeroer zeroer_;
+  Stock stock_;
   RegionPointer current_;
-
-  std::vector<Candidate> candidates_;
-  Instant candidates_found_at_;
-  uint64_t blocks_being_claimed_ = 0;
-  uint32_t claims_ = 0, zeroings_ = 0, waiters_ = 0;
-  bool searching_ = false, closed_ = false;
-  Duration claim_ahead_after_{};  // on a crowded volume only a waiting write is a reason to claim
-
-  // A refusal binds only the writes that were already waiting when its evidence was gathered.
-  uint64_t inquiries_ = 0, refused_inquiry_ = 0;
-  Error refusal_;
-
-  PoolCounters counters_;
-  Signal outcome_;
+  bool closed_ = false;
+  uint64_t waits_ = 0;
 };
 
 }  // namespace atsfs

@@ -18,10 +18,12 @@ struct HeldRegion : OwnedRegion {
   Phase phase = Phase::claiming;
   bool pooled = false;  // its free blocks are for allocation; otherwise it is only borrowed
   uint32_t pins = 0;    // zeroings and borrowers, which keep it from being released
+  uint32_t failed_zeroings = 0;  // in the last moment
   Duration claimed_at{};
 
   bool is_owned() const { return phase == Phase::owned; }
   bool is_idle() const { return is_owned() && pins == 0; }
+  bool is_worth_zeroing() const { return idle_dirty_blocks() > 0 && failed_zeroings == 0; }
 };
 using RegionPointer = std::shared_ptr<HeldRegion>;
 

@@ -156,7 +156,7 @@ SpaceUsage Volume::space_usage() const {
 
 VolumeCounters Volume::counters() const {
   Parts& parts = *parts_;
-  const PoolCounters& pool = parts.pool.counters();
+  const PoolCounters pool = parts.pool.counters();
   return {.first_writes = parts.context.first_writes,
           .pool_waits = pool.waits,
           .blocks_zeroed = pool.blocks_zeroed,
