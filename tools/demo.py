@@ -11,7 +11,8 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import Lab, scratch_parent, wait_until
+from lab import Lab, scratch_parent
+from processes import wait_until
 
 MiB, TiB = 1 << 20, 1 << 40
 HOSTS, STALE_SECONDS, WRITES_PER_IMAGE, LATE_WRITES = 4, 3, 500, 8

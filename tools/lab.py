@@ -14,10 +14,9 @@ import signal
 import subprocess
 from pathlib import Path
 
-from lab_host import Host, program, wait_until
+from lab_host import Host
+from processes import program, wait_until
 from san import San
-
-__all__ = ["Host", "Lab", "program", "scratch_parent", "wait_until"]
 
 
 def scratch_parent():

@@ -15,8 +15,9 @@ import sys
 from pathlib import Path
 
 from lab import Lab
-from lab_host import device_number, wait_until
-from san import San, SanError, is_running
+from lab_host import device_number
+from processes import is_running, wait_until
+from san import San, SanError
 
 
 def servers():

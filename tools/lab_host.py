@@ -5,26 +5,9 @@ import os
 import signal
 import socket
 import subprocess
-import time
 from pathlib import Path
 
-from san import ROOT, is_running
-
-
-def program(name, bin_directory=None):
-    return str(Path(bin_directory or os.environ.get("ATSFS_BIN") or ROOT / "build/bin") / name)
-
-
-def wait_until(condition, what, seconds=60):
-    """Returns the first true value of `condition()`."""
-    deadline = time.monotonic() + seconds
-    pause = 0.002
-    while not (value := condition()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {seconds} s for {what}")
-        time.sleep(pause)
-        pause = min(pause * 2, 0.05)
-    return value
+from processes import ROOT, is_running, program, wait_until
 
 
 def device_number(mountpoint):

@@ -7,10 +7,10 @@ The user backstore keeps its data in the guest's memory. The iblock backstore ke
 and is not fit for atsfs: docs/storage.md says why.
 """
 
-import socket
 from pathlib import Path
 
 from guest import Guest, build_initramfs
+from processes import free_port
 
 TARGET = "iqn.2027-01.org.linux-iscsi:atsfs"
 MODULES = ["virtio_pci", "virtio_blk", "virtio_net", "crc32c_generic", "crct10dif_generic",
@@ -74,11 +74,6 @@ LISTEN = """
 mkdir $group/np/0.0.0.0:3260
 echo 1 > $group/enable
 """
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def url_through(port):

@@ -17,16 +17,13 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
-ROOT = Path(__file__).resolve().parent.parent
+from processes import is_running, program, wait_until
+
 PATIENCE_SECONDS = 60
 
 
 class SanError(RuntimeError):
     pass
-
-
-def program():
-    return Path(os.environ.get("ATSFS_BIN", ROOT / "build" / "bin")) / "atsfs-san"
 
 
 def as_options(keywords):
@@ -40,13 +37,6 @@ def as_options(keywords):
         elif value is not None and value is not False:
             options += [option, str(value)]
     return options
-
-
-def is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 class San:
@@ -89,7 +79,7 @@ class San:
         """After stop() or kill(), it comes back on the same ports with the same data."""
         self.directory.mkdir(parents=True, exist_ok=True)
         portals = [urlsplit(url).netloc for url in self.urls] or self.listen
-        command = [*self.wrapper, program(), "serve", self.directory, *self.options]
+        command = [*self.wrapper, program("atsfs-san"), "serve", self.directory, *self.options]
         command += as_options({"size": self.size})
         command += [word for portal in portals for word in ("--listen", portal)]
         with open(self.log, "ab") as log:
@@ -132,8 +122,8 @@ class San:
         return process.wait() if process else 0
 
     def _order(self, command, *arguments):
-        done = subprocess.run([program(), command, self.directory, *arguments], text=True,
-                              capture_output=True, timeout=PATIENCE_SECONDS)
+        done = subprocess.run([program("atsfs-san"), command, self.directory, *arguments],
+                              text=True, capture_output=True, timeout=PATIENCE_SECONDS)
         if done.returncode != 0:
             raise SanError(done.stderr.strip())
         return json.loads(done.stdout) if done.stdout else None
@@ -159,12 +149,11 @@ class San:
         return self.status()["held"]
 
     def wait_until_held(self, count=1):
-        deadline = time.monotonic() + PATIENCE_SECONDS
-        while len(held := self.held()) < count:
-            if time.monotonic() > deadline:
-                raise SanError(f"{len(held)} commands are held, not {count}")
-            time.sleep(0.01)
-        return held
+        def enough():
+            held = self.held()
+            return held if len(held) >= count else None
+
+        return wait_until(enough, f"{count} commands to be held", PATIENCE_SECONDS)
 
     def counters(self):
         return self._order("counters")

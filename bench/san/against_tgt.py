@@ -10,49 +10,24 @@ import argparse
 import contextlib
 import json
 import os
-import socket
 import statistics
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
-from san import San, program  # noqa: E402
+import tgt  # noqa: E402
+from processes import program  # noqa: E402
+from san import San  # noqa: E402
 
 LUN_BYTES = 4 << 30
 GOAL_PER_CORE = 400_000 / 32
 LATENCY_US = 200
 
 
-@contextlib.contextmanager
-def tgt(directory):
-    """Yields its URL and its pid."""
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        port = probe.getsockname()[1]
-    image, name = directory / "tgt.img", "iqn.2027-01.dev.atsfs:tgt"
-    with open(image, "wb") as file:
-        file.truncate(LUN_BYTES)
-    control = ["-C", str(port % 30000 + 1)]
-
-    def admin(words):
-        command = ["tgtadm", *control, "--lld", "iscsi", *words.split()]
-        return subprocess.run(command, capture_output=True).returncode == 0
-
-    daemon = subprocess.Popen(["tgtd", "-f", *control, "--iscsi", f"portal=127.0.0.1:{port}"],
-                              stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    try:
-        while daemon.poll() is None and not admin(f"-o new -m target -t 1 -T {name}"):
-            time.sleep(0.1)
-        if not (admin(f"-o new -m logicalunit -t 1 -l 1 -b {image}")
-                and admin("-o bind -m target -t 1 -I ALL")):
-            sys.exit("tgtd did not start; it needs root")
-        yield f"iscsi://127.0.0.1:{port}/{name}/1", daemon.pid
-    finally:
-        daemon.kill()
-        daemon.wait()
+def on_tgt(directory):
+    return tgt.serve(directory, LUN_BYTES)
 
 
 @contextlib.contextmanager
@@ -69,7 +44,7 @@ def cpu_seconds(pid):
 def run_load(url, load, seconds):
     workload, sessions, depth = load
     return json.loads(subprocess.check_output(
-        [program().with_name("iscsi-load"), url, f"--workload={workload}",
+        [program("iscsi-load"), url, f"--workload={workload}",
          f"--sessions={sessions}", f"--depth={depth}", f"--seconds={seconds}"]))
 
 
@@ -108,7 +83,7 @@ def main():
     parser.add_argument("--rounds", type=int, default=3)
     settings = parser.parse_args()
     lean = {"cache": "protected", "audit": "off"}
-    targets = {"tgt": tgt, "default": simulated, "protected": lambda at: simulated(at, **lean)}
+    targets = {"tgt": on_tgt, "default": simulated, "protected": lambda at: simulated(at, **lean)}
     delayed = {"protected": targets["protected"],
                f"+{LATENCY_US}us": lambda at: simulated(at, latency=f"{LATENCY_US}us", **lean)}
     goals = {}
@@ -127,7 +102,7 @@ def main():
         goals[f"{sessions} sessions: {added:.0f} us added"] = abs(added / LATENCY_US - 1) <= 0.2
         print(f"{time_inside(settings.memory, sessions):.0f} us of that inside the array")
     for sessions in (1, 48):
-        compare({"tgt": tgt, "default": simulated}, settings.disk, ("write-flush", sessions, 1),
+        compare({"tgt": on_tgt, "default": simulated}, settings.disk, ("write-flush", sessions, 1),
                 settings)
 
     for goal, met in goals.items():

@@ -7,12 +7,13 @@ import sys
 from pathlib import Path
 
 import pytest
-from lab_host import program, wait_until
+
+from mounted import MiB
+from processes import program, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
 from raw_initiator import REGISTER, Initiator  # noqa: E402
 
-MiB = 1 << 20
 LOOKING = ["status", "hosts", "ls", "events", "check"]
 
 

@@ -10,9 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lab import Host, wait_until
+from lab import Host
 from lab_host import device_number
 from mounted import MiB, as_nobody, doomed, fails_with, opened, pattern, run
+from processes import wait_until
 
 
 @pytest.mark.parametrize("how", ["umount", "SIGTERM with a file open"])

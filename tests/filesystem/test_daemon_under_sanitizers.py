@@ -9,8 +9,7 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import wait_until
-from lab_host import ROOT
+from processes import ROOT, wait_until
 from mounted import (
     KEEP_SIZE, PUNCH_HOLE, QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, fallocate, opened, set_lock,
 )

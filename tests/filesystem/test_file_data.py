@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lab import wait_until
+from processes import wait_until
 from mounted import (
     COLLAPSE_RANGE, KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE, GiB, KiB, MiB, TiB, allocated, data_ranges,
     fails_with, fallocate, free_bytes, opened, pattern,

@@ -5,7 +5,7 @@ import itertools
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import wait_until
+from processes import wait_until
 from mounted import (
     KEEP_SIZE, PUNCH_HOLE, MiB, allocated, fails_with, fallocate, free_bytes, opened, pattern,
 )

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from lab_host import ROOT
+from processes import ROOT
 from mounted import (
     QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, conflicting_lock, fails_with, opened, pattern, set_lock,
 )

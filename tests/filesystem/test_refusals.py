@@ -10,8 +10,9 @@ import subprocess
 
 import pytest
 
-from lab import Host, program
+from lab import Host
 from mounted import MiB, data_ranges, fails_with, opened, pattern, run
+from processes import program
 from san import San
 
 SECTOR = 512

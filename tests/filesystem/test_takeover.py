@@ -6,8 +6,8 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import wait_until
 from mounted import GiB, MiB, doomed, fails_with, fallocate, opened, pattern, succeeds
+from processes import wait_until
 
 STALE_SECONDS = 3
 SHORT_WINDOW, LONG_WINDOW = f"{STALE_SECONDS}s", "10m"

@@ -9,7 +9,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
-from lab_host import ROOT, wait_until
+from processes import ROOT, wait_until
 
 QEMU_USER = 64055
 BOOT_OFFSETS = itertools.count(100, 100)  # libvirt tells its own labels by the time of the boot

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from guest import Guest, GuestError, build_initramfs
-from lab_host import ROOT, wait_until
+from processes import ROOT, wait_until
 
 LOAD = ROOT / "build/bin/numbered-blocks"
 LOAD_BLOCK_SECTORS = 40

@@ -4,8 +4,8 @@ import os
 import subprocess
 
 import pytest
-from lab import wait_until
 from machines import BOTH_PATHS, VHOST, Disk
+from processes import wait_until
 
 MIB = 2**20
 QCOW2 = Disk("blockdev", "qcow2")

@@ -5,8 +5,8 @@ import os
 import stat
 
 import pytest
-from lab import wait_until
 from machines import IO_ERROR, MOUNT, VHOST
+from processes import wait_until
 
 WRITE = "echo unflushed | dd of=/dev/vda bs=512 conv=sync oflag=direct"
 FLUSH = "sync /dev/vda"

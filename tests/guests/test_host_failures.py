@@ -8,8 +8,8 @@ import time
 
 import pytest
 from guest import GuestError
-from lab import wait_until
 from machines import BOTH_PATHS
+from processes import wait_until
 
 STALE_WINDOW = "3s"
 STEPS = ["copying", "stopped", "releasing", "released", "claiming", "claimed"]

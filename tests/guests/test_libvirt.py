@@ -7,9 +7,9 @@ import shutil
 
 import pytest
 from guest import KERNEL_ARGUMENTS, build_initramfs, kernel
-from lab import wait_until
 from libvirt_host import QEMU_USER, LibvirtHost
 from machines import IO_ERROR, LOAD, MEMORY_MIB, MODULES, PROGRESS, WRONG_DATA
+from processes import wait_until
 
 DOMAIN = """<domain type='qemu'>
   <name>guest</name><uuid>3d5ee0d2-52c5-4b0e-9a51-6c6f8a1f0a01</uuid>

@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 from guest import GuestError, QmpError
-from lab import wait_until
 from machines import BOTH_PATHS, IO_ERROR, MOUNT, VHOST, Disk
+from processes import wait_until
 
 SHORT_WAIT = ["--wait", "1s"]
 both_paths = pytest.mark.parametrize("disk", BOTH_PATHS, ids=str)

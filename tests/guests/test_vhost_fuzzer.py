@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from lab_host import ROOT
+from processes import ROOT
 
 
 @pytest.mark.compute

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lab import wait_until
+from processes import wait_until
 from mounted import (
     QEMU_WRITES, GiB, MiB, TiB, allocated, fallocate, free_bytes, opened, pattern, run, set_lock,
 )

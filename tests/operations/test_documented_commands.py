@@ -15,9 +15,10 @@ from pathlib import Path
 
 import pytest
 
-from lab import Lab, program
-from lab_host import ROOT, device_number
+from lab import Lab
+from lab_host import device_number
 from mounted import MiB, pattern, run
+from processes import ROOT, program
 
 RUNNABLE = ["README.md", "docs/operations.md", "docs/runbook.md", "docs/filesystem.md"]
 URL = "iscsi://san/iqn.2027-01.com.example:vms/0"

@@ -8,9 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from lab_host import ROOT, device_number, program, wait_until
+from lab_host import device_number
 from mounted import run
-from san import San, is_running
+from processes import ROOT, is_running, program, wait_until
+from san import San
 
 
 @pytest.fixture

@@ -9,9 +9,8 @@ import urllib.request
 
 import pytest
 
-from lab import wait_until
-from lab_host import ROOT
 from mounted import MiB, opened, run
+from processes import ROOT, wait_until
 from unpacked_packages import unpacked
 
 MONITORING = ROOT / "packaging/monitoring"

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from lab_host import ROOT
 from mounted import run
+from processes import ROOT
 
 # Namespaces make sure that mounts and processes end with the test. A new one starts with copies of
 # other tests' mounts, which would keep their daemons from seeing an unmount.

@@ -8,7 +8,8 @@ import pytest
 
 from raw_initiator import (FLUSH, GOOD, PREEMPT_AND_ABORT, RESERVATION_CONFLICT, SECTOR,
                            TASK_ABORTED, TEST_UNIT_READY, Initiator, LoginRefused, ranged)
-from san import SanError, program
+from processes import program
+from san import SanError
 
 ZEROS, ONES = bytes(SECTOR), b"\1" * SECTOR
 
@@ -23,7 +24,7 @@ def wait_for_event(san, **wanted):
 def test_48_sessions_lose_no_increment(make_san):
     san = make_san()
     result = json.loads(subprocess.check_output(
-        [program().with_name("iscsi-load"), san.url, "--workload=counter", "--sessions=48",
+        [program("iscsi-load"), san.url, "--workload=counter", "--sessions=48",
          "--increments=200"]))
     assert result["miscompares"] > 0, "the sessions never raced"
     assert Initiator(san.url, "judge").read(0) == (48 * 200).to_bytes(8, "little") * 64

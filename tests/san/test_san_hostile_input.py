@@ -9,7 +9,7 @@ import time
 import pytest
 
 from raw_initiator import GOOD, SECTOR, Initiator, ranged
-from san import ROOT
+from processes import ROOT
 
 SANITIZED = ROOT / "build-asan"
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from guest import Guest, build_initramfs
-from lab import program, wait_until
+from processes import program, wait_until
 
 NAME = "linux"
 MAP = "/dev/mapper/vms"

@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from lab import program
+from processes import program
 
 
 def atsfs(*arguments):

@@ -11,7 +11,8 @@ from pathlib import Path
 import pytest
 from storage_support import atsfs, succeed
 
-from lab import Host, wait_until
+from lab import Host
+from processes import wait_until
 from san import San
 
 MIB = 1 << 20

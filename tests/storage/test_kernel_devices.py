@@ -7,9 +7,9 @@ import pytest
 
 from guest import GuestError
 from kernel_host import MAP, NAME, KernelHost
-from lab import wait_until
 from lio import Lio
-from san import ROOT, San
+from processes import ROOT, wait_until
+from san import San
 
 HOOKS = ROOT / "build-hooks/bin"
 IMAGES = range(8)

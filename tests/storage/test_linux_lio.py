@@ -12,8 +12,9 @@ import pytest
 from relay import Relay
 from storage_support import atsfs, qualify, succeed
 
-from lab import Host, program, wait_until
+from lab import Host
 from lio import Lio, url_through
+from processes import program, wait_until
 from san import San
 
 MIB = 1 << 20

@@ -1,36 +1,16 @@
 """`atsfs qualify`, and its essentials in `atsfs format`, on our SAN and on tgt."""
 
-import os
-import subprocess
-
 import pytest
 from storage_support import atsfs, qualify, succeed
 
-from lab import wait_until
-from lio import free_port
+import tgt
 from san import San
 
 
 @pytest.fixture
-def tgt(tmp_path):
-    port, target, disk = free_port(), "iqn.2027-01.org.example:tgt", tmp_path / "disk"
-    disk.touch()
-    os.truncate(disk, 1 << 30)
-    options = {"env": os.environ | {"TGT_IPC_SOCKET": str(tmp_path / "control")},
-               "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-    daemon = subprocess.Popen(["tgtd", "-f", "--iscsi", f"portal=127.0.0.1:{port}"], **options)
-
-    def administer(words):
-        return subprocess.run(["tgtadm", "--lld", "iscsi", *words.split()], **options).returncode == 0
-
-    try:
-        wait_until(lambda: administer(f"-m target -o new -t 1 -T {target}"), "tgtd to start")
-        assert administer(f"-m logicalunit -o new -t 1 -l 1 -b {disk}")
-        assert administer("-m target -o bind -t 1 -I ALL")
-        yield f"iscsi://127.0.0.1:{port}/{target}/1"
-    finally:
-        daemon.kill()
-        daemon.wait()
+def tgt_url(tmp_path):
+    with tgt.serve(tmp_path, 1 << 30) as (url, _):
+        yield url
 
 
 def test_our_san_passes_through_two_portals_and_is_left_empty(tmp_path):
@@ -39,15 +19,15 @@ def test_our_san_passes_through_two_portals_and_is_left_empty(tmp_path):
         succeed("format", san.url)
 
 
-def test_tgt_is_refused_with_the_reasons(tgt):
-    code, failures = qualify(tgt)
+def test_tgt_is_refused_with_the_reasons(tgt_url):
+    code, failures = qualify(tgt_url)
     assert code == 1
     assert "rejects" in failures["compare and write"]
     assert "APTPL" in failures["persistence"]
     assert "rejects" in failures["preempt and abort"]
     assert "can still WRITE SAME" in failures["reservation"]
     for fencing in ([], ["--fencing", "timed", "--max-io-delay", "1m"]):
-        result = atsfs("format", tgt, *fencing)
+        result = atsfs("format", tgt_url, *fencing)
         assert result.returncode == 1
         assert "not fit" in result.stderr and "COMPARE AND WRITE" in result.stderr
 

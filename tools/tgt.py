@@ -1,0 +1,32 @@
+"""A LUN on tgt: a target that we did not write, and that is not fit for atsfs."""
+
+import contextlib
+import os
+import subprocess
+
+from processes import free_port, wait_until
+
+NAME = "iqn.2027-01.org.example:tgt"
+
+
+@contextlib.contextmanager
+def serve(directory, size):
+    """Yields its URL and its pid. It needs root."""
+    port, disk = free_port(), directory / "disk"
+    disk.touch()
+    os.truncate(disk, size)
+    options = {"env": os.environ | {"TGT_IPC_SOCKET": str(directory / "control")},
+               "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    daemon = subprocess.Popen(["tgtd", "-f", "--iscsi", f"portal=127.0.0.1:{port}"], **options)
+
+    def administer(words):
+        return subprocess.run(["tgtadm", "--lld", "iscsi", *words.split()], **options).returncode == 0
+
+    try:
+        wait_until(lambda: administer(f"-m target -o new -t 1 -T {NAME}"), "tgtd to start")
+        assert administer(f"-m logicalunit -o new -t 1 -l 1 -b {disk}")
+        assert administer("-m target -o bind -t 1 -I ALL")
+        yield f"iscsi://127.0.0.1:{port}/{NAME}/1", daemon.pid
+    finally:
+        daemon.kill()
+        daemon.wait()
