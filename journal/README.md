@@ -4,4 +4,51 @@ One file for each design decision: the problem, the options, the numbers where t
 the wrong guesses. An entry describes the day on which it was written; docs/ describes the present.
 A `.patch` is a design that was built and lost, against the commit that its entry names.
 
-Start with [vmfs.md](vmfs.md). [bugs.md](bugs.md) lists every bug found, and the layer that found it.
+## The protocol
+
+- [What we take from VMFS, and where we depart](vmfs.md). Start here.
+- [The core sees no timeouts, and no task is ever cancelled](no-timeouts.md)
+- [Fencing by the device, or by waiting](timed-fencing.md)
+- [The journal is a prefix](journal-prefix.md)
+- [The file is its own free list](freeing.md)
+- [A file's name is in its inode](names.md)
+- [How a reader with no lease knows that it is not far behind](reader-lag.md)
+- [How a restarted daemon knows that its predecessor is dead](proof-of-a-dead-predecessor.md)
+
+## The device
+
+- [A key for each path](path-keys.md)
+- [When the array may have lost its cache](lost-cache.md)
+- [Kernel devices: pass-through on each path, and no io_uring](kernel-devices.md)
+- [Linux LIO: two defects that a first test missed](linux-lio.md)
+
+## Front ends and tools
+
+- [The FUSE front end: one thread, no kernel cache, and batches](fuse-front-end.md)
+- [When an export holds the lease, and when its guest may go on](export-lease.md)
+- [Checking a volume that is in use](check-in-use.md)
+- [What a repair may decide](repair.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [A zeroed pool, or a bitmap of written sectors](pool-or-bitmap.md)
+- [Region size, and how far ahead to claim](region-size.md)
+- [A second round trip, hidden in first writes](second-round-trip.md)
+- [Threads on the data path](data-path-threads.md)
+- [Corking libiscsi's socket](iscsi-batching.md)
+- [At the limits of the format](beyond-48-hosts.md)
+
+## The test equipment
+
+- [The simulated SAN: threads, locks and files](san-threads-and-files.md)
+- [Making `--latency 200us` add 200 us](san-latency.md)
+- [Two faults of the emulator that looked like ours](test-guests.md)
+
+## What the checks found
+
+- [Every bug, and the layer that found it](bugs.md)
+- [What the simulation found, and what it hid](simulation.md)
+- [The independent check on real processes](real-processes.md)
+- [An independent review of the safety argument](safety-review.md)
+- [The second independent check](final-check.md)

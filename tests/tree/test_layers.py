@@ -1,11 +1,11 @@
 """Includes run one way, in the order of the table of layers in docs/architecture.md."""
 
 import re
-from pathlib import Path
 
 import pytest
 
-ROOT = Path(__file__).resolve().parents[2]
+from processes import ROOT
+
 TABLE = (ROOT / "docs/architecture.md").read_text().partition("## Layers")[2]
 LAYERS = re.findall(r"^\| `(\w+)` \|", TABLE, re.MULTILINE)
 CORE = LAYERS[LAYERS.index("claim") : LAYERS.index("volume") + 1]
