@@ -18,13 +18,10 @@ std::string to_text(const Bytes& bytes) { return fmt::format("0x{:02x}", fmt::jo
 Bytes from_text(std::string_view text) {
   if (!text.starts_with("0x") && !text.starts_with("0X")) return {};
   std::string digits = std::string(text.size() % 2, '0') + std::string(text.substr(2));
-  Bytes bytes;
-  for (size_t at = 0; at < digits.size(); at += 2) {
-    std::optional<uint64_t> byte = parse_number("0x" + digits.substr(at, 2));
-    if (!byte) return {};
-    bytes.push_back(uint8_t(*byte));
-  }
-  return bytes;
+  Bytes bytes(digits.size() / 2);
+  bool is_hexadecimal =
+      OPENSSL_hexstr2buf_ex(bytes.data(), bytes.size(), nullptr, digits.c_str(), 0);
+  return is_hexadecimal ? bytes : Bytes();
 }
 
 Bytes response_to(uint8_t identifier, std::string_view secret, const Bytes& challenge) {

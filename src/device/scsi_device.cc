@@ -42,7 +42,7 @@ ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> path
 
 Task<> ScsiDevice::close() {
   abandon("the device was closed");
-  std::ignore = co_await tasks_.join();
+  (void)co_await tasks_.join();
   co_await paths_.join();
 }
 

@@ -77,7 +77,7 @@ void ScsiDevice::flush_early_if_due() {
 
 Task<> ScsiDevice::flush_early() {
   // On failure the log stays as it is, and a writer that finds it full meets the error itself.
-  std::ignore = co_await flush(Lane::metadata);
+  (void)co_await flush(Lane::metadata);
   flushing_early_ = false;
   caught_up_.notify_all();
 }

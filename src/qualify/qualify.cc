@@ -127,7 +127,7 @@ Task<Finding> run_check(Trial& trial, const Check& check) {
       (check.run == check_rejoin || check.run == check_registrations)) {
     co_return {check.name, Verdict::not_tested, "it needs logins, which are the kernel's to make"};
   }
-  if (!trial.judge->path().is_connected()) std::ignore = co_await trial.judge->connect();
+  if (!trial.judge->path().is_connected()) (void)co_await trial.judge->connect();
   if (check.fencing && check.run != check_reservation) {
     auto reserved = co_await within_limit(trial, trial.judge->is_reserved());
     if (reserved != true) co_return {check.name, Verdict::not_tested, "it needs a reservation"};

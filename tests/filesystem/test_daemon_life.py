@@ -73,7 +73,7 @@ def test_a_second_daemon_with_the_same_name_is_refused(make_lab, tmp_path, where
             assert second.start(wait=False).wait_for_exit() == 1
         finally:
             second.remove()
-        assert "name" in second.log_tail()
+        assert "name with --host" in second.log_tail()
         os.write(image, b"undisturbed")
         os.fsync(image)
 

@@ -9,10 +9,10 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from processes import ROOT, wait_until
 from mounted import (
     KEEP_SIZE, PUNCH_HOLE, QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, fallocate, opened, set_lock,
 )
+from processes import ROOT, wait_until
 
 THREADS_PER_HOST, FENCES, STEPS_BETWEEN_FAULTS = 8, 3, 500
 EXPECTED = {"EBUSY", "EAGAIN", "ENOENT", "ESTALE", "EIO", "ENOTCONN", "ECONNABORTED"}

@@ -10,10 +10,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from processes import ROOT
 from mounted import (
     QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, conflicting_lock, fails_with, opened, pattern, set_lock,
 )
+from processes import ROOT
 
 
 def test_a_second_writer_is_refused_and_told_who_holds_the_image(pair, here, there):

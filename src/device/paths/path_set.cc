@@ -87,10 +87,11 @@ void PathSet::end(std::string reason) {
 
 Status PathSet::check_not_ended() const { return ended_ ? fail(*ended_) : ok(); }
 
-Task<> PathSet::join() { std::ignore = co_await tasks_.join(); }
+Task<> PathSet::join() { (void)co_await tasks_.join(); }
 
 std::vector<PathState> PathSet::states() const {
   std::vector<PathState> states;
+  states.reserve(links_.size());
   for (const Link& link : links_) {
     states.push_back({link.path->name(), link.usable && link.path->is_connected()});
   }

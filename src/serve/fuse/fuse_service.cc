@@ -39,11 +39,9 @@ fuse_lowlevel_ops all_operations() {
 }
 
 std::string mount_options(const FuseOptions& options) {
-  std::string source;
-  for (char character : options.source) {
-    if (character == ',' || character == '\\') source += '\\';
-    source += character;
-  }
+  char* source = nullptr;
+  ATSFS_ASSERT(fuse_opt_add_opt_escaped(&source, options.source.c_str()) == 0);
+  std::unique_ptr<char, decltype(&free)> owner(source, free);
   return fmt::format("-odefault_permissions,allow_other,noatime,fsname={},subtype={}", source,
                      options.subtype);
 }

@@ -233,13 +233,13 @@ Task<> Nemesis::evict_from(Life& life, Life& victim) {
   co_await life.runtime().yield();
   if (!life.is_serving() || &life.machine() == &victim.machine()) co_return;
   Client client(referee_, life);
-  std::ignore = co_await client.evict(victim);
+  (void)co_await client.evict(victim);
 }
 
 Task<> Nemesis::unmount_on(Life& life) {
   co_await life.runtime().yield();
   referee_.note_disturbance();
-  if (life.is_serving()) std::ignore = co_await life.unmount();
+  if (life.is_serving()) (void)co_await life.unmount();
 }
 
 Task<> Nemesis::grow_from(Life& life) {

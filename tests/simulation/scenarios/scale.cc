@@ -73,7 +73,7 @@ void on_all_hosts(Stage& stage, const std::function<Task<Status>(size_t)>& reque
 }
 
 Task<Status> close_all(std::vector<SharedFile>& images) {
-  for (SharedFile& image : std::exchange(images, {})) std::ignore = co_await image->close();
+  for (SharedFile& image : std::exchange(images, {})) (void)co_await image->close();
   co_return ok();
 }
 

@@ -73,15 +73,15 @@ Task<> Workload::work(Desk& desk) {
 
 // Whoever lets go of a file last closes it, so no request is running then.
 Task<> Workload::put_away(std::shared_ptr<OpenFile> file) {
-  if (file.use_count() == 1) std::ignore = co_await file->file->close();
+  if (file.use_count() == 1) (void)co_await file->file->close();
 }
 
 Task<> Workload::make_request(Desk& desk) {
   const Kind& kind = kinds[dice_.weighted(weights_)];
   if (kind.on_name) {
-    std::ignore = co_await (this->*kind.on_name)(desk);
+    (void)co_await (this->*kind.on_name)(desk);
   } else if (desk.files.empty()) {
-    std::ignore = co_await open(desk);
+    (void)co_await open(desk);
   } else {
     std::shared_ptr<OpenFile> file = dice_.pick_from(desk.files);
     Status status = co_await (this->*kind.on_file)(desk, *file);
