@@ -68,3 +68,5 @@
 | Overlapping first writes took two round trips: each waited for later writes' journal records | benchmark | A write waits only for the records before it (second-round-trip.md) |
 | A host with 125 exports used over 1% of a core when idle, waking for each export's timer | benchmark | The exports share a tick |
 | After a fence with writes unflushed, the daemon doubted the array's cache for good, so a later crash killed healthy exports | final independent check | A rejoin ends the old device's doubt |
+| A release that won unseen as "stay a reader", and was tried again after the last reader had gone, left its mark and kept writers out (P4) | suspected in the review, shown by a scenario | Every way of giving a lease up goes through `Lease::withdraw`, which clears all that is not kept |
+| One failed read ended a create's wait for the directory's remover, so a file could be made in a directory that was then removed (P10) | reading, while splitting `names` | The read's error fails the create |

@@ -29,9 +29,9 @@ Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
   Result<bool> won = co_await claim_.try_write(fresh);
   in_doubt_ |= !won;
   CO_TRY(won);
-  is_writer_ = is_ours(record());
+  standing_.writer = is_ours(record());
   tenure_ = fresh.tenure;
-  co_return is_writer_;
+  co_return standing_.writer;
 }
 
 template <typename Take>
@@ -79,20 +79,20 @@ Task<Status> Lease::contend(Purpose purpose, Duration deadline, Take take) {
 
 Task<Status> Lease::acquire(Purpose purpose, Duration deadline) {
   ATSFS_ASSERT(purpose != Purpose::read);
-  ATSFS_ASSERT(!is_writer_ || (background_ && purpose != Purpose::tidy));
+  ATSFS_ASSERT(!standing_.writer || (standing_.background && purpose != Purpose::tidy));
   const Incarnation self = session_.self();
   CO_TRY(co_await contend(purpose, deadline, [&](LeaseRecord& next) {
-    if (!is_writer_) ++next.tenure;
+    if (!standing_.writer) ++next.tenure;
     next.writer = self;
     next.background = purpose == Purpose::tidy;
     if (next.background) return;
     next.successor = next.released_by = {};
     next.successor_deadline = 0;
     next.readers = {};
-    if (is_reader_) next.readers[self.slot.value] = reader_mark(self.number);
+    if (standing_.reader) next.readers[self.slot.value] = reader_mark(self.number);
   }));
-  is_writer_ = true;
-  background_ = claim_->background;
+  standing_.writer = true;
+  standing_.background = claim_->background;
   tenure_ = claim_->tenure;
   co_return ok();
 }
@@ -102,7 +102,7 @@ Task<Status> Lease::share(Duration deadline) {
   CO_TRY(co_await contend(Purpose::read, deadline, [&](LeaseRecord& next) {
     next.readers[self.slot.value] = reader_mark(self.number);
   }));
-  is_reader_ = true;
+  standing_.reader = true;
   co_return ok();
 }
 
@@ -112,50 +112,46 @@ uint64_t Lease::successor_deadline(Incarnation successor) const {
          successor_wait / session_.beat_interval();
 }
 
-Task<Status> Lease::release(bool tidy_due, bool stay_reader) {
-  const Incarnation self = session_.self();
+// Takes out of the record whatever it shows of this host beyond `keep`.
+template <typename Also>
+Task<Status> Lease::withdraw(Standing keep, Also also) {
+  const SlotIndex slot = session_.self().slot;
   Status status = co_await claim_.update([&](LeaseRecord& next) {
-    if (!is_ours(next)) return Decision::leave;
-    if (!next.background) {
-      next.released_by = self;
-      next.successor_deadline = successor_deadline(next.successor);
-    }
-    next.writer = {};
-    next.background = false;
-    next.tidy_due = tidy_due;
-    next.readers[self.slot.value] = stay_reader ? reader_mark(self.number) : 0;
+    if (!is_generation(next, file_)) return Decision::leave;
+    const bool unmark = !keep.reader && std::exchange(next.readers[slot.value], 0) != 0;
+    if (!is_ours(next)) return unmark ? Decision::write : Decision::leave;
+    also(next);
+    if (!keep.writer) next.writer = {};
+    next.background = keep.writer && keep.background;
     return Decision::write;
   });
   // Nobody can take a damaged lease, so there is nothing more to give back.
   if (!failed_with(status, Code::damaged)) CO_TRY(status);
-  is_writer_ = false;
-  is_reader_ = stay_reader;
+  standing_ = keep;
   co_return ok();
+}
+
+Task<Status> Lease::release(bool tidy_due, bool stay_reader) {
+  return withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
+    const Incarnation self = session_.self();
+    if (!next.background) {
+      next.released_by = self;
+      next.successor_deadline = successor_deadline(next.successor);
+    }
+    next.tidy_due = tidy_due;
+    if (stay_reader) next.readers[self.slot.value] = reader_mark(self.number);
+  });
 }
 
 Task<Status> Lease::unshare() {
-  const SlotIndex slot = session_.self().slot;
-  Status status = co_await claim_.update([&](LeaseRecord& next) {
-    if (!is_generation(next, file_) || next.readers[slot.value] == 0) return Decision::leave;
-    next.readers[slot.value] = 0;
-    return Decision::write;
-  });
-  if (!failed_with(status, Code::damaged)) CO_TRY(status);
-  is_reader_ = false;
-  co_return ok();
+  ATSFS_ASSERT(!standing_.writer);
+  return withdraw({}, [](LeaseRecord&) {});
 }
 
 Task<Status> Lease::end_doubt() {
-  const Incarnation self = session_.self();
-  Status status = co_await claim_.load_and_update([&](LeaseRecord& next) {
-    if (!is_generation(next, file_)) return Decision::leave;
-    const bool unmark = !is_reader_ && std::exchange(next.readers[self.slot.value], 0) != 0;
-    if (!is_ours(next)) return unmark ? Decision::write : Decision::leave;
-    if (!is_writer_) next.writer = {};
-    next.background = is_writer_ && background_;
-    return Decision::write;
-  });
-  if (!failed_with(status, Code::damaged)) CO_TRY(status);
+  Status loaded = co_await claim_.load();
+  if (!failed_with(loaded, Code::damaged)) CO_TRY(loaded);
+  if (loaded) CO_TRY(co_await withdraw(standing_, [](LeaseRecord&) {}));
   in_doubt_ = false;
   context_.tidy_queue.add(file_);  // a create that won has left an orphan
   co_return ok();
@@ -167,13 +163,13 @@ Task<Status> Lease::destroy() {
     next = {.generation = next.generation, .tenure = next.tenure};
     return Decision::write;
   }));
-  is_writer_ = is_reader_ = false;
+  standing_ = {};
   co_return ok();
 }
 
 template <typename Amend>
 Task<Status> Lease::amend(Amend change) {
-  ATSFS_ASSERT(is_writer_);
+  ATSFS_ASSERT(standing_.writer);
   auto decide = [&](LeaseRecord& next) -> Result<Decision> {
     if (!is_ours(next)) return session_.fence("another host has taken a lease that this one held");
     change(next);

@@ -13,10 +13,10 @@ class Lease {
   Lease(ImageContext& context, FileId file);
 
   const LeaseRecord& record() const { return claim_.record(); }
-  bool is_writer() const { return is_writer_; }
-  bool is_foreground_writer() const { return is_writer_ && !background_; }
-  bool is_reader() const { return is_reader_; }
-  bool is_held() const { return is_writer_ || is_reader_; }
+  bool is_writer() const { return standing_.writer; }
+  bool is_foreground_writer() const { return standing_.writer && !standing_.background; }
+  bool is_reader() const { return standing_.reader; }
+  bool is_held() const { return standing_.writer || standing_.reader; }
   // A claim failed, but may have won. Peers would wait for it for as long as this host lives.
   bool is_in_doubt() const { return in_doubt_; }
   Tenure tenure() const { return tenure_; }
@@ -43,8 +43,15 @@ class Lease {
   Task<Result<bool>> has_other_readers();
 
  private:
+  // What this host counts as its own. After a failure the record may show more.
+  struct Standing {
+    bool writer = false, background = false, reader = false;
+  };
+
   template <typename Take>
   Task<Status> contend(Purpose purpose, Duration deadline, Take take);
+  template <typename Also>
+  Task<Status> withdraw(Standing keep, Also also);
   template <typename Amend>
   Task<Status> amend(Amend change);
   bool is_ours(const LeaseRecord& lease) const;
@@ -54,7 +61,8 @@ class Lease {
   Session& session_;
   const FileId file_;
   Claim<LeaseRecord> claim_;
-  bool is_writer_ = false, background_ = false, is_reader_ = false, in_doubt_ = false;
+  Standing standing_;
+  bool in_doubt_ = false;
   Tenure tenure_;
 };
 

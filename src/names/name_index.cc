@@ -1,15 +1,7 @@
 #include "names/name_index.h"
 
-#include "base/hooks.h"
-
 namespace atsfs {
 namespace {
-
-constexpr int max_resolve_attempts = 100;
-
-Error name_is_contended() {
-  return {Code::not_ready, "other hosts keep this name busy; try again"};
-}
 
 // A directory's own bucket is handed down with its index.
 Result<BucketRecord> own_bucket(BucketRecord record, FileId directory) {
@@ -20,11 +12,19 @@ Result<BucketRecord> own_bucket(BucketRecord record, FileId directory) {
 
 }  // namespace
 
-NameIndex::NameIndex(ImageContext& context)
-    : context_(context), session_(context.session), unlocked_(session_.runtime()) {}
+Status check_name(std::string_view text) {
+  if (text.size() > max_name_bytes) {
+    return fail(Code::name_too_long, "a name can be at most {} bytes", max_name_bytes);
+  }
+  if (text.empty() || text == "." || text == ".." ||
+      text.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
+    return fail(Code::invalid, "'{}' cannot be a file's name", text);
+  }
+  return ok();
+}
 
 Name NameIndex::name_of(FileId directory, std::string_view text) const {
-  return {directory, hash_name(context_.geometry(), directory, text)};
+  return {directory, hash_name(session_.geometry(), directory, text)};
 }
 
 NameEntry* NameIndex::Located::find(NameHash hash) {
@@ -32,9 +32,8 @@ NameEntry* NameIndex::Located::find(NameHash hash) {
   return found == record.entries.end() ? nullptr : &*found;
 }
 
-// The bucket that has the name's entry, or where it would have to go.
 Task<Result<NameIndex::Located>> NameIndex::locate(Name name) {
-  const Geometry& geometry = context_.geometry();
+  const Geometry& geometry = session_.geometry();
   if (name.directory.index.value >= geometry.files) co_return fail(file_is_gone());
   Located located;
   located.bucket =
@@ -53,7 +52,7 @@ Task<Result<NameIndex::Located>> NameIndex::locate(Name name) {
 
 Task<Result<std::optional<Named>>> NameIndex::read_if_named(Name name, uint16_t file) {
   if (file == 0) co_return std::nullopt;
-  Claim<InodeRecord> inode(session_, context_.geometry().inode({file}));
+  Claim<InodeRecord> inode(session_, session_.geometry().inode({file}));
   CO_TRY(co_await inode.load());
   if (!inode->linked || name_of(inode->parent, inode->name) != name) co_return std::nullopt;
   co_return Named{{{file}, inode->generation}, inode.record()};
@@ -69,7 +68,7 @@ Task<Result<std::optional<Named>>> NameIndex::resolve(FileId directory, NameEntr
 
 Task<Result<std::optional<Named>>> NameIndex::resolve(Name name) {
   std::optional<uint64_t> last_version;
-  for (int attempt = 0; attempt < max_resolve_attempts; ++attempt) {
+  for (int attempt = 0; attempt < max_name_attempts; ++attempt) {
     CO_ASSIGN(Located located, co_await locate(name));
     const NameEntry* entry = located.find(name.hash);
     // An entry that leads nowhere may have been overtaken by a rename onto this name.
@@ -81,8 +80,15 @@ Task<Result<std::optional<Named>>> NameIndex::resolve(Name name) {
   co_return fail(name_is_contended());
 }
 
+Task<Result<Named>> NameIndex::lookup(FileId directory, std::string text) {
+  CO_TRY(check_name(text));
+  CO_ASSIGN(auto named, co_await resolve(name_of(directory, text)));
+  if (!named || named->inode.name != text) co_return fail(no_such_name());
+  co_return *named;
+}
+
 Task<Result<std::vector<NameEntry>>> NameIndex::entries(FileId directory) {
-  const Geometry& geometry = context_.geometry();
+  const Geometry& geometry = session_.geometry();
   Claim<BucketRecord> claim(session_, geometry.directory(directory.index));
   CO_TRY(co_await claim.load());
   CO_ASSIGN(BucketRecord own, own_bucket(claim.record(), directory));
@@ -102,114 +108,6 @@ Task<Result<std::vector<NameEntry>>> NameIndex::entries(FileId directory) {
     }
   }
   co_return found;
-}
-
-Task<Result<NameEntry>> NameIndex::lock(Name name, FileIndex incoming) {
-  while (locked_here_.contains(name)) CO_TRY(co_await session_.wait(unlocked_));
-  locked_here_.insert(name);
-  Result<NameEntry> entry = co_await lock_on_disk(name, incoming);
-  if (!entry) end_lock(name, entry.error());
-  co_return entry;
-}
-
-Task<Result<NameEntry>> NameIndex::lock_on_disk(Name name, FileIndex incoming) {
-  const Incarnation self = session_.self();
-  const Duration deadline = context_.deadline(session_.patience());
-  Backoff backoff(session_, 200us, 50ms);
-  while (!context_.has_passed(deadline)) {
-    CO_ASSIGN(Located located, co_await locate(name));
-    NameEntry* entry = located.find(name.hash);
-    if (!entry && located.record.entries.size() == bucket_capacity) {
-      if (!located.is_own) {
-        co_return fail(Code::no_space, "this name's bucket is full; choose another name");
-      }
-      located.record.overflowed = true;
-      CO_TRY(co_await located.bucket->try_write(located.record));
-      continue;
-    }
-    if (!entry) {
-      entry = &located.record.entries.emplace_back(name.hash, uint16_t(name.directory.index.value));
-    }
-    // No other task here has it locked, so our own name on it is as good as a dead host's.
-    const Incarnation holder = std::exchange(entry->holder, self);
-    if (holder != self) CO_TRY(co_await context_.registry.refresh(holder));
-    bool won = false;
-    if (holder == self || context_.registry.has_ended(holder) || !guard("name_lock_excludes")) {
-      if (!holder) entry->incoming = uint16_t(incoming.value);
-      CO_ASSIGN(won, co_await located.bucket->try_write(located.record));
-    }
-    if (won && !holder) co_return *entry;
-    if (won) {
-      reached("abandoned_name_lock_settled");
-      CO_TRY(co_await settle(name));
-    } else {
-      CO_TRY(co_await backoff.pause());
-    }
-  }
-  co_return fail(name_is_contended());
-}
-
-Task<Status> NameIndex::unlock(Name name) {
-  ATSFS_ASSERT(locked_here_.contains(name));
-  Status status = co_await settle(name);
-  end_lock(name, status ? std::nullopt : std::optional(status.error()));
-  co_return status;
-}
-
-void NameIndex::end_lock(Name name, std::optional<Error> failure) {
-  locked_here_.erase(name);
-  unlocked_.notify_all();
-  bool may_pass = failure && (failure->code == Code::io || failure->code == Code::no_space);
-  if (may_pass && !session_.is_fenced() && left_locked_.insert(name).second) {
-    session_.background().spawn(unlock_later(name));
-  }
-}
-
-// The disk may still show the name as ours, and peers would wait for as long as we live.
-Task<> NameIndex::unlock_later(Name name) {
-  reached("name_left_locked");
-  while (co_await session_.sleep(session_.beat_interval())) {
-    if (!locked_here_.insert(name).second) continue;
-    Status status = co_await settle(name);
-    end_lock(name, std::nullopt);
-    if (!failed_with(status, Code::io) && !failed_with(status, Code::no_space)) break;
-  }
-  left_locked_.erase(name);
-}
-
-Task<Status> NameIndex::settle(Name name) {
-  CO_ASSIGN(Located located, co_await locate(name));
-  const NameEntry* locked = located.find(name.hash);
-  if (!locked || locked->holder != session_.self()) co_return ok();
-  CO_ASSIGN(uint16_t winner, co_await choose_winner(name, *locked));
-  co_return co_await located.bucket->update([&](BucketRecord& next) {
-    auto entry = std::ranges::find(next.entries, name.hash, &NameEntry::hash);
-    if (entry == next.entries.end() || entry->holder != session_.self()) return Decision::leave;
-    *entry = {entry->hash, entry->directory, winner};
-    if (winner == 0) next.entries.erase(entry);
-    return Decision::write;
-  });
-}
-
-Task<Result<uint16_t>> NameIndex::choose_winner(Name name, NameEntry entry) {
-  auto settled = co_await read_if_named(name, entry.file);
-  CO_ASSIGN(auto incoming, co_await read_if_named(name, entry.incoming));
-  // A damaged inode keeps its entry, so that lookups report it and a repair can find it.
-  if (!incoming && failed_with(settled, Code::damaged)) co_return entry.file;
-  CO_TRY(settled);
-  if (!incoming) co_return *settled ? entry.file : 0;
-  if (!*settled || entry.file == entry.incoming) co_return entry.incoming;
-
-  const FileId replaced = (*settled)->id;
-  Claim<InodeRecord> inode(session_, context_.geometry().inode(replaced.index));
-  Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
-    if (next.generation != replaced.generation || !next.linked) return Decision::leave;
-    next.linked = false;
-    return Decision::write;
-  });
-  context_.tidy_queue.add(replaced);  // a failure may have won all the same
-  CO_TRY(unlinked);
-  co_return entry.incoming;
 }
 
 }  // namespace atsfs

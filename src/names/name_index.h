@@ -1,14 +1,9 @@
-// Finding and locking names in the buckets of layout/bucket.h.
-//
-// Invariants:
-// - An inode gains or loses a name only while that name is locked.
-// - Before a file gains a name, the entry shows it as `incoming`.
-// - Unlocking believes only the inodes, so it finishes or undoes a dead host's half-done change.
+// Finding names in the buckets of layout/bucket.h. An entry only says where to look: a file has a
+// name if its inode says so. Nothing here writes, or takes a lock.
 #pragma once
 
-#include <set>
-
-#include "image/lease.h"
+#include "claim/claim.h"
+#include "image/file_records.h"
 #include "layout/bucket.h"
 
 namespace atsfs {
@@ -25,22 +20,20 @@ struct Named {
   InodeRecord inode;
 };
 
+// How often something that other hosts keep changing is tried again.
+constexpr int max_name_attempts = 100;
+
+Status check_name(std::string_view text);
+inline Error no_such_name() { return {Code::not_found, "no such file or directory"}; }
+inline Error name_is_taken() { return {Code::exists, "the name is taken"}; }
+inline Error not_a_directory() { return {Code::not_directory, "not a directory"}; }
+inline Error name_is_contended() {
+  return {Code::not_ready, "other hosts keep this name busy; try again"};
+}
+
 class NameIndex {
  public:
-  explicit NameIndex(ImageContext& context);
-
-  Name name_of(FileId directory, std::string_view text) const;
-
-  // Takes no lock. Nothing if the name is free.
-  Task<Result<std::optional<Named>>> resolve(Name name);
-  Task<Result<std::optional<Named>>> resolve(FileId directory, NameEntry entry);
-  Task<Result<std::vector<NameEntry>>> entries(FileId directory);
-
-  // Returns the entry. Every successful lock must be followed by an unlock.
-  Task<Result<NameEntry>> lock(Name name, FileIndex incoming = {});
-  Task<Status> unlock(Name name);
-
- private:
+  // The bucket that has a name's entry, or where it would have to go.
   struct Located {
     std::unique_ptr<Claim<BucketRecord>> bucket;
     bool is_own = true;  // the directory's own bucket, and not one of the shared table
@@ -49,18 +42,21 @@ class NameIndex {
     NameEntry* find(NameHash hash);
   };
 
+  explicit NameIndex(Session& session) : session_(session) {}
+
+  Name name_of(FileId directory, std::string_view text) const;
+
+  Task<Result<Named>> lookup(FileId directory, std::string text);
+  // Nothing if the name is free.
+  Task<Result<std::optional<Named>>> resolve(Name name);
+  Task<Result<std::optional<Named>>> resolve(FileId directory, NameEntry entry);
+  Task<Result<std::vector<NameEntry>>> entries(FileId directory);
+
   Task<Result<Located>> locate(Name name);
   Task<Result<std::optional<Named>>> read_if_named(Name name, uint16_t file);
-  Task<Result<NameEntry>> lock_on_disk(Name name, FileIndex incoming);
-  Task<Status> settle(Name name);
-  void end_lock(Name name, std::optional<Error> failure);
-  Task<> unlock_later(Name name);
-  Task<Result<uint16_t>> choose_winner(Name name, NameEntry entry);
 
-  ImageContext& context_;
+ private:
   Session& session_;
-  std::set<Name> locked_here_, left_locked_;
-  Signal unlocked_;
 };
 
 }  // namespace atsfs

@@ -14,6 +14,7 @@ Regions::Regions(Session& session, Registry& registry, Heartbeat& heartbeat, Jou
       registry_(registry),
       heartbeat_(heartbeat),
       journal_(journal),
+      doubts_(session, [this](RegionIndex index) { return disown(index); }),
       changed_(session.runtime()) {}
 
 bool Regions::is_claimable(RegionIndex index, const RegionRecord& record) const {
@@ -37,9 +38,7 @@ Task<Result<RegionPointer>> Regions::race_for(RegionPointer region) {
   changed_.notify_all();
   if (!won || !*won) {
     held_.erase(region->index());
-    if (!won && in_doubt_.insert(region->index()).second) {
-      session_.background().spawn(disown_later(region->index()));
-    }
+    if (!won) doubts_.add(region->index());
     CO_TRY(won);
     reached("region_race_lost");
     co_return nullptr;
@@ -49,14 +48,11 @@ Task<Result<RegionPointer>> Regions::race_for(RegionPointer region) {
   co_return region;
 }
 
-// A claim that failed may have won, and no peer could then use the region or free blocks in it.
-Task<> Regions::disown_later(RegionIndex index) {
-  while (co_await session_.sleep(session_.beat_interval())) {
-    auto region = co_await borrow(index);
-    if (region && *region) (void)co_await give_back(std::move(*region));
-    if (!failed_with(region, Code::io) && !failed_with(region, Code::no_space)) break;
-  }
-  in_doubt_.erase(index);
+Task<Status> Regions::disown(RegionIndex index) {
+  CO_ASSIGN(RegionPointer region, co_await borrow(index));
+  // From here on it is in the set, and checkpoints see to it.
+  if (region) (void)co_await give_back(std::move(region));
+  co_return ok();
 }
 
 Task<Status> Regions::release(RegionPointer region, Lane lane) {

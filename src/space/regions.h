@@ -5,8 +5,8 @@
 
 #include <map>
 #include <memory>
-#include <set>
 
+#include "claim/doubts.h"
 #include "space/owned_region.h"
 
 namespace atsfs {
@@ -50,14 +50,14 @@ class Regions {
 
  private:
   Task<Result<RegionPointer>> race_for(RegionPointer region);
-  Task<> disown_later(RegionIndex index);
+  Task<Status> disown(RegionIndex index);
 
   Session& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Journal& journal_;
   std::map<RegionIndex, RegionPointer> held_;
-  std::set<RegionIndex> in_doubt_;
+  Doubts<RegionIndex> doubts_;
   Signal changed_;
 };
 

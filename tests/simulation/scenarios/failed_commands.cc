@@ -152,6 +152,53 @@ SCENARIO(a_lease_won_unawares_is_given_back) {
   }
 }
 
+SCENARIO(a_reader_made_unawares_by_a_release_is_given_back) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.must(image.set_access(Access::exclusive));
+  hide_next_claim(stage, {stage.cluster.geometry().lease(image.id().index).value, 1});
+  must_fail(stage, image.set_access(Access::shared));
+  must_fail(stage, image.set_access(Access::none));
+  stop_hiding(stage);
+  stage.must(stage.open(1, "image").write(0, KiB));
+  stage.finish();
+}
+
+Task<Status> create_and_close(Client& client, Place place) {
+  CO_ASSIGN(SharedFile file, co_await client.create(place));
+  co_return co_await file->close();
+}
+
+SCENARIO(a_failed_read_does_not_let_a_create_past_rmdir) {
+  Stage stage(small_cluster(seed, 2));
+  const Geometry& geometry = stage.cluster.geometry();
+  const FileId directory = stage.must(stage.client(0).make_directory(in_root("directory")));
+  // The remover has found it empty by the time that it locks its name.
+  auto locks_its_name = [&](Life&, const san::CommandView& command) {
+    return command.operation == Operation::compare_and_write &&
+           command.ranges.front().first == geometry.directory(root_directory.index).value;
+  };
+  stage.tripwire.arm(locks_its_name, 0, [&](Life& life, const san::CommandView& command) {
+    return stage.faults.hold(life, command.id, hold_in_fabric, 1500ms);
+  });
+  const auto& removed = stage.begin(stage.client(0).remove_directory(in_root("directory")));
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the remover is held");
+
+  auto reads_its_records = [&](Life& life, const san::CommandView& command) {
+    return &life == &stage.life(1) && command.operation == Operation::read &&
+           command.ranges.front().first == geometry.lease(directory.index).value &&
+           command.ranges.front().count == 2;
+  };
+  stage.referee.note_failing_commands();
+  stage.tripwire.arm(reads_its_records, 0,
+                     [](Life&, const san::CommandView&) { return san::Treatment{medium_error}; });
+  const auto& created = stage.begin(create_and_close(stage.client(1), {directory, "file"}));
+  stage.wait_until([&] { return removed && created; }, "both have returned");
+  require(!stage.tripwire.is_armed(), "progress", "the fault missed the create");
+  require(!*removed || !*created, "P10", "a file was made in a directory that was removed");
+  stage.finish();
+}
+
 SCENARIO(a_file_made_or_unlinked_unawares_is_freed) {
   for (bool unlinks : {false, true}) {
     Stage stage(small_cluster(seed, 2));

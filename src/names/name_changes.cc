@@ -1,0 +1,182 @@
+#include "names/name_changes.h"
+
+namespace atsfs {
+
+InodeRecord new_inode(FileId file, FileKind kind, Ownership ownership, WallTime now) {
+  ownership.mode &= 07777;
+  return {.generation = file.generation,
+          .kind = kind,
+          .ownership = ownership,
+          .accessed = now,
+          .changed = now,
+          .modified = now};
+}
+
+NameChanges::NameChanges(ImageContext& context, Images& images, NameIndex& index, NameLocks& locks)
+    : context_(context),
+      session_(context.session),
+      images_(images),
+      index_(index),
+      locks_(locks),
+      rules_(context, index, locks) {}
+
+template <typename Try>
+Task<Status> NameChanges::repeat(Try try_once) {
+  for (int count = 0; count < max_name_attempts; ++count) {
+    Attempt attempt;
+    Result<bool> done = co_await try_once(attempt);
+    // A commit stands even if these fail. They are finished in the background.
+    for (; !attempt.locked.empty(); attempt.locked.pop_back()) {
+      (void)co_await locks_.unlock(attempt.locked.back());
+    }
+    if (attempt.victim) (void)co_await attempt.victim->close();
+    CO_TRY(done);
+    if (!*done) continue;
+    for (FileId directory : attempt.changed_directories) co_await note_change(directory);
+    // From here on no host may report a full volume until the victim's blocks are free (P7).
+    if (attempt.victim) (void)co_await context_.tidy_queue.announced();
+    co_return ok();
+  }
+  co_return fail(name_is_contended());
+}
+
+Task<Status> NameChanges::give_first_name(Move move) {
+  auto try_once = [&](Attempt& attempt) { return try_move(attempt, move); };
+  co_return co_await repeat(try_once);
+}
+
+Task<Status> NameChanges::rename(FileId from_directory, std::string from_name, Move move) {
+  auto try_once = [&](Attempt& attempt) {
+    return try_rename(attempt, from_directory, from_name, move);
+  };
+  co_return co_await repeat(try_once);
+}
+
+Task<Status> NameChanges::remove(FileId directory, std::string name, FileKind kind) {
+  auto try_once = [&](Attempt& attempt) { return try_remove(attempt, directory, name, kind); };
+  co_return co_await repeat(try_once);
+}
+
+NameChanges::Outcome NameChanges::try_rename(Attempt& attempt, FileId from_directory,
+                                             std::string from_name, Move move) {
+  CO_ASSIGN(Named source, co_await index_.lookup(from_directory, from_name));
+  move.file = source.id;
+  move.kind = source.inode.kind;
+  move.from = index_.name_of(from_directory, from_name);
+  if (move.from == index_.name_of(move.directory, move.name)) {
+    if (move.mode == RenameMode::no_replace) co_return fail(name_is_taken());
+    co_return true;
+  }
+  if (from_directory != move.directory) {
+    attempt.changed_directories.push_back(from_directory);
+    if (move.kind == FileKind::directory) {
+      CO_TRY(co_await lock(attempt, rules_.moving_directories()));
+      CO_TRY(co_await rules_.check_not_inside(move.directory, move.file));
+    }
+  }
+  co_return co_await try_move(attempt, move);
+}
+
+NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
+  const Name to = index_.name_of(move.directory, move.name);
+  if (move.mode == RenameMode::replace) {
+    CO_ASSIGN(auto seen, co_await index_.resolve(to));
+    if (seen && seen->id == move.file) co_return false;
+    if (seen) {
+      CO_ASSIGN(bool held, co_await hold_victim(attempt, *seen, move.kind));
+      if (!held) co_return false;
+    }
+  }
+  if (move.from && *move.from < to) CO_TRY(co_await lock(attempt, *move.from));
+  CO_ASSIGN(NameEntry target, co_await lock(attempt, to, move.file.index));
+  if (move.from && to < *move.from) CO_TRY(co_await lock(attempt, *move.from));
+
+  if (move.from) {
+    CO_ASSIGN(auto source, co_await index_.resolve(*move.from));
+    if (!source || source->id != move.file) co_return false;
+  }
+  CO_ASSIGN(auto existing, co_await index_.resolve(move.directory, target));
+  if (existing && move.mode == RenameMode::no_replace) co_return fail(name_is_taken());
+  Handle* const victim = attempt.victim.get();
+  if (existing ? !victim || victim->id() != existing->id : victim != nullptr) co_return false;
+  if (existing && existing->inode.name != move.name) {
+    co_return fail(Code::no_space, "another name here has the same hash; choose a different one");
+  }
+  CO_TRY(co_await rules_.check_open_for_names(move.directory));
+  CO_TRY(co_await commit(move));
+  // While the name is still locked, or an unlink on this host could come first.
+  if (!move.from) images_.get(move.file)->set_linked(true);
+  if (victim) victim->image().set_linked(false);
+  attempt.changed_directories.push_back(move.directory);
+  co_return true;
+}
+
+NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory, std::string name,
+                                             FileKind kind) {
+  CO_ASSIGN(Named seen, co_await index_.lookup(directory, name));
+  CO_ASSIGN(bool held, co_await hold_victim(attempt, seen, kind));
+  if (!held) co_return false;
+  CO_ASSIGN(NameEntry entry, co_await lock(attempt, index_.name_of(directory, name)));
+  CO_ASSIGN(auto named, co_await index_.resolve(directory, entry));
+  if (!named || named->id != seen.id) co_return false;
+
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(seen.id.index));
+  Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
+    next.linked = false;
+    next.changed = session_.runtime().wall_time();
+    return Decision::write;
+  });
+  if (!unlinked) context_.tidy_queue.add(seen.id);  // it may have won, and the tidier will look
+  CO_TRY(unlinked);
+  attempt.victim->image().set_linked(false);
+  attempt.changed_directories.push_back(directory);
+  co_return true;
+}
+
+Task<Result<NameEntry>> NameChanges::lock(Attempt& attempt, Name name, FileIndex incoming) {
+  CO_ASSIGN(NameEntry entry, co_await locks_.lock(name, incoming));
+  attempt.locked.push_back(name);
+  co_return entry;
+}
+
+// False if the file has gone meanwhile.
+NameChanges::Outcome NameChanges::hold_victim(Attempt& attempt, const Named& named, FileKind kind) {
+  if (named.inode.kind != kind) {
+    co_return kind == FileKind::directory ? fail(not_a_directory())
+                                          : fail(Code::is_directory, "a directory");
+  }
+  attempt.victim = std::make_unique<Handle>(images_.get(named.id));
+  Status status = co_await attempt.victim->image().hold_for_removal(attempt.victim->user());
+  if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
+  if (failed_with(status, Code::stale)) co_return false;
+  CO_TRY(status);
+  co_return true;
+}
+
+Task<Status> NameChanges::commit(const Move& move) {
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(move.file.index));
+  co_return co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
+    const WallTime now = session_.runtime().wall_time();
+    if (move.ownership && next.generation != move.file.generation) {
+      next = new_inode(move.file, move.kind, *move.ownership, now);
+    }
+    if (next.generation != move.file.generation) return fail(file_is_gone());
+    next.linked = true;
+    next.parent = move.directory;
+    next.name = move.name;
+    next.changed = now;
+    return Decision::write;
+  });
+}
+
+// One attempt: if it loses, another host has just done the same.
+Task<> NameChanges::note_change(FileId directory) {
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(directory.index));
+  Status loaded = co_await inode.load();
+  if (!loaded || inode->generation != directory.generation || !inode->linked) co_return;
+  InodeRecord next = inode.record();
+  next.modified = next.changed = session_.runtime().wall_time();
+  (void)co_await inode.try_write(std::move(next));
+}
+
+}  // namespace atsfs

@@ -1,0 +1,66 @@
+// Giving a file a name, and taking it away. Each change commits with one compare-and-write on an
+// inode, while the names concerned are locked; unlocking cleans up after it, or after a crash.
+//
+// Invariants:
+// - An attempt takes, in this order: the lock on moving directories, the lease of the file that is
+//   to lose its name, and the name locks in the order of their names.
+// - It gives all of that back, however it ends.
+#pragma once
+
+#include "image/images.h"
+#include "names/tree_rules.h"
+
+namespace atsfs {
+
+// `file` takes the name `name` in `directory`.
+struct Move {
+  FileId file;
+  FileKind kind = FileKind::regular;
+  FileId directory;
+  std::string name;
+  RenameMode mode = RenameMode::no_replace;
+  std::optional<Name> from;            // the name that it has
+  std::optional<Ownership> ownership;  // if it has no inode yet
+};
+
+InodeRecord new_inode(FileId file, FileKind kind, Ownership ownership, WallTime now);
+
+class NameChanges {
+ public:
+  NameChanges(ImageContext& context, Images& images, NameIndex& index, NameLocks& locks);
+
+  // The caller holds the file's lease.
+  Task<Status> give_first_name(Move move);
+  // `move` says where to.
+  Task<Status> rename(FileId from_directory, std::string from_name, Move move);
+  Task<Status> remove(FileId directory, std::string name, FileKind kind);
+
+ private:
+  struct Attempt {
+    std::vector<Name> locked;
+    std::unique_ptr<Handle> victim;  // holds the lease of the file that is to lose its name
+    std::vector<FileId> changed_directories;
+  };
+  // Whether it was done, or must be tried again because a name changed before it was locked.
+  using Outcome = Task<Result<bool>>;
+
+  template <typename Try>
+  Task<Status> repeat(Try try_once);
+  Outcome try_rename(Attempt& attempt, FileId from_directory, std::string from_name, Move move);
+  Outcome try_move(Attempt& attempt, const Move& move);
+  Outcome try_remove(Attempt& attempt, FileId directory, std::string name, FileKind kind);
+
+  Task<Result<NameEntry>> lock(Attempt& attempt, Name name, FileIndex incoming = {});
+  Outcome hold_victim(Attempt& attempt, const Named& named, FileKind kind);
+  Task<Status> commit(const Move& move);
+  Task<> note_change(FileId directory);
+
+  ImageContext& context_;
+  Session& session_;
+  Images& images_;
+  NameIndex& index_;
+  NameLocks& locks_;
+  TreeRules rules_;
+};
+
+}  // namespace atsfs

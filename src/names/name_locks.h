@@ -1,0 +1,43 @@
+// A name's entry in its bucket is also the lock on it.
+//
+// Invariants:
+// - An inode gains or loses a name only while that name is locked.
+// - Before a file gains a name, the entry shows it as `incoming`.
+// - Unlocking believes only the inodes, so it finishes or undoes a dead host's half-done change.
+#pragma once
+
+#include <set>
+
+#include "claim/doubts.h"
+#include "image/context.h"
+#include "names/name_index.h"
+
+namespace atsfs {
+
+class NameLocks {
+ public:
+  NameLocks(ImageContext& context, NameIndex& index);
+
+  // Returns the entry. Every successful lock must be followed by an unlock.
+  Task<Result<NameEntry>> lock(Name name, FileIndex incoming = {});
+  // After a failure it is tried again in the background.
+  Task<Status> unlock(Name name);
+  // Finishes what a dead host left half done to this name.
+  Task<Status> settle(Name name);
+
+ private:
+  Task<Result<NameEntry>> lock_on_disk(Name name, FileIndex incoming);
+  Task<Status> unlock_on_disk(Name name);
+  Task<Status> unlock_if_left_locked(Name name);
+  void end_lock(Name name, const Status& outcome);
+  Task<Result<uint16_t>> choose_winner(Name name, NameEntry entry);
+
+  ImageContext& context_;
+  Session& session_;
+  NameIndex& index_;
+  std::set<Name> locked_here_;
+  Doubts<Name> doubts_;
+  Signal unlocked_;
+};
+
+}  // namespace atsfs

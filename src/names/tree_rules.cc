@@ -1,0 +1,84 @@
+#include "names/tree_rules.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+
+Task<Status> TreeRules::check_empty(FileId directory) {
+  CO_ASSIGN(auto entries, co_await index_.entries(directory));
+  for (const NameEntry& entry : entries) {
+    const Name name{directory, entry.hash};
+    CO_TRY(co_await context_.registry.refresh(entry.holder));
+    const bool in_progress = !context_.registry.has_ended(entry.holder);
+    CO_ASSIGN(auto named, co_await index_.resolve(name));
+    if (named || (in_progress && guard("rmdir_sees_locked_names"))) {
+      co_return fail(Code::not_empty, "the directory is not empty");
+    }
+    if (entry.holder && !in_progress) CO_TRY(co_await locks_.settle(name));
+  }
+  co_return ok();
+}
+
+Task<Status> TreeRules::check_open_for_names(FileId directory) {
+  const bool is_root = directory == root_directory;
+  if (!is_root && guard("create_waits_for_rmdir")) CO_TRY(co_await wait_for_remover(directory));
+  CO_ASSIGN(InodeRecord inode, co_await read_linked_inode(directory));
+  if (inode.kind != FileKind::directory) co_return fail(not_a_directory());
+  if (is_root || !guard("create_resolves_its_directory")) co_return ok();
+  co_return co_await check_not_replaced(directory, std::move(inode));
+}
+
+Task<Status> TreeRules::wait_for_remover(FileId directory) {
+  const Duration deadline = context_.deadline(session_.patience());
+  Claim<LeaseRecord> lease(session_, context_.geometry().lease(directory.index));
+  Backoff backoff(session_, 500us, 50ms);
+  for (;;) {
+    CO_TRY(co_await lease.load());
+    CO_TRY(co_await context_.registry.refresh(lease->writer));
+    if (lease->background || lease->generation != directory.generation ||
+        context_.registry.has_ended(lease->writer)) {
+      co_return ok();
+    }
+    if (context_.has_passed(deadline)) co_return fail(name_is_contended());
+    CO_TRY(co_await backoff.pause());
+    // Its remover may keep the lease for as long as it likes, once the name is gone.
+    CO_TRY(co_await read_linked_inode(directory));
+  }
+}
+
+Task<Result<InodeRecord>> TreeRules::read_linked_inode(FileId directory) {
+  auto records = co_await read_file(session_, directory);
+  if (!failed_with(records, Code::stale)) CO_TRY(records);
+  if (!records || !records->is_linked()) co_return fail(no_such_name());
+  co_return std::move(records->inode);
+}
+
+// A host that died in a rename over `directory` has left it linked, and outranked.
+Task<Status> TreeRules::check_not_replaced(FileId directory, InodeRecord inode) {
+  for (int attempt = 0; attempt < max_name_attempts; ++attempt) {
+    auto named = co_await index_.resolve(index_.name_of(inode.parent, inode.name));
+    if (!failed_with(named, Code::stale)) CO_TRY(named);
+    if (named && *named && (*named)->id == directory) co_return ok();
+    // It has lost that name. Only a rename, which rewrites the inode, can have given it another.
+    CO_ASSIGN(InodeRecord now, co_await read_linked_inode(directory));
+    if (std::tie(now.parent, now.name, now.changed) ==
+        std::tie(inode.parent, inode.name, inode.changed)) {
+      reached("create_in_replaced_directory");
+      co_return fail(no_such_name());
+    }
+    inode = std::move(now);
+  }
+  co_return fail(name_is_contended());
+}
+
+Task<Status> TreeRules::check_not_inside(FileId directory, FileId ancestor) {
+  for (uint32_t depth = 0; depth < context_.geometry().files; ++depth) {
+    if (directory == ancestor) co_return fail(Code::invalid, "a directory cannot go inside itself");
+    if (directory == root_directory) co_return ok();
+    CO_ASSIGN(FileRecords records, co_await read_file(session_, directory));
+    directory = records.inode.parent;
+  }
+  co_return fail(Code::damaged, "the directories form a loop; run 'atsfs check'");
+}
+
+}  // namespace atsfs

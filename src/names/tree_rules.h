@@ -1,0 +1,35 @@
+// What keeps the names one tree, with no name left in a directory that has gone.
+//
+// A host that removes a directory takes its lease, and then looks for entries. A host that adds a
+// name locks it, and then looks at the directory's lease. So at least one sees the other.
+#pragma once
+
+#include "names/name_locks.h"
+
+namespace atsfs {
+
+class TreeRules {
+ public:
+  TreeRules(ImageContext& context, NameIndex& index, NameLocks& locks)
+      : context_(context), session_(context.session), index_(index), locks_(locks) {}
+
+  // The caller holds the directory's lease.
+  Task<Status> check_empty(FileId directory);
+  // The caller has locked a name in the directory.
+  Task<Status> check_open_for_names(FileId directory);
+  // The caller has locked moving_directories().
+  Task<Status> check_not_inside(FileId directory, FileId ancestor);
+  Name moving_directories() const { return index_.name_of(root_directory, ""); }
+
+ private:
+  Task<Status> wait_for_remover(FileId directory);
+  Task<Result<InodeRecord>> read_linked_inode(FileId directory);
+  Task<Status> check_not_replaced(FileId directory, InodeRecord inode);
+
+  ImageContext& context_;
+  Session& session_;
+  NameIndex& index_;
+  NameLocks& locks_;
+};
+
+}  // namespace atsfs
