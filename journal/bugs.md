@@ -70,3 +70,6 @@
 | After a fence with writes unflushed, the daemon doubted the array's cache for good, so a later crash killed healthy exports | final independent check | A rejoin ends the old device's doubt |
 | A release that won unseen as "stay a reader", and was tried again after the last reader had gone, left its mark and kept writers out (P4) | suspected in the review, shown by a scenario | Every way of giving a lease up goes through `Lease::withdraw`, which clears all that is not kept |
 | One failed read ended a create's wait for the directory's remover, so a file could be made in a directory that was then removed (P10) | reading, while splitting `names` | The read's error fails the create |
+| Timed fencing: a write that the array kept answering with BUSY, or one that was sent again late in an outage, landed after the takeover (P3) | second safety review | The device holds retries and resends while the heartbeat is overdue |
+| Resets in a row, on an array that aborts in silence, evicted a healthy host (P8; seed 612078 at 520f965) | seeded simulation | Half of a peer's silence must not follow a reset |
+| A joiner that waited two windows for a slot had its key swept (P8; seed 679753 at 520f965) | seeded simulation | A key's grace begins again whenever no slot is free, and a joiner takes a free slot at once |

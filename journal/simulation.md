@@ -50,12 +50,8 @@ takeover. Some of each kind of report were traced, not all. They were mistakes o
 fixes for the third were checked against its 57 seeds and 30,000 new ones (at 1e61913, none red). The
 fourth had the narrower excuses of [safety-review.md](safety-review.md), and 3,449 seeds with 48 hosts.
 
-**Not fixed**, though the fourth campaign met neither. Both are against P8, and were seen only with a window of 3 s:
-
-- An array that aborts commands in silence costs a host 1 to 2 s for each LUN reset. Resets by several
-  recoverers in a row can add up to a short window, and a healthy host is evicted (seed 612078).
-- A joiner that waits more than two windows for a slot can have its key swept in the round trip in which
-  it gets one. It is fenced as it mounts, and joins again (seed 679753).
+Two evictions of the third campaign (seeds 612078 and 679753 at 520f965, both against P8) were fixed
+later; [safety-review.md](safety-review.md) says how.
 
 **Crash points.** CI tries 268 steps of twelve operations: some 3,700 single crashes and 9,200 double
 ones. `--thorough` was run to its end, at 36d2d54, for mount, unmount, checkpoint and handoff: 43,687

@@ -42,3 +42,9 @@ which drift and jump clocks, use only device fencing.
 **A wrong guess.** The first version of the safe scenario held *all* of the victim's metadata commands
 for ten minutes, to stop its heartbeat, and broke P3 on its second seed: a compare-and-write on a
 record that nobody else had touched landed after the takeover. T bounds every command, not only data.
+
+**Resends.** "Sends nothing" was at first true only of new requests. The device retries after BUSY and
+resends after a lost path, and both landed after a takeover. The first fix had a host fence itself
+once it had had no path for half a window and T. That missed BUSY, and a resend just inside the limit
+could still take T more. Now the device itself holds every change while the heartbeat is overdue, so
+an outage of any length costs only time if nobody takes the host over.

@@ -41,6 +41,10 @@ Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Da
     Result<SectorBytes> now = co_await fetch();
     if (now && *now == desired) {
       reached("lost_reply_had_won");
+      // With timed fencing a flush may wait for resends, and those wait for this very heartbeat.
+      if (!won && lane_ == Lane::control && session_.superblock().timed_fencing) {
+        co_return fail(won.error());
+      }
       if (!won) CO_TRY(co_await session_.barrier(lane_));  // a failed command promises no FUA
       co_return desired;
     }

@@ -46,6 +46,9 @@ std::unexpected<Error> Session::fence(std::string reason) {
 
 void Session::confirm_until(Instant time) {
   confirmed_until_ = time;
+  // The device retries and resends by itself, and the array would take that from a fenced host.
+  if (superblock().timed_fencing && guard("overdue_host_holds_resends"))
+    device_.hold_changes_after(time);
   confirmation_.notify_all();
 }
 

@@ -8,21 +8,8 @@
 namespace atsfs {
 namespace {
 
-constexpr int max_join_attempts = 8;
+constexpr uint32_t spare_join_attempts = 8;
 constexpr int namesake_watch_ticks = 3;
-
-// When a path comes back, the device sends again what was in flight or unflushed. With timed
-// fencing the array would take it, so a host must stop before a peer can have finished waiting for
-// it.
-Task<> watch_for_cut_off(Session& session, const Heartbeat& heartbeat) {
-  const Duration period = session.beat_interval() / 4;
-  const Duration limit = session.confirmation_span() + session.superblock().max_io_delay - period;
-  while (co_await session.sleep(period)) {
-    if (heartbeat.age() <= limit || !guard("cut_off_host_fences_itself")) continue;
-    if (std::ranges::any_of(session.device().paths(), &PathState::usable)) continue;
-    session.fence("this host was cut off for longer than timed fencing allows");
-  }
-}
 
 }  // namespace
 
@@ -51,7 +38,9 @@ Task<Status> Membership::join(HostIdentity identity) {
   if (latest) latest_life_ = latest->incarnation();
   if (latest && latest->record.state == SlotState::left) undisturbed_predecessor_ = latest_life_;
 
-  for (int attempt = 0; attempt < max_join_attempts; ++attempt) {
+  // In a crowd, each slot that comes free may go to another joiner.
+  const uint32_t attempts = spare_join_attempts + session_.geometry().slot_count();
+  for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
     CO_ASSIGN(bool joined, co_await heartbeat_.join(identity_));
     if (!joined) {
       CO_TRY(co_await free_a_rescue_slot());
@@ -60,9 +49,7 @@ Task<Status> Membership::join(HostIdentity identity) {
     takeovers_.start();
     CO_TRY(co_await recover_predecessors());
     if (session_.self().slot.value < session_.geometry().host_slots) {
-      if (session_.superblock().timed_fencing) {
-        session_.background().spawn(watch_for_cut_off(session_, heartbeat_));
-      } else {
+      if (!session_.superblock().timed_fencing) {
         session_.background().spawn(watch_reservation(session_, registry_, heartbeat_));
       }
       co_return ok();
@@ -145,6 +132,8 @@ Task<Status> Membership::free_a_rescue_slot() {
     CO_TRY(co_await session_.sleep(interval));
     CO_TRY(co_await registry_.refresh());
     if (session_.runtime().now() - began > 2 * interval) co_return ok();  // the caller looks again
+    // The janitor spares our key only while every slot is taken.
+    if (registry_.has_free_slot() && guard("joiner_takes_a_free_slot_at_once")) co_return ok();
     watched += interval;
   }
   for (const Peer& peer : std::span(registry_.peers()).subspan(session_.geometry().host_slots)) {

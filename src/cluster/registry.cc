@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t read_margin = 8;
 constexpr uint64_t full_read_period = 16;
 constexpr uint32_t janitor_silence_ticks = 3;
+// An array may end commands in silence, and a host takes this long to find out.
+constexpr Duration cost_of_a_reset = 2s;
 
 }  // namespace
 
@@ -52,8 +54,15 @@ bool Registry::is_drained(Incarnation incarnation) const {
 }
 
 bool Registry::is_stale(const Peer& peer) const {
+  const Duration interval = session_.beat_interval(), window = session_.superblock().stale_window;
+  // One reset postpones no takeover, unless the window is short. A storm of them does (P8).
   return peer.is_live() && peer.incarnation() != session_.self() &&
-         peer.silent_ticks * session_.beat_interval() > session_.superblock().stale_window;
+         peer.silent_ticks * interval > window && peer.unexplained_ticks * interval > window / 2;
+}
+
+bool Registry::has_free_slot() const {
+  return std::ranges::any_of(
+      peers_, [](const Peer& peer) { return peer.intact && peer.record.is_reusable(); });
 }
 
 bool Registry::is_janitor() const {
@@ -99,14 +108,23 @@ void Registry::note(SlotIndex slot, const SlotRecord& record, uint64_t version) 
   if (version > peer.version) peer = {slot, record, version, true};
 }
 
+bool Registry::follows_a_reset() {
+  const Instant now = session_.runtime().now();
+  const uint64_t resets = session_.device().info().resets_noticed;
+  if (std::exchange(resets_noticed_, resets) != resets) reset_felt_until_ = now + cost_of_a_reset;
+  return now < reset_felt_until_;
+}
+
 void Registry::tick(Punctuality punctuality) {
+  const bool is_explained = follows_a_reset() && guard("resets_explain_silence");
   if (!guard("silence_counts_only_when_punctual")) punctuality = Punctuality::punctual;
   for (Peer& peer : peers_) {
     // After a stall of our own the peer may be in the same one, and gets a whole new window (P8).
     if (std::exchange(peer.changed_since_tick, false) || punctuality == Punctuality::stalled) {
-      peer.silent_ticks = 0;
+      peer.silent_ticks = peer.unexplained_ticks = 0;
     } else if (punctuality == Punctuality::punctual && peer.intact) {
       ++peer.silent_ticks;
+      peer.unexplained_ticks += !is_explained;
     }
   }
 }

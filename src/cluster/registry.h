@@ -15,8 +15,9 @@ struct Peer {
   SlotIndex slot;
   SlotRecord record;
   uint64_t version = 0;
-  bool intact = false;        // the last read of it decoded
-  uint32_t silent_ticks = 0;  // our punctual heartbeats since we saw it change
+  bool intact = false;             // the last read of it decoded
+  uint32_t silent_ticks = 0;       // our punctual heartbeats since we saw it change
+  uint32_t unexplained_ticks = 0;  // those of them that did not closely follow a reset of the LUN
   bool changed_since_tick = true;
 
   Incarnation incarnation() const { return {slot, record.number}; }
@@ -40,6 +41,7 @@ class Registry {
   bool is_drained(Incarnation incarnation) const;
   bool is_being_fenced(Incarnation incarnation) const;
   bool is_stale(const Peer& peer) const;
+  bool has_free_slot() const;
   // One host does the chores that need no more than one. Two may believe it at once.
   bool is_janitor() const;
 
@@ -52,11 +54,13 @@ class Registry {
   void tick(Punctuality punctuality);
 
  private:
+  bool follows_a_reset();
   Task<Status> read_slots(uint32_t first, uint32_t count);
 
   Session& session_;
   std::vector<Peer> peers_;
-  uint64_t refreshes_ = 0;
+  uint64_t refreshes_ = 0, resets_noticed_ = 0;
+  Instant reset_felt_until_ = Instant::min();
 };
 
 }  // namespace atsfs

@@ -42,6 +42,8 @@ Task<Status> sweep_keys(Session& session, Registry& registry, Duration now,
 Task<> watch_reservation(Session& session, Registry& registry, Heartbeat& heartbeat) {
   std::map<Key, Duration> unnamed_since;
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
+    // A joiner that finds every slot taken has to wait, so its grace begins again.
+    if (!registry.has_free_slot() && guard("full_table_spares_keys")) unnamed_since.clear();
     if (tick % ticks_between_looks != 0) continue;
     Result<bool> reserved = session.watch(co_await session.device().is_reserved());
     bool gone = reserved ? !*reserved : reserved.error().code == Code::unsupported;

@@ -19,6 +19,7 @@
 
 #include "base/buffers.h"
 #include "base/result.h"
+#include "base/runtime.h"
 #include "base/task.h"
 #include "base/units.h"
 
@@ -56,6 +57,7 @@ struct DeviceInfo {
   // The first login met a power-on notice, so writes that an earlier Device left
   // unflushed may be gone. Never set for a LUN without a volatile cache.
   bool cache_may_have_been_lost = false;
+  uint64_t resets_noticed = 0;  // by anyone; one reset may count several times
 };
 
 struct PathState {
@@ -107,6 +109,10 @@ class Device {
   virtual Task<Result<Preemption>> preempt(Key victim) = 0;
   // LOGICAL UNIT RESET: when it returns, every command that the array had accepted has ended.
   virtual Task<Status> reset() = 0;
+
+  // For timed fencing. After `time`, and until a call names a later one, nothing that changes the
+  // LUN is sent outside the control lane, for the first time or again.
+  virtual void hold_changes_after(Instant time) = 0;
 
   // Fails every waiting and later call with Code::fenced and `reason`. Buffers of those calls are
   // not touched once they have returned.

@@ -67,14 +67,14 @@ Task<Result<std::vector<Key>>> ScsiDevice::registered_keys() {
 }
 
 Task<Result<Reply>> ScsiDevice::run(const Command& command, std::optional<Lane> lane, Order order) {
-  if (!lane) co_return co_await paths_.send(command);
+  if (!lane) co_return co_await paths_.send(command, Lane::data);
   LaneBudget& budget = budgets_[size_t(*lane)];
   uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
   if (!budget.try_take(bytes)) co_await budget.take(bytes);
   for (;;) {
     while (resending_ && order != Order::any) co_await caught_up_.wait();
     uint64_t disturbances = disturbances_;
-    Result<Reply> reply = co_await paths_.send(command);
+    Result<Reply> reply = co_await paths_.send(command, *lane);
     if (!reply || disturbances == disturbances_ || order == Order::any) {
       budget.give_back(bytes);
       co_return reply;

@@ -41,6 +41,7 @@ class ScsiDevice final : public Device {
   Task<Result<Preemption>> preempt(Key victim) override { return paths_.preempt(victim); }
   Task<Status> reset() override { return paths_.reset(); }
 
+  void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   void abandon(std::string reason) override { paths_.end(std::move(reason)); }
   Task<> close() override;
 

@@ -63,7 +63,8 @@ Task<> ScsiDevice::resend_unflushed() {
 
 Task<Status> ScsiDevice::resend(UnflushedLog::Piece piece) {
   iovec data = as_iovec({piece.data, piece.extent.sectors * sector_bytes});
-  CO_ASSIGN(Reply reply, co_await paths_.send(scsi::write(piece.extent.first, {&data, 1})));
+  CO_ASSIGN(Reply reply,
+            co_await paths_.send(scsi::write(piece.extent.first, {&data, 1}), Lane::data));
   co_return scsi::to_status(reply, "write to the LUN");
 }
 

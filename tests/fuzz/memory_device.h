@@ -46,6 +46,7 @@ class MemoryDevice final : public Device {
   Task<Status> release() override;
   Task<Result<Preemption>> preempt(Key victim) override;
   Task<Status> reset() override { return reach({}); }
+  void hold_changes_after(Instant) override {}  // it sends nothing twice
   void abandon(std::string) override { is_abandoned_ = true; }
   Task<> close() override { co_return; }
 

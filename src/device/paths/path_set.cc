@@ -132,6 +132,7 @@ Task<Reply> PathSet::execute(Link& link, const Command& command) {
   link.answered_at_tick = tick_;
   link.silent_ticks = 0;
   if (scsi::is_power_on_notice(reply) && !registered_) met_power_on_ = true;
+  info_.resets_noticed += scsi::is_reset_notice(reply);
   if (link.resets > 0 && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
     link.notice_deferred = true;
@@ -154,12 +155,23 @@ void PathSet::drop(Link& link, Session session, std::string_view why) {
   changed_.notify_all();
 }
 
-Task<Result<Reply>> PathSet::send(const Command& command) {
+void PathSet::hold_changes_after(Instant time) {
+  changes_held_after_ = time;
+  changed_.notify_all();
+}
+
+bool PathSet::must_hold(const Command& command, Lane lane) const {
+  return changes_held_after_ && lane != Lane::control && scsi::changes_state(command) &&
+         runtime_.now() > *changes_held_after_;
+}
+
+Task<Result<Reply>> PathSet::send(const Command& command, Lane lane) {
   uint32_t failures = 0;
   for (uint32_t attempt = 0;; ++attempt) {
-    Link* link = choose();
-    if (!link) {
-      CO_ASSIGN(link, co_await wait_for_usable_link());
+    Link* link = nullptr;
+    while (must_hold(command, lane) || !(link = choose())) {
+      CO_TRY(check_not_ended());
+      co_await changed_.wait();
     }
     Session session = link->session;
     bool reservation_out = scsi::is_reservation_out(command);
@@ -218,6 +230,7 @@ Task<Status> PathSet::send_reset() {
     co_await let_commands_end(*link);
     Reply reply = co_await link->path->reset_unit();
     CO_TRY(check_not_ended());
+    ++info_.resets_noticed;
     if (--link->resets == 0 && std::exchange(link->notice_deferred, false)) {
       drop(*link, session, "this host has reset the LUN");
     }

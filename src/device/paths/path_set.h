@@ -41,7 +41,8 @@ class PathSet {
   std::vector<PathState> states() const;
 
   // The reply is the command's result: all that can be waited out or retried has been.
-  Task<Result<Reply>> send(const Command& command);
+  Task<Result<Reply>> send(const Command& command, Lane lane = Lane::control);
+  void hold_changes_after(Instant time);
   Task<Status> reset();
 
   // path_set_keys.cc
@@ -54,6 +55,7 @@ class PathSet {
   Task<Result<Preemption>> preempt(Key victim);
 
  private:
+  bool must_hold(const Command& command, Lane lane) const;
   Link* choose();
   Task<Result<Link*>> wait_for_usable_link();
   Task<Reply> execute(Link& link, const Command& command);
@@ -106,6 +108,7 @@ class PathSet {
 
   uint64_t tick_ = 1;
   uint64_t patience_ticks_ = 120;
+  std::optional<Instant> changes_held_after_;
   std::optional<Error> ended_;
   Signal changed_, ending_;
   TaskGroup tasks_;

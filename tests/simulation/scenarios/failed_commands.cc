@@ -231,6 +231,34 @@ SCENARIO(a_region_won_unawares_is_given_back) {
   stage.finish();
 }
 
+// The journal must keep what the region's record lacks, so this host's growth has to stop. It loses
+// nothing, its overwrites and its peers go on, and it resumes when the sector does.
+SCENARIO(a_region_that_cannot_be_written_stops_only_its_owners_growth) {
+  ClusterOptions options = small_cluster(seed, 2);
+  options.format.journal_bytes = min_journal_capacity * 2 * sector_bytes;
+  fit_array(options, 16);
+  Stage stage(options);
+  const Geometry& geometry = stage.cluster.geometry();
+  CheckedFile& image = stage.create(0, "image");
+  stage.cluster.run_for(stage.window());
+  stage.faults.fail_commands({medium_error,
+                              {"h0",
+                               {},
+                               {Operation::compare_and_write},
+                               {{geometry.region_table.value, geometry.regions}}}});
+  stage.populate(image, 0, 1);
+  Status grown;
+  for (uint64_t step = 0; grown && step <= geometry.journal_capacity; ++step) {
+    grown = stage.cluster.run(image.append(100));
+  }
+  require(failed_with(grown, Code::not_ready), "P2", "the tail has passed an unwritten region");
+  stage.populate(image, 0, 1);
+  stage.populate(stage.create(1, "other"), 0, 8);
+  stage.faults.heal();
+  stage.populate(image, 1, 8);
+  stage.finish();
+}
+
 SCENARIO(a_passing_read_error_does_not_condemn_a_file) {
   Stage stage(small_cluster(seed, 2));
   CheckedFile& image = stage.create(0, "image");

@@ -65,6 +65,41 @@ SCENARIO(timed_fencing_holds_through_a_long_cut_off) {
   stage.finish();
 }
 
+// Nor here: BUSY means that the command did not run. The host keeps its path, and keeps trying.
+SCENARIO(timed_fencing_holds_while_the_array_is_busy) {
+  Stage stage(fenced_by(seed, declared_delay));
+  Life& victim = stage.life(0);
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  // The write is taken a second before the heartbeat that would have told the host.
+  stage.faults.hinder(victim, {.effect = san::Effect::busy, .duration = 4 * declared_delay - 1s});
+  stage.faults.hinder(
+      victim,
+      {san::Effect::busy, {.operations = {san::Operation::compare_and_write}}, 4 * declared_delay});
+  stage.begin(image.write(0, KiB));
+  stage.wait_for_recovery(victim);
+  stage.cluster.run_for(4 * declared_delay);
+  stage.finish();
+}
+
+// The path comes back late, and then what is sent again takes as long as it may.
+SCENARIO(timed_fencing_holds_when_a_resend_is_delayed) {
+  Stage stage(fenced_by(seed, declared_delay));
+  Life& victim = stage.life(0);
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.cluster.run_for(2s);
+  stage.must(image.write(0, KiB));
+  stage.faults.hinder(victim, {.effect = san::Effect::cut_off, .duration = declared_delay});
+  stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    if (&life != &victim || command.operation != san::Operation::write) return san::Treatment{};
+    return stage.faults.hold(life, command.id, san::Effect::hold_inside, declared_delay - 10ms);
+  };
+  stage.wait_for_recovery(victim);
+  stage.cluster.run_for(declared_delay);
+  stage.finish();
+}
+
 // From a host's death until a peer has written to its image.
 SCENARIO(failover_times) {
   for (Duration max_io_delay : {0s, 5s, 30s, 90s}) {
