@@ -97,10 +97,10 @@ Task<Result<uint64_t>> Content::seek(uint64_t offset, bool for_data) {
   co_return std::min(std::max(offset, offset_of(logical)), root().size);
 }
 
-Task<Result<uint32_t>> Content::write(uint64_t offset, Buffers from) {
+Task<Status> Content::write(uint64_t offset, Buffers from) {
   const uint64_t length = total_bytes(from);
   CO_TRY(check_range(offset, length));
-  if (length == 0) co_return 0;
+  if (length == 0) co_return ok();
   const uint64_t begin = round_down(offset, sector_bytes);
   const uint64_t end = round_up(offset + length, sector_bytes);
   const bool shares = is_whole_sectors(offset, length) || !guard("partial_sector_is_exclusive");
@@ -109,14 +109,9 @@ Task<Result<uint32_t>> Content::write(uint64_t offset, Buffers from) {
   CO_TRY(check_extension(offset + length));
 
   written_at_ = session_.runtime().wall_time();
-  uint32_t mapped = 0;
-  if (is_within_block(offset, length)) {
-    CO_TRY(co_await write_piece(offset, from, mapped));
-  } else {
-    auto piece = [&](uint64_t at, Buffers part) { return write_piece(at, part, mapped); };
-    CO_TRY(co_await in_parallel(session_.runtime(), offset, from, length, piece));
-  }
-  co_return mapped;
+  if (is_within_block(offset, length)) co_return co_await write_piece(offset, from);
+  auto piece = [this](uint64_t at, Buffers part) { return write_piece(at, part); };
+  co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
 }
 
 Task<Result<uint64_t>> Content::append(Buffers from) {
@@ -126,7 +121,7 @@ Task<Result<uint64_t>> Content::append(Buffers from) {
   co_return offset;
 }
 
-Task<Status> Content::write_piece(uint64_t offset, Buffers from, uint32_t& mapped) {
+Task<Status> Content::write_piece(uint64_t offset, Buffers from) {
   const uint64_t end = offset + total_bytes(from);
   auto entries = map_->entries(block_at(offset));
   Mapped target;
@@ -135,7 +130,6 @@ Task<Status> Content::write_piece(uint64_t offset, Buffers from, uint32_t& mappe
   } else {
     // The record is only queued here, and goes out beside the data.
     CO_ASSIGN(target, co_await make_live(block_at(offset), end));
-    mapped += target.is_new;
     context_.first_writes += target.is_new;
   }
   // The block and the size follow from these records. Later ones would cost a second round trip.

@@ -31,8 +31,7 @@ class Content {
 
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
   Task<Result<uint64_t>> seek(uint64_t offset, bool for_data);
-  // Returns how many blocks it mapped.
-  Task<Result<uint32_t>> write(uint64_t offset, Buffers from);
+  Task<Status> write(uint64_t offset, Buffers from);
   Task<Result<uint64_t>> append(Buffers from);
 
   // A checkpoint that includes every change that has ended, and the time of the last.
@@ -56,7 +55,7 @@ class Content {
   enum class Locking { by_page, by_caller };
 
   Task<Status> read_piece(uint64_t offset, Buffers into);
-  Task<Status> write_piece(uint64_t offset, Buffers from, uint32_t& mapped);
+  Task<Status> write_piece(uint64_t offset, Buffers from);
   // Makes `logical` live, and the file at least `end` bytes long.
   Task<Result<Mapped>> make_live(LogicalBlock logical, uint64_t end);
   Status check_extension(uint64_t end) const;

@@ -49,7 +49,6 @@ Handle::~Handle() {
 
 FileId Handle::id() const { return image_->id(); }
 uint64_t Handle::size() const { return image_->content()->root().size; }
-const ImageCounters& Handle::counters() const { return image_->counters(); }
 
 WriteMark Handle::write_mark() const {
   const RootPage& root = image_->content()->root();
@@ -67,30 +66,20 @@ Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {
   };
   CO_ASSIGN(uint64_t length, co_await answer(*image_, ask));
   if (!unchecked.empty()) scatter(std::span(unchecked).first(length), slice(into, 0, length));
-  ++image_->counters().reads;
-  image_->counters().read_bytes += length;
   co_return length;
 }
 
 Task<Status> Handle::write(uint64_t offset, Buffers from) {
-  auto apply = [&](Content& content) { return content.write(offset, from); };
-  CO_ASSIGN(uint32_t mapped, co_await change<uint32_t>(*image_, *user_, apply));
-  ImageCounters& counters = image_->counters();
-  ++counters.writes;
-  counters.first_writes += mapped;
-  counters.written_bytes += total_bytes(from);
-  co_return ok();
+  return change<void>(*image_, *user_,
+                      [=](Content& content) { return content.write(offset, from); });
 }
 
 Task<Result<uint64_t>> Handle::append(Buffers from) {
-  ++image_->counters().writes;
-  image_->counters().written_bytes += total_bytes(from);
   return change<uint64_t>(*image_, *user_, [=](Content& content) { return content.append(from); });
 }
 
 // Whatever has been acknowledged is on the device already, mapping and all.
 Task<Status> Handle::sync() {
-  ++image_->counters().syncs;
   if (!guard("sync_flushes")) co_return ok();
   co_return co_await image_->context().session.flush(Lane::data);
 }

@@ -39,12 +39,6 @@ struct WriteMark {
   bool operator==(const WriteMark&) const = default;
 };
 
-// What one host did to one image while it was open.
-struct ImageCounters {
-  uint64_t reads = 0, writes = 0, syncs = 0, first_writes = 0;
-  uint64_t read_bytes = 0, written_bytes = 0;
-};
-
 class Handle {
  public:
   explicit Handle(std::shared_ptr<Image> image);
@@ -56,7 +50,6 @@ class Handle {
   // As of the last request; exact while this host has a lease.
   uint64_t size() const;
   WriteMark write_mark() const;
-  const ImageCounters& counters() const;
 
   // Any offset, length and alignment. A read is short only at the end of the file.
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);

@@ -39,7 +39,6 @@ class Image {
 
   FileId id() const { return id_; }
   ImageContext& context() const { return context_; }
-  ImageCounters& counters() { return counters_; }
   // Null until something has been loaded.
   const std::shared_ptr<Content>& content() const { return content_; }
   bool is_writer() const { return lease_.is_writer() && phase_ != Phase::lease_unknown; }
@@ -124,7 +123,6 @@ class Image {
   bool tidying_ = false;       // the background lease is needed
   bool is_directory_ = false;  // whose lease is held only to make or remove it
   Users users_;
-  ImageCounters counters_;
   Gate passes_;
   Semaphore transition_, viewing_;
 };

@@ -5,85 +5,12 @@
 #include "layout/region.h"
 #include "layout/slot.h"
 #include "volume/attach.h"
+#include "volume/plan.h"
 
 namespace atsfs {
 namespace {
 
-constexpr uint64_t default_growth = 16;
-constexpr uint64_t max_default_bytes = PiB;
 constexpr uint32_t records_per_write = 2048;
-constexpr uint64_t max_region_count = 1 << 24;  // format writes a sector for each: 8 GiB
-constexpr uint32_t min_data_blocks = 4;
-
-Result<Shape> choose_shape(const FormatOptions& options, uint64_t lun_bytes) {
-  const uint64_t blocks = std::min(lun_bytes / block_bytes, max_blocks);
-  auto either = [](uint64_t asked, uint64_t chosen) {
-    return uint32_t(std::min<uint64_t>(asked ? asked : chosen, UINT32_MAX));
-  };
-  if (options.region_bytes % block_bytes != 0) {
-    return fail(Code::invalid, "the region size must be a whole number of MiB");
-  }
-  // Defaults give every host many regions, and the journals under 1% of a small volume.
-  Shape shape{.host_slots = either(options.max_hosts, max_host_slots)};
-  shape.journal_capacity = either(divide_up(options.journal_bytes, 2 * sector_bytes),
-                                  std::clamp<uint64_t>(blocks / 32, 64, 8192));
-  shape.files = either(options.max_files, std::clamp<uint64_t>(blocks, 1024, max_file_count));
-  shape.region_blocks = either(options.region_bytes / block_bytes,
-                               std::clamp<uint64_t>(std::bit_floor(blocks / 1024), 4, 1024));
-
-  const uint64_t wanted = std::min(std::max(options.max_bytes / block_bytes, blocks), max_blocks);
-  if (wanted / shape.region_blocks > max_region_count) {
-    return fail(Code::invalid, "for {}, the region size must be at least {}",
-                format_size(wanted * block_bytes),
-                format_size(divide_up(wanted, max_region_count) * block_bytes));
-  }
-  uint64_t limit = options.max_bytes ? options.max_bytes
-                                     : std::min(default_growth * lun_bytes, max_default_bytes);
-  limit = std::min(std::max(limit / block_bytes, blocks), max_blocks);
-  shape.max_regions =
-      uint32_t(std::clamp<uint64_t>(limit / shape.region_blocks, 1, max_region_count));
-  const uint64_t first = Geometry(0, shape).first_data_block.value;
-  auto regions_below = [&](uint64_t end) {
-    return uint32_t((end - std::min(first, end)) / shape.region_blocks);
-  };
-  shape.max_regions = std::min(shape.max_regions, regions_below(max_blocks));
-  shape.regions = std::min(regions_below(blocks), shape.max_regions);
-  if (uint64_t(shape.regions) * shape.region_blocks < min_data_blocks) {
-    return fail(Code::no_space, "a LUN of {} is too small; these options need more than {}",
-                format_size(lun_bytes), format_size((first + shape.region_blocks) * block_bytes));
-  }
-  if (!shape.is_valid()) {
-    return fail(
-        Code::invalid,
-        "the limits are {} hosts, 2 to {} files, regions of up to {} and journals of {} to {}",
-        max_host_slots, max_file_count, format_size(max_region_blocks * block_bytes),
-        format_size(2 * sector_bytes * min_journal_capacity),
-        format_size(2 * sector_bytes * max_journal_capacity));
-  }
-  return shape;
-}
-
-Result<VolumeDescription> plan(Runtime& runtime, const FormatOptions& options, uint64_t lun_bytes) {
-  if (options.timed_fencing != (options.max_io_delay > 0s)) {
-    return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
-  }
-  ASSIGN(Shape shape, choose_shape(options, lun_bytes));
-  VolumeDescription volume{{.shape = shape,
-                            .stale_window = options.stale_window,
-                            .timed_fencing = options.timed_fencing,
-                            .max_io_delay = options.max_io_delay,
-                            .created = runtime.wall_time(),
-                            .label = options.label},
-                           Geometry(runtime.random(), shape)};
-  if (!volume.superblock.is_valid(volume.geometry)) {
-    return fail(Code::invalid,
-                "the stale window must be {} to {}, the I/O delay at most a day, and the label at "
-                "most {} bytes",
-                format_duration(min_stale_window), format_duration(max_stale_window),
-                max_label_bytes);
-  }
-  return volume;
-}
 
 // Hosts that the volume lists as mounted are watched for a whole window. If none stirs they are
 // dead or stalled, and format fences them.
@@ -93,8 +20,8 @@ Task<Status> refuse_if_in_use(Session& session, const VolumeDescription& old) {
   CO_ASSIGN(Bytes first,
             co_await session.read_table(geometry.slot_table, geometry.slot_count(), Lane::control));
   std::string names;
-  for (uint16_t index = 0; index < geometry.slot_count(); ++index) {
-    auto slot = decode<SlotRecord>(sector_at(first, index), geometry, geometry.slot({index}));
+  for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
+    auto slot = decode<SlotRecord>(sector_at(first, index.value), geometry, geometry.slot(index));
     if (slot && !slot->record.is_reusable())
       names += (names.empty() ? "" : ", ") + slot->record.name;
   }
@@ -209,7 +136,7 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   const Key key = make_key(KeyKind::host, runtime.random());
   CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
   // Some arrays tell their size only to a registered host.
-  auto volume = plan(runtime, options, device.info().sectors * sector_bytes);
+  auto volume = plan_volume(runtime, options, device.info().sectors * sector_bytes);
   Session session(runtime, device, volume.value_or(VolumeDescription{}));
   Status allowed = volume ? ok() : fail(volume.error());
   if (allowed) allowed = co_await check_overwrite(session, options.force);

@@ -1,11 +1,9 @@
 #include "volume/volume.h"
 
-#include <spdlog/spdlog.h>
-
-#include "base/hooks.h"
 #include "cluster/membership.h"
 #include "image/tidier.h"
 #include "volume/attach.h"
+#include "volume/checkpointer.h"
 #include "volume/grow.h"
 #include "volume/replay.h"
 #include "volume/sweeper.h"
@@ -13,8 +11,6 @@
 namespace atsfs {
 namespace {
 
-// Also how long a reader on another host may have to wait.
-constexpr Duration checkpoint_period = 1s;
 constexpr uint64_t ticks_between_size_checks = 4;
 constexpr Duration tidying_before_unmount = 3s;
 
@@ -27,8 +23,6 @@ struct Volume::Parts {
         pool(session, registry, heartbeat, regions, options.pool_blocks),
         context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)} {}
 
-  Task<Status> checkpoint();
-  Task<> keep_checkpointing();
   Task<> watch_size();
   Task<Status> give_everything_back();
 
@@ -47,36 +41,9 @@ struct Volume::Parts {
   FileAttributes attributes{context, images};
   Directories directories{context, images, attributes};
   Sweeper sweeper{context, directories};
-  Semaphore checkpointing{session.runtime()};
+  Checkpointer checkpointer{context, images, regions};
   Signal never{session.runtime()};
-  uint64_t checkpoints = 0;
 };
-
-Task<Status> Volume::Parts::checkpoint() {
-  auto permit = co_await checkpointing.acquire();
-  const Journal::Mark mark = journal.mark();
-  const bool had_records = mark.sequence != heartbeat.bulletin().journal_tail;
-  TaskGroup group(session.runtime());
-  if (guard("tail_waits_for_maps")) group.spawn(images.checkpoint());
-  if (guard("tail_waits_for_regions")) group.spawn(regions.checkpoint());
-  CO_TRY(co_await group.join());
-  checkpoints += had_records;
-  co_return co_await journal.advance_tail(mark);
-}
-
-Task<> Volume::Parts::keep_checkpointing() {
-  Runtime& runtime = session.runtime();
-  Duration took{};
-  while (co_await journal.wait_until_checkpoint_due(
-      std::max<Duration>(checkpoint_period - took, checkpoint_period / 2))) {
-    const Instant began = runtime.now();
-    Status status = co_await checkpoint();
-    took = runtime.now() - began;
-    if (status || session.is_fenced()) continue;
-    spdlog::warn("a checkpoint failed, and will be tried again: {}", status.error().message);
-    (void)co_await session.sleep(session.beat_interval() / 4);
-  }
-}
 
 Task<> Volume::Parts::watch_size() {
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
@@ -90,7 +57,7 @@ Task<Status> Volume::Parts::give_everything_back() {
   pool.stop();
   CO_TRY(co_await images.close());
   CO_TRY(co_await pool.close());
-  CO_TRY(co_await checkpoint());
+  CO_TRY(co_await checkpointer.checkpoint());
   heartbeat.bulletin().tidying = !context.tidy_queue.is_idle();
   co_return co_await membership.leave();
 }
@@ -117,7 +84,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   parts.pool.start();
   parts.sweeper.start();
   parts.tidier.start();
-  parts.session.background().spawn(parts.keep_checkpointing());
+  parts.checkpointer.start();
   parts.session.background().spawn(parts.watch_size());
   co_return volume;
 }
@@ -164,7 +131,7 @@ VolumeCounters Volume::counters() const {
           .region_claims_won = pool.claims_won,
           .region_claims_lost = pool.claims_lost,
           .journal_writes = parts.journal.writes(),
-          .checkpoints = parts.checkpoints,
+          .checkpoints = parts.checkpointer.completed(),
           .takeovers = parts.membership.takeovers().completed(),
           .heartbeat_age = parts.heartbeat.age(),
           .pool_blocks = parts.pool.ready_blocks(),
