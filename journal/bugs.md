@@ -73,3 +73,6 @@
 | Timed fencing: a write that the array kept answering with BUSY, or one that was sent again late in an outage, landed after the takeover (P3) | second safety review | The device holds retries and resends while the heartbeat is overdue |
 | Resets in a row, on an array that aborts in silence, evicted a healthy host (P8; seed 612078 at 520f965) | seeded simulation | Half of a peer's silence must not follow a reset |
 | A joiner that waited two windows for a slot had its key swept (P8; seed 679753 at 520f965) | seeded simulation | A key's grace begins again whenever no slot is free, and a joiner takes a free slot at once |
+| On the mount, a migration's target could be resumed after its resumed source had written and ended: old memory over a newer disk | review of the front ends | The root page names the tenure that last wrote, and a target is refused after a later one than it opened under (export-lease.md) |
+| An export let a stale target in if the source had been migrated while paused, or if a second target or any other guest had written | review of the front ends | The same rule, and a note at every resumption |
+| A guest that migrated while its daemon was dead, or away from a dead export, went on with requests repeated and lost | review of the front ends | The rings say whether they were stopped in order, and the target is refused if not |

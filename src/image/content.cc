@@ -50,6 +50,7 @@ Task<Status> Content::touch() {
   auto now = session_.runtime().wall_time().time_since_epoch();
   map_->commit({.change = Change::touch, .value = uint64_t(now.count())});
   map_->amend_root().last_writer = session_.self();
+  map_->amend_root().last_writers_tenure = tenure();
   if (guard("touch_before_first_change")) CO_TRY(co_await context_.journal.flush(Lane::metadata));
   map_->read_ahead_after_a_miss();
   touched_ = true;

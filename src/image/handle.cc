@@ -41,7 +41,9 @@ Task<Result<T>> change(Image& image, User& user, Apply apply) {
 }  // namespace
 
 Handle::Handle(std::shared_ptr<Image> image)
-    : image_(std::move(image)), user_(&image_->add_user()) {}
+    : image_(std::move(image)),
+      user_(&image_->add_user()),
+      opened_during_(image_->writers_tenure()) {}
 
 Handle::~Handle() {
   if (user_) image_->remove_user(*user_);
@@ -53,6 +55,10 @@ uint64_t Handle::size() const { return image_->content()->root().size; }
 WriteMark Handle::write_mark() const {
   const RootPage& root = image_->content()->root();
   return {root.write_count, root.last_writer};
+}
+
+bool Handle::is_written_after(Tenure tenure) const {
+  return tenure != Tenure{} && image_->content()->root().last_writers_tenure > tenure;
 }
 
 Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {

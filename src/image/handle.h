@@ -14,6 +14,7 @@
 #include "base/files.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "layout/geometry.h"
 
 namespace atsfs {
 
@@ -50,6 +51,10 @@ class Handle {
   // As of the last request; exact while this host has a lease.
   uint64_t size() const;
   WriteMark write_mark() const;
+  // The tenure of the writer, on any host, that held the file when this was opened; 0 if none did.
+  Tenure opened_during() const { return opened_during_; }
+  // Whether a later tenure than that has changed the file; never for 0. Exact under a lease.
+  bool is_written_after(Tenure tenure) const;
 
   // Any offset, length and alignment. A read is short only at the end of the file.
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
@@ -82,6 +87,7 @@ class Handle {
  private:
   std::shared_ptr<Image> image_;
   User* user_;  // null once closed
+  Tenure opened_during_;
 };
 
 struct OpenedFile {

@@ -72,6 +72,8 @@ class Image {
   Task<Result<bool>> is_still_true(const View& view);
   // For an open: what follows sees every close on another host (P10).
   Task<Status> refresh();
+  // Just after a refresh: the tenure of the writer that is using the file, or 0.
+  Tenure writers_tenure() const;
 
   // image_tidying.cc: for the tidier. A spell ends early if a user's lease is released in the
   // middle of it.

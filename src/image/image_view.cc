@@ -27,6 +27,11 @@ Task<Status> Image::refresh() {
   co_return co_await load_view();
 }
 
+Tenure Image::writers_tenure() const {
+  if (lease_.is_held()) return lease_.is_foreground_writer() ? lease_.tenure() : Tenure{};
+  return view_basis_.writer && !view_basis_.background ? view_basis_.tenure : Tenure{};
+}
+
 Task<Status> Image::load_view() {
   const Instant began = session_.runtime().now();
   view_expires_ = {};

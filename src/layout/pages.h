@@ -71,11 +71,12 @@ struct RootPage {
   Sequence applied_sequence;
   std::array<MapEntry, direct_entries> entries{};
   std::array<Block, max_map_blocks> map_blocks{};
+  Tenure last_writers_tenure;
 
   static void fields(auto& codec, auto& self) {
     codec(self.file, self.size, self.live_blocks, self.discarded_blocks, self.mapped_end,
           self.written_at, self.write_count, self.last_writer, self.unclean, self.applied_tenure,
-          self.applied_sequence, self.entries, self.map_blocks);
+          self.applied_sequence, self.entries, self.map_blocks, self.last_writers_tenure);
   }
   bool is_valid(const Geometry& geometry) const;
   LogicalBlock size_in_blocks() const { return {uint32_t(divide_up(size, block_bytes))}; }

@@ -23,6 +23,7 @@ struct ByteRange {
 };
 
 inline constexpr ByteRange every_byte{0, INT64_MAX};
+inline constexpr ByteRange qemu_reads{100, 100};
 inline constexpr ByteRange qemu_writes{101, 101};
 inline constexpr ByteRange qemu_forbids_writers{201, 201};
 

@@ -67,7 +67,10 @@ Task<Status> replay_map(Session& session, Incarnation victim, FileId file, Tenur
     const bool in_root =
         root.page.applied_tenure == tenure && sequence < root.page.applied_sequence;
     map.apply(record, in_root && guard("replay_counts_once"));
-    if (record.change == Change::touch) map.amend_root().last_writer = victim;
+    if (record.change == Change::touch) {
+      map.amend_root().last_writer = victim;
+      map.amend_root().last_writers_tenure = tenure;
+    }
   }
   // A leaf with no map block would be written to block 0, over the superblock.
   for (const auto& [sequence, record] : records) {

@@ -18,6 +18,7 @@ UNIT_TESTS = {
     "paused_guest_keeps_lease": "*OnlyAStopWithTheDirtyLogOn*",
     "request_is_within_disk": "*RefusesRequestsOutsideTheDisk",
     "shrunk_memory_is_replaced": "*SurvivesMemoryThatShrinks*",
+    "unanswered_request_unsettles_ring": "*RingsAreSettledOnly*",
     "unsealed_memory_is_copied": "*NeverSeesMemoryThatCanVanish",
     "write_through_is_synced": "*SyncsEachWrite*",
 }
@@ -27,8 +28,12 @@ GUEST_TESTS = {
     "export_checks_cache": "test_no_flush_vouches and False",
     "export_checks_predecessor": "test_export_stays_dead_after_a_takeover",
     "export_checks_write_mark": "test_export_stays_dead_if_another_host_wrote",
-    "local_source_is_superseded": "test_source_is_refused and same and drive",
-    "target_checks_that_source_stayed_stopped": "test_target_on_an_export_is_refused",
+    "local_source_is_superseded": "test_source_is_refused and same and blockdev",
+    "late_target_is_superseded": "test_target_on_the_mount_is_refused and drive and another",
+    "paused_source_notes_running_on": "test_target_of_a_paused_guest and vhost",
+    "target_checks_for_later_writers": "test_target_is_refused_once_another_guest and vhost",
+    "target_checks_that_rings_settled": "test_switchover_while_the_daemon_is_down and kill and True",
+    "target_checks_that_source_stayed_stopped": "test_target_of_a_paused_guest and vhost",
     "export_respects_local_locks": "test_second_guest_is_refused and vhost-raw-vhost",
 }
 

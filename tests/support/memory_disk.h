@@ -19,6 +19,7 @@ class MemoryDisk final : public vhost::Disk {
   std::optional<Code> failure;
   uint32_t syncs = 0, writes = 0, running = 0;
   std::optional<ZeroMode> last_zero_mode;
+  std::optional<vhost::RingState> rings_at_claim;
 
   // Requests at or above `offset` wait until it is raised.
   void hold_from(uint64_t offset) {
@@ -36,11 +37,17 @@ class MemoryDisk final : public vhost::Disk {
     write_through = on;
     co_return ok();
   }
-  Task<bool> try_claim(Duration) override { co_return claimed = claimable; }
-  Task<> hand_over() override {
+  Task<bool> try_claim(Duration, vhost::RingState rings) override {
+    rings_at_claim = rings;
+    co_return claimed = claimable;
+  }
+  Task<bool> pause() override {
     ATSFS_ASSERT(running == 0);
+    co_return true;
+  }
+  Task<bool> hand_over() override {
     claimed = false;
-    co_return;
+    return pause();
   }
 
   Task<Status> read(uint64_t offset, Buffers into) override {

@@ -119,11 +119,20 @@ struct Render {
     return {FIELD(generation), FIELD(overflowed), FIELD(entries)};
   }
   static Json of(const RootPage& record) {
-    return {
-        FIELD(file),       FIELD(size),           FIELD(live_blocks),      FIELD(discarded_blocks),
-        FIELD(mapped_end), FIELD(written_at),     FIELD(write_count),      FIELD(last_writer),
-        FIELD(unclean),    FIELD(applied_tenure), FIELD(applied_sequence), FIELD(entries),
-        FIELD(map_blocks)};
+    return {FIELD(file),
+            FIELD(size),
+            FIELD(live_blocks),
+            FIELD(discarded_blocks),
+            FIELD(mapped_end),
+            FIELD(written_at),
+            FIELD(write_count),
+            FIELD(last_writer),
+            FIELD(unclean),
+            FIELD(applied_tenure),
+            FIELD(applied_sequence),
+            FIELD(entries),
+            FIELD(map_blocks),
+            FIELD(last_writers_tenure)};
   }
   static Json of(const LeafPage& record) { return {FIELD(file), FIELD(entries)}; }
 #undef FIELD

@@ -120,12 +120,13 @@ void RecordFile::Unmap::operator()(volatile uint8_t* byte) const {
 
 Result<ExportRecord> RecordFile::load() const try {
   const Json json = Json::parse(std::ifstream(path_));
-  ExportRecord record{.size = json.at("size"),
-                      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
-                      .connected = json.at("connected"),
-                      .ran_on_at_arrival = json.value("ran_on_at_arrival", ""),
-                      .refusal = json.at("refusal"),
-                      .dead = json.at("dead")};
+  ExportRecord record{
+      .size = json.at("size"),
+      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
+      .connected = json.at("connected"),
+      .arrival = {json.value("ran_on_at_arrival", ""), {json.value("holder_at_arrival", 0U)}},
+      .refusal = json.at("refusal"),
+      .dead = json.at("dead")};
   ASSIGN(record.options, parse_options(json));
   if (json.contains("tenure")) {
     const Json& tenure = json["tenure"];
@@ -144,7 +145,8 @@ Status RecordFile::save(const ExportRecord& record) const {
   json.update({{"size", record.size},
                {"guest", {record.guest.id, record.guest.started}},
                {"connected", record.connected},
-               {"ran_on_at_arrival", record.ran_on_at_arrival},
+               {"ran_on_at_arrival", record.arrival.ran_on},
+               {"holder_at_arrival", record.arrival.holder.value},
                {"refusal", record.refusal},
                {"dead", record.dead}});
   if (const auto& tenure = record.tenure) {

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "serve/control.h"
+#include "serve/export/image_notes.h"
 #include "serve/vhost/listener.h"
 #include "volume/volume.h"
 
@@ -50,7 +51,7 @@ struct ExportRecord {
   uint64_t size = 0;
   Process guest;
   bool connected = false;
-  std::string ran_on_at_arrival;  // see image_notes.h
+  Arrival arrival;
   std::optional<Tenure> tenure;
   std::string refusal;  // why every request of this guest fails
   bool dead = false;    // and of any other, until the image is exported anew

@@ -53,7 +53,7 @@ Task<> ImageDisk::restore(Restart restart) {
 
   // At once, and not when the rings start: the guest may be paused.
   Status status = check_continuity(*record_.tenure, file_.has_unflushed_writes(), restart);
-  if (status) status = co_await claim();
+  if (status) status = co_await claim(RingState::running);
   if (!status) {
     die(status.error());
     co_await close();
@@ -65,6 +65,7 @@ Task<> ImageDisk::connect(Process guest) {
   if (is_new) {
     record_.guest = guest;
     record_.tenure.reset();
+    has_run_on_ = false;
     file_.set_unflushed_writes(false);
     if (!record_.dead) record_.refusal.clear();
   }
@@ -72,7 +73,8 @@ Task<> ImageDisk::connect(Process guest) {
   write_through_ = false;
   // For the size and the notes. If this fails, so will the claim, which reports it.
   if (Status opened = co_await open()) (void)co_await learn_notes();
-  if (is_new) record_.ran_on_at_arrival = ran_on_;
+  if (is_new)
+    record_.arrival = {ran_on_, hold_ ? hold_->handle().opened_during() : atsfs::Tenure{}};
   save();
 }
 
@@ -117,11 +119,20 @@ Task<Status> ImageDisk::open() {
   co_return ok();
 }
 
-Task<bool> ImageDisk::try_claim(Duration waited) {
-  if (record_.is_holding() || !record_.refusal.empty()) co_return true;
+Task<bool> ImageDisk::try_claim(Duration waited, RingState rings) {
+  const bool has_run_here = record_.tenure.has_value();
+  if (!has_run_here && rings == RingState::running && guard("target_checks_that_rings_settled")) {
+    refuse({Code::superseded, "this guest left its last export while that was down or failing"});
+  }
+  if (!record_.refusal.empty()) co_return true;
+  if (record_.is_holding()) {
+    if (guard("paused_source_notes_running_on")) co_await note_running_on();
+    co_return true;
+  }
   Instant started = host_.loop().now();
-  Status status = co_await claim();
+  Status status = co_await claim(rings);
   if (status) {
+    if (has_run_here) co_await note_running_on();
     last_claim_ = waited + (host_.loop().now() - started);
     spdlog::info("{}: claimed for process {} in {}", name(), record_.guest.id,
                  format_duration(last_claim_));
@@ -134,29 +145,24 @@ Task<bool> ImageDisk::try_claim(Duration waited) {
   co_return true;
 }
 
-Task<Status> ImageDisk::claim() {
+Task<Status> ImageDisk::claim(RingState rings) {
   CO_TRY(co_await open());
   CO_TRY(
       co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
-  Status status = co_await begin_tenure();
+  Status status = co_await begin_tenure(rings);
   if (!status) (void)co_await hold_->release();
   co_return status;
 }
 
-Task<Status> ImageDisk::begin_tenure() {
+Task<Status> ImageDisk::begin_tenure(RingState rings) {
   WriteMark mark = hold_->handle().write_mark();
   CO_TRY(co_await learn_notes());
   const std::optional<Tenure> last = record_.tenure;
   if (last && !last->explains(mark)) {
     co_return fail(Code::superseded, "the image has been written since this guest last held it");
   }
-  bool source_ran_on = !ran_on_.empty() && ran_on_ != record_.ran_on_at_arrival;
-  if (!last && source_ran_on && guard("target_checks_that_source_stayed_stopped")) {
-    co_return fail(Code::superseded, "the source of this guest's migration was resumed");
-  }
-  if (last && last->ended && !is_read_only()) {
-    ran_on_ = fmt::format("{:016x}", host_.loop().random());
-    CO_TRY(co_await write_note(hold_->volume(), record_.options.file, ran_on_note, ran_on_));
+  if (!last && rings != RingState::unused) {
+    CO_TRY(check_memory_is_current(record_.arrival, ran_on_, hold_->handle()));
   }
   ExportRecord holding = record_;
   holding.tenure = {.host = hold_->volume().incarnation(), .mark = mark};
@@ -174,17 +180,40 @@ Task<Status> ImageDisk::learn_notes() {
   co_return ok();
 }
 
-Task<> ImageDisk::hand_over() {
-  if (!record_.is_holding() || !record_.refusal.empty()) co_return;
+Task<> ImageDisk::note_running_on() {
+  has_run_on_ = true;
+  return leave_note(fmt::format("{:016x}", host_.loop().random()));
+}
+
+// A failure here is no reason to take the disk from a guest that has every right to it.
+Task<> ImageDisk::leave_note(std::string value) {
+  if (is_read_only()) co_return;
+  Status status = co_await write_note(hold_->volume(), record_.options.file, ran_on_note, value);
+  if (!status) {
+    spdlog::error("{}: end any QEMU that is waiting to take this guest over: {}", name(),
+                  status.error().message);
+  }
+}
+
+// A paused guest can be migrated with no further word to us.
+Task<bool> ImageDisk::pause() {
+  if (!record_.is_holding() || !record_.refusal.empty()) co_return false;
+  co_return !file_.has_unflushed_writes() || (co_await sync()).has_value();
+}
+
+Task<bool> ImageDisk::hand_over() {
+  if (!record_.is_holding() || !record_.refusal.empty()) co_return false;
   Instant started = host_.loop().now();
   Status status = co_await end_tenure();
-  if (status && !ran_on_.empty() && !is_read_only()) {
-    status = co_await write_note(hold_->volume(), record_.options.file, ran_on_note, "");
-  }
+  if (status && has_run_on_) co_await leave_note(handed_over_at(record_.tenure->mark));
   if (status) status = co_await hold_->release();
-  if (!status) co_return die(status.error());
+  if (!status) {
+    die(status.error());
+    co_return false;
+  }
   last_hand_over_ = host_.loop().now() - started;
   spdlog::info("{}: handed over in {}", name(), format_duration(last_hand_over_));
+  co_return true;
 }
 
 // QEMU sends no flush at a switchover, and the next host could not vouch for our writes.

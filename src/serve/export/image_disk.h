@@ -41,8 +41,9 @@ class ImageDisk final : public Disk {
   bool is_read_only() const override { return record_.options.read_only; }
   bool writes_through() const override { return write_through_; }
   Task<Status> set_write_through(bool on) override;
-  Task<bool> try_claim(Duration waited) override;
-  Task<> hand_over() override;
+  Task<bool> try_claim(Duration waited, RingState rings) override;
+  Task<bool> pause() override;
+  Task<bool> hand_over() override;
   Task<Status> read(uint64_t offset, Buffers into) override;
   Task<Status> write(uint64_t offset, Buffers from) override;
   Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) override;
@@ -50,9 +51,11 @@ class ImageDisk final : public Disk {
 
  private:
   Task<Status> open();
-  Task<Status> claim();
-  Task<Status> begin_tenure();
+  Task<Status> claim(RingState rings);
+  Task<Status> begin_tenure(RingState rings);
   Task<Status> learn_notes();
+  Task<> note_running_on();
+  Task<> leave_note(std::string value);
   Task<Status> end_tenure();
   void refuse(const Error& reason);
   void die(const Error& reason);
@@ -67,7 +70,8 @@ class ImageDisk final : public Disk {
   std::unique_ptr<ImageHold> hold_;
   std::shared_ptr<Activity::Meter> meter_;
   bool write_through_ = false;
-  std::string ran_on_;  // the note, as last read or written
+  std::string ran_on_;       // the note, as last read
+  bool has_run_on_ = false;  // this guest, after a stop
   bool leaving_ = false;
   uint64_t changes_ = 0;
   Duration last_claim_{}, last_hand_over_{};

@@ -1,5 +1,6 @@
 #include "serve/export/image_notes.h"
 
+#include "base/hooks.h"
 #include "base/task_group.h"
 
 namespace atsfs::vhost {
@@ -13,6 +14,20 @@ Task<Status> read_note(Volume& volume, FileId file, const char* name, std::strin
 }
 
 }  // namespace
+
+std::string handed_over_at(WriteMark mark) { return fmt::format("handed over at {}", mark.count); }
+
+Status check_memory_is_current(const Arrival& arrival, const std::string& ran_on,
+                               const Handle& image) {
+  if (ran_on == handed_over_at(image.write_mark())) return ok();
+  if (image.is_written_after(arrival.holder) && guard("target_checks_for_later_writers")) {
+    return fail(Code::superseded, "the image has been written since this guest's migration");
+  }
+  if (ran_on != arrival.ran_on && guard("target_checks_that_source_stayed_stopped")) {
+    return fail(Code::superseded, "the source of this guest's migration was resumed");
+  }
+  return ok();
+}
 
 Task<Result<ImageNotes>> read_notes(Runtime& runtime, Volume& volume, FileId file) {
   ImageNotes notes;

@@ -7,14 +7,25 @@ namespace atsfs::vhost {
 
 // Set while the guest has its write cache switched off.
 inline constexpr const char* write_through_note = "user.atsfs.write_through";
-// A new value each time that a guest runs on after handing the image over, until it next hands
-// over. A migration's target that sees a new value has memory that is older than the disk.
+// A new value each time that a guest runs on after a stop, any of which may have been a switchover.
+// When such a guest hands over, it leaves handed_over_at(), which excuses what it has written.
 inline constexpr const char* ran_on_note = "user.atsfs.ran_on";
 
 // An empty note is an absent one.
 struct ImageNotes {
   std::string write_through, ran_on;
 };
+
+// What a guest found when its QEMU connected. A migration's target connects while its source runs.
+struct Arrival {
+  std::string ran_on;
+  atsfs::Tenure holder;  // see Handle::opened_during()
+};
+
+std::string handed_over_at(WriteMark mark);
+// For a guest that has used its disk, but not through this export. `image` holds a lease.
+Status check_memory_is_current(const Arrival& arrival, const std::string& ran_on,
+                               const Handle& image);
 
 Task<Result<ImageNotes>> read_notes(Runtime& runtime, Volume& volume, FileId file);
 Task<Status> write_note(Volume& volume, FileId file, const char* name, std::string value);

@@ -101,6 +101,18 @@ Status check_unwritten_since_unlock(Opening& opening) {
   return ok();
 }
 
+// A migration's target opens the image while its source holds it. Whoever has taken it since, the
+// source again or another guest, has made the target's memory old by writing. Only QEMU locks the
+// byte for reading too; other programs may wait their turn through any number of writers.
+Status check_next_after_source(const Opening& opening) {
+  const Handle& image = *opening.handle;
+  if (!opening.has_been_writer && opening.file.locks->holds_exactly(opening.id(), qemu_reads) &&
+      image.is_written_after(image.opened_during()) && guard("late_target_is_superseded")) {
+    return fail(Code::superseded, "the image has been written since this QEMU's migration");
+  }
+  return ok();
+}
+
 // False if a local process or another host stands in the way.
 Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock lock) {
   OpenFile& file = opening.file;
@@ -111,7 +123,9 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
   after.lock(lock);
   Status leased = co_await set_access(opening, after.access_for(opening.id()));
   if (leased && lock.range == qemu_writes) {
-    leased = check_unwritten_since_unlock(opening);
+    leased = check_next_after_source(opening);
+    if (leased) leased = check_unwritten_since_unlock(opening);
+    opening.has_been_writer |= leased.has_value();
     if (!leased) CO_TRY(co_await give_up_unlocked_leases(file));
   }
   if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {

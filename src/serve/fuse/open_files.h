@@ -27,6 +27,7 @@ struct Opening {
   Access access = Access::none;  // what its locks have obtained
   bool flushed = false;          // a descriptor of it was closed, so its RELEASE may be on the way
   bool closing = false;
+  bool has_been_writer = false;         // it has locked the byte by which QEMU writes
   std::optional<WriteMark> gave_up_at;  // when it unlocked the byte by which QEMU writes
 
   // What the kernel calls a file handle.

@@ -7,6 +7,7 @@
 #include "base/buffers.h"
 #include "base/task.h"
 #include "image/handle.h"
+#include "serve/vhost/ring_state.h"
 
 namespace atsfs::vhost {
 
@@ -23,11 +24,13 @@ class Disk {
   virtual bool writes_through() const = 0;
   virtual Task<Status> set_write_through(bool on) = 0;
 
-  // The guest is about to run. False: ask again soon. True: requests may come, though they fail if
-  // the guest was refused.
-  virtual Task<bool> try_claim(Duration waited) = 0;
-  // The guest has stopped during a migration, and no request is running.
-  virtual Task<> hand_over() = 0;
+  // The guest is about to run, with its rings as it brought them. False: ask again soon. True:
+  // requests may come, though they fail if the guest was refused.
+  virtual Task<bool> try_claim(Duration waited, RingState rings) = 0;
+  // One of these follows a claim, once no request is running: the second if the guest stopped
+  // during a migration. True if its writes are flushed, and it could go on elsewhere.
+  virtual Task<bool> pause() = 0;
+  virtual Task<bool> hand_over() = 0;
 
   // Whole sectors within size().
   virtual Task<Status> read(uint64_t offset, Buffers into) = 0;

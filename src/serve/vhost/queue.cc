@@ -60,11 +60,13 @@ bool Queue::may_take() const {
 }
 
 Task<> Queue::watch_ring() {
-  while (!stopping_) {
+  for (bool marked = false; !stopping_;) {
     if (!may_take()) {
       co_await device_.changed.wait();
       continue;
     }
+    // No sooner, or the dirty log could miss it.
+    if (!std::exchange(marked, true)) mark_running(device_.memory, setup);
     taking_ = true;
     Result<bool> emptied = take_batch();
     taking_ = false;

@@ -35,6 +35,8 @@ Task<> Session::run() {
   // QEMU must not see us go while we may still write to the guest's memory.
   co_await stop(started_queues());
   co_await claiming_.wait_until_fewer_than(1);
+  // Its switchover may come before the next daemon does.
+  if (device_.phase() == BlockDevice::Phase::leaving) co_await settle(/*migrating=*/false);
   socket_.close();
   // Or it could come straight back, and hold the event loop again.
   if (device_.jammed) co_await device_.loop.sleep(penalty_for_jamming);
@@ -205,6 +207,7 @@ Task<Status> Session::start_ring(Message& message) {
 Status Session::start(Queue& ring) {
   if (device_.phase() == BlockDevice::Phase::leaving) return ok();
   TRY(ring.start());
+  unsettled_.insert(&ring);
   if (!device_.claimed && claiming_.running() == 0) claiming_.spawn(claim_disk());
   return ok();
 }
@@ -213,7 +216,11 @@ Status Session::start(Queue& ring) {
 Task<> Session::claim_disk() {
   Instant since = device_.loop.now();
   while (!started_queues().empty()) {
-    device_.claimed = co_await device_.disk.try_claim(device_.loop.now() - since);
+    RingState rings = RingState::unused;
+    for (Queue* ring : started_queues()) {
+      rings = std::max(rings, read_state(device_.memory, ring->setup));
+    }
+    device_.claimed = co_await device_.disk.try_claim(device_.loop.now() - since, rings);
     if (device_.claimed) break;
     co_await device_.loop.sleep(claim_retry_interval);
   }
@@ -234,11 +241,18 @@ Task<Result<Session::Reply>> Session::stop_ring(uint32_t index) {
   CO_ASSIGN(Queue * ring, queue(index));
   co_await stop({ring});
   bool migrating = device_.memory.is_logging() || !guard("paused_guest_keeps_lease");
-  if (migrating && started_queues().empty()) {
-    co_await claiming_.wait_until_fewer_than(1);
-    if (std::exchange(device_.claimed, false)) co_await device_.disk.hand_over();
-  }
+  if (started_queues().empty()) co_await settle(migrating);
   co_return Message::of(Verb::get_ring_base, RingNumber{index, ring->setup.next_available});
+}
+
+// Every ring has stopped.
+Task<> Session::settle(bool migrating) {
+  co_await claiming_.wait_until_fewer_than(1);
+  const std::set<Queue*> rings = std::exchange(unsettled_, {});
+  if (!std::exchange(device_.claimed, false)) co_return;
+  Task<bool> stopping = migrating ? device_.disk.hand_over() : device_.disk.pause();
+  if (!co_await stopping) co_return;
+  for (Queue* ring : rings) mark_settled(device_.memory, ring->setup);
 }
 
 Result<Session::Reply> Session::get_config(ConfigWindow window) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "serve/vhost/message.h"
 #include "serve/vhost/queue.h"
@@ -37,6 +38,7 @@ class Session {
   Status start(Queue& ring);
   Task<> stop(std::vector<Queue*> queues);
   Task<> claim_disk();
+  Task<> settle(bool migrating);
 
   Result<Reply> get_config(ConfigWindow window);
   Task<Status> set_config(ConfigWindow window);
@@ -47,6 +49,7 @@ class Session {
   asio::posix::stream_descriptor socket_{device_.loop.context()};
   Descriptor back_channel_;
   std::map<uint32_t, Queue> queues_;
+  std::set<Queue*> unsettled_;  // started since the guest last stopped
   std::unique_ptr<Mapping> inflight_area_;
   std::optional<uint64_t> shown_size_;
   TaskGroup claiming_{device_.loop};

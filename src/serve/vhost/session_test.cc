@@ -212,6 +212,28 @@ TEST_F(SessionTest, NextSessionRepeatsExactlyTheUnansweredRequests) {
   EXPECT_EQ(on_server([&] { return disk_.writes; }), 5);
 }
 
+TEST_F(SessionTest, RingsAreSettledOnlyWhenEveryRequestWasAnswered) {
+  VhostClient& client = connect();
+  auto state_at_claim = [&] {
+    EXPECT_EQ(client.perform(read_of(1)), good);
+    return on_server([&] { return disk_.rings_at_claim; });
+  };
+  EXPECT_EQ(state_at_claim(), RingState::unused);
+  ASSERT_TRUE(client.stop() && client.start());
+  EXPECT_EQ(state_at_claim(), RingState::settled);
+
+  on_server([&] { disk_.hold_from(0); });
+  client.submit(write_of(0));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  on_server([&] { session_->leave(), disk_.failure = Code::fenced, disk_.release(); });
+  wait_until([&] { return !session_; });
+  on_server([&] { disk_.failure.reset(); });
+  ASSERT_TRUE(client.reconnect());
+  EXPECT_THAT(wait_for_successes(1), testing::ElementsAre(0));
+  EXPECT_EQ(state_at_claim(), RingState::running);
+}
+
 TEST(InflightTable, ADeathAroundAnAnswerRepeatsTheRequestOnlyIfTheGuestSawNone) {
   for (uint16_t shown : {0, 1}) {
     auto table = std::make_unique<InflightTable>();

@@ -1,0 +1,149 @@
+"""A migration's target runs only if its memory matches the disk, and its source left nothing undone."""
+
+import pytest
+from guest import QmpError
+from lab import wait_until
+from machines import BOTH_PATHS, IO_ERROR, MOUNT, VHOST, Disk
+
+both_paths = pytest.mark.parametrize("disk", BOTH_PATHS, ids=str)
+
+
+def source_and_target(fleet, disk, host=1):
+    """The target waits for `cont` before it takes the image, as it does under libvirt."""
+    fleet.create_image(disk)
+    source = fleet.wake(fleet.lab.hosts[0], disk).start_load()
+    target = fleet.target(fleet.lab.hosts[host], disk, arguments=["-S"])
+    target.set_capabilities("late-block-activate")
+    return source, target
+
+
+def assert_refused(target):
+    if target.disk.way == "vhost":
+        target.qmp("cont")
+        wait_until(lambda: target.export()["state"] != "connected", "the claim to end")
+        assert target.export()["state"] == "refused"
+        return
+    for _ in range(2):
+        with pytest.raises(QmpError, match="lock"):
+            target.qmp("cont")
+
+
+@pytest.mark.parametrize("disk", [MOUNT, Disk("blockdev", "qcow2")], ids=str)
+@pytest.mark.parametrize("host", [1, 0], ids=["another host", "the same host"])
+def test_target_on_the_mount_is_refused_once_the_source_has_run_on(make_fleet, disk, host):
+    fleet = make_fleet()
+    source, target = source_and_target(fleet, disk, host)
+    source.migrate_to(target)
+    source.qmp("cont")
+    source.wait_for_progress().kill()
+    assert_refused(target)
+    fleet.wake(target.host, disk).verify(source.synced())
+
+
+@both_paths
+def test_target_of_a_paused_guest_is_refused_once_the_source_has_run_on(make_fleet, disk):
+    fleet = make_fleet()
+    source, target = source_and_target(fleet, disk)
+    source.qmp("stop")
+    source.migrate_to(target)
+    source.qmp("cont")
+    source.wait_for_progress().kill()
+    assert_refused(target)
+    fleet.wake(target.host, disk).verify(source.synced())
+
+
+@both_paths
+def test_target_is_refused_once_another_guest_has_written(make_fleet, disk):
+    fleet = make_fleet()
+    source, target = source_and_target(fleet, disk)
+    source.migrate_to(target)
+    source.kill()
+    with fleet.wake(source.host, disk) as other:
+        other.run("blkdiscard /dev/vda")
+    assert_refused(target)
+
+
+@both_paths
+def test_first_target_is_refused_once_a_second_has_run(make_fleet, disk):
+    fleet = make_fleet()
+    source, first = source_and_target(fleet, disk)
+    source.migrate_to(first)
+    source.qmp("cont")
+    source.wait_for_progress()
+    with fleet.target(first.host, disk) as second:
+        source.migrate_to(second)
+        second.wait_for_progress()
+    assert_refused(first)
+
+
+@both_paths
+def test_target_runs_if_the_source_first_wrote_after_its_arrival(make_fleet, disk):
+    fleet = make_fleet()
+    fleet.create_image(disk)
+    source = fleet.wake(fleet.lab.hosts[0], disk)
+    target = fleet.target(fleet.lab.hosts[1], disk)
+    source.start_load().migrate_to(target)
+    target.wait_for_progress().finish_load()
+
+
+@pytest.mark.parametrize("ending", ["kill", "stop"])
+def test_migration_goes_on_after_a_restart_of_the_sources_daemon(make_fleet, ending):
+    fleet = make_fleet()
+    source, target = source_and_target(fleet, VHOST)
+    source.begin_migration(target, bytes_per_second=10**7)
+    source.wait_for_migration("active")
+    source.qmp("migrate-set-parameters", {"max-bandwidth": 10**5})
+    getattr(source.host, ending)()
+    source.host.start()
+    source.wait_for_progress()
+    source.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
+    target.wait_for_migration("completed")
+    target.qmp("cont")
+    target.wait_for_progress().finish_load()
+
+
+def test_switchover_while_the_daemon_is_down_after_an_orderly_stop(make_fleet):
+    fleet = make_fleet()
+    source, target = source_and_target(fleet, VHOST)
+    source.begin_migration(target, bytes_per_second=10**5)
+    source.wait_for_migration("active")
+    source.host.stop()
+    source.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
+    target.wait_for_migration("completed")
+    target.qmp("cont")
+    target.wait_for_progress().finish_load()
+
+
+@pytest.mark.parametrize("source_ends", [True, False])
+def test_switchover_while_the_daemon_is_down_after_a_kill(make_fleet, source_ends):
+    fleet = make_fleet()
+    source, target = source_and_target(fleet, VHOST)
+    source.begin_migration(target, bytes_per_second=10**5)
+    source.wait_for_migration("active")
+    # Later requests overtake this one, so the ring alone cannot tell that it is unanswered.
+    stall = fleet.lab.san.fault("stall", host="h0", op="read", count=1)
+    fleet.lab.san.wait_until_held()
+    source.wait_for("synced")
+    source.host.kill()
+    source.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
+    source.wait_for_migration("completed")
+    target.wait_for_migration("completed")
+    if source_ends:
+        source.kill()
+    source.host.start()
+    fleet.lab.san.clear(stall)
+    assert_refused(target)
+    if source_ends:
+        fleet.wake(target.host, VHOST).verify(source.synced())
+    else:
+        source.qmp("cont")
+        source.wait_for_progress().finish_load()
+
+
+def test_guest_of_a_dead_export_cannot_escape_by_migrating(make_fleet):
+    fleet = make_fleet()
+    source, target = source_and_target(fleet, VHOST)
+    fleet.lab.atsfs("evict", target.host.mount, source.host.name)
+    source.wait_for(IO_ERROR)
+    source.migrate_to(target)
+    assert_refused(target)
