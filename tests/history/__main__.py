@@ -8,7 +8,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.path[:1] = [str(HERE.parent), str(HERE.parent.parent / "tools")]
 
-from history import clock, machines, one_machine, schedule  # noqa: E402
+from history import clock, machines, one_machine, ordeals, tours  # noqa: E402
 from history.checks.verdict import judge_folder  # noqa: E402
 from history.client import Client  # noqa: E402
 from history.record import Recorder  # noqa: E402
@@ -43,7 +43,7 @@ def array(options):
     ) as machine:
         machine.serve()
         print(machine.url, flush=True)
-        machine.start_faults(schedule.draw(settings))
+        machine.start_faults(ordeals.all_faults(settings))
         signal.pause()
 
 
@@ -59,7 +59,7 @@ def hosts(options):
         settings, options.folder, options.url, options.names.split(",")
     ) as machine:
         machine.mount()
-        machine.start_load(schedule.draw(settings))
+        machine.start_load(ordeals.all_faults(settings))
         machine.wait_for_load()
         print("the load is over", flush=True)
         signal.pause()
@@ -83,6 +83,12 @@ def client(options):
     Client(Settings.load(options.folder), options.folder, options.name, options.mountpoint).run()
 
 
+def tour(options):
+    """one of the users that travel; `run` starts it"""
+    settings, number = Settings.load(options.folder), int(options.number)
+    tours.cast(settings)[number](settings, options.folder, number).live()
+
+
 # command: (its arguments, whether it takes the settings)
 COMMANDS = {
     run: ("folder", True),
@@ -94,6 +100,7 @@ COMMANDS = {
     inspect: ("folder url", True),
     note: ("folder", False),
     client: ("folder name mountpoint", False),
+    tour: ("folder number", False),
 }
 
 

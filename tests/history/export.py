@@ -2,59 +2,78 @@
 
 import contextlib
 import errno
+import json
 import os
-import struct
-import subprocess
-import threading
 
+from history import relay
 from history.mount import Image, file_id, run_atsfs
-from lab_host import program
+from history.stamps import SECTOR
 
-REQUEST = struct.Struct("<QQQ")
-READ, WRITE, FLUSH, DISCARD, WRITE_ZEROES = 0, 1, 4, 11, 13
+SWITCHOVER = "switchover"
 
 
 class ExportedImage(Image):
     can_resize = False
 
-    def __init__(self, mount, path):
+    def __init__(self, mount, path, until, incoming=False):
+        """The guest waits for a missing daemon until then. An incoming one waits for arrive()."""
         self.mount, self.path, self.file = mount, path, file_id(path)
-        self._turn = threading.Lock()
         self._socket = f"{os.path.dirname(mount.mountpoint)}/{mount.recorder.new_id():x}.socket"
         with mount.recorder.request("export", file=self.file, path=path) as answer:
             run_atsfs("export", f"{mount.mountpoint}/{path}", "--socket", self._socket)
         self.handle = answer["id"]
-        self._relay = subprocess.Popen(
-            [program("atsfs-guest-relay"), self._socket],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-        )
+        seconds = until - mount.recorder.clock.now()
+        self._relay = relay.Relay(self._socket, seconds, incoming, sealed=self.handle % 3)
+        self._arriving, self._departed = incoming, False
 
     def __exit__(self, *_):
-        with self._request("close"):
-            self._relay.communicate()
+        recorder = self.mount.recorder
+        with recorder.request("unexport") if self._departed else self._request("close"):
+            self._relay.end()
             run_atsfs("unexport", self.mount.mountpoint, "--socket", self._socket)
 
     def fsync(self):
         with self._request("fsync"):
-            self._perform(FLUSH, 0, 0)
+            self._relay.perform(relay.FLUSH)
+
+    def depart(self):
+        """The source's half of a migration, which promises as much as an fsync and a close."""
+        with self._request("fsync", target=SWITCHOVER):
+            self._relay.perform(relay.SWITCH_OVER)
+            if (state := self._state()) != "released":
+                raise OSError(errno.EIO, f"the export is {state}")
+        with self._request("close"):
+            self._departed = True
+
+    def arrive(self):
+        self._relay.perform(relay.RUN_GUEST)
+
+    def resume(self):
+        """`cont` on a source whose target has written. Its write must be refused."""
+        with self.mount.recorder.request("resume", path=self.path) as answer:
+            answer["result"] = "refused"
+            with contextlib.suppress(OSError):
+                self._relay.perform(relay.RUN_GUEST)
+                self._relay.perform(relay.WRITE, 0, SECTOR, b"?" * SECTOR)
+                answer["result"] = "written"
+
+    def _state(self):
+        rows = json.loads(run_atsfs("exports", self.mount.mountpoint, "--json"))["exports"]
+        return next((row["state"] for row in rows if row["socket"] == self._socket), None)
 
     def _put(self, offset, data):
-        self._perform(WRITE, offset, len(data), data)
+        arriving, self._arriving = self._arriving, False
+        try:
+            self._relay.perform(relay.WRITE, offset, len(data), data)
+        except OSError as error:
+            if arriving and self._state() == "refused":
+                raise OSError(errno.EBUSY, "the way in which a guest is refused") from error
+            raise
 
     def _get(self, offset, length):
-        return self._perform(READ, offset, length)
+        return self._relay.perform(relay.READ, offset, length)
 
     def _fallocate(self, kind, mode, offset, length):
         with self._request(kind, offset=offset, length=length):
-            self._perform(DISCARD if kind == "discard" else WRITE_ZEROES, offset, length)
-
-    def _perform(self, kind, offset, length, data=b""):
-        with self._turn:
-            with contextlib.suppress(BrokenPipeError):
-                self._relay.stdin.write(REQUEST.pack(kind, offset, length) + data)
-                self._relay.stdin.flush()
-            status = self._relay.stdout.read(1)
-            if status != b"\0":
-                raise OSError(errno.EIO if status else errno.ENOTCONN, "the export failed")
-            return self._relay.stdout.read(length if kind == READ else 0)
+            order = relay.DISCARD if kind == "discard" else relay.WRITE_ZEROES
+            self._relay.perform(order, offset, length)

@@ -1,10 +1,18 @@
-// Lets the Python client be a guest of a vhost-user-blk export: atsfs-guest-relay SOCKET.
+// Lets the Python client be a guest of a vhost-user-blk export:
 //
-// Each request on stdin is a Request, followed by the data of a write. Each answer on stdout is a
-// status byte, followed by the data of a successful read. Like QEMU, the relay connects again when
-// the daemon restarts, and expects the request that was in flight to complete.
+//   atsfs-guest-relay SOCKET SECONDS running|incoming sealed|unsealed
+//
+// Each request on stdin is a Request, followed by the data of a write. Each answer on stdout is the
+// slot and a status, a byte each, followed by the data of a successful read. Many may be in flight.
+// Like QEMU, the relay connects again for as long as it takes, and expects those requests to
+// complete. Only when the run's SECONDS are over does it give up on a daemon that is not there.
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
 #include <chrono>
 #include <cstdio>
+#include <string>
 #include <thread>
 
 #include "tests/support/vhost_client.h"
@@ -12,45 +20,105 @@
 namespace atsfs {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 struct Request {
-  uint64_t type, offset, bytes;
+  uint64_t type, slot, offset, bytes;
 };
 
+constexpr uint64_t run_guest = 100, switch_over = 101;  // beside virtio's types
 constexpr uint64_t largest_transfer = 2 * MiB;
-constexpr int reconnect_attempts = 100;
+constexpr uint16_t queues = 2, depth = 16;
 
-std::optional<uint8_t> perform(VhostClient& client, const Request& request) {
-  client.submit({.type = uint32_t(request.type), .offset = request.offset, .bytes = request.bytes});
-  client.kick();
-  for (int attempts = 0; attempts < reconnect_attempts;) {
-    if (auto done = client.wait(1s); !done.empty()) return done.front().status;
-    while (!client.is_connected() && attempts++ < reconnect_attempts) {
-      if (client.reconnect()) break;
-      client.disconnect();
-      std::this_thread::sleep_for(100ms);
-    }
+bool read_exactly(void* place, size_t bytes) {
+  for (size_t done = 0; done < bytes;) {
+    ssize_t got = read(STDIN_FILENO, static_cast<char*>(place) + done, bytes - done);
+    if (got <= 0) return false;
+    done += got;
   }
-  return std::nullopt;
+  return true;
 }
 
-int relay(const char* socket) {
-  auto client = VhostClient::connect(socket, {.depth = 1, .buffer_bytes = largest_transfer});
-  if (!client) return 1;
-  uint8_t* buffer = (*client)->buffer(0).data();
-  for (Request request; std::fread(&request, sizeof request, 1, stdin) == 1;) {
+// False if the time ran out first.
+bool keep_trying(Clock::time_point limit, auto attempt) {
+  while (!attempt()) {
+    if (Clock::now() > limit) return false;
+    std::this_thread::sleep_for(100ms);
+  }
+  return true;
+}
+
+class Relay {
+ public:
+  explicit Relay(VhostClient& client) : client_(client) {}
+
+  // False when there are no more requests.
+  bool take_request() {
+    Request request;
+    if (!read_exactly(&request, sizeof request)) return false;
     bool reads = request.type == VIRTIO_BLK_T_IN, writes = request.type == VIRTIO_BLK_T_OUT;
-    if ((reads || writes) && request.bytes > largest_transfer) return 2;
-    if (writes && std::fread(buffer, request.bytes, 1, stdin) != 1) return 1;
-    std::optional<uint8_t> status = perform(**client, request);
-    if (!status) return 1;
-    std::fputc(*status, stdout);
-    if (reads && *status == VIRTIO_BLK_S_OK) std::fwrite(buffer, request.bytes, 1, stdout);
+    if ((reads || writes) && request.bytes > largest_transfer) return false;
+    bytes_to_return_.at(request.slot) = reads ? request.bytes : 0;
+    uint32_t slot = request.slot;
+    if (request.type == run_guest) {
+      if (!client_.start()) client_.disconnect();  // the next connection starts it
+      answer({slot, VIRTIO_BLK_S_OK});
+    } else if (request.type == switch_over) {
+      bool stopped = client_.start_logging() && client_.stop();
+      answer({slot, uint8_t(stopped ? VIRTIO_BLK_S_OK : VIRTIO_BLK_S_IOERR)});
+    } else {
+      if (writes && !read_exactly(client_.buffer(slot).data(), request.bytes)) return false;
+      client_.submit({uint32_t(request.type), slot, request.offset, request.bytes});
+      client_.kick();
+    }
+    return true;
+  }
+
+  void answer(VhostCompletion done) {
+    std::fputc(done.slot, stdout);
+    std::fputc(done.status, stdout);
+    if (done.status == VIRTIO_BLK_S_OK) {
+      std::fwrite(client_.buffer(done.slot).data(), 1, bytes_to_return_.at(done.slot), stdout);
+    }
     std::fflush(stdout);
   }
-  return 0;
+
+ private:
+  VhostClient& client_;
+  std::array<uint64_t, queues * depth> bytes_to_return_{};
+};
+
+int relay(const char* socket, Clock::time_point limit, const VhostClientOptions& options) {
+  std::unique_ptr<VhostClient> client;
+  auto connect = [&] {
+    if (auto connected = VhostClient::connect(socket, options)) client = std::move(*connected);
+    return client != nullptr;
+  };
+  if (!keep_trying(limit, connect)) return 1;
+  for (Relay relay(*client);;) {
+    for (VhostCompletion done : client->collect()) relay.answer(done);
+    pollfd events[] = {{STDIN_FILENO, POLLIN},
+                       {client->completion_event(), POLLIN},
+                       {client->socket(), POLLRDHUP}};
+    poll(events, std::size(events), 100);
+    if (events[0].revents && !relay.take_request()) return 0;
+    if (client->is_connected()) continue;
+    if (client->reconnect()) continue;
+    client->disconnect();
+    if (Clock::now() > limit) return 1;
+  }
 }
 
 }  // namespace
 }  // namespace atsfs
 
-int main(int count, char** arguments) { return count == 2 ? atsfs::relay(arguments[1]) : 2; }
+int main(int count, char** arguments) {
+  using namespace atsfs;
+  if (count != 5) return 2;
+  return relay(arguments[1], Clock::now() + std::chrono::seconds(std::stol(arguments[2])),
+               {.queues = queues,
+                .depth = depth,
+                .buffer_bytes = largest_transfer,
+                .sealed_memory = std::string_view(arguments[4]) == "sealed",
+                .start = std::string_view(arguments[3]) == "running"});
+}

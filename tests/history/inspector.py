@@ -10,6 +10,7 @@ import time
 from history.guest_io import LARGE, REACH, GuestIo
 from history.mount import file_id, run_atsfs
 from history.settings import GIB, KIB, MIB
+from history.tours import COPIES, TOURS
 
 NAME = "inspector"
 FILL_SAMPLES = 200
@@ -23,7 +24,7 @@ class Inspector:
 
     def prepare(self):
         inboxes = [f"inbox/{name}" for name in self.settings.names]
-        for directory in [*self.directories, "published", "inbox", *inboxes]:
+        for directory in [*self.directories, TOURS, COPIES, "published", "inbox", *inboxes]:
             os.mkdir(directory, dir_fd=self.mount.root)
         capacity = self.mount.free_bytes()
         self.recorder.event("capacity", result=capacity)
@@ -36,6 +37,10 @@ class Inspector:
         """Takes every image, from the dead too, and reads all that was ever written to it."""
         for path in self.mount.list("ballast"):
             self.mount.unlink(path)
+        for path in self.mount.list(TOURS):  # each has been verified by its own user
+            self.patiently(self.mount.unlink, path)
+        for name in os.listdir(copies := f"{self.mount.mountpoint}/{COPIES}"):
+            self.patiently(os.unlink, f"{copies}/{name}")
         with concurrent.futures.ThreadPoolExecutor(THREADS) as pool:
             list(pool.map(self.patiently, [self.verify] * len(paths := self.paths()), paths))
         self.recorder.event("census", result=[file_id(path) for path in self.paths()])

@@ -15,7 +15,7 @@ import time
 import traceback
 from pathlib import Path
 
-from history import inspector
+from history import inspector, tours
 from history.audit import AuditFollower
 from history.clock import Clock
 from history.mount import Mount
@@ -101,18 +101,9 @@ class HostMachine(contextlib.ExitStack):
     def start_load(self, faults):
         self.settings.save(self.folder)
         for name, daemon in self.daemons.items():
-            self._clients[name] = subprocess.Popen(
-                [
-                    sys.executable,
-                    "-B",
-                    Path(__file__).parent,
-                    "client",
-                    self.folder,
-                    name,
-                    daemon.mount,
-                ]
-            )
-            self.callback(self._clients[name].kill)
+            self._start_client(name, "client", self.folder, name, daemon.mount)
+        for number in range(len(tours.cast(self.settings))):
+            self._start_client(f"tour {number}", "tour", self.folder, str(number))
         self.nemesis.start(
             [
                 fault
@@ -131,6 +122,11 @@ class HostMachine(contextlib.ExitStack):
                 if client.wait(max(0.1, give_up - time.monotonic())) != 0:
                     self.recorder.event("broken", result=f"the client of {name} failed")
 
+    def _start_client(self, name, *arguments):
+        command = [sys.executable, "-B", Path(__file__).parent, *arguments]
+        self._clients[name] = subprocess.Popen(command)
+        self.callback(self._clients[name].kill)
+
     def _supervise(self):
         while not self._stopped.wait(1):
             for daemon in self.daemons.values():
@@ -144,7 +140,7 @@ class ArrayMachine(contextlib.ExitStack):
         self.recorder = Recorder(folder, "array", Clock(settings.witness))
         self.san = San(
             Path(lun_folder),
-            size=f"{settings.size_gib}G",
+            size=f"{settings.size_gib - settings.growth_gib}G",
             latency=settings.latency,
             cache=settings.cache,
             portals=settings.paths,

@@ -32,6 +32,7 @@ def run_atsfs(*arguments):
         if os.strerror(errno.ENOENT) in done.stderr:
             raise OSError(errno.ENOENT, done.stderr)
         raise OSError(done.stderr.strip() or f"exit code {done.returncode}")
+    return done.stdout
 
 
 class Mount(contextlib.AbstractContextManager):

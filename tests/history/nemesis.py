@@ -112,6 +112,9 @@ class ArrayNemesis(Nemesis):
     def cut(self, fault):
         self._hold(fault, "cut-off")
 
+    def busy(self, fault):
+        self._hold(fault, "busy")
+
     def drop(self, fault):
         self._order("drop", fault.host)
 
@@ -174,6 +177,11 @@ class ArrayNemesis(Nemesis):
                         death.enter_context(self.daemons[recoverer].down()).kill()
                     time.sleep(fault.seconds)
                 self.san.clear(trap)
+
+    def enlarge(self, size):
+        """No fault, but it too needs an array that answers."""
+        with self._turn:
+            self.san.grow(size)
 
     def _order(self, kind, host, **options):
         with self._turn:

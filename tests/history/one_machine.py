@@ -3,7 +3,7 @@
 import shutil
 from pathlib import Path
 
-from history import machines, schedule
+from history import growth, machines, ordeals
 from history.checks.verdict import judge_folder
 
 CLIENT_START_SECONDS = 1.0
@@ -12,7 +12,7 @@ CLIENT_START_SECONDS = 1.0
 def run(settings, folder, faults=None):
     """Returns the verdict. The records and the logs stay in the folder; the LUN does not."""
     folder = Path(folder).resolve()
-    faults = schedule.draw(settings) if faults is None else faults
+    faults = ordeals.all_faults(settings) if faults is None else faults
     try:
         with machines.ArrayMachine(settings, folder, folder / "san") as array:
             array.serve()
@@ -33,5 +33,6 @@ def load(settings, faults, array, hosts):
     array.nemesis.daemons = hosts.daemons
     hosts.start_load(faults)
     array.start_faults(faults)
+    growth.grow_volume(settings, array, hosts.daemons)
     hosts.wait_for_load()
     array.nemesis.join()

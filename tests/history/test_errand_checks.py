@@ -108,6 +108,43 @@ def export_dies_of_a_restart(guests, errands, doctored):
     disk.write(error="EIO")
 
 
+@story_of("restart", checks.check_exports)
+def guest_finds_no_export_after_a_long_restart(guests, errands, doctored):
+    disk = guests.holder("h0", "export")
+    guests.fault("kill" if doctored else "abandon", "h0", 12)
+    guests.add("array", "fence", target="h0")
+    disk.write(seconds=20, error="ENOTCONN")
+
+
+@story_of("restart", checks.check_exports)
+def export_dies_after_it_was_migrated_to(guests, errands, doctored):
+    guests.holder("h1", "export")
+    disk = guests.holder("h0", "export")
+    guests.fault("kill", "h0")
+    if not doctored:
+        guests.holder("h1")
+    disk.write(error="EIO")
+
+
+@story_of("P8", checks.check_errors)
+def host_fails_although_it_has_worked_since_its_stall(guests, errands, doctored):
+    errands.add("h0", "poke", handle=1)
+    guests.fault("stall_fabric", "h0", 5)
+    errands.wait(20)
+    if doctored:
+        errands.add("h0", "poke", handle=1)
+    errands.add("h0", "poke", handle=1, error="EIO")
+
+
+@story_of("P7", checks.check_space)
+def append_finds_no_room_on_an_empty_volume(guests, errands, doctored):
+    guests.add("inspector", "capacity", result=1 << 30)
+    if not doctored:
+        guests.holder("h1").do("reserve", length=1 << 30)
+    errands.wait(1)
+    errands.add("h0", "append", error="ENOSPC")
+
+
 @story_of("P2", checks.check_surveys)
 def check_finds_damage_in_use(guests, errands, doctored):
     errands.add("surveyor", "survey", result={"exit_code": 1, "output": "overlap" * doctored})

@@ -141,7 +141,8 @@ class VirtualMachine(User):
     def round(self, mount):
         with mount.create("drafts") as image:  # where nobody shrinks it before the guest runs
             image.truncate(self.io(image).size)
-        with self.client.alone_with(image.path), ExportedImage(mount, image.path) as disk:
+        path, until = image.path, self.settings.end
+        with self.client.alone_with(path), ExportedImage(mount, path, until) as disk:
             self.io(disk).take()
             mount.rename(image.path, mount.new_path(self.pool(), image.file))
             self.work(disk, self.choices.randint(50, 600))

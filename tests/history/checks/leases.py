@@ -5,7 +5,7 @@ import itertools
 from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, LOCKS, Violation
 from history.record import NEVER
 
-NEED_THE_LEASE = {"create", "unlink", "publish"}
+NEED_THE_LEASE = {"create", "unlink", "publish", "copy"}
 HANDOFF_SECONDS = 55  # a minute, less a margin for clocks
 RELEASE_SECONDS = 2.0  # close() returns before the lease is given up; a fault may come in between
 

@@ -45,17 +45,25 @@ def usage_changes(history):
         yield gone_at, -total
 
 
+def capacity_at(history, time):
+    grown = sum(grow.length for grow in history.by_kind["grow"] if grow.ok and grow.end < time)
+    return history.by_kind["capacity"][0].result + grown
+
+
 def check_space(history):
-    capacities = history.by_kind["capacity"]
-    refusals = [entry for entry in history.entries if entry.error == "ENOSPC"]
-    if not capacities or not refusals:
+    return judge_refusals(history, history.entries)
+
+
+def judge_refusals(history, entries):
+    refusals = [entry for entry in entries if entry.error == "ENOSPC"]
+    if not history.by_kind["capacity"] or not refusals:
         return
-    needed = REACHABLE * capacities[0].result / MIB
     steps = sorted(usage_changes(history))
     times = [time for time, _ in steps]
     usage = [0, *itertools.accumulate(change for _, change in steps)]
     for refusal in refusals:
         history.tally["ENOSPC"] += 1
+        needed = REACHABLE * capacity_at(history, refusal.start) / MIB
         most = max(
             usage[
                 bisect.bisect_left(times, refusal.start) : bisect.bisect_right(times, refusal.end)
@@ -75,7 +83,7 @@ def check_space(history):
 def check_final_fill(history):
     """After all is deleted, one host gets the space of the idle and the dead as well."""
     for filled in history.by_kind["filled"]:
-        capacity = history.by_kind["capacity"][0].result
+        capacity = capacity_at(history, filled.start)
         history.tally["per mille of the volume filled by one host"] = (
             1000 * filled.result // capacity
         )

@@ -6,7 +6,7 @@ import gc
 from pathlib import Path
 
 from history import record
-from history.checks import contents, leases, names, progress, space
+from history.checks import contents, leases, names, progress, space, travel
 from history.checks.history import History, Violation
 from history.settings import Settings
 
@@ -60,6 +60,9 @@ CHECKS = [
     progress.check_evictions,
     progress.check_isolation,
     progress.check_progress,
+    travel.check_resumed_sources,
+    travel.check_copies,
+    travel.check_takeovers,
 ]
 
 

@@ -16,7 +16,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.path[:1] = [str(HERE.parents[1]), str(HERE.parents[2] / "tools")]
 
-from history import machines, nemesis, one_machine, record, schedule  # noqa: E402
+from history import machines, nemesis, one_machine, ordeals, record  # noqa: E402
 from history.checks import verdict  # noqa: E402
 from history.clock import Clock  # noqa: E402
 from history.errands import checks, work  # noqa: E402
@@ -61,7 +61,7 @@ def load(settings, folder, array, hosts):
     hosts.callback(stopped.set)
     surveyor = threading.Thread(target=survey, args=(folder, array.url, stopped), daemon=True)
     surveyor.start()
-    one_machine.load(settings, schedule.draw(settings), array, hosts)
+    one_machine.load(settings, ordeals.all_faults(settings), array, hosts)
     stopped.set()
     surveyor.join()
     if runner.wait(2 * settings.reclaim_deadline):

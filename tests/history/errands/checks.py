@@ -5,15 +5,16 @@ import collections
 import itertools
 import os
 
+from history.checks import space
 from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
 from history.checks.spans import Spans
 from history.errands.work import BOXES, LEDGERS
+from history.export import SWITCHOVER
 from history.record import NEVER, NO_ANSWER
 
 DEAD = {"EIO", "ENOTCONN", "ECONNABORTED"}  # the last is for a call in flight as the daemon ends
 PATH_FAILOVER = 5.0
 HEARTBEAT = 1.0
-RELAY_PATIENCE = 10.0  # the test's guest gives up on a daemon that stays down for this long
 ORDINARY = {
     "append": {"EBUSY"},
     "poke": {"EBUSY"},
@@ -134,6 +135,8 @@ def check_errors(history, errands):
             last_worked[entry.handle] = entry.start
         if entry.ok or entry.error in ORDINARY.get(entry.kind, ()) or entry.handle in failed:
             continue
+        if entry.error == "ENOSPC":  # check_space judges it
+            continue
         if entry.error == "ESTALE" and met_a_rename(entry, renames):
             history.tally["ESTALE beside a rename"] += 1
             continue
@@ -149,6 +152,10 @@ def check_errors(history, errands):
             yield Violation("P8", "a host failed without enough cause", (entry,))
 
 
+def check_space(history, errands):
+    return space.judge_refusals(history, itertools.chain(*errands.values()))
+
+
 def check_guests_errors(history, _):
     """EAGAIN comes only after the whole wait, and a failure has one of the documented codes."""
     for kind in CHANGES | {"read", "fsync"}:
@@ -162,6 +169,7 @@ def check_guests_errors(history, _):
 
 def check_exports(history, _):
     """A restart alone does not cost a guest its export: docs/guests.md lists what does."""
+    window = history.settings.window
     for export in (entry for entry in history.by_kind["export"] if entry.ok):
         handle, host = history.handles[export.id], export.host
         requests = [entry for entry in handle.requests if entry.kind != "close"]
@@ -174,12 +182,11 @@ def check_exports(history, _):
         if not failure:
             history.tally["restarts that a guest outlived"] += len(restarts)
             continue
-        if failure.error == "ENOTCONN" and any(
-            min(fault.end, end) - max(fault.start, failure.start) > RELAY_PATIENCE - HEARTBEAT
-            for fault in restarts
-        ):
+        if failure.target == SWITCHOVER and any(failure.start < f.end + window for f in restarts):
+            continue  # the migration is to be cancelled
+        if failure.error == "ENOTCONN" and not any(fault.path == "abandon" for fault in faults):
+            yield Violation("restart", "a guest found no export to go back to", (failure, *faults))
             continue
-        window = history.settings.window
         if not (
             any(fault.path in ("evict", "abandon") for fault in faults)
             or any(f.target == host and start < f.end < end + AUDIT_LAG for f in history.fences)
@@ -191,6 +198,7 @@ def check_exports(history, _):
                 and entry.kind in CHANGES | {"unlink", "lock", "share"}
                 and entry.error != "EBUSY"
                 and entry.start < end
+                and start < entry.end
                 for entry in history.by_file[export.file]
             )
         ):
@@ -218,6 +226,7 @@ CHECKS = [
     check_boxes,
     check_failed_handles,
     check_errors,
+    check_space,
     check_guests_errors,
     check_exports,
     check_surveys,

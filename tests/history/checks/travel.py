@@ -1,0 +1,51 @@
+"""What only the tours and the ordeals can show. Their reads and writes are judged like anyone's."""
+
+from history.checks.history import AUDIT_LAG, Violation
+from history.export import SWITCHOVER
+from history.schedule import EVERYONE
+
+ALIVE_SECONDS = 2.0
+
+
+def check_resumed_sources(history):
+    """Once the target of a migration has written, its source is refused."""
+    history.tally["guests migrated"] = sum(
+        fsync.ok and fsync.target == SWITCHOVER for fsync in history.by_kind["fsync"]
+    )
+    for resume in history.by_kind["resume"]:
+        history.tally["sources resumed too late"] += 1
+        if resume.result == "written":
+            yield Violation("P4", "a migrated guest's source wrote again", (resume,))
+
+
+def check_copies(history):
+    """`atsfs cp` gives its copy a name only when it is whole, and has done so when it returns."""
+    copies = {copy.path: copy for copy in history.by_kind["copy"]}
+    for comparison in (entry for entry in history.by_kind["compare"] if entry.ok):
+        copy = copies.get(comparison.path)
+        history.tally["copies compared"] += comparison.result == "same"
+        if comparison.result == "different" or (comparison.result == "missing" and copy and copy.ok):
+            yield Violation("P1", f"a copy is {comparison.result}", (copy, comparison))
+
+
+def check_takeovers(history):
+    """A host that was working and then stopped is fenced within the stale window and a minute."""
+    deadline = history.settings.reclaim_deadline
+    for fault in history.faults:
+        if fault.path not in ("kill", "pause") or fault.end - fault.start < deadline:
+            continue
+        limit = fault.start + deadline
+        for outage in history.faults_of(EVERYONE):  # the time runs from the end of the last
+            if outage.start < limit:
+                limit = max(limit, outage.end + deadline)
+        was_working = any(
+            fsync.ok and fsync.host == fault.target and 0 < fault.start - fsync.end < ALIVE_SECONDS
+            for fsync in history.by_kind["fsync"]
+        )
+        fenced = any(
+            fence.target == fault.target and fault.start - AUDIT_LAG < fence.end < limit
+            for fence in history.fences
+        )
+        history.tally["long silences ended by a takeover"] += fenced
+        if was_working and limit < fault.end and not fenced:
+            yield Violation("P5", "a silent host was not taken over in time", (fault,))

@@ -1,0 +1,77 @@
+"""Faults that a random draw of single short ones never makes. They displace those in their way."""
+
+import random
+
+from history.schedule import EVERYONE, Fault, deck, draw
+
+LONG_SECONDS = 90  # the load's longest stall, and longer than P5's deadline
+HOST_MARGIN = 15  # an orderly restart may outlast its fault's time
+
+
+def crash_in_flight(at, hosts, choices, window):
+    """Daemons die with their guests' requests held, and are back before those are let go."""
+    for host in choices.sample(hosts, max(1, len(hosts) // 12)):
+        yield Fault(at, choices.choice(["stall_old_sessions", "stall_array"]), host, 0.3 * window)
+        yield Fault(at + 0.1 * window, choices.choice(["kill", "kill", "restart"]), host, 0)
+
+
+def long_silence(at, hosts, choices, window):
+    kind = choices.choice(["kill", "kill", "pause", "stall_fabric", "stall_array", "cut"])
+    yield Fault(at, kind, choices.choice(hosts), LONG_SECONDS)
+
+
+def long_stall_of_all(at, hosts, choices, window):
+    yield Fault(at, "stall_all", EVERYONE, LONG_SECONDS)
+
+
+def rack_fails(at, hosts, choices, window):
+    kind = choices.choice(["kill", "cut", "pause"])
+    for host in choices.sample(hosts, max(1, len(hosts) // 4)):
+        yield Fault(at, kind, host, window * choices.uniform(1, 2.5))
+
+
+def blackout(at, hosts, choices, window):
+    yield Fault(at, "power_cycle", EVERYONE, 0.3 * window)
+    for host in hosts:
+        yield Fault(at, "kill", host, window * choices.uniform(0.3, 2))
+
+
+def array_is_busy(at, hosts, choices, window):
+    yield Fault(at, "busy", EVERYONE, window * choices.uniform(0.05, 1.3))
+
+
+WEIGHTS = {
+    crash_in_flight: 40,
+    long_silence: 12,
+    rack_fails: 4,
+    array_is_busy: 2,
+    blackout: 1,
+    long_stall_of_all: 1,
+}
+
+
+def collides(ordeal, other):
+    if ordeal.host not in (other.host, EVERYONE):
+        return False
+    margin = HOST_MARGIN if ordeal.host != EVERYONE else 1
+    return (
+        other.at < ordeal.at + ordeal.seconds + 1 and ordeal.at < other.at + other.seconds + margin
+    )
+
+
+def all_faults(settings):
+    choices, added = random.Random(f"ordeals {settings.seed}"), []
+    kinds, last = deck(WEIGHTS, choices), settings.seconds - settings.calm
+    for kind in [next(kinds) for _ in range(settings.ordeals)]:
+        for _ in range(100):  # to find a time and hosts that earlier ordeals leave alone
+            parts = list(kind(choices.uniform(1, last), settings.names, choices, settings.window))
+            if all(part.at + part.seconds < last for part in parts) and not any(
+                collides(part, other) or collides(other, part) for part in parts for other in added
+            ):
+                added += parts
+                break
+    return added + [
+        fault
+        for fault in draw(settings)
+        if fault.kind == "abandon" or not any(collides(part, fault) for part in added)
+    ]
