@@ -38,6 +38,14 @@ def power_cut_may_lose_only_what_was_not_saved(story, doctored):
     image.read(older)
 
 
+@story_of("P8", contents.check_contents)
+def size_stays_at_the_first_block_of_a_write(story, doctored):
+    image = story.holder("h0")
+    image.do("write", offset=MIB - BLOCK, length=2 * BLOCK, seconds=10)
+    story.wait(0 if doctored else -5)
+    image.do("size", result=MIB)
+
+
 @story_of("P1", contents.check_contents)
 def reader_lags_too_long(story, doctored):
     reader = story.open("h1")

@@ -144,7 +144,8 @@ class VirtualMachine(User):
         path, until = image.path, self.settings.end
         with self.client.alone_with(path), ExportedImage(mount, path, until) as disk:
             self.io(disk).take()
-            mount.rename(image.path, mount.new_path(self.pool(), image.file))
+            with Mount(mount.recorder, mount.mountpoint) as now:  # the daemon may be a new one
+                now.rename(path, now.new_path(self.pool(), image.file))
             self.work(disk, self.choices.randint(50, 600))
             disk.fsync()
 

@@ -221,12 +221,11 @@ class FileContents:
 
 
 def could_set_size(change, size):
+    """A write grows the file piece by piece: the kernel splits a large one, and each block of any
+    may have to wait for space. Once the write has ended, such a size is out of date."""
     entry = change.entry
-    return (
-        entry.limit == size
-        or (not entry.ok and entry.offset < size < entry.limit)
-        or (entry.length > MIB and entry.offset < size < entry.limit)
-    )  # the kernel splits a large write
+    in_pieces = not entry.ok or entry.length > MIB or size % MIB == 0
+    return entry.limit == size or (in_pieces and entry.offset < size < entry.limit)
 
 
 def blocks(first, limit):
