@@ -24,10 +24,14 @@ class ExportedImage(Image):
         self.handle = answer["id"]
         seconds = until - mount.recorder.clock.now()
         self._relay = relay.Relay(self._socket, seconds, incoming, sealed=self.handle % 3)
-        self._arriving, self._departed = incoming, False
+        self._arriving, self._departed, self._ended = incoming, False, False
 
     def __exit__(self, *_):
-        recorder = self.mount.recorder
+        if not self._ended:
+            self.end()
+
+    def end(self):
+        recorder, self._ended = self.mount.recorder, True
         with recorder.request("unexport") if self._departed else self._request("close"):
             self._relay.end()
             run_atsfs("unexport", self.mount.mountpoint, "--socket", self._socket)
@@ -48,8 +52,14 @@ class ExportedImage(Image):
     def arrive(self):
         self._relay.perform(relay.RUN_GUEST)
 
+    def come_back(self):
+        """`cont` on the source of a cancelled migration. To the record it is a new handle."""
+        with self.mount.recorder.request("export", file=self.file, path=self.path) as answer:
+            self._relay.perform(relay.RUN_GUEST)
+        self.handle, self._departed = answer["id"], False
+
     def resume(self):
-        """`cont` on a source whose target has written. Its write must be refused."""
+        """`cont` on a guest whose memory is older than the disk. Its write must be refused."""
         with self.mount.recorder.request("resume", path=self.path) as answer:
             answer["result"] = "refused"
             with contextlib.suppress(OSError):
@@ -58,7 +68,10 @@ class ExportedImage(Image):
                 answer["result"] = "written"
 
     def _state(self):
-        rows = json.loads(run_atsfs("exports", self.mount.mountpoint, "--json"))["exports"]
+        try:
+            rows = json.loads(run_atsfs("exports", self.mount.mountpoint, "--json"))["exports"]
+        except OSError:
+            return "without a daemon"
         return next((row["state"] for row in rows if row["socket"] == self._socket), None)
 
     def _put(self, offset, data):

@@ -59,7 +59,7 @@ def test_random_faults_under_load(run):
 def test_tours_and_growth_under_ordeals(run):
     settings = Settings(hosts=8, seed=3, seconds=50, pace=0.01, tours=3, ordeals=8, growth_gib=2)
     history = passed(run(settings))
-    for what in ("guests migrated", "sources resumed too late", "copies compared", "fences"):
+    for what in ("guests migrated", "stale guests resumed", "copies compared", "fences"):
         assert history.tally[what] > 0, what
     assert {read.target for read in history.by_kind["read"]} >= {"pread", "seek", "copy"}
     assert sum(grow.ok for grow in history.by_kind["grow"]) == settings.growth_gib

@@ -60,7 +60,7 @@ def target_misses_an_unflushed_write(story, doctored):
     target.read(ZEROS if doctored else last)
 
 
-@story_of("P4", travel.check_resumed_sources)
+@story_of("P4", travel.check_stale_guests)
 def source_writes_behind_its_target(story, doctored):
     story.add("h0", "resume", result="written" if doctored else "refused")
 

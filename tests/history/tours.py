@@ -18,6 +18,7 @@ from history.settings import MIB
 
 TOURS, COPIES = "tours", "copies"
 FLOOD_DEPTH = 32
+GORGE_WINDOWS = 12
 STEPS_PER_VISIT = 14  # at up to three writes each
 LAST_VISIT_AT, NO_VISIT_AFTER = 140, 255 - 3 * STEPS_PER_VISIT - 1  # writes made to a file
 
@@ -25,6 +26,7 @@ LAST_VISIT_AT, NO_VISIT_AFTER = 140, 255 - 3 * STEPS_PER_VISIT - 1  # writes mad
 class Traveller:
     def __init__(self, settings, folder, number):
         self.settings, self.folder, self.clock = settings, folder, Clock()
+        self.last_moment = settings.end
         self.choices = random.Random(f"tour {settings.seed} {number}")
         self.recorder = functools.cache(lambda host: Recorder(folder, host, self.clock))
 
@@ -33,18 +35,18 @@ class Traveller:
         while not self.stopped():
             if path := self.somewhere(self.create):
                 self.tour(path)
-                self.somewhere(self.delete, path)
+                self.somewhere(self.delete, path, until=self.settings.end)
 
     def stopped(self):
-        return self.clock.now() > self.settings.end
+        return self.clock.now() > self.last_moment
 
     def mount(self, but=None):
         host = self.choices.choice([name for name in self.settings.names if name != but])
         return Mount(self.recorder(host), f"{self.folder}/{host}/mnt")
 
-    def somewhere(self, action, *arguments):
+    def somewhere(self, action, *arguments, until=0):
         """Tries hosts until it works on one. The checker will judge the errors."""
-        while not self.stopped():
+        while not self.stopped() or self.clock.now() < until:
             with contextlib.suppress(OSError), self.mount() as mount:
                 return action(mount, *arguments)
             time.sleep(0.2)
@@ -143,6 +145,8 @@ class Migrant(Traveller):
                 self.work(source)
                 target = self.export(exports, path, source)
                 source.depart()
+                if self.choices.random() < 0.15:
+                    return self.cancel(source, target)
                 target.arrive()
                 io = GuestIo(target, self.choices, 0)
                 io.take()
@@ -151,6 +155,15 @@ class Migrant(Traveller):
                 io.verify()
                 source = target
             source.fsync()
+
+    def cancel(self, source, target):
+        """The source goes on and ends. The target, which nobody killed, must stay out."""
+        source.come_back()
+        GuestIo(source, self.choices, 0).take()
+        self.work(source)
+        source.fsync()
+        source.end()
+        target.resume()
 
     def export(self, exports, path, source=None):
         with self.mount(but=source and source.mount.recorder.host) as mount:
@@ -181,6 +194,10 @@ class Migrant(Traveller):
 class Hog(Traveller):
     """Takes all the space that is left while the others grow, keeps it a while, and lets it go."""
 
+    def live(self):
+        self.last_moment -= 2 * self.settings.reclaim_deadline  # the run must end with room
+        super().live()
+
     def tour(self, path):
         self.rest(3)
         self.somewhere(self.gorge, path)
@@ -188,12 +205,13 @@ class Hog(Traveller):
 
     def rest(self, windows):
         until = self.clock.now() + self.choices.uniform(0, 2 * windows) * self.settings.window
-        self.clock.sleep_until(min(until, self.settings.end))
+        self.clock.sleep_until(min(until, self.last_moment))
 
     def gorge(self, mount, path):
         with mount.open(path, os.O_RDWR) as image:
             reached, step = 0, 64 * MIB
-            while step >= MIB and not self.stopped():
+            until = min(self.last_moment, self.clock.now() + GORGE_WINDOWS * self.settings.window)
+            while step >= MIB and self.clock.now() < until:
                 try:
                     image.reserve(reached, step)
                     reached += step

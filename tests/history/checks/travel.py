@@ -7,15 +7,15 @@ from history.schedule import EVERYONE
 ALIVE_SECONDS = 2.0
 
 
-def check_resumed_sources(history):
-    """Once the target of a migration has written, its source is refused."""
+def check_stale_guests(history):
+    """Once either side of a migration has written after it, the other is refused."""
     history.tally["guests migrated"] = sum(
         fsync.ok and fsync.target == SWITCHOVER for fsync in history.by_kind["fsync"]
     )
     for resume in history.by_kind["resume"]:
-        history.tally["sources resumed too late"] += 1
+        history.tally["stale guests resumed"] += 1
         if resume.result == "written":
-            yield Violation("P4", "a migrated guest's source wrote again", (resume,))
+            yield Violation("P4", "a guest with old memory wrote", (resume,))
 
 
 def check_copies(history):

@@ -60,7 +60,7 @@ CHECKS = [
     progress.check_evictions,
     progress.check_isolation,
     progress.check_progress,
-    travel.check_resumed_sources,
+    travel.check_stale_guests,
     travel.check_copies,
     travel.check_takeovers,
 ]
