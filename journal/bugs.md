@@ -76,3 +76,4 @@
 | On the mount, a migration's target could be resumed after its resumed source had written and ended: old memory over a newer disk | review of the front ends | The root page names the tenure that last wrote, and a target is refused after a later one than it opened under (export-lease.md) |
 | An export let a stale target in if the source had been migrated while paused, or if a second target or any other guest had written | review of the front ends | The same rule, and a note at every resumption |
 | A guest that migrated while its daemon was dead, or away from a dead export, went on with requests repeated and lost | review of the front ends | The rings say whether they were stopped in order, and the target is refused if not |
+| A lease won behind a miscompare, and followed by a failed read, stayed in that host's name (P4) | reading, while splitting `image` | A lease is in doubt from the moment that a claim is sent until one is seen to win |

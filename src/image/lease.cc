@@ -34,34 +34,43 @@ Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
   co_return standing_.writer;
 }
 
+// Whether a reader's mark is current can be told only from slots read after the mark was.
+Task<Status> Lease::load_with_its_hosts(Purpose purpose) {
+  CO_TRY(co_await claim_.load());
+  if (purpose != Purpose::read && !is_all_zeros(claim_->readers)) {
+    CO_TRY(co_await context_.registry.refresh());
+  }
+  for (Incarnation host : {claim_->writer, claim_->successor}) {
+    if (host != session_.self()) CO_TRY(co_await context_.registry.refresh(host));
+  }
+  co_return ok();
+}
+
 template <typename Take>
 Task<Status> Lease::contend(Purpose purpose, Duration deadline, Take take) {
   const Duration tidier_deadline = context_.deadline(session_.patience());
+  const bool was_in_doubt = in_doubt_;
   Backoff backoff(session_, 1ms, 50ms);
   for (;;) {
     const bool last_look = context_.has_passed(deadline);
-    CO_TRY(co_await claim_.load());
-    // Whether a reader's mark is current can be told only from slots read after the mark was.
+    CO_TRY(co_await load_with_its_hosts(purpose));
     const uint64_t judged = claim_.version();
-    if (purpose != Purpose::read && !is_all_zeros(claim_->readers)) {
-      CO_TRY(co_await context_.registry.refresh());
-    }
-    for (Incarnation host : {claim_->writer, claim_->successor}) {
-      if (host != session_.self()) CO_TRY(co_await context_.registry.refresh(host));
-    }
-
     std::optional<Obstacle> found;
     bool taken = false;
-    Status updated = co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
+    CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
       if (!is_generation(next, file_)) return fail(file_is_gone());
       found = find_obstacle(next, purpose, context_.registry, session_.self());
       taken = !found && (purpose == Purpose::read || claim_.version() == judged);
-      if (taken) take(next);
-      return taken ? Decision::write : Decision::leave;
-    });
-    in_doubt_ |= !updated && taken && guard("failed_claim_is_undone");
-    CO_TRY(updated);
-    if (taken) co_return ok();
+      if (!taken) return Decision::leave;
+      take(next);
+      // From here on no failure, not even a miscompare, proves that the claim lost.
+      in_doubt_ |= guard("failed_claim_is_undone");
+      return Decision::write;
+    }));
+    if (taken) {
+      in_doubt_ = was_in_doubt;
+      co_return ok();
+    }
 
     const bool brief = !found || (claim_->background && found->host == claim_->writer);
     if (found &&

@@ -48,6 +48,7 @@ class Lease {
     bool writer = false, background = false, reader = false;
   };
 
+  Task<Status> load_with_its_hosts(Purpose purpose);
   template <typename Take>
   Task<Status> contend(Purpose purpose, Duration deadline, Take take);
   template <typename Also>

@@ -71,7 +71,8 @@ Task<Status> NameLocks::settle(Name name) {
 void NameLocks::end_lock(Name name, const Status& outcome) {
   locked_here_.erase(name);
   unlocked_.notify_all();
-  if (may_pass(outcome)) doubts_.add(name);
+  // A wait that ran out may have followed a claim that won behind a miscompare.
+  if (may_pass(outcome) || failed_with(outcome, Code::not_ready)) doubts_.add(name);
 }
 
 Task<Status> NameLocks::unlock_if_left_locked(Name name) {

@@ -152,6 +152,35 @@ SCENARIO(a_lease_won_unawares_is_given_back) {
   }
 }
 
+// The claim wins, but a peer has changed the record by the time that it is read back.
+SCENARIO(a_lease_won_behind_a_miscompare_is_given_back) {
+  Stage stage(small_cluster(seed, 2));
+  stage.close(stage.create(0, "image"));
+  CheckedFile& image = stage.open(0, "image");
+  const Sector lease = stage.cluster.geometry().lease(image.id().index);
+  stage.referee.note_failing_commands();
+  int claims = 0, reads_since = 0;
+  stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    if (&life != &stage.life(0) || command.ranges.empty() ||
+        command.ranges.front().first != lease.value) {
+      return san::Treatment{};
+    }
+    if (command.operation == Operation::read) {
+      return claims > 1 && ++reads_since > 1 ? san::Treatment{medium_error} : san::Treatment{};
+    }
+    if (++claims == 1) return san::Treatment{lose_reply};
+    return stage.faults.hold(life, command.id, hold_in_fabric, 500ms);
+  };
+  const auto& locked = stage.begin(image.set_access(Access::exclusive));
+  stage.wait_until([&] { return claims == 2; }, "the claim is sent again");
+  stage.must(stage.life(1).volume().handoff(image.id(), "", HandoffMode::name_only));
+  stage.wait_until([&] { return locked.has_value(); }, "the lock has returned");
+  require(!*locked, "progress", "the fault missed its request");
+  stop_hiding(stage);
+  stage.must(stage.open(1, "image").write(0, KiB));
+  stage.finish();
+}
+
 SCENARIO(a_reader_made_unawares_by_a_release_is_given_back) {
   Stage stage(small_cluster(seed, 2));
   CheckedFile& image = stage.create(0, "image");
