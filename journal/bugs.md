@@ -77,3 +77,7 @@
 | An export let a stale target in if the source had been migrated while paused, or if a second target or any other guest had written | review of the front ends | The same rule, and a note at every resumption |
 | A guest that migrated while its daemon was dead, or away from a dead export, went on with requests repeated and lost | review of the front ends | The rings say whether they were stopped in order, and the target is refused if not |
 | A lease won behind a miscompare, and followed by a failed read, stayed in that host's name (P4) | reading, while splitting `image` | A lease is in doubt from the moment that a claim is sent until one is seen to win |
+| A guest that had switched its cache off lost acknowledged writes if a read failed just as it reconnected after a restart (P1) | review of the front ends | Only a new guest starts with the cache on |
+| A guest that was waiting for an image could remove the holder's note that its cache was off | review of the front ends | Only the holder removes it |
+| `atsfs cp` copied without its lock if taking it failed with EIO, and `--force` replaced the image of a guest that was running on the same host | review of the front ends | Both are refused |
+| `atsfs unexport IMAGE --socket`, as libvirt's hook runs it, failed on a fenced host and left the export | review of the front ends | It finds the daemon from the part of the path that resolves |

@@ -1,6 +1,7 @@
 """What guests and their operators do to a disk, besides moving it."""
 
 import os
+import signal
 import subprocess
 
 import pytest
@@ -163,6 +164,37 @@ def test_write_through_guest_loses_nothing_without_a_flush_even_after_migrating(
     target.kill()
     with open(second.start().mount / "disk", "rb") as image:
         assert image.read(8) == b"precious"
+
+
+def test_write_through_outlives_a_restart_in_which_the_array_fails_reads(make_fleet):
+    fleet = make_fleet(hosts=1)
+    host, san = fleet.lab.hosts[0], fleet.lab.san
+    fleet.create_image(VHOST)
+    machine = fleet.wake(host, VHOST)
+    machine.run("echo earlier | dd of=/dev/vda bs=512 conv=sync oflag=direct")
+    machine.run("echo 'write through' >/sys/block/vda/cache_type")
+    notes = fleet.lab.json("inspect", host.mount, "xattrs", "/disk")["records"]
+    machine.process.send_signal(signal.SIGSTOP)  # so that it reconnects into the fault
+    host.restart()
+    fault = san.fault("medium-error", host=host.name, op="read",
+                      sectors=f"{notes[0]['sector']}+{len(notes)}")
+    machine.process.send_signal(signal.SIGCONT)
+    machine.run("echo precious | dd of=/dev/vda bs=512 conv=sync oflag=direct")
+    host.kill()
+    san.clear(fault)
+    san.fault("power-cut", lose="everything")
+    machine.kill()
+    with open(host.start().mount / "disk", "rb") as image:
+        assert image.read(8) == b"precious"
+
+
+def test_a_waiting_guest_cannot_switch_the_holders_cache_on(make_fleet):
+    fleet = make_fleet()
+    image = fleet.create_image(VHOST)
+    fleet.wake(fleet.lab.hosts[0], VHOST).run("echo 'write through' >/sys/block/vda/cache_type")
+    second = fleet.wake(fleet.lab.hosts[1], VHOST, export_options=["--wait", "2m"])
+    second.run("echo 'write back' >/sys/block/vda/cache_type")
+    assert "user.atsfs.write_through" in os.listxattr(image)
 
 
 def test_read_only_exports_share_an_image_and_keep_writers_off(make_fleet):

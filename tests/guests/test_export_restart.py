@@ -148,6 +148,9 @@ def test_no_flush_vouches_for_a_write_lost_while_the_daemon_was_down(make_fleet,
 def test_news_of_a_lost_cache_outlives_the_daemon_that_heard_it(make_fleet):
     fleet = make_fleet(hosts=1)
     san, machine = fleet.lab.san, exported_guest(fleet)
+    # The checkpoint after a first write would flush it, so the one at risk is an overwrite.
+    machine.run(WRITE.replace("unflushed", "earlier"))
+    wait_until(lambda: machine.host.counters()["journal_used_bytes"] == 0, "the checkpoint")
     machine.run(WRITE)
     machine.host.pause()
     san.fault("power-cut", lose="everything")
@@ -198,3 +201,16 @@ def test_commands_that_manage_exports(make_fleet):
     machine.host.restart()
     assert not machine.socket.exists() and (fleet.sockets / "other").exists()
     wait_until(lambda: "disk" not in atsfs("exports", mount).stdout, "the export to be gone")
+
+
+@pytest.mark.parametrize("path", ["", "disk"], ids=["by the mountpoint", "by the image"])
+def test_a_fenced_host_can_unexport(make_fleet, path):
+    fleet = make_fleet()
+    host, peer = fleet.lab.hosts
+    socket = fleet.sockets / "idle"
+    fleet.lab.atsfs("export", fleet.create_image(VHOST), "--socket", socket)
+    fleet.lab.san.fault("stall", host=host.name, op="reserve_out")  # so it cannot rejoin
+    fleet.lab.atsfs("evict", peer.mount, host.name)
+    wait_until(lambda: host.state()["state"] == "rejoining", "the fence")
+    fleet.lab.atsfs("unexport", host.mount / path, "--socket", socket)
+    assert not socket.exists()

@@ -53,6 +53,27 @@ def test_cp_replaces_only_if_forced_and_refuses_a_running_image(pair, here, ther
     assert sorted(os.listdir(there)) == ["new", "old"]
 
 
+def test_cp_does_not_replace_the_image_of_a_running_guest(pair, here, there):
+    (here / "new").write_text("new")
+    (here / "old").write_text("old")
+    with opened(here / "old") as running:
+        set_lock(running, fcntl.F_RDLCK, QEMU_WRITES)
+        for directory in (here, there):
+            assert pair.atsfs("cp", "--force", here / "new", directory / "old", check=False).stderr
+    assert (there / "old").read_text() == "old"
+
+
+def test_cp_does_not_go_on_without_its_lock(make_lab, tmp_path):
+    lab = make_lab(hosts=2)
+    here, there = (host.mount for host in lab.hosts)
+    (there / "image").write_text("any host could be writing this")
+    lease = lab.json("inspect", here, "lease", "/image")["records"][0]["sector"]
+    lab.san.fault("medium-error", host="h0", op="compare_and_write", sectors=f"{lease}+1")
+    assert "cannot lock" in lab.atsfs("cp", here / "image", tmp_path / "copy", check=False).stderr
+    lab.san.clear()
+    assert not (tmp_path / "copy").exists()
+
+
 @pytest.mark.parametrize("victim", ["copier", "daemon"])
 def test_an_interrupted_copy_leaves_nothing(make_lab, tmp_path, victim):
     lab = make_lab(hosts=1, size="4G")

@@ -18,12 +18,35 @@ struct Options {
   bool force = false, progress = false;
 };
 
-// Takes the lock that QEMU takes on a backing file. On atsfs it keeps every host from writing.
-bool keep_writers_out(int file) {
-  flock forbid{.l_type = F_RDLCK, .l_start = qemu_forbids_writers.first, .l_len = 1};
-  if (fcntl(file, F_OFD_SETLK, &forbid) != 0) return errno != EAGAIN && errno != EACCES;
+// On atsfs this sees only the guests of this host. The lease stands for the others.
+bool has_writing_guest(int file) {
   flock writer{.l_type = F_WRLCK, .l_start = qemu_writes.first, .l_len = 1};
-  return fcntl(file, F_OFD_GETLK, &writer) != 0 || writer.l_type == F_UNLCK;
+  return fcntl(file, F_OFD_GETLK, &writer) == 0 && writer.l_type != F_UNLCK;
+}
+
+Error being_written(const std::string& path) {
+  return {Code::busy,
+          path + " is being written. Stop its guest first; `atsfs ls` names the holder"};
+}
+
+// Takes the lock that QEMU takes on a backing file. On atsfs it keeps every host from writing.
+Status keep_writers_out(int file, const std::string& path) {
+  flock forbid{.l_type = F_RDLCK, .l_start = qemu_forbids_writers.first, .l_len = 1};
+  if (fcntl(file, F_OFD_SETLK, &forbid) != 0) {
+    if (errno == EAGAIN || errno == EACCES) return fail(being_written(path));
+    const bool has_no_locks = errno == ENOLCK || errno == EINVAL || errno == EOPNOTSUPP;
+    if (!has_no_locks) return fail_with_errno(Code::io, "cannot lock {}", path);
+  }
+  return has_writing_guest(file) ? fail(being_written(path)) : ok();
+}
+
+// Its guest would go on, and lose all that it wrote to a file that no longer has a name.
+Status check_replaceable(const fs::path& path) {
+  const int file = open(path.c_str(), O_RDONLY);
+  if (file < 0) return ok();
+  const bool in_use = has_writing_guest(file);
+  close(file);
+  return in_use ? fail(being_written(path)) : ok();
 }
 
 void show_progress(CopyProgress progress, Duration elapsed) {
@@ -43,6 +66,7 @@ Result<fs::path> choose_destination(const Options& options) {
   if (!fs::is_regular_file(to, ignored))
     return fail(Code::invalid, "{} is not a file", to.string());
   if (!options.force) return fail(Code::exists, "{} exists. --force replaces it", to.string());
+  TRY(check_replaceable(to));
   return to;
 }
 
@@ -55,11 +79,7 @@ Result<int> run(const Options& options) {
   if (!S_ISREG(status.st_mode) && !S_ISBLK(status.st_mode)) {
     return fail(Code::invalid, "{} is neither a file nor a block device", options.from);
   }
-  if (!keep_writers_out(from)) {
-    return fail(Code::busy,
-                "{} is being written. Stop its guest first; `atsfs ls` names the holder",
-                options.from);
-  }
+  TRY(keep_writers_out(from, options.from));
   off_t size = lseek(from, 0, SEEK_END);
   if (size < 0) return fail_with_errno(Code::io, "cannot seek in {}", options.from);
 
@@ -74,6 +94,7 @@ Result<int> run(const Options& options) {
   if (copied) report(*copied);
   if (verbose) say(stderr, "\n");
   TRY(copied);
+  if (options.force) TRY(check_replaceable(to));  // a guest may have started meanwhile
   TRY(copy->commit(options.force));
   return 0;
 }

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "serve/control.h"
+#include "serve/mount_table.h"
 
 namespace atsfs::cli {
 namespace {
@@ -11,6 +12,14 @@ struct Options {
   bool force = false;
 };
 
+// The image may be out of reach, or deleted, while its daemon can still be asked.
+fs::path part_that_resolves(const fs::path& image) {
+  for (fs::path part = fs::absolute(image); part.has_relative_path(); part = part.parent_path()) {
+    if (find_mount(part)) return part;
+  }
+  return image;
+}
+
 Result<int> run(const Options& options) {
   Json request = {{"command", "unexport"}, {"force", options.force}};
   if (!options.socket.empty()) request["socket"] = fs::absolute(options.socket).lexically_normal();
@@ -19,7 +28,7 @@ Result<int> run(const Options& options) {
   if (options.socket.empty() || fs::is_regular_file(options.path, ignored)) {
     ASSIGN(request["inode"], file_at(options.path));
   }
-  ASSIGN(Json sockets, call_daemon(options.path, request));
+  ASSIGN(Json sockets, call_daemon(part_that_resolves(options.path), request));
   for (const Json& socket : sockets) say("{} is closed.\n", socket.get<std::string>());
   return 0;
 }

@@ -65,13 +65,12 @@ Task<> ImageDisk::connect(Process guest) {
   if (is_new) {
     record_.guest = guest;
     record_.tenure.reset();
-    has_run_on_ = false;
+    has_run_on_ = write_through_ = false;
     file_.set_unflushed_writes(false);
     if (!record_.dead) record_.refusal.clear();
   }
   record_.connected = true;
-  write_through_ = false;
-  // For the size and the notes. If this fails, so will the claim, which reports it.
+  // For the size and the notes. A failure is no matter: a claim has read them, or will.
   if (Status opened = co_await open()) (void)co_await learn_notes();
   if (is_new)
     record_.arrival = {ran_on_, hold_ ? hold_->handle().opened_during() : atsfs::Tenure{}};

@@ -53,6 +53,7 @@ Task<Status> ImageDisk::sync() {
 Task<Status> ImageDisk::set_write_through(bool on) {
   write_through_ = on;
   if (is_read_only() || !record_.refusal.empty()) co_return ok();
+  if (!on && !record_.is_holding()) co_return ok();  // the note may be another guest's
   if (on && record_.is_holding()) CO_TRY(co_await sync());
   std::shared_ptr<Volume> volume = host_.volume();
   co_return co_await write_note(*volume, record_.options.file, write_through_note, on ? "1" : "");
