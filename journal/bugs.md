@@ -81,3 +81,7 @@
 | A guest that was waiting for an image could remove the holder's note that its cache was off | review of the front ends | Only the holder removes it |
 | `atsfs cp` copied without its lock if taking it failed with EIO, and `--force` replaced the image of a guest that was running on the same host | review of the front ends | Both are refused |
 | `atsfs unexport IMAGE --socket`, as libvirt's hook runs it, failed on a fenced host and left the export | review of the front ends | It finds the daemon from the part of the path that resolves |
+| On a full volume, a release waited for a write, the write for a free, and the free for the release. Every host's first writes waited over a minute and got EAGAIN (P5, P7) | seeded simulation, once P5 had one deadline | The tidier works on while a release waits for a starved write |
+| On a kernel device, a deferred error failed only the command that carried it, so a later fsync vouched for the write that it was about (P1) | second safety review | It counts as a lost path, as over iSCSI, and unflushed writes are sent again |
+| A repair left its name to an image whose map block had been zeroed, with holes in place of its data | second safety review | A map with fewer blocks than its root counts is set aside |
+| A repair leaked the map blocks of an emptied file that had lost its inode | second safety review | Such a file is kept in lost+found |

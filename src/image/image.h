@@ -2,7 +2,8 @@
 //
 // Invariants:
 // - Every request that trusts the lease is counted in a Pass. A release stops new Passes and waits
-//   for the rest, so nothing of ours touches the file's blocks once another host may.
+//   for the rest, so nothing of ours touches the file's blocks once another host may. Only the
+//   tidier may still enter, while the host is out of space.
 // - Leases change, and the Content is replaced, only under `transition_`.
 // - Without a lease, the Content is a view of the last checkpoint, and each answer from it is
 //   checked afterwards: if the lease record shows that a block may have been reused since the view
@@ -104,6 +105,8 @@ class Image {
   Task<Status> check_health();
   void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
   Task<> drain();
+  bool may_be_releasing() const;
+  bool is_release_starved() const;
   Task<Status> settle_locked();
   Task<Status> release();
   Task<Status> release_as_writer();

@@ -1,9 +1,29 @@
 // The lease as the tidier needs it: in short spells, which give way to every user.
+#include "base/hooks.h"
 #include "image/image.h"
 
 namespace atsfs {
+namespace {
+
+Error lease_is_changing() { return {Code::not_ready, "the lease is being released"}; }
+
+}  // namespace
+
+// A release may wait for a write, and that write for our frees. So we never queue behind one.
+bool Image::may_be_releasing() const {
+  return lease_.is_foreground_writer() && !transition_.is_free() &&
+         guard("frees_overtake_a_release");
+}
+
+// The release has `transition_`, and cannot move while there is a Pass. So a Pass will do for both.
+bool Image::is_release_starved() const {
+  return may_be_releasing() && phase_ == Phase::draining && !passes_.is_empty() &&
+         context_.heartbeat.bulletin().hungry && content_->tenure() == lease_.tenure();
+}
 
 Task<Result<Image::Spell>> Image::begin_tidying() {
+  if (is_release_starved()) co_return Spell::shared_with_users;
+  if (may_be_releasing()) co_return fail(lease_is_changing());
   auto permit = co_await transition_.acquire();
   CO_TRY(co_await take_lease(Purpose::tidy, {}));
   const bool deleted = failed_with(health_, Code::stale);
@@ -17,13 +37,17 @@ Task<Result<Image::Spell>> Image::begin_tidying() {
 }
 
 Result<Image::Pass> Image::tidy_step(Tenure tenure) {
-  if (phase_ == Phase::open && lease_.is_writer() && content_->tenure() == tenure) {
-    return Pass(*this);
-  }
-  return fail(Code::not_ready, "the lease was released");
+  const bool is_open = phase_ == Phase::open || is_release_starved();
+  if (is_open && lease_.is_writer() && content_->tenure() == tenure) return Pass(*this);
+  return fail(lease_is_changing());
 }
 
 Task<Status> Image::raise_reuse_count(Tenure tenure) {
+  if (is_release_starved()) {
+    CO_ASSIGN([[maybe_unused]] Pass pass, tidy_step(tenure));
+    co_return co_await lease_.raise_reuse_count();
+  }
+  if (may_be_releasing()) co_return fail(lease_is_changing());
   auto permit = co_await transition_.acquire();
   CO_TRY(tidy_step(tenure));
   co_return co_await lease_.raise_reuse_count();
@@ -51,6 +75,7 @@ Task<Status> Image::destroy() {
 }
 
 Task<Status> Image::end_tidying() {
+  if (may_be_releasing()) co_return ok();
   auto permit = co_await transition_.acquire();
   if (lease_.is_writer() && !lease_.is_foreground_writer()) CO_TRY(co_await release());
   co_return ok();

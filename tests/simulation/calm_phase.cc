@@ -7,8 +7,6 @@
 namespace atsfs::sim {
 namespace {
 
-constexpr Duration reclaim_allowance = 1min;
-
 struct Found {
   Place place;
   DirectoryEntry entry;
@@ -18,18 +16,18 @@ class CalmPhase {
  public:
   explicit CalmPhase(Referee& referee) : referee_(referee), cluster_(referee.cluster()) {}
 
-  void await_recovery();
+  Duration reclaim_deadline() const;
+  void await_recovery(Duration deadline);
   void prove_every_host_works();
   std::vector<Found> verify_files();
   void fill();
   void remove(const std::vector<Found>& files);
-  void await_frees(bool is_empty);
+  void await_frees(Duration deadline, bool is_empty);
   void unmount_all();
 
  private:
   bool is_settled();
   Life& survivor();
-  Duration reclaim_deadline() const;
   void wait_out_handoff(CheckedFile& file);
 
   Referee& referee_;
@@ -37,8 +35,7 @@ class CalmPhase {
 };
 
 Duration CalmPhase::reclaim_deadline() const {
-  const FormatOptions& format = cluster_.options().format;
-  return format.stale_window + reclaim_allowance + 3 * format.max_io_delay;
+  return cluster_.world().elapsed() + reclaim_limit(cluster_.options().format);
 }
 
 Life& CalmPhase::survivor() {
@@ -56,8 +53,7 @@ bool CalmPhase::is_settled() {
 }
 
 // Dead hosts stay dead, unless there would be no survivor.
-void CalmPhase::await_recovery() {
-  Duration deadline = cluster_.world().elapsed() + reclaim_deadline();
+void CalmPhase::await_recovery(Duration deadline) {
   // A verdict of "stale" may be on its way.
   Duration earliest = cluster_.world().elapsed() + cluster_.options().format.stale_window / 5;
   for (;; cluster_.run_for(100ms)) {
@@ -164,10 +160,10 @@ void CalmPhase::remove(const std::vector<Found>& files) {
   }
 }
 
-void CalmPhase::await_frees(bool is_empty) {
-  Duration deadline = cluster_.world().elapsed() + reclaim_deadline();
+void CalmPhase::await_frees(Duration deadline, bool is_empty) {
   for (Duration rest = cluster_.options().format.stale_window / 5;; rest *= 2) {
-    cluster_.run_for(std::min(rest, deadline - cluster_.world().elapsed()));
+    cluster_.run_for(
+        std::min<Duration>(rest, std::max<Duration>(deadline - cluster_.world().elapsed(), 0s)));
     check::Report report = require_consistent(cluster_);
     const check::BlockTotals& blocks = report.blocks;
     uint64_t used = blocks.data - blocks.free;
@@ -193,6 +189,12 @@ void CalmPhase::unmount_all() {
 
 }  // namespace
 
+Duration reclaim_limit(const FormatOptions& format) {
+  const Duration fencing =
+      format.timed_fencing ? format.stale_window / 2 + format.max_io_delay : 0s;
+  return format.stale_window + 1min + fencing;
+}
+
 check::Report require_consistent(SimulatedCluster& cluster) {
   Device& device = cluster.open_device("check");
   must(cluster,
@@ -209,15 +211,21 @@ check::Report require_consistent(SimulatedCluster& cluster) {
 void run_calm_phase(Referee& referee, CalmOptions options, const std::function<bool()>& is_quiet) {
   trace("the calm phase begins");
   CalmPhase phase(referee);
-  phase.await_recovery();
+  // One deadline for the takeovers and for the frees (P5), met before any visit to a file can help.
+  const Duration deadline = phase.reclaim_deadline();
+  phase.await_recovery(deadline);
   require(referee.cluster().world().run_until(is_quiet, 10min), "progress",
           "a request never returned");
-  phase.await_recovery();
+  require(referee.cluster().world().elapsed() <= deadline, "P5",
+          "a request was still waiting when all space should have been back");
+  phase.await_recovery(deadline);
+  phase.await_frees(deadline, false);
+
   phase.prove_every_host_works();
   std::vector<Found> files = phase.verify_files();
   if (options.fill) phase.fill();
   if (options.delete_everything) phase.remove(files);
-  phase.await_frees(options.delete_everything);
+  phase.await_frees(phase.reclaim_deadline(), options.delete_everything);
   phase.unmount_all();
 }
 

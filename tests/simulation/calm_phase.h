@@ -11,9 +11,12 @@ struct CalmOptions {
   bool delete_everything = true;
 };
 
-// In this order: the dead are recovered in time (P5), `is_quiet` comes true, every host can still
-// write, every file is as it must be (P1, P6, P10), and the volume checks clean with no block
-// leaked (P2). It ends with all hosts unmounted.
+// How long P5 allows for a takeover and the frees that follow from it, together.
+Duration reclaim_limit(const FormatOptions& format);
+
+// In this order: the dead are recovered, `is_quiet` comes true and all space is back, within that
+// limit; every host can still write, every file is as it must be (P1, P6, P10), and the volume
+// checks clean with no block leaked (P2). It ends with all hosts unmounted.
 void run_calm_phase(Referee& referee, CalmOptions options, const std::function<bool()>& is_quiet);
 
 // P2, by the program that ships. It may run while hosts work.

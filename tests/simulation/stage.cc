@@ -55,7 +55,7 @@ void Stage::wait_until(const std::function<bool()>& done, std::string_view what)
 }
 
 void Stage::wait_for_recovery(Life& life) {
-  Duration limit = window() + 1min + 3 * cluster.options().format.max_io_delay;
+  Duration limit = reclaim_limit(cluster.options().format);
   require(cluster.world().run_until([&] { return !life.fate.has_slot; }, limit), "P5",
           "{} was not recovered in time", life.fate.name);
   cluster.run_for(1ms);

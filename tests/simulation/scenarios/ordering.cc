@@ -229,5 +229,23 @@ SCENARIO(every_recoverer_sees_the_same_journal) {
   stage.finish();
 }
 
+// The release waits for the write, the write for a free, and the free needs the same lease.
+SCENARIO(a_release_does_not_hold_up_the_free_that_it_waits_for) {
+  Stage stage(small_cluster(seed, 1));
+  stage.referee.note_scarcity();
+  const uint64_t blocks = stage.cluster.geometry().data_blocks();
+  CheckedFile& image = stage.create(0, "image");
+  stage.must(image.set_access(Access::exclusive));
+  stage.populate(image, 0, blocks);
+  stage.cluster.run_for(stage.window());
+  stage.must(image.zero(0, block_bytes, ZeroMode::punch, true));
+  const std::optional<Status>& write = stage.begin(image.write(blocks * block_bytes, KiB));
+  stage.cluster.run_for(1ms);
+  stage.begin(image.set_access(Access::none));
+  stage.cluster.run_for(stage.window());
+  require(write && *write, "P7", "a write did not get the block that its file had given up");
+  stage.finish();
+}
+
 }  // namespace
 }  // namespace atsfs::sim
