@@ -102,6 +102,20 @@ TEST(Repair, SetsAsideTheFilesOfABrokenJournal) {
   expect_journal_applied(scene, path_of(scene, scene.a));
 }
 
+// The second run meets the journal again, over maps that already reflect it.
+TEST(Repair, SetsNothingAsideForHavingBeenCutOff) {
+  Scene scene;
+  crash_with_a_journal(scene);
+  const Sector slot = scene.geometry().slot(scene.volume(0).incarnation().slot);
+  SectorBytes before;
+  scene.array().peek(slot, before);
+  must(scene.repair());
+  scene.array().poke(slot, before);
+  must(scene.repair());
+  expect_fate(scene, {});
+  expect_journal_applied(scene, "/a.raw");
+}
+
 TEST(Repair, CanBeCutOffAtAnyMomentAndRunAgain) {
   bool finished = false;
   int cuts = 0;
@@ -170,6 +184,17 @@ TEST(Repair, FinishesADeleteThatWasForgotten) {
   must(scene.repair());
   EXPECT_THAT(scene.check().findings, IsEmpty());
   EXPECT_EQ(scene.check().blocks.free, free_before + Scene::written.size() + 2);
+}
+
+TEST(Repair, LeaksNothingOfAnEmptiedFileThatLostItsInode) {
+  Scene scene;
+  auto handle = must(scene.run(scene.volume(0).open(scene.a)));
+  must(scene.run(handle->truncate(0)));  // it keeps its map blocks
+  must(scene.run(handle->close()));
+  scene.unmount_all();
+  scene.garble(scene.geometry().inode(scene.a.index));
+  must(scene.repair());
+  EXPECT_THAT(scene.check().findings, IsEmpty());
 }
 
 TEST(Repair, WritesNothingUnlessApproved) {

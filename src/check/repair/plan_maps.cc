@@ -97,7 +97,14 @@ class MapPlanner {
       }
     }
     if (file.is_deleted) co_return ok();
-    file.has_content = root.page.size > 0 || counts.live > 0 || root.mirror == Mirror::lost;
+    file.has_content = root.page.size > 0 || counts.live > 0 || root.mirror == Mirror::lost ||
+                       std::ranges::count(root.page.map_blocks, Block{}) < max_map_blocks;
+    // A leaf that was wiped passes for an empty one, and only the root's count gives it away.
+    file.lost_data |= counts.live < root.page.live_blocks;
+    if (root.journal_is_ahead) {  // or a second run would count the records twice
+      root.page.applied_tenure = file.tenure;
+      root.page.applied_sequence = records.back().sequence + 1;
+    }
     root_changed |= recount(root, counts);
     if (root_changed) plan_.put(root);
     if (root_changed || leaves_changed > 0) {

@@ -189,6 +189,10 @@ TEST(PassThroughTest, OnlyTheArraysOwnAnswerEndsACommand) {
   EXPECT_EQ(decode(0x02, 0).outcome, Outcome::lost);
   EXPECT_EQ(decode(0x02, 0x10, {0x72, 0x0E, 0x1D, 0}).sense.key, 0x0E);
   EXPECT_EQ(decode(0x02, 0, {0xF0, 0, 6, 0, 0, 0, 0, 10, 0, 0, 0, 0, 0x29, 1}).sense.code, 0x2901);
+  // A deferred error means that an acknowledged write is gone. Only a lost path has it sent again.
+  EXPECT_EQ(decode(0x02, 0, {0xF1, 0, 3, 0, 0, 0, 0, 10, 0, 0, 0, 0, 0x0C, 0}).outcome,
+            Outcome::lost);
+  EXPECT_EQ(decode(0x02, 0, {0x73, 0x03, 0x0C, 0}).outcome, Outcome::lost);
 }
 
 TEST(BlockingCallsTest, AbandonedWorkIsBusyUntilItEnds) {

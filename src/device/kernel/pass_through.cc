@@ -36,6 +36,11 @@ bool is_urgent(const Command& command) {
          scsi::is_reservation_out(command);
 }
 
+// It is about an earlier write, which the array had acknowledged.
+bool is_deferred_error(uint8_t response_code) {
+  return (response_code & 0x7F) == 0x71 || (response_code & 0x7F) == 0x73;
+}
+
 Sense decode_sense(std::span<const uint8_t> data) {
   bool has_descriptors = (scsi::get_number(data, 0, 1) & 0x7F) >= 0x72;
   return {uint8_t(scsi::get_number(data, has_descriptors ? 1 : 2, 1) & 0x0F),
@@ -88,7 +93,8 @@ Reply decode_reply(const sg_io_hdr& header) {
     case good:
       return {.missing_bytes = reads ? missing : 0};
     case check_condition:
-      if (header.sb_len_wr == 0) return {Outcome::lost};
+      // Losing the path gets the unflushed writes sent again.
+      if (header.sb_len_wr == 0 || is_deferred_error(header.sbp[0])) return {Outcome::lost};
       return {Outcome::check_condition, decode_sense({header.sbp, header.sb_len_wr}),
               reads ? missing : 0};
     case busy:
