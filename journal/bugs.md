@@ -85,3 +85,4 @@
 | On a kernel device, a deferred error failed only the command that carried it, so a later fsync vouched for the write that it was about (P1) | second safety review | It counts as a lost path, as over iSCSI, and unflushed writes are sent again |
 | A repair left its name to an image whose map block had been zeroed, with holes in place of its data | second safety review | A map with fewer blocks than its root counts is set aside |
 | A repair leaked the map blocks of an emptied file that had lost its inode | second safety review | Such a file is kept in lost+found |
+| Two read errors and then one flipped bit passed for a damaged record, so a host stopped trying to unlock a name, and kept it locked for life | seeded simulation with long runs of errors, once P5 had one deadline | A record is damaged only if all three reads say so |

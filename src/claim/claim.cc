@@ -20,12 +20,14 @@ Task<Status> Backoff::pause() {
 Task<Result<SectorBytes>> ClaimedSector::fetch() {
   // Callers treat damage as lasting, so one bad read is not enough to report it.
   SectorBytes bytes;
-  Status status;
+  Status failure;
   for (int attempt = 0; attempt < 3; ++attempt) {
-    status = co_await session_.read(address_, bytes, lane_);
-    if (status ? !is_damaged(bytes) : status.error().code != Code::io) break;
+    Status status = co_await session_.read(address_, bytes, lane_);
+    if (status && !is_damaged(bytes)) co_return bytes;
+    if (!failed_with(status, Code::io)) CO_TRY(status);
+    if (!status) failure = status;
   }
-  CO_TRY(status);
+  CO_TRY(failure);
   co_return bytes;
 }
 

@@ -288,6 +288,23 @@ SCENARIO(a_region_that_cannot_be_written_stops_only_its_owners_growth) {
   stage.finish();
 }
 
+// Damage is taken to last: whoever meets it stops trying, say to unlock a name.
+SCENARIO(one_flipped_bit_among_read_errors_is_not_damage) {
+  Stage stage(small_cluster(seed, 1));
+  stage.close(stage.create(0, "image"));
+  const Sector bucket = stage.cluster.geometry().directory(root_directory.index);
+  stage.referee.note_failing_commands();
+  stage.cluster.intercept = [&, reads = 0](Life&, const san::CommandView& command) mutable {
+    if (command.ranges.empty() || command.ranges.front().first != bucket.value)
+      return san::Treatment{};
+    return san::Treatment{++reads == 3 ? flip_bit : medium_error};
+  };
+  require(failed_with(stage.cluster.run(stage.client(0).lookup(in_root("image"))), Code::io), "P8",
+          "an intact record was reported as damaged");
+  stage.cluster.intercept = nullptr;
+  stage.finish();
+}
+
 SCENARIO(a_passing_read_error_does_not_condemn_a_file) {
   Stage stage(small_cluster(seed, 2));
   CheckedFile& image = stage.create(0, "image");
