@@ -86,3 +86,4 @@
 | A repair left its name to an image whose map block had been zeroed, with holes in place of its data | second safety review | A map with fewer blocks than its root counts is set aside |
 | A repair leaked the map blocks of an emptied file that had lost its inode | second safety review | Such a file is kept in lost+found |
 | Two read errors and then one flipped bit passed for a damaged record, so a host stopped trying to unlock a name, and kept it locked for life | seeded simulation with long runs of errors, once P5 had one deadline | A record is damaged only if all three reads say so |
+| A write that waited for a dead host's space held its range, so a discard or a read of that place on a healthy host waited too, for up to 157 s (P9, P7) | third independent check | The wait for a block holds no range; the pieces that found none are written afterwards |

@@ -102,6 +102,24 @@ Task<Status> Content::write(uint64_t offset, Buffers from) {
   const uint64_t length = total_bytes(from);
   CO_TRY(check_range(offset, length));
   if (length == 0) co_return ok();
+  Starved starved;
+  CO_TRY(co_await write_what_fits(offset, from, starved));
+  if (starved.empty()) co_return ok();
+  auto piece = [&](uint64_t at, Buffers part) { return write_if_starved(at, part, starved); };
+  co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
+}
+
+Task<Status> Content::write_if_starved(uint64_t offset, Buffers from, Starved& starved) {
+  const Duration deadline = context_.deadline(session_.patience());
+  while (starved.erase(block_at(offset))) {
+    CO_TRY(co_await context_.pool.wait_for_block(deadline));
+    CO_TRY(co_await write_what_fits(offset, from, starved));
+  }
+  co_return ok();
+}
+
+Task<Status> Content::write_what_fits(uint64_t offset, Buffers from, Starved& starved) {
+  const uint64_t length = total_bytes(from);
   const uint64_t begin = round_down(offset, sector_bytes);
   const uint64_t end = round_up(offset + length, sector_bytes);
   const bool shares = is_whole_sectors(offset, length) || !guard("partial_sector_is_exclusive");
@@ -110,8 +128,8 @@ Task<Status> Content::write(uint64_t offset, Buffers from) {
   CO_TRY(check_extension(offset + length));
 
   written_at_ = session_.runtime().wall_time();
-  if (is_within_block(offset, length)) co_return co_await write_piece(offset, from);
-  auto piece = [this](uint64_t at, Buffers part) { return write_piece(at, part); };
+  if (is_within_block(offset, length)) co_return co_await write_piece(offset, from, starved);
+  auto piece = [&](uint64_t at, Buffers part) { return write_piece(at, part, starved); };
   co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
 }
 
@@ -122,7 +140,7 @@ Task<Result<uint64_t>> Content::append(Buffers from) {
   co_return offset;
 }
 
-Task<Status> Content::write_piece(uint64_t offset, Buffers from) {
+Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starved) {
   const uint64_t end = offset + total_bytes(from);
   auto entries = map_->entries(block_at(offset));
   Mapped target;
@@ -130,7 +148,12 @@ Task<Status> Content::write_piece(uint64_t offset, Buffers from) {
     target = {entries[0].block(), false};
   } else {
     // The record is only queued here, and goes out beside the data.
-    CO_ASSIGN(target, co_await make_live(block_at(offset), end));
+    CO_ASSIGN(auto mapped, co_await make_live(block_at(offset), end));
+    if (!mapped) {
+      starved.insert(block_at(offset));
+      co_return ok();
+    }
+    target = *mapped;
     context_.first_writes += target.is_new;
   }
   // The block and the size follow from these records. Later ones would cost a second round trip.
@@ -143,8 +166,8 @@ Task<Status> Content::write_piece(uint64_t offset, Buffers from) {
   co_return ok();
 }
 
-Task<Result<Content::Mapped>> Content::make_live(LogicalBlock logical, uint64_t end) {
-  std::optional<Duration> deadline;
+Task<Result<std::optional<Content::Mapped>>> Content::make_live(LogicalBlock logical,
+                                                                uint64_t end) {
   for (;;) {
     if (!map_->can_step(logical)) CO_TRY(co_await map_->prepare_step(logical));
     const MapEntry entry = map_->entries(logical)[0];
@@ -153,11 +176,7 @@ Task<Result<Content::Mapped>> Content::make_live(LogicalBlock logical, uint64_t 
       continue;
     }
     HeldRegion* region = entry.is_hole() ? context_.pool.source() : nullptr;
-    if (entry.is_hole() && !region) {
-      if (!deadline) deadline = context_.deadline(session_.patience());
-      CO_TRY(co_await context_.pool.wait_for_block(*deadline));
-      continue;
-    }
+    if (entry.is_hole() && !region) co_return std::nullopt;
     const Block block = region ? region->first_ready() : entry.block();
     if (!map_->has_page(logical)) {
       map_->commit({.change = Change::add_map_block, .logical = logical, .block = block}, region);

@@ -5,6 +5,7 @@
 // - A change is acknowledged only when the records that it depends on are on the device. So a
 //   second write into a new block cannot be acknowledged before the first one's mapping.
 // - Every command holds the range lock, so no I/O to a block is in flight once it is discarded.
+// - Nothing waits for space under the range lock: that wait can last for a peer's takeover (P9).
 // - Beyond the end of the file there are only zeros, unless `scrub_due_`, which forbids growing.
 // - After finish(), nothing that was sent for this file is unflushed, on any path through here.
 #pragma once
@@ -52,14 +53,18 @@ class Content {
     Block block;
     bool is_new = false;
   };
+  using Starved = std::set<LogicalBlock>;  // the pieces of a write that the pool had no block for
   enum class Locking { by_page, by_caller };
 
   Task<Status> read_piece(uint64_t offset, Buffers into);
-  Task<Status> write_piece(uint64_t offset, Buffers from);
-  // Makes `logical` live, and the file at least `end` bytes long.
-  Task<Result<Mapped>> make_live(LogicalBlock logical, uint64_t end);
+  Task<Status> write_what_fits(uint64_t offset, Buffers from, Starved& starved);
+  Task<Status> write_if_starved(uint64_t offset, Buffers from, Starved& starved);
+  Task<Status> write_piece(uint64_t offset, Buffers from, Starved& starved);
+  // Makes `logical` live, and the file at least `end` bytes long. Nothing if the pool is dry.
+  Task<Result<std::optional<Mapped>>> make_live(LogicalBlock logical, uint64_t end);
   Status check_extension(uint64_t end) const;
 
+  Task<Status> reserve_block(LogicalBlock logical);
   Task<Status> extend(uint64_t end);
   Task<Status> zero_in_place(uint64_t begin, uint64_t end);
   Task<Status> zero_part_of_block(uint64_t begin, uint64_t end);

@@ -25,11 +25,22 @@ Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) 
   }
   for (LogicalBlock logical = first; logical < end; ++logical) {
     if (logical.value % blocks_between_yields == 0) co_await session_.runtime().yield();
-    auto ticket = co_await ranges_.shared(offset_of(logical), offset_of(logical + 1));
-    CO_TRY(co_await make_live(logical, 0));
+    CO_TRY(co_await reserve_block(logical));
   }
   if (!keep_size) CO_TRY(co_await extend(offset + length));
   co_return co_await map_->written();
+}
+
+Task<Status> Content::reserve_block(LogicalBlock logical) {
+  const Duration deadline = context_.deadline(session_.patience());
+  for (;;) {
+    {
+      auto ticket = co_await ranges_.shared(offset_of(logical), offset_of(logical + 1));
+      CO_ASSIGN(auto mapped, co_await make_live(logical, 0));
+      if (mapped) co_return ok();
+    }
+    CO_TRY(co_await context_.pool.wait_for_block(deadline));
+  }
 }
 
 Task<Status> Content::extend(uint64_t end) {

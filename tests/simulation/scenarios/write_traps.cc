@@ -34,6 +34,41 @@ void die(Stage& stage, size_t host) {
   stage.wait_for_recovery(stage.life(host));
 }
 
+// Begins `grow(offset)` in one new block after another, until one has to wait. Returns its offset.
+uint64_t grow_until_waiting(Stage& stage, const std::function<Task<Status>(uint64_t)>& grow) {
+  for (uint64_t offset = block_bytes;; offset += block_bytes) {
+    const auto& outcome = stage.begin(grow(offset));
+    stage.cluster.run_for(20ms);
+    if (!outcome) return offset;
+    require(outcome->has_value(), "progress", "growth failed before it had to wait");
+  }
+}
+
+SCENARIO(a_wait_for_space_holds_up_no_other_request) {
+  enum class Growth { aligned, unaligned, across_blocks, reserve };
+  for (Growth growth :
+       {Growth::aligned, Growth::unaligned, Growth::across_blocks, Growth::reserve}) {
+    Stage stage(small_cluster(seed, 2));
+    stage.referee.note_scarcity();
+    CheckedFile& image = stage.create(0, "image");
+    stage.must(image.truncate(100 * block_bytes));
+    stage.cluster.run_for(stage.window());
+    stage.faults.crash(stage.life(1));  // with the last free regions
+    const uint64_t offset = grow_until_waiting(stage, [&](uint64_t at) {
+      if (growth == Growth::reserve) return image.reserve(at, KiB, true);
+      if (growth == Growth::across_blocks) return image.write(at - KiB, 2 * KiB);
+      return image.write(at, growth == Growth::aligned ? KiB : 100);
+    });
+    const auto& punched = stage.begin(image.zero(offset, block_bytes, ZeroMode::punch, true));
+    const auto& read = stage.begin(image.read(offset - KiB, 2 * KiB));
+    stage.cluster.run_for(200ms);
+    require(punched && read, "P9",
+            "a request waited behind one that waits for a dead host's space");
+    stage.cluster.run_for(2 * stage.window());
+    stage.finish();
+  }
+}
+
 // Trap 7: the sync comes after the cache was lost, on another handle.
 SCENARIO(no_sync_vouches_for_a_lost_cache) {
   Stage stage(small_cluster(seed, 2));
