@@ -2,6 +2,10 @@
 
 import json
 import subprocess
+import time
+from contextlib import ExitStack
+
+from subjects import in_parallel
 
 
 class Guests:
@@ -46,3 +50,22 @@ class Guests:
         if "error" in answer:
             raise RuntimeError(f"{verb} of {image}: {answer['error']}")
         return answer["ms"]
+
+
+class Convoy(ExitStack):
+    """Many guests, of which `width` at a time take a step."""
+
+    def __init__(self, subject, width):
+        super().__init__()
+        self.lanes = [self.enter_context(Guests(subject)) for _ in range(width)]
+
+    def run(self, step, images, hosts):
+        """Returns the seconds that all took. An image keeps its lane if it keeps its place."""
+        journeys, started = list(zip(images, hosts)), time.monotonic()
+
+        def drive(lane):
+            for image, host in journeys[lane :: len(self.lanes)]:
+                step(self.lanes[lane], image, host)
+
+        in_parallel(drive, range(len(self.lanes)))
+        return time.monotonic() - started

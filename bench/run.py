@@ -43,6 +43,7 @@ SCENARIOS = {
     "checkpoints": (scenarios_tails.checkpoints, FRONT_ENDS, LATENCIES),
     "trim": (scenarios_tails.trim, FRONT_ENDS, LATENCIES),
     "slow-zeroing": (scenarios_tails.slow_zeroing, FRONT_ENDS, ["200us"]),
+    "capped-zeroing": (scenarios_tails.capped_zeroing, FRONT_ENDS, ["200us"]),
 }
 
 
@@ -57,7 +58,7 @@ def parse_options():
 
         return parse
 
-    listing = "\n".join(f"  {name:13} {entry[0].__doc__}" for name, entry in SCENARIOS.items())
+    listing = "\n".join(f"  {name:15} {entry[0].__doc__}" for name, entry in SCENARIOS.items())
     parser = argparse.ArgumentParser(
         prog="./dev bench",
         description=__doc__,

@@ -3,13 +3,12 @@
 import os
 import re
 import time
-from contextlib import ExitStack
 from functools import partial
-from itertools import count
+from itertools import count, cycle
 from pathlib import Path
 
 from contest import EVERYONE, OURS
-from guests import Guests
+from guests import Convoy, Guests
 from latency import Latencies
 from subjects import LARGEST_IMAGE, MIB, image_name, in_parallel
 
@@ -21,8 +20,8 @@ STARTERS_PER_VICTIM = 4  # so many of a failed host's guests are being started a
 class Fleet:
     def __init__(self, contest, loaded_seconds):
         self.hosts, self.images = contest.scaled((48, 125), (3, 4))
-        # One request in a hundred is a first write, and the busiest image gets at most half.
-        fresh_blocks = int(REQUESTS_PER_HOST * loaded_seconds * contest.options.rounds / 100) + 50
+        # One request in a hundred is a first write, and the busiest image gets a fifth of them.
+        fresh_blocks = int(REQUESTS_PER_HOST * loaded_seconds * contest.options.rounds / 200) + 200
         self.setting = {
             "hosts": self.hosts,
             "images": self.images,
@@ -41,7 +40,6 @@ class Fleet:
         }
         self.streams = dict.fromkeys(range(self.hosts), {"fleet": stream})
         self.spare_images = self.images_of(self.hosts)  # no load touches these
-        self.extra_image = self.images_of(self.hosts + 1)[0]
 
     def images_of(self, host):
         return [image_name(host * self.images + index) for index in range(self.images)]
@@ -98,9 +96,10 @@ def failures(contest):
             figures = {"calm_p99_ms": calm.p99("fleet")}
             for failed in counts:
                 outage = Outage(fleet, subject, range(failed), stalls_first=contest.round % 2)
-                measured = contest.measure(
-                    subject, fleet.streams, seconds, outage.run, outage.victims
-                )
+                with Convoy(subject, STARTERS_PER_VICTIM * failed) as convoy:
+                    measured = contest.measure(
+                        subject, fleet.streams, seconds, partial(outage.run, convoy), outage.victims
+                    )
                 figures[f"p99_ms_{failed}"] = measured.p99("fleet")
                 figures[f"writable_s_{failed}"] = outage.seconds - STALE_SECONDS
                 outage.mend()
@@ -109,39 +108,26 @@ def failures(contest):
 
 class Outage:
     def __init__(self, fleet, subject, victims, stalls_first):
-        self.subject, self.victims = subject, victims
+        self.fleet, self.subject, self.victims = fleet, subject, victims
         hosts = subject.lab.hosts
         self.stalled = [hosts[victim] for victim in victims if victim % 2 != stalls_first]
         self.killed = [hosts[victim] for victim in victims if victim % 2 == stalls_first]
-        survivors = range(len(victims), fleet.hosts)
-        images = [image for victim in victims for image in fleet.images_of(victim)]
-        self.new_homes = [
-            (image, survivors[index % len(survivors)]) for index, image in enumerate(images)
-        ]
 
-    def run(self):
+    def run(self, convoy):
         """Returns once every image of the victims has been written and synced on a survivor."""
-        starters = STARTERS_PER_VICTIM * len(self.victims)
-
-        def start_share(index):
-            for image, host in self.new_homes[index::starters]:
-                guests[index].start(image, host)
-
-        self.restarted = ExitStack()
-        guests = [self.restarted.enter_context(Guests(self.subject)) for _ in range(starters)]
+        images = [image for victim in self.victims for image in self.fleet.images_of(victim)]
+        survivors = cycle(range(len(self.victims), self.fleet.hosts))
         time.sleep(0.2)
         started = time.monotonic()
         for host in self.stalled:
             host.pause()
         in_parallel(lambda host: host.kill(), self.killed)
-        in_parallel(start_share, range(starters))
+        convoy.run(Guests.start, images, survivors)
         self.seconds = time.monotonic() - started
 
     def mend(self):
         in_parallel(lambda host: host.kill(), self.stalled)
-        for victim in self.victims:
-            self.subject.crowd.dismiss(victim)
-        self.restarted.close()
+        in_parallel(self.subject.crowd.dismiss, self.victims)
         in_parallel(lambda host: host.start(), self.stalled + self.killed)
         self.subject.start_guests(self.victims)
 
@@ -149,19 +135,19 @@ class Outage:
 def handoff(contest):
     """Migrations under the fleet's load: an ordinary image, the largest, and a whole host's."""
     seconds = contest.scaled(3, 0.5)
-    fleet = Fleet(contest, 3 * seconds)
+    fleet = Fleet(contest, 4 * seconds)
 
     def under_load(subject, work, *arguments):
         outcome = []
         contest.measure(subject, fleet.streams, seconds, lambda: outcome.append(work(*arguments)))
         return outcome[0]
 
-    def drain(guests):
-        """One image after another. A drain that outlasts the load has missed its target anyway."""
-        started = time.monotonic()
-        for index, image in enumerate(fleet.spare_images):
-            guests.move(image, host=1 + index % (fleet.hosts - 1))
-        return time.monotonic() - started
+    def drain(subject, at_once):
+        """With each target's start and each source's end. To outlast the load is to miss."""
+        homes = [1 + index % (fleet.hosts - 1) for index in range(fleet.images)]
+        with Convoy(subject, at_once) as convoy:
+            convoy.run(Guests.start, fleet.spare_images, [0] * fleet.images)
+            return under_load(subject, convoy.run, Guests.move, fleet.spare_images, homes)
 
     def tour(guests, image):
         """From host to host, for as long as the load lasts."""
@@ -175,11 +161,9 @@ def handoff(contest):
 
     with contest.subjects(OURS, **fleet.setting) as subjects:
         for subject in contest.turns(subjects):
+            figures = {f"drain_s_{at_once}": drain(subject, at_once) for at_once in (1, 4)}
             with Guests(subject) as guests:
-                for image in fleet.spare_images:
-                    guests.start(image, host=0)
-                figures = {"drain_s": under_load(subject, drain, guests)}
-                for suffix, image in (("", fleet.extra_image), ("_4t", LARGEST_IMAGE)):
+                for suffix, image in (("", fleet.spare_images[0]), ("_4t", LARGEST_IMAGE)):
                     guests.start(image, host=0)
                     moves = under_load(subject, tour, guests, image)
                     figures[f"p50_ms{suffix}"] = moves.percentile(50)

@@ -62,7 +62,7 @@ def storm_99(contest):
 def growth(contest):
     """First writes a second from 1 to 48 hosts, each keeping four in flight."""
     sizes, seconds, limit = contest.scaled(((1, 4, 16, 48), 1, 3000), ((1, 2), 0.3, 500))
-    fresh_blocks = contest.options.rounds * len(sizes) * limit
+    fresh_blocks = contest.options.rounds * len(sizes) * limit * 6 // 10  # the busiest gets half
     with contest.subjects(
         EVERYONE,
         hosts=max(sizes),

@@ -9,6 +9,7 @@ from guests import Guests
 GIB, TIB = 1 << 30, 1 << 40
 BEAT_SECONDS = 1
 JOURNAL_BYTES_PER_WRITE = 1024  # at least
+SLOW_ZEROING_RATES, CAPPED_ZEROING_RATES = (250, 4000, 8000), (1000, 1800)
 
 # Three guests on one host, each a process with an image of its own.
 NEIGHBOURS = {
@@ -78,7 +79,7 @@ def heartbeat(contest):
 
 def checkpoints(contest):
     """First writes on one host, so many that its journal wraps in every round."""
-    seconds, rate, images = contest.scaled(3, 0.3), 4000, 16
+    seconds, rate, images = contest.scaled(4, 0.3), 4000, 16
     stream = {"images": list(range(images)), "rate": rate, "first_writes": 1, "flushed": 0.1}
     fresh_blocks = int(rate * seconds * contest.options.rounds / 2)  # for the busiest image
     with contest.subjects(("thick", *OURS), images=images, fresh_blocks=fresh_blocks) as subjects:
@@ -113,21 +114,25 @@ def trim(contest):
             contest.record(subject, **figures)
 
 
-SLOW_ZEROING_RATES = (250, 500, 1000, 2000, 4000)
-
-
-def slow_zeroing(contest):
-    """An array that takes 1 ms to zero a MiB: growth below that pace, and then far above it."""
-    seconds, rates = contest.scaled((2, SLOW_ZEROING_RATES), (0.5, SLOW_ZEROING_RATES[:1]))
-    options = {"no_unmap_zeroes": True, "zeroing_time": "1ms"}
-    fresh_blocks = int(sum(rates) * seconds * contest.options.rounds)
+def slow_zeroing(contest, rates=SLOW_ZEROING_RATES, **array_options):
+    """An array that takes 1 ms to zero a MiB: growth at several paces, and then flat out."""
+    seconds, limit = contest.scaled((2, 20_000), (0.2, 200))
+    paces = {rate: {"rate": rate} for rate in rates} | {"most": {"depth": 32, "limit": limit}}
+    stream = {"images": [0, 1, 2, 3], "first_writes": 1, "flushed": 1}
     with contest.subjects(
-        ("thick", *OURS), images=4, fresh_blocks=fresh_blocks, array_options=options
+        ("thick", *OURS),
+        images=4,
+        fresh_blocks=int((sum(rates) * seconds + limit) * contest.options.rounds * 0.6),
+        array_options={"no_unmap_zeroes": True, "zeroing_time": "1ms", **array_options},
     ) as subjects:
         for subject in contest.turns(subjects):
             figures = {}
-            for rate in rates:
-                stream = {"images": [0, 1, 2, 3], "rate": rate, "first_writes": 1, "flushed": 1}
-                measured = contest.measure(subject, {0: {"grow": stream}}, seconds)
-                figures[f"p99_ms_{rate}"] = measured.p99("grow")
-            contest.record(subject, **figures)
+            for name, pace in paces.items():
+                measured = contest.measure(subject, {0: {"grow": stream | pace}}, seconds)
+                figures[f"p99_ms_{name}"] = measured.p99("grow")
+            contest.record(subject, **figures, rate_most=measured.traffic["grow"].rate())
+
+
+def capped_zeroing(contest):
+    """The same on an array that zeroes at most 2,048 MiB a second in all."""
+    slow_zeroing(contest, CAPPED_ZEROING_RATES, zeroing_rate="2G")

@@ -1,4 +1,4 @@
-"""One qemu-storage-daemon, with one session, serving slices of the LUN as thick or qcow2 images."""
+"""One qemu-storage-daemon, with one session, serving a slice of the LUN as a thick or qcow2 image."""
 
 import json
 import os
@@ -66,7 +66,7 @@ class StorageDaemon:
             },
         )
 
-    def add_thick(self, node, offset, size):
+    def add_thick(self, offset, size, node="image"):
         self._call(
             "blockdev-add",
             {
@@ -79,20 +79,20 @@ class StorageDaemon:
             },
         )
 
-    def add_qcow2(self, node, offset, size, tuning=QCOW2_FORMAT):
-        self.add_thick(f"{node}-slice", offset, size)
-        qcow2 = {"driver": "qcow2", "file": f"{node}-slice"}
+    def add_qcow2(self, offset, size, tuning=QCOW2_FORMAT):
+        self.add_thick(offset, size, node="slice")
+        qcow2 = {"driver": "qcow2", "file": "slice"}
         options = {**qcow2, "size": size, **tuning}
         self._call("blockdev-create", {"job-id": "create", "options": options})
         while (job := self._call("query-jobs", {})[0])["status"] != "concluded":
             time.sleep(0.005)
         if "error" in job:
-            raise RuntimeError(f"qemu-storage-daemon cannot create {node}: {job['error']}")
+            raise RuntimeError(f"qemu-storage-daemon cannot create qcow2: {job['error']}")
         self._call("job-dismiss", {"id": "create"})
-        self._call("blockdev-add", {**qcow2, "node-name": node, **QCOW2_OPEN})
+        self._call("blockdev-add", {**qcow2, "node-name": "image", **QCOW2_OPEN})
 
-    def export(self, node, front_end, path):
-        export = {"id": node, "node-name": node, "writable": True}
+    def export(self, front_end, path):
+        export = {"id": f"export{path.name}", "node-name": "image", "writable": True}
         if front_end == "vhost":
             address = {"type": "unix", "path": str(path)}
             self._call("block-export-add", {**export, "type": "vhost-user-blk", "addr": address})

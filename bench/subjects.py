@@ -4,6 +4,7 @@ atsfs reserves its LUN, which would shut the others out, so each subject gets an
 the same program with the same settings. Only one is under load at a time.
 """
 
+import math
 import os
 import subprocess
 import time
@@ -20,7 +21,9 @@ from storage_daemon import StorageDaemon
 
 MIB = 1 << 20
 LARGEST_IMAGE = "image-0000.raw"  # fully mapped by atsfs-age
-SPARE_IMAGES = 127
+SPARE_IMAGES = 126
+FRESH_MARGIN = 30
+IMAGES_PER_DAEMON = 16  # of QEMU's, in the fleet
 
 
 @dataclass(frozen=True)
@@ -31,9 +34,9 @@ class Setting:
     latency: str
     hosts: int = 1
     images: int = 1  # on each host
-    working_blocks: int = 4  # in each image, and so are the next two
+    working_blocks: int = 4  # in each image
     pages_per_working_block: int = 8
-    fresh_blocks: int = 0
+    fresh_blocks: int = 0  # in a host's first image; the nth gets 1/n, as it does of the traffic
     whole_blocks_on: int | None = None  # this host's guests read and overwrite a MiB at a time
     one_daemon: bool = False  # atsfs only: the guests of all "hosts" are on the same one
     sequential: bool = False
@@ -90,6 +93,7 @@ class Subject(ExitStack):
 
     def _guests_plan(self, host):
         images, whole = [], host == self.setting.whole_blocks_on
+        fresh = self.setting.fresh_blocks
         for index in range(self.setting.images):
             number = host * self.setting.images + index
             images.append(
@@ -98,7 +102,7 @@ class Subject(ExitStack):
                     "working_blocks": self.setting.working_blocks,
                     "pages_per_working_block": 1 if whole else self.setting.pages_per_working_block,
                     "working_page_bytes": MIB if whole else 4096,
-                    "fresh_blocks": self.setting.fresh_blocks,
+                    "fresh_blocks": min(fresh, fresh // (index + 1) + FRESH_MARGIN),
                     "sequential": self.setting.sequential,
                     **self.provide_image(host, number),
                 }
@@ -146,17 +150,20 @@ class Thick(Direct):
         return {"cpu_seconds": sum(cpu_seconds(each.process.pid) for each in self.daemons[host])}
 
     def provide_image(self, host, number):
-        size, index = self.setting.image_bytes, number % self.setting.images
-        per_daemon = 16 if self.setting.images > 16 else 1
-        per_export = per_daemon if self.front_end == "fuse" else 1  # it cannot share a session
-        node = f"image{number - index % per_export}"
-        if index % per_daemon == 0:
-            self.daemons[host].append(StorageDaemon())
-            self.daemons[host][-1].log_in(self.url, f"h{host}:{index}")
-        if index % per_export == 0:
-            self.add_node(self.daemons[host][-1], node, number * size, per_export * size)
-            self.daemons[host][-1].export(node, self.front_end, self.directory / node)
-        return {"address": str(self.directory / node), "start": index % per_export * size}
+        daemons, index = self.daemons[host], number % self.setting.images
+        sharing = IMAGES_PER_DAEMON if self.setting.images > IMAGES_PER_DAEMON else 1
+        count = math.ceil(self.setting.images / sharing)
+        place, turn = divmod(index, count)  # dealt in turn, so that busy images do not share
+        if place == 0:
+            daemons.append(StorageDaemon())
+            daemons[turn].log_in(self.url, f"h{host}:{turn}")
+            size = sharing * self.setting.image_bytes
+            self.add_node(daemons[turn], (host * count + turn) * size, size)
+        # FUSE exports cannot share a session, so those images share a file.
+        path = self.directory / f"{host}-{turn if self.front_end == 'fuse' else index}"
+        if not path.exists():
+            daemons[turn].export(self.front_end, path)
+        return {"address": str(path), "start": place * self.setting.image_bytes}
 
 
 class Qcow2(Thick):

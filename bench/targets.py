@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from functools import partial
 
-from scenarios_tails import SLOW_ZEROING_RATES
+from scenarios_tails import CAPPED_ZEROING_RATES, SLOW_ZEROING_RATES
 
 
 @dataclass(frozen=True)
@@ -21,6 +21,14 @@ class Target:
 
 
 cost, rate = Target, partial(Target, more_is_better=True)
+
+
+def zeroing_targets(scenario, array, paces):
+    for pace in paces:
+        yield cost(scenario, f"{array}: {pace} first writes/s, p99 ms", f"p99_ms_{pace}", "thick")
+    yield cost(scenario, f"{array}: depth 32, p99 ms", "p99_ms_most", "thick")
+    yield rate(scenario, f"{array}: depth 32, first writes/s", "rate_most", "thick")
+
 
 TARGETS = [
     cost("storm", "The number: first write + fsync, p99 ms", "p99_ms", "thick", 1.25),
@@ -60,7 +68,8 @@ TARGETS = [
     cost("failures", "8 failed: all writable, s after the window", "writable_s_8", bound=3),
     cost("handoff", "Handoff, p99 ms", "p99_ms", bound=20),
     cost("handoff", "Handoff of 4 TiB, p99 ms", "p99_ms_4t", bound=20),
-    cost("handoff", "Drain of 125 images, s", "drain_s", bound=2),
+    cost("handoff", "Drain of 125 images, one at a time, s", "drain_s_1", bound=2),
+    cost("handoff", "Drain of 125 images, four at a time, s", "drain_s_4", bound=2),
     cost("mount", "Mount alone, s", "mount_s", bound=2),
     cost("mount", "48 mounts at once, s", "mount_all_s", bound=2),
     cost("mount", "Full check, s", "check_s", bound=60),
@@ -77,13 +86,6 @@ TARGETS = [
         cost("trim", f"Trim of 4 TiB with {blocks} blocks, ms", f"ms_4t_{blocks}")
         for blocks in (0, 100, 1000)
     ),
-    *(
-        cost(
-            "slow-zeroing",
-            f"Slow zeroing, {pace} first writes/s, p99 ms",
-            f"p99_ms_{pace}",
-            "thick",
-        )
-        for pace in SLOW_ZEROING_RATES
-    ),
+    *zeroing_targets("slow-zeroing", "Zeroing takes 1 ms", SLOW_ZEROING_RATES),
+    *zeroing_targets("capped-zeroing", "Zeroing at 2 GiB/s", CAPPED_ZEROING_RATES),
 ]
