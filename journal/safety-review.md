@@ -1,15 +1,16 @@
-# An independent review of the safety argument
+# Independent reviews of the safety argument
 
-The reviewer wrote none of the code, and read it against docs/guarantees.md, architecture.md and
-takeover.md.
+No reviewer had written the code that they read. Each read it against docs/guarantees.md,
+architecture.md and takeover.md.
 
-**Read:** `claim`, `cluster`, `redo`, `space`, `image`, `names`, `volume` (not `format.cc`), and in
-`device` the path set, the cache log, zeroing and iSCSI. **Not read:** the kernel block path, the
-SCSI encoders and LUN traits, most of `layout`, `serve`, `check`. The questions were: is ownership
-checked before a wait and used after it; can an error acknowledge a write, or leave memory and disk
-disagreeing; is an unknown outcome settled; does an object outlive its awaits; is each wait bounded.
+The first review read `claim` to `volume`, and the path set, cache log, zeroing and iSCSI of `device`.
+The second read `claim` to `volume` again as they were simplified, and also `format`, `grow`, the
+repair, the envelope, journal, page and region records, the SCSI encoders, the LUN's traits and the
+kernel path (not its search of sysfs). The questions were: is ownership checked before a wait and used
+after it; can an error acknowledge a write, or leave memory and disk disagreeing; is an unknown outcome
+settled; does an object outlive its awaits; is each wait bounded.
 
-## Found
+## Found by the first review
 
 Each has a row in bugs.md and a test that failed before its fix. All but the last were found by
 reading.
@@ -31,41 +32,61 @@ reading.
 The first four have one cause. **A write that has returned is not over until it is flushed**, since
 the device sends it again whenever a path comes back. The core flushed on every path that succeeded,
 and took "every command has returned" to be enough on those that failed. Any new code that gives up
-a lease, a region or a takeover must flush first, on its error paths too. The fixes flush where the
-failure happens. A flush in every release would have been harder to forget, at the cost of a round
-trip for each; that was not built or measured.
+a lease, a region or a takeover must flush first, on its error paths too.
 
-## Why the seeds missed them
+The seeds missed them because the nemesis failed one to four commands, and a claim tries six times, so
+no claim ever ended with its outcome unknown. Seeds from 1,000,000,000 on fail up to 200.
 
-The nemesis fails one to four commands, and a claim tries six times, so no claim ever ended with its
-outcome unknown. The resends need a partial failure, then an idle host, a new owner and a lost path.
+## Found by the second review
 
-`safety-review-long-errors.patch` (against 287d7b2) makes the nemesis fail up to 200 commands, and
-pairs a lost reply with failed reads. With the other fixes in, it broke 5 of 8,790 seeds, each with an
-orphan that was not freed. The last fix above cured those five. In 7,677 seeds after it, one (2535)
-still left an empty orphan past P5's limit, and **that one is not explained**. A guess is an unlink
-that wins unawares while another handle keeps the lease; the sweep every ten minutes should free it.
-The patch is not part of the suite, because it changes what every recorded seed means.
+| What | Breaks | Test |
+|---|---|---|
+| Timed fencing: a write that met BUSY was retried after the takeover | P3 | `timed_fencing_holds_while_the_array_is_busy` |
+| Timed fencing: a resend late in an outage could take T more | P3 | `timed_fencing_holds_when_a_resend_is_delayed` |
+| A kernel path ignored deferred errors, so fsync vouched for a lost write | P1 | `PassThroughTest` (the decoding only; no array here sends one) |
+| A repair left its name to an image whose leaves had been wiped | repair.md | `EachDamage`: `WipedMapBlock` |
+| A repair leaked the map blocks of an emptied file with no inode | | `Repair.LeaksNothingOfAnEmptiedFile...` |
+| A release waited for a write, that for a free, and that for the release | P5, P7 | `a_release_does_not_hold_up_the_free_that_it_waits_for` |
+| One flipped bit among read errors passed for damage, and a name stayed locked | P9 | `one_flipped_bit_among_read_errors_is_not_damage` |
+| Resets in a row evicted a healthy host | P8 | `a_storm_of_resets_evicts_nobody` |
+| A waiting joiner's key was swept | P8 | `a_joiner_that_waits_for_a_slot_keeps_its_key` |
 
-## Suspected, and not shown
+**One deadline for P5.** The calm phase used to give the takeover and the frees a deadline each, and
+requests ten minutes between them. With one for all three, 4 seeds in 60,000 went red, and showed the
+sixth and seventh rows. Both had hidden behind an EAGAIN that an earlier fault excused.
 
-- **Timed fencing and a stall.** The new guard acts only when no path is up. A host that keeps a
-  path goes on resending what the array answers with BUSY, however long that lasts. A pause longer
-  than the declared delay is outside the promise, and still corrupts.
-- **A flush that fails for one host** may have dropped another host's cached writes, and that host
-  is told nothing unless the array sends it a notice. The simulated array drops nothing on a failed
-  flush, so the test above checks only that the writes are sent again.
-- **An evicted host answers from memory** until its next heartbeat: a hole reads as zeros, and a
-  punch of a hole succeeds, though a peer may have written there. Nothing reaches the disk. The
-  simulation's checker excuses this.
-- **A region whose record cannot be written holds back the journal's tail**, so one bad sector
-  would in time fail every first write on that host.
-- **Garbage in a claim.** Compare-and-write is taken to be atomic across a power cut. A dead host
-  whose slot is garbage is never taken over, and its reader marks now keep writers out as well.
-- A lease whose map fails to load is released without `tidy_due`, so its discarded blocks wait for
-  the next writer.
-- A release that wins unseen as "stay a reader", and is retried after the last reader has closed,
-  leaves this host's reader mark in the record.
+**The two evictions** were seeds 612078 and 679753 at 520f965, and are green there with only these
+fixes applied. Starting every count of silence afresh at a reset would have been simpler, but on LIO
+each takeover resets, so a second dead host would wait a second window. Instead half of the silence
+must not follow a reset, which one reset leaves true of any window above 4 s. For the joiner, the
+first guess was to spare keys while the table is full. It passed the new scenario, and the seed stayed
+red: in a crowd the table is full for less than a tick, and the joiner then slept for a window beside
+free slots. It needed both.
+
+**Timed fencing** has no random seeds of its own. After its fix, 3,000 were run once with it forced on,
+T at 14 windows and no clock faults. With P5's limit 6% were red, nearly all for a late recovery; the
+likely cause is that each dead recoverer costs T again, which P5 now says. With twelve times that
+allowance none was red.
+
+## Suspicions that lie outside the promises
+
+| Suspicion | Why it stays |
+|---|---|
+| A region record that cannot be written holds back the journal's tail | It must: moving the tail would lose the only record of used blocks (P2). That host's growth gets EAGAIN, its overwrites and its peers go on, and it resumes with the sector. `a_region_that_cannot_be_written_...` shows each. |
+| A dead host whose slot is garbage is never taken over | Only compare-and-write touches a slot, and that is assumed not to tear. A survivor's copy may have an old key or an old tail, so acting on it could break P1 or P3. A repair keeps the data (`Repair.KeepsWhatOnlyAJournalHas`). |
+| An evicted host answers holes and no-ops from memory | Nothing reaches the disk, and P3 states it. To close it, every hole read and trim would need a round trip. `an_evicted_host_answers_from_memory_for_a_heartbeat_at_most` holds it to its limit. |
+| A failed flush may have dropped another host's cached writes | No host can know unless the array tells it, which is now among the assumptions. |
+
+The reader mark left by an unseen release was real, and is fixed ([claims-in-doubt.md](claims-in-doubt.md)).
+
+Seen by reading, not shown and not fixed:
+
+- Zeros over both copies of a root page look like a file that was never written. A repair frees its
+  blocks as leaks, and it keeps its name. docs/repair.md warns of it.
+- If a lease is destroyed while its file has no root page yet, a repair could apply to it a dead host's
+  records for the previous file of that index.
+- `format --force` fences the old volume's hosts before it wipes the superblock, so one that mounts in
+  the milliseconds between is missed. Nor does it look for live hosts if the superblock is all zeros.
 
 ## Tests that were changed after they were first committed
 
@@ -97,6 +118,11 @@ The patch is not part of the suite, because it changes what every recorded seed 
 | 1302486, 8f237ff, 57014c4: kernel devices (read, not run) | Stricter. The loop repeats only the set-up, until the write is really unflushed, and fails if it never is. |
 | 4c4b7ad: `tests/history` reformatted | Yes. The syntax trees differ only in docstrings and imports. But at e561e25 `_is_public` still has the excuses of 0145788, 1574b3c and c5bcf9b for reads, which P10 no longer allows. |
 | 531a896, c43d77d, 2f993e8 | They only add tests. |
+| **From here on, a third reviewer: after 99430f1** | |
+| 2431219: a guard was renamed | Yes. The same scenario goes red without it. |
+| 09413ee, 077d51a: the test's guest waits for its daemon as QEMU does | Stricter: an excuse is gone. An errand's ENOSPC is now judged by P7's bound, and `cp` counts as taking a lease; the old checks contradicted the documents. |
+| ee71ce9: a write in progress may show the size at the end of its first block | Looser, where nothing is promised. Once the write has ended that size is still red. |
+| 485c17c: the write at risk in a lost cache is an overwrite | Yes. The assertions are the same; a checkpoint could flush the old one too early. |
 
 With the three narrowings, seeds 1 to 40,000, the scenarios, the crash points and the regression
 seeds are green, and every mutation still goes red.
@@ -107,12 +133,3 @@ granted a truncate to the size that the file had. In 3694, 19505, 25775, 36747 a
 an fallocate of blocks that it held already. Each came within 0.6 s of the eviction, and needed no
 command, so nothing reached the disk. To see them, make the P3 check in `CheckedFile::apply` pass only
 `Edit::Kind::zero`.
-
-Not a later change, but looser than P5: the calm phase gives the takeover and the frees a deadline
-each, where the promise has one for both.
-
-## Afterwards
-
-Three causes of the unexplained orphan were found with the same patch (the last rows on orphans in
-bugs.md). The first of the small suspicions, `tidy_due` after a failed load, is fixed. The reader's lag
-is now bounded by the system (reader-lag.md).
