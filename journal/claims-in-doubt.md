@@ -45,7 +45,7 @@ costs what it did. A region's zeroing and a replay each have a single writer, wh
 
 **The problem.** The independent check saw reads of a healthy host's own image take 157 s. A first
 write held its range while it waited for a dead host's regions, a discard queued behind it, and reads
-behind the discard. The simulation had missed it because it excuses delay when space is scarce.
+behind the discard. The simulation excused every delay when space was scarce; it no longer excuses a read.
 
 | Option | Verdict |
 |---|---|

@@ -60,8 +60,8 @@ void Referee::check_outcome(Life& life, const Error* error, bool makes_a_file) {
   }
 }
 
-void Referee::check_prompt(Life& life, Interval request) {
-  if (!is_roomy_ || commands_may_fail_ || life.fate.deposed.has_come()) return;
+void Referee::check_prompt(Life& life, Interval request, bool may_need_space) {
+  if ((may_need_space && !is_roomy_) || commands_may_fail_ || life.fate.deposed.has_come()) return;
   Duration last_fault = std::max(life.fate.impaired_until, all_stalled_until_);
   if (last_fault > 0s && request.began.time < last_fault + window()) return;
   // Waiting for a dead peer takes a whole window.

@@ -49,7 +49,7 @@ class Referee {
   // Every request passes here as it returns.
   void check_outcome(Life& life, const Error* error, bool makes_a_file = false);
   // P9, for I/O to an image whose lease the host held throughout.
-  void check_prompt(Life& life, Interval request);
+  void check_prompt(Life& life, Interval request, bool may_need_space);
   // P8: nobody is deposed, and nobody fences itself, without a cause.
   void check_survival(Life& life);
 

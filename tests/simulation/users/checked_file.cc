@@ -65,7 +65,7 @@ Task<Status> CheckedFile::read(uint64_t offset, uint64_t length) {
     Reader who = reader(began);
     who.got_data = std::ranges::any_of(std::span(bytes).first(*count), std::identity{});
     history_.content.check_read(who, offset, length, std::span(bytes).first(*count));
-    if (who.leased) referee_.check_prompt(life_, who.when);
+    if (who.leased) referee_.check_prompt(life_, who.when, false);
   }
   co_return status_of(count);
 }
@@ -126,7 +126,7 @@ Task<Status> CheckedFile::apply(Edit& edit, Task<Status> request) {
 
   require(edit.stamp == 0 || life_.fate.shut_out > edit.when.began, "P3",
           "a write that {} began after its takeover succeeded", life_.fate.name);
-  if (held && held == hold_) referee_.check_prompt(life_, edit.when);
+  if (held && held == hold_) referee_.check_prompt(life_, edit.when, true);
   note_granted(true, edit.when, before);
   co_return status;
 }
