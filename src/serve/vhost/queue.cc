@@ -7,8 +7,6 @@ namespace {
 
 // Reads of holes end without waiting, so the bound on running requests would never stop a batch.
 constexpr uint64_t max_batch_bytes = 4 * MiB;
-// Eight at a time go to the array, which then works on them while we take the next eight.
-constexpr uint64_t least_request_bytes = max_batch_bytes / 8;
 
 }  // namespace
 
@@ -43,7 +41,7 @@ Status Queue::start() {
 
 void Queue::begin_stop() {
   stopping_ = true;
-  if (kick_.is_open()) kick_.cancel();
+  wake();
   device_.changed.notify_all();
 }
 
@@ -75,33 +73,53 @@ Task<> Queue::watch_ring() {
       device_.complain("a ring is out of use until the guest resets it", emptied.error());
       co_return;
     }
-    if (*emptied && ring_->arm()) {
-      co_await readable(kick_);
-      clear_event(kick_.native_handle());
+    if (*emptied) {
+      co_await wait_for_request();
     } else {
       co_await device_.loop.yield();
     }
   }
 }
 
+// It may return with the ring still empty.
+Task<> Queue::wait_for_request() {
+  EventLoop& loop = device_.loop;
+  pace_.note_empty_ring();
+  if (pace_.is_worth_looking()) {
+    do {
+      Instant before = loop.now();
+      co_await loop.yield();
+      pace_.note_look(loop.now() - before);
+    } while (pace_.may_look_again() && ring_->is_empty() && !stopping_);
+  } else if (ring_->arm()) {
+    pace_.note_sleep();
+    asleep_ = true;
+    std::error_code woken = co_await readable(kick_);
+    asleep_ = false;
+    if (!woken) clear_event(kick_.native_handle());
+  } else {
+    co_await loop.yield();
+  }
+}
+
 Result<bool> Queue::take_batch() {
-  for (uint64_t bytes = 0; bytes < max_batch_bytes && device_.has_room();) {
+  uint64_t bytes = 0;
+  for (uint32_t left = pace_.next_batch(); left > 0; --left) {
+    if (bytes >= max_batch_bytes || !device_.has_room()) break;
     if (spare_chains_.empty()) spare_chains_.push_back(std::make_unique<Chain>());
     ASSIGN(bool taken, ring_->take(*spare_chains_.back()));
     if (!taken) return true;
     std::unique_ptr<Chain> chain = std::move(spare_chains_.back());
     spare_chains_.pop_back();
     BlockRequest request = parse_request(*chain, device_.disk);
-    bytes += std::max(request.bytes, least_request_bytes);
+    bytes += request.bytes;
     tasks_.spawn(serve(std::move(chain), request));
   }
-  return false;
+  return ring_->is_empty();
 }
 
 Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
-  ++running_;
   std::optional<uint8_t> status = co_await device_.execute(request);
-  --running_;
   if (status) {
     if (request.status) *request.status = *status;
     uint64_t data_bytes = request.fills_data() ? request.bytes : 0;
@@ -109,19 +127,14 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
   }
   spare_chains_.push_back(std::move(chain));
 
-  // Answers that arrive together share an interrupt. The last one has nobody to wait for.
-  if (taking_) co_return;
-  if (running_ == 0) {
-    interrupt_if_wanted();
-  } else if (!std::exchange(interrupt_planned_, true)) {
-    tasks_.spawn(interrupt_after_this_turn());
-  }
+  // The guest wakes while we answer the rest, and asks for no other interrupt until it has looked.
+  if (!taking_) interrupt_if_wanted();
+  pace_.note_answer();
+  if (pace_.is_worth_looking()) wake();
 }
 
-Task<> Queue::interrupt_after_this_turn() {
-  co_await device_.loop.yield();
-  interrupt_planned_ = false;
-  interrupt_if_wanted();
+void Queue::wake() {
+  if (std::exchange(asleep_, false) && kick_.is_open()) kick_.cancel();
 }
 
 void Queue::interrupt_if_wanted() {

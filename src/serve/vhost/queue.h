@@ -6,6 +6,7 @@
 
 #include "base/task_group.h"
 #include "serve/vhost/block_device.h"
+#include "serve/vhost/pace.h"
 
 namespace atsfs::vhost {
 
@@ -32,9 +33,10 @@ class Queue {
  private:
   bool may_take() const;
   Task<> watch_ring();
+  Task<> wait_for_request();
   Result<bool> take_batch();
   Task<> serve(std::unique_ptr<Chain> chain, BlockRequest request);
-  Task<> interrupt_after_this_turn();
+  void wake();
   void interrupt_if_wanted();
   void interrupt();
 
@@ -45,8 +47,8 @@ class Queue {
   bool enabled_ = false;
   bool stopping_ = false;
   bool taking_ = false;
-  bool interrupt_planned_ = false;
-  uint32_t running_ = 0;
+  bool asleep_ = false;
+  Pace pace_;
   std::vector<std::unique_ptr<Chain>> spare_chains_;
   TaskGroup tasks_{device_.loop};
 };

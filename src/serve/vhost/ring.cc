@@ -61,6 +61,8 @@ void Ring::set_logged_address(const RingAddresses& addresses) {
   if (addresses.flags & ring_logs_used) used_in_guest_ = addresses.used_in_guest;
 }
 
+bool Ring::is_empty() const { return repeats_.empty() && load(available_->idx) == next_available_; }
+
 Result<bool> Ring::take(Chain& chain) {
   if (!repeats_.empty()) {
     reached("request_repeated_after_restart");
@@ -146,7 +148,7 @@ void Ring::answer(const Chain& chain, uint32_t written_bytes) {
 bool Ring::arm() {
   if (event_index_) write_used(*reinterpret_cast<uint16_t*>(&used_->ring[size_]), next_available_);
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  return load(available_->idx) == next_available_;
+  return is_empty();
 }
 
 bool Ring::wants_interrupt() {

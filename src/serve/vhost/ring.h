@@ -32,6 +32,7 @@ class Ring {
   // With an inflight table, the ring resumes where that says, and not at `next_available`.
   static Result<Ring> attach(const GuestMemory& memory, const RingSetup& setup);
 
+  bool is_empty() const;
   // False if the ring is empty. After an error, the guest has broken the ring.
   Result<bool> take(Chain& chain);
   void answer(const Chain& chain, uint32_t written_bytes);

@@ -1,0 +1,35 @@
+// How many requests a queue takes at once, and how long it looks for more before it sleeps. The aim
+// is that guest, daemon and array work at the same time, and not each in turn on one large batch.
+// See journal/convoys.md.
+//
+// Invariant: looking costs at most `earned_by_answer` for each answer, and so nothing when idle.
+#pragma once
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace atsfs::vhost {
+
+class Pace {
+ public:
+  // The first request leaves alone. Batches save CPU time, so they grow while the ring stays full.
+  uint32_t next_batch() { return batch_ = std::min(batch_ + 1, max_batch); }
+  void note_empty_ring() { batch_ = 0; }
+
+  // A guest that has had several answers at once is likely to send more before we could wake.
+  void note_answer() { credit_ = std::min(credit_ + earned_by_answer, max_credit); }
+  bool is_worth_looking() const { return credit_ >= least_credit; }
+  bool may_look_again() const { return credit_ > 0s; }
+  void note_look(Duration took) { credit_ -= std::min(took, credit_); }
+  void note_sleep() { credit_ = 0s; }
+
+ private:
+  static constexpr uint32_t max_batch = 8;
+  static constexpr Duration earned_by_answer = 5us, least_credit = 20us, max_credit = 200us;
+
+  uint32_t batch_ = 0;
+  Duration credit_{};
+};
+
+}  // namespace atsfs::vhost
