@@ -31,10 +31,10 @@ Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
 ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
                        DeviceOptions options)
     : runtime_(runtime),
-      budgets_{{{runtime, UINT64_MAX, UINT64_MAX},
-                {runtime, 32 * paths.size(), 4 * MiB * paths.size()},
-                {runtime, 72 * paths.size(), 16 * MiB * paths.size()},
-                {runtime, 16, 4 * MiB}}},
+      budgets_{{{runtime, {UINT64_MAX, UINT64_MAX}},
+                {runtime, {32 * paths.size(), 4 * MiB * paths.size()}},
+                {runtime, {72 * paths.size(), 16 * MiB * paths.size()}},
+                {runtime, {16, 4 * MiB}}}},
       paths_(runtime, std::move(paths), options.failover_after, [this] { note_disturbance(); }),
       options_(options),
       caught_up_(runtime),
@@ -68,7 +68,7 @@ Task<Result<std::vector<Key>>> ScsiDevice::registered_keys() {
 
 Task<Result<Reply>> ScsiDevice::run(const Command& command, std::optional<Lane> lane, Order order) {
   if (!lane) co_return co_await paths_.send(command, Lane::data);
-  LaneBudget& budget = budgets_[size_t(*lane)];
+  Budget& budget = budgets_[size_t(*lane)];
   uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
   if (!budget.try_take(bytes)) co_await budget.take(bytes);
   for (;;) {

@@ -9,7 +9,7 @@
 
 #include <array>
 
-#include "device/lane_budget.h"
+#include "base/budget.h"
 #include "device/paths/path_set.h"
 #include "device/unflushed_log.h"
 #include "device/zeroing.h"
@@ -70,7 +70,7 @@ class ScsiDevice final : public Device {
   Task<> flush_early();
 
   Runtime& runtime_;
-  std::array<LaneBudget, 4> budgets_;
+  std::array<Budget, 4> budgets_;  // by lane, so that none waits here behind another
   PathSet paths_;
 
   const DeviceOptions options_;

@@ -9,13 +9,13 @@ Sector sector_of(Block block, uint64_t offset) {
 
 }  // namespace
 
-BlockIo::BlockIo(Session& session)
-    : session_(session), commands_(session.runtime(), max_commands_per_image) {}
+BlockIo::BlockIo(Session& session, Neighbours& neighbours, FileIndex file)
+    : session_(session), share_(neighbours, file) {}
 
 Task<Status> BlockIo::read(Block block, uint64_t offset, Buffers into) {
   const Sector first = sector_of(block, offset);
   const uint64_t length = total_bytes(into);
-  auto permit = co_await commands_.acquire();
+  auto turn = co_await share_.take(length);
   if (is_whole_sectors(offset, length)) co_return co_await session_.read(first, into, Lane::data);
 
   const uint64_t head = offset % sector_bytes;
@@ -27,7 +27,7 @@ Task<Status> BlockIo::read(Block block, uint64_t offset, Buffers into) {
 
 Task<Status> BlockIo::write(Block block, uint64_t offset, Buffers from) {
   const Sector first = sector_of(block, offset);
-  auto permit = co_await commands_.acquire();
+  auto turn = co_await share_.take(total_bytes(from));
   Status status;
   if (is_whole_sectors(offset, total_bytes(from))) {
     status = co_await session_.write(first, from, Lane::data);
@@ -73,9 +73,15 @@ Task<Status> BlockIo::zero(std::span<const Block> blocks) {
 }
 
 Task<Status> BlockIo::zero_sectors(std::span<const Extent> extents) {
+  auto turn = co_await share_.take(0);
   Status status = co_await session_.zero(extents, Lane::data);
   flush_due_ = true;
   co_return status;
+}
+
+Task<Status> BlockIo::flush() {
+  auto turn = co_await share_.take(0);
+  co_return co_await session_.flush(Lane::data);
 }
 
 }  // namespace atsfs

@@ -4,13 +4,10 @@
 // exclusively if it changes part of one.
 #pragma once
 
-#include "base/semaphore.h"
 #include "claim/session.h"
+#include "image/fair_share.h"
 
 namespace atsfs {
-
-// One image's flood must leave room in the device's queue for its neighbours.
-constexpr uint32_t max_commands_per_image = 64;
 
 inline bool is_whole_sectors(uint64_t offset, uint64_t length) {
   return (offset | length) % sector_bytes == 0;
@@ -18,12 +15,13 @@ inline bool is_whole_sectors(uint64_t offset, uint64_t length) {
 
 class BlockIo {
  public:
-  explicit BlockIo(Session& session);
+  BlockIo(Session& session, Neighbours& neighbours, FileIndex file);
 
   Task<Status> read(Block block, uint64_t offset, Buffers into);
   Task<Status> write(Block block, uint64_t offset, Buffers from);
   Task<Status> zero(Block block, uint64_t begin, uint64_t end);
   Task<Status> zero(std::span<const Block> blocks);
+  Task<Status> flush();
 
   // Whether a change has returned since the last call. Even one that failed is not over until it is
   // flushed: the device sends its finished parts again when a path comes back.
@@ -34,7 +32,7 @@ class BlockIo {
   Task<Status> zero_sectors(std::span<const Extent> extents);
 
   Session& session_;
-  Semaphore commands_;
+  FairShare share_;
   bool flush_due_ = false;
 };
 

@@ -35,7 +35,7 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
     : context_(context),
       session_(context.session),
       map_(std::make_shared<JournalledMap>(context, root, tenure)),
-      io_(session_),
+      io_(session_, context.neighbours, root.page.file.index),
       discards_(context, *map_, io_),
       ranges_(session_.runtime()),
       touching_(session_.runtime()),

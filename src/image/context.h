@@ -2,6 +2,7 @@
 #pragma once
 
 #include "image/block_map.h"
+#include "image/fair_share.h"
 #include "image/tidy_queue.h"
 #include "space/pool.h"
 
@@ -15,6 +16,7 @@ struct ImageContext {
   Pool& pool;
   MapCache cache;
   TidyQueue tidy_queue{session, heartbeat};
+  Neighbours neighbours{session.runtime(), session.device().paths().size()};
   Semaphore reading_ahead{session.runtime()};
   bool closing = false;  // no lease may be taken
   uint64_t first_writes = 0, blocks_freed = 0;

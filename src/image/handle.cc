@@ -87,7 +87,8 @@ Task<Result<uint64_t>> Handle::append(Buffers from) {
 // Whatever has been acknowledged is on the device already, mapping and all.
 Task<Status> Handle::sync() {
   if (!guard("sync_flushes")) co_return ok();
-  co_return co_await image_->context().session.flush(Lane::data);
+  std::shared_ptr<Content> content = image_->content();
+  co_return co_await content->sync();
 }
 
 Task<Status> Handle::truncate(uint64_t size) {
