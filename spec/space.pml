@@ -122,6 +122,10 @@ inline replay() {
   /* A first write sends its record and its data together. */                                      \
   :: STEP(HOLDS(f) && entry[f] == HOLE && OWNS_REGION && ready && HAS_ROOM && !in_flight[me],      \
           append(f, LIVE, true); used = true; ready = false; in_flight[me] = f + 1)                \
+  /* A write of a whole block can take a dirty one, and sends its record last. */                  \
+  :: STEP(HOLDS(f) && entry[f] == HOLE && OWNS_REGION && !used && !ready && HAS_ROOM &&            \
+          !in_flight[me], block = f + 1; if :: GUARD(filling_is_flushed) -> flush() :: else fi;    \
+          append(f, LIVE, true); used = true)                                                      \
   /* An overwrite, and an fsync. */                                                                \
   :: STEP(HOLDS(f) && entry[f] == LIVE && !in_flight[me], in_flight[me] = f + 1)                   \
   :: STEP(HOLDS(f) && entry[f] == LIVE && block == f + 1, flush(); synced[f] = true)               \

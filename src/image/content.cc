@@ -147,6 +147,10 @@ Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starve
   if (!entries.empty() && entries[0].is_live() && end <= root().size) {
     target = {entries[0].block(), false};
   } else {
+    if (end - offset == block_bytes) {
+      CO_ASSIGN(bool filled, co_await fill_hole(offset, from));
+      if (filled) co_return co_await map_->written();
+    }
     // The record is only queued here, and goes out beside the data.
     CO_ASSIGN(auto mapped, co_await make_live(block_at(offset), end));
     if (!mapped) {
@@ -164,6 +168,27 @@ Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starve
     CO_TRY(co_await context_.journal.written(needed));
   }
   co_return ok();
+}
+
+Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
+  const LogicalBlock logical = block_at(offset);
+  auto is_hole = [&] { return map_->has_page(logical) && map_->entries(logical)[0].is_hole(); };
+  CO_TRY(co_await map_->prepare_step(logical));
+  const std::unique_ptr<Loan> loan = is_hole() ? context_.pool.lend() : nullptr;
+  if (!loan) co_return false;
+  CO_TRY(co_await loan->fill(io_.write(loan->block(), offset, from)));
+
+  CO_TRY(co_await map_->prepare_step(logical));
+  if (!is_hole() && guard("filled_hole_is_looked_at_again")) {
+    reached("filled_hole_was_mapped_meanwhile");
+    co_return false;
+  }
+  reached("hole_filled_without_zeroing");
+  const uint64_t end = offset + block_bytes;
+  if (end > root().size) map_->commit({.change = Change::resize, .value = end});
+  map_->commit({.change = Change::map, .logical = logical, .block = loan->block()}, loan->spend());
+  ++context_.first_writes;
+  co_return true;
 }
 
 Task<Result<std::optional<Content::Mapped>>> Content::make_live(LogicalBlock logical,

@@ -61,6 +61,8 @@ class Content {
   Task<Status> write_what_fits(uint64_t offset, Buffers from, Starved& starved);
   Task<Status> write_if_starved(uint64_t offset, Buffers from, Starved& starved);
   Task<Status> write_piece(uint64_t offset, Buffers from, Starved& starved);
+  // Writes a whole block into a hole without waiting for zeros. False if it did nothing.
+  Task<Result<bool>> fill_hole(uint64_t offset, Buffers from);
   // Makes `logical` live, and the file at least `end` bytes long. Nothing if the pool is dry.
   Task<Result<std::optional<Mapped>>> make_live(LogicalBlock logical, uint64_t end);
   Status check_extension(uint64_t end) const;

@@ -71,42 +71,43 @@ std::vector<uint32_t> OwnedRegion::begin_batch(uint32_t limit) {
   return offsets;
 }
 
-void OwnedRegion::end_batch(std::span<const uint32_t> offsets, bool zeroed) {
+void OwnedRegion::end_batch(std::span<const uint32_t> offsets, bool ready) {
   for (uint32_t offset : offsets) {
     if (!busy_.test(offset)) continue;
     busy_.set(offset, false);
-    ready_.set(offset, zeroed);
+    ready_.set(offset, ready);
     --busy_count_;
-    ready_count_ += zeroed;
-    dirty_count_ -= zeroed;
+    ready_count_ += ready;
+    dirty_count_ -= ready;
   }
 }
 
 Task<Status> OwnedRegion::zero(uint32_t limit) {
   const std::vector<uint32_t> offsets = begin_batch(limit);
   if (offsets.empty()) co_return ok();
-  Status zeroed = co_await zero_durably(offsets);
+  const Block first = session_.geometry().first_block(index_);
+  std::vector<Extent> extents;  // the device joins neighbours
+  for (uint32_t offset : offsets) extents.push_back({first_sector(first + offset), block_sectors});
+  Status zeroed;
+  if (guard("blocks_are_zeroed")) {
+    zeroed = co_await overwrite(session_.zero(extents, Lane::background), Lane::background);
+  }
   end_batch(offsets, zeroed.has_value());
   co_return zeroed;
 }
 
-Task<Status> OwnedRegion::zero_durably(std::span<const uint32_t> offsets) {
-  const Block first = session_.geometry().first_block(index_);
-  std::vector<Extent> extents;  // the device joins neighbours
-  for (uint32_t offset : offsets) extents.push_back({first_sector(first + offset), block_sectors});
-
+Task<Status> OwnedRegion::overwrite(Task<Status> command, Lane lane) {
   // After a crash, a file may still own a block whose free was not durable. It never reads a
   // discarded block, but it does read its map.
   if (guard("map_block_is_freed_before_reuse")) {
-    CO_TRY(co_await journal_.durable(last_map_free_, Lane::background));
+    CO_TRY(co_await journal_.durable(last_map_free_, lane));
   }
-  Status zeroed;
-  if (guard("blocks_are_zeroed")) zeroed = co_await session_.zero(extents, Lane::background);
+  Status status = co_await command;
   // After a failure too: the part that succeeded could be sent again, over the next owner's data.
-  if (zeroed ? guard("zeroing_is_flushed") : guard("failed_zeroing_is_flushed")) {
-    CO_TRY(co_await session_.barrier(Lane::background));
+  if (status ? guard("zeroing_is_flushed") : guard("failed_zeroing_is_flushed")) {
+    CO_TRY(co_await session_.barrier(lane));
   }
-  co_return zeroed;
+  co_return status;
 }
 
 Task<Status> OwnedRegion::write_back(bool release, Lane lane) {

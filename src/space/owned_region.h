@@ -36,14 +36,17 @@ class OwnedRegion {
   // Makes up to `limit` idle dirty blocks ready. Calls may overlap.
   Task<Status> zero(uint32_t limit);
   Task<Status> checkpoint(Lane lane) { return write_back(false, lane); }
-  // Nothing may be applied from here on, and no zeroing may be running.
+  // Nothing may be applied from here on, and no batch may be running.
   Task<Status> release(Lane lane) { return write_back(true, lane); }
 
  private:
+  friend class Loan;
+
   // Chooses idle dirty blocks, and marks them as busy.
   std::vector<uint32_t> begin_batch(uint32_t limit);
-  void end_batch(std::span<const uint32_t> offsets, bool zeroed);
-  Task<Status> zero_durably(std::span<const uint32_t> offsets);
+  // Runs a command that covers a batch, and makes it durable.
+  Task<Status> overwrite(Task<Status> command, Lane lane);
+  void end_batch(std::span<const uint32_t> offsets, bool ready);
   Task<Status> write_back(bool release, Lane lane);
 
   Session& session_;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "space/claimer.h"
+#include "space/loan.h"
 #include "space/zeroer.h"
 
 namespace atsfs {
@@ -26,6 +27,8 @@ class Pool {
   // A region with a ready block, or null. The block must be taken before the next wait.
   HeldRegion* source();
   void note_taken();
+  // For a write of a whole block. Null unless ready blocks are short and a dirty one is at hand.
+  std::unique_ptr<Loan> lend();
   // Returns when source() may succeed. `deadline` is in the heartbeat's healthy time.
   Task<Status> wait_for_block(Duration deadline);
 

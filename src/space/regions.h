@@ -17,7 +17,7 @@ struct HeldRegion : OwnedRegion {
   enum class Phase { claiming, owned, releasing };
   Phase phase = Phase::claiming;
   bool pooled = false;  // its free blocks are for allocation; otherwise it is only borrowed
-  uint32_t pins = 0;    // zeroings and borrowers, which keep it from being released
+  uint32_t pins = 0;    // batches and borrowers, which keep it from being released
   uint32_t failed_zeroings = 0;  // in the last moment
   Duration claimed_at{};
 

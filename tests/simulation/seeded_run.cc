@@ -36,6 +36,11 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   ClusterOptions options{.seed = seed, .hosts = draw_hosts(dice), .mount_all = false};
   options.paths = dice.pick({1, 1, 2, 2, 3});
   options.array = draw_array(dice);
+  if (outruns_zeroing(seed)) {
+    options.array.unmap_zeroes = dice.one_in(4);
+    options.array.zeroing_per_mib =
+        dice.spread(100us, 20ms) / (options.array.unmap_zeroes ? 40 : 1);
+  }
   options.device.unflushed_limit_bytes = dice.pick({16 * KiB, 64 * MiB, 64 * MiB});
   options.mount.map_cache_bytes = dice.pick({8 * KiB, 32 * KiB, 128 * MiB});
   options.mount.pool_blocks = dice.pick({0, 1, 2, 8});
@@ -85,7 +90,9 @@ RunSummary run_seed(uint64_t seed, bool check_in_use) {
         format_duration(window), cluster.options().array.volatile_cache ? "volatile" : "protected");
 
   Faults faults(referee);
-  Workload workload(referee, dice, draw_workload(dice, cluster.hosts(), duration));
+  WorkloadOptions load = draw_workload(dice, cluster.hosts(), duration);
+  load.whole_blocks = outruns_zeroing(seed);
+  Workload workload(referee, dice, load);
   Nemesis nemesis(
       referee, faults, workload, dice,
       seed < first_seed_with_long_errors ? Nemesis::Errors::brief : Nemesis::Errors::long_lasting);

@@ -8,6 +8,9 @@ namespace atsfs::sim {
 // From here on the array fails long runs of commands. The seeds below keep their meaning.
 inline constexpr uint64_t first_seed_with_long_errors = 1'000'000'000;
 
+// In the second half of each billion, zeroing is slow and many writes cover whole blocks.
+constexpr bool outruns_zeroing(uint64_t seed) { return seed % 1'000'000'000 >= 500'000'000; }
+
 struct RunSummary {
   size_t hosts = 0;
   Duration simulated{};

@@ -19,7 +19,7 @@ def regression_seeds():
     return [int(line.split()[0]) for line in lines if line and not line.startswith("#")]
 
 
-@pytest.mark.parametrize("first", [1, 1001, 2001, LONG_ERRORS + 1, LONG_ERRORS + 1001])
+@pytest.mark.parametrize("first", [1, 1001, 2001, LONG_ERRORS + 1, LONG_ERRORS + 1001, 500_000_001])
 def test_a_thousand_seeds(first):
     summary = run_campaign(program(), first, 1000, JOBS)
     assert summary.failures == {}

@@ -1,6 +1,6 @@
 // Growth that outruns the array's zeroing.
+#include "tests/simulation/crashes/interruption.h"
 #include "tests/simulation/scenarios.h"
-#include "tests/simulation/stage.h"
 
 namespace atsfs::sim {
 namespace {
@@ -8,11 +8,11 @@ namespace {
 using san::Operation;
 
 // Regions of several batches, on an array that writes its zeros, with old bytes in every block.
-ClusterOptions slowly_zeroing(uint64_t seed) {
+ClusterOptions slowly_zeroing(uint64_t seed, Duration per_mib) {
   ClusterOptions options = small_cluster(seed, 2);
   options.mount_all = false;
   options.array.unmap_zeroes = false;
-  options.array.zeroing_per_mib = 1ms;
+  options.array.zeroing_per_mib = per_mib;
   options.format.region_bytes = 32 * block_bytes;
   fit_array(options, 6);
   return options;
@@ -27,7 +27,7 @@ void soil_and_mount(Stage& stage) {
 }
 
 SCENARIO(a_late_zeroing_wipes_nothing) {
-  Stage stage(slowly_zeroing(seed));
+  Stage stage(slowly_zeroing(seed, 1ms));
   soil_and_mount(stage);
   CheckedFile& image = stage.create(0, "image");
   stage.tripwire.arm(
@@ -50,6 +50,56 @@ SCENARIO(a_late_zeroing_wipes_nothing) {
   stage.cluster.run_for(2s);
   stage.must(image.verify());
   stage.finish();
+}
+
+// The pool's first batch is still on its way, and will be for most of a second.
+CheckedFile& create_while_dry(Stage& stage) {
+  soil_and_mount(stage);
+  CheckedFile& image = stage.create(0, "image");
+  stage.must(image.truncate(2 * block_bytes));
+  require(stage.cluster.volume(0).counters().pool_blocks == 0, "progress", "the pool is not dry");
+  return image;
+}
+
+SCENARIO(race_whole_blocks_into_one_hole) {
+  Stage stage(slowly_zeroing(seed, 100ms));
+  CheckedFile& image = create_while_dry(stage);
+  const auto& first = stage.begin(image.write(0, 3 * block_bytes));
+  const auto& second = stage.begin(image.write(block_bytes, block_bytes));
+  stage.wait_until([&] { return first && second; }, "both writes end");
+  require(*first && *second && stage.cluster.volume(0).counters().pool_waits == 0, "progress",
+          "a write of whole blocks failed, or waited for zeros");
+  stage.must(image.verify());
+  stage.finish();
+}
+
+SCENARIO(a_block_is_durably_filled_before_it_is_mapped) {
+  Stage stage(slowly_zeroing(seed, 100ms));
+  const Geometry& geometry = stage.cluster.geometry();
+  stage.must(create_while_dry(stage).write(0, block_bytes));
+  // The journal survives, and nothing else does.
+  Bytes journals((geometry.region_table - geometry.journal_area) * sector_bytes);
+  stage.cluster.array().peek(geometry.journal_area, journals);
+  stage.cluster.array().poke(geometry.journal_area, journals);
+  stage.faults.crash(stage.life(0));
+  stage.faults.power_cut({san::PowerCut::Loss::everything});
+  stage.wait_for_recovery(stage.life(0));
+  stage.finish({});
+}
+
+SCENARIO(a_crash_anywhere_in_filling_a_hole_exposes_nothing) {
+  for (Manner manner : all_manners) {
+    for (uint64_t step : {0, 1, 2}) {  // the data, the flush and the record
+      Stage stage(slowly_zeroing(seed, 100ms));
+      CheckedFile& image = create_while_dry(stage);
+      Interruption interruption(stage, manner);
+      stage.tripwire.arm_for_step(stage.life(0), step, interruption.action());
+      stage.begin(image.write(block_bytes, block_bytes));
+      require(interruption.wait(100ms), "progress", "the write had fewer steps");
+      interruption.wait_for_recovery();
+      stage.finish({});
+    }
+  }
 }
 
 }  // namespace

@@ -127,9 +127,21 @@ Task<Status> Workload::read(Desk&, OpenFile& open) {
   return open.file->read(offset, some_length());
 }
 
-Task<Status> Workload::write(Desk&, OpenFile& open) {
+Task<Status> Workload::write(Desk& desk, OpenFile& open) {
+  if (options_.whole_blocks && dice_.one_in(12)) return write_whole_blocks(desk, open);
   uint64_t offset = some_offset(open);
   return open.file->write(offset, some_length());
+}
+
+// Small writes beside them use up the pool, and race them for their holes.
+Task<Status> Workload::write_whole_blocks(Desk& desk, OpenFile& open) {
+  TaskGroup writes(desk.client.life().runtime());
+  const uint64_t first = some_block();
+  for (uint64_t count = dice_.between(2, 10); count > 0; --count) {
+    const uint64_t offset = (first + dice_.below(12)) * block_bytes;
+    writes.spawn(open.file->write(offset, count <= 2 ? block_bytes : sector_bytes));
+  }
+  co_return co_await writes.join();
 }
 
 // Neighbours that share a block and often a sector, all at once.

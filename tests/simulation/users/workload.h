@@ -15,6 +15,7 @@ struct WorkloadOptions {
   size_t hot_blocks = 8;       // most I/O goes to so many blocks at the start of a file
   uint64_t max_reserve = 4;    // blocks
   bool sparse = false;         // also far into a file, where its map has leaves
+  bool whole_blocks = false;   // often write several at once
   Duration longest_rest = 5s;  // between one user's bursts
 };
 
@@ -55,6 +56,7 @@ class Workload {
 
   Task<Status> read(Desk&, OpenFile&);
   Task<Status> write(Desk&, OpenFile&);
+  Task<Status> write_whole_blocks(Desk&, OpenFile&);
   Task<Status> write_together(Desk&, OpenFile&);
   Task<Status> append(Desk&, OpenFile&);
   Task<Status> sync(Desk&, OpenFile&);
