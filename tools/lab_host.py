@@ -7,7 +7,7 @@ import socket
 import subprocess
 from pathlib import Path
 
-from processes import ROOT, is_running, program, wait_until
+from processes import is_running, program, wait_until
 
 
 def device_number(mountpoint):

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from lab_host import ROOT
+from processes import ROOT
 
 HOOKS = ROOT / "build-hooks"
 

@@ -2,8 +2,8 @@
 
 import pytest
 from guest import QmpError
-from lab import wait_until
 from machines import BOTH_PATHS, IO_ERROR, MOUNT, VHOST, Disk
+from processes import wait_until
 
 both_paths = pytest.mark.parametrize("disk", BOTH_PATHS, ids=str)
 

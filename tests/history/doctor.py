@@ -2,6 +2,8 @@
 
 import itertools
 
+import pytest
+
 from history.checks.history import History
 from history.record import Entry
 from history.settings import Settings
@@ -9,6 +11,17 @@ from history.settings import Settings
 FILE = 0xF11E
 PATH = f"pool0/{FILE:x}.1"
 BLOCK = 4096
+
+
+class Stories(list):
+    """A test's parameters: how to tell each story, its check, and the promise that it breaks."""
+
+    def of(self, promise, check):
+        def register(tell):
+            self.append(pytest.param(tell, check, promise, id=f"{promise}-{tell.__name__}"))
+            return tell
+
+        return register
 
 
 class Story:

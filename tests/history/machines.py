@@ -22,7 +22,8 @@ from history.mount import Mount
 from history.nemesis import ArrayNemesis, HostNemesis
 from history.record import Recorder
 from history.schedule import DONE_ON_THE_HOST, EVERYONE
-from lab_host import Host, program
+from lab_host import Host
+from processes import program
 from san import San
 
 PULSE_SECONDS = 0.05

@@ -14,7 +14,7 @@ import struct
 import subprocess
 
 from history import stamps
-from lab_host import program
+from processes import program
 
 KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 0x01, 0x02, 0x10
 LEASE_BYTES = {"lock": 101, "share": 201}

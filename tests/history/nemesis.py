@@ -8,7 +8,7 @@ import time
 import traceback
 
 from history.schedule import EVERYONE
-from lab_host import program, wait_until
+from processes import program, wait_until
 
 CHANGING_COMMANDS = ["write", "compare_and_write"]
 

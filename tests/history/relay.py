@@ -9,7 +9,7 @@ import struct
 import subprocess
 import threading
 
-from lab_host import program
+from processes import program
 
 REQUEST = struct.Struct("<QQQQ")
 READ, WRITE, FLUSH, DISCARD, WRITE_ZEROES, RUN_GUEST, SWITCH_OVER = 0, 1, 4, 11, 13, 100, 101

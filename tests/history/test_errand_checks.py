@@ -3,77 +3,69 @@
 import pytest
 
 from history.checks.history import History
-from history.doctor import Story
+from history.doctor import Stories, Story
 from history.errands import checks, work
 
-STORIES = []
+STORIES = Stories()
 
 
-def story_of(promise, check):
-    def register(tell):
-        STORIES.append(pytest.param(tell, check, promise, id=f"{promise}-{tell.__name__}"))
-        return tell
-
-    return register
-
-
-@story_of("P1", checks.check_ledgers)
+@STORIES.of("P1", checks.check_ledgers)
 def synced_append_is_damaged_by_the_next(guests, errands, doctored):
     first, second = (work.line_of(errands.add(host, "append").id) for host in ("h0", "h1"))
     data = (first[:-9] + bytes(9) if doctored else first) + second
     errands.add("inspector", "ledger", result=work.lines_in(data))
 
 
-@story_of("P1", checks.check_ledgers)
+@STORIES.of("P1", checks.check_ledgers)
 def refused_append_takes_effect(guests, errands, doctored):
     append = errands.add("h0", "append", error="EBUSY" if doctored else "EIO")
     errands.add("inspector", "ledger", result=[append.id])
 
 
-@story_of("P4", checks.check_ledgers)
+@STORIES.of("P4", checks.check_ledgers)
 def appends_change_places(guests, errands, doctored):
     lines = [errands.add(host, "append").id for host in ("h0", "h1")]
     errands.add("inspector", "ledger", result=lines[:: -1 if doctored else 1])
 
 
-@story_of("P1", checks.check_attributes)
+@STORIES.of("P1", checks.check_attributes)
 def attribute_goes_back(guests, errands, doctored):
     errands.add("h0", "set", result=1)
     errands.add("h1", "set", result=2, error="" if doctored else "EIO")
     errands.add("h0", "get", result=1)
 
 
-@story_of("P10", checks.check_races)
+@STORIES.of("P10", checks.check_races)
 def name_has_two_winners(guests, errands, doctored):
     errands.add("h0", "race", path="name")
     errands.add("h1", "race", path="name", error="" if doctored else "EEXIST")
     errands.add("inspector", "stock", result={"races": ["name"]})
 
 
-@story_of("P1", checks.check_races)
+@STORIES.of("P1", checks.check_races)
 def won_name_is_lost(guests, errands, doctored):
     errands.add("h0", "race", path="name", error="" if doctored else "EIO")
     errands.add("inspector", "stock", result={"races": []})
 
 
-@story_of("P10", checks.check_boxes)
+@STORIES.of("P10", checks.check_boxes)
 def directories_vanish_into_a_loop(guests, errands, doctored):
     errands.add("inspector", "stock", result={"boxes": work.BOXES[2 if doctored else 0 :]})
 
 
-@story_of("P3", checks.check_failed_handles)
+@STORIES.of("P3", checks.check_failed_handles)
 def failed_handle_works_again(guests, errands, doctored):
     errands.add("h0", "poke", handle=1, error="EIO")
     errands.add("h0", "poke", handle=1, error="" if doctored else "EIO")
 
 
-@story_of("P8", checks.check_errors)
+@STORIES.of("P8", checks.check_errors)
 def host_fails_after_a_short_stall(guests, errands, doctored):
     guests.fault("stall_fabric", "h0", 2.6 if doctored else 5)
     errands.add("h0", "poke", seconds=6, handle=1, error="EIO")
 
 
-@story_of("P8", checks.check_errors)
+@STORIES.of("P8", checks.check_errors)
 def host_fails_although_one_path_works(guests, errands, doctored):
     guests.settings.stale_window = 15
     guests.fault("stall_fabric", "h0", 30)
@@ -82,24 +74,24 @@ def host_fails_although_one_path_works(guests, errands, doctored):
     errands.add("h0", "poke", seconds=31, handle=1, error="EIO")
 
 
-@story_of("P8", checks.check_errors)
+@STORIES.of("P8", checks.check_errors)
 def attribute_is_refused_for_a_lease(guests, errands, doctored):
     errands.add("h0", "set" if doctored else "append", error="EBUSY")
 
 
-@story_of("P8", checks.check_errors)
+@STORIES.of("P8", checks.check_errors)
 def path_is_stale_without_a_move(guests, errands, doctored):
     errands.add("h1", "move")
     errands.wait(0 if doctored else -0.0015)
     errands.add("h0", "walk", error="ESTALE")
 
 
-@story_of("P7", checks.check_guests_errors)
+@STORIES.of("P7", checks.check_guests_errors)
 def not_ready_without_the_wait(guests, errands, doctored):
     guests.holder("h0").write(seconds=1 if doctored else 65, error="EAGAIN")
 
 
-@story_of("restart", checks.check_exports)
+@STORIES.of("restart", checks.check_exports)
 def export_dies_of_a_restart(guests, errands, doctored):
     disk = guests.holder("h0", "export")
     guests.fault("kill", "h0")
@@ -108,7 +100,7 @@ def export_dies_of_a_restart(guests, errands, doctored):
     disk.write(error="EIO")
 
 
-@story_of("restart", checks.check_exports)
+@STORIES.of("restart", checks.check_exports)
 def guest_finds_no_export_after_a_long_restart(guests, errands, doctored):
     disk = guests.holder("h0", "export")
     guests.fault("kill" if doctored else "abandon", "h0", 12)
@@ -116,7 +108,7 @@ def guest_finds_no_export_after_a_long_restart(guests, errands, doctored):
     disk.write(seconds=20, error="ENOTCONN")
 
 
-@story_of("restart", checks.check_exports)
+@STORIES.of("restart", checks.check_exports)
 def export_dies_after_it_was_migrated_to(guests, errands, doctored):
     guests.holder("h1", "export")
     disk = guests.holder("h0", "export")
@@ -126,7 +118,7 @@ def export_dies_after_it_was_migrated_to(guests, errands, doctored):
     disk.write(error="EIO")
 
 
-@story_of("P8", checks.check_errors)
+@STORIES.of("P8", checks.check_errors)
 def host_fails_although_it_has_worked_since_its_stall(guests, errands, doctored):
     errands.add("h0", "poke", handle=1)
     guests.fault("stall_fabric", "h0", 5)
@@ -136,7 +128,7 @@ def host_fails_although_it_has_worked_since_its_stall(guests, errands, doctored)
     errands.add("h0", "poke", handle=1, error="EIO")
 
 
-@story_of("P7", checks.check_space)
+@STORIES.of("P7", checks.check_space)
 def append_finds_no_room_on_an_empty_volume(guests, errands, doctored):
     guests.add("inspector", "capacity", result=1 << 30)
     if not doctored:
@@ -145,7 +137,7 @@ def append_finds_no_room_on_an_empty_volume(guests, errands, doctored):
     errands.add("h0", "append", error="ENOSPC")
 
 
-@story_of("P2", checks.check_surveys)
+@STORIES.of("P2", checks.check_surveys)
 def check_finds_damage_in_use(guests, errands, doctored):
     errands.add("surveyor", "survey", result={"exit_code": 1, "output": "overlap" * doctored})
 

@@ -5,29 +5,21 @@ import pytest
 from history import stamps
 from history.audit import Auditor
 from history.checks import contents, leases, names, progress, space, verdict
-from history.doctor import BLOCK, FILE, PATH, Story
+from history.doctor import BLOCK, FILE, PATH, Stories, Story
 from history.settings import MIB
 from history.stamps import ZEROS
 
-STORIES = []
+STORIES = Stories()
 
 
-def story_of(promise, check):
-    def register(tell):
-        STORIES.append(pytest.param(tell, check, promise, id=f"{promise}-{tell.__name__}"))
-        return tell
-
-    return register
-
-
-@story_of("P1", contents.check_contents)
+@STORIES.of("P1", contents.check_contents)
 def saved_write_is_lost_in_a_crash(story, doctored):
     saved = story.holder("h0").save()
     story.fault("kill", "h0")
     story.holder("h1").read(ZEROS if doctored else saved)
 
 
-@story_of("P1", contents.check_contents)
+@STORIES.of("P1", contents.check_contents)
 def power_cut_may_lose_only_what_was_not_saved(story, doctored):
     image = story.holder("h0")
     older = image.save()
@@ -38,7 +30,7 @@ def power_cut_may_lose_only_what_was_not_saved(story, doctored):
     image.read(older)
 
 
-@story_of("P8", contents.check_contents)
+@STORIES.of("P8", contents.check_contents)
 def size_stays_at_the_first_block_of_a_write(story, doctored):
     image = story.holder("h0")
     image.do("write", offset=MIB - BLOCK, length=2 * BLOCK, seconds=10)
@@ -46,7 +38,7 @@ def size_stays_at_the_first_block_of_a_write(story, doctored):
     image.do("size", result=MIB)
 
 
-@story_of("P1", contents.check_contents)
+@STORIES.of("P1", contents.check_contents)
 def reader_lags_too_long(story, doctored):
     reader = story.open("h1")
     story.holder("h0").save()
@@ -54,7 +46,7 @@ def reader_lags_too_long(story, doctored):
     reader.read(ZEROS)
 
 
-@story_of("P1", contents.check_contents)
+@STORIES.of("P1", contents.check_contents)
 def reader_does_not_wait_for_a_stalled_writer(story, doctored):
     reader = story.open("h1")
     story.holder("h0").save()
@@ -63,7 +55,7 @@ def reader_does_not_wait_for_a_stalled_writer(story, doctored):
     reader.read(ZEROS)
 
 
-@story_of("P3", contents.check_contents)
+@STORIES.of("P3", contents.check_contents)
 def stalled_write_lands_on_the_successors(story, doctored):
     stalled = story.holder("h0").do("write", length=BLOCK, error="EIO")
     successor = story.holder("h1")
@@ -72,7 +64,7 @@ def stalled_write_lands_on_the_successors(story, doctored):
     successor.read(stalled.id if doctored else newer)
 
 
-@story_of("P3", contents.check_contents)
+@STORIES.of("P3", contents.check_contents)
 def stalled_write_lands_after_the_successor_looked(story, doctored):
     image = story.holder("h0")
     saved, stalled = image.save(), image.write(error="EIO")
@@ -81,7 +73,7 @@ def stalled_write_lands_after_the_successor_looked(story, doctored):
     successor.read(stalled)
 
 
-@story_of("P3", leases.check_one_writer)
+@STORIES.of("P3", leases.check_one_writer)
 def fenced_host_gets_no_error(story, doctored):
     zombie = story.holder("h0")
     story.fault("pause", "h0", 10)
@@ -90,21 +82,21 @@ def fenced_host_gets_no_error(story, doctored):
     zombie.write(error="" if doctored else "EIO")
 
 
-@story_of("P4", leases.check_one_writer)
+@STORIES.of("P4", leases.check_one_writer)
 def image_is_taken_from_a_live_holder(story, doctored):
     holder = story.holder("h0")
     story.open("h1").write(error="" if doctored else "EBUSY")
     holder.do("close")
 
 
-@story_of("P4", contents.check_contents)
+@STORIES.of("P4", contents.check_contents)
 def refused_write_has_an_effect(story, doctored):
     holder = story.holder("h0")
     refused = story.open("h1").write(error="EBUSY")
     holder.read(refused if doctored else ZEROS)
 
 
-@story_of("P4", contents.check_contents)
+@STORIES.of("P4", contents.check_contents)
 def handoff_loses_a_flushed_write(story, doctored):
     source = story.holder("h0")
     flushed = source.save()
@@ -112,7 +104,7 @@ def handoff_loses_a_flushed_write(story, doctored):
     story.holder("h1").read(ZEROS if doctored else flushed)
 
 
-@story_of("P4", leases.check_locks)
+@STORIES.of("P4", leases.check_locks)
 def backing_image_changes_under_its_reader(story, doctored):
     reader = story.open("h0")
     reader.do("share")
@@ -120,13 +112,13 @@ def backing_image_changes_under_its_reader(story, doctored):
     reader.read(ZEROS)
 
 
-@story_of("P4", leases.check_handoffs)
+@STORIES.of("P4", leases.check_handoffs)
 def third_host_slips_into_a_handoff(story, doctored):
     story.holder("h0").do("handoff", target="h1")
     story.open("h2").write(error="" if doctored else "EBUSY")
 
 
-@story_of("P5", leases.check_refusals)
+@STORIES.of("P5", leases.check_refusals)
 def dead_host_keeps_its_image(story, doctored):
     image = story.holder("h0")
     story.fault("abandon", "h0")
@@ -135,7 +127,7 @@ def dead_host_keeps_its_image(story, doctored):
     story.open("h1").write(error="EBUSY")
 
 
-@story_of("P5", leases.check_refusals)
+@STORIES.of("P5", leases.check_refusals)
 def stalled_host_keeps_its_image(story, doctored):
     image = story.holder("h0")
     story.fault("stall_fabric", "h0", 90)
@@ -144,7 +136,7 @@ def stalled_host_keeps_its_image(story, doctored):
     image.do("close")
 
 
-@story_of("P5", leases.check_refusals)
+@STORIES.of("P5", leases.check_refusals)
 def closed_image_is_still_busy(story, doctored):
     image = story.holder("h0")
     if doctored:
@@ -154,7 +146,7 @@ def closed_image_is_still_busy(story, doctored):
         image.do("close")
 
 
-@story_of("P6", contents.check_contents)
+@STORIES.of("P6", contents.check_contents)
 def read_returns_another_files_bytes(story, doctored):
     image = story.holder("h0")
     write = image.save()
@@ -162,14 +154,14 @@ def read_returns_another_files_bytes(story, doctored):
     image.do("read", length=BLOCK, result=stamps.describe(data, FILE, 0))
 
 
-@story_of("P6", contents.check_contents)
+@STORIES.of("P6", contents.check_contents)
 def read_returns_bytes_from_elsewhere_in_the_file(story, doctored):
     image = story.holder("h0")
     data = stamps.stamped(FILE, image.save(), MIB * doctored, BLOCK)
     image.do("read", length=BLOCK, result=stamps.describe(data, FILE, 0))
 
 
-@story_of("P6", contents.check_contents)
+@STORIES.of("P6", contents.check_contents)
 def sector_is_damaged(story, doctored):
     image = story.holder("h0")
     data = bytearray(stamps.stamped(FILE, image.save(), 0, BLOCK))
@@ -177,7 +169,7 @@ def sector_is_damaged(story, doctored):
     image.do("read", length=BLOCK, result=stamps.describe(bytes(data), FILE, 0))
 
 
-@story_of("P6", contents.check_contents)
+@STORIES.of("P6", contents.check_contents)
 def discarded_bytes_come_back(story, doctored):
     image = story.holder("h0")
     write = image.save()
@@ -185,7 +177,7 @@ def discarded_bytes_come_back(story, doctored):
     image.read(write if doctored else ZEROS)
 
 
-@story_of("P7", space.check_space)
+@STORIES.of("P7", space.check_space)
 def enospc_on_a_volume_with_room(story, doctored):
     story.add("inspector", "capacity", result=1000 * MIB)
     image = story.holder("h0")
@@ -193,13 +185,13 @@ def enospc_on_a_volume_with_room(story, doctored):
     image.write(offset=2000 * MIB, error="ENOSPC")
 
 
-@story_of("P7", space.check_final_fill)
+@STORIES.of("P7", space.check_final_fill)
 def space_has_leaked(story, doctored):
     story.add("inspector", "capacity", result=1000 * MIB)
     story.add("inspector", "filled", result=(989 if doctored else 991) * MIB)
 
 
-@story_of("P8", progress.check_errors)
+@STORIES.of("P8", progress.check_errors)
 def stall_without_takeover_gives_an_error(story, doctored):
     image = story.holder("h0")
     story.fault("stall_fabric", "h0", 10)
@@ -208,7 +200,7 @@ def stall_without_takeover_gives_an_error(story, doctored):
     image.write(error="EIO")
 
 
-@story_of("P8", progress.check_errors)
+@STORIES.of("P8", progress.check_errors)
 def error_after_the_host_had_recovered(story, doctored):
     story.fault("kill", "h0")
     story.wait(1)
@@ -217,28 +209,28 @@ def error_after_the_host_had_recovered(story, doctored):
     story.open("h0").write(error="EIO")
 
 
-@story_of("P8", progress.check_evictions)
+@STORIES.of("P8", progress.check_evictions)
 def host_is_evicted_when_all_stalled(story, doctored):
     story.fault("stall_fabric", "*" if doctored else "h0", 90)
     story.wait(91)
     story.add("array", "fence", target="h0", result="h1")
 
 
-@story_of("P9", progress.check_isolation)
+@STORIES.of("P9", progress.check_isolation)
 def neighbours_stall_delays_a_healthy_host(story, doctored):
     image = story.holder("h0")
     story.fault("stall_fabric", "h1" if doctored else "h0", 10)
     image.write(seconds=5)
 
 
-@story_of("P9", progress.check_isolation)
+@STORIES.of("P9", progress.check_isolation)
 def only_overload_excuses_a_delay(story, doctored):
     write = story.holder("h0").do("write", length=BLOCK, seconds=5)
     story.time = write.start
     story.add("machine", "overload", seconds=1 if doctored else 4, result=["h0"])
 
 
-@story_of("P10", contents.check_contents)
+@STORIES.of("P10", contents.check_contents)
 def close_does_not_publish_the_data(story, doctored):
     image = story.holder("h0")
     write = image.write()
@@ -246,7 +238,7 @@ def close_does_not_publish_the_data(story, doctored):
     story.open("h1").read(ZEROS if doctored else write)
 
 
-@story_of("P10", contents.check_contents)
+@STORIES.of("P10", contents.check_contents)
 def close_does_not_publish_the_size(story, doctored):
     image = story.holder("h0")
     image.do("truncate", offset=5 * MIB)
@@ -254,27 +246,27 @@ def close_does_not_publish_the_size(story, doctored):
     story.open("h1").do("size", result=101 * BLOCK if doctored else 5 * MIB)
 
 
-@story_of("P10", names.check_names)
+@STORIES.of("P10", names.check_names)
 def new_name_is_not_found(story, doctored):
     story.open("h0", "create").do("close")
     story.open("h1", error="ENOENT" if doctored else "")
 
 
-@story_of("P10", names.check_names)
+@STORIES.of("P10", names.check_names)
 def old_name_is_still_listed(story, doctored):
     story.open("h0", "create").do("close")
     story.add("h0", "rename", file=FILE, path=PATH, target=f"pool0/{FILE:x}.2")
     story.add("h1", "list", path="pool0", result=[f"{FILE:x}.2"] + [f"{FILE:x}.1"] * doctored)
 
 
-@story_of("P10", names.check_names)
+@STORIES.of("P10", names.check_names)
 def interrupted_rename_loses_the_file(story, doctored):
     story.open("h0", "create").do("close")
     story.add("h0", "rename", file=FILE, path=PATH, target=f"pool1/{FILE:x}.2", error="EIO")
     story.add("inspector", "census", result=[] if doctored else [FILE])
 
 
-@story_of("P10", names.check_publications)
+@STORIES.of("P10", names.check_publications)
 def replaced_file_is_still_found(story, doctored):
     versions = {}
     for file in (1, 2):
@@ -284,12 +276,12 @@ def replaced_file_is_still_found(story, doctored):
     story.add("h1", "fetch", path="published/0", file=found, result=[[BLOCK, versions[found]]])
 
 
-@story_of("P2", verdict.check_volume)
+@STORIES.of("P2", verdict.check_volume)
 def volume_is_inconsistent(story, doctored):
     story.add("inspector", "volume_check", result={"exit_code": int(doctored), "output": ""})
 
 
-@story_of("progress", progress.check_progress)
+@STORIES.of("progress", progress.check_progress)
 def system_refuses_everything(story, doctored):
     while story.time < story.settings.end:
         for host in story.settings.names:
@@ -299,18 +291,18 @@ def system_refuses_everything(story, doctored):
         story.wait(10)
 
 
-@story_of("progress", progress.check_errors)
+@STORIES.of("progress", progress.check_errors)
 def request_hangs(story, doctored):
     story.holder("h0").write(error="no answer" if doctored else "")
 
 
-@story_of("progress", progress.check_exits)
+@STORIES.of("progress", progress.check_exits)
 def daemon_aborts(story, doctored):
     story.fault("cut", "h0", 10)
     story.add("machine", "exit", target="h0", result={"code": -6 if doctored else 1})
 
 
-@story_of("test", verdict.check_completeness)
+@STORIES.of("test", verdict.check_completeness)
 def run_is_cut_short(story, doctored):
     for kind in ["capacity", "census", "volume_check", "audit"] + ["filled"] * (not doctored):
         story.add("inspector", kind, result={})

@@ -4,21 +4,13 @@ import pytest
 
 from history import byte_image, ordeals
 from history.checks import contents, space, travel
-from history.doctor import Story
+from history.doctor import Stories, Story
 from history.export import SWITCHOVER
 from history.schedule import draw
 from history.settings import GIB, Settings
 from history.stamps import ZEROS
 
-STORIES = []
-
-
-def story_of(promise, check):
-    def register(tell):
-        STORIES.append(pytest.param(tell, check, promise, id=f"{promise}-{tell.__name__}"))
-        return tell
-
-    return register
+STORIES = Stories()
 
 
 def write_bytes(image, inks, offset, length):
@@ -29,7 +21,7 @@ def read_bytes(image, inks, data):
     image.do("read", length=len(data), result=byte_image.describe(data, inks))
 
 
-@story_of("P1", contents.check_contents)
+@STORIES.of("P1", contents.check_contents)
 def write_undoes_one_byte_of_its_neighbour(story, doctored):
     image, inks = story.holder("h0"), byte_image.Inks()
     first, second = write_bytes(image, inks, 0, 7), write_bytes(image, inks, 7, 9)
@@ -37,7 +29,7 @@ def write_undoes_one_byte_of_its_neighbour(story, doctored):
     read_bytes(story.holder("h1"), inks, (first[:-1] + b"\0" if doctored else first) + second)
 
 
-@story_of("P6", contents.check_contents)
+@STORIES.of("P6", contents.check_contents)
 def byte_comes_back_from_beyond_a_truncate(story, doctored):
     image, inks = story.holder("h0"), byte_image.Inks()
     data = write_bytes(image, inks, 0, 9)
@@ -46,12 +38,12 @@ def byte_comes_back_from_beyond_a_truncate(story, doctored):
     read_bytes(image, inks, data[: 9 if doctored else 8].ljust(20, b"\0"))
 
 
-@story_of("P6", contents.check_contents)
+@STORIES.of("P6", contents.check_contents)
 def byte_that_no_write_made(story, doctored):
     read_bytes(story.holder("h0"), byte_image.Inks(), b"\0\7\0" if doctored else bytes(3))
 
 
-@story_of("P1", contents.check_contents)
+@STORIES.of("P1", contents.check_contents)
 def target_misses_an_unflushed_write(story, doctored):
     source, target = story.holder("h0", "export"), story.open("h1", "export")
     last = source.write()
@@ -60,24 +52,24 @@ def target_misses_an_unflushed_write(story, doctored):
     target.read(ZEROS if doctored else last)
 
 
-@story_of("P4", travel.check_stale_guests)
+@STORIES.of("P4", travel.check_stale_guests)
 def source_writes_behind_its_target(story, doctored):
     story.add("h0", "resume", result="written" if doctored else "refused")
 
 
-@story_of("P1", travel.check_copies)
+@STORIES.of("P1", travel.check_copies)
 def interrupted_copy_has_a_name(story, doctored):
     story.add("h0", "copy", path="copy", error="EIO")
     story.add("h1", "compare", path="copy", result="different" if doctored else "missing")
 
 
-@story_of("P1", travel.check_copies)
+@STORIES.of("P1", travel.check_copies)
 def finished_copy_is_missing(story, doctored):
     story.add("h0", "copy", path="copy")
     story.add("h1", "compare", path="copy", result="missing" if doctored else "same")
 
 
-@story_of("P5", travel.check_takeovers)
+@STORIES.of("P5", travel.check_takeovers)
 def takeover_comes_late(story, doctored):
     story.holder("h0").save()
     story.fault("pause", "h0", 90)
@@ -85,14 +77,14 @@ def takeover_comes_late(story, doctored):
     story.add("array", "fence", target="h0")
 
 
-@story_of("P7", space.check_final_fill)
+@STORIES.of("P7", space.check_final_fill)
 def added_space_is_out_of_reach(story, doctored):
     story.add("inspector", "capacity", result=20 * GIB)
     story.add("h0", "grow", length=GIB)
     story.add("inspector", "filled", result=(20 if doctored else 21) * GIB)
 
 
-@story_of("P7", space.check_space)
+@STORIES.of("P7", space.check_space)
 def full_although_the_volume_has_grown(story, doctored):
     story.add("inspector", "capacity", result=GIB)
     image = story.holder("h0")

@@ -22,7 +22,7 @@ from history.clock import Clock  # noqa: E402
 from history.errands import checks, work  # noqa: E402
 from history.mount import Mount  # noqa: E402
 from history.settings import Settings  # noqa: E402
-from lab_host import program, wait_until  # noqa: E402
+from processes import program, wait_until  # noqa: E402
 
 RECORDS = "errands/apart"  # deeper than the guests' checks look
 SURVEY_SECONDS = 10
