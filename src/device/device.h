@@ -54,7 +54,7 @@ struct DeviceInfo {
   bool volatile_cache = true;   // true unless the LUN says that it has no write cache to lose
   bool zeroing_unmaps = false;  // zero() is cheap, and gives a thin array its space back
   std::string description;      // vendor, product and serial number, for messages
-  // The first login met a power-on notice, so writes that an earlier Device left
+  // A power-on notice came before the first flush, so writes that an earlier Device left
   // unflushed may be gone. Never set for a LUN without a volatile cache.
   bool cache_may_have_been_lost = false;
   uint64_t resets_noticed = 0;  // by anyone; one reset may count several times

@@ -22,6 +22,8 @@ struct DeviceOptions {
   // Called with true while only this process knows that acknowledged writes may have been lost,
   // before any login can consume the array's notice; and with false once they have been resent.
   std::function<void(bool)> on_cache_doubt;
+  // The same for what an earlier Device left unflushed. See paths/power_news.h.
+  std::function<void(bool)> on_inherited_doubt;
   // The paths carry the key of another program on this machine, so register_key() leaves them be.
   bool borrows_key = false;
 };

@@ -35,7 +35,9 @@ ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> path
                 {runtime, {32 * paths.size(), 4 * MiB * paths.size()}},
                 {runtime, {72 * paths.size(), 16 * MiB * paths.size()}},
                 {runtime, {16, 4 * MiB}}}},
-      paths_(runtime, std::move(paths), options.failover_after, [this] { note_disturbance(); }),
+      paths_(
+          runtime, std::move(paths), options.failover_after, [this] { note_disturbance(); },
+          PowerNews(options.on_inherited_doubt)),
       options_(options),
       caught_up_(runtime),
       tasks_(runtime) {}

@@ -11,6 +11,7 @@ Task<Status> ScsiDevice::flush(Lane lane) {
   CO_ASSIGN(Reply reply, co_await run(scsi::synchronize_cache(), lane, Order::after_resent_writes));
   CO_TRY(judge_flush(reply));
   unflushed_.forget_before(covered);
+  paths_.note_flushed();
   co_return ok();
 }
 

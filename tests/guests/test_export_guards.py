@@ -25,11 +25,12 @@ UNIT_TESTS = {
 
 GUEST_TESTS = {
     "cache_doubt_is_inherited": "test_news_of_a_lost_cache",
-    "export_checks_cache": "test_no_flush_vouches and False",
+    "export_checks_cache": "test_no_flush_vouches and was_down and False",
     "export_checks_predecessor": "test_export_stays_dead_after_a_takeover",
     "export_checks_write_mark": "test_export_stays_dead_if_another_host_wrote",
     "local_source_is_superseded": "test_source_is_refused and same and blockdev",
     "late_target_is_superseded": "test_target_on_the_mount_is_refused and drive and another",
+    "login_leaves_word_of_its_doubt": "was_joining and True",
     "paused_source_notes_running_on": "test_target_of_a_paused_guest and vhost",
     "target_checks_for_later_writers": "test_target_is_refused_once_another_guest and vhost",
     "target_checks_that_rings_settled": "test_switchover_while_the_daemon_is_down and kill and True",

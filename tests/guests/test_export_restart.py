@@ -214,3 +214,42 @@ def test_a_fenced_host_can_unexport(make_fleet, path):
     wait_until(lambda: host.state()["state"] == "rejoining", "the fence")
     fleet.lab.atsfs("unexport", host.mount / path, "--socket", socket)
     assert not socket.exists()
+
+
+@pytest.mark.parametrize("op", ["other", "read"], ids=["logging in", "registered"])
+def test_a_start_that_got_nowhere_casts_no_doubt_on_the_cache(make_fleet, op):
+    fleet = make_fleet(hosts=1)
+    san, machine = fleet.lab.san, exported_guest(fleet)
+    machine.run(WRITE)
+    machine.host.kill()
+    stall = san.fault("stall", host="h0", op=op)
+    machine.host.start(wait=False)
+    san.wait_until_held()
+    machine.host.kill()
+    san.fault("drop", host="h0")
+    san.clear(stall)
+    machine.host.start()
+    machine.run(FLUSH)
+
+
+@pytest.mark.parametrize("restarts_again", [False, True])
+def test_no_flush_vouches_for_a_write_lost_while_the_daemon_was_joining(make_fleet, restarts_again):
+    fleet = make_fleet(hosts=1)
+    san, machine = fleet.lab.san, exported_guest(fleet)
+    machine.run(WRITE)
+    machine.host.kill()
+    # A daemon that dies once it has asked for a slot costs its exports for another reason.
+    stall = san.fault("stall", host="h0", op="read" if restarts_again else "compare_and_write")
+    machine.host.start(wait=False)
+    first = san.wait_until_held()[0]["command"]
+    san.fault("power-cut", lose="everything")
+    if restarts_again:
+        wait_until(lambda: any(held["command"] != first for held in san.held()), "the next login")
+        machine.host.kill()
+        san.fault("drop", host="h0")
+    san.clear(stall)
+    if restarts_again:
+        machine.host.start()
+    machine.host.wait_until_mounted()
+    assert machine.attempt(FLUSH)[0] != 0
+    assert_dead(machine, "lost its cache")

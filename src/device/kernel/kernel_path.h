@@ -30,6 +30,7 @@ class KernelPath final : public Path {
 
   Task<Reply> execute(const Command& command) override;
   Task<Reply> reset_unit() override;
+  bool shares_its_session() const override { return true; }
   bool may_have_missed_a_notice() override;
 
  private:

@@ -38,14 +38,18 @@ Error path_error(const Link& link) {
 }  // namespace
 
 PathSet::PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
-                 Duration failover_after, std::function<void()> disturbed)
+                 Duration failover_after, std::function<void()> disturbed, PowerNews power_news)
     : runtime_(runtime),
       failover_ticks_(uint32_t(std::max<int64_t>(failover_after / 1s, 1))),
       disturbed_(std::move(disturbed)),
+      power_news_(std::move(power_news)),
       changed_(runtime),
       ending_(runtime),
       tasks_(runtime) {
-  for (auto& path : paths) links_.emplace_back(std::move(path), links_.size());
+  for (auto& path : paths) {
+    if (path->shares_its_session()) power_news_.begin_listening();  // others hear it at any moment
+    links_.emplace_back(std::move(path), links_.size());
+  }
 }
 
 Task<Status> PathSet::open() {
@@ -131,7 +135,7 @@ Task<Reply> PathSet::execute(Link& link, const Command& command) {
   }
   link.answered_at_tick = tick_;
   link.silent_ticks = 0;
-  if (scsi::is_power_on_notice(reply) && !registered_) met_power_on_ = true;
+  if (scsi::is_power_on_notice(reply)) suspect_power_on();
   info_.resets_noticed += scsi::is_reset_notice(reply);
   if (link.resets > 0 && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
@@ -141,7 +145,10 @@ Task<Reply> PathSet::execute(Link& link, const Command& command) {
     reached("path_met_notice");
     drop(link, session, scsi::to_status(reply, "use it").error().message);
   }
-  if (info_.volatile_cache && link.path->may_have_missed_a_notice()) disturbed_();
+  if (info_.volatile_cache && link.path->may_have_missed_a_notice()) {
+    suspect_power_on();
+    disturbed_();
+  }
   co_return reply;
 }
 

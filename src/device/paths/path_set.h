@@ -18,6 +18,7 @@
 #include "base/task_group.h"
 #include "device/open_paths.h"
 #include "device/paths/link.h"
+#include "device/paths/power_news.h"
 #include "device/scsi/lun_traits.h"
 
 namespace atsfs {
@@ -27,7 +28,7 @@ class PathSet {
   // `disturbed` is called, before any later command is sent, at each event in which the array may
   // have lost its cache.
   PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, Duration failover_after,
-          std::function<void()> disturbed);
+          std::function<void()> disturbed, PowerNews power_news);
 
   Task<Status> open();
   void end(std::string reason);  // for good: every call then fails with Code::fenced
@@ -37,6 +38,7 @@ class PathSet {
   const DeviceInfo& info() const { return info_; }
   const LunTraits& traits() const { return traits_; }
   void set_size(uint64_t sectors) { info_.sectors = sectors; }
+  void note_flushed() { power_news_.note_flushed(); }
   void note_write_same_rejected() { traits_.write_same = false; }
   std::vector<PathState> states() const;
 
@@ -68,6 +70,8 @@ class PathSet {
   Task<> keep_usable(Link& link);
   Task<Status> bring_up(Link& link);
   Task<Status> log_in(Link& link);
+  Task<Reply> hear_notices(Link& link);
+  void suspect_power_on();
   void adopt(LunTraits traits);
   Task<> watch();
   void inspect(Link& link);
@@ -92,11 +96,12 @@ class PathSet {
   size_t next_link_ = 0;
   const uint32_t failover_ticks_;
   const std::function<void()> disturbed_;
+  PowerNews power_news_;
 
   std::optional<LunIdentity> identity_;
   LunTraits traits_;
   DeviceInfo info_;
-  bool opened_ = false, met_power_on_ = false;
+  bool opened_ = false;
 
   std::optional<Key> key_;
   bool registered_ = false;  // register_key() has returned

@@ -66,14 +66,9 @@ Task<Status> PathSet::log_in(Link& link) {
   ++link.session;
   changed_.notify_all();
 
-  if (!registered_ && link.path->may_have_missed_a_notice()) met_power_on_ = true;
-  constexpr int max_notices = 32;
-  Reply reply;
-  for (int notices = 0; notices < max_notices; ++notices) {
-    reply = co_await link.path->execute(scsi::test_unit_ready());
-    if (!scsi::is_unit_attention(reply)) break;
-    if (scsi::is_power_on_notice(reply) && !registered_) met_power_on_ = true;
-  }
+  // An inquiry uses up no notice, so a stalled array is met here, where it leaves no doubt.
+  if (power_news_.is_wanted()) CO_TRY(co_await read_identity(runtime_, *link.path));
+  const Reply reply = co_await hear_notices(link);
   if (scsi::remedy_for(reply) == scsi::Remedy::reconnect) {
     co_return scsi::to_status(reply, "use the LUN");
   }
@@ -85,6 +80,25 @@ Task<Status> PathSet::log_in(Link& link) {
                    identity.description, identity_->description);
   }
   co_return ok();
+}
+
+Task<Reply> PathSet::hear_notices(Link& link) {
+  constexpr int max_notices = 32;
+  power_news_.begin_listening();
+  if (link.path->may_have_missed_a_notice()) suspect_power_on();
+  Reply reply;
+  for (int notices = 0; notices < max_notices; ++notices) {
+    reply = co_await link.path->execute(scsi::test_unit_ready());
+    if (scsi::is_power_on_notice(reply) || reply.outcome == Outcome::lost) suspect_power_on();
+    if (!scsi::is_unit_attention(reply)) break;
+  }
+  power_news_.end_listening();
+  co_return reply;
+}
+
+void PathSet::suspect_power_on() {
+  power_news_.note_bad();
+  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.is_bad();
 }
 
 void PathSet::adopt(LunTraits traits) {
@@ -102,7 +116,7 @@ void PathSet::adopt(LunTraits traits) {
   info_.volatile_cache = traits_.write_cache.value_or(true);
   info_.zeroing_unmaps = traits_.unmap_zeros || traits_.write_same_unmaps;
   info_.description = identity_->description;
-  info_.cache_may_have_been_lost = info_.volatile_cache && met_power_on_;
+  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.is_bad();
 }
 
 // Time is counted in ticks, so that a pause of this process is not held against a path.

@@ -55,7 +55,7 @@ bool Tenure::explains(WriteMark now) const {
 Status check_continuity(const Tenure& tenure, bool had_unflushed_writes, Restart restart) {
   if (!tenure.set_down && tenure.host != restart.undisturbed_predecessor &&
       guard("export_checks_predecessor")) {
-    return fail(Code::fenced, "a peer took this host over");
+    return fail(Code::fenced, "a peer took this host over, or a daemon died while it was joining");
   }
   if (had_unflushed_writes && restart.cache_may_have_been_lost && guard("export_checks_cache")) {
     return fail(Code::io, "the array may have lost its cache, with writes of the guest in it");

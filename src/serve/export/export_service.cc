@@ -157,13 +157,19 @@ void CacheDoubt::set_by_device(bool doubt) {
   if (Status status = update(); !status) spdlog::error("{}", status.error().message);
 }
 
+void CacheDoubt::set_by_login(bool doubt) {
+  login_doubts_ = doubt && guard("login_leaves_word_of_its_doubt");
+  set_by_device(device_doubts_);
+}
+
 void CacheDoubt::end_start_up() {
   starting_ = false;
   set_by_device(device_doubts_);
 }
 
 Status CacheDoubt::update() const {
-  if (!starting_ && !device_doubts_) {
+  const bool exports_must_hear = starting_ && (inherited_ || login_doubts_);
+  if (!exports_must_hear && !device_doubts_) {
     unlink(marker_.c_str());
   } else if (!std::ofstream(marker_)) {
     return fail_with_errno(Code::io, "cannot write {}", marker_.native());

@@ -10,12 +10,14 @@ namespace atsfs::vhost {
 // has dealt with the news, this file tells the next.
 class CacheDoubt {
  public:
-  // Before the first login, which is itself a time of doubt.
+  // Before the first login.
   static Result<CacheDoubt> open(const std::filesystem::path& run_directory);
 
   bool was_inherited() const { return inherited_; }
   // For DeviceOptions::on_cache_doubt.
   void set_by_device(bool doubt);
+  // For DeviceOptions::on_inherited_doubt.
+  void set_by_login(bool doubt);
   // The exports have drawn their conclusions.
   void end_start_up();
 
@@ -23,7 +25,7 @@ class CacheDoubt {
   Status update() const;
 
   std::filesystem::path marker_;
-  bool inherited_ = false, starting_ = true, device_doubts_ = false;
+  bool inherited_ = false, starting_ = true, login_doubts_ = false, device_doubts_ = false;
 };
 
 // Add it before the mount, so that exports have their locks before anyone else can ask.
