@@ -16,25 +16,19 @@ COLOURS = {
     "baseline": "#8fd3bd",
     "atsfs": "#009e73",
 }
-PLOTS = {
-    "storm": [
-        ("storm", "p50_ms", "median, ms"),
-        ("storm", "p99_ms", "p99, ms"),
-        ("storm", "p999_ms", "p99.9, ms"),
-    ],
-    "one-image": [
-        ("one-image", "reads", "reads/s"),
-        ("one-image", "overwrites", "overwrites/s"),
-        ("one-image", "first_writes", "first writes/s"),
-    ],
-    "growth": [
-        ("growth", f"rate_{hosts}", f"first writes/s, hosts: {hosts}") for hosts in (1, 16, 48)
-    ],
-    "fleet": [
-        ("fleet", "p50_ms", "median, ms"),
-        ("fleet", "p99_ms", "p99, ms"),
-        ("fleet", "p999_ms", "p99.9, ms"),
-    ],
+PERCENTILES = {"p50_ms": "median, ms", "p99_ms": "p99, ms", "p999_ms": "p99.9, ms"}
+PLOTS = {  # by scenario: each panel's figure and title
+    "storm": PERCENTILES,
+    "one-image": {
+        name: f"{name.replace('_', ' ')}/s" for name in ("reads", "overwrites", "first_writes")
+    },
+    "growth": {f"rate_{hosts}": f"first writes/s, hosts: {hosts}" for hosts in (1, 16, 48)},
+    "fleet": PERCENTILES,
+    "neighbour": {
+        "alone_p99_ms": "p99 alone, ms",
+        "flood_p99_ms": "beside small writes",
+        "large_p99_ms": "beside large writes",
+    },
 }
 
 
@@ -119,8 +113,8 @@ def plot(figures, directory):
         if not any(settings_of(figures, name)):
             continue
         drawing = matplotlib.figure.Figure(figsize=(12, 3.6), layout="constrained")
-        for axes, (scenario, figure, title) in zip(drawing.subplots(1, len(panels)), panels):
-            draw_panel(axes, dict(settings_of(figures, scenario)), figure)
+        for axes, (figure, title) in zip(drawing.subplots(1, len(panels)), panels.items()):
+            draw_panel(axes, dict(settings_of(figures, name)), figure)
             axes.set_title(f"{name}: {title}")
         drawing.legend(
             *drawing.axes[0].get_legend_handles_labels(), loc="upper left", bbox_to_anchor=(1, 0.95)
