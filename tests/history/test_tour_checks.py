@@ -3,7 +3,7 @@
 import pytest
 
 from history import byte_image, ordeals
-from history.checks import contents, space, travel
+from history.checks import contents, progress, space, travel
 from history.doctor import Stories, Story
 from history.export import SWITCHOVER
 from history.schedule import draw
@@ -75,6 +75,18 @@ def takeover_comes_late(story, doctored):
     story.fault("pause", "h0", 90)
     story.wait(66 if doctored else 64)
     story.add("array", "fence", target="h0")
+
+
+@STORIES.of("P9", progress.check_isolation)
+def read_waits_for_space(story, doctored):
+    story.settings.fill = 0.9
+    story.holder("h0").do("read", seconds=4, target="pread" if doctored else "seek")
+
+
+@STORIES.of("P9", progress.check_isolation)
+def exported_discard_waits_for_space(story, doctored):
+    story.settings.fill = 0.9
+    story.holder("h0", "export" if doctored else "open").do("discard", seconds=4)
 
 
 @STORIES.of("P7", space.check_final_fill)

@@ -137,14 +137,22 @@ def check_evictions(history):
             )
 
 
+def may_wait_for_space(entry, handle):
+    """A write may, and on the mount so may what needs the inode lock that the kernel holds for it."""
+    if entry.kind == "read":
+        return entry.target == "seek"
+    return entry.kind != "fsync" and (entry.kind, handle.opened.kind) != ("discard", "export")
+
+
 def check_isolation(history):
     """A healthy host's I/O to an image that it holds never waits for a failed one."""
     limit = NEIGHBOUR_DELAY * history.settings.window
-    kinds = {"read", "fsync"} | (set() if history.settings.fill else CHANGES - {"reserve"})
-    for kind in kinds:
+    for kind in {"read", "fsync"} | CHANGES - {"reserve"}:
         for entry in history.by_kind[kind]:
             handle = history.handles[entry.handle]
             if not entry.ok or entry.end - entry.start < limit or entry.host == "inspector":
+                continue
+            if history.settings.fill and may_wait_for_space(entry, handle):
                 continue
             if handle.taken and handle.taken.end < entry.start and not handle.handoff:
                 if history.untroubled_time(entry.host, entry.start, entry.end) > limit:
