@@ -128,6 +128,15 @@ def host_fails_although_it_has_worked_since_its_stall(guests, errands, doctored)
     errands.add("h0", "poke", handle=1, error="EIO")
 
 
+@STORIES.of("P8", checks.check_errors)
+def host_is_down_long_after_its_restart(guests, errands, doctored):
+    guests.fault("restart", "h0")
+    guests.wait(60)
+    guests.add("machine", "exit", target="h1" if doctored else "h0")
+    errands.wait(61)
+    errands.add("h0", "attach", error="ENOTCONN")
+
+
 @STORIES.of("P7", checks.check_space)
 def append_finds_no_room_on_an_empty_volume(guests, errands, doctored):
     guests.add("inspector", "capacity", result=1 << 30)

@@ -3,7 +3,7 @@
 import pytest
 
 from history import byte_image, ordeals
-from history.checks import contents, progress, space, travel
+from history.checks import contents, leases, progress, space, travel
 from history.doctor import Stories, Story
 from history.export import SWITCHOVER
 from history.schedule import draw
@@ -55,6 +55,16 @@ def target_misses_an_unflushed_write(story, doctored):
 @STORIES.of("P4", travel.check_stale_guests)
 def source_writes_behind_its_target(story, doctored):
     story.add("h0", "resume", result="written" if doctored else "refused")
+
+
+@STORIES.of("P4", leases.check_handoffs)
+def name_lapses_although_the_successor_is_back(story, doctored):
+    story.fault("kill", "h1")
+    story.wait(20)
+    if doctored:
+        story.add("h1", "attach")
+    story.holder("h0").do("handoff", target="h1")
+    story.holder("h2")
 
 
 @STORIES.of("P1", travel.check_copies)

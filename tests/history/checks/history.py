@@ -98,9 +98,15 @@ class History:
         self.faults_of = functools.cache(self._faults_of)
         self.overload = functools.cache(self._overload)
         self.trouble = functools.cache(self._trouble)
+        self.mounted = functools.cache(self._mounted)
 
     def _faults_of(self, *targets):
         return [fault for fault in self.faults if fault.target in targets]
+
+    def _mounted(self, host):
+        """The moments at which a client found the host's mount working."""
+        attaches = self.by_kind["attach"]
+        return Spans((each.end, each.end) for each in attaches if each.ok and each.host == host)
 
     def _overload(self, host):
         """When the machine of the host, or of the array, was too busy to run a sleeping thread."""

@@ -83,7 +83,8 @@ def check_succession(history, earlier, later):
 
 
 def gone_at(history, host, since):
-    """When the incarnation that the host had at that time ended or was fenced."""
+    """When the incarnation that the host had at that time ended or was fenced. That may be long
+    ago, if the host has not been mounted since: its slot then still shows the old one."""
     events = [fence for fence in history.fences if fence.target == host]
     events += [
         fault for fault in history.faults_of(host) if fault.path in ENDS_THE_DAEMON | {"evict"}
@@ -93,6 +94,7 @@ def gone_at(history, host, since):
             event.start - AUDIT_LAG
             for event in events
             if event.end + history.settings.window > since
+            or not history.mounted(host).touching(event.end, since)
         ),
         default=NEVER,
     )

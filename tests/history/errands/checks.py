@@ -90,6 +90,8 @@ def has_cause(history, host, start, end):
     of one path counts only for as long as a failover takes."""
     window = history.settings.window
     since, silence = start - 2 * window, list(history.overload(host))
+    if any(each.target == host and since < each.end < end for each in history.by_kind["exit"]):
+        return True  # it is still trying to start, and check_exits judges whether it should be
     for fault in history.faults_of(host):
         if fault.start < end and since < fault.end:
             if fault.path in ENDS_THE_DAEMON | {"evict"}:
