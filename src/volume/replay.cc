@@ -11,6 +11,7 @@ namespace atsfs {
 namespace {
 
 constexpr size_t parallel_objects = 32;
+constexpr uint64_t sectors_per_read = 128 * KiB / sector_bytes;
 using Records = std::vector<SequencedRecord>;
 
 // Not knowing is not the same as a gap: the records might be there.
@@ -22,8 +23,16 @@ Status check_gap_is_readable(const Bytes& ring, const Geometry& geometry, Sequen
 
 Task<Result<Records>> read_journal(Session& session, Incarnation victim, Sequence tail) {
   const Geometry& geometry = session.geometry();
-  CO_ASSIGN(Bytes ring, co_await session.read_table(geometry.journal(victim.slot, {}),
-                                                    2 * geometry.journal_capacity, Lane::metadata));
+  const uint64_t sectors = 2 * geometry.journal_capacity;
+  Bytes ring;
+  ring.reserve(sectors * sector_bytes);
+  // A little at a time: this host's guests share its thread and its paths.
+  for (uint64_t done = 0; done < sectors; done += sectors_per_read) {
+    CO_ASSIGN(Bytes part, co_await session.read_table(geometry.journal(victim.slot, {}) + done,
+                                                      std::min(sectors_per_read, sectors - done),
+                                                      Lane::metadata));
+    ring.insert(ring.end(), part.begin(), part.end());
+  }
   CO_ASSIGN(Records records, parse_journal(ring, geometry, victim, tail));
   CO_TRY(
       check_gap_is_readable(ring, geometry, records.empty() ? tail : records.back().sequence + 1));
