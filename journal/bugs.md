@@ -87,5 +87,5 @@
 | A repair leaked the map blocks of an emptied file that had lost its inode | second safety review | Such a file is kept in lost+found |
 | Two read errors and then one flipped bit passed for a damaged record, so a host stopped trying to unlock a name, and kept it locked for life | seeded simulation with long runs of errors, once P5 had one deadline | A record is damaged only if all three reads say so |
 | A write that waited for a dead host's space held its range, so a discard or a read of that place on a healthy host waited too, for up to 157 s (P9, P7) | third independent check | The wait for a block holds no range; the pieces that found none are written afterwards |
-| If the array lost its cache after a restarted daemon had registered and before its first flush, an export's next flush vouched for lost writes (P1) | review of the front ends | A power-on notice counts until the first flush (lost-cache.md) |
+| If the array lost its cache after a restarted daemon had registered and before its first flush, an export's next flush vouched for lost writes (P1) | review of the front ends | A power-on notice, or a failed flush, counts until the first good flush (lost-cache.md) |
 | A start that never reached the array made the next daemon doubt the cache, and kill healthy exports | independent check | The doubt lasts only while a command that could hear the notice is unanswered |

@@ -24,10 +24,43 @@ We first accepted that a waiting target might be let in after its source had bee
 thinking it too exotic. The test of a stalled target hit it in its second run: the target, back
 from the stall, was waiting when the source was killed, and overwrote synced blocks with old ones.
 
-The write mark cannot tell, since the target never held the image. Recording the mark at every hand-over
-would add a compare-and-write to each migration's downtime. Instead, the rare side pays: a source that
-runs on leaves a note on the image, and takes it away at its next hand-over (`image_notes.h`). The mount
-has no such protection, because QEMU also locks and unlocks an image for reasons other than migration.
+The write mark cannot tell, since the target never held the image. Our first answer was a note on the
+image from a source that runs on. It left the mount unprotected, and a review showed four ways round it
+on an export (`tests/guests/test_late_targets.py`); in two, the guest read wrong data.
+
+What a target does know is the lease's tenure when it opened the image, because its source held it then.
+
+| option | why not |
+|---|---|
+| record the mark at every hand-over | a compare-and-write in each migration's downtime, and the mount cannot tell a hand-over from other unlocks |
+| compare the write count with that at the open | the source may or may not have written yet, so "one more" means either |
+| **the root page names the tenure that last wrote; refuse if it is later** | chosen: four bytes, and no command |
+
+On the mount that is all. It applies only to a descriptor that also locks byte 100, as QEMU does, so that
+other programs can still queue for an image. On an export it applies only to rings that have been used,
+and there are two more cases. A guest that is paused in the middle of a migration rightly goes through
+several tenures, so at its hand-over it leaves a note with the write count, which excuses them. And a
+guest that was migrated while paused runs on in the *same* tenure, so every resumption changes the note
+(`image_notes.h`). A reset is a resumption, so a guest's first migration after a boot pays for one note.
+
+## A switchover with no daemon
+
+QEMU 7.2 completes a migration although its daemon is dead, and tells the target to resume after as many
+requests as were answered. They were not answered in order, so some are repeated and some lost. We first
+wrote "do not do that" in the guide.
+
+| option | why not |
+|---|---|
+| answer in order | every request would wait for the slowest before it |
+| a note on the image while a migration runs | a cost in each downtime, and a dead daemon does not see a migration begin |
+| the restarted daemon leaves a note | the target can claim first |
+| list the requests in flight in the used ring's free entries | it could resume them, but not vouch for the source's unflushed writes |
+| a mark in `avail_event` | a driver without event indexes need not have allocated it |
+| **two bits in the used ring's flags: running, or stopped and flushed** | chosen |
+
+The flags migrate with the guest, and cost nothing for each request. virtio wants those bits zero, and we
+depart from it: drivers mask the lowest bit. Only Linux guests were tried. A dead export never marks its
+rings as stopped, so its guest cannot get a disk back by migrating.
 
 ## Who is the same guest
 
@@ -49,6 +82,16 @@ them. Its first flush would succeed, and vouch for writes that are gone.
 
 Whether the guest had unflushed writes is one mapped byte in the run directory, so it costs no system
 call. `test_news_of_a_lost_cache_outlives_the_daemon_that_heard_it` is the case that the third option misses.
+
+## A restart in order
+
+A guest may go on only if no peer took its host over, and the daemon learned that from its last slot. But
+a slot that is left in order is free at once, and a peer that mounts meanwhile erases the evidence. Keeping
+the slot reserved would make a host that never returns cost one. So the export itself records `set_down`.
+
+It is written only after the guest's writes are flushed, on a volume that is not fenced. From then on
+neither a takeover nor a lost cache can change what the guest was told. Only another writer can, and the
+write mark is still checked under the lease. The next claim begins a new tenure, which clears it.
 
 ## The cache switch
 

@@ -21,3 +21,19 @@ The plan was to wait for all commands to end, and then to resend in the original
 
 A path coming *up* counts as a disturbance too: it may have swallowed the notice while the path that carried the
 writes has not yet been found dead.
+
+## What a restarted daemon inherits
+
+It has no copy of its predecessor's writes, so it can only refuse to vouch for them (export-lease.md).
+A marker file carries the doubt across a further crash. We drew its bounds wrongly three times.
+
+- **It outlived a fence.** A device that is fenced while resending never ends its doubt, so a crash hours
+  later killed exports that were made since. Now a rejoin ends it. That is safe even if the daemon dies
+  before the old exports have noticed the fence: their records name an incarnation that is no longer the
+  latest, so they come back dead anyway. It can also end a doubt of the *new* device early, but that one
+  acknowledges no write until its resending is over.
+- **It covered the whole of a start**, so a start that never reached the array killed healthy exports.
+  Now it covers a command that could hear the notice, and an INQUIRY, which cannot, goes first to meet a
+  stall. Kernel devices keep the wide marker, because there the kernel can use the notice up.
+- **A notice counted only until the key was registered.** But the predecessor's writes are at risk until
+  the first flush, which comes after joining. A power cut in between let a guest's flush vouch for lost writes.

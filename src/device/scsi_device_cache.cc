@@ -17,7 +17,10 @@ Task<Status> ScsiDevice::flush(Lane lane) {
 
 Status ScsiDevice::judge_flush(const Reply& reply) {
   Status status = scsi::to_status(reply, "flush the array's cache");
-  if (!status) note_disturbance();  // the array may have dropped what it could not save
+  if (!status) {  // the array may have dropped what it could not save
+    paths_.suspect_power_on();
+    note_disturbance();
+  }
   return status;
 }
 

@@ -217,6 +217,21 @@ TEST(Cache, AProtectedCacheCostsNothing) {
   EXPECT_EQ(rig.count("alpha", Operation::flush), 0u);
 }
 
+TEST(Cache, OnlyAFailedFirstFlushCastsDoubtOnAPredecessorsWrites) {
+  for (bool is_first : {true, false}) {
+    DeviceRig rig;
+    rig.open("alpha").abandon("it has heard the new array's notice");
+    bool doubts = false;
+    Device& device =
+        rig.join("alpha", alpha_key, 1, {.on_inherited_doubt = [&](bool now) { doubts = now; }});
+    if (!is_first) ASSERT_TRUE(rig.world.run(device.flush(Lane::data)));
+    rig.array.inject({.effect = Effect::medium_error, .scope = {"alpha", {}, {Operation::flush}}});
+    ASSERT_FALSE(rig.world.run(device.flush(Lane::data)));
+    EXPECT_EQ(doubts, is_first);
+    EXPECT_EQ(device.info().cache_may_have_been_lost, is_first);
+  }
+}
+
 TEST(Cache, ASuccessorLearnsOfAPowerLoss) {
   DeviceRig rig;
   std::vector<bool> doubts;

@@ -38,6 +38,7 @@ class PathSet {
   const DeviceInfo& info() const { return info_; }
   const LunTraits& traits() const { return traits_; }
   void set_size(uint64_t sectors) { info_.sectors = sectors; }
+  void suspect_power_on();
   void note_flushed() { power_news_.note_flushed(); }
   void note_write_same_rejected() { traits_.write_same = false; }
   std::vector<PathState> states() const;
@@ -71,7 +72,6 @@ class PathSet {
   Task<Status> bring_up(Link& link);
   Task<Status> log_in(Link& link);
   Task<Reply> hear_notices(Link& link);
-  void suspect_power_on();
   void adopt(LunTraits traits);
   Task<> watch();
   void inspect(Link& link);

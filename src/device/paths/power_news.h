@@ -25,7 +25,7 @@ class PowerNews {
     --listeners_;
     tell();
   }
-  // A power-on notice, or a reply that may have held one and was lost.
+  // A power-on notice, a lost reply that may have held one, or a failed flush.
   void note_bad() {
     is_bad_ |= !has_flushed_;
     tell();
