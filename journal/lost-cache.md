@@ -37,3 +37,7 @@ A marker file carries the doubt across a further crash. We drew its bounds wrong
   stall. Kernel devices keep the wide marker, because there the kernel can use the notice up.
 - **A notice counted only until the key was registered.** But the predecessor's writes are at risk until
   the first flush, which comes after joining. A power cut in between let a guest's flush vouch for lost writes.
+
+One needless death remains, and the independent check meets it: a daemon that is killed just after a
+reset of the LUN or a lost connection, before it has resent. Its own next login may have used a notice
+up, and on LIO the lost connection is the only sign there is. We kept the refusal, and the guide lists it.
