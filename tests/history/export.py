@@ -43,14 +43,15 @@ class ExportedImage(Image):
     def depart(self):
         """The source's half of a migration, which promises as much as an fsync and a close."""
         with self._request("fsync", target=SWITCHOVER):
-            self._relay.perform(relay.SWITCH_OVER)
+            memory = self._relay.perform(relay.SWITCH_OVER, 0, relay.MIGRATED_BYTES)
             if (state := self._state()) != "released":
                 raise OSError(errno.EIO, f"the export is {state}")
         with self._request("close"):
             self._departed = True
+        return memory
 
-    def arrive(self):
-        self._relay.perform(relay.RUN_GUEST)
+    def arrive(self, memory):
+        self._relay.perform(relay.RUN_GUEST, 0, len(memory), memory)
 
     def come_back(self):
         """`cont` on the source of a cancelled migration. To the record it is a new handle."""
@@ -58,12 +59,12 @@ class ExportedImage(Image):
             self._relay.perform(relay.RUN_GUEST)
         self.handle, self._departed = answer["id"], False
 
-    def resume(self):
+    def resume(self, memory=b""):
         """`cont` on a guest whose memory is older than the disk. Its write must be refused."""
         with self.mount.recorder.request("resume", path=self.path) as answer:
             answer["result"] = "refused"
             with contextlib.suppress(OSError):
-                self._relay.perform(relay.RUN_GUEST)
+                self.arrive(memory)
                 self._relay.perform(relay.WRITE, 0, SECTOR, b"?" * SECTOR)
                 answer["result"] = "written"
 

@@ -6,6 +6,7 @@
 // slot and a status, a byte each, followed by the data of a successful read. Many may be in flight.
 // Like QEMU, the relay connects again for as long as it takes, and expects those requests to
 // complete. Only when the run's SECONDS are over does it give up on a daemon that is not there.
+// A switchover returns the start of the guest's memory, with its rings, for the target to run with.
 #include <poll.h>
 #include <unistd.h>
 
@@ -58,12 +59,14 @@ class Relay {
     if (!read_exactly(&request, sizeof request)) return false;
     bool reads = request.type == VIRTIO_BLK_T_IN, writes = request.type == VIRTIO_BLK_T_OUT;
     if ((reads || writes) && request.bytes > largest_transfer) return false;
-    bytes_to_return_.at(request.slot) = reads ? request.bytes : 0;
     uint32_t slot = request.slot;
+    to_return_.at(slot) = client_.buffer(slot).first(reads ? request.bytes : 0);
     if (request.type == run_guest) {
+      if (request.bytes > 0 && !take_memory(request.bytes)) return false;
       if (!client_.start()) client_.disconnect();  // the next connection starts it
       answer({slot, VIRTIO_BLK_S_OK});
     } else if (request.type == switch_over) {
+      to_return_[slot] = client_.memory().first(request.bytes);
       bool stopped = client_.start_logging() && client_.stop();
       answer({slot, uint8_t(stopped ? VIRTIO_BLK_S_OK : VIRTIO_BLK_S_IOERR)});
     } else {
@@ -78,14 +81,25 @@ class Relay {
     std::fputc(done.slot, stdout);
     std::fputc(done.status, stdout);
     if (done.status == VIRTIO_BLK_S_OK) {
-      std::fwrite(client_.buffer(done.slot).data(), 1, bytes_to_return_.at(done.slot), stdout);
+      std::fwrite(to_return_.at(done.slot).data(), 1, to_return_[done.slot].size(), stdout);
     }
     std::fflush(stdout);
   }
 
  private:
+  bool take_memory(uint64_t bytes) {
+    if (client_.buffer(0).data() > client_.memory().data() + bytes) return false;
+    if (!read_exactly(client_.memory().data(), bytes)) return false;
+    for (uint16_t queue = 0; queue < queues; ++queue) {
+      VhostClient::RingView& ring = client_.ring(queue);
+      ring.published = ring.available->idx;
+      ring.collected = ring.used->idx;
+    }
+    return true;
+  }
+
   VhostClient& client_;
-  std::array<uint64_t, queues * depth> bytes_to_return_{};
+  std::array<std::span<uint8_t>, queues * depth> to_return_;
 };
 
 int relay(const char* socket, Clock::time_point limit, const VhostClientOptions& options) {

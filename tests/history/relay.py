@@ -14,6 +14,7 @@ from processes import program
 REQUEST = struct.Struct("<QQQQ")
 READ, WRITE, FLUSH, DISCARD, WRITE_ZEROES, RUN_GUEST, SWITCH_OVER = 0, 1, 4, 11, 13, 100, 101
 SLOTS = 32
+MIGRATED_BYTES = 128 << 10
 
 
 class Relay:
@@ -42,7 +43,7 @@ class Relay:
             with self._turn, contextlib.suppress(BrokenPipeError):
                 if self._ended:
                     raise OSError(errno.ENOTCONN, "the export is gone")
-                self._waiting[slot] = answer, length if kind == READ else 0
+                self._waiting[slot] = answer, length if kind in (READ, SWITCH_OVER) else 0
                 self._process.stdin.write(REQUEST.pack(kind, slot, offset, length) + data)
                 self._process.stdin.flush()
             return answer.result()

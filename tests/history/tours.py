@@ -144,10 +144,10 @@ class Migrant(Traveller):
             for _ in range(self.choices.randint(1, 6)):
                 self.work(source)
                 target = self.export(exports, path, source)
-                source.depart()
+                memory = source.depart()
                 if self.choices.random() < 0.15:
-                    return self.cancel(source, target)
-                target.arrive()
+                    return self.cancel(source, target, memory)
+                target.arrive(memory)
                 io = GuestIo(target, self.choices, 0)
                 io.take()
                 if self.choices.random() < 0.3:
@@ -156,14 +156,14 @@ class Migrant(Traveller):
                 source = target
             source.fsync()
 
-    def cancel(self, source, target):
+    def cancel(self, source, target, memory):
         """The source goes on and ends. The target, which nobody killed, must stay out."""
         source.come_back()
         GuestIo(source, self.choices, 0).take()
         self.work(source)
         source.fsync()
         source.end()
-        target.resume()
+        target.resume(memory)
 
     def export(self, exports, path, source=None):
         with self.mount(but=source and source.mount.recorder.host) as mount:
