@@ -1,5 +1,5 @@
 """P3 at the medium. Follows the array's audit log, whose own order is all the clock it needs, and
-boils it down to fences and late writes."""
+boils it down to fences, late writes, sessions and resets."""
 
 import collections
 import json
@@ -31,7 +31,11 @@ class Auditor:
         """Yields (kind, fields) for the record."""
         if line.get("host") == "qualify":
             return  # format's test of the LUN, which fences itself before there is a volume
-        if line.get("op") == "reserve_out":
+        if line.get("event") in ("login", "disconnect"):
+            yield line["event"], {"target": line["host"], "result": line["session"]}
+        elif (line.get("op"), line.get("event")) == ("management", "drained"):
+            yield "reset", {"result": line["host"]}
+        elif line.get("op") == "reserve_out":
             yield from self._reservation(line)
         elif line.get("op") in CHANGING:
             key, sent_key = key_in(line, "key"), key_in(line, "sent_key")
@@ -117,5 +121,5 @@ class AuditFollower(threading.Thread):
             self.recorder.event(kind, **fields)
             if kind == "fence":
                 self.on_fence(fields["target"], fields["result"])
-            else:
+            elif kind == "late_write":
                 self._trims = False

@@ -92,6 +92,50 @@ def not_ready_without_the_wait(guests, errands, doctored):
 
 
 @STORIES.of("restart", checks.check_exports)
+def export_dies_of_a_kill_long_after_a_lost_connection(guests, errands, doctored):
+    disk = guests.holder("h0", "export")
+    guests.add("array", "disconnect", target="h0")
+    guests.wait(1.1 if doctored else 0.9)
+    guests.fault("kill", "h0")
+    disk.write(error="EIO")
+
+
+@STORIES.of("restart", checks.check_exports)
+def export_dies_of_a_kill_long_after_a_reset(guests, errands, doctored):
+    disk = guests.holder("h0", "export")
+    guests.add("array", "reset")
+    guests.fault("stall_array", "h1" if doctored else "h0", 3)
+    guests.wait(2)
+    guests.fault("kill", "h0")
+    disk.write(error="EIO")
+
+
+@STORIES.of("restart", checks.check_exports)
+def export_dies_of_a_kill_as_the_array_pauses(guests, errands, doctored):
+    disk = guests.holder("h0", "export")
+    guests.fault("pause_array", "*", 10)
+    guests.wait(1 if doctored else 3)
+    guests.fault("kill", "h0")
+    disk.write(error="EIO", seconds=10)
+
+
+@STORIES.of("restart", checks.check_exports)
+def export_dies_of_a_daemon_that_never_logged_in(guests, errands, doctored):
+    disk = guests.holder("h0", "export")
+    guests.fault("kill", "h0")
+    guests.add("array", "login", target="h0", result=2)
+    guests.add("array", "disconnect", target="h0", result=1 if doctored else 2)
+    disk.write(error="EIO")
+
+
+@STORIES.of("restart", checks.check_exports)
+def export_dies_of_less_than_a_window(guests, errands, doctored):
+    disk = guests.holder("h0", "export")
+    guests.fault("kill", "h0", 3.9 if doctored else 4.1)
+    disk.write(error="EIO", seconds=5)
+
+
+@STORIES.of("restart", checks.check_exports)
 def export_dies_of_a_restart(guests, errands, doctored):
     disk = guests.holder("h0", "export")
     guests.fault("kill", "h0")

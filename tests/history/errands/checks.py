@@ -6,10 +6,10 @@ import itertools
 import os
 
 from history.checks import space
-from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
+from history.checks.history import CHANGES, ENDS_THE_DAEMON, Violation
 from history.checks.spans import Spans
+from history.errands.exports import check_exports
 from history.errands.work import BOXES, LEDGERS
-from history.export import SWITCHOVER
 from history.record import NEVER, NO_ANSWER
 
 DEAD = {"EIO", "ENOTCONN", "ECONNABORTED"}  # the last is for a call in flight as the daemon ends
@@ -167,44 +167,6 @@ def check_guests_errors(history, _):
                     yield Violation("P7", "EAGAIN came without the wait", (entry,))
             elif entry.error not in DEAD | {"", "EBUSY", "ENOSPC", "ESTALE", NO_ANSWER}:
                 yield Violation("P3", "an undocumented error", (entry,))
-
-
-def check_exports(history, _):
-    """A restart alone does not cost a guest its export: docs/guests.md lists what does."""
-    window = history.settings.window
-    for export in (entry for entry in history.by_kind["export"] if entry.ok):
-        handle, host = history.handles[export.id], export.host
-        requests = [entry for entry in handle.requests if entry.kind != "close"]
-        if not handle.taken:
-            continue
-        failure = next((entry for entry in requests if entry.error), None)
-        start, end = handle.taken.end, (failure or requests[-1]).end
-        faults = [f for f in history.faults_of(host) if f.start < end and start < f.end]
-        restarts = [fault for fault in faults if fault.path in ENDS_THE_DAEMON]
-        if not failure:
-            history.tally["restarts that a guest outlived"] += len(restarts)
-            continue
-        if failure.target == SWITCHOVER and any(failure.start < f.end + window for f in restarts):
-            continue  # the migration is to be cancelled
-        if failure.error == "ENOTCONN" and not any(fault.path == "abandon" for fault in faults):
-            yield Violation("restart", "a guest found no export to go back to", (failure, *faults))
-            continue
-        if not (
-            any(fault.path in ("evict", "abandon") for fault in faults)
-            or any(f.target == host and start < f.end < end + AUDIT_LAG for f in history.fences)
-            or any(
-                history.cache_losses.touching(fault.start - window, end) for fault in restarts
-            )
-            or any(
-                entry.host != host
-                and entry.kind in CHANGES | {"unlink", "lock", "share"}
-                and entry.error != "EBUSY"
-                and entry.start < end
-                and start < entry.end
-                for entry in history.by_file[export.file]
-            )
-        ):
-            yield Violation("restart", "an export died for no listed reason", (failure, *faults))
 
 
 def check_surveys(history, errands):
