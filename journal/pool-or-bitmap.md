@@ -47,3 +47,5 @@ takes thousands of new MiB a second on one host, on an array that really writes 
 In two of the five overload rounds the pool kept up (p99 5-6 ms). Each of those followed a round in
 which it had run dry, and a pool that runs dry doubles its target for a while. So the bad case is a
 burst that arrives after calm, and `--pool-blocks` is the remedy on such an array.
+
+Most of that cliff later proved to be ours, and not the array's: see [dry-pool.md](dry-pool.md).

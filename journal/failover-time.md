@@ -1,0 +1,64 @@
+# Where a failover's time goes, and who feels it
+
+## The problem
+
+Images must be writable elsewhere within the stale window plus 3 s, and the survivors' p99 must stay
+within 1.5 times its calm figure. The worst rounds had 3.35 s and 3.9 times.
+
+## The time after the window
+
+48 hosts with 125 images each, 1 or 8 failing, a window of 5 s and a 200 us array. The simulation is
+`atsfs-sim scenario failover_steps`, 18 outages. The real processes are the `failures` scenario through
+vhost-user-blk with a clock on each step, 5 outages, before the change below.
+
+| Step | Simulated | Real, 1 host | Real, 8 hosts |
+|---|---|---|---|
+| Until the last victim is judged stale | 0.05 to 1.06 s | 0.3 to 0.65 s | 0.6 to 1.6 s |
+| Fencing it | 1 ms | with the next row | with the next row |
+| Replay | 17 to 27 ms | 30 to 127 ms | 95 to 364 ms |
+| Restarting the guests, four at a time for each victim | 0.12 to 0.18 s | 0.4 to 0.5 s | 1.1 to 1.55 s |
+| In all | 0.2 to 1.2 s | 0.95 to 1.23 s | 2.5 and 2.84 s |
+
+**Judging takes 0 to 2 s, and stays.** A victim's last beat is up to 1 s before its failure, an observer
+sees that beat up to 1 s later, and then it counts one tick more than the window. That tick is what
+lets a host survive a pause just shorter than the window, so removing it would shorten the window.
+
+**A waiting lease costs at most 50 ms**, its longest back-off. It reads the holder's slot itself, and does
+not wait for the next refresh of the registry.
+
+**The rest is the restarting.** The old scenario started a victim's 125 guests one after another, on one
+host. It now starts four at a time, on all survivors, so its figure fell without atsfs getting faster.
+
+Not built: spreading the hosts' heartbeats over the second. Hosts that mount or stall together beat
+together, and spreading them would save half a second on average. But moving a beat either lengthens one
+silence or shortens one count, just after a stall, which is where P8 has least to spare.
+
+## The survivors' tail
+
+**The fleet's p99 was the machine's.** We measured calm runs too, with the share of CPU time that the
+virtual machine's own host took away.
+
+| Hosts failed | Stolen time | p99, ms |
+|---|---|---|
+| 0 | 0.2%, 1.0% | 2.8, 3.2 |
+| 1 | 0.3%, 1.1% | 2.9, 2.9 |
+| 8 | 0.2%, 1.4% | 2.9, 2.8 |
+| 0 | 14% | 6.6 |
+| 1 | 23% | 10.9 |
+
+In the simulation no survivor's write took longer during a takeover or the sweep than in calm.
+
+**One host's tail was ours**, and the fleet's p99 hid it. With 8 failures the worst host's own p99 was 59
+and 275 ms. In a smaller run that host was the recoverer. The first observer to tick takes every victim,
+and it read each 8 MiB journal whole, all at once, on the thread and the session that its guests use.
+The simulation cannot show this, because moving bytes takes no time there.
+
+Replay now reads 128 KiB at a time. With 11 hosts and 8 victims, three runs each:
+
+| | Whole | In parts |
+|---|---|---|
+| The recoverer's slowest guest request | 35, 101, 81 ms | **19, 12, 16 ms** |
+| The longest takeover | 87 to 126 ms | 108 to 134 ms |
+
+It costs 64 round trips for a full-sized journal. It was not measured again at 48 hosts. The whole ring
+is still read, because a sector beyond the first gap is what shows that the gap is damage.
