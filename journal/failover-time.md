@@ -15,7 +15,7 @@ vhost-user-blk with a clock on each step, 5 outages, before the change below.
 |---|---|---|---|
 | Until the last victim is judged stale | 0.05 to 1.06 s | 0.3 to 0.65 s | 0.6 to 1.6 s |
 | Fencing it | 1 ms | with the next row | with the next row |
-| Replay | 17 to 27 ms | 30 to 127 ms | 95 to 364 ms |
+| Replay | 4 to 18 ms; 16 to 27 after the change | 30 to 127 ms | 95 to 364 ms |
 | Restarting the guests, four at a time for each victim | 0.12 to 0.18 s | 0.4 to 0.5 s | 1.1 to 1.55 s |
 | In all | 0.2 to 1.2 s | 0.95 to 1.23 s | 2.5 and 2.84 s |
 
