@@ -1,5 +1,7 @@
 #include "serve/vhost/queue.h"
 
+#include <thread>
+
 #include "base/hooks.h"
 
 namespace atsfs::vhost {
@@ -88,6 +90,7 @@ Task<> Queue::wait_for_request() {
   if (pace_.is_worth_looking()) {
     do {
       Instant before = loop.now();
+      std::this_thread::yield();  // whoever we are waiting for may need this core
       co_await loop.yield();
       pace_.note_look(loop.now() - before);
     } while (pace_.may_look_again() && ring_->is_empty() && !stopping_);
