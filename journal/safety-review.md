@@ -123,6 +123,12 @@ Seen by reading, not shown and not fixed:
 | 09413ee, 077d51a: the test's guest waits for its daemon as QEMU does | Stricter: an excuse is gone. An errand's ENOSPC is now judged by P7's bound, and `cp` counts as taking a lease; the old checks contradicted the documents. |
 | ee71ce9: a write in progress may show the size at the end of its first block | Looser, where nothing is promised. Once the write has ended that size is still red. |
 | 485c17c: the write at risk in a lost cache is an overwrite | Yes. The assertions are the same; a checkpoint could flush the old one too early. |
+| c7e6e6c: a read must be prompt when space is scarce | Stricter. |
+| 4c22db6: delays on a nearly full volume | Stricter for an export's discards. **Looser** for `lseek` on the mount: P9 was narrowed, because the kernel holds the inode lock for a waiting write. |
+| 9c2f131: a host that has not mounted again is still down | Looser only for a host that really is not mounted. Its failed start is still judged. |
+| 27859b6: a migrating guest takes its rings along | Yes. |
+| 6ef8356: why an export may die in a restart | **Looser**: docs/guests.md gained a reason (a kill just after a reset or a lost connection), and the system was not fixed. Two excuses are wider than that document: they do not ask whether writes were unflushed, or whether a daemon that died in between had taken a slot. `test_a_start_that_got_nowhere...` covers the second. |
+| The third reviewer's own: 38f3f06 (one deadline), 08a1faf (a count that is too high sets a file aside) | Checked by another: stricter, and as strict. |
 
 With the three narrowings, seeds 1 to 40,000, the scenarios, the crash points and the regression
 seeds are green, and every mutation still goes red.
