@@ -7,7 +7,7 @@ errors that end in an acknowledgement, unknown outcomes, lifetimes across waits,
 **Read:** the FUSE operations and open files; the vhost session, rings, memory and requests; exports and
 their records; the rejoiner, the daemon and its control socket; `cp`, `handoff`, `export`, `unexport`,
 `evict`, `grow`, `mount` and the entry to a repair. **Not read:** metrics, the reporting commands, the
-configuration file and the host lock. No fuzzing was added.
+configuration file and the host lock. The session's fuzzer ran for 90 s afterwards, and found nothing.
 
 ## Found
 
@@ -36,6 +36,18 @@ whose reasoning is now in [export-lease.md](export-lease.md) and [lost-cache.md]
   held image. Reads and seeks for data do wait, and a lease makes the size exact.
 - **A daemon that dies while it joins** costs the exports of the one before. Accepting any undisturbed
   earlier life would fix that, but would undo the argument for ending the cache's doubt at a rejoin.
+- **A daemon that is killed while resending** after a reset or a lost connection costs those of its exports
+  that had unflushed writes ([lost-cache.md](lost-cache.md)). The guide was widened, and the check with it.
+
+## Others' changes
+
+The changes to `src/serve`, `src/cli` and `src/device` since 99430f1 were read, with no finding.
+
+| Change to a fault test | Verdict |
+|---|---|
+| 7582ccc, two mutations for timed fencing | As strict. Both old scenarios run unchanged, and each guard has a scenario that goes red |
+| 38f3f06, one deadline for P5 | Stricter, except that the final fill no longer overlaps a dead host's frees |
+| 08a1faf, a live count that is too high | As strict. The same damage has a new, documented fate, and a count that is too low was added |
 
 ## Suspected, and not shown
 
