@@ -17,10 +17,10 @@ class Traffic:
 
     outcomes: list
 
-    def latencies(self):
+    def latencies(self, from_second=0):
         latencies = Latencies()
         for outcome in self.outcomes:
-            for second in outcome["seconds"]:
+            for second in outcome["seconds"][from_second:]:
                 latencies.add_second(second)
         return latencies
 

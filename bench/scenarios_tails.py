@@ -116,21 +116,28 @@ def trim(contest):
 
 def slow_zeroing(contest, rates=SLOW_ZEROING_RATES, **array_options):
     """An array that takes 1 ms to zero a MiB: growth at several paces, and then flat out."""
-    seconds, limit = contest.scaled((2, 20_000), (0.2, 200))
-    paces = {rate: {"rate": rate} for rate in rates} | {"most": {"depth": 32, "limit": limit}}
+    seconds, stock_seconds, most = contest.scaled((2, 2, 80_000), (0.2, 0, 20_000))
     stream = {"images": [0, 1, 2, 3], "first_writes": 1, "flushed": 1}
+
+    def flat_out(subject):
+        """Only the last second counts, when the pool's stock is long gone."""
+        streams = {0: {"grow": stream | {"depth": 32, "limit": most}}}
+        traffic = contest.measure(subject, streams, stock_seconds + 1).traffic["grow"]
+        latencies = traffic.latencies(from_second=stock_seconds)
+        return {"p99_ms_most": latencies.percentile(99), "rate_most": latencies.answered}
+
     with contest.subjects(
         ("thick", *OURS),
         images=4,
-        fresh_blocks=int((sum(rates) * seconds + limit) * contest.options.rounds * 0.6),
+        fresh_blocks=int((sum(rates) * seconds + most) * contest.options.rounds * 0.6),
         array_options={"no_unmap_zeroes": True, "zeroing_time": "1ms", **array_options},
     ) as subjects:
         for subject in contest.turns(subjects):
             figures = {}
-            for name, pace in paces.items():
-                measured = contest.measure(subject, {0: {"grow": stream | pace}}, seconds)
-                figures[f"p99_ms_{name}"] = measured.p99("grow")
-            contest.record(subject, **figures, rate_most=measured.traffic["grow"].rate())
+            for rate in rates:
+                measured = contest.measure(subject, {0: {"grow": stream | {"rate": rate}}}, seconds)
+                figures[f"p99_ms_{rate}"] = measured.p99("grow")
+            contest.record(subject, **figures, **flat_out(subject) if subject.name in OURS else {})
 
 
 def capped_zeroing(contest):

@@ -25,8 +25,9 @@ def expose_fuse_settings():
 
 
 class StorageDaemon:
-    def __init__(self):
+    def __init__(self, io_thread):
         self.mounts = []
+        self.thread = {"iothread": "io", "fixed-iothread": True} if io_thread else {}
         ours, theirs = socket.socketpair()
         with ours, theirs:
             self.process = subprocess.Popen(
@@ -36,6 +37,7 @@ class StorageDaemon:
                     f"socket,id=control,fd={theirs.fileno()}",
                     "--monitor",
                     "chardev=control",
+                    *(["--object", "iothread,id=io"] if io_thread else []),
                 ],
                 pass_fds=[theirs.fileno()],
             )
@@ -92,7 +94,7 @@ class StorageDaemon:
         self._call("blockdev-add", {**qcow2, "node-name": "image", **QCOW2_OPEN})
 
     def export(self, front_end, path):
-        export = {"id": f"export{path.name}", "node-name": "image", "writable": True}
+        export = {"id": f"export{path.name}", "node-name": "image", "writable": True, **self.thread}
         if front_end == "vhost":
             address = {"type": "unix", "path": str(path)}
             self._call("block-export-add", {**export, "type": "vhost-user-blk", "addr": address})

@@ -23,7 +23,7 @@ MIB = 1 << 20
 LARGEST_IMAGE = "image-0000.raw"  # fully mapped by atsfs-age
 SPARE_IMAGES = 126
 FRESH_MARGIN = 30
-IMAGES_PER_DAEMON = 16  # of QEMU's, in the fleet
+IMAGES_PER_DAEMON = {"fuse": 32, "vhost": 63}  # of QEMU's, in the fleet
 
 
 @dataclass(frozen=True)
@@ -136,7 +136,7 @@ class Thick(Direct):
     """qemu-storage-daemon serves a raw slice of the LUN, as it would a logical volume.
 
     Each image has a daemon, as it would have a QEMU. No array allows thousands of sessions, so in
-    the fleet 16 share one: more would slow its loop, which polls them all at every turn.
+    the fleet they share. journal/benchmark.md has the settings that were tried.
     """
 
     add_node = staticmethod(StorageDaemon.add_thick)
@@ -151,11 +151,12 @@ class Thick(Direct):
 
     def provide_image(self, host, number):
         daemons, index = self.daemons[host], number % self.setting.images
-        sharing = IMAGES_PER_DAEMON if self.setting.images > IMAGES_PER_DAEMON else 1
+        most = IMAGES_PER_DAEMON[self.front_end]
+        sharing = most if self.setting.images > most else 1
         count = math.ceil(self.setting.images / sharing)
         place, turn = divmod(index, count)  # dealt in turn, so that busy images do not share
         if place == 0:
-            daemons.append(StorageDaemon())
+            daemons.append(StorageDaemon(io_thread=self.front_end == "vhost" and sharing == 1))
             daemons[turn].log_in(self.url, f"h{host}:{turn}")
             size = sharing * self.setting.image_bytes
             self.add_node(daemons[turn], (host * count + turn) * size, size)

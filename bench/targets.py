@@ -26,8 +26,8 @@ cost, rate = Target, partial(Target, more_is_better=True)
 def zeroing_targets(scenario, array, paces):
     for pace in paces:
         yield cost(scenario, f"{array}: {pace} first writes/s, p99 ms", f"p99_ms_{pace}", "thick")
-    yield cost(scenario, f"{array}: depth 32, p99 ms", "p99_ms_most", "thick")
-    yield rate(scenario, f"{array}: depth 32, first writes/s", "rate_most", "thick")
+    yield cost(scenario, f"{array}: depth 32, p99 ms", "p99_ms_most")
+    yield rate(scenario, f"{array}: depth 32, first writes/s", "rate_most")
 
 
 TARGETS = [
