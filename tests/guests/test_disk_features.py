@@ -103,6 +103,17 @@ def test_discard_gives_space_back_and_reads_as_zeros(make_fleet, disk):
     machine.run("cmp -n 33554432 /dev/vda /dev/zero")
 
 
+def test_a_discard_of_many_of_an_exports_largest_requests(make_fleet):
+    fleet = make_fleet(hosts=1)
+    image = fleet.create_image(VHOST, size="64G")
+    machine = fleet.boot(fleet.lab.hosts[0], VHOST)
+    machine.run("for n in 0 4094 4095 4096 65535; do "
+                "dd if=/dev/urandom of=/dev/vda bs=4k count=1 seek=$((n * 256)) oflag=direct; done")
+    assert allocated_mib(image) == 5
+    machine.run("blkdiscard /dev/vda")
+    assert allocated_mib(image) == 0
+
+
 @both_paths
 def test_guest_waits_on_a_full_volume_and_goes_on_when_there_is_room(make_fleet, disk):
     fleet = make_fleet(hosts=1, size="4G")

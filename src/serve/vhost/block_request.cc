@@ -14,7 +14,8 @@ using Kind = BlockRequest::Kind;
 constexpr uint32_t max_segments = 126;
 constexpr uint32_t max_segment_bytes = 256 * KiB;
 constexpr uint64_t max_data_bytes = max_segments * max_segment_bytes;
-constexpr uint64_t max_discard_bytes = GiB;
+// As much as Linux puts in one request: a trim of a whole disk costs a round trip for each.
+constexpr uint64_t max_discard_bytes = 4 * GiB - block_bytes;
 constexpr uint64_t max_zeroes_bytes = 64 * MiB;
 
 // Moves the first bytes of `pieces` into `value`.
