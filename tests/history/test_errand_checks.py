@@ -92,6 +92,16 @@ def not_ready_without_the_wait(guests, errands, doctored):
 
 
 @STORIES.of("restart", checks.check_exports)
+def export_dies_with_nothing_in_the_cache(guests, errands, doctored):
+    disk = guests.holder("h0", "export")
+    if doctored:
+        disk.do("fsync")
+    guests.fault("power_cycle", "*")
+    guests.fault("kill", "h0")
+    disk.do("read", error="EIO")
+
+
+@STORIES.of("restart", checks.check_exports)
 def export_dies_of_a_kill_long_after_a_lost_connection(guests, errands, doctored):
     disk = guests.holder("h0", "export")
     guests.add("array", "disconnect", target="h0")

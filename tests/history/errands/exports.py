@@ -44,12 +44,23 @@ def successor_lost_a_session(history, host, restart, end):
     return any(disconnect.result in begun for disconnect in ended)
 
 
-def may_cost_the_export(history, host, since, restart, failure):
-    window = history.settings.window
+def had_unflushed_writes(history, handle, restart):
+    return history.settings.cache == "volatile" and any(
+        entry.kind in CHANGES
+        and entry.start < restart.end
+        and handle.durable_at(entry) > restart.start
+        for entry in handle.requests
+    )
+
+
+def may_cost_the_export(history, handle, restart, failure):
+    window, host = history.settings.window, handle.opened.host
+    cache_in_doubt = history.cache_losses.touching(
+        restart.start - window, failure.end
+    ) or died_while_resending(history, host, handle.taken.end, restart)
     return (
         restart.end - restart.start > window - HEARTBEAT  # a takeover may find no key to preempt
-        or history.cache_losses.touching(restart.start - window, failure.end)
-        or died_while_resending(history, host, since, restart)
+        or (cache_in_doubt and had_unflushed_writes(history, handle, restart))
         or successor_lost_a_session(history, host, restart, failure.end)
     )
 
@@ -88,7 +99,7 @@ def check_exports(history, _):
             or was_written_elsewhere(history, export, start, end)
         ):
             history.tally["exports ended by a takeover"] += 1
-        elif any(may_cost_the_export(history, host, start, f, failure) for f in restarts):
+        elif any(may_cost_the_export(history, handle, f, failure) for f in restarts):
             history.tally["exports ended by a restart, for a listed reason"] += 1
         else:
             yield Violation("restart", "an export died for no listed reason", (failure, *faults))
