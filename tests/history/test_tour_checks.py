@@ -67,6 +67,13 @@ def name_lapses_although_the_successor_is_back(story, doctored):
     story.holder("h2")
 
 
+@STORIES.of("P5", leases.check_refusals)
+def target_is_refused_a_free_image(story, doctored):
+    target = story.open("h1", "export")
+    story.add("array", "fence", target="h0" if doctored else "h1")
+    target.write(error="EBUSY")
+
+
 @STORIES.of("P1", travel.check_copies)
 def interrupted_copy_has_a_name(story, doctored):
     story.add("h0", "copy", path="copy", error="EIO")

@@ -178,6 +178,20 @@ def explains(history, claim, refusal):
     return history.untroubled_time(refusal.host, stuck_until, refusal.start) < deadline
 
 
+def arrived_on_a_fenced_host(history, refusal):
+    """An export that never got its lease shows as refused, also if its own host was fenced."""
+    handle = history.handles.get(refusal.handle)
+    return (
+        handle
+        and handle.opened.kind == "export"
+        and any(
+            fence.target == refusal.host
+            and handle.opened.start < fence.end < refusal.end + AUDIT_LAG
+            for fence in history.fences
+        )
+    )
+
+
 def check_refusals(history):
     """EBUSY needs a holder: one that has not closed yet, or has failed within the deadline."""
     for entries in history.by_file.values():
@@ -188,6 +202,8 @@ def check_refusals(history):
             sorted(claims(history, entries), key=lambda claim: -claim[0].start) if refusals else []
         )
         for refusal in refusals:
+            if arrived_on_a_fenced_host(history, refusal):
+                continue
             history.tally["refusals of a held image"] += 1
             if not any(explains(history, claim, refusal) for claim in known):
                 last = next((claim[0] for claim in known if claim[0].start < refusal.end), None)
