@@ -39,6 +39,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Region size, and how far ahead to claim](region-size.md)
 - [A second round trip, hidden in first writes](second-round-trip.md)
 - [Threads on the data path](data-path-threads.md)
+- [Requests in convoy](convoys.md)
+- [A flood and its neighbours](floods.md)
 - [Corking libiscsi's socket](iscsi-batching.md)
 - [At the limits of the format](beyond-48-hosts.md)
 

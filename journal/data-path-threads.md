@@ -36,3 +36,5 @@ The losers are `data-path-threads.patch`, against 9ffb34c. The environment varia
 
 **Not tried.** A session for each thread. One session is one thread of the simulated array, which
 tops out near 75,000 writes a second, so that is the next limit for one very busy host.
+
+Later, [a trace](convoys.md) confirmed the lump, and the fixed batches of eight were replaced.
