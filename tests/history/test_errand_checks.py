@@ -185,8 +185,7 @@ def host_fails_although_it_has_worked_since_its_stall(guests, errands, doctored)
 @STORIES.of("P8", checks.check_errors)
 def host_is_down_long_after_its_restart(guests, errands, doctored):
     guests.fault("restart", "h0")
-    guests.wait(60)
-    guests.add("machine", "exit", target="h1" if doctored else "h0")
+    guests.fault("stall_all", "*", 50 if doctored else 60)
     errands.wait(61)
     errands.add("h0", "attach", error="ENOTCONN")
 

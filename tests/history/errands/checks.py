@@ -85,13 +85,24 @@ def check_boxes(history, errands):
             yield Violation("P10", "a directory was lost or doubled", (stock.result["boxes"],))
 
 
+def is_still_starting(history, host, time):
+    """Its daemon was ended, has not been mounted since, and has had no moment without a fault."""
+    return any(
+        fault.path in ENDS_THE_DAEMON
+        and fault.end < time
+        and not history.mounted(host).touching(fault.end, time)
+        and history.trouble(host).covers(fault.end, time)
+        for fault in history.faults_of(host)
+    )
+
+
 def has_cause(history, host, start, end):
     """Whether the host was ended, evicted, or silent for nearly a window around that time. A fault
     of one path counts only for as long as a failover takes."""
     window = history.settings.window
     since, silence = start - 2 * window, list(history.overload(host))
-    if any(each.target == host and since < each.end < end for each in history.by_kind["exit"]):
-        return True  # it is still trying to start, and check_exits judges whether it should be
+    if is_still_starting(history, host, start):
+        return True
     for fault in history.faults_of(host):
         if fault.start < end and since < fault.end:
             if fault.path in ENDS_THE_DAEMON | {"evict"}:
