@@ -32,6 +32,7 @@ SCENARIOS = {
     "round-trips": (scenarios_image.round_trips, FRONT_ENDS, ["20ms"]),
     "growth": (scenarios_growth.growth, FRONT_ENDS, LATENCIES),
     "one-image": (scenarios_image.one_image, FRONT_ENDS, LATENCIES),
+    "pinned": (scenarios_image.one_image_pinned, ["vhost"], LATENCIES),
     "sequential": (scenarios_image.sequential, FRONT_ENDS, LATENCIES),
     "fleet": (scenarios_fleet.calm_fleet, FRONT_ENDS, LATENCIES),
     "failures": (scenarios_fleet.failures, FRONT_ENDS, LATENCIES),

@@ -6,7 +6,7 @@ from contest import EVERYONE, OURS
 from subjects import MIB
 
 
-def one_image(contest):
+def one_image(contest, pinned=False):
     """4 KiB requests at depth 32: answers a second, and the server's CPU time for each."""
     seconds, limit = contest.scaled((1, 30_000), (0.2, 2000))
     with contest.subjects(
@@ -15,6 +15,9 @@ def one_image(contest):
         pages_per_working_block=64,
         fresh_blocks=limit * contest.options.rounds,
     ) as subjects:
+        if pinned:
+            for subject in subjects:
+                subject.pin()
         for subject in contest.turns(subjects):
             figures = {}
             for kind in ("reads", "overwrites", "first_writes"):
@@ -31,6 +34,11 @@ def one_image(contest):
                     answered = traffic.latencies().answered
                     figures[f"{kind}_cpu_us"] = measured.counters["cpu_seconds"] / answered * 1e6
             contest.record(subject, **figures)
+
+
+def one_image_pinned(contest):
+    """The same, with the guest, the server and the array on cores of their own."""
+    one_image(contest, pinned=True)
 
 
 def sequential(contest):

@@ -10,7 +10,7 @@ import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -81,6 +81,14 @@ class Subject(ExitStack):
         self.openings += 1
         self.crowd.open(dict(zip(hosts, in_parallel(self._guests_plan, hosts))))
 
+    def pin(self):
+        """Gives the array, the server and the guest of one host two cores each, of their own."""
+        cores = sorted(os.sched_getaffinity(0))
+        for index, pid in enumerate([self.crowd.processes[0].pid, *self.array_and_server()]):
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread), cores[2 * index : 2 * index + 2] or cores)
+
     def counters(self, hosts):
         """Sums over the servers on `hosts`."""
         total = Counter()
@@ -126,7 +134,11 @@ class Direct(Subject):
             audit="off",
             **self.setting.array_options,
         )
-        self.url = self.enter_context(array).url
+        self.array = self.enter_context(array)
+        self.url = array.url
+
+    def array_and_server(self):
+        return [self.array.pid]
 
     def provide_image(self, host, number):
         return {"start": number * self.setting.image_bytes}
@@ -145,6 +157,9 @@ class Thick(Direct):
         self.start_array()
         self.daemons = [[] for _ in range(self.setting.hosts)]
         self.callback(lambda: in_parallel(StorageDaemon.stop, sum(self.daemons, [])))
+
+    def array_and_server(self):
+        return [self.array.pid, self.daemons[0][0].process.pid]
 
     def counters_of(self, host):
         return {"cpu_seconds": sum(cpu_seconds(each.process.pid) for each in self.daemons[host])}
@@ -212,6 +227,9 @@ class Atsfs(Subject):
             check=True,
             stdout=subprocess.DEVNULL,
         )
+
+    def array_and_server(self):
+        return [self.lab.san.pid, self.host(0).pid]
 
     def host(self, number):
         return self.lab.hosts[0 if self.setting.one_daemon else number]

@@ -19,7 +19,7 @@ def run_benchmark(*arguments):
     "scenarios",
     [
         "storm,storm-99,round-trips,growth",
-        "one-image,sequential,trim,slow-zeroing,capped-zeroing",
+        "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         "neighbour,slow-fsync,heartbeat,checkpoints",
         "fleet,failures,handoff,mount",
     ],
