@@ -125,7 +125,7 @@ Seen by reading, not shown and not fixed:
 | 485c17c: the write at risk in a lost cache is an overwrite | Yes. The assertions are the same; a checkpoint could flush the old one too early. |
 | c7e6e6c: a read must be prompt when space is scarce | Stricter. |
 | 4c22db6: delays on a nearly full volume | Stricter for an export's discards. **Looser** for `lseek` on the mount: P9 was narrowed, because the kernel holds the inode lock for a waiting write. |
-| 9c2f131: a host that has not mounted again is still down | Looser only for a host that really is not mounted. Its failed start is still judged. |
+| 9c2f131, ed18a08: a host that has not mounted again is still down | Looser only for a host that really is not mounted. Its errors are excused only while it has been under a fault the whole time. |
 | 27859b6: a migrating guest takes its rings along | The same checks, on a guest that is more like QEMU's. The old guest was red, and that case stays open: a stale target whose rings were never used is let in ([safety-review-front-ends.md](safety-review-front-ends.md)). |
 | 6ef8356: why an export may die in a restart | **Looser**: docs/guests.md gained a reason (a kill just after a reset or a lost connection), and the system was not fixed. 7a0d044 **narrowed** it to unflushed writes in a volatile cache. One excuse is still wider than the document: it does not ask whether a daemon that died in between had taken a slot. `test_a_start_that_got_nowhere...` covers that. |
 | 3ffb509: a target whose own host was fenced needs no holder to explain its refusal | Yes. The guest got EIO, and the test's client had relabelled it. |
