@@ -51,6 +51,10 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Making `--latency 200us` add 200 us](san-latency.md)
 - [Two faults of the emulator that looked like ours](test-guests.md)
 
+## The code
+
+- [Simplifying the first version](simplifying.md)
+
 ## What the checks found
 
 - [Every bug, and the layer that found it](bugs.md)

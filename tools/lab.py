@@ -15,7 +15,7 @@ import subprocess
 from pathlib import Path
 
 from lab_host import Host
-from processes import program, wait_until
+from processes import program
 from san import San
 
 

@@ -1,0 +1,65 @@
+# Simplifying the first version
+
+The first version (99430f1) was written by many hands at once. This pass asked what an heir would
+trip over. Its figures are of ed18a08, which also has that day's fixes and speed work, so the total rose.
+
+| `src/`, without tests | Before | After |
+|---|---:|---:|
+| Lines, in files | 27,046 in 316 | 28,657 in 360 |
+| Files of more than 250 lines; the longest | 9; 411 | 3; 299 |
+| The longest file of `image`, `names`, `space` and `volume` | 352, 411, 284, 271 | 256, 182, 191, 238 |
+| Files side by side in `device`, `check`, `serve/vhost` and `cli` | 42, 37, 37, 36 | at most 27 |
+
+## The core
+
+- **`image`** (2431219). `content.cc` and `image.cc` each held several ideas. A file's content is now
+  a `JournalledMap`, a `BlockIo` and its `Discards`; who may take a lease is a plain function.
+  Several error paths each had to remember to flush before giving up a lease. Now `BlockIo` notes every
+  change, and every release flushes.
+- **`names`** (86e50f6). `directories.cc` became the locks, the rules of the tree and the changes. An
+  attempt gives back all that it took in one place.
+- **Claims that won unseen** had three separate remedies. Regions and name locks now share
+  `claim/doubts.h`, and a lease is given up by one function. That fixed two bugs, and a third
+  followed (53ac1ad); all are in [bugs.md](bugs.md).
+- **`volume`** (c4d3368) lost its checkpointer and its plan to files of their own, and `space` was split
+  with [its speed work](dry-pool.md).
+
+Outside `device` and `qualify`, one call of compare-and-write does not go through `Claim`: `grow` fills
+a blank sector, and does not care who wins.
+
+## Around it
+
+- **Directories.** `device` has `scsi/`, `paths/`, `iscsi/` and `kernel/`. The vhost-user protocol, which
+  knows nothing of leases, is apart from `serve/export/`, which decides them. `check` has `reading/`
+  and `views/`, `cli` has `commands/`, and the simulation has `users/`, `faults/` and `crashes/`.
+- **Written once** (cd4a0c8, 34 lines fewer): the owner of a descriptor, an error from errno, a parsed
+  option, raising the limit on descriptors, and awaiting Asio. In Python: finding and waiting for
+  programs, starting tgt, and the stories of the history checker.
+- **Libraries** now escape a FUSE option and read CHAP's hexadecimal.
+- **Nothing enforced the order of the includes**, though it did hold. `tests/tree/` now checks it against
+  the table in the architecture, and checks the links, files and tests that the documents name.
+
+## Searches that found little
+
+- **Dead code.** We built at `-O0` with `--gc-sections`, and compared each object's symbols with the
+  programs'; inline functions and fields were counted by name. That found one function with its counters,
+  and one accessor of a test.
+- **Tests that cannot fail.** We ran the simulation's 64 quick scenarios with the core's guards removed,
+  one at a time, and looked for faults that were armed and never struck. Sixty-one went red; the other
+  three assert a refusal outright. That shows that they can fail, and not that each fails for its own
+  reason. A scan of the other tests for missing or vacuous assertions, and a reading of some, found one
+  that was too loose.
+
+## Left as it is
+
+| What | Why |
+|---|---|
+| SCSI's constants and byte order, in `san/model` and in `src/device` | One wrong value would pass on both sides. |
+| The replay of a record onto a map, in `check` and in `image` | Likewise: the checker shares no code with what it checks. |
+| CDBs built by hand, though libiscsi can | The kernel path and the simulation send the same ones. |
+| The metrics' HTTP, though prometheus-cpp has a server | That server has threads, so every counter would need a lock. |
+| `vhost::Descriptor` beside `FileDescriptor` | A guest's descriptor may be a file on our own mount, which cannot be closed on the event loop. |
+| Two parsers of ADDRESS:PORT | The SAN's also takes `localhost` and no address. Sharing would change one of them. |
+| `PathSet`, one class in three files and over 700 lines | The hardest code to read. Its parts share the state on which fencing rests, and it was being fixed that day. Split it next. |
+| `src/image`, 38 files side by side | The split made its files short and its directory long. |
+| Six findings of `./dev tidy` | Five ask for a `reserve()`, and one is a 16-bit index over at most 260 slots. They were seen after the code was frozen, and CI does not run it. |
