@@ -40,6 +40,11 @@ class ExportedImage(Image):
         with self._request("fsync"):
             self._relay.perform(relay.FLUSH)
 
+    def wait_until_connected(self):
+        """QEMU has met its daemon before it can receive a migration."""
+        with self.mount.recorder.request("connect", path=self.path):
+            self._relay.perform(relay.GREET)
+
     def depart(self):
         """The source's half of a migration, which promises as much as an fsync and a close."""
         with self._request("fsync", target=SWITCHOVER):

@@ -27,7 +27,7 @@ struct Request {
   uint64_t type, slot, offset, bytes;
 };
 
-constexpr uint64_t run_guest = 100, switch_over = 101;  // beside virtio's types
+constexpr uint64_t run_guest = 100, switch_over = 101, greet = 102;  // beside virtio's types
 constexpr uint64_t largest_transfer = 2 * MiB;
 constexpr uint16_t queues = 2, depth = 16;
 
@@ -61,7 +61,9 @@ class Relay {
     if ((reads || writes) && request.bytes > largest_transfer) return false;
     uint32_t slot = request.slot;
     to_return_.at(slot) = client_.buffer(slot).first(reads ? request.bytes : 0);
-    if (request.type == run_guest) {
+    if (request.type == greet) {
+      answer({slot, VIRTIO_BLK_S_OK});  // requests are taken only once it has connected
+    } else if (request.type == run_guest) {
       if (request.bytes > 0 && !take_memory(request.bytes)) return false;
       if (!client_.start()) client_.disconnect();  // the next connection starts it
       answer({slot, VIRTIO_BLK_S_OK});

@@ -144,6 +144,7 @@ class Migrant(Traveller):
             for _ in range(self.choices.randint(1, 6)):
                 self.work(source)
                 target = self.export(exports, path, source)
+                target.wait_until_connected()
                 memory = source.depart()
                 if self.choices.random() < 0.15:
                     return self.cancel(source, target, memory)
