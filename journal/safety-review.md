@@ -129,6 +129,7 @@ Seen by reading, not shown and not fixed:
 | 27859b6: a migrating guest takes its rings along | The same checks, on a guest that is more like QEMU's. The old guest was red, and that case stays open: a stale target whose rings were never used is let in ([safety-review-front-ends.md](safety-review-front-ends.md)). |
 | 6ef8356: why an export may die in a restart | **Looser**: docs/guests.md gained a reason (a kill just after a reset or a lost connection), and the system was not fixed. 7a0d044 **narrowed** it to unflushed writes in a volatile cache. One excuse is still wider than the document: it does not ask whether a daemon that died in between had taken a slot. `test_a_start_that_got_nowhere...` covers that. |
 | 3ffb509: a target whose own host was fenced needs no holder to explain its refusal | Yes. The guest got EIO, and the test's client had relabelled it. |
+| b477aca: a migration's target connects before the switchover | The same checks. QEMU cannot do otherwise, and docs/guests.md excludes a target that starts later. |
 | The third reviewer's own: 38f3f06 (one deadline), 08a1faf (a count that is too high sets a file aside), 7582ccc (two mutations) | Checked by the reviewer of the front ends: the first is stricter, the others as strict. |
 
 With the three narrowings, seeds 1 to 40,000, the scenarios, the crash points and the regression
