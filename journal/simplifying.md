@@ -50,6 +50,12 @@ a blank sector, and does not care who wins.
   reason. A scan of the other tests for missing or vacuous assertions, and a reading of some, found one
   that was too loose.
 
+## In a clean root
+
+In a minimal Debian 12 root of 88 packages, on ed18a08, `./dev demo` installed, built and ran in 2 minutes,
+and `./dev test` then passed all 827 tests in 18, with none skipped. The root shared the machine's kernel,
+its apt sources and a warm compiler cache, so a first build takes longer.
+
 ## Left as it is
 
 | What | Why |
