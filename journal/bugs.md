@@ -89,3 +89,4 @@
 | A write that waited for a dead host's space held its range, so a discard or a read of that place on a healthy host waited too, for up to 157 s (P9, P7) | third independent check | The wait for a block holds no range; the pieces that found none are written afterwards |
 | If the array lost its cache after a restarted daemon had registered and before its first flush, an export's next flush vouched for lost writes (P1) | review of the front ends | A power-on notice, or a failed flush, counts until the first good flush (lost-cache.md) |
 | A start that never reached the array made the next daemon doubt the cache, and kill healthy exports | independent check | The doubt lasts only while a command that could hear the notice is unanswered |
+| A host that unmounted before it had repeated an incomplete sweep told nobody, so an orphan waited ten minutes (P5) | seeded simulation with long runs of errors | Its slot then asks for a sweep |

@@ -37,6 +37,7 @@ Task<> Sweeper::run(bool inherited) {
     if (!complete) continue;
     context_.tidy_queue.end_sweep();
     begun = false;
+    unfinished_ = !*complete;
     retry_delay =
         *complete ? 0s : std::clamp(2 * retry_delay, 2 * session_.beat_interval(), routine_period);
     routine = context_.deadline(*complete ? routine_period : retry_delay);

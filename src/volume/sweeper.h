@@ -11,6 +11,8 @@ class Sweeper {
  public:
   Sweeper(ImageContext& context, Directories& directories);
   void start();
+  // The last sweep missed something, and is to be repeated.
+  bool is_unfinished() const { return unfinished_; }
 
  private:
   Task<> run(bool inherited);
@@ -22,6 +24,7 @@ class Sweeper {
   ImageContext& context_;
   Session& session_;
   Directories& directories_;
+  bool unfinished_ = false;
 };
 
 }  // namespace atsfs

@@ -1,5 +1,6 @@
 #include "volume/volume.h"
 
+#include "base/hooks.h"
 #include "cluster/membership.h"
 #include "image/tidier.h"
 #include "volume/attach.h"
@@ -58,7 +59,9 @@ Task<Status> Volume::Parts::give_everything_back() {
   CO_TRY(co_await images.close());
   CO_TRY(co_await pool.close());
   CO_TRY(co_await checkpointer.checkpoint());
-  heartbeat.bulletin().tidying = !context.tidy_queue.is_idle();
+  heartbeat.bulletin().tidying =
+      !context.tidy_queue.is_idle() ||
+      (sweeper.is_unfinished() && guard("unfinished_sweep_is_handed_on"));
   co_return co_await membership.leave();
 }
 

@@ -305,6 +305,22 @@ SCENARIO(one_flipped_bit_among_read_errors_is_not_damage) {
   stage.finish();
 }
 
+SCENARIO(an_unfinished_sweep_outlives_its_host) {
+  Stage stage(small_cluster(seed, 3));
+  stage.must(stage.life(2).unmount());
+  CheckedFile& orphan = stage.create(1, "image");
+  stage.populate(orphan, 0, 1);
+  stage.must(stage.client(1).unlink(in_root("image")));
+  stage.faults.crash(stage.life(1));
+  stage.wait_for_recovery(stage.life(1));
+  const Sector lease = stage.cluster.geometry().lease(orphan.id().index);
+  stage.faults.fail_commands({medium_error, {"h0", {}, {Operation::read}, {{lease.value, 1}}}});
+  stage.cluster.run_for(stage.window());
+  stage.must(stage.life(0).unmount());
+  stage.mount(2);
+  stage.finish();
+}
+
 SCENARIO(a_passing_read_error_does_not_condemn_a_file) {
   Stage stage(small_cluster(seed, 2));
   CheckedFile& image = stage.create(0, "image");
