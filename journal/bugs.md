@@ -90,3 +90,4 @@
 | If the array lost its cache after a restarted daemon had registered and before its first flush, an export's next flush vouched for lost writes (P1) | review of the front ends | A power-on notice, or a failed flush, counts until the first good flush (lost-cache.md) |
 | A start that never reached the array made the next daemon doubt the cache, and kill healthy exports | independent check | The doubt lasts only while a command that could hear the notice is unanswered |
 | A host that unmounted before it had repeated an incomplete sweep told nobody, so an orphan waited ten minutes (P5) | seeded simulation with long runs of errors | Its slot then asks for a sweep |
+| A handoff waited for a write that waited for space, and reads waited behind the handoff (P9) | seeded simulation, 1 seed in 1.3 million | A release waits for changes first, and only then stops reads |

@@ -22,6 +22,7 @@ Image::Image(ImageContext& context, FileId id)
       id_(id),
       lease_(context, id),
       passes_(session_.runtime()),
+      changes_(session_.runtime()),
       transition_(session_.runtime()),
       viewing_(session_.runtime()) {}
 
@@ -34,7 +35,9 @@ std::optional<Image::Pass> Image::try_change(const User& user) {
   if (!user.has_changed || !lease_.is_foreground_writer() || !content_->is_touched()) {
     return std::nullopt;
   }
-  return try_read();
+  std::optional<Pass> pass = try_read();
+  if (pass) pass->mark_as_change(*this);
+  return pass;
 }
 
 Task<Result<Image::Pass>> Image::begin_change(User& user) {
@@ -48,7 +51,7 @@ Task<Result<Image::Pass>> Image::begin_change(User& user) {
     }
     CO_TRY(co_await hold(user, Purpose::write, deadline));
     user.has_changed = true;
-    pass.emplace(*this);
+    pass.emplace(*this).mark_as_change(*this);
   }
   if (!(*pass)->is_touched()) CO_TRY(co_await (*pass)->touch());
   co_return std::move(*pass);

@@ -22,11 +22,12 @@ class Image {
   class Pass {
    public:
     explicit Pass(Image& image) : entry_(image.passes_.enter()), content_(image.content_) {}
+    void mark_as_change(Image& image) { change_ = image.changes_.enter(); }
     Content& operator*() const { return *content_; }
     Content* operator->() const { return content_.get(); }
 
    private:
-    Gate::Entry entry_;
+    Gate::Entry entry_, change_;
     std::shared_ptr<Content> content_;
   };
 
@@ -104,6 +105,7 @@ class Image {
   Task<> load_leased();
   Task<Status> check_health();
   void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
+  Task<> await_changes();
   Task<> drain();
   bool may_be_releasing() const;
   bool is_release_starved() const;
@@ -128,7 +130,8 @@ class Image {
   bool tidying_ = false;       // the background lease is needed
   bool is_directory_ = false;  // whose lease is held only to make or remove it
   Users users_;
-  Gate passes_;
+  Gate passes_, changes_;  // the changes are among the Passes
+  bool release_awaits_changes_ = false;
   Semaphore transition_, viewing_;
 };
 

@@ -106,6 +106,16 @@ void Image::replace_content(const ChosenPage<RootPage>& root, Tenure tenure) {
   content_ = std::make_shared<Content>(context_, root, tenure);
 }
 
+// A change may be waiting for a dead host's space, and reads must not wait with it (P9). No new
+// change comes meanwhile, since no user holds the lease. An unmount fails such waits instead.
+Task<> Image::await_changes() {
+  release_awaits_changes_ = true;
+  while (!changes_.is_empty() && !context_.closing && guard("release_drains")) {
+    co_await changes_.emptied().wait();
+  }
+  release_awaits_changes_ = false;
+}
+
 Task<> Image::drain() {
   phase_ = Phase::draining;
   while (!passes_.is_empty() && guard("release_drains")) co_await passes_.emptied().wait();
@@ -119,7 +129,10 @@ Task<Status> Image::settle_locked() {
 
 // Gives up the writer lease, staying on as a reader if that is needed; or else the reader lease.
 Task<Status> Image::release() {
-  if (phase_ == Phase::open) co_await drain();
+  if (phase_ == Phase::open) {
+    if (guard("reads_go_on_until_changes_end")) co_await await_changes();
+    co_await drain();
+  }
   if (lease_.is_writer() && phase_ == Phase::draining) {
     Status finished;
     if (guard("release_checkpoints")) finished = co_await content_->finish();

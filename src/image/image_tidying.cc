@@ -17,8 +17,9 @@ bool Image::may_be_releasing() const {
 
 // The release has `transition_`, and cannot move while there is a Pass. So a Pass will do for both.
 bool Image::is_release_starved() const {
-  return may_be_releasing() && phase_ == Phase::draining && !passes_.is_empty() &&
-         context_.heartbeat.bulletin().hungry && content_->tenure() == lease_.tenure();
+  return may_be_releasing() && (release_awaits_changes_ || phase_ == Phase::draining) &&
+         !passes_.is_empty() && context_.heartbeat.bulletin().hungry &&
+         content_->tenure() == lease_.tenure();
 }
 
 Task<Result<Image::Spell>> Image::begin_tidying() {

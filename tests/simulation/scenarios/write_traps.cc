@@ -69,6 +69,26 @@ SCENARIO(a_wait_for_space_holds_up_no_other_request) {
   }
 }
 
+SCENARIO(a_release_that_waits_for_space_holds_up_no_read) {
+  Stage stage(small_cluster(seed, 2));
+  stage.referee.note_scarcity();
+  CheckedFile& image = stage.create(0, "image");
+  stage.cluster.run_for(stage.window());
+  stage.faults.crash(stage.life(1));
+  grow_until_waiting(stage, [&](uint64_t at) { return image.write(at, KiB); });
+  image.note_handoff();
+  const auto& released =
+      stage.begin(stage.life(0).volume().handoff(image.id(), "h1", HandoffMode::release));
+  stage.cluster.run_for(100ms);
+  const auto& read = stage.begin(image.read(block_bytes, KiB));
+  stage.cluster.run_for(100ms);
+  require(!released, "progress", "the release did not have to wait");
+  require(read.has_value(), "P9",
+          "a read waited behind a release that waits for a dead host's space");
+  stage.cluster.run_for(2 * stage.window());
+  stage.finish();
+}
+
 // Trap 7: the sync comes after the cache was lost, on another handle.
 SCENARIO(no_sync_vouches_for_a_lost_cache) {
   Stage stage(small_cluster(seed, 2));
