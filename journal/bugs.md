@@ -91,3 +91,4 @@
 | A start that never reached the array made the next daemon doubt the cache, and kill healthy exports | independent check | The doubt lasts only while a command that could hear the notice is unanswered |
 | A host that unmounted before it had repeated an incomplete sweep told nobody, so an orphan waited ten minutes (P5) | seeded simulation with long runs of errors | Its slot then asks for a sweep |
 | A handoff waited for a write that waited for space, and reads waited behind the handoff (P9) | seeded simulation, 1 seed in 1.3 million | A release waits for changes first, and only then stops reads |
+| A read that had waited for its host's heartbeat then queued behind such a release (P9) | review of the fix above | It goes back to the fast path |

@@ -110,9 +110,7 @@ void Image::replace_content(const ChosenPage<RootPage>& root, Tenure tenure) {
 // change comes meanwhile, since no user holds the lease. An unmount fails such waits instead.
 Task<> Image::await_changes() {
   release_awaits_changes_ = true;
-  while (!changes_.is_empty() && !context_.closing && guard("release_drains")) {
-    co_await changes_.emptied().wait();
-  }
+  while (!changes_.is_empty() && !context_.closing) co_await changes_.emptied().wait();
   release_awaits_changes_ = false;
 }
 

@@ -81,6 +81,8 @@ bool Image::may_have_unpublished_changes(const LeaseRecord& lease) const {
 
 Task<Result<std::optional<Image::View>>> Image::view() {
   CO_TRY(co_await session_.confirmed());
+  // It was only the heartbeat that was missing. A release may have `transition_` for a long time.
+  if (is_protected() && health_ && guard("held_read_skips_the_release")) co_return std::nullopt;
   const Instant asked = session_.runtime().now();
   auto is_usable = [&] {
     return phase_ == Phase::open && !lease_.is_held() && asked < view_expires_;

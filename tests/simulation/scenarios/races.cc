@@ -153,6 +153,20 @@ Task<Status> hand_over_and_write(Client& source, CheckedFile& target) {
   co_return co_await target.write(100, 100);  // in the same sector
 }
 
+Task<Status> hand_over_and_reuse(Client& source, CheckedFile& image, CheckedFile& other) {
+  CO_TRY(co_await source.handoff(image.id(), "h1", HandoffMode::release));
+  co_return co_await move_block(image, other);
+}
+
+SCENARIO(race_a_leased_read_with_a_handoff) {
+  hold_at_every_command(seed, [](Stage& stage) {
+    auto [image, other] = fill_with_two_images(stage, 0);
+    stage.close(other);
+    return Race{image.read(0, KiB), hand_over_and_reuse(stage.client(0), stage.open(1, "image"),
+                                                        stage.open(1, "other"))};
+  });
+}
+
 SCENARIO(race_a_write_with_a_handoff) {
   hold_at_every_command(seed, [](Stage& stage) {
     CheckedFile& source = stage.create(0, "image");

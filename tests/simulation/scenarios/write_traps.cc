@@ -85,6 +85,14 @@ SCENARIO(a_release_that_waits_for_space_holds_up_no_read) {
   require(!released, "progress", "the release did not have to wait");
   require(read.has_value(), "P9",
           "a read waited behind a release that waits for a dead host's space");
+
+  // Nor one that has had to wait for this host's own heartbeat.
+  stage.faults.fail_commands({hold_in_fabric, {"h0"}, stage.window() * 2 / 3});
+  stage.cluster.run_for(stage.window() * 3 / 5);
+  const auto& held_read = stage.begin(image.read(block_bytes, KiB));
+  stage.cluster.run_for(stage.window() / 5);
+  require(!released, "progress", "the release did not have to wait");
+  require(held_read.has_value(), "P9", "a read that a heartbeat held up then waited for a release");
   stage.cluster.run_for(2 * stage.window());
   stage.finish();
 }
