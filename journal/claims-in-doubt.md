@@ -54,5 +54,9 @@ behind the discard. The simulation excused every delay when space was scarce; it
 | Map every block first, and then write | It costs every write a second pass, for a case that is rare. |
 | **Write the pieces that have blocks, let go, wait, write the rest** | Chosen. It looks like a short write and its continuation, and the usual path is unchanged. |
 
+That was not all of it. The stricter simulation then found, in one seed of 1.3 million, a read behind a
+handoff behind such a write. We could have excused it, since P9 had just been reworded to. Instead a
+release now waits for changes while reads go on, and stops reads only after that.
+
 The kernel's inode lock still orders a truncate or an fallocate behind such a write on the mount.
 docs/guarantees.md says so.

@@ -68,6 +68,15 @@ T at 14 windows and no clock faults. With P5's limit 6% were red, nearly all for
 likely cause is that each dead recoverer costs T again, which P5 now says. With twelve times that
 allowance none was red.
 
+## After the first freeze
+
+A campaign of 1.3 million seeds on ed18a08 had two red. In 1503024349 a host unmounted before it had
+repeated an incomplete sweep (P5). In 3533728 a read waited behind a handoff, and that behind a write
+that had no space (P9). Both were fixed in the system. A fourth reviewer read those two fixes and found
+no fault in their safety, but two gaps: a read that a late heartbeat had held still queued behind the
+release, and the mutation of the drain no longer went red for the drain's own sake. The first is fixed,
+and the second has a race of its own, as that reviewer proposed.
+
 ## Suspicions that lie outside the promises
 
 | Suspicion | Why it stays |
