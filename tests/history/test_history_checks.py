@@ -39,6 +39,15 @@ def size_stays_at_the_first_block_of_a_write(story, doctored):
 
 
 @STORIES.of("P1", contents.check_contents)
+def large_read_stops_short_on_a_handle_that_works(story, doctored):
+    image = story.open("h0")
+    image.do("write", offset=MIB, length=BLOCK)
+    image.do("fsync")
+    image.do("read", length=2 * MIB, result=[[MIB, ZEROS]])
+    image.do("fsync", error="" if doctored else "EIO")
+
+
+@STORIES.of("P1", contents.check_contents)
 def reader_lags_too_long(story, doctored):
     reader = story.open("h1")
     story.holder("h0").save()

@@ -11,6 +11,7 @@ from history.settings import MIB
 from history.stamps import ZEROS
 
 READER_LAG = 2.0
+FAILURES = {"EIO", "ENOTCONN", "ECONNABORTED"}
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -84,9 +85,20 @@ class FileContents:
     def check(self):
         for entry in self.entries:
             if entry.kind == "read" and entry.ok:
-                yield from self._check_read(entry)
+                yield from self._check_read(self._as_answered(entry))
             elif entry.kind == "size" and entry.ok:
                 yield from self._check_size(entry)
+
+    def _as_answered(self, read):
+        """The kernel splits a read after a MiB, and returns the first part if the second fails.
+        That is no end of file, provided that the handle has indeed failed from then on."""
+        if read.length <= MIB or sum(length for length, _ in read.result) != MIB:
+            return read
+        later = [each for each in self.history.handles[read.handle].requests if each.start > read.end]
+        if not later or any(each.error not in FAILURES for each in later):
+            return read
+        self.history.tally["reads cut short by a failure"] += 1
+        return dataclasses.replace(read, length=MIB)
 
     def _check_read(self, read):
         nearby = {
