@@ -150,3 +150,9 @@ granted a truncate to the size that the file had. In 3694, 19505, 25775, 36747 a
 an fallocate of blocks that it held already. Each came within 0.6 s of the eviction, and needed no
 command, so nothing reached the disk. To see them, make the P3 check in `CheckedFile::apply` pass only
 `Edit::Kind::zero`.
+
+Two later changes, each checked by someone who did not write it. a72e791: a read of over a MiB that
+returned exactly its first MiB, on a handle that failed from then on, is a short read and not an end of
+file. And `heal()` now lets go of a command that reaches its hold after the faults have ended, as a
+slow zeroing can. Seeds 504012744 and 4398553 were red because the nemesis kept such a command for ever.
+No check or limit changed.

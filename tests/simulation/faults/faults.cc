@@ -14,6 +14,15 @@ Faults::Faults(Referee& referee) : referee_(referee), cluster_(referee.cluster()
   cluster_.audit = [this](Life&, const san::AuditEvent& event) { observe(event); };
 }
 
+Faults::~Faults() {
+  cluster_.audit = nullptr;
+  cancel_timers();
+}
+
+void Faults::cancel_timers() {
+  for (TimerId timer : std::exchange(timers_, {})) cluster_.world().cancel(timer);
+}
+
 void Faults::observe(const san::AuditEvent& event) {
   if (!event.command) return;
   const san::CommandView& command = *event.command;
@@ -72,6 +81,7 @@ san::Treatment Faults::hold(Life& life, san::CommandId command, san::Effect plac
   trace("{} has a command held at {} for {}", life.fate.name, int(place),
         format_duration(duration));
   referee_.note_impaired(life, duration);
+  holds_.emplace_back(command, place);
   later(duration, [=, this] { release(command, place, 10ms); });
   return {.effect = place};
 }
@@ -79,7 +89,9 @@ san::Treatment Faults::hold(Life& life, san::CommandId command, san::Effect plac
 // It may not have reached the place yet, or may be gone.
 void Faults::release(san::CommandId command, san::Effect place, Duration retry) {
   for (const san::HeldCommand& held : cluster_.array().held()) {
-    if (held.id == command && held.place == place) return void(cluster_.array().release(command));
+    if (held.id != command || held.place != place) continue;
+    trace("a command held at {} is let go", int(place));
+    return void(cluster_.array().release(command));
   }
   later(retry, [=, this] { release(command, place, std::min<Duration>(2 * retry, 100ms)); });
 }
@@ -127,7 +139,7 @@ void Faults::jump_clock(Life& life, Duration forward, Duration wall_shift) {
 
 void Faults::heal() {
   trace("all faults end");
-  for (TimerId timer : std::exchange(timers_, {})) cluster_.world().cancel(timer);
+  cancel_timers();
   cluster_.array().clear_faults();
   for (size_t host = 0; host < cluster_.hosts(); ++host) cluster_.machine(host).runtime.resume();
   // A command that was let go, or whose abort has ended, may yet reach the place where it is held.
@@ -136,6 +148,8 @@ void Faults::heal() {
     cluster_.run_for(50ms);
     cluster_.array().clear_faults();
   }
+  // A slow zeroing can take longer than that to get there.
+  for (auto [command, place] : std::exchange(holds_, {})) release(command, place, 10ms);
 }
 
 san::SectorRange Faults::metadata_area() const {

@@ -8,7 +8,7 @@ namespace atsfs::sim {
 class Faults {
  public:
   explicit Faults(Referee& referee);
-  ~Faults() { cluster_.audit = nullptr; }
+  ~Faults();
 
   void crash(Life& life);
   void pause(Life& life, Duration duration);
@@ -35,11 +35,13 @@ class Faults {
 
  private:
   void release(san::CommandId command, san::Effect place, Duration retry);
+  void cancel_timers();
   void observe(const san::AuditEvent& event);
 
   Referee& referee_;
   SimulatedCluster& cluster_;
   std::vector<TimerId> timers_;
+  std::vector<std::pair<san::CommandId, san::Effect>> holds_;
   Duration outage_ends_{}, aborts_end_{};
   std::vector<Sector> unflushed_metadata_;
 };
