@@ -92,3 +92,4 @@
 | A host that unmounted before it had repeated an incomplete sweep told nobody, so an orphan waited ten minutes (P5) | seeded simulation with long runs of errors | Its slot then asks for a sweep |
 | A handoff waited for a write that waited for space, and reads waited behind the handoff (P9) | seeded simulation, 1 seed in 1.3 million | A release waits for changes first, and only then stops reads |
 | A read that had waited for its host's heartbeat then queued behind such a release (P9) | review of the fix above | It goes back to the fast path |
+| `check` of a volume in use once reported a bad name: its two looks met different files under one busy name, and the sums of their versions can be equal | third independent check, once in an hour; the cause by reading | Versions along a chain of records are mixed, not added |

@@ -36,3 +36,7 @@ show when the file grew.
   a free cancel out, so the regions of a host whose records were missed are left out as well.
 - The first test of `check_looks_twice` could not fail. It let the checker run for a fixed millisecond at a
   time, and with that the test saw no alarm even without the guard. The time is now random.
+- Two looks were compared by the *sum* of the versions behind a finding. Versions only rise, so that is
+  sound for fixed records, but a name leads to a different file after each rename over it. An hour's run on
+  real processes raised one such alarm. The run's record cannot prove that this was its cause; a test
+  shows that it can be.

@@ -6,6 +6,10 @@
 namespace atsfs::check {
 namespace {
 
+// One record names the next, so two looks may follow it to different records. A sum of their
+// versions could then come out the same by chance.
+uint64_t chain(uint64_t evidence, uint64_t next) { return evidence * 0x9E37'79B9'7F4A'7C15 + next; }
+
 class NamesCheck {
  public:
   NamesCheck(const Geometry& geometry, const Catalog& catalog, const NameIndex& names,
@@ -33,7 +37,8 @@ class NamesCheck {
     return catalog_.at(index).inode ? catalog_.at(index).inode->stamp.version : 0;
   }
   Suspicion about(FileIndex index, uint64_t more_evidence = 0) const {
-    return {Problem::bad_name, geometry_.inode(index).value, inode_version(index) + more_evidence};
+    return {Problem::bad_name, geometry_.inode(index).value,
+            chain(inode_version(index), more_evidence)};
   }
 
   void check_parent(FileIndex index, const InodeRecord& inode) {
@@ -74,7 +79,7 @@ class NamesCheck {
                       catalog_.at(step).current_inode()->name);
         break;
       }
-      evidence += inode_version(step);
+      evidence = chain(evidence, inode_version(step));
       step = catalog_.at(step).current_inode()->parent.index;
     }
     leads_out_.merge(passed);
@@ -96,9 +101,10 @@ class NamesCheck {
       if (file.is_linked() && hash_name(geometry_, inode->parent, inode->name) == entry.hash) {
         continue;
       }
-      findings_.add({Problem::bad_name, address.value, bucket.stamp.version + file.evidence()},
-                    "a name in {} leads to file {}, which does not have that name",
-                    catalog_.path_of({entry.directory}), entry.file);
+      findings_.add(
+          {Problem::bad_name, address.value, chain(bucket.stamp.version, file.evidence())},
+          "a name in {} leads to file {}, which does not have that name",
+          catalog_.path_of({entry.directory}), entry.file);
     }
   }
 

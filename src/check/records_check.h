@@ -1,7 +1,7 @@
 // One look at everything but space: superblocks, slots, events, leases, inodes, names and xattrs.
 //
 // Each finding's evidence is the versions of the records that it rests on. Versions only rise, so
-// if two looks give the same sum, those records all held together between the two.
+// if two looks give the same evidence, those records all held together between the two.
 #pragma once
 
 #include "check/check.h"

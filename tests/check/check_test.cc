@@ -2,6 +2,8 @@
 
 #include "base/hooks.h"
 #include "bench/age/age.h"
+#include "check/records_check.h"
+#include "layout/bucket.h"
 #include "layout/slot.h"
 #include "tests/check/scene.h"
 
@@ -202,6 +204,35 @@ TEST(CheckInUse, NeedsEachOfItsGuards) {
   remove_guard("");
 }
 #endif
+
+// Renames over a name catch each look out, with another file each time.
+TEST(Check, TwoLooksAtDifferentFilesAreNotTheSameEvidence) {
+  Scene scene;
+  scene.unmount_all();
+  const Reader reader = must(scene.run(Reader::open(scene.world(), scene.observer())));
+  const Sector address = scene.geometry().directory(scene.dir.index);
+  auto look_with = [&](FileIndex file, uint64_t version) {
+    auto bucket = scene.peek<BucketRecord>(address);
+    bucket.entries.at(0).file = file.value;
+    SectorBytes bytes;
+    encode(bucket, scene.geometry(), address, {version}, bytes);
+    scene.array().poke(address, bytes);
+    Report report;
+    return must(scene.run(look_at_records(reader, report)));
+  };
+  auto wrong_names = [](Findings second, const Findings& first) {
+    second.keep_those_also_in(first);
+    return std::ranges::count_if(second.list(), [](const Finding& finding) {
+      return finding.message.contains("does not have that name");
+    });
+  };
+  const Findings first = look_with(scene.a.index, 100);
+  EXPECT_EQ(wrong_names(look_with(scene.a.index, 100), first), 1);
+  for (uint64_t version = 101; version < 160; ++version) {
+    EXPECT_EQ(wrong_names(look_with(scene.many.index, version), first), 0);
+    EXPECT_EQ(wrong_names(look_with(scene.a.index, version), look_with(scene.many.index, 100)), 0);
+  }
+}
 
 TEST(Age, MakesAVolumeThatPassesAndWorks) {
   sim::SimulatedCluster cluster({.mount_all = false, .array = {.bytes = 256 * GiB}});
