@@ -33,5 +33,7 @@ the fleet's load. atsfs takes 3.5, and thick 7, and twice that in the bursts. So
   time, on all survivors, as a cluster manager would have it. This makes the figure smaller.
 - Flat-out growth on an array that zeroes slowly counted the pool's stock, and read 2 to 4 times too
   high. Only the third second now counts.
+- The I/O thread made thick a harder opponent. Growth on one host at 1 ms was 0.98 of thick in a single round
+  without it, and is 0.83 with it. The machine changed too, so we do not know how much is which.
 - A drain through vhost-user-blk took 2.03 s, one image at a time. The row for four at a time was added
   after we had seen that, so both are reported.
