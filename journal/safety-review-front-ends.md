@@ -29,7 +29,7 @@ whose reasoning is now in [export-lease.md](export-lease.md) and [lost-cache.md]
 
 - **ESTALE beside a rename.** The reports are all of directories. When Linux finds a directory under a new
   parent it only *tries* for the mount's rename lock, and gives ESTALE if that is taken (`__d_unalias`).
-  That fits the measurement in [final-check.md](final-check.md). A new node id for a moved directory would
+  That fits the measurement in [second-check.md](second-check.md). A new node id for a moved directory would
   avoid it, but would cut off every process that stands in it. Nothing has been changed when the call fails.
 - **`stat` can lag a failed writer.** Waiting would hang `ls` and a migration's open on another host's
   stall (P9). Taking the size from the writer's journal would add at least three reads to every lookup of a

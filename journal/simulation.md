@@ -44,11 +44,16 @@ Hours and counts are of the seeds that passed.
 | 36d2d54 | 16,384 | 626 million | 1,870,900 | 11 |
 | 520f965 | 16,387 | 627 million | 1,871,044 | 57 |
 | e97807f, seeds 1,000,001 to 2,000,000 | 16,431 | 628 million | 1,865,901 | **0** |
+| ed18a08, 1,300,000 new seeds | 22,110 | 832 million | 2,344,351 | 2 |
+| 31f6571, 1,211,000 new seeds | 20,584 | 772 million | 2,202,499 | 2 |
+| fc448b8, 1,001,000 new seeds | 17,034 | 639 million | 1,815,020 | **0** |
 
 No red seed reported lost data, a block in two files, a read of another file's bytes or a write after a
 takeover. Some of each kind of report were traced, not all. They were mistakes of the harness, and the rows of bugs.md that name the campaign. The
 fixes for the third were checked against its 57 seeds and 30,000 new ones (at 1e61913, none red). The
 fourth had the narrower excuses of [safety-review.md](safety-review.md), and 3,449 seeds with 48 hosts.
+
+The last three belong to [the last independent check](final-check.md).
 
 Two evictions of the third campaign (seeds 612078 and 679753 at 520f965, both against P8) were fixed
 later; [safety-review.md](safety-review.md) says how.
