@@ -68,4 +68,3 @@ its apt sources and a warm compiler cache, so a first build takes longer.
 | Two parsers of ADDRESS:PORT | The SAN's also takes `localhost` and no address. Sharing would change one of them. |
 | `PathSet`, one class in three files and over 700 lines | The hardest code to read. Its parts share the state on which fencing rests, and it was being fixed that day. Split it next. |
 | `src/image`, 38 files side by side | The split made its files short and its directory long. |
-| Six findings of `./dev tidy` | Five ask for a `reserve()`, and one is a 16-bit index over at most 260 slots. They were seen after the code was frozen, and CI does not run it. |

@@ -15,8 +15,8 @@ constexpr Duration cost_of_a_reset = 2s;
 }  // namespace
 
 Registry::Registry(Session& session) : session_(session) {
-  for (uint16_t slot = 0; slot < session.geometry().slot_count(); ++slot) {
-    peers_.push_back({.slot = {slot}});
+  for (uint32_t slot = 0; slot < session.geometry().slot_count(); ++slot) {
+    peers_.push_back({.slot = {uint16_t(slot)}});
   }
 }
 

@@ -53,6 +53,7 @@ std::vector<UnflushedLog::Piece> UnflushedLog::newest_content() const {
     }
   }
   std::vector<Piece> pieces;
+  pieces.reserve(by_end.size());
   for (const auto& [end, piece] : by_end) pieces.push_back(piece);
   return pieces;
 }

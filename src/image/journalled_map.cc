@@ -62,6 +62,7 @@ void JournalledMap::commit(JournalRecord record, HeldRegion* region) {
 Task<Status> JournalledMap::checkpoint(std::vector<std::shared_ptr<JournalledMap>> maps,
                                        Lane lane) {
   std::vector<Semaphore::Permit> permits;
+  permits.reserve(maps.size());
   for (const auto& map : maps) permits.push_back(co_await map->checkpointing_.acquire());
   // The maps stay alive for as long as their permits do.
   std::vector<JournalledMap*> changed;

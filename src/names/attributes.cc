@@ -113,6 +113,7 @@ Task<Result<std::vector<std::string>>> FileAttributes::list_xattrs(FileId file) 
   const Sector first = context_.geometry().xattrs(file.index);
   CO_ASSIGN(auto xattrs, co_await read_xattrs(file, first, xattr_sectors_per_file));
   std::vector<std::string> names;
+  names.reserve(xattrs.size());
   for (Xattr& xattr : xattrs) names.push_back(std::move(xattr.name));
   co_return names;
 }

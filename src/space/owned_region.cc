@@ -87,6 +87,7 @@ Task<Status> OwnedRegion::zero(uint32_t limit) {
   if (offsets.empty()) co_return ok();
   const Block first = session_.geometry().first_block(index_);
   std::vector<Extent> extents;  // the device joins neighbours
+  extents.reserve(offsets.size());
   for (uint32_t offset : offsets) extents.push_back({first_sector(first + offset), block_sectors});
   Status zeroed;
   if (guard("blocks_are_zeroed")) {

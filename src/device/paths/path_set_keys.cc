@@ -159,6 +159,7 @@ Task<Status> PathSet::unregister_key() {
 
 Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
   std::vector<Session> established_in;
+  established_in.reserve(links_.size());
   for (const Link& link : links_) {
     established_in.push_back(link.established ? link.session : Session{});
   }
