@@ -83,8 +83,9 @@ void add_command_fields(Text& text, const AuditEvent& event) {
 
 }  // namespace
 
-AuditLog::AuditLog(FileDescriptor file, AuditLevel level, uint64_t limit_bytes, Runtime& runtime)
-    : file_(std::move(file)), level_(level), limit_bytes_(limit_bytes), runtime_(runtime) {
+AuditLog::AuditLog(FileDescriptor file, AuditOptions options, Runtime& runtime)
+    : file_(std::move(file)), options_(options), runtime_(runtime) {
+  remove_half_line();
   Text text;
   add_time(text, "time", runtime_.wall_time());
   add(fmt::to_string(text) + R"(,"event":"start")");
@@ -94,7 +95,7 @@ AuditLog::AuditLog(FileDescriptor file, AuditLevel level, uint64_t limit_bytes, 
 }
 
 void AuditLog::record(const AuditEvent& event) {
-  if (level_ != AuditLevel::all && is_routine(event)) return;
+  if (options_.level != AuditLevel::all && is_routine(event)) return;
   Text text;
   WallTime now = runtime_.wall_time();
   add_time(text, "time", now);
@@ -112,6 +113,7 @@ void AuditLog::record(const AuditEvent& event) {
     add_command_fields(text, event);
   }
   add({text.data(), text.size()});
+  if (options_.at_once) flush();
 }
 
 void AuditLog::add(std::string_view fields) {
@@ -127,7 +129,16 @@ void AuditLog::add(std::string_view fields) {
 
 bool AuditLog::has_room() const {
   struct stat status{};
-  return fstat(file_.number(), &status) == 0 && uint64_t(status.st_blocks) * 512 < limit_bytes_;
+  return fstat(file_.number(), &status) == 0 &&
+         uint64_t(status.st_blocks) * 512 < options_.limit_bytes;
+}
+
+// A kill can cut a write short, and the next start's first line must not run on from it.
+void AuditLog::remove_half_line() {
+  off_t end = lseek(file_.number(), 0, SEEK_END);
+  char last = 0;
+  while (end > 0 && pread(file_.number(), &last, 1, end - 1) == 1 && last != '\n') --end;
+  std::ignore = ftruncate(file_.number(), end);
 }
 
 void AuditLog::flush() {

@@ -1,7 +1,8 @@
 // The array's events as JSON lines, in order. docs/san.md describes the fields.
 //
-// Lines collect in memory and a thread appends them, so no command waits for the disk. Lines that
-// cannot be kept are counted, and leave a gap in `seq`.
+// Lines collect in memory and a thread appends them, so no command waits for the disk. With
+// `at_once`, each is in the file before its command is answered, so a kill loses no event that a
+// host has heard of. Lines that cannot be kept are counted, and leave a gap in `seq`.
 #pragma once
 
 #include <condition_variable>
@@ -17,10 +18,15 @@ namespace atsfs::san {
 
 enum class AuditLevel { off, changes, all };
 
+struct AuditOptions {
+  AuditLevel level = AuditLevel::changes;
+  uint64_t limit_bytes = GiB;  // of disk space, so a reader can punch out what it has read
+  bool at_once = false;
+};
+
 class AuditLog {
  public:
-  // `limit_bytes` is of disk space, so a reader can make room by punching out what it has read.
-  AuditLog(FileDescriptor file, AuditLevel level, uint64_t limit_bytes, Runtime& runtime);
+  AuditLog(FileDescriptor file, AuditOptions options, Runtime& runtime);
   ~AuditLog() { flush(); }
 
   void record(const AuditEvent& event);
@@ -30,10 +36,10 @@ class AuditLog {
  private:
   void add(std::string_view fields);
   bool has_room() const;
+  void remove_half_line();
 
   const FileDescriptor file_;
-  const AuditLevel level_;
-  const uint64_t limit_bytes_;
+  const AuditOptions options_;
   Runtime& runtime_;
 
   std::mutex mutex_;

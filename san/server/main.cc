@@ -86,11 +86,13 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
   add_choice(serve, "--cache", options.array.volatile_cache,
              {{"volatile", true}, {"protected", false}},
              "Whether a power cut loses unflushed writes (default volatile)");
-  add_choice(serve, "--audit", options.audit,
+  add_choice(serve, "--audit", options.audit.level,
              {{"off", AuditLevel::off}, {"changes", AuditLevel::changes}, {"all", AuditLevel::all}},
              "What goes into SANDIR/audit.log (default changes)");
-  add_parsed(serve, "--audit-limit", options.audit_limit_bytes, parse_size,
+  add_parsed(serve, "--audit-limit", options.audit.limit_bytes, parse_size,
              "Disk space for the audit log (default 1G)");
+  serve.add_flag("--audit-at-once", options.audit.at_once,
+                 "Log each command before answering it, so that a kill loses no line");
   add_parsed(serve, "--chap", options.target.initiator_credentials, parse_credentials,
              "USER:SECRET that initiators must prove")
       ->envname("ATSFS_SAN_CHAP");

@@ -41,12 +41,11 @@ Status settle_identity(ServeOptions& options, Runtime& runtime) {
 }
 
 Result<std::unique_ptr<AuditLog>> open_audit_log(const ServeOptions& options, Runtime& runtime) {
-  if (options.audit == AuditLevel::off) return nullptr;
+  if (options.audit.level == AuditLevel::off) return nullptr;
   std::filesystem::path path = options.directory / "audit.log";
-  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!file) return system_failure(path.string());
-  return std::make_unique<AuditLog>(std::move(file), options.audit, options.audit_limit_bytes,
-                                    runtime);
+  return std::make_unique<AuditLog>(std::move(file), options.audit, runtime);
 }
 
 }  // namespace

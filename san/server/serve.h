@@ -15,8 +15,7 @@ struct ServeOptions {
   std::vector<std::string> listen{"127.0.0.1:3260"};
   Options array;
   TargetConfig target;
-  AuditLevel audit = AuditLevel::changes;
-  uint64_t audit_limit_bytes = GiB;
+  AuditOptions audit;
 };
 
 Status serve(ServeOptions options);

@@ -145,6 +145,7 @@ class ArrayMachine(contextlib.ExitStack):
             latency=settings.latency,
             cache=settings.cache,
             portals=settings.paths,
+            audit_at_once=True,
             **san_options,
         )
         self.follower = AuditFollower(Path(folder, "audit.log").resolve(), self.recorder)

@@ -6,7 +6,8 @@ import subprocess
 
 import pytest
 
-from raw_initiator import GOOD, RESERVATION_CONFLICT, SECTOR, TEST_UNIT_READY, Initiator
+from raw_initiator import (GOOD, PREEMPT_AND_ABORT, RESERVATION_CONFLICT, SECTOR, TEST_UNIT_READY,
+                           Initiator)
 from san import San, SanError
 
 MIB = 1 << 20
@@ -79,6 +80,29 @@ def test_a_full_disk_is_an_error_that_unmap_cures(make_san, tmp_path):
     assert host.read(0) == b"\1" * SECTOR
     assert unmap(host, [(0, 4 * MIB // SECTOR)]) == GOOD
     assert host.write(LAST_MIB, b"\2" * MIB).status == GOOD
+
+
+def test_a_kill_loses_no_line_of_what_was_answered(make_san):
+    san = make_san(audit_at_once=True)
+    for key in range(0x10, 0x15):
+        Initiator(san.url, "victim").join(key)
+        peer = Initiator(san.url, "peer").join(0xB)
+        assert peer.reserve_out(PREEMPT_AND_ABORT, 0xB, key) == GOOD
+        assert peer.write(key, bytes(SECTOR)).status == GOOD
+        san.kill()
+        *_, fence, write = san.audit()
+        assert (fence["event"], fence.get("action_key")) == ("drained", f"{key:016x}")
+        assert write["ranges"] == [[key, 1]]
+        san.start()
+
+
+def test_a_line_that_a_kill_cut_short_is_removed(make_san):
+    san = make_san()
+    san.status()
+    san.kill()
+    with open(san.directory / "audit.log", "a") as log:
+        log.write('{"seq":2,"ranges":[' + "[8,8]," * 4000)
+    assert list(san.start().audit())[-1]["event"] == "start"
 
 
 def test_a_full_audit_log_says_so(make_san):
