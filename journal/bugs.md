@@ -93,3 +93,5 @@
 | A handoff waited for a write that waited for space, and reads waited behind the handoff (P9) | seeded simulation, 1 seed in 1.3 million | A release waits for changes first, and only then stops reads |
 | A read that had waited for its host's heartbeat then queued behind such a release (P9) | review of the fix above | It goes back to the fast path |
 | `check` of a volume in use once reported a bad name: its two looks met different files under one busy name, and the sums of their versions can be equal | third independent check, once in an hour; the cause by reading | Versions along a chain of records are mixed, not added |
+| `check` of a volume in use could confirm one complaint about a file with another: a directory not yet read at the first look, a rename at the second | review | Two findings must also have the same wording |
+| `check` of a volume in use never reported a name that led to the wrong file, if its directory was busy | review | The evidence is the entry and the file, not the bucket's version |

@@ -40,3 +40,6 @@ show when the file grew.
   sound for fixed records, but a name leads to a different file after each rename over it. An hour's run on
   real processes raised one such alarm. The run's record cannot prove that this was its cause; a test
   shows that it can be.
+- A review then found two more. Different complaints about one file could have equal evidence, and so
+  confirm each other. And asking for an unchanged bucket hid every wrong name in a busy directory: an
+  unchanged file is proof enough, because the buckets are read between the two readings of it.

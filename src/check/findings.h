@@ -38,6 +38,8 @@ struct Suspicion {
   Problem problem;
   uint64_t subject = 0;   // a sector, a block or an index
   uint64_t evidence = 0;  // changes whenever a record that it rests on changes
+  // Set by Findings::add. Two complaints about one subject rest on different records.
+  std::string_view wording;
 
   auto operator<=>(const Suspicion&) const = default;
 };
@@ -54,6 +56,8 @@ class Findings {
 
   template <typename... Arguments>
   void add(Suspicion suspicion, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    const fmt::string_view wording = format;
+    suspicion.wording = {wording.data(), wording.size()};
     insert(suspicion, fmt::format(format, std::forward<Arguments>(arguments)...));
   }
   void merge(const Findings& other);

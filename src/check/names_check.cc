@@ -28,7 +28,7 @@ class NamesCheck {
       check_for_cycle(index);
     }
     for (const auto& [address, bucket] : names_.buckets) {
-      if (bucket && is_current(address, bucket->record)) check_bucket(address, *bucket);
+      if (bucket && is_current(address, bucket->record)) check_bucket(address, bucket->record);
     }
   }
 
@@ -93,18 +93,19 @@ class NamesCheck {
   }
 
   // A locked entry may say anything. An unlocked one was settled from what the inodes said.
-  void check_bucket(Sector address, const Stamped<BucketRecord>& bucket) {
-    for (const NameEntry& entry : bucket.record.entries) {
+  void check_bucket(Sector address, const BucketRecord& bucket) {
+    for (const NameEntry& entry : bucket.entries) {
       const CatalogEntry& file = catalog_.at({entry.file});
       if (entry.holder || file.is_damaged()) continue;
       const InodeRecord* inode = file.current_inode();
       if (file.is_linked() && hash_name(geometry_, inode->parent, inode->name) == entry.hash) {
         continue;
       }
-      findings_.add(
-          {Problem::bad_name, address.value, chain(bucket.stamp.version, file.evidence())},
-          "a name in {} leads to file {}, which does not have that name",
-          catalog_.path_of({entry.directory}), entry.file);
+      // Not the bucket's version, which in a busy directory is never the same twice.
+      const uint64_t evidence = chain(chain(entry.hash.value, entry.file), file.evidence());
+      findings_.add({Problem::bad_name, address.value, evidence},
+                    "a name in {} leads to file {}, which does not have that name",
+                    catalog_.path_of({entry.directory}), entry.file);
     }
   }
 

@@ -234,6 +234,40 @@ TEST(Check, TwoLooksAtDifferentFilesAreNotTheSameEvidence) {
   }
 }
 
+// The first look reads a directory's place before its mkdir. The second meets a rename.
+TEST(Check, TwoDifferentComplaintsAboutAFileDoNotConfirmEachOther) {
+  Scene scene;
+  scene.unmount_all();
+  const Reader reader = must(scene.run(Reader::open(scene.world(), scene.observer())));
+  auto look_without = [&](Sector first, uint64_t sectors) {
+    Bytes saved(sectors * sector_bytes);
+    scene.array().peek(first, saved);
+    scene.wipe(first, sectors);
+    Report report;
+    Findings findings = must(scene.run(look_at_records(reader, report)));
+    scene.array().poke(first, saved);
+    EXPECT_FALSE(findings.empty());
+    return findings;
+  };
+  const Findings first = look_without(scene.geometry().lease(scene.dir.index), 2);
+  Findings second = look_without(scene.geometry().directory(scene.dir.index), 1);
+  second.keep_those_also_in(first);
+  EXPECT_THAT(second.list(), IsEmpty());
+}
+
+TEST(CheckInUse, FindsAWrongNameInABusyDirectory) {
+  Scene scene;
+  scene.edit<BucketRecord>(scene.geometry().directory(scene.dir.index), [&](BucketRecord& bucket) {
+    bucket.entries.push_back(
+        {NameHash{1}, uint16_t(scene.dir.index.value), uint16_t(scene.a.index.value)});
+  });
+  Churn churn(scene);
+  for (int round = 0; round < 4; ++round) {
+    EXPECT_THAT(check_slowly(scene, 10ms).findings,
+                Contains(testing::Field(&Finding::problem, Problem::bad_name)));
+  }
+}
+
 TEST(Age, MakesAVolumeThatPassesAndWorks) {
   sim::SimulatedCluster cluster({.mount_all = false, .array = {.bytes = 256 * GiB}});
   Device& device = cluster.open_device("age");
