@@ -110,13 +110,17 @@ void Image::replace_content(const ChosenPage<RootPage>& root, Tenure tenure) {
 // change comes meanwhile, since no user holds the lease. An unmount fails such waits instead.
 Task<> Image::await_changes() {
   release_awaits_changes_ = true;
-  while (!changes_.is_empty() && !context_.closing) co_await changes_.emptied().wait();
+  while (!changes_.is_empty() && !context_.closing && guard("release_waits_for_writes")) {
+    co_await changes_.emptied().wait();
+  }
   release_awaits_changes_ = false;
 }
 
 Task<> Image::drain() {
   phase_ = Phase::draining;
-  while (!passes_.is_empty() && guard("release_drains")) co_await passes_.emptied().wait();
+  while (!passes_.is_empty() && guard("release_drains") && guard("release_waits_for_writes")) {
+    co_await passes_.emptied().wait();
+  }
 }
 
 Task<Status> Image::settle_locked() {
