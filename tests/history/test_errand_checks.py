@@ -204,6 +204,11 @@ def check_finds_damage_in_use(guests, errands, doctored):
     errands.add("surveyor", "survey", result={"exit_code": 1, "output": "overlap" * doctored})
 
 
+@STORIES.of("P2", checks.check_surveys)
+def check_crashes(guests, errands, doctored):
+    errands.add("surveyor", "survey", result={"exit_code": -6 if doctored else 1, "output": ""})
+
+
 @pytest.mark.parametrize("doctored", [False, True], ids=["true", "doctored"])
 @pytest.mark.parametrize("tell, check, promise", STORIES)
 def test_story(tell, check, promise, doctored):

@@ -43,8 +43,21 @@ def large_read_stops_short_on_a_handle_that_works(story, doctored):
     image = story.open("h0")
     image.do("write", offset=MIB, length=BLOCK)
     image.do("fsync")
+    story.fault("evict", "h0")
     image.do("read", length=2 * MIB, result=[[MIB, ZEROS]])
     image.do("fsync", error="" if doctored else "EIO")
+
+
+@STORIES.of("P1", contents.check_contents)
+def large_read_stops_short_before_its_host_fails(story, doctored):
+    image = story.open("h0")
+    image.do("write", offset=MIB, length=BLOCK)
+    image.do("fsync")
+    image.do("read", length=2 * MIB, result=[[MIB, ZEROS]], seconds=10)
+    story.wait(5 if doctored else -5)
+    story.fault("kill", "h0")
+    story.wait(10)
+    image.do("fsync", error="ENOTCONN")
 
 
 @STORIES.of("P1", contents.check_contents)

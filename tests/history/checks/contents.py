@@ -5,6 +5,7 @@ import collections
 import dataclasses
 
 from history.checks.history import Handle, Violation
+from history.checks.progress import outages, saves
 from history.checks.spans import Spans
 from history.record import NEVER, Entry
 from history.settings import MIB
@@ -91,11 +92,16 @@ class FileContents:
 
     def _as_answered(self, read):
         """The kernel splits a read after a MiB, and returns the first part if the second fails.
-        That is no end of file, provided that the handle has indeed failed from then on."""
+        That is no end of file, provided that the handle has indeed failed from then on, and that
+        its host had been killed or taken over by then."""
         if read.length <= MIB or sum(length for length, _ in read.result) != MIB:
             return read
-        later = [each for each in self.history.handles[read.handle].requests if each.start > read.end]
+        handle = self.history.handles[read.handle]
+        later = [each for each in handle.requests if each.start > read.end]
         if not later or any(each.error not in FAILURES for each in later):
+            return read
+        failed = outages(self.history, read.host, saves(self.history)[read.host])
+        if not failed.touching(handle.opened.start, read.end):
             return read
         self.history.tally["reads cut short by a failure"] += 1
         return dataclasses.replace(read, length=MIB)

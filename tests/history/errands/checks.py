@@ -185,7 +185,9 @@ def check_surveys(history, errands):
     for survey in errands["survey"]:
         report = survey.result
         history.tally["checks of the volume in use"] += report["exit_code"] == 0
-        if report["exit_code"] and report["output"]:
+        if report["exit_code"] < 0:
+            yield Violation("P2", "atsfs check crashed on the volume in use", (report,))
+        elif report["exit_code"] and report["output"]:
             yield Violation("P2", "atsfs check finds fault with the volume in use", (report,))
 
 
