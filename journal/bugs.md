@@ -95,3 +95,5 @@
 | `check` of a volume in use once reported a bad name: its two looks met different files under one busy name, and the sums of their versions can be equal | third independent check, once in an hour; the cause by reading | Versions along a chain of records are mixed, not added |
 | `check` of a volume in use could confirm one complaint about a file with another: a directory not yet read at the first look, a rename at the second | review | Two findings must also have the same wording |
 | `check` of a volume in use never reported a name that led to the wrong file, if its directory was busy | review | The evidence is the entry and the file, not the bucket's version |
+| Zeros over both copies of a root page passed for an empty file: a guest read zeros, and a repair freed its blocks and left its name | safety review | The lease records that a root exists ([wiped-root.md](wiped-root.md)) |
+| A repair gave a file with no lease and no root page the journal records of the index's previous file | safety review | The previous file's root page shows which tenures were its |

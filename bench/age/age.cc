@@ -156,7 +156,8 @@ class Ager {
     encode(root, geometry_, address.copies[0], {1}, bytes);
     for (Sector copy : address.copies) CO_TRY(co_await write(copy, bytes));
 
-    const LeaseRecord lease{.generation = file.generation, .in_use = true, .tenure = {1}};
+    const LeaseRecord lease{
+        .generation = file.generation, .in_use = true, .tenure = {1}, .has_root = true};
     CO_TRY(co_await put(lease, geometry_.lease(file.index)));
     const InodeRecord inode{.generation = file.generation,
                             .linked = true,

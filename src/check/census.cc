@@ -61,15 +61,16 @@ Task<Status> Census::read_maps(const Catalog& catalog, const Progress& progress)
     const FileIndex index = indexes[position];
     const Found<LeaseRecord>& lease = catalog.at(index).lease;
     Records records = lease ? journals_.of_file(index, lease->record) : Records();
-    return then(read_map(catalog.id_of(index), records, files[index]), [&] {
+    const bool has_root = catalog.at(index).has_root();
+    return then(read_map(catalog.id_of(index), has_root, records, files[index]), [&] {
       if (progress) progress("maps", ++done, indexes.size());
     });
   };
   co_return co_await for_each_index(reader_.runtime(), indexes.size(), work);
 }
 
-Task<Status> Census::read_map(FileId file, Records records, FileCensus& result) {
-  CO_ASSIGN(const auto root, co_await read_root(reader_, file, records));
+Task<Status> Census::read_map(FileId file, bool has_root, Records records, FileCensus& result) {
+  CO_ASSIGN(const auto root, co_await read_root(reader_, file, has_root, records));
   note_page(root, {}, {}, result);
   result.root_version = root.version;
   result.size = root.page.size;

@@ -65,7 +65,7 @@ class Census {
   std::multimap<Block, Claimant> claimants;
 
  private:
-  Task<Status> read_map(FileId file, Records records, FileCensus& result);
+  Task<Status> read_map(FileId file, bool has_root, Records records, FileCensus& result);
   void count(FileIndex file, std::span<const MapEntry> entries, LogicalBlock first,
              FileCensus& result);
   void count(Block block, Claimant claimant, FileCensus& result);

@@ -31,6 +31,7 @@ BlockMap::BlockMap(Session& session, MapCache& cache, const ChosenPage<RootPage>
       root_(root.page),
       root_version_(root.version),
       root_spare_copy_(root.spare_copy),
+      root_is_stored_(root.version != 0),
       loaded_(session.runtime()) {}
 
 BlockMap::~BlockMap() {
@@ -244,6 +245,7 @@ void BlockMap::finish_checkpoint(PagesWritten progress) {
     return uint8_t(failed ? spare ^ (progress == PagesWritten::spare_copy) : 0);
   };
   root_changed_ |= failed;
+  root_is_stored_ |= !failed;
   root_spare_copy_ = next_spare(root_spare_copy_);
   for (LeafIndex index : std::exchange(being_written_, {})) {
     Leaf& leaf = leaves_.at(index);

@@ -44,6 +44,8 @@ class BlockMap {
   ~BlockMap();
 
   const RootPage& root() const { return root_; }
+  // It was read from the disk, or both of its copies have been written.
+  bool is_root_stored() const { return root_is_stored_; }
   // For the fields that need no journal record, because losing the change costs only some work.
   RootPage& amend_root();
 
@@ -89,6 +91,7 @@ class BlockMap {
   RootPage root_;
   uint64_t root_version_;
   uint8_t root_spare_copy_;
+  bool root_is_stored_;
   bool root_changed_ = false, writing_ = false;
   std::map<LeafIndex, Leaf> leaves_;
   std::map<uint32_t, std::bitset<leaves_per_map_block>> blank_;  // empty leaves take no memory

@@ -131,7 +131,7 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
     // Most files that a sweep brings need nothing, and their leases are wanted elsewhere.
     CO_ASSIGN(FileRecords records, co_await read_file(session, image->id()));
     if (records.lease.damaged) co_return Tidied::done;
-    CO_ASSIGN(auto root, co_await read_root(session, image->id()));
+    CO_ASSIGN(auto root, co_await read_root(session, image->id(), records.lease.has_root));
     if (records.is_linked() && !needs_tidying(root.page)) co_return Tidied::done;
   }
   Result<Image::Spell> spell = co_await image->begin_tidying();

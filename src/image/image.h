@@ -47,6 +47,9 @@ class Image {
   bool holds_nothing() const { return !lease_.is_held() && !lease_.is_in_doubt(); }
   // It holds a lease that nobody needs, and is not already giving it up.
   bool is_unsettled() const;
+  // The journal's tail must not pass this file's records until its lease says that it has a root.
+  bool is_root_unrecorded() const { return has_stored_root() && !lease_.is_root_recorded(); }
+  Task<Status> record_root() { return lease_.record_root(); }
   bool has_users() const { return !users_.is_empty(); }
 
   User& add_user() { return users_.add(); }
@@ -99,6 +102,7 @@ class Image {
 
   // image_lease.cc: taking and releasing. Those that wait need `transition_`.
   bool holds_too_much() const;
+  bool has_stored_root() const;
   bool needs_writer() const;
   bool needs_reader() const;
   Task<Status> take_lease(Purpose purpose, Duration deadline);

@@ -36,6 +36,12 @@ bool Image::holds_too_much() const {
          (lease_.is_writer() ? !needs_writer() : lease_.is_reader() && !needs_reader());
 }
 
+// Only what was read or written under this tenure is known to be durable.
+bool Image::has_stored_root() const {
+  return lease_.is_writer() && content_ && content_->tenure() == lease_.tenure() &&
+         content_->map()->is_root_stored();
+}
+
 bool Image::needs_writer() const {
   if (context_.closing) return false;
   if (!lease_.is_foreground_writer()) return tidying_;
@@ -78,7 +84,7 @@ Task<> Image::load_leased() {
   FileRecords records;
   TaskGroup group(session_.runtime());
   group.spawn(fetch_file(session_, id_, records));
-  auto root = co_await read_root(session_, id_);
+  auto root = co_await read_root(session_, id_, lease_.record().has_root);
   health_ = co_await group.join();
 
   is_directory_ |= records.inode.kind == FileKind::directory;
@@ -167,7 +173,7 @@ Task<Status> Image::release_as_writer() {
   if (was_in_use && tidy_due) context_.tidy_queue.add(id_, deleted ? 0s : tidy_delay_after_release);
   // Only a foreground writer has kept the others out, and so may stay on as a reader.
   const bool stay_reader = (was_in_use || lease_.is_reader()) && needs_reader();
-  CO_TRY(co_await lease_.release(tidy_due, stay_reader));
+  CO_TRY(co_await lease_.release(tidy_due, stay_reader, has_stored_root()));
   if (was_in_use && !tidy_due) session_.background().spawn(tidy_if_unlinked(context_, id_));
   if (orphan_) health_ = fail(file_is_gone());
   orphan_ = tidying_ = false;

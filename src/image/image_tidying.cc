@@ -58,7 +58,7 @@ Task<Status> Image::renew() {
   auto permit = co_await transition_.acquire();
   CO_TRY(tidy_step(lease_.tenure()));
   CO_TRY(co_await content_->publish());
-  CO_TRY(co_await lease_.renew());
+  CO_TRY(co_await lease_.renew(has_stored_root()));
   co_await load_leased();
   co_return failed_with(health_, Code::stale) ? ok() : health_;
 }

@@ -40,7 +40,7 @@ Task<Status> Image::load_view() {
   if (records.inode.kind == FileKind::directory) co_return fail(Code::is_directory, "a directory");
   if (records.lease.damaged) co_return fail(map_is_incomplete());
   const bool is_complete = !may_have_unpublished_changes(records.lease);
-  CO_ASSIGN(auto root, co_await read_root(session_, id_));
+  CO_ASSIGN(auto root, co_await read_root(session_, id_, records.lease.has_root));
   replace_content(root, {});
   view_basis_ = records.lease;
   if (is_complete) view_expires_ = began + view_life;

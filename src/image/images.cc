@@ -108,6 +108,21 @@ Task<Status> Images::checkpoint() {
     co_await group.wait_until_fewer_than(parallel_checkpoints);
     group.spawn(JournalledMap::checkpoint({first, next}, Lane::background));
   }
+  CO_TRY(co_await group.join());
+  co_return co_await record_roots();
+}
+
+// Once in the life of a file, and only if no release has done it.
+Task<Status> Images::record_roots() {
+  std::vector<std::shared_ptr<Image>> unrecorded;
+  for (const auto& [file, image] : images_) {
+    if (image->is_root_unrecorded()) unrecorded.push_back(image);
+  }
+  TaskGroup group(context_.session.runtime());
+  for (const auto& image : unrecorded) {
+    co_await group.wait_until_fewer_than(parallel_releases);
+    group.spawn(image->record_root());
+  }
   co_return co_await group.join();
 }
 

@@ -24,6 +24,7 @@ class Images {
   Task<Status> close();
 
  private:
+  Task<Status> record_roots();
   Task<Result<std::unique_ptr<Handle>>> create_among(FileIndex first, uint32_t count);
 
   ImageContext& context_;

@@ -140,7 +140,7 @@ Task<Status> Lease::withdraw(Standing keep, Also also) {
   co_return ok();
 }
 
-Task<Status> Lease::release(bool tidy_due, bool stay_reader) {
+Task<Status> Lease::release(bool tidy_due, bool stay_reader, bool has_root) {
   return withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
     const Incarnation self = session_.self();
     if (!next.background) {
@@ -148,6 +148,7 @@ Task<Status> Lease::release(bool tidy_due, bool stay_reader) {
       next.successor_deadline = successor_deadline(next.successor);
     }
     next.tidy_due = tidy_due;
+    next.has_root |= has_root;
     if (stay_reader) next.readers[self.slot.value] = reader_mark(self.number);
   });
 }
@@ -191,9 +192,24 @@ Task<Status> Lease::raise_reuse_count() {
   return amend([](LeaseRecord& next) { ++next.reuse_count; });
 }
 
-Task<Status> Lease::renew() {
-  CO_TRY(co_await amend([](LeaseRecord& next) { ++next.tenure; }));
+Task<Status> Lease::renew(bool has_root) {
+  CO_TRY(co_await amend([=](LeaseRecord& next) {
+    ++next.tenure;
+    next.has_root |= has_root;
+  }));
   tenure_ = claim_->tenure;
+  co_return ok();
+}
+
+Task<Status> Lease::record_root() {
+  Claim<LeaseRecord> own_copy = claim_;
+  Status status = co_await own_copy.update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_)) return Decision::leave;
+    return std::exchange(next.has_root, true) ? Decision::leave : Decision::write;
+  });
+  // Nobody can open a file whose lease is damaged.
+  if (!failed_with(status, Code::damaged)) CO_TRY(status);
+  root_is_recorded_ = true;
   co_return ok();
 }
 

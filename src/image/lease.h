@@ -1,5 +1,5 @@
 // One file's lease record: one writer, or many readers. This is the protocol on the disk; Image
-// decides when a lease is needed. One call at a time.
+// decides when a lease is needed. One call at a time, except for record_root().
 #pragma once
 
 #include "image/context.h"
@@ -19,6 +19,7 @@ class Lease {
   bool is_held() const { return standing_.writer || standing_.reader; }
   // A claim failed, but may have won. Peers would wait for it for as long as this host lives.
   bool is_in_doubt() const { return in_doubt_; }
+  bool is_root_recorded() const { return root_is_recorded_ || claim_->has_root; }
   Tenure tenure() const { return tenure_; }
 
   // Takes an unused index, whose lease was read as `bytes`, as its next generation.
@@ -29,7 +30,7 @@ class Lease {
   Task<Status> share(Duration deadline);
 
   // Everything must have been checkpointed. After a failure the lease may or may not be held.
-  Task<Status> release(bool tidy_due, bool stay_reader);
+  Task<Status> release(bool tidy_due, bool stay_reader, bool has_root);
   Task<Status> unshare();
   // Takes out of the record whatever a failed claim has put there.
   Task<Status> end_doubt();
@@ -37,7 +38,9 @@ class Lease {
 
   Task<Status> raise_reuse_count();
   // Makes every record journalled so far void for this file.
-  Task<Status> renew();
+  Task<Status> renew(bool has_root);
+  // Sets `has_root`. It may overlap any other call, since a release can wait for a checkpoint.
+  Task<Status> record_root();
   // Needs no lease.
   Task<Status> name_successor(Incarnation successor);
   Task<Result<bool>> has_other_readers();
@@ -64,6 +67,7 @@ class Lease {
   Claim<LeaseRecord> claim_;
   Standing standing_;
   bool in_doubt_ = false;
+  bool root_is_recorded_ = false;
   Tenure tenure_;
 };
 

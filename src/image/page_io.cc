@@ -63,12 +63,17 @@ bool PageCopies::is_blank(uint32_t index) const {
          is_all_zeros(sector_at(bytes_[1], index * page_sectors, page_sectors));
 }
 
-Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file) {
+Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file, bool must_exist) {
   // Our two reads can each meet one of a peer's two writes.
   for (int attempt = 1;; ++attempt) {
     PageAddress address = root_address(session.geometry(), file.index);
     CO_ASSIGN(PageCopies copies, co_await PageCopies::read(session, address, 1, Lane::metadata));
     auto root = copies.choose<RootPage>(0, session.geometry(), file);
+    if (root && root->version == 0 && must_exist) {
+      Status explained =
+          explain_blank_root({copies.copy(0, 0), copies.copy(1, 0)}, session.geometry(), file);
+      if (!explained) root = fail(explained.error());
+    }
     if (root || attempt == root_read_attempts) co_return root;
   }
 }

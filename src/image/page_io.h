@@ -20,15 +20,15 @@ class PageCopies {
     PageAddress address{{first_.copies[0] + index * page_sectors}};
     return choose_copy<Page>({copy(0, index), copy(1, index)}, geometry, address, file);
   }
-
- private:
   std::span<const uint8_t> copy(int which, uint32_t index) const;
 
+ private:
   PageAddress first_;
   std::array<Bytes, 2> bytes_;
 };
 
-Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file);
+// `must_exist` is the lease's `has_root`, as read beforehand.
+Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file, bool must_exist);
 
 struct PageWrite {
   PageAddress address;

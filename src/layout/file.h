@@ -41,10 +41,14 @@ struct LeaseRecord {
 
   std::array<uint8_t, max_host_slots> readers{};  // by slot: 0, or reader_mark
 
+  // Both copies of this generation's root page have been durable, so a blank one is damage. It is
+  // set before any journal record of the file is given up, and until then a replay needs no root.
+  bool has_root = false;
+
   static void fields(auto& codec, auto& self) {
     codec(self.generation, self.in_use, self.writer, self.tenure, self.background, self.reuse_count,
           self.tidy_due, self.damaged, self.successor, self.successor_deadline, self.released_by,
-          self.readers);
+          self.readers, self.has_root);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

@@ -51,6 +51,28 @@ PageAddress leaf_address(Block map_block, LeafIndex leaf) {
   return {{first, first + block_sectors / 2}};
 }
 
+std::optional<RootPage> latest_root(const std::array<std::span<const uint8_t>, 2>& copies,
+                                    const Geometry& geometry, FileIndex index) {
+  auto age = [](const RootPage& root) {
+    return std::pair(root.file.generation, root.applied_tenure);
+  };
+  std::optional<RootPage> latest;
+  for (auto bytes : copies) {
+    if (is_all_zeros(bytes)) continue;
+    auto found = decode<RootPage>(bytes, geometry, root_address(geometry, index).copies[0]);
+    if (found && (!latest || age(found->record) > age(*latest))) latest = found->record;
+  }
+  return latest;
+}
+
+Status explain_blank_root(const std::array<std::span<const uint8_t>, 2>& copies,
+                          const Geometry& geometry, FileId file) {
+  const std::optional<RootPage> latest = latest_root(copies, geometry, file.index);
+  if (latest && latest->file.generation > file.generation) return ok();
+  return fail(damaged_record(RootPage::title, root_address(geometry, file.index).copies[0],
+                             "is lost in both copies"));
+}
+
 template <typename Page>
 Result<ChosenPage<Page>> choose_copy(const std::array<std::span<const uint8_t>, 2>& copies,
                                      const Geometry& geometry, PageAddress address, FileId file) {

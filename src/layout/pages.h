@@ -115,4 +115,13 @@ template <typename Page>
 Result<ChosenPage<Page>> choose_copy(const std::array<std::span<const uint8_t>, 2>& copies,
                                      const Geometry& geometry, PageAddress address, FileId file);
 
+// The latest intact root page among the copies, of whichever file has had the index.
+std::optional<RootPage> latest_root(const std::array<std::span<const uint8_t>, 2>& copies,
+                                    const Geometry& geometry, FileIndex index);
+
+// For copies that are blank to a file whose lease said `has_root` before they were read. That is
+// damage, unless a later file's root shows that this one has been deleted since.
+Status explain_blank_root(const std::array<std::span<const uint8_t>, 2>& copies,
+                          const Geometry& geometry, FileId file);
+
 }  // namespace atsfs

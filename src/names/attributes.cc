@@ -34,7 +34,7 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileK
     // Wait out a release, or the disk could be behind what this host has already answered.
     if (image->is_writer()) CO_TRY(co_await image->publish());
   }
-  auto root = co_await read_root(session_, file);
+  auto root = co_await read_root(session_, file, false);
   // A file whose map is damaged can still be listed and deleted. Opening it fails.
   if (failed_with(root, Code::damaged)) co_return Extents{};
   CO_TRY(root);

@@ -61,9 +61,10 @@ Task<Status> replay_region(Session& session, Incarnation victim, RegionIndex ind
   co_return failed_with(status, Code::damaged) ? ok() : status;
 }
 
-Task<Status> replay_map(Session& session, Incarnation victim, FileId file, Tenure tenure,
-                        const Records& records) {
-  CO_ASSIGN(auto root, co_await read_root(session, file));
+Task<Status> replay_map(Session& session, Incarnation victim, FileIndex index,
+                        const LeaseRecord& lease, const Records& records) {
+  const Tenure tenure = lease.tenure;
+  CO_ASSIGN(auto root, co_await read_root(session, {index, lease.generation}, lease.has_root));
   MapCache cache(0);
   BlockMap map(session, cache, root);
   for (const auto& [sequence, record] : records) {
@@ -109,8 +110,13 @@ Task<Status> replay_file(Session& session, Incarnation victim, FileIndex index, 
   }
   if (records.empty()) co_return ok();
 
-  Status status =
-      co_await replay_map(session, victim, {index, lease->generation}, lease->tenure, records);
+  Status status = co_await replay_map(session, victim, index, lease.record(), records);
+  if (status) {
+    status = co_await lease.update([](LeaseRecord& next) {
+      return std::exchange(next.has_root, true) ? Decision::leave : Decision::write;
+    });
+    co_return failed_with(status, Code::damaged) ? ok() : status;
+  }
   if (!failed_with(status, Code::damaged)) co_return status;
   // The rest of the takeover goes on. This file must never answer from a map that lacks records.
   spdlog::error("cannot replay file {}: {}", index, status.error().message);

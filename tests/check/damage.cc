@@ -59,6 +59,10 @@ List destroyed_records() {
       {"OneRootCopy", [](Scene& s) { s.garble(s.root_of(s.a).copies[0]); }, degraded_mirror},
       {"OneLeafCopy", [](Scene& s) { s.garble(s.first_leaf_of(s.a).copies[1]); }, degraded_mirror},
       {"RootPage", [](Scene& s) { s.garble(s.root_of(s.a)); }, damaged_map, emptied},
+      {"WipedRootPage", [](Scene& s) { s.wipe(s.root_of(s.a)); }, damaged_map, emptied},
+      {"WipedAndGarbledRootPage",
+       [](Scene& s) { s.wipe(s.root_of(s.a)), s.garble(s.root_of(s.a).copies[1]); }, damaged_map,
+       emptied},
       {"LeafPage", [](Scene& s) { s.garble(s.first_leaf_of(s.a)); }, damaged_map, moved_with_holes},
   };
 }

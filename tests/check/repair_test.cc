@@ -102,6 +102,44 @@ TEST(Repair, SetsAsideTheFilesOfABrokenJournal) {
   expect_journal_applied(scene, path_of(scene, scene.a));
 }
 
+// The dead host's journal has records for the index, but they are of the file that had it before.
+TEST(Repair, GivesAFileWithNoLeaseNothingOfItsPredecessor) {
+  Scene scene;
+  must(scene.unmount(1));
+  Volume& volume = scene.volume(0);
+  for (int number = 30; number < 57; ++number) {  // leaves one index
+    must(scene.run(scene.create(0, scene.many, fmt::format("f{}", number))->close()));
+  }
+  const Sector slot = scene.geometry().slot(volume.incarnation().slot);
+  const Sequence tail = scene.peek<SlotRecord>(slot).bulletin.journal_tail;
+  auto old = scene.create(0, root_directory, "old.raw");
+  scene.write(*old, 3);
+  must(scene.run(volume.unlink(root_directory, "old.raw")));
+  must(scene.run(old->close()));
+  auto fresh = scene.create(0, root_directory, "new.raw");
+  ASSERT_EQ(fresh->id().index, old->id().index);
+  scene.crash(0);
+  scene.edit<SlotRecord>(slot, [&](SlotRecord& record) { record.bulletin.journal_tail = tail; });
+  scene.garble(scene.geometry().lease(fresh->id().index));
+
+  must(scene.repair());
+  expect_fate(scene, {});
+  EXPECT_EQ(path_of(scene, fresh->id()), "/new.raw");
+  EXPECT_EQ(must(scene.run(scene.volume(0).lookup(root_directory, "new.raw"))).size, 0);
+}
+
+TEST(Repair, GivesAFileWithNoLeaseAndNoRootItsOwnRecords) {
+  Scene scene;
+  must(scene.unmount(1));
+  auto fresh = scene.create(0, root_directory, "new.raw");
+  scene.write(*fresh, 3);
+  scene.crash(0);
+  scene.garble(scene.geometry().lease(fresh->id().index));
+  must(scene.repair());
+  expect_fate(scene, {});
+  EXPECT_TRUE(scene.has_data(0, "/new.raw", 3));
+}
+
 // The second run meets the journal again, over maps that already reflect it.
 TEST(Repair, SetsNothingAsideForHavingBeenCutOff) {
   Scene scene;

@@ -53,6 +53,9 @@ class Scene : public sim::SimulatedCluster {
   void garble(Sector first, uint64_t sectors = 1) { fill(first, sectors, 0x5A); }
   void wipe(Sector first, uint64_t sectors = 1) { fill(first, sectors, 0); }
   void garble(PageAddress page) { garble(page.copies[0]), garble(page.copies[1]); }
+  void wipe(PageAddress page) {
+    for (Sector copy : page.copies) wipe(copy, page_sectors);
+  }
   template <typename R>
   R peek(Sector address) {
     return stamped<R>(address).record;

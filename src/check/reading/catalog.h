@@ -14,6 +14,7 @@ struct CatalogEntry {
   Found<InodeRecord> inode;
 
   bool is_in_use() const { return lease && lease->record.in_use; }
+  bool has_root() const { return is_in_use() && lease->record.has_root; }
   // The inode, if the file is in use and the inode is intact and of the same generation.
   const InodeRecord* current_inode() const;
   bool is_linked() const { return current_inode() && current_inode()->linked; }

@@ -84,7 +84,8 @@ void apply_to_root(const JournalRecord& record, RootPage& root) {
 
 }  // namespace
 
-Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, Records records) {
+Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, bool must_exist,
+                                          Records records) {
   MapPage<RootPage> root{.address = root_address(reader.geometry(), file.index),
                          .mirror = Mirror::lost};
   std::array<uint8_t, page_bytes> first, second;
@@ -92,6 +93,10 @@ Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, Rec
     CO_TRY(co_await read_sectors(reader.device(), root.address.copies[0], first));
     CO_TRY(co_await read_sectors(reader.device(), root.address.copies[1], second));
     choose(root, {first, second}, reader.geometry(), file);
+    if (root.version == 0 && must_exist &&
+        !explain_blank_root({first, second}, reader.geometry(), file)) {
+      root.mirror = Mirror::lost;
+    }
   }
   for (const auto& [sequence, record] : records) {
     if (record.file_tenure == root.page.applied_tenure && sequence < root.page.applied_sequence) {
@@ -101,6 +106,14 @@ Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, Rec
     root.journal_is_ahead = true;
   }
   co_return root;
+}
+
+Task<Result<std::optional<RootPage>>> read_latest_root(const Reader& reader, FileIndex index) {
+  const PageAddress address = root_address(reader.geometry(), index);
+  std::array<uint8_t, page_bytes> first, second;
+  CO_TRY(co_await read_sectors(reader.device(), address.copies[0], first));
+  CO_TRY(co_await read_sectors(reader.device(), address.copies[1], second));
+  co_return latest_root({first, second}, reader.geometry(), index);
 }
 
 Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const RootPage& root,

@@ -25,7 +25,12 @@ struct Leaf : MapPage<LeafPage> {
   LeafIndex index;
 };
 
-Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, Records records);
+// `must_exist` is the lease's `has_root`, as read beforehand.
+Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, bool must_exist,
+                                          Records records);
+
+// Whatever intact root page the index has, also one that an earlier file has left.
+Task<Result<std::optional<RootPage>>> read_latest_root(const Reader& reader, FileIndex index);
 
 // The leaves in the map block that is root.map_blocks[position], except those that are blank.
 Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const RootPage& root,

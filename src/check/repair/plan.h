@@ -59,6 +59,7 @@ struct FileFate {
   std::string path;
   std::optional<InodeRecord> inode;  // none if it is lost
   bool is_deleted = false;           // its blocks and its number are freed
+  bool has_root = false;             // once the plan is carried out
   bool has_content = false;
   bool gives_up = false;
   bool lost_data = false;

@@ -22,14 +22,16 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
     plan.say("finish deleting {}", file.path);
   } else if (old && old->record.in_use && old->record.generation == file.id.generation &&
              !old->record.damaged && !is_from_the_future(wreck, old->record.writer)) {
-    return;
+    if (old->record.has_root || !file.has_root) return;
+    plan.say("record in the lease of {} that it has a root page", file.path);
   } else {
     plan.say("write a new lease for {}", file.path);
   }
   // A new generation makes a deleted file's other records count as blank.
   const LeaseRecord lease{.generation = file.id.generation + file.is_deleted,
                           .in_use = !file.is_deleted,
-                          .tenure = file.tenure + 1};
+                          .tenure = file.tenure + 1,
+                          .has_root = file.has_root};
   plan.put(Stage::claims, lease, wreck.geometry().lease(index), old);
 }
 

@@ -28,13 +28,14 @@ class MapPlanner {
 
  private:
   // Without its lease, a file's latest tenure in any journal is the one to apply, unless the root
-  // page has seen a later one. Applying a tenure that has ended changes nothing.
+  // page has seen a later one. Applying a tenure that has ended changes nothing. Tenures go on
+  // from one file of an index to the next, so an earlier file's root page shows which were its.
   Task<Result<Records>> records_for(FileFate& file) {
     const Found<LeaseRecord>& lease = wreck_.catalog.at(file.id.index).lease;
     const bool has_lease = lease && lease->stamp.version != 0;
     if (!has_lease) {
-      CO_ASSIGN(const auto root, co_await read_root(wreck_.reader, file.id, {}));
-      file.tenure = root.page.applied_tenure;
+      CO_ASSIGN(const auto root, co_await read_latest_root(wreck_.reader, file.id.index));
+      if (root) file.tenure = root->applied_tenure + (root->file != file.id);
     }
     Records result;
     for (const auto& [slot, journal] : wreck_.journals) {
@@ -77,7 +78,8 @@ class MapPlanner {
 
   Task<Status> plan_file(FileFate& file) {
     CO_ASSIGN(const Records records, co_await records_for(file));
-    CO_ASSIGN(auto root, co_await read_root(wreck_.reader, file.id, records));
+    const bool had_root = wreck_.catalog.at(file.id.index).has_root();
+    CO_ASSIGN(auto root, co_await read_root(wreck_.reader, file.id, had_root, records));
     EntryCounts counts;
     bool root_changed = mend(file, root, {}, counts);
     size_t leaves_changed = 0;
@@ -107,6 +109,7 @@ class MapPlanner {
     }
     root_changed |= recount(root, counts);
     if (root_changed) plan_.put(root);
+    file.has_root = root_changed || root.version != 0;
     if (root_changed || leaves_changed > 0) {
       plan_.say("rewrite {} of the map pages of {}", root_changed + leaves_changed, file.path);
     }

@@ -117,7 +117,7 @@ Task<Result<Places>> places_of_file(const Reader& reader, const std::vector<std:
   const LogicalBlock logical{uint32_t(offset)};
   if (is_direct(logical)) co_return both_copies(RootPage::magic, root_address(geometry, file));
 
-  CO_ASSIGN(const auto root, co_await read_root(reader, catalog.id_of(file), {}));
+  CO_ASSIGN(const auto root, co_await read_root(reader, catalog.id_of(file), false, {}));
   const Block map_block = root.page.map_blocks[map_block_of(leaf_of(logical))];
   if (map_block == Block{}) {
     co_return fail(Code::not_found, "the root page names no map block for MiB {}", offset);

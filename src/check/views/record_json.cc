@@ -104,7 +104,8 @@ struct Render {
             FIELD(background),  FIELD(reuse_count),
             FIELD(tidy_due),    FIELD(damaged),
             FIELD(successor),   FIELD(successor_deadline),
-            FIELD(released_by), FIELD(readers)};
+            FIELD(released_by), FIELD(readers),
+            FIELD(has_root)};
   }
   static Json of(const InodeRecord& record) {
     return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),

@@ -86,9 +86,9 @@ FileView view_of(FileIndex index, const Catalog& catalog, const Registry& regist
   return file;
 }
 
-Task<Status> add_sizes(const Reader& reader, Records records, FileView& file) {
+Task<Status> add_sizes(const Reader& reader, bool has_root, Records records, FileView& file) {
   if (file.kind == FileKind::directory) co_return ok();
-  CO_ASSIGN(const auto root, co_await read_root(reader, file.id, records));
+  CO_ASSIGN(const auto root, co_await read_root(reader, file.id, has_root, records));
   file.is_damaged |= root.mirror == Mirror::lost;
   file.size = root.page.size;
   file.live_blocks = root.page.live_blocks;
@@ -155,8 +155,8 @@ Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
   IndexedWork work = [&](uint64_t position) {
     const FileIndex index = files[position].id.index;
     const Found<LeaseRecord>& lease = catalog.at(index).lease;
-    return add_sizes(reader, lease ? journals.of_file(index, lease->record) : Records(),
-                     files[position]);
+    return add_sizes(reader, catalog.at(index).has_root(),
+                     lease ? journals.of_file(index, lease->record) : Records(), files[position]);
   };
   CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
   std::ranges::sort(files, {}, &FileView::path);
