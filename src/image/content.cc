@@ -105,15 +105,18 @@ Task<Status> Content::write(uint64_t offset, Buffers from) {
   Starved starved;
   CO_TRY(co_await write_what_fits(offset, from, starved));
   if (starved.empty()) co_return ok();
-  auto piece = [&](uint64_t at, Buffers part) { return write_if_starved(at, part, starved); };
+  auto piece = [&](uint64_t at, Buffers part) {
+    auto again = [this, at, part, &starved] { return write_what_fits(at, part, starved); };
+    return retry_while_starved(block_at(at), starved, again);
+  };
   co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
 }
 
-Task<Status> Content::write_if_starved(uint64_t offset, Buffers from, Starved& starved) {
+Task<Status> Content::retry_while_starved(LogicalBlock logical, Starved& starved, Attempt again) {
   const Duration deadline = context_.deadline(session_.patience());
-  while (starved.erase(block_at(offset))) {
+  while (starved.erase(logical)) {
     CO_TRY(co_await context_.pool.wait_for_block(deadline));
-    CO_TRY(co_await write_what_fits(offset, from, starved));
+    CO_TRY(co_await again());
   }
   co_return ok();
 }
@@ -184,9 +187,7 @@ Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
     co_return false;
   }
   reached("hole_filled_without_zeroing");
-  const uint64_t end = offset + block_bytes;
-  if (end > root().size) map_->commit({.change = Change::resize, .value = end});
-  map_->commit({.change = Change::map, .logical = logical, .block = loan->block()}, loan->spend());
+  commit_new_block(logical, loan->block(), loan->spend(), offset + block_bytes);
   ++context_.first_writes;
   co_return true;
 }
@@ -200,22 +201,33 @@ Task<Result<std::optional<Content::Mapped>>> Content::make_live(LogicalBlock log
       CO_TRY(co_await discards_.revive({logical, entry.block()}));
       continue;
     }
-    HeldRegion* region = entry.is_hole() ? context_.pool.source() : nullptr;
-    if (entry.is_hole() && !region) co_return std::nullopt;
-    const Block block = region ? region->first_ready() : entry.block();
+    if (entry.is_live()) {
+      commit_growth(end);
+      co_return Mapped{entry.block(), false};
+    }
+    HeldRegion* region = context_.pool.source();
+    if (!region) co_return std::nullopt;
+    const Block block = region->first_ready();
     if (!map_->has_page(logical)) {
       map_->commit({.change = Change::add_map_block, .logical = logical, .block = block}, region);
       map_->note_blank_map_block(logical);
       context_.pool.note_taken();
       continue;
     }
-    if (end > root().size) map_->commit({.change = Change::resize, .value = end});
-    if (region) {
-      map_->commit({.change = Change::map, .logical = logical, .block = block}, region);
-      context_.pool.note_taken();
-    }
-    co_return Mapped{block, region != nullptr};
+    commit_new_block(logical, block, region, end);
+    context_.pool.note_taken();
+    co_return Mapped{block, true};
   }
+}
+
+void Content::commit_growth(uint64_t end) {
+  if (end > root().size) map_->commit({.change = Change::resize, .value = end});
+}
+
+void Content::commit_new_block(LogicalBlock logical, Block block, HeldRegion* region,
+                               uint64_t end) {
+  commit_growth(end);
+  map_->commit({.change = Change::map, .logical = logical, .block = block}, region);
 }
 
 Status Content::check_extension(uint64_t end) const {

@@ -54,20 +54,25 @@ class Content {
     Block block;
     bool is_new = false;
   };
-  using Starved = std::set<LogicalBlock>;  // the pieces of a write that the pool had no block for
+  using Starved = std::set<LogicalBlock>;  // the parts of a change that the pool had no block for
+  using Attempt = std::function<Task<Status>()>;
   enum class Locking { by_page, by_caller };
 
   Task<Status> read_piece(uint64_t offset, Buffers into);
   Task<Status> write_what_fits(uint64_t offset, Buffers from, Starved& starved);
-  Task<Status> write_if_starved(uint64_t offset, Buffers from, Starved& starved);
+  // Waits for space and calls `again`, for as long as that leaves `logical` starved.
+  Task<Status> retry_while_starved(LogicalBlock logical, Starved& starved, Attempt again);
   Task<Status> write_piece(uint64_t offset, Buffers from, Starved& starved);
   // Writes a whole block into a hole without waiting for zeros. False if it did nothing.
   Task<Result<bool>> fill_hole(uint64_t offset, Buffers from);
   // Makes `logical` live, and the file at least `end` bytes long. Nothing if the pool is dry.
   Task<Result<std::optional<Mapped>>> make_live(LogicalBlock logical, uint64_t end);
+  // Both leave the file at least `end` bytes long, within a step that the caller has prepared.
+  void commit_growth(uint64_t end);
+  void commit_new_block(LogicalBlock logical, Block block, HeldRegion* region, uint64_t end);
   Status check_extension(uint64_t end) const;
 
-  Task<Status> reserve_block(LogicalBlock logical);
+  Task<Status> reserve_if_it_fits(LogicalBlock logical, Starved& starved);
   Task<Status> extend(uint64_t end);
   Task<Status> zero_in_place(uint64_t begin, uint64_t end);
   Task<Status> zero_part_of_block(uint64_t begin, uint64_t end);

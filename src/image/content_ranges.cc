@@ -25,29 +25,27 @@ Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) 
   }
   for (LogicalBlock logical = first; logical < end; ++logical) {
     if (logical.value % blocks_between_yields == 0) co_await session_.runtime().yield();
-    CO_TRY(co_await reserve_block(logical));
+    Starved starved;
+    auto attempt = [&] { return reserve_if_it_fits(logical, starved); };
+    CO_TRY(co_await attempt());
+    CO_TRY(co_await retry_while_starved(logical, starved, attempt));
   }
   if (!keep_size) CO_TRY(co_await extend(offset + length));
   co_return co_await map_->written();
 }
 
-Task<Status> Content::reserve_block(LogicalBlock logical) {
-  const Duration deadline = context_.deadline(session_.patience());
-  for (;;) {
-    {
-      auto ticket = co_await ranges_.shared(offset_of(logical), offset_of(logical + 1));
-      CO_ASSIGN(auto mapped, co_await make_live(logical, 0));
-      if (mapped) co_return ok();
-    }
-    CO_TRY(co_await context_.pool.wait_for_block(deadline));
-  }
+Task<Status> Content::reserve_if_it_fits(LogicalBlock logical, Starved& starved) {
+  auto ticket = co_await ranges_.shared(offset_of(logical), offset_of(logical + 1));
+  CO_ASSIGN(auto mapped, co_await make_live(logical, 0));
+  if (!mapped) starved.insert(logical);
+  co_return ok();
 }
 
 Task<Status> Content::extend(uint64_t end) {
   auto ticket = co_await ranges_.shared(end - 1, end);
   CO_TRY(check_extension(end));
   CO_TRY(co_await map_->prepare_step());
-  if (end > root().size) map_->commit({.change = Change::resize, .value = end});
+  commit_growth(end);
   co_return ok();
 }
 

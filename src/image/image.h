@@ -2,8 +2,9 @@
 //
 // Invariants:
 // - Every request that trusts the lease is counted in a Pass. A release stops new Passes and waits
-//   for the rest, so nothing of ours touches the file's blocks once another host may. Only the
-//   tidier may still enter, while the host is out of space.
+//   for the rest, so nothing of ours touches the file's blocks once another host may.
+// - Only a change can wait for space. A release lets the changes end before it stops anything, so
+//   reads and the tidier's frees go on meanwhile (P9).
 // - Leases change, and the Content is replaced, only under `transition_`.
 // - Without a lease, the Content is a view of the last checkpoint, and each answer from it is
 //   checked afterwards: if the lease record shows that a block may have been reused since the view

@@ -15,11 +15,9 @@ bool Image::may_be_releasing() const {
          guard("frees_overtake_a_release");
 }
 
-// The release has `transition_`, and cannot move while there is a Pass. So a Pass will do for both.
+// The release has `transition_`, and has yet to drain the Passes. So a Pass will do for both.
 bool Image::is_release_starved() const {
-  return may_be_releasing() && (release_awaits_changes_ || phase_ == Phase::draining) &&
-         !passes_.is_empty() && context_.heartbeat.bulletin().hungry &&
-         content_->tenure() == lease_.tenure();
+  return may_be_releasing() && release_awaits_changes_ && context_.heartbeat.bulletin().hungry;
 }
 
 Task<Result<Image::Spell>> Image::begin_tidying() {
@@ -38,8 +36,8 @@ Task<Result<Image::Spell>> Image::begin_tidying() {
 }
 
 Result<Image::Pass> Image::tidy_step(Tenure tenure) {
-  const bool is_open = phase_ == Phase::open || is_release_starved();
-  if (is_open && lease_.is_writer() && content_->tenure() == tenure) return Pass(*this);
+  if (phase_ == Phase::open && lease_.is_writer() && content_->tenure() == tenure)
+    return Pass(*this);
   return fail(lease_is_changing());
 }
 
