@@ -35,10 +35,9 @@ void Engine::abort_jobs(Session& session, Aborter aborter, const Job* request, D
 
   for (const JobHandle& job : jobs_of(session)) {
     if (request && !is_named_by(*job, *request)) continue;
-    bool is_inside = job->stage == inside || job->stage == aborting;
     if (aborter != Aborter::other_session) {
       job->complete({.delivered = false});
-    } else if (!is_inside) {
+    } else if (!job->is_inside()) {
       continue;
     } else if (options.silent_aborts) {
       session.raise(sense::commands_cleared);
@@ -59,9 +58,8 @@ void Engine::abort_jobs(Session& session, Aborter aborter, const Job* request, D
 
 void Engine::finish_abort(const JobHandle& job, bool lands) {
   using enum Job::Stage;
-  bool is_inside = job->stage == inside || job->stage == aborting;
   std::optional<Treatment> tearing;
-  if (is_inside && job->decoded.operation == Operation::write) {
+  if (job->is_inside() && job->decoded.operation == Operation::write) {
     tearing = suffers(*job, Effect::tear_aborted);
   }
   if (tearing) {

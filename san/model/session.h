@@ -36,6 +36,7 @@ struct Job {
   Instant sent_at, abort_due;
   uint64_t key_when_sent = 0, key_when_accepted = 0;
 
+  bool is_inside() const { return stage == Stage::inside || stage == Stage::aborting; }
   CommandView view() const;
   void complete(Reply with) {
     if (done) std::exchange(done, nullptr)(std::move(with));

@@ -25,9 +25,6 @@ class BlockSet {
     uint64_t& word = words_[(block - first_) / 64];
     return std::exchange(word, word | bit_of(block)) & bit_of(block);
   }
-  void erase(Block block) {
-    if (covers(block)) words_[(block - first_) / 64] &= ~bit_of(block);
-  }
   // `bitmap` starts at `first`, and has no bit past the end of the volume.
   void insert(Block first, const BlockBitmap& bitmap) {
     const uint64_t start = (first - first_) / 64, shift = (first - first_) % 64;

@@ -48,19 +48,18 @@ Task<Status> Census::read_regions() {
     regions[index.value] = {region.owner, found->stamp.version};
     used.insert(geometry.first_block(index), region.used);
   };
-  co_return co_await reader_.scan({geometry.region_table, geometry.regions}, visit);
+  co_return co_await reader_.scan(all_regions(geometry), visit);
 }
 
 Task<Status> Census::read_maps(const Catalog& catalog, const Progress& progress) {
   std::vector<FileIndex> indexes;
   for (const auto& [index, file] : catalog.files()) {
-    if (file.is_in_use() || file.is_damaged()) indexes.push_back(index);
+    if (file.may_exist()) indexes.push_back(index);
   }
   uint64_t done = 0;
   IndexedWork work = [&](uint64_t position) {
     const FileIndex index = indexes[position];
-    const Found<LeaseRecord>& lease = catalog.at(index).lease;
-    Records records = lease ? journals_.of_file(index, lease->record) : Records();
+    Records records = journals_.of_file(index, catalog.at(index).lease);
     const bool has_root = catalog.at(index).has_root();
     return then(read_map(catalog.id_of(index), has_root, records, files[index]), [&] {
       if (progress) progress("maps", ++done, indexes.size());
@@ -73,14 +72,13 @@ Task<Status> Census::read_map(FileId file, bool has_root, Records records, FileC
   CO_ASSIGN(const auto root, co_await read_root(reader_, file, has_root, records));
   note_page(root, {}, {}, result);
   result.root_version = root.version;
-  result.size = root.page.size;
+  result.map_blocks = root.page.map_block_count();
   result.recorded = {root.page.live_blocks, root.page.discarded_blocks, root.page.mapped_end};
   count(file.index, root.page.entries, {}, result);
 
   for (uint32_t position = 0; position < max_map_blocks; ++position) {
     const Block map_block = root.page.map_blocks[position];
     if (map_block == Block{}) continue;
-    ++result.map_blocks;
     count(map_block, {file.index}, result);
     if (!mapped.covers(map_block)) continue;
     CO_ASSIGN(const auto leaves, co_await read_leaves(reader_, root.page, position, records));

@@ -29,7 +29,6 @@ struct FileCensus {
   };
 
   uint64_t root_version = 0;
-  uint64_t size = 0;
   EntryCounts recorded, counted;
   uint32_t map_blocks = 0;
   bool journal_is_ahead = false;

@@ -85,10 +85,8 @@ Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
     note_if_damaged(registry.slots[slot.value], geometry.slot(slot), findings);
   }
   for (const auto& [address, bucket] : names.buckets) note_if_damaged(bucket, address, findings);
-  const Extent events{geometry.event_table, geometry.slot_count() * events_per_slot};
-  CO_TRY(co_await scan_for_damage<EventRecord>(reader, events, findings));
-  const Extent xattrs{geometry.xattr_table, uint64_t(geometry.files) * xattr_sectors_per_file};
-  CO_TRY(co_await scan_for_damage<XattrRecord>(reader, xattrs, findings));
+  CO_TRY(co_await scan_for_damage<EventRecord>(reader, all_events(geometry), findings));
+  CO_TRY(co_await scan_for_damage<XattrRecord>(reader, all_xattrs(geometry), findings));
 
   report.active_hosts = registry.active().size();
   report.files = report.directories = report.orphans = 0;

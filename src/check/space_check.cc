@@ -18,7 +18,7 @@ Task<Result<Versions>> read_region_versions(const Reader& reader) {
     auto envelope = open_envelope(bytes);
     versions[address - geometry.region_table] = envelope ? envelope->stamp.version : 0;
   };
-  CO_TRY(co_await reader.scan({geometry.region_table, geometry.regions}, visit));
+  CO_TRY(co_await reader.scan(all_regions(geometry), visit));
   co_return versions;
 }
 

@@ -6,6 +6,7 @@
 // A crash can tear only one, and at rest either can stand in for the other.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "layout/envelope.h"
@@ -72,6 +73,10 @@ struct RootPage {
   std::array<MapEntry, direct_entries> entries{};
   std::array<Block, max_map_blocks> map_blocks{};
   Tenure last_writers_tenure;
+
+  uint32_t map_block_count() const {
+    return max_map_blocks - uint32_t(std::ranges::count(map_blocks, Block{}));
+  }
 
   static void fields(auto& codec, auto& self) {
     codec(self.file, self.size, self.live_blocks, self.discarded_blocks, self.mapped_end,

@@ -22,6 +22,7 @@ struct CatalogEntry {
     return current_inode() && current_inode()->kind == FileKind::directory;
   }
   bool is_damaged() const;
+  bool may_exist() const { return is_in_use() || is_damaged(); }
   // Differs between two reads if either record changed in between.
   uint64_t evidence() const;
 };
@@ -32,7 +33,6 @@ class Catalog {
 
   // Those whose records are not both blank.
   const std::map<FileIndex, CatalogEntry>& files() const { return files_; }
-  std::map<FileIndex, CatalogEntry>& files() { return files_; }
   const CatalogEntry& at(FileIndex index) const;
 
   // The generation is the inode's if the lease is lost.

@@ -35,8 +35,9 @@ Task<Status> Journals::begin() {
   co_return ok();
 }
 
-Records Journals::of_file(FileIndex file, const LeaseRecord& lease) const {
-  return look_up(by_file_, {file.value, lease.writer, lease.tenure});
+Records Journals::of_file(FileIndex file, const Found<LeaseRecord>& lease) const {
+  if (!lease) return {};
+  return look_up(by_file_, {file.value, lease->record.writer, lease->record.tenure});
 }
 
 Records Journals::of_region(RegionIndex region, const RegionRecord& claim) const {

@@ -28,7 +28,7 @@ class Journals {
   const Registry& registry_at_start() const { return at_start_; }
 
   // The records from before the start that replay would apply under this claim, in order.
-  Records of_file(FileIndex file, const LeaseRecord& lease) const;
+  Records of_file(FileIndex file, const Found<LeaseRecord>& lease) const;  // none if it is damaged
   Records of_region(RegionIndex region, const RegionRecord& claim) const;
   uint64_t record_count() const { return record_count_; }
   int64_t used_change() const { return used_change_; }

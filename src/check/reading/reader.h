@@ -16,6 +16,16 @@ namespace atsfs::check {
 template <typename R>
 using Found = Result<Stamped<R>>;
 
+inline Extent all_regions(const Geometry& geometry) {
+  return {geometry.region_table, geometry.regions};
+}
+inline Extent all_events(const Geometry& geometry) {
+  return {geometry.event_table, geometry.slot_count() * events_per_slot};
+}
+inline Extent all_xattrs(const Geometry& geometry) {
+  return {geometry.xattr_table, uint64_t(geometry.files) * xattr_sectors_per_file};
+}
+
 Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> into);
 
 // Runs work(0) to work(count - 1), several at a time, and stops at the first failure.

@@ -62,7 +62,7 @@ Task<Result<Fates>> find_files(const Wreck& wreck) {
   for (const auto& [index, entry] : catalog.files()) {
     const bool lease_says_free =
         entry.lease && entry.lease->stamp.version != 0 && !entry.is_in_use() && !entry.inode;
-    if ((entry.is_in_use() || entry.is_damaged()) && !lease_says_free) {
+    if (entry.may_exist() && !lease_says_free) {
       fates[index] = fate_of(catalog.id_of(index), catalog);
     }
   }

@@ -75,7 +75,7 @@ Task<Status> plan_regions(const Wreck& wreck, const BlockSet& used, Plan& plan) 
     plan.put(Stage::claims, region, address, old);
     ++rewritten;
   };
-  CO_TRY(co_await wreck.reader.scan({geometry.region_table, geometry.regions}, visit));
+  CO_TRY(co_await wreck.reader.scan(all_regions(geometry), visit));
   if (rewritten > 0) {
     plan.say("rebuild {} of the region records from the maps, leaving {} in use", rewritten,
              format_size(used.count() * block_bytes));
@@ -116,10 +116,8 @@ Task<Status> plan_claims(const Wreck& wreck, const Fates& fates, const BlockSet&
   const Geometry& geometry = wreck.geometry();
   for (const auto& [index, file] : fates) plan_lease(wreck, file, plan);
   plan_free_files(wreck, fates, plan);
-  const Extent events{geometry.event_table, geometry.slot_count() * events_per_slot};
-  CO_TRY(co_await clear_damaged<EventRecord>(wreck, events, plan));
-  const Extent xattrs{geometry.xattr_table, uint64_t(geometry.files) * xattr_sectors_per_file};
-  CO_TRY(co_await clear_damaged<XattrRecord>(wreck, xattrs, plan));
+  CO_TRY(co_await clear_damaged<EventRecord>(wreck, all_events(geometry), plan));
+  CO_TRY(co_await clear_damaged<XattrRecord>(wreck, all_xattrs(geometry), plan));
   CO_TRY(co_await plan_regions(wreck, used, plan));
   plan_slots(wreck, used.count(), plan);
   co_return ok();

@@ -100,7 +100,7 @@ class MapPlanner {
     }
     if (file.is_deleted) co_return ok();
     file.has_content = root.page.size > 0 || counts.live > 0 || root.mirror == Mirror::lost ||
-                       std::ranges::count(root.page.map_blocks, Block{}) < max_map_blocks;
+                       root.page.map_block_count() > 0;
     // A leaf that was wiped passes for an empty one, and only the root's count gives it away.
     file.lost_data |= counts.live < root.page.live_blocks;
     if (root.journal_is_ahead) {  // or a second run would count the records twice

@@ -93,7 +93,7 @@ Task<Status> add_sizes(const Reader& reader, bool has_root, Records records, Fil
   file.size = root.page.size;
   file.live_blocks = root.page.live_blocks;
   file.discarded_blocks = root.page.discarded_blocks;
-  file.map_blocks = max_map_blocks - std::ranges::count(root.page.map_blocks, Block{});
+  file.map_blocks = root.page.map_block_count();
   co_return ok();
 }
 
@@ -148,15 +148,14 @@ Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
   CO_ASSIGN(const Registry registry, co_await Registry::read(reader));
   std::vector<FileView> files;
   for (const auto& [index, entry] : catalog.files()) {
-    if (index != root_directory.index && (entry.is_in_use() || entry.is_damaged())) {
+    if (index != root_directory.index && entry.may_exist()) {
       files.push_back(view_of(index, catalog, registry));
     }
   }
   IndexedWork work = [&](uint64_t position) {
     const FileIndex index = files[position].id.index;
-    const Found<LeaseRecord>& lease = catalog.at(index).lease;
     return add_sizes(reader, catalog.at(index).has_root(),
-                     lease ? journals.of_file(index, lease->record) : Records(), files[position]);
+                     journals.of_file(index, catalog.at(index).lease), files[position]);
   };
   CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
   std::ranges::sort(files, {}, &FileView::path);
@@ -164,9 +163,7 @@ Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
 }
 
 Task<Result<std::vector<EventRecord>>> survey_events(const Reader& reader) {
-  const Geometry& geometry = reader.geometry();
-  const Extent table{geometry.event_table, geometry.slot_count() * events_per_slot};
-  CO_ASSIGN(const auto records, co_await reader.table<EventRecord>(table));
+  CO_ASSIGN(const auto records, co_await reader.table<EventRecord>(all_events(reader.geometry())));
   std::vector<EventRecord> events;
   for (const Found<EventRecord>& found : records) {
     if (found && found->record.victim) events.push_back(found->record);
