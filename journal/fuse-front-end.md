@@ -5,7 +5,7 @@ single-threaded so that it can be simulated, and any host may change any name or
 that the kernel remembers can be trusted.
 
 **What we chose.** libfuse's low-level API only parses requests. We read `/dev/fuse` ourselves, on
-the event loop, and each request becomes a coroutine. A write keeps the buffer that it arrived in.
+the event loop, and each request becomes a coroutine. A large write keeps the buffer that it arrived in.
 Every file is `direct_io`, and every timeout is zero. Under `strace`, a 4 KiB write at depth 32 cost
 the front end one `read` and one `writev`, with no `getxattr` or `getattr` beside it.
 

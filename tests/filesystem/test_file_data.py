@@ -37,6 +37,18 @@ def test_neighbours_in_one_sector_are_written_in_parallel(here, there):
     assert (there / "file").read_bytes()[:1280] == b"".join(bytes([n]) * 5 for n in range(256))
 
 
+def test_small_and_large_requests_in_flight_keep_their_own_data(here, there):
+    """The daemon's two sizes of buffer meet at 32 KiB."""
+    lengths = [1, 4 * KiB, 32 * KiB - 1, 32 * KiB, 32 * KiB + 1, 44 * KiB, MiB] * 8
+    writes = [(pattern(index, length), index * MiB) for index, length in enumerate(lengths)]
+    with opened(here / "file") as file, ThreadPoolExecutor(len(writes)) as threads:
+        os.ftruncate(file, len(writes) * MiB)
+        assert list(threads.map(lambda write: os.pwrite(file, *write), writes)) == lengths
+        read = threads.map(lambda write: os.pread(file, len(write[0]), write[1]), writes)
+        assert list(read) == [data for data, _ in writes]
+    assert (there / "file").read_bytes() == b"".join(data.ljust(MiB, b"\0") for data, _ in writes)
+
+
 def test_writes_to_one_image_reach_the_array_together(pair, here):
     with opened(here / "image") as file, ThreadPoolExecutor(8) as threads:
         os.pwrite(file, bytes([1]) * MiB, 0)

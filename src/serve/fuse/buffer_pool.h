@@ -1,12 +1,12 @@
-// Memory for requests. A write is served from the very buffer that the kernel filled, and a read is
-// answered from the one that the device filled, so the daemon itself copies no data.
+// Memory for requests. A large write is served from the very buffer that the kernel filled, and a
+// read is answered from the one that the device filled.
 //
-// Every buffer is big enough for the largest request, but only the pages in use are ever touched.
+// Small requests have buffers of their own. Otherwise they would push out the large ones whose
+// pages are present, and faults treble the cost of a copy from the kernel. See journal/floods.md.
 #pragma once
 
 #include <cstdint>
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "base/units.h"
@@ -14,15 +14,20 @@
 namespace atsfs::fuse {
 
 inline constexpr uint64_t max_request_bytes = MiB;
+inline constexpr uint64_t max_small_request_bytes = 32 * KiB;
 
 class BufferPool {
+  struct Shelf {
+    size_t mapped_bytes, max_idle;
+    std::vector<uint8_t*> idle;
+  };
   struct Return {
-    BufferPool* pool;
-    void operator()(uint8_t* data) const { pool->give_back(data); }
+    Shelf* shelf;
+    void operator()(uint8_t* data) const;
   };
 
  public:
-  // Points at max_request_bytes of page-aligned memory, with `headroom` more on either side.
+  // Points at page-aligned memory, with `headroom` more on either side.
   using Buffer = std::unique_ptr<uint8_t, Return>;
   static constexpr size_t headroom = 4 * KiB;
 
@@ -30,12 +35,11 @@ class BufferPool {
   BufferPool(const BufferPool&) = delete;
   ~BufferPool();
 
-  Buffer take();
+  Buffer take(uint64_t bytes = max_request_bytes);
 
  private:
-  void give_back(uint8_t* data);
-
-  std::vector<uint8_t*> idle_;
+  Shelf small_{.mapped_bytes = max_small_request_bytes + 2 * headroom, .max_idle = 512};
+  Shelf large_{.mapped_bytes = max_request_bytes + 2 * headroom, .max_idle = 128};
 };
 
 }  // namespace atsfs::fuse

@@ -1,6 +1,8 @@
 // Opening files, and their data. Reads, writes and syncs are the guests' path.
 #include <fcntl.h>
 
+#include <cstring>
+
 #include "serve/fuse/copy_range.h"
 #include "serve/fuse/request.h"
 
@@ -39,9 +41,8 @@ Task<Status> open(Request request, fuse_ino_t inode, fuse_file_info info) {
 }
 
 Task<> read(Request request, Opening& opening, uint64_t offset, size_t size) {
-  ATSFS_ASSERT(size <= max_request_bytes);
   Stopwatch stopwatch(request, opening);
-  BufferPool::Buffer buffer = request.filesystem.buffers.take();
+  BufferPool::Buffer buffer = request.filesystem.buffers.take(size);
   iovec memory{buffer.get(), size};
   Result<uint64_t> length = co_await opening.handle->read(offset, {&memory, 1});
   stopwatch.stop(Operation::read, length.value_or(0), length.has_value());
@@ -154,9 +155,15 @@ void start_write(fuse_req_t raw, fuse_ino_t, const char* data, size_t size, off_
                  fuse_file_info* info) {
   Request request(raw);
   Filesystem& filesystem = request.filesystem;
-  filesystem.requests.spawn(write(request, Opening::from(info->fh), offset,
-                                  {const_cast<char*>(data), size}, info->flags,
-                                  std::exchange(filesystem.incoming, filesystem.buffers.take())));
+  BufferPool::Buffer buffer = filesystem.buffers.take(size);
+  iovec memory{const_cast<char*>(data), size};
+  if (size <= max_small_request_bytes) {
+    memory.iov_base = std::memcpy(buffer.get(), data, size);
+  } else {
+    std::swap(buffer, filesystem.incoming);
+  }
+  filesystem.requests.spawn(
+      write(request, Opening::from(info->fh), offset, memory, info->flags, std::move(buffer)));
 }
 
 void start_sync(fuse_req_t raw, fuse_ino_t, int, fuse_file_info* info) {
