@@ -27,6 +27,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 - [The FUSE front end: one thread, no kernel cache, and batches](fuse-front-end.md)
 - [When an export holds the lease, and when its guest may go on](export-lease.md)
+- [A successor's name when the source dies](handoff-and-takeover.md)
 - [Checking a volume that is in use](check-in-use.md)
 - [What a repair may decide](repair.md)
 - [Telling a wiped root page from one that was never written](wiped-root.md)

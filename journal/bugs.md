@@ -97,3 +97,4 @@
 | `check` of a volume in use never reported a name that led to the wrong file, if its directory was busy | review | The evidence is the entry and the file, not the bucket's version |
 | Zeros over both copies of a root page passed for an empty file: a guest read zeros, and a repair freed its blocks and left its name | safety review | The lease records that a root exists ([wiped-root.md](wiped-root.md)) |
 | A repair gave a file with no lease and no root page the journal records of the index's previous file | safety review | The previous file's root page shows which tenures were its |
+| A third host took an image after `atsfs handoff` had succeeded, if the source was taken over or had rejoined (P4) | third independent check, twice in four hours | The name outlives the source, and only the last holder can hand off ([handoff-and-takeover.md](handoff-and-takeover.md)) |

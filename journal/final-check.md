@@ -12,7 +12,7 @@ passed, as did a run on 48 separate machines and a million simulated seeds on th
 No final run shows a lost, stale or foreign byte, a block in two files, a second writer or a late write,
 in 10.6 million reads under 14,358 faults. The 14 reports are two false alarms of `atsfs check` on a volume
 in use (finding D), two handoffs that a third host got into as their source was evicted (E), and ten errors
-after a real fence that the checker could not see (mistake 11). **No hour was run after D's fix, and E is not fixed.**
+after a real fence that the checker could not see (mistake 11). **No hour was run after D's fix, and E was fixed only later.**
 
 ## The final runs
 
@@ -88,7 +88,7 @@ A fifth or so of each came from the harsher ranges, at the same place after 500 
 | B | Reads and discards waited up to 157 s behind a write that waited for a dead host's space (P9, P7) | Fixed inside atsfs. What waits for the kernel's inode lock still does, and **P9 was narrowed** to say so |
 | C | An export dies if its daemon is killed just after a reset of the LUN or a lost connection | **Not fixed.** docs/guests.md now lists it, and the check follows that |
 | D | `atsfs check` of the volume in use reported a bad name that no client met and no later check found | A flaw that can do this was fixed in 51e8840. That it was the cause is inferred, not proven |
-| E | A third host took an image although `atsfs handoff` had succeeded. The source was evicted at that moment (P4) | **Not fixed.** A takeover drops the name on purpose. P4 now says so. The check is unchanged, and the runs stay red |
+| E | A third host took an image although `atsfs handoff` had succeeded. The source was evicted at that moment (P4) | At first only written into P4. [Fixed since](handoff-and-takeover.md). The check is unchanged, and these runs stay red |
 | F | A migration's stale target is let in if its guest has never made a request. It was refused before d08fa71 | **Not fixed.** docs/guests.md says so. The test's guest now carries its rings along, as QEMU's does |
 
 None of them lost a saved write or gave an image two writers. Also seen, and within the promises: with

@@ -20,6 +20,7 @@
 /* The disk. `readers` has, for each slot, 0 or the number of the incarnation that reads. */
 byte number[HOSTS] = 1;
 byte version, writer = NOBODY, successor = NOBODY, readers[HOSTS];
+byte last_holder = NOBODY; /* a host, not an incarnation */
 byte write_count; /* in the root page: tenures that have changed the image */
 byte content;
 
@@ -34,13 +35,14 @@ byte count_at_release[HOSTS] = NOBODY; /* of a handle that was open across its h
 
 /* Bounds, and what the checks need to know. */
 byte writes, deaths, flushed, content_at_release[HOSTS];
-byte promised_to = NOBODY;
+byte promised_to = NOBODY, promised_by = NOBODY;
 
 #define OTHER_READS(host) (host != me && readers[host] == number[host])
 #define NO_WRITER (!IS_ACTIVE(writer) || !GUARD(one_writer))
 #define NO_READERS (!OTHER_READS(0) && !OTHER_READS(1) && !OTHER_READS(2) || \
                     !GUARD(writer_waits_for_readers))
-#define NOT_RESERVED (!IS_ACTIVE(successor) || successor == SELF || !GUARD(successor_goes_first))
+#define NOT_RESERVED (!IS_ACTIVE(successor) || successor == SELF || last_holder == me || \
+                      !GUARD(successor_goes_first))
 #define UNCHANGED (version == seen || !GUARD(compare_before_write))
 
 inline check() {
@@ -50,9 +52,19 @@ inline check() {
 }
 
 inline become_writer() {
-  assert(!IS_ACTIVE(promised_to) || promised_to == SELF); /* no third host slips in */
-  assert(content >= flushed);                             /* P4: it reads all that was flushed */
-  writer = SELF; successor = NOBODY; promised_to = NOBODY;
+  /* No third host slips in. */
+  assert(!IS_ACTIVE(promised_to) || promised_to == SELF || promised_by == me);
+  assert(content >= flushed); /* P4: it reads all that was flushed */
+  if
+  :: !IS_ACTIVE(promised_to) || promised_to == SELF -> promised_to = NOBODY; promised_by = NOBODY
+  :: else
+  fi;
+  if
+  :: !IS_ACTIVE(successor) || successor == SELF || !GUARD(name_outlives_a_resumption) ->
+    successor = NOBODY
+  :: else
+  fi;
+  writer = SELF; last_holder = me;
   role[me] = WRITING;
   /* A handle that outlived a release goes on only if nobody has written since. */
   if
@@ -91,16 +103,24 @@ active [HOSTS] proctype Host() {
               content = in_flight[me]; in_flight[me] = 0 }
   :: d_step { role[me] == WRITING && !in_flight[me] -> flushed = content }
 
-  /* A handoff names the next host; a release keeps the name. The deadline lets it lapse. */
-  :: d_step { role[me] == WRITING && successor == NOBODY && version < MAX_VERSION ->
+  /* A handoff names the next host; a release keeps the name. The deadline lets it lapse. The host
+   * that asks may have been taken over since it held the image. */
+  :: d_step { (last_holder == me || !GUARD(only_the_holder_hands_off)) && successor == NOBODY &&
+              version < MAX_VERSION ->
               version++; successor = (me + 1) % HOSTS * 4 + number[(me + 1) % HOSTS];
-              promised_to = successor }
+              promised_to = successor; promised_by = me }
   :: d_step { role[me] == WRITING && (!in_flight[me] || !GUARD(drain_before_release)) ->
               version++; writer = NOBODY; role[me] = NONE; touched[me] = false;
               count_at_release[me] = write_count; content_at_release[me] = content }
-  :: d_step { !IS_ACTIVE(writer) && successor != NOBODY -> successor = NOBODY; promised_to = NOBODY }
+  :: d_step { !IS_ACTIVE(writer) && successor != NOBODY ->
+              successor = NOBODY; promised_to = NOBODY; promised_by = NOBODY }
 
-  :: d_step { deaths < MAX_DEATHS -> deaths++; number[me]++;
+  :: d_step { deaths < MAX_DEATHS -> deaths++;
+              if
+              :: writer == SELF && !GUARD(name_outlives_its_source) -> successor = NOBODY
+              :: else
+              fi;
+              number[me]++;
               role[me] = NONE; in_flight[me] = 0; touched[me] = false; wish = NONE; seen = 0;
               count_at_release[me] = NOBODY; content_at_release[me] = 0 }
   od

@@ -132,7 +132,11 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
     CO_ASSIGN(FileRecords records, co_await read_file(session, image->id()));
     if (records.lease.damaged) co_return Tidied::done;
     CO_ASSIGN(auto root, co_await read_root(session, image->id(), records.lease.has_root));
-    if (records.is_linked() && !needs_tidying(root.page)) co_return Tidied::done;
+    // Taking the lease starts the time that a dead holder's successor has.
+    const bool awaits_release = records.lease.awaits_release &&
+                                image->context().registry.has_ended(records.lease.writer) &&
+                                guard("sweep_starts_successors_time");
+    if (records.is_linked() && !needs_tidying(root.page) && !awaits_release) co_return Tidied::done;
   }
   Result<Image::Spell> spell = co_await image->begin_tidying();
   Result<Tidied> outcome = Tidied::blocked;

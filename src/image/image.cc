@@ -123,9 +123,9 @@ Task<Status> Image::hold_for_removal(User& user) {
 
 Task<Status> Image::hand_off(Incarnation successor, bool now) {
   auto permit = co_await transition_.acquire();
-  CO_TRY(co_await lease_.name_successor(successor));
-  if (!now || !successor || successor == session_.self()) co_return ok();
-  if (users_.any_has(Access::exclusive)) co_return ok();
+  const bool with_release = now && successor && successor != session_.self();
+  CO_TRY(co_await lease_.name_successor(successor, with_release));
+  if (!with_release || users_.any_has(Access::exclusive)) co_return ok();
   users_.forget_changes();
   co_return co_await settle_locked();
 }

@@ -1,11 +1,14 @@
 #include "image/lease.h"
 
 #include "base/hooks.h"
+#include "layout/bucket.h"
 
 namespace atsfs {
 namespace {
 
 constexpr Duration successor_wait = 60s;
+// P5 allows a minute beyond the stale window. The other half is for the takeover itself.
+constexpr Duration successor_wait_after_takeover = 30s;
 
 }  // namespace
 
@@ -19,13 +22,19 @@ bool Lease::is_ours(const LeaseRecord& lease) const {
   return is_generation(lease, file_) && lease.writer == session_.self();
 }
 
+HostTag Lease::host_tag() const {
+  const std::string& name = context_.registry.peer(session_.self().slot).record.name;
+  return {uint32_t(hash_name(context_.geometry(), {}, name).value)};
+}
+
 Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
   CO_TRY(claim_.adopt(bytes));
   ATSFS_ASSERT(!claim_->in_use && claim_->generation + 1 == file_.generation);
   const LeaseRecord fresh{.generation = file_.generation,
                           .in_use = true,
                           .writer = session_.self(),
-                          .tenure = claim_->tenure + 1};
+                          .tenure = claim_->tenure + 1,
+                          .last_holder = host_tag()};
   Result<bool> won = co_await claim_.try_write(fresh);
   in_doubt_ |= !won;
   CO_TRY(won);
@@ -59,9 +68,10 @@ Task<Status> Lease::contend(Purpose purpose, Duration deadline, Take take) {
     bool taken = false;
     CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
       if (!is_generation(next, file_)) return fail(file_is_gone());
-      found = find_obstacle(next, purpose, context_.registry, session_.self());
+      const bool has_news = note_writers_end(next);
+      found = find_obstacle(next, purpose, context_.registry, session_.self(), host_tag());
       taken = !found && (purpose == Purpose::read || claim_.version() == judged);
-      if (!taken) return Decision::leave;
+      if (!taken) return has_news ? Decision::write : Decision::leave;
       take(next);
       // From here on no failure, not even a miscompare, proves that the claim lost.
       in_doubt_ |= guard("failed_claim_is_undone");
@@ -95,8 +105,15 @@ Task<Status> Lease::acquire(Purpose purpose, Duration deadline) {
     next.writer = self;
     next.background = purpose == Purpose::tidy;
     if (next.background) return;
-    next.successor = next.released_by = {};
-    next.successor_deadline = 0;
+    next.last_holder = host_tag();
+    // A source that takes its image back may only have been restarted, and still be migrating.
+    next.taken_back = next.successor != self && has_successor(next, context_.registry) &&
+                      guard("name_outlives_a_resumption");
+    if (!next.taken_back) {
+      next.successor = {};
+      next.successor_deadline = 0;
+      next.awaits_release = false;
+    }
     next.readers = {};
     if (standing_.reader) next.readers[self.slot.value] = reader_mark(self.number);
   }));
@@ -115,10 +132,20 @@ Task<Status> Lease::share(Duration deadline) {
   co_return ok();
 }
 
-uint64_t Lease::successor_deadline(Incarnation successor) const {
-  if (!successor) return 0;
-  return context_.registry.peer(successor.slot).record.beats +
-         successor_wait / session_.beat_interval();
+void Lease::keep_for_successor(LeaseRecord& lease, Duration wait) const {
+  const uint64_t beats = context_.registry.peer(lease.successor.slot).record.beats;
+  lease.successor_deadline =
+      std::max<uint64_t>(lease.successor_deadline, beats + wait / session_.beat_interval());
+  lease.awaits_release = false;
+}
+
+// A takeover stands in for the release. The sweep that follows it comes here, if nobody is sooner.
+bool Lease::note_writers_end(LeaseRecord& lease) const {
+  if (!lease.awaits_release || !context_.registry.has_ended(lease.writer)) return false;
+  reached("name_outlived_its_source");
+  keep_for_successor(lease,
+                     guard("takeover_counts_as_release") ? successor_wait_after_takeover : 0s);
+  return true;
 }
 
 // Takes out of the record whatever it shows of this host beyond `keep`.
@@ -143,10 +170,7 @@ Task<Status> Lease::withdraw(Standing keep, Also also) {
 Task<Status> Lease::release(bool tidy_due, bool stay_reader, bool has_root) {
   return withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
     const Incarnation self = session_.self();
-    if (!next.background) {
-      next.released_by = self;
-      next.successor_deadline = successor_deadline(next.successor);
-    }
+    if (next.awaits_release) keep_for_successor(next, successor_wait);
     next.tidy_due = tidy_due;
     next.has_root |= has_root;
     if (stay_reader) next.readers[self.slot.value] = reader_mark(self.number);
@@ -213,14 +237,29 @@ Task<Status> Lease::record_root() {
   co_return ok();
 }
 
-Task<Status> Lease::name_successor(Incarnation successor) {
-  co_return co_await claim_.load_and_update([&](LeaseRecord& next) -> Result<Decision> {
+Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
+  auto decide = [&](LeaseRecord& next) -> Result<Decision> {
     if (!is_generation(next, file_)) return fail(file_is_gone());
+    if (with_release && next.last_holder != host_tag() && guard("only_the_holder_hands_off")) {
+      return fail(Code::busy,
+                  "another host holds this image, or held it last; run the handoff there (see "
+                  "'atsfs ls'), or add --name-only");
+    }
     next.successor = successor;
-    bool held = next.writer && !next.background && !context_.registry.has_ended(next.writer);
-    next.successor_deadline = held ? 0 : successor_deadline(successor);
+    next.taken_back = false;
+    next.successor_deadline = 0;
+    // The minute also runs from now, since the writer may not live to release.
+    if (successor && guard("name_holds_from_the_handoff")) keep_for_successor(next, successor_wait);
+    next.awaits_release =
+        successor && !next.background && !context_.registry.has_ended(next.writer);
     return Decision::write;
-  });
+  };
+  CO_TRY(co_await claim_.load_and_update(decide));
+  if (!claim_->awaits_release || standing_.writer) co_return ok();
+  // The writer may have ended unknown to us, and the sweep have been here already.
+  CO_TRY(co_await context_.registry.refresh(claim_->writer));
+  if (context_.registry.has_ended(claim_->writer)) context_.tidy_queue.add(file_);
+  co_return ok();
 }
 
 Task<Result<bool>> Lease::has_other_readers() {

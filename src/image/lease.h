@@ -41,8 +41,8 @@ class Lease {
   Task<Status> renew(bool has_root);
   // Sets `has_root`. It may overlap any other call, since a release can wait for a checkpoint.
   Task<Status> record_root();
-  // Needs no lease.
-  Task<Status> name_successor(Incarnation successor);
+  // Needs no lease. But only the host that held it last can vouch for its release.
+  Task<Status> name_successor(Incarnation successor, bool with_release);
   Task<Result<bool>> has_other_readers();
 
  private:
@@ -59,7 +59,9 @@ class Lease {
   template <typename Amend>
   Task<Status> amend(Amend change);
   bool is_ours(const LeaseRecord& lease) const;
-  uint64_t successor_deadline(Incarnation successor) const;
+  HostTag host_tag() const;
+  void keep_for_successor(LeaseRecord& lease, Duration wait) const;
+  bool note_writers_end(LeaseRecord& lease) const;
 
   ImageContext& context_;
   Session& session_;

@@ -6,17 +6,21 @@ namespace atsfs {
 namespace {
 
 bool is_kept_for_successor(const LeaseRecord& lease, Purpose purpose, const Registry& registry,
-                           Incarnation self) {
-  if (lease.successor == self || registry.has_ended(lease.successor)) return false;
-  if (purpose == Purpose::lock && lease.released_by == self) return false;
-  // A deadline of 0 was left by a holder that died before it could hand over.
-  return registry.peer(lease.successor.slot).record.beats < lease.successor_deadline;
+                           Incarnation self, HostTag host) {
+  if (lease.successor == self || !has_successor(lease, registry)) return false;
+  return lease.last_holder != host || (purpose != Purpose::lock && !lease.taken_back);
 }
 
 }  // namespace
 
+bool has_successor(const LeaseRecord& lease, const Registry& registry) {
+  if (registry.has_ended(lease.successor)) return false;
+  return lease.awaits_release ||
+         registry.peer(lease.successor.slot).record.beats < lease.successor_deadline;
+}
+
 std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
-                                      const Registry& registry, Incarnation self) {
+                                      const Registry& registry, Incarnation self, HostTag host) {
   const bool has_other_writer = lease.writer != self && !registry.has_ended(lease.writer);
   // Tidying changes no content, so it and reading can overlap.
   const bool may_overlap = purpose == Purpose::read && lease.background;
@@ -27,7 +31,8 @@ std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
 
   auto reader = find_other_reader(lease, registry, self);
   if (reader && guard("readers_exclude_writer")) return reader;
-  if (is_kept_for_successor(lease, purpose, registry, self) && guard("successor_comes_first")) {
+  if (is_kept_for_successor(lease, purpose, registry, self, host) &&
+      guard("successor_comes_first")) {
     return Obstacle{lease.successor, "about to take"};
   }
   return std::nullopt;

@@ -23,8 +23,10 @@ struct Obstacle {
   const char* doing;  // for a message
 };
 
+// A handoff has named one, and the name has not lapsed.
+bool has_successor(const LeaseRecord& lease, const Registry& registry);
 std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
-                                      const Registry& registry, Incarnation self);
+                                      const Registry& registry, Incarnation self, HostTag host);
 std::optional<Obstacle> find_other_reader(const LeaseRecord& lease, const Registry& registry,
                                           Incarnation self);
 

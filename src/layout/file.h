@@ -16,6 +16,9 @@ namespace atsfs {
 // inherits nothing. A match by chance, 255 lives later, only delays a writer until a sweep.
 constexpr uint8_t reader_mark(uint32_t number) { return uint8_t(number % 255 + 1); }
 
+// A hash of a host's name, which outlasts its incarnations and their slots.
+using HostTag = Number<struct HostTagTag, uint32_t>;
+
 struct LeaseRecord {
   static constexpr Magic magic{'L', 'E', 'A', 'S'};
   static constexpr const char* title = "lease";
@@ -33,11 +36,13 @@ struct LeaseRecord {
   bool tidy_due = false;  // it was released with blocks still to be given back
   bool damaged = false;   // a replay could not read its map, so the map is incomplete
 
-  // From a release until the successor's slot shows `successor_deadline` beats, only the successor
-  // may take the lease, or `released_by` if it asks outright. The deadline is 0 before the release.
+  // While `awaits_release`, and until the successor's slot shows `successor_deadline` beats, only
+  // the successor may take the lease, or `last_holder` if it asks outright.
   Incarnation successor;
   uint64_t successor_deadline = 0;
-  Incarnation released_by;
+  HostTag last_holder;          // in the foreground
+  bool awaits_release = false;  // by the writer that held the lease when the successor was named
+  bool taken_back = false;      // by `last_holder`, which may then do as it likes
 
   std::array<uint8_t, max_host_slots> readers{};  // by slot: 0, or reader_mark
 
@@ -47,8 +52,8 @@ struct LeaseRecord {
 
   static void fields(auto& codec, auto& self) {
     codec(self.generation, self.in_use, self.writer, self.tenure, self.background, self.reuse_count,
-          self.tidy_due, self.damaged, self.successor, self.successor_deadline, self.released_by,
-          self.readers, self.has_root);
+          self.tidy_due, self.damaged, self.successor, self.successor_deadline, self.last_holder,
+          self.awaits_release, self.taken_back, self.readers, self.has_root);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from mounted import (
-    QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, conflicting_lock, fails_with, opened, pattern, set_lock,
+    QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, conflicting_lock, doomed, fails_with, opened, pattern,
+    set_lock,
 )
 from processes import ROOT
 
@@ -143,3 +144,36 @@ def test_handoff_keeps_a_third_host_out(make_lab):
     with opened(paths[0]) as again:
         os.write(again, b"a new opening is welcome")
     lab.check()
+
+
+def evict_and_await_rejoin(lab, host):
+    lab.atsfs("evict", lab.hosts[-1].mount, host.name)
+    host.wait_for_rejoin()
+
+
+def test_handoff_outlives_the_eviction_of_its_source(make_lab):
+    lab = make_lab(hosts=3)
+    paths = [host.mount / "image" for host in lab.hosts]
+    with doomed(paths[0]) as source, opened(paths[1]) as target, opened(paths[2]) as third:
+        set_lock(source, fcntl.F_RDLCK, QEMU_WRITES)
+        lab.atsfs("handoff", paths[0], "--to", "h1")
+        evict_and_await_rejoin(lab, lab.hosts[0])
+        with fails_with(errno.EBUSY):
+            os.write(third, b"third")
+        with opened(paths[0]) as resumed:
+            set_lock(resumed, fcntl.F_RDLCK, QEMU_WRITES)
+        with fails_with(errno.EBUSY):
+            paths[2].unlink()
+        os.write(target, b"target")
+    lab.check()
+
+
+def test_a_rejoined_host_cannot_hand_off_an_image_that_another_has_taken(make_lab):
+    lab = make_lab(hosts=3)
+    paths = [host.mount / "image" for host in lab.hosts]
+    with doomed(paths[0]) as source, opened(paths[2]) as third:
+        os.write(source, b"source")
+        evict_and_await_rejoin(lab, lab.hosts[0])
+        os.write(third, b"third")
+        refused = lab.atsfs("handoff", paths[0], "--to", "h1", check=False)
+        assert refused.returncode != 0 and "--name-only" in refused.stderr

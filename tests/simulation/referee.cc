@@ -15,6 +15,13 @@ FileHistory& Referee::file(FileId id) {
   return files_.try_emplace(id, name).first->second;
 }
 
+Task<Status> Referee::attempt(Life& life, std::optional<FileId> file, Task<Status> request) {
+  Attempt& noted = handoffs_.begin(Attempt{life.machine().name, file, {now()}});
+  Status status = co_await request;
+  noted.when.ended = now();
+  co_return status;
+}
+
 void Referee::note_impaired(Life& life, Duration duration) {
   note_disturbance();
   life.fate.impaired += duration;

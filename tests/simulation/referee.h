@@ -1,12 +1,14 @@
 // The checkers of one run, and what they need to know about the faults in it.
 //
-// Content, leases and names have a history each (checkers/). The promises about service are here:
-// a failure or a delay needs an excuse, and only a fault that was really injected gives one.
+// Content, leases, handoffs and names have a history each (checkers/). The promises about service
+// are here: a failure or a delay needs an excuse, and only a fault that was really injected gives
+// one.
 #pragma once
 
 #include <map>
 
 #include "tests/simulation/checkers/content_history.h"
+#include "tests/simulation/checkers/handoff_history.h"
 #include "tests/simulation/checkers/lease_history.h"
 #include "tests/simulation/checkers/name_history.h"
 #include "tests/simulation/cluster/simulated_cluster.h"
@@ -31,8 +33,12 @@ class Referee {
   Moment now() { return cluster_.timeline().now(); }
   FileHistory& file(FileId id);
   NameHistory& names() { return names_; }
+  HandoffHistory& handoffs() { return handoffs_; }
   uint64_t new_stamp() { return ++stamps_; }
   uint64_t requests() const { return requests_; }
+
+  // Runs a request that may take the writer's lease of `file`, or with none of any file.
+  Task<Status> attempt(Life& life, std::optional<FileId> file, Task<Status> request);
 
   // --- Excuses.
 
@@ -61,6 +67,8 @@ class Referee {
   SimulatedCluster& cluster_;
   std::map<FileId, FileHistory> files_;
   NameHistory names_;
+  // A minute by the fastest clock, less the heartbeats that may be under way.
+  HandoffHistory handoffs_{std::chrono::duration_cast<Duration>(58s / max_clock_rate)};
   uint64_t stamps_ = 0, requests_ = 0, new_files_ = 0;
 
   Duration all_stalled_until_ = -1h;

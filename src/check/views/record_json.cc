@@ -104,7 +104,8 @@ struct Render {
             FIELD(background),  FIELD(reuse_count),
             FIELD(tidy_due),    FIELD(damaged),
             FIELD(successor),   FIELD(successor_deadline),
-            FIELD(released_by), FIELD(readers),
+            FIELD(last_holder), FIELD(awaits_release),
+            FIELD(taken_back),  FIELD(readers),
             FIELD(has_root)};
   }
   static Json of(const InodeRecord& record) {

@@ -79,7 +79,7 @@ FileView view_of(FileIndex index, const Catalog& catalog, const Registry& regist
     file.readers.push_back(registry.name_of(reader));
   }
   if (registry.is_active(lease.successor) &&
-      (lease.successor_deadline == 0 ||
+      (lease.awaits_release ||
        registry.slot(lease.successor.slot)->beats < lease.successor_deadline)) {
     file.successor = registry.name_of(lease.successor);
   }

@@ -118,7 +118,7 @@ Task<Status> CheckedFile::apply(Edit& edit, Task<Status> request) {
   trace("{} file {}.{}: {} ...", life_.fate.name, id_.index, id_.generation, what);
   Releases before = *releases_;
   Hold* held = hold_ && hold_->writable ? hold_ : nullptr;
-  Status status = co_await request;
+  Status status = co_await referee_.attempt(life_, id_, std::move(request));
   edit.when.ended = referee_.now();
   edit.succeeded = accept(error_of(status), what);
   edit.refused = !status && is_refusal(status.error().code);
@@ -213,7 +213,9 @@ Task<Status> CheckedFile::set_access(Access access) {
     ++releases_->begun, ++releases_->running;
   }
   Releases before = *releases_;
-  Status status = co_await handle_->set_access(access);
+  Task<Status> request = handle_->set_access(access);
+  Status status = co_await (may_release ? std::move(request)
+                                        : referee_.attempt(life_, id_, std::move(request)));
   if (may_release) --releases_->running, --before.running;
   access_ = std::min(access_, access);  // even if it failed
   if (accept(error_of(status), fmt::format("set access {}", int(access)))) {
@@ -269,6 +271,9 @@ void CheckedFile::check_not_superseded(Interval request) const {
 
 void CheckedFile::note_granted(bool writable, Interval request, Releases before) {
   history_.leases.check_granted(life_.fate, writable, request);
+  if (writable && !life_.fate.deposed.has_come()) {
+    referee_.handoffs().check_granted(id_, life_.machine().name, request);
+  }
   if (writable && !(hold_ && hold_->writable)) check_not_superseded(request);
   if (writable) first_held_ = std::min(first_held_, request.ended);
   bool raced_a_release = before.running > 0 || releases_->begun != before.begun;

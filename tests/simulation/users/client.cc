@@ -42,7 +42,8 @@ bool Client::conclude(Assignment& assignment, const Place& place, const Error* e
 Task<Status> Client::assign(Place place, Assignment assignment, Task<Status> request,
                             const char* what) {
   Assignment& recorded = begin(place, std::move(assignment));
-  Status status = co_await request;
+  Status status = co_await (recorded.removes ? referee_.attempt(life_, {}, std::move(request))
+                                             : std::move(request));
   conclude(recorded, place, error_of(status), what);
   co_return status;
 }
@@ -57,8 +58,11 @@ SharedFile Client::adopt(std::unique_ptr<Handle> handle, Moment opened) {
 
 Task<Result<SharedFile>> Client::create(Place place) {
   Assignment& assignment = begin(place, {.value = some_new_file});
+  Attempt& attempt = referee_.handoffs().begin(Attempt{life_.machine().name, {}, assignment.when});
   auto created = co_await volume().create(place.owner, place.name, by_root);
   if (created) assignment.value = created->attributes.id.inode_number();
+  if (created) attempt.file = created->attributes.id;
+  attempt.when.ended = referee_.now();
   bool succeeded = conclude(assignment, place, error_of(created), "create");
   if (!created) co_return fail(created.error());
   trace("{}: that is file {}", life_.fate.name, created->attributes.id.index);
@@ -75,6 +79,7 @@ Task<Result<SharedFile>> Client::create_unnamed() {
   auto created = co_await volume().create_unnamed(by_root);
   accept(error_of(created), "create unnamed", {}, /*makes_a_file=*/true);
   if (!created) co_return fail(created.error());
+  referee_.handoffs().begin(Attempt{life_.machine().name, created->attributes.id, {began, began}});
   co_return adopt(std::move(created->handle), began);
 }
 
@@ -122,7 +127,8 @@ Task<Status> Client::remove_directory(Place place) {
 Task<Status> Client::rename(Place from, Place to, RenameMode mode) {
   Assignment& source = begin(from, {});
   Assignment& target = begin(to, {.moved_from = from, .removes = mode == RenameMode::replace});
-  Status status = co_await volume().rename(from.owner, from.name, to.owner, to.name, mode);
+  Status status = co_await referee_.attempt(
+      life_, {}, volume().rename(from.owner, from.name, to.owner, to.name, mode));
   trace("{}: rename from {}.{}/{:.20}", life_.fate.name, from.owner.index, from.owner.generation,
         from.name);
   if (conclude(target, to, error_of(status), "rename to")) {
@@ -221,9 +227,16 @@ Task<Status> Client::handoff(FileId file, std::string host, HandoffMode mode) {
     SharedFile open = weak.lock();
     if (open && open->id() == file && mode == HandoffMode::release) open->note_handoff();
   }
+  Handoff& noted = referee_.handoffs().begin(Handoff{file, host, {}, {}, {referee_.now()}});
+  const std::string& here = life_.machine().name;
+  if (mode == HandoffMode::release && host != here) noted.source = here;
   Status status = co_await volume().handoff(file, host, mode);
   --releases.running;
-  accept(error_of(status), "handoff", {file, host});
+  for (Life& life : referee_.cluster().lives()) {
+    const bool was_gone = life.is_over() && life.fate.recovered < noted.when.began;
+    if (life.machine().name == host && !was_gone) noted.successors_lives.push_back(&life.fate);
+  }
+  if (accept(error_of(status), "handoff", {file, host})) noted.when.ended = referee_.now();
   co_return status;
 }
 
