@@ -98,3 +98,6 @@
 | Zeros over both copies of a root page passed for an empty file: a guest read zeros, and a repair freed its blocks and left its name | safety review | The lease records that a root exists ([wiped-root.md](wiped-root.md)) |
 | A repair gave a file with no lease and no root page the journal records of the index's previous file | safety review | The previous file's root page shows which tenures were its |
 | A third host took an image after `atsfs handoff` had succeeded, if the source was taken over or had rejoined (P4) | third independent check, twice in four hours | The name outlives the source, and only the last holder can hand off ([handoff-and-takeover.md](handoff-and-takeover.md)) |
+| An export died if its daemon was killed while resending after a reset or a lost connection, or while joining, or if the cache was lost after an earlier restart had flushed its writes | third independent check (C), and reading | Only what the next daemon cannot learn for itself is a doubt (lost-cache.md, export-lease.md) |
+| A login that met BUSY, or hung and was probed, could use up the power-on notice unseen, so a restarted export could vouch for lost writes (P1) | reading, for the fix above | A login asks until it has an answer, and the probe counts as asking |
+| A guest that waited for an image on a fenced host was shown as refused | third independent check | It is dead |

@@ -93,6 +93,13 @@ It is written only after the guest's writes are flushed, on a volume that is not
 neither a takeover nor a lost cache can change what the guest was told. Only another writer can, and the
 write mark is still checked under the lease. The next claim begins a new tenure, which clears it.
 
+## A daemon that dies while it is joining
+
+It has served no guest, so it changes nothing. But it has a slot, which made it the predecessor, and
+exports of the life before it came back dead. What matters is that no peer took *that* life over. Its slot
+says so, or, once the slot is reused, the event of its takeover; with neither, the export is dead. A peer may
+be finishing the recovery that the dead joiner began, so the export waits for it, and judges the cache only then.
+
 ## The cache switch
 
 A guest that switches its write cache off sends no more flushes, and QEMU does not tell the target of a

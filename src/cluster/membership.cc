@@ -106,6 +106,37 @@ Task<Status> Membership::recover_predecessors() {
   co_return ok();
 }
 
+Task<bool> Membership::ended_undisturbed(Incarnation life) {
+  if (!undisturbed_predecessor_ || !session_.geometry().has_slot(life)) co_return false;
+  if (life != undisturbed_predecessor_) {  // the lives in between died while joining
+    const bool restarted = co_await was_ended_by_restart(life);
+    if (!restarted) co_return false;
+  }
+  // A peer may be finishing what one of those began.
+  const Status ended = co_await wait_until_ended(life);
+  co_return ended && !session_.is_fenced();
+}
+
+Task<bool> Membership::was_ended_by_restart(Incarnation life) {
+  const Peer& peer = registry_.peer(life.slot);
+  if (peer.incarnation() == life) co_return peer.record.reason == TakeoverReason::restarted;
+  Claim<EventRecord> event(session_, session_.geometry().event(life), Lane::control);
+  const Status loaded = co_await event.load();
+  co_return loaded && event->victim == life && event->reason == TakeoverReason::restarted;
+}
+
+Task<Status> Membership::wait_until_ended(Incarnation victim) {
+  const Duration deadline = heartbeat_.healthy_time() + session_.patience();
+  while (!registry_.has_ended(victim)) {
+    if (heartbeat_.healthy_time() > deadline) {
+      co_return fail(Code::not_ready, "another host is still recovering {}; see 'atsfs status'",
+                     registry_.name_of(victim));
+    }
+    CO_TRY(co_await heartbeat_.next_tick());
+  }
+  co_return ok();
+}
+
 Task<Status> Membership::wait_for_host_slot() {
   const std::vector<Peer> at_first = registry_.peers();
   const Duration deadline = heartbeat_.healthy_time() + session_.patience();
@@ -163,16 +194,9 @@ Task<Status> Membership::evict(std::string name) {
   if (name.empty() || std::ranges::none_of(registry_.peers(), has_the_name)) {
     co_return fail(Code::not_found, "no host named '{}' is mounted; see 'atsfs hosts'", name);
   }
-  const Duration deadline = heartbeat_.healthy_time() + session_.patience();
   for (Incarnation victim : victims) {
     CO_TRY(co_await takeovers_.advance(victim, TakeoverReason::evicted));
-    while (!registry_.has_ended(victim)) {
-      if (heartbeat_.healthy_time() > deadline) {
-        co_return fail(Code::not_ready, "another host is still recovering {}; see 'atsfs status'",
-                       name);
-      }
-      CO_TRY(co_await heartbeat_.next_tick());
-    }
+    CO_TRY(co_await wait_until_ended(victim));
   }
   co_return ok();
 }

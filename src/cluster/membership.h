@@ -19,12 +19,14 @@ class Membership {
   Task<Status> leave();
   Task<Status> evict(std::string name);
 
-  Incarnation undisturbed_predecessor() const { return undisturbed_predecessor_; }
+  Task<bool> ended_undisturbed(Incarnation life);  // see Volume
 
  private:
   bool is_predecessor(const Peer& peer) const;
   Task<Status> refuse_namesake();
   Task<Status> recover_predecessors();
+  Task<bool> was_ended_by_restart(Incarnation life);
+  Task<Status> wait_until_ended(Incarnation victim);
   Task<Status> wait_for_host_slot();
   Task<Status> free_a_rescue_slot();
   Error registry_full() const;

@@ -37,7 +37,7 @@ ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> path
                 {runtime, {16, 4 * MiB}}}},
       paths_(
           runtime, std::move(paths), options.failover_after, [this] { note_disturbance(); },
-          PowerNews(options.on_inherited_doubt)),
+          PowerNews(options.on_cache_doubt, options.on_inherited_doubt)),
       options_(options),
       caught_up_(runtime),
       tasks_(runtime) {}

@@ -11,29 +11,29 @@ Task<Status> ScsiDevice::flush(Lane lane) {
   CO_ASSIGN(Reply reply, co_await run(scsi::synchronize_cache(), lane, Order::after_resent_writes));
   CO_TRY(judge_flush(reply));
   unflushed_.forget_before(covered);
-  paths_.note_flushed();
+  paths_.power_news().note_flushed();
   co_return ok();
 }
 
 Status ScsiDevice::judge_flush(const Reply& reply) {
   Status status = scsi::to_status(reply, "flush the array's cache");
-  if (!status) {  // the array may have dropped what it could not save
-    paths_.suspect_power_on();
-    note_disturbance();
-  }
+  if (!status) paths_.suspect_power_on();  // the array may have dropped what it could not save
   return status;
 }
 
 void ScsiDevice::note_disturbance() {
-  if (!info().volatile_cache || !guard("lost_writes_are_resent")) return;
-  ++disturbances_;
-  if (!unflushed_.empty() && !std::exchange(resending_, true)) tasks_.spawn(resend_unflushed());
+  if (!guard("lost_writes_are_resent")) return;
+  disturbances_ += info().volatile_cache;
+  if (resending_) return;
+  if (unflushed_.empty()) return paths_.power_news().note_caught_up();
+  resending_ = true;
+  paths_.power_news().begin_resending();
+  tasks_.spawn(resend_unflushed());
 }
 
 Task<> ScsiDevice::resend_unflushed() {
   constexpr size_t max_commands = 32;
   reached("unflushed_writes_resent");
-  if (options_.on_cache_doubt) options_.on_cache_doubt(true);
   co_await runtime_.yield();  // the PathSet is in the middle of a change
 
   Status status;
@@ -58,8 +58,8 @@ Task<> ScsiDevice::resend_unflushed() {
   if (!status) {
     abandon(fmt::format("the array may have lost writes, and refuses to take them again: {}",
                         status.error().message));
-  } else if (options_.on_cache_doubt) {
-    options_.on_cache_doubt(false);
+  } else {
+    paths_.power_news().note_caught_up();
   }
   resending_ = false;
   caught_up_.notify_all();

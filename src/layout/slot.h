@@ -74,7 +74,7 @@ struct SlotRecord {
   bool is_reusable() const { return state != SlotState::live && state != SlotState::fencing; }
 };
 
-// A finished takeover, for operators. Nothing depends on it.
+// A finished takeover, for operators and for a restarted daemon's exports. It may be missing.
 struct EventRecord {
   static constexpr Magic magic{'E', 'V', 'N', 'T'};
   static constexpr const char* title = "event";

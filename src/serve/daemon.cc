@@ -76,7 +76,10 @@ Task<Status> Daemon::start() {
 }
 
 Task<Status> Daemon::stay_joined() {
-  Status status = co_await rejoiner_.stay_joined();
+  auto tell_services = [this] {
+    for (const auto& service : services_) service->note_fence();
+  };
+  Status status = co_await rejoiner_.stay_joined(tell_services);
   if (!status) request_stop("cannot rejoin");
   co_return status;
 }

@@ -42,6 +42,8 @@ class Service {
   // if start() succeeded, before the volume is unmounted. If it takes too long, the daemon fences
   // the volume, which ends every request.
   virtual Task<> stop() = 0;
+  // The volume has been fenced, and the next incarnation has yet to log in.
+  virtual void note_fence() {}
 };
 
 }  // namespace atsfs

@@ -56,7 +56,7 @@ Task<Status> Rejoiner::join() {
   co_return ok();
 }
 
-Task<Status> Rejoiner::stay_joined() {
+Task<Status> Rejoiner::stay_joined(std::function<void()> on_fence) {
   while (!stopping_) {
     Error reason = co_await life_->volume->wait_until_fenced();
     if (stopping_) break;
@@ -64,6 +64,7 @@ Task<Status> Rejoiner::stay_joined() {
     last_fence_ = reason.message;
     spdlog::error("fenced: {}. Files that are open here now fail with EIO; restart their guests",
                   reason.message);
+    on_fence();
     (void)co_await end_life(life_, false);
     CO_TRY(co_await rejoin());
   }
@@ -83,8 +84,6 @@ Task<Status> Rejoiner::rejoin() {
     // The kernel still knows files by their ids on the old volume.
     bool same_volume = (*life)->volume->volume_id() == life_->volume->volume_id();
     if (same_volume && !stopping_) {
-      // The old device's doubt was about writes of a life that no guest can go on from.
-      if (const auto& doubt = device_options_.device.on_cache_doubt) doubt(false);
       life_ = *life;
       ++rejoins_;
       break;

@@ -113,8 +113,8 @@ bool Volume::is_fenced() const { return parts_->session.is_fenced(); }
 Incarnation Volume::incarnation() const { return parts_->session.self(); }
 uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
 
-Incarnation Volume::undisturbed_predecessor() const {
-  return parts_->membership.undisturbed_predecessor();
+Task<bool> Volume::ended_undisturbed(Incarnation life) {
+  return parts_->membership.ended_undisturbed(life);
 }
 
 SpaceUsage Volume::space_usage() const {

@@ -72,9 +72,9 @@ class Volume {
   bool is_fenced() const;
 
   Incarnation incarnation() const;
-  // This host's previous incarnation, if it left cleanly or this mount recovered it; none if a
-  // peer took it over.
-  Incarnation undisturbed_predecessor() const;
+  // Whether `life`, an earlier incarnation of this host, is known to have ended with no peer taking
+  // it over, or the one before this mount either. If so, its writes have been flushed.
+  Task<bool> ended_undisturbed(Incarnation life);
   uint64_t volume_id() const;
   SpaceUsage space_usage() const;
   VolumeCounters counters() const;

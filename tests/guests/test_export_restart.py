@@ -238,7 +238,6 @@ def test_no_flush_vouches_for_a_write_lost_while_the_daemon_was_joining(make_fle
     san, machine = fleet.lab.san, exported_guest(fleet)
     machine.run(WRITE)
     machine.host.kill()
-    # A daemon that dies once it has asked for a slot costs its exports for another reason.
     stall = san.fault("stall", host="h0", op="read" if restarts_again else "compare_and_write")
     machine.host.start(wait=False)
     first = san.wait_until_held()[0]["command"]
@@ -253,3 +252,114 @@ def test_no_flush_vouches_for_a_write_lost_while_the_daemon_was_joining(make_fle
     machine.host.wait_until_mounted()
     assert machine.attempt(FLUSH)[0] != 0
     assert_dead(machine, "lost its cache")
+
+
+def guest_with_an_unflushed_write(fleet):
+    machine = exported_guest(fleet)
+    # The checkpoint after a first write would flush it, so the one at risk is an overwrite.
+    machine.run(WRITE.replace("unflushed", "earlier"))
+    wait_until(lambda: machine.host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    machine.run(WRITE)
+    return machine
+
+
+def kill_when_held(san, host, stall):
+    san.wait_until_held()
+    host.kill()
+    san.fault("drop", host=host.name)
+    san.clear(stall)
+
+
+def assert_goes_on(machine):
+    machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
+
+
+@pytest.mark.parametrize("array_tells", [True, False])
+def test_a_kill_while_resending_after_a_lost_connection(make_fleet, array_tells):
+    fleet = make_fleet(hosts=1, san_options={"no_login_attention": not array_tells})
+    san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
+    stall = san.fault("stall", host="h0", op="write")
+    san.fault("drop", host="h0")
+    kill_when_held(san, machine.host, stall)
+    machine.host.start()
+    if array_tells:
+        assert_goes_on(machine)
+    else:
+        assert_dead(machine, "lost its cache")
+
+
+@pytest.mark.parametrize("power_cut", [False, True])
+@pytest.mark.parametrize("op, skip, times", [
+    ("compare_and_write", 1, 1),  # it has a slot
+    ("flush", 0, 1),  # it is replaying
+    ("compare_and_write", 5, 1),  # it has recovered the last daemon, and is claiming the image
+    ("compare_and_write", 5, 2),  # and the next takes the slot that showed who had done so
+])
+def test_a_kill_while_joining_costs_nothing_by_itself(make_fleet, op, skip, times, power_cut):
+    fleet = make_fleet(hosts=1)
+    san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
+    machine.host.kill()
+    if power_cut:
+        san.fault("power-cut", lose="everything")
+    for _ in range(times):
+        stall = san.fault("stall", host="h0", op=op, skip=skip)
+        machine.host.start(wait=False)
+        kill_when_held(san, machine.host, stall)
+    machine.host.start()
+    if power_cut:
+        assert machine.attempt(FLUSH)[0] != 0
+        assert_dead(machine, "lost its cache")
+    else:
+        assert_goes_on(machine)
+
+
+def test_a_kill_while_joining_does_not_hide_a_takeover(make_fleet):
+    fleet = make_fleet()
+    host, peer = fleet.lab.hosts
+    san, machine = fleet.lab.san, exported_guest(fleet)
+    machine.run(f"{WRITE} && {FLUSH}")
+    host.kill()
+    fleet.lab.atsfs("evict", peer.mount, host.name)
+    stall = san.fault("stall", host=host.name, op="compare_and_write", count=1, where="reply")
+    host.start(wait=False)
+    kill_when_held(san, host, stall)  # in the slot that showed the takeover
+    host.start()
+    assert_dead(machine, "took this host over")
+
+
+def test_a_restart_flushes_the_guests_writes_for_good(make_fleet):
+    fleet = make_fleet(hosts=1)
+    machine = guest_with_an_unflushed_write(fleet)
+    machine.host.restart()
+    machine.host.kill()
+    fleet.lab.san.fault("power-cut", lose="everything")
+    machine.host.start()
+    assert_goes_on(machine)
+
+
+def test_a_fence_is_on_record_before_the_next_login_ends_the_doubt(make_fleet):
+    fleet = make_fleet(hosts=1)
+    san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
+    machine.host.pause()
+    san.fault("power-cut", lose="everything")
+    refusal = san.fault("no-space", host="h0", op="write")  # so it cannot resend
+    machine.host.resume()
+    wait_until(lambda: machine.host.state()["state"] == "rejoining"
+               or machine.host.state()["rejoins"], "the fence")
+    machine.host.kill()
+    san.clear(refusal)
+    machine.host.start()
+    assert machine.attempt(FLUSH)[0] != 0
+    assert_dead(machine, "fenced")
+
+
+def test_a_waiting_guest_on_a_fenced_host_is_dead_and_not_refused(make_fleet):
+    fleet = make_fleet()
+    host, peer = fleet.lab.hosts
+    exported_guest(fleet).run(WRITE)
+    waiting = fleet.wake(peer, VHOST, export_options=["--wait", "5s"])
+    # It learns that its key is gone, and cannot register another.
+    fleet.lab.san.fault("stall", host=peer.name, op="reserve_out", skip=1)
+    fleet.lab.atsfs("evict", host.mount, peer.name)
+    assert waiting.attempt(WRITE)[0] != 0
+    assert waiting.export()["state"] == "dead"

@@ -52,7 +52,7 @@ Result<fs::path> choose_run_directory(const Options& options) {
 Status serve(const Options& options, DaemonOptions daemon_options) {
   ASSIGN(vhost::CacheDoubt doubt, vhost::CacheDoubt::open(daemon_options.run_directory));
   daemon_options.device.device.on_cache_doubt = [&](bool value) { doubt.set_by_device(value); };
-  daemon_options.device.device.on_inherited_doubt = [&](bool value) { doubt.set_by_login(value); };
+  daemon_options.device.device.on_inherited_doubt = [&] { doubt.set_by_login(); };
   EventLoop loop;
   Daemon daemon(loop, daemon_options);
   daemon.add_service(vhost::make_export_service(daemon, doubt));

@@ -47,7 +47,7 @@ PathSet::PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
       ending_(runtime),
       tasks_(runtime) {
   for (auto& path : paths) {
-    if (path->shares_its_session()) power_news_.begin_listening();  // others hear it at any moment
+    if (path->shares_its_session()) power_news_.note_shared_session();
     links_.emplace_back(std::move(path), links_.size());
   }
 }
@@ -145,10 +145,7 @@ Task<Reply> PathSet::execute(Link& link, const Command& command) {
     reached("path_met_notice");
     drop(link, session, scsi::to_status(reply, "use it").error().message);
   }
-  if (info_.volatile_cache && link.path->may_have_missed_a_notice()) {
-    suspect_power_on();
-    disturbed_();
-  }
+  if (info_.volatile_cache && link.path->may_have_missed_a_notice()) suspect_power_on();
   co_return reply;
 }
 

@@ -38,8 +38,8 @@ class PathSet {
   const DeviceInfo& info() const { return info_; }
   const LunTraits& traits() const { return traits_; }
   void set_size(uint64_t sectors) { info_.sectors = sectors; }
-  void suspect_power_on();
-  void note_flushed() { power_news_.note_flushed(); }
+  void suspect_power_on();  // a disturbance too
+  PowerNews& power_news() { return power_news_; }
   void note_write_same_rejected() { traits_.write_same = false; }
   std::vector<PathState> states() const;
 
@@ -76,6 +76,7 @@ class PathSet {
   Task<> watch();
   void inspect(Link& link);
   Task<> probe(Link& link);
+  Task<> probe_new_session(Link& link);
   Task<> wait_until_dead(Link& link, Session session);
   Task<> bury(Link& link, Session session);
   Task<bool> preempt_own_path(Link& link, Session session, Link& helper);

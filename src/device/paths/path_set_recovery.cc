@@ -69,9 +69,10 @@ Task<Status> PathSet::log_in(Link& link) {
   // An inquiry uses up no notice, so a stalled array is met here, where it leaves no doubt.
   if (power_news_.is_wanted()) CO_TRY(co_await read_identity(runtime_, *link.path));
   const Reply reply = co_await hear_notices(link);
-  if (scsi::remedy_for(reply) == scsi::Remedy::reconnect) {
+  if (scsi::remedy_for(reply) != scsi::Remedy::none) {
     co_return scsi::to_status(reply, "use the LUN");
   }
+  link.heard = link.session;
 
   CO_ASSIGN(LunIdentity identity, co_await read_identity(runtime_, *link.path));
   if (!identity_) identity_ = identity;
@@ -87,18 +88,25 @@ Task<Reply> PathSet::hear_notices(Link& link) {
   power_news_.begin_listening();
   if (link.path->may_have_missed_a_notice()) suspect_power_on();
   Reply reply;
+  bool told = false;
   for (int notices = 0; notices < max_notices; ++notices) {
     reply = co_await link.path->execute(scsi::test_unit_ready());
     if (scsi::is_power_on_notice(reply) || reply.outcome == Outcome::lost) suspect_power_on();
-    if (!scsi::is_unit_attention(reply)) break;
+    told |= scsi::tells_of_last_session(reply);
+    if (scsi::is_unit_attention(reply)) continue;
+    // A busy array keeps its notice, and would give it to a command that takes no note of it.
+    if (scsi::remedy_for(reply) != scsi::Remedy::retry) break;
+    co_await ending_.wait_for(notices * 1ms);
   }
+  if (scsi::remedy_for(reply) == scsi::Remedy::none) power_news_.note_login(told);
   power_news_.end_listening();
   co_return reply;
 }
 
 void PathSet::suspect_power_on() {
   power_news_.note_bad();
-  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.is_bad();
+  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.came_before_first_flush();
+  if (!ended_) disturbed_();
 }
 
 void PathSet::adopt(LunTraits traits) {
@@ -116,7 +124,7 @@ void PathSet::adopt(LunTraits traits) {
   info_.volatile_cache = traits_.write_cache.value_or(true);
   info_.zeroing_unmaps = traits_.unmap_zeros || traits_.write_same_unmaps;
   info_.description = identity_->description;
-  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.is_bad();
+  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.came_before_first_flush();
 }
 
 // Time is counted in ticks, so that a pause of this process is not held against a path.
@@ -135,7 +143,9 @@ Task<> PathSet::watch() {
         ++patience_used;
         link.path->disconnect();
       } else {
-        tasks_.spawn(probe(link));  // its notice tells a dropped command from a slow one
+        // Its notice tells a dropped command from a slow one.
+        const bool may_hear_news = power_news_.is_wanted() && link.heard != link.session;
+        tasks_.spawn(may_hear_news ? probe_new_session(link) : probe(link));
       }
     }
     if (std::ranges::all_of(links_, &Link::usable)) patience_used = 0;
@@ -169,6 +179,17 @@ void PathSet::inspect(Link& link) {
 }
 
 Task<> PathSet::probe(Link& link) { co_await execute(link, scsi::test_unit_ready()); }
+
+// It may be the one to hear of a power loss, so it takes the same care as log_in().
+Task<> PathSet::probe_new_session(Link& link) {
+  const Session session = link.session;
+  Reply reply = co_await execute(link, scsi::inquiry());
+  if (reply.outcome == Outcome::lost || link.session != session || link.heard == session) co_return;
+  power_news_.begin_listening();
+  reply = co_await execute(link, scsi::test_unit_ready());
+  if (reply.outcome == Outcome::lost) suspect_power_on();
+  power_news_.end_listening();
+}
 
 Task<> PathSet::wait_until_dead(Link& link, Session session) {
   if (link.burying < session && links_.size() > 1) {

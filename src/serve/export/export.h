@@ -15,6 +15,7 @@ class Export {
 
   // A new export, or with `restart` an earlier daemon's.
   Task<Status> start(std::optional<Restart> restart);
+  void note_fence() { disk_.look_around(); }
   // Leaves the record for the next daemon.
   Task<> stop();
 

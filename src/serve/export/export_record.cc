@@ -52,17 +52,6 @@ bool Tenure::explains(WriteMark now) const {
          !guard("export_checks_write_mark");
 }
 
-Status check_continuity(const Tenure& tenure, bool had_unflushed_writes, Restart restart) {
-  if (!tenure.set_down && tenure.host != restart.undisturbed_predecessor &&
-      guard("export_checks_predecessor")) {
-    return fail(Code::fenced, "a peer took this host over, or a daemon died while it was joining");
-  }
-  if (had_unflushed_writes && restart.cache_may_have_been_lost && guard("export_checks_cache")) {
-    return fail(Code::io, "the array may have lost its cache, with writes of the guest in it");
-  }
-  return ok();
-}
-
 Json to_json(const ExportOptions& options) {
   Json json = {{"inode", options.file.inode_number()},
                {"image", options.image},

@@ -60,12 +60,8 @@ struct ExportRecord {
 };
 
 struct Restart {
-  Incarnation undisturbed_predecessor;
-  bool cache_may_have_been_lost = false;
+  bool inherited_cache_doubt = false;
 };
-
-// For a record that was holding. The write mark is checked later, under the lease.
-Status check_continuity(const Tenure& tenure, bool had_unflushed_writes, Restart restart);
 
 Json to_json(const ExportOptions& options);
 Result<ExportOptions> parse_options(const Json& json);

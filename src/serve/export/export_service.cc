@@ -21,10 +21,7 @@ class ExportService final : public Service {
   ExportService(Host& host, CacheDoubt& doubt) : host_(host), doubt_(doubt) {}
 
   Task<Status> start() override {
-    const DeviceInfo& device = host_.device_info();
-    Restart restart{
-        host_.volume()->undisturbed_predecessor(),
-        device.cache_may_have_been_lost || (device.volatile_cache && doubt_.was_inherited())};
+    const Restart restart{.inherited_cache_doubt = doubt_.was_inherited()};
     TaskGroup restoring(host_.loop());
     for (const fs::path& path : RecordFile::list(directory())) {
       restoring.spawn(restore_or_drop(path, restart));
@@ -44,6 +41,10 @@ class ExportService final : public Service {
     for (auto& [socket, served] : exports_) stopping.spawn(served->stop());
     co_await stopping.wait_until_fewer_than(1);
     exports_.clear();
+  }
+
+  void note_fence() override {
+    for (auto& [socket, served] : exports_) served->note_fence();
   }
 
  private:
@@ -153,18 +154,21 @@ Result<CacheDoubt> CacheDoubt::open(const fs::path& run_directory) {
 }
 
 void CacheDoubt::set_by_device(bool doubt) {
-  device_doubts_ = doubt;
+  if (std::exchange(device_doubts_, doubt) != doubt) update_or_log();
+}
+
+void CacheDoubt::update_or_log() const {
   if (Status status = update(); !status) spdlog::error("{}", status.error().message);
 }
 
-void CacheDoubt::set_by_login(bool doubt) {
-  login_doubts_ = doubt && guard("login_leaves_word_of_its_doubt");
-  set_by_device(device_doubts_);
+void CacheDoubt::set_by_login() {
+  login_doubts_ = guard("login_leaves_word_of_its_doubt");
+  update_or_log();
 }
 
 void CacheDoubt::end_start_up() {
   starting_ = false;
-  set_by_device(device_doubts_);
+  update_or_log();
 }
 
 Status CacheDoubt::update() const {

@@ -17,12 +17,13 @@ class CacheDoubt {
   // For DeviceOptions::on_cache_doubt.
   void set_by_device(bool doubt);
   // For DeviceOptions::on_inherited_doubt.
-  void set_by_login(bool doubt);
+  void set_by_login();
   // The exports have drawn their conclusions.
   void end_start_up();
 
  private:
   Status update() const;
+  void update_or_log() const;
 
   std::filesystem::path marker_;
   bool inherited_ = false, starting_ = true, login_doubts_ = false, device_doubts_ = false;

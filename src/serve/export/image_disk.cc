@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hooks.h"
+
 namespace atsfs::vhost {
 namespace {
 
@@ -51,12 +53,31 @@ Task<> ImageDisk::restore(Restart restart) {
   if (!record_.is_holding() || !record_.refusal.empty()) co_return;
 
   // At once, and not when the rings start: the guest may be paused.
-  Status status = check_continuity(*record_.tenure, file_.has_unflushed_writes(), restart);
+  Status status = co_await check_continuity(restart);
   if (status) status = co_await claim(RingState::running);
-  if (!status) {
+  if (status) {
+    file_.set_unflushed_writes(false);  // the last holder's life has ended, and that takes a flush
+  } else {
     die(status.error());
     co_await close();
   }
+}
+
+// The write mark is checked later, under the lease.
+Task<Status> ImageDisk::check_continuity(Restart restart) {
+  const std::shared_ptr<Volume> volume = host_.volume();
+  if (!record_.tenure->set_down && guard("export_checks_predecessor")) {
+    const bool undisturbed = co_await volume->ended_undisturbed(record_.tenure->host);
+    if (!undisturbed) co_return fail(Code::fenced, "a peer took this host over");
+  }
+  // Only now, since the cache was at risk until that life's end.
+  const DeviceInfo& device = host_.device_info();
+  const bool may_be_lost =
+      device.cache_may_have_been_lost || (device.volatile_cache && restart.inherited_cache_doubt);
+  if (may_be_lost && file_.has_unflushed_writes() && guard("export_checks_cache")) {
+    co_return fail(Code::io, "the array may have lost its cache, with writes of the guest in it");
+  }
+  co_return ok();
 }
 
 Task<> ImageDisk::connect(Process guest) {

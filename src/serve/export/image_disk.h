@@ -50,6 +50,7 @@ class ImageDisk final : public Disk {
   Task<Status> sync() override;
 
  private:
+  Task<Status> check_continuity(Restart restart);
   Task<Status> open();
   Task<Status> claim(RingState rings);
   Task<Status> begin_tenure(RingState rings);

@@ -28,7 +28,11 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingState rings) {
   Code code = status.error().code;
   bool may_pass = code == Code::busy || code == Code::not_ready || code == Code::fenced;
   if (leaving_ || (may_pass && waited < record_.options.wait)) co_return false;
-  refuse(status.error());
+  if (code == Code::fenced) {
+    die(status.error());
+  } else {
+    refuse(status.error());
+  }
   co_return true;
 }
 
