@@ -34,10 +34,9 @@ whose reasoning is now in [export-lease.md](export-lease.md) and [lost-cache.md]
 - **`stat` can lag a failed writer.** Waiting would hang `ls` and a migration's open on another host's
   stall (P9). Taking the size from the writer's journal would add at least three reads to every lookup of a
   held image. Reads and seeks for data do wait, and a lease makes the size exact.
-- **A daemon that dies while it joins** costs the exports of the one before. Accepting any undisturbed
-  earlier life would fix that, but would undo the argument for ending the cache's doubt at a rejoin.
-- **A daemon that is killed while resending** after a reset or a lost connection costs those of its exports
-  that had unflushed writes ([lost-cache.md](lost-cache.md)). The guide was widened, and the check with it.
+
+A daemon that died while joining or resending used to cost its exports. Both were fixed later
+([export-lease.md](export-lease.md), [lost-cache.md](lost-cache.md)).
 
 ## Others' changes
 
@@ -58,6 +57,4 @@ The changes to `src/serve`, `src/cli` and `src/device` since 99430f1 were read, 
   note did refuse it. The history's test guests were of that kind, and went red until they took their rings along.
 - On an export, a first target is let in if its source ran on and handed over to a second that never wrote.
   So is the target of a paused guest if the note of its source's resumption could not be written; that is logged.
-- A daemon that is stopped within 250 ms of a fence, in the middle of its rejoin, could use up a power-on
-  notice before an idle export has recorded its death.
 - A local user can split one byte lock into any number by unlocking, and so slow the daemon.
