@@ -50,6 +50,23 @@ a blank sector, and does not care who wins.
   reason. A scan of the other tests for missing or vacuous assertions, and a reading of some, found one
   that was too loose.
 
+## A second pass
+
+These change no behaviour. A seed's fingerprint sums up its run, so equal fingerprints before and after
+are the evidence, with the mutations.
+
+- **`PathSet`** was one class of 700 lines, in which any function could touch the state that fencing rests on.
+  It is now six parts that each own their state and use only those before them ([storage.md](../docs/storage.md)).
+  The headers cost some 250 lines. One cycle is real, and stays inside `PathSet`: to send a lost command again it may preempt its own
+  path, and to judge that it sends READ KEYS.
+- **A release that waits for a starved write** (7f7f47d) let the tidier past in two of its phases. Only a change can wait for
+  space; a release now lets the changes end before it drains; and an unmount, which does not, first fails every wait for space.
+  So a drain never waits for a free. An assertion that no change is under way in a drain, except at an unmount, held for 20,000 seeds.
+  The tidier got past in the first phase in 20 of them, and in the drain in none. That case is gone.
+- **`Content`** has one loop that waits for space, and one place that commits a new block.
+- **`san/` and `src/check`** were read, but for the SAN's audit log, command line and CHAP, and the JSON of records.
+  That found three unused members and five small repeats (4522252).
+
 ## In a clean root
 
 In a minimal Debian 12 root of 88 packages, on ed18a08, `./dev demo` installed, built and ran in 2 minutes,
@@ -66,5 +83,4 @@ its apt sources and a warm compiler cache, so a first build takes longer.
 | The metrics' HTTP, though prometheus-cpp has a server | That server has threads, so every counter would need a lock. |
 | `vhost::Descriptor` beside `FileDescriptor` | A guest's descriptor may be a file on our own mount, which cannot be closed on the event loop. |
 | Two parsers of ADDRESS:PORT | The SAN's also takes `localhost` and no address. Sharing would change one of them. |
-| `PathSet`, one class in three files and over 700 lines | The hardest code to read. Its parts share the state on which fencing rests, and it was being fixed that day. Split it next. |
 | `src/image`, 38 files side by side | The split made its files short and its directory long. |

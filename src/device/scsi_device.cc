@@ -35,9 +35,9 @@ ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> path
                 {runtime, {32 * paths.size(), 4 * MiB * paths.size()}},
                 {runtime, {72 * paths.size(), 16 * MiB * paths.size()}},
                 {runtime, {16, 4 * MiB}}}},
-      paths_(
-          runtime, std::move(paths), options.failover_after, [this] { note_disturbance(); },
-          PowerNews(options.on_cache_doubt, options.on_inherited_doubt)),
+      lun_(PowerNews(options.on_cache_doubt, options.on_inherited_doubt)),
+      paths_(runtime, std::move(paths), lun_, options.failover_after,
+             [this] { note_disturbance(); }),
       options_(options),
       caught_up_(runtime),
       tasks_(runtime) {}
@@ -53,12 +53,12 @@ Task<Status> ScsiDevice::refresh_info() {
   CO_ASSIGN(Reply reply, co_await paths_.send(command));
   CO_TRY(scsi::to_status(reply, "read the size of the LUN"));
   CO_ASSIGN(uint64_t sectors, parse_capacity(command.received(reply)));
-  paths_.set_size(sectors);
+  lun_.set_size(sectors);
   co_return ok();
 }
 
 Task<Status> ScsiDevice::register_key(Key key) {
-  co_return options_.borrows_key ? ok() : co_await paths_.register_key(key);
+  co_return options_.borrows_key ? ok() : co_await paths_.registration().register_key(key);
 }
 
 Task<Result<std::vector<Key>>> ScsiDevice::registered_keys() {
@@ -88,7 +88,7 @@ Task<Result<Reply>> ScsiDevice::run(const Command& command, std::optional<Lane> 
 bool ScsiDevice::fits_one_command(Buffers buffers) const {
   uint64_t bytes = total_bytes(buffers);
   ATSFS_ASSERT(bytes % sector_bytes == 0);
-  return bytes > 0 && bytes <= paths_.traits().max_transfer_sectors * sector_bytes &&
+  return bytes > 0 && bytes <= lun_.traits().max_transfer_sectors * sector_bytes &&
          buffers.size() <= IOV_MAX;
 }
 
@@ -104,7 +104,7 @@ Task<Status> ScsiDevice::write(Sector first, Buffers from, Lane lane) {
 
 Task<Status> ScsiDevice::transfer_in_parts(Direction direction, Sector first, Buffers buffers,
                                            Lane lane) {
-  uint64_t bytes = total_bytes(buffers), most = paths_.traits().max_transfer_sectors * sector_bytes;
+  uint64_t bytes = total_bytes(buffers), most = lun_.traits().max_transfer_sectors * sector_bytes;
   TaskGroup parts(runtime_);
   for (uint64_t done = 0; done < bytes; done += most) {
     co_await parts.wait_until_fewer_than(max_commands_per_request);
@@ -142,7 +142,7 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Lane lane) {
     if (reply.missing_bytes > 0) co_return fail(Code::io, "the array sent less than was read");
     // Without FUA a peer's claim shows before it is durable, and a slot that has been believed
     // must never go back.
-    bool may_go_back = info().volatile_cache && !paths_.traits().force_unit_access;
+    bool may_go_back = info().volatile_cache && !lun_.traits().force_unit_access;
     if (lane != Lane::control || !may_go_back) co_return ok();
     CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), lane, Order::any));
     CO_TRY(judge_flush(reply));
@@ -167,7 +167,7 @@ Task<Status> ScsiDevice::zero(std::span<const Extent> extents, Lane lane) {
 
 Task<Status> ScsiDevice::zero_extents(std::span<const Extent> extents, std::optional<Lane> lane) {
   TaskGroup steps(runtime_);
-  for (ZeroingStep& step : plan_zeroing(extents, paths_.traits())) {
+  for (ZeroingStep& step : plan_zeroing(extents, lun_.traits())) {
     co_await steps.wait_until_fewer_than(max_commands_per_request);
     steps.spawn(zero_step(std::move(step), lane));
   }
@@ -184,11 +184,11 @@ Task<Status> ScsiDevice::zero_step(ZeroingStep step, std::optional<Lane> lane) {
   if (step.means == ZeroingStep::Means::unmap) {
     CO_ASSIGN(reply, co_await run(scsi::unmap(step.extents), lane, Order::after_resent_writes));
   } else if (step.means == ZeroingStep::Means::write_same) {
-    Command command = scsi::write_zeros(extent, paths_.traits().write_same_unmaps);
+    Command command = scsi::write_zeros(extent, lun_.traits().write_same_unmaps);
     CO_ASSIGN(reply, co_await run(command, lane, Order::after_resent_writes));
     if (failed_with(scsi::to_status(reply, "zero"), Code::unsupported)) {
       reached("write_same_rejected");
-      paths_.note_write_same_rejected();
+      lun_.note_write_same_rejected();
       co_return co_await zero_extents(step.extents, lane);
     }
   } else {
@@ -211,7 +211,7 @@ Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorByte
     CO_TRY(co_await flush(lane));
   }
   for (;;) {
-    bool forced = info().volatile_cache && paths_.traits().force_unit_access;
+    bool forced = info().volatile_cache && lun_.traits().force_unit_access;
     uint64_t disturbances = disturbances_;
     CO_ASSIGN(Reply reply, co_await run(scsi::compare_and_write(sector, expected, desired, forced),
                                         lane, Order::any));

@@ -11,6 +11,7 @@
 
 #include "base/budget.h"
 #include "device/paths/path_set.h"
+#include "device/paths/reservations.h"
 #include "device/unflushed_log.h"
 #include "device/zeroing.h"
 
@@ -21,7 +22,7 @@ class ScsiDevice final : public Device {
   ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, DeviceOptions options);
   Task<Status> open() { return paths_.open(); }
 
-  const DeviceInfo& info() const override { return paths_.info(); }
+  const DeviceInfo& info() const override { return lun_.info(); }
   std::vector<PathState> paths() const override { return paths_.states(); }
   Task<Status> refresh_info() override;
 
@@ -33,13 +34,15 @@ class ScsiDevice final : public Device {
                                        const SectorBytes& desired, Lane lane) override;
 
   Task<Status> register_key(Key key) override;
-  Task<Status> unregister_key() override { return paths_.unregister_key(); }
+  Task<Status> unregister_key() override { return unregister_unless_last(paths_); }
   Task<Result<std::vector<Key>>> registered_keys() override;
-  Task<Result<bool>> is_reserved() override { return paths_.is_reserved(); }
-  Task<Status> reserve() override { return paths_.reserve(); }
-  Task<Status> release() override { return paths_.release(); }
-  Task<Result<Preemption>> preempt(Key victim) override { return paths_.preempt(victim); }
-  Task<Status> reset() override { return paths_.reset(); }
+  Task<Result<bool>> is_reserved() override { return is_lun_reserved(paths_); }
+  Task<Status> reserve() override { return reserve_lun(paths_); }
+  Task<Status> release() override { return release_lun(paths_); }
+  Task<Result<Preemption>> preempt(Key victim) override {
+    return preempt_host(runtime_, paths_, victim);
+  }
+  Task<Status> reset() override { return paths_.resetter().reset(); }
 
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   void abandon(std::string reason) override { paths_.end(std::move(reason)); }
@@ -71,6 +74,7 @@ class ScsiDevice final : public Device {
 
   Runtime& runtime_;
   std::array<Budget, 4> budgets_;  // by lane, so that none waits here behind another
+  KnownLun lun_;
   PathSet paths_;
 
   const DeviceOptions options_;

@@ -11,7 +11,7 @@ Task<Status> ScsiDevice::flush(Lane lane) {
   CO_ASSIGN(Reply reply, co_await run(scsi::synchronize_cache(), lane, Order::after_resent_writes));
   CO_TRY(judge_flush(reply));
   unflushed_.forget_before(covered);
-  paths_.power_news().note_flushed();
+  lun_.power_news().note_flushed();
   co_return ok();
 }
 
@@ -25,9 +25,9 @@ void ScsiDevice::note_disturbance() {
   if (!guard("lost_writes_are_resent")) return;
   disturbances_ += info().volatile_cache;
   if (resending_) return;
-  if (unflushed_.empty()) return paths_.power_news().note_caught_up();
+  if (unflushed_.empty()) return lun_.power_news().note_caught_up();
   resending_ = true;
-  paths_.power_news().begin_resending();
+  lun_.power_news().begin_resending();
   tasks_.spawn(resend_unflushed());
 }
 
@@ -59,7 +59,7 @@ Task<> ScsiDevice::resend_unflushed() {
     abandon(fmt::format("the array may have lost writes, and refuses to take them again: {}",
                         status.error().message));
   } else {
-    paths_.power_news().note_caught_up();
+    lun_.power_news().note_caught_up();
   }
   resending_ = false;
   caught_up_.notify_all();

@@ -1,0 +1,33 @@
+#include "device/paths/known_lun.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+
+Status KnownLun::check_identity(const LunIdentity& identity) {
+  if (!identity_) identity_ = identity;
+  if (identity == *identity_ || !guard("paths_lead_to_one_lun")) return ok();
+  return fail(Code::invalid, "it leads to {}, and not to {}; give only paths to one LUN",
+              identity.description, identity_->description);
+}
+
+void KnownLun::adopt(LunTraits traits) {
+  if (traits.sectors == 0) traits.sectors = traits_.sectors;
+  // A cache that has been seen once may hold our writes still.
+  if (!traits.write_cache || traits_.write_cache == true) traits.write_cache = traits_.write_cache;
+  traits.write_same = traits_.write_same;
+  traits_ = traits;
+
+  info_.sectors = traits_.sectors;
+  info_.volatile_cache = traits_.write_cache.value_or(true);
+  info_.zeroing_unmaps = traits_.unmap_zeros || traits_.write_same_unmaps;
+  info_.description = identity_->description;
+  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.came_before_first_flush();
+}
+
+void KnownLun::note_bad_news() {
+  power_news_.note_bad();
+  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.came_before_first_flush();
+}
+
+}  // namespace atsfs

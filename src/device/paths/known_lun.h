@@ -1,0 +1,35 @@
+// What this host has learnt about the LUN, on any of its paths. No I/O.
+#pragma once
+
+#include "device/device.h"
+#include "device/paths/power_news.h"
+#include "device/scsi/lun_traits.h"
+
+namespace atsfs {
+
+class KnownLun {
+ public:
+  explicit KnownLun(PowerNews power_news) : power_news_(std::move(power_news)) {}
+
+  const DeviceInfo& info() const { return info_; }
+  const LunTraits& traits() const { return traits_; }
+  bool preemption_needs_reset() const { return identity_->preemption_needs_reset; }
+  PowerNews& power_news() { return power_news_; }
+
+  // The first path to log in says which LUN this is, and every later login must agree.
+  Status check_identity(const LunIdentity& identity);
+  // Adds what a path has just read to what was known.
+  void adopt(LunTraits traits);
+  void set_size(uint64_t sectors) { info_.sectors = sectors; }
+  void note_write_same_rejected() { traits_.write_same = false; }
+  void note_reset() { ++info_.resets_noticed; }
+  void note_bad_news();  // see Links::suspect_power_on()
+
+ private:
+  std::optional<LunIdentity> identity_;
+  LunTraits traits_;
+  DeviceInfo info_;
+  PowerNews power_news_;
+};
+
+}  // namespace atsfs

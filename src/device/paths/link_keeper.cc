@@ -1,0 +1,137 @@
+#include "device/paths/link_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+namespace {
+
+constexpr Duration open_limit = 10s;
+constexpr Duration first_retry = 20ms, slowest_retry = 500ms;
+
+// The path works, and the LUN behind it is the wrong one or of no use.
+bool is_unfit(const Link& link) {
+  return failed_with(link.last_attempt, Code::unsupported) ||
+         failed_with(link.last_attempt, Code::invalid);
+}
+
+// A path that logged in and was then cut off, as the end of a stall can do, gets another try.
+bool may_yet_open(const Link& link) {
+  return link.attempts == 0 ||
+         (link.session != Session{} && failed_with(link.last_attempt, Code::not_ready));
+}
+
+Error path_error(const Link& link) {
+  Error error = link.last_attempt
+                    ? Error{Code::not_ready, "the array does not answer; try again when it does"}
+                    : link.last_attempt.error();
+  return {error.code, fmt::format("{}: {}", link.path->name(), error.message)};
+}
+
+}  // namespace
+
+Task<Status> LinkKeeper::wait_until_open() {
+  Instant deadline = runtime_.now() + open_limit;
+  while (!links_.choose() && std::ranges::any_of(links_.all(), may_yet_open) &&
+         runtime_.now() < deadline) {
+    co_await links_.changed().wait_for(deadline - runtime_.now());
+  }
+  if (!links_.choose()) co_return fail(path_error(links_.all().front()));
+  co_await links_.wait_for_stragglers(std::vector<uint64_t>(links_.count()));
+  for (const Link& link : links_.all()) {
+    if (is_unfit(link)) co_return fail(path_error(link));
+    if (!link.usable) spdlog::warn("going on without {}", path_error(link).message);
+  }
+  opened_ = true;
+  co_return ok();
+}
+
+Task<> LinkKeeper::keep_usable(Link& link) {
+  Duration pause = first_retry;
+  while (!links_.have_ended()) {
+    if (link.usable) {
+      co_await links_.changed().wait();
+      continue;
+    }
+    Session before = link.session;
+    Status status = co_await bring_up(link);
+    if (links_.have_ended()) break;
+    if (status && registration_.key() && !link.established) continue;  // the key came meanwhile
+
+    bool news =
+        link.last_attempt || status || status.error().code != link.last_attempt.error().code;
+    link.last_attempt = status;
+    ++link.attempts;
+    links_.changed().notify_all();
+    if (status) {
+      if (opened_ && link.session != before) spdlog::info("path {} is up", link.path->name());
+      pause = first_retry;
+      links_.put_to_use(link);
+    } else {
+      if (registration_.is_complete() && news) {
+        spdlog::warn("path {} stays down: {}", link.path->name(), status.error().message);
+      }
+      link.path->disconnect();
+      co_await links_.pause(pause);
+      pause = std::min(2 * pause, slowest_retry);
+    }
+  }
+}
+
+Task<Status> LinkKeeper::bring_up(Link& link) {
+  if (!link.path->is_connected()) CO_TRY(co_await log_in(link));
+  if (registration_.key()) CO_TRY(co_await registration_.establish(link));
+  // After the registration, since a reservation hides the cache mode from strangers.
+  CO_ASSIGN(LunTraits traits, co_await read_traits(runtime_, *link.path));
+  for (const Link& other : links_.all()) {
+    traits.max_transfer_sectors =
+        std::min(traits.max_transfer_sectors, other.path->max_transfer_bytes() / sector_bytes);
+  }
+  lun_.adopt(traits);
+  co_return ok();
+}
+
+Task<Status> LinkKeeper::log_in(Link& link) {
+  CO_TRY(co_await link.path->connect());
+  link.dead_through = link.session;
+  ++link.session;
+  links_.changed().notify_all();
+
+  // An inquiry uses up no notice, so a stalled array is met here, where it leaves no doubt.
+  if (lun_.power_news().is_wanted()) CO_TRY(co_await read_identity(runtime_, *link.path));
+  const Reply reply = co_await hear_notices(link);
+  if (scsi::remedy_for(reply) != scsi::Remedy::none) {
+    co_return scsi::to_status(reply, "use the LUN");
+  }
+  link.heard = link.session;
+
+  CO_ASSIGN(LunIdentity identity, co_await read_identity(runtime_, *link.path));
+  co_return lun_.check_identity(identity);
+}
+
+Task<Reply> LinkKeeper::hear_notices(Link& link) {
+  constexpr int max_notices = 32;
+  lun_.power_news().begin_listening();
+  if (link.path->may_have_missed_a_notice()) links_.suspect_power_on();
+  Reply reply;
+  bool told = false;
+  for (int notices = 0; notices < max_notices; ++notices) {
+    reply = co_await link.path->execute(scsi::test_unit_ready());
+    if (scsi::is_power_on_notice(reply) || reply.outcome == Outcome::lost) {
+      links_.suspect_power_on();
+    }
+    told |= scsi::tells_of_last_session(reply);
+    if (scsi::is_unit_attention(reply)) continue;
+    // A busy array keeps its notice, and would give it to a command that takes no note of it.
+    if (scsi::remedy_for(reply) != scsi::Remedy::retry) break;
+    co_await links_.pause(notices * 1ms);
+  }
+  if (scsi::remedy_for(reply) == scsi::Remedy::none) lun_.power_news().note_login(told);
+  lun_.power_news().end_listening();
+  co_return reply;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,32 @@
+// Brings up every path that is down, for as long as the links last: a login, the notices that wait
+// there, the LUN's identity, this host's key, and the LUN's traits.
+//
+// Invariant: once there is a key, a path is put to use only when it is established.
+#pragma once
+
+#include "device/paths/registration.h"
+
+namespace atsfs {
+
+class LinkKeeper {
+ public:
+  LinkKeeper(Runtime& runtime, Links& links, KnownLun& lun, Registration& registration)
+      : runtime_(runtime), links_(links), lun_(lun), registration_(registration) {}
+
+  Task<> keep_usable(Link& link);
+  // Succeeds if a path comes up, and none leads to a LUN that is the wrong one or of no use.
+  Task<Status> wait_until_open();
+
+ private:
+  Task<Status> bring_up(Link& link);
+  Task<Status> log_in(Link& link);
+  Task<Reply> hear_notices(Link& link);
+
+  Runtime& runtime_;
+  Links& links_;
+  KnownLun& lun_;
+  Registration& registration_;
+  bool opened_ = false;
+};
+
+}  // namespace atsfs

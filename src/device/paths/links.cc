@@ -1,0 +1,122 @@
+#include "device/paths/links.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+namespace {
+
+constexpr Duration straggler_limit = 1s;
+
+}  // namespace
+
+Links::Links(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, KnownLun& lun,
+             std::function<void()> disturbed)
+    : runtime_(runtime), lun_(lun), disturbed_(std::move(disturbed)) {
+  for (auto& path : paths) {
+    if (path->shares_its_session()) lun_.power_news().note_shared_session();
+    links_.emplace_back(std::move(path), links_.size());
+  }
+}
+
+std::vector<PathState> Links::states() const {
+  std::vector<PathState> states;
+  states.reserve(links_.size());
+  for (const Link& link : links_) {
+    states.push_back({link.path->name(), link.usable && link.path->is_connected()});
+  }
+  return states;
+}
+
+// The least loaded of the paths that answer; equals take turns.
+Link* Links::choose() {
+  auto load = [](const Link& link) { return std::pair(link.silent_ticks, link.outstanding); };
+  Link* best = nullptr;
+  for (size_t i = 0; i < links_.size(); ++i) {
+    Link& link = links_[(next_link_ + i) % links_.size()];
+    if (link.usable && link.holds == 0 && (!best || load(link) < load(*best))) best = &link;
+  }
+  if (best) next_link_ = best->index + 1;
+  return best;
+}
+
+Task<Result<Link*>> Links::wait_for_usable() {
+  for (;;) {
+    CO_TRY(check_not_ended());
+    if (Link* link = choose()) co_return link;
+    co_await changed_.wait();
+  }
+}
+
+Task<> Links::wait_for_stragglers(std::vector<uint64_t> attempts_before) {
+  Instant deadline = runtime_.now() + straggler_limit;
+  auto straggles = [&](const Link& link) { return link.attempts == attempts_before[link.index]; };
+  while (!ended_ && std::ranges::any_of(links_, straggles) && runtime_.now() < deadline) {
+    co_await changed_.wait_for(deadline - runtime_.now());
+  }
+}
+
+Task<Reply> Links::execute(Link& link, const Command& command) {
+  Session session = link.session;
+  uint32_t& outstanding_in_tick = link.outstanding_by_tick[tick_];
+  ++outstanding_in_tick, ++link.outstanding;
+  Reply reply = co_await link.path->execute(command);
+  --outstanding_in_tick, --link.outstanding;
+
+  if (reply.outcome == Outcome::lost) {
+    drop(link, session, "the connection was lost");
+    co_return reply;
+  }
+  link.answered_at_tick = tick_;
+  link.silent_ticks = 0;
+  if (scsi::is_power_on_notice(reply)) suspect_power_on();
+  if (scsi::is_reset_notice(reply)) lun_.note_reset();
+  if (link.resets > 0 && scsi::is_reset_notice(reply)) {
+    // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
+    link.notice_deferred = true;
+  } else if (scsi::remedy_for(reply) == scsi::Remedy::reconnect) {
+    // A reset or a preemption may have ended other commands in silence. A login ends the doubt.
+    reached("path_met_notice");
+    drop(link, session, scsi::to_status(reply, "use it").error().message);
+  }
+  if (lun_.info().volatile_cache && link.path->may_have_missed_a_notice()) suspect_power_on();
+  co_return reply;
+}
+
+void Links::put_to_use(Link& link) {
+  link.usable = true;
+  link.silent_ticks = 0;
+  disturbed_();
+}
+
+void Links::suspect_power_on() {
+  lun_.note_bad_news();
+  if (!ended_) disturbed_();
+}
+
+void Links::drop(Link& link, Session session, std::string_view why) {
+  bool logging_in = !link.usable && !link.path->is_connected();
+  if (link.session != session || logging_in) return;
+  link.path->disconnect();
+  if (!std::exchange(link.usable, false)) return;
+  spdlog::warn("path {} is down: {}", link.path->name(), why);
+  disturbed_();
+  changed_.notify_all();
+}
+
+void Links::end(std::string reason) {
+  if (ended_) return;
+  ended_ = Error{Code::fenced, std::move(reason)};
+  for (Link& link : links_) {
+    link.usable = false;
+    link.path->retire();
+  }
+  changed_.notify_all();
+  ending_.notify_all();
+}
+
+}  // namespace atsfs

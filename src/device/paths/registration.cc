@@ -1,0 +1,156 @@
+#include "device/paths/registration.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "device/paths/path_keys.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+namespace {
+
+using Action = scsi::ReservationAction;
+
+constexpr std::string_view preempted =
+    "this host's reservation key is gone: a peer took it over, or the array lost its registrations";
+
+Task<Reply> change_key(Runtime& runtime, Path& path, Action action, uint64_t from, uint64_t to) {
+  co_return co_await execute_patiently(runtime, path, scsi::reservation_out(action, from, to));
+}
+
+bool was_refused(const Link& link) {
+  return !link.last_attempt && link.last_attempt.error().code != Code::not_ready &&
+         link.last_attempt.error().code != Code::io;
+}
+
+}  // namespace
+
+uint64_t Registration::key_of(const Link& link) const {
+  return key_ ? path_key(*key_, link.index, links_.count()) : 0;
+}
+
+Task<Status> Registration::register_key(Key key) {
+  ATSFS_ASSERT(!key_ && !registered_ && key.value != 0 && key.value % 256 == 0);
+  CO_TRY(links_.check_not_ended());
+  key_ = key;
+  std::vector<uint64_t> attempts;
+  attempts.reserve(links_.count());
+  for (Link& link : links_.all()) {
+    attempts.push_back(link.attempts);
+    link.usable = false;
+  }
+  links_.changed().notify_all();
+
+  auto refused = [&](const Link& link) {
+    return link.attempts != attempts[link.index] && was_refused(link);
+  };
+  while (!links_.have_ended() && !links_.choose() && std::ranges::none_of(links_.all(), refused))
+    co_await links_.changed().wait();
+  co_await links_.wait_for_stragglers(attempts);
+  CO_TRY(links_.check_not_ended());
+  if (auto refuser = std::ranges::find_if(links_.all(), refused);
+      refuser != links_.all().end() && std::ranges::none_of(links_.all(), &Link::established)) {
+    key_.reset();
+    co_return refuser->last_attempt;
+  }
+  CO_TRY(co_await links_.wait_for_usable());
+  registered_ = true;
+  co_return ok();
+}
+
+Task<Status> Registration::unregister_key() {
+  key_.reset();
+  std::vector<Link*> registered;
+  for (Link& link : links_.all()) {
+    if (std::exchange(link.established, false) && link.usable) registered.push_back(&link);
+  }
+  // A key that stays on a path that is down does no harm, and the hosts will sweep it away.
+  for (Link* link : registered) {
+    if (!link->usable) continue;
+    co_await links_.execute(*link, scsi::reservation_out(Action::register_over_any_key, 0, 0));
+  }
+  co_return links_.check_not_ended();
+}
+
+Task<Status> Registration::establish(Link& link) {
+  if (link.established) {
+    // Unlike any other registration, this one cannot bring back a key that was preempted.
+    Action probe =
+        guard("used_path_is_only_probed") ? Action::register_key : Action::register_over_any_key;
+    Reply reply = co_await change_key(runtime_, *link.path, probe, key_of(link), key_of(link));
+    if (reply.outcome == Outcome::reservation_conflict) note_key_missing(link);
+    CO_TRY(scsi::to_status(reply, "confirm this host's key"));
+  } else {
+    // Until register_key() returns, no slot names the key and so nobody can have fenced it. Keys
+    // that were asked for before then need no witness, and may show none.
+    bool needs_witness = registered_;
+    CO_ASSIGN(auto present, co_await read_keys_on(link));
+    if (needs_witness) CO_TRY(check_witness(present));  // spares the array a key of no use
+    CO_TRY(co_await register_path(link, present));
+    needs_witness = registered_;
+    CO_ASSIGN(present, co_await read_keys_on(link));
+    if (needs_witness && guard("new_path_needs_witness")) CO_TRY(check_witness(present));
+    if (registered_) reached("path_registered_again");
+    link.established = key_.has_value();
+  }
+  auto command = scsi::read_reservation();
+  Reply reply = co_await execute_patiently(runtime_, *link.path, command);
+  CO_TRY(scsi::to_status(reply, "read the reservation"));
+  Result<bool> reserved = scsi::parse_is_reserved(command.received(reply));
+  // To a host that has relied on ours, a reservation of another type is as good as none.
+  if (!reservation_seen_ || !failed_with(reserved, Code::unsupported)) CO_TRY(reserved);
+  co_return note_reservation(reserved.value_or(false));
+}
+
+Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>& present) {
+  uint64_t key = key_of(link);
+  // REGISTER succeeds only when it quotes the path's key, and so tells which one it replaced.
+  std::vector<uint64_t> candidates{0};
+  for (uint64_t other : present) {
+    if (is_kind({other}, KeyKind::host) && uint8_t(other) == uint8_t(key)) {
+      candidates.push_back(other);
+    }
+  }
+  for (uint64_t old : candidates) {
+    Reply reply = co_await change_key(runtime_, *link.path, Action::register_key, old, key);
+    if (reply.outcome == Outcome::reservation_conflict) continue;
+    if (reply.outcome == Outcome::good && old != 0) replaced_keys_.insert(old);
+    co_return scsi::to_status(reply, "register a key that persists through power loss");
+  }
+  Reply reply = co_await change_key(runtime_, *link.path, Action::register_over_any_key, 0, key);
+  co_return scsi::to_status(reply, "register a key that persists through power loss");
+}
+
+Task<Result<std::vector<uint64_t>>> Registration::read_keys_on(Link& link) {
+  auto command = scsi::read_keys();
+  Reply reply = co_await execute_patiently(runtime_, *link.path, command);
+  CO_TRY(scsi::to_status(reply, "read the reservation keys"));
+  co_return scsi::parse_keys(command.received(reply));
+}
+
+Status Registration::check_witness(const std::vector<uint64_t>& present) {
+  auto witnesses = [&](const Link& link) {
+    return link.established && std::ranges::count(present, key_of(link)) > 0;
+  };
+  if (std::ranges::none_of(links_.all(), witnesses)) links_.end(std::string(preempted));
+  return links_.check_not_ended();
+}
+
+Status Registration::note_reservation(bool reserved) {
+  if (!key_) return ok();
+  if (reservation_seen_ && !reserved && guard("lapsed_reservation_fences")) {
+    links_.end("the LUN's reservation is gone, so nothing keeps a fenced host out");
+  }
+  reservation_seen_ |= reserved;
+  return links_.check_not_ended();
+}
+
+void Registration::note_key_missing(Link& link) {
+  if (!std::exchange(link.established, false)) return;
+  if (link.preemptions_in_doubt == 0 || std::ranges::none_of(links_.all(), &Link::established)) {
+    return links_.end(std::string(preempted));
+  }
+  links_.drop(link, link.session, "this host preempted it");
+}
+
+}  // namespace atsfs

@@ -1,0 +1,49 @@
+// This host's key, as it is registered on each path. Finding that a peer has removed it, or that
+// the reservation has gone, ends the links for good. docs/storage.md has the argument.
+//
+// Invariant: after the first registration, a path becomes established only if READ KEYS, sent after
+// it registered, shows the key of an established path. A recoverer reads keys until it sees none of
+// ours, so it cannot miss a path that we go on to use.
+#pragma once
+
+#include <set>
+
+#include "device/paths/links.h"
+
+namespace atsfs {
+
+class Registration {
+ public:
+  Registration(Runtime& runtime, Links& links) : runtime_(runtime), links_(links) {}
+
+  const std::optional<Key>& key() const { return key_; }
+  uint64_t key_of(const Link& link) const;  // 0 if there is no key
+  bool is_complete() const { return registered_; }
+  // Earlier keys that our paths carried, and whose sessions our logins have therefore ended.
+  const std::set<uint64_t>& replaced_keys() const { return replaced_keys_; }
+
+  // Takes every path out of use, and returns once the LinkKeeper has established one.
+  Task<Status> register_key(Key key);
+  Task<Status> unregister_key();
+  // The path has just logged in, so nothing old is on it.
+  Task<Status> establish(Link& link);
+  void note_key_missing(Link& link);
+
+  bool has_seen_reservation() const { return reservation_seen_; }
+  Status note_reservation(bool reserved);
+  void forget_reservation() { reservation_seen_ = false; }
+
+ private:
+  Task<Status> register_path(Link& link, const std::vector<uint64_t>& present);
+  Task<Result<std::vector<uint64_t>>> read_keys_on(Link& link);
+  Status check_witness(const std::vector<uint64_t>& present);
+
+  Runtime& runtime_;
+  Links& links_;
+  std::optional<Key> key_;
+  bool registered_ = false;  // register_key() has returned
+  bool reservation_seen_ = false;
+  std::set<uint64_t> replaced_keys_;
+};
+
+}  // namespace atsfs

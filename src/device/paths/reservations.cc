@@ -1,0 +1,95 @@
+#include "device/paths/reservations.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "device/paths/path_keys.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+namespace {
+
+using Action = scsi::ReservationAction;
+
+Task<Status> preempt_path(PathSet& paths, uint64_t key, std::set<uint64_t>& drained) {
+  drained.erase(key);
+  CO_ASSIGN(Reply reply,
+            co_await paths.send(scsi::reservation_out(Action::preempt_and_abort, 0, key)));
+  // The next READ KEYS tells whether the missing key is theirs or ours.
+  if (reply.outcome == Outcome::reservation_conflict) co_return ok();
+  CO_TRY(scsi::to_status(reply, "preempt and abort a key"));
+  drained.insert(key);
+  co_return ok();
+}
+
+}  // namespace
+
+Task<Result<bool>> is_lun_reserved(PathSet& paths) {
+  bool seen_before = paths.registration().has_seen_reservation();
+  auto command = scsi::read_reservation();
+  CO_ASSIGN(Reply reply, co_await paths.send(command));
+  CO_TRY(scsi::to_status(reply, "read the reservation"));
+  CO_ASSIGN(bool reserved, scsi::parse_is_reserved(command.received(reply)));
+  if (reserved || seen_before) CO_TRY(paths.registration().note_reservation(reserved));
+  co_return reserved;
+}
+
+Task<Status> reserve_lun(PathSet& paths) {
+  CO_ASSIGN(Reply reply, co_await paths.send(scsi::reservation_out(Action::reserve, 0, 0)));
+  if (reply.outcome == Outcome::reservation_conflict) {
+    CO_TRY(co_await paths.read_keys());
+    CO_TRY(co_await is_lun_reserved(paths));
+  }
+  CO_TRY(scsi::to_status(reply, "reserve the LUN"));
+  co_return paths.registration().note_reservation(true);
+}
+
+Task<Status> release_lun(PathSet& paths) {
+  paths.registration().forget_reservation();
+  CO_ASSIGN(Reply reply, co_await paths.send(scsi::reservation_out(Action::release, 0, 0)));
+  paths.registration().forget_reservation();  // a path that came up meanwhile has seen it again
+  co_return scsi::to_status(reply, "release the LUN");
+}
+
+Task<Status> unregister_unless_last(PathSet& paths) {
+  CO_ASSIGN(auto present, co_await paths.read_keys());
+  const std::optional<Key>& own_key = paths.registration().key();
+  if (!own_key) co_return ok();
+  bool last = std::ranges::all_of(present, [&](uint64_t key) { return owner_of(key) == *own_key; });
+  if (last && paths.registration().has_seen_reservation() && guard("last_key_stays")) {
+    co_return ok();
+  }
+  co_return co_await paths.registration().unregister_key();
+}
+
+Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim) {
+  const std::optional<Key>& own_key = paths.registration().key();
+  if (!own_key || victim == *own_key || victim.value == 0) {
+    co_return fail(Code::invalid, "cannot preempt key {:016x} from this host", victim.value);
+  }
+  auto is_victims = [&](uint64_t key) { return owner_of(key) == victim; };
+  std::set<uint64_t> drained;
+  std::ranges::copy_if(paths.registration().replaced_keys(), std::inserter(drained, drained.end()),
+                       is_victims);
+
+  constexpr int max_rounds = 32;
+  for (int round = 0; round < max_rounds; ++round) {
+    CO_ASSIGN(auto present, co_await paths.read_keys());
+    bool once_is_enough = round > 0 && !guard("preempt_reads_keys_again");
+    if (std::ranges::none_of(present, is_victims) || once_is_enough) {
+      bool all = !drained.empty() && (drained.size() == paths_of_owner(*drained.begin()) ||
+                                      !guard("preempt_counts_paths"));
+      if (all && round > 0) CO_TRY(co_await paths.resetter().finish_preemption());
+      co_return all ? Preemption::drained : Preemption::key_missing;
+    }
+    TaskGroup preemptions(runtime);
+    for (uint64_t key : std::set(present.begin(), present.end())) {
+      if (is_victims(key)) preemptions.spawn(preempt_path(paths, key, drained));
+    }
+    CO_TRY(co_await preemptions.join());
+  }
+  co_return fail(Code::not_ready, "key {:016x} keeps coming back; stop the program that uses it",
+                 victim.value);
+}
+
+}  // namespace atsfs

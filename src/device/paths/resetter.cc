@@ -1,0 +1,55 @@
+#include "device/paths/resetter.h"
+
+#include "base/hooks.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+
+// Each reset disturbs every host, and the takeovers after a crash of all hosts each want one.
+Task<Status> Resetter::reset() {
+  const uint64_t needed = resets_begun_ + 1;
+  auto turn = co_await resetting_.acquire();
+  if (last_good_reset_ >= needed) co_return links_.check_not_ended();
+  const uint64_t number = ++resets_begun_;
+  CO_TRY(co_await send_reset());
+  last_good_reset_ = number;
+  co_return ok();
+}
+
+Task<Status> Resetter::finish_preemption() {
+  if (!lun_.preemption_needs_reset() || !guard("lio_preemption_is_followed_by_reset")) {
+    co_return ok();
+  }
+  co_return co_await reset();
+}
+
+Task<Status> Resetter::send_reset() {
+  for (;;) {
+    CO_ASSIGN(Link * link, co_await links_.wait_for_usable());
+    Session session = link->session;
+    ++link->resets;
+    co_await let_commands_end(*link);
+    Reply reply = co_await link->path->reset_unit();
+    CO_TRY(links_.check_not_ended());
+    lun_.note_reset();
+    if (--link->resets == 0 && std::exchange(link->notice_deferred, false)) {
+      links_.drop(*link, session, "this host has reset the LUN");
+    }
+    if (reply.outcome != Outcome::lost) co_return scsi::to_status(reply, "reset the LUN");
+    links_.drop(*link, session, "the connection was lost");
+  }
+}
+
+// A reset ends its own path's commands in silence, and we cannot send them again until it has
+// returned. A heartbeat among them would wait for the slowest abort in the array.
+Task<> Resetter::let_commands_end(Link& link) {
+  constexpr int max_waits = 200;
+  ++link.holds;
+  for (int waits = 0; waits < max_waits && link.outstanding > 0 && !links_.have_ended(); ++waits) {
+    co_await links_.pause(1ms);
+  }
+  --link.holds;
+  links_.changed().notify_all();
+}
+
+}  // namespace atsfs

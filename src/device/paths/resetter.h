@@ -1,0 +1,30 @@
+// Resets the LUN, which is the one way to end commands that no preemption is sure to have ended.
+//
+// Invariant: reset() succeeds only after a reset that began after it was called.
+#pragma once
+
+#include "base/semaphore.h"
+#include "device/paths/links.h"
+
+namespace atsfs {
+
+class Resetter {
+ public:
+  Resetter(Runtime& runtime, Links& links, KnownLun& lun)
+      : links_(links), lun_(lun), resetting_(runtime) {}
+
+  Task<Status> reset();
+  // After a PREEMPT AND ABORT: a reset, if this array needs one to end the victim's commands.
+  Task<Status> finish_preemption();
+
+ private:
+  Task<Status> send_reset();
+  Task<> let_commands_end(Link& link);
+
+  Links& links_;
+  KnownLun& lun_;
+  uint64_t resets_begun_ = 0, last_good_reset_ = 0;
+  Semaphore resetting_;
+};
+
+}  // namespace atsfs

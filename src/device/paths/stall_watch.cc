@@ -1,0 +1,80 @@
+#include "device/paths/stall_watch.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+namespace {
+
+constexpr uint64_t max_patience_ticks = 3600;
+
+}  // namespace
+
+// Time is counted in ticks, so that a pause of this process is not held against a path.
+Task<> StallWatch::run() {
+  uint64_t patience_used = 0;
+  std::vector<std::pair<Session, uint64_t>> coming_up(links_.count());
+  while (!links_.have_ended()) {
+    co_await links_.pause(1s);
+    for (Link& link : links_.all()) {
+      if (link.usable) inspect(link);
+      // The commands that bring a path up can be dropped in silence too.
+      auto& [session, since] = coming_up[link.index];
+      if (link.usable || session != link.session || !link.path->is_connected()) {
+        session = link.session, since = links_.tick();
+      } else if (links_.tick() - since > 2 * failover_ticks_ + patience_used) {
+        ++patience_used;
+        link.path->disconnect();
+      } else {
+        // Its notice tells a dropped command from a slow one.
+        const bool may_hear_news = power_news_.is_wanted() && link.heard != link.session;
+        tasks_.spawn(may_hear_news ? probe_new_session(link) : probe(link));
+      }
+    }
+    if (std::ranges::all_of(links_.all(), &Link::usable)) patience_used = 0;
+    links_.advance_tick();
+  }
+}
+
+void StallWatch::inspect(Link& link) {
+  if (!link.path->is_connected()) return links_.drop(link, link.session, "the connection was lost");
+
+  std::erase_if(link.outstanding_by_tick, [](const auto& entry) { return entry.second == 0; });
+  uint64_t oldest =
+      link.outstanding == 0 ? 0 : links_.tick() - link.outstanding_by_tick.begin()->first;
+  bool quiet = link.answered_at_tick != links_.tick();
+  if (oldest > 0 && quiet) ++link.silent_ticks;
+
+  auto answers = [&](const Link& other) {
+    return other.usable && other.silent_ticks == 0 && other.answered_at_tick + 1 >= links_.tick();
+  };
+  if (link.silent_ticks >= failover_ticks_ && std::ranges::any_of(links_.all(), answers)) {
+    reached("silent_path_dropped");
+    return links_.drop(link, link.session, "it does not answer, and another path does");
+  }
+  if (oldest >= patience_ticks_) {
+    // It may be a slow command and not a forgotten one, so the next gets longer.
+    patience_ticks_ = std::min(2 * patience_ticks_, max_patience_ticks);
+    return links_.drop(link, link.session, "the array has forgotten a command");
+  }
+  // An array may end commands in silence, and say so only in reply to the next one.
+  bool overdue = oldest > 0 && guard("overdue_commands_prompt_a_probe");
+  if (overdue || (quiet && links_.count() > 1)) tasks_.spawn(probe(link));
+}
+
+Task<> StallWatch::probe(Link& link) { co_await links_.execute(link, scsi::test_unit_ready()); }
+
+// It may be the one to hear of a power loss, so it takes the same care as a login.
+Task<> StallWatch::probe_new_session(Link& link) {
+  const Session session = link.session;
+  Reply reply = co_await links_.execute(link, scsi::inquiry());
+  if (reply.outcome == Outcome::lost || link.session != session || link.heard == session) co_return;
+  power_news_.begin_listening();
+  reply = co_await links_.execute(link, scsi::test_unit_ready());
+  if (reply.outcome == Outcome::lost) links_.suspect_power_on();
+  power_news_.end_listening();
+}
+
+}  // namespace atsfs

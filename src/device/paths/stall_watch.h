@@ -1,0 +1,33 @@
+// Notices paths that have stopped answering, and commands that the array has forgotten, and ends
+// their sessions. Time decides only when to try again, and never that a command is dead.
+#pragma once
+
+#include "base/task_group.h"
+#include "device/paths/links.h"
+
+namespace atsfs {
+
+class StallWatch {
+ public:
+  // Its probes run in `tasks`.
+  StallWatch(Links& links, PowerNews& power_news, TaskGroup& tasks, Duration failover_after)
+      : links_(links),
+        power_news_(power_news),
+        tasks_(tasks),
+        failover_ticks_(uint32_t(std::max<int64_t>(failover_after / 1s, 1))) {}
+
+  Task<> run();  // until the links have ended
+
+ private:
+  void inspect(Link& link);
+  Task<> probe(Link& link);
+  Task<> probe_new_session(Link& link);
+
+  Links& links_;
+  PowerNews& power_news_;
+  TaskGroup& tasks_;
+  const uint32_t failover_ticks_;
+  uint64_t patience_ticks_ = 120;
+};
+
+}  // namespace atsfs
