@@ -8,7 +8,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.path[:1] = [str(HERE.parent), str(HERE.parent.parent / "tools")]
 
-from history import clock, machines, one_machine, ordeals, tours  # noqa: E402
+from history import clock, machines, one_machine, ordeals, trades  # noqa: E402
 from history.checks.verdict import judge_folder  # noqa: E402
 from history.client import Client  # noqa: E402
 from history.record import Recorder  # noqa: E402
@@ -86,7 +86,7 @@ def client(options):
 def tour(options):
     """one of the users that travel; `run` starts it"""
     settings, number = Settings.load(options.folder), int(options.number)
-    tours.cast(settings)[number](settings, options.folder, number).live()
+    trades.cast(settings)[number](settings, options.folder, number).live()
 
 
 # command: (its arguments, whether it takes the settings)

@@ -15,12 +15,13 @@ SWITCHOVER = "switchover"
 class ExportedImage(Image):
     can_resize = False
 
-    def __init__(self, mount, path, until, incoming=False):
+    def __init__(self, mount, path, until, incoming=False, read_only=False):
         """The guest waits for a missing daemon until then. An incoming one waits for arrive()."""
         self.mount, self.path, self.file = mount, path, file_id(path)
         self._socket = f"{os.path.dirname(mount.mountpoint)}/{mount.recorder.new_id():x}.socket"
+        options = ["--socket", self._socket, *["--read-only"] * read_only]
         with mount.recorder.request("export", file=self.file, path=path) as answer:
-            run_atsfs("export", f"{mount.mountpoint}/{path}", "--socket", self._socket)
+            run_atsfs("export", f"{mount.mountpoint}/{path}", *options)
         self.handle = answer["id"]
         seconds = until - mount.recorder.clock.now()
         self._relay = relay.Relay(self._socket, seconds, incoming, sealed=self.handle % 3)
@@ -73,6 +74,19 @@ class ExportedImage(Image):
                 self._relay.perform(relay.WRITE, 0, SECTOR, b"?" * SECTOR)
                 answer["result"] = "written"
 
+    def share(self):
+        """A read-only guest has its reader lease by the time that its first read is answered."""
+        with self._request("share"), self._refusal_as_busy(True):
+            self._relay.perform(relay.READ, 0, SECTOR)
+
+    def scribble(self):
+        """A read-only guest's write, which must be refused."""
+        with self.mount.recorder.request("scribble", path=self.path) as answer:
+            answer["result"] = "refused"
+            with contextlib.suppress(OSError):
+                self._relay.perform(relay.WRITE, 0, SECTOR, b"?" * SECTOR)
+                answer["result"] = "written"
+
     def _state(self):
         try:
             rows = json.loads(run_atsfs("exports", self.mount.mountpoint, "--json"))["exports"]
@@ -82,10 +96,15 @@ class ExportedImage(Image):
 
     def _put(self, offset, data):
         arriving, self._arriving = self._arriving, False
-        try:
+        with self._refusal_as_busy(arriving):
             self._relay.perform(relay.WRITE, offset, len(data), data)
+
+    @contextlib.contextmanager
+    def _refusal_as_busy(self, is_first_request):
+        try:
+            yield
         except OSError as error:
-            if arriving and self._state() == "refused":
+            if is_first_request and self._state() == "refused":
                 raise OSError(errno.EBUSY, "the way in which a guest is refused") from error
             raise
 

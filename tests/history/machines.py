@@ -15,7 +15,7 @@ import time
 import traceback
 from pathlib import Path
 
-from history import inspector, tours
+from history import inspector, trades
 from history.audit import AuditFollower
 from history.clock import Clock
 from history.mount import Mount
@@ -103,7 +103,7 @@ class HostMachine(contextlib.ExitStack):
         self.settings.save(self.folder)
         for name, daemon in self.daemons.items():
             self._start_client(name, "client", self.folder, name, daemon.mount)
-        for number in range(len(tours.cast(self.settings))):
+        for number in range(len(trades.cast(self.settings))):
             self._start_client(f"tour {number}", "tour", self.folder, str(number))
         self.nemesis.start(
             [

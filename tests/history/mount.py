@@ -164,9 +164,10 @@ class Image(contextlib.AbstractContextManager):
             except BlockingIOError as error:
                 raise OSError(errno.EBUSY, "the way in which a lock is refused") from error
 
-    def hand_off(self, successor):
+    def hand_off(self, successor, *options):
+        path = f"{self.mount.mountpoint}/{self.path}"
         with self._request("handoff", target=successor):
-            run_atsfs("handoff", f"{self.mount.mountpoint}/{self.path}", "--to", successor)
+            run_atsfs("handoff", path, "--to", successor, *options)
 
     def _put(self, offset, data):
         with mmap.mmap(-1, len(data)) as aligned:

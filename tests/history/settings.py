@@ -29,6 +29,7 @@ class Settings:
     exports: int = option(0, "guests on each host that use vhost-user-blk")
     tenants: int = option(0, "hosts that overwrite one place, which as many others wait to take")
     tours: int = option(0, "scribes, and as many migrants, that travel among one machine's hosts")
+    trades: int = option(0, "couriers, and as many librarians and streamers, that travel likewise")
     ordeals: int = option(0, "long, wide or aimed faults, besides the random ones")
     growth_gib: int = option(0, "how much of its size the LUN gains only during the load")
     size_gib: int = option(16, "size of the LUN")

@@ -3,7 +3,7 @@
 import pytest
 
 from history.checks.history import History
-from history.doctor import Stories, Story
+from history.doctor import FILE, Stories, Story
 from history.errands import checks, work
 
 STORIES = Stories()
@@ -207,6 +207,42 @@ def check_finds_damage_in_use(guests, errands, doctored):
 @STORIES.of("P2", checks.check_surveys)
 def check_crashes(guests, errands, doctored):
     errands.add("surveyor", "survey", result={"exit_code": -6 if doctored else 1, "output": ""})
+
+
+@STORIES.of("P10", checks.check_rooms)
+def directory_is_removed_with_a_name_in_it(guests, errands, doctored):
+    errands.add("h0", "lodge", path="room/name", error="" if doctored else "ENOENT")
+    errands.add("h1", "demolish", path="room")
+    errands.add("inspector", "stock", result={"lodgers": []})
+
+
+@STORIES.of("P10", checks.check_rooms)
+def refused_name_exists(guests, errands, doctored):
+    errands.add("h0", "lodge", path="room/name", error="ENOENT" if doctored else "EIO")
+    errands.add("inspector", "stock", result={"lodgers": ["room/name"]})
+
+
+@STORIES.of("P1", checks.check_attributes)
+def mode_goes_back_before_it_is_set_again(guests, errands, doctored):
+    for mode in (0o600, 0o644) if doctored else (0o600, 0o644, 0o600):
+        errands.add("h0", "set", result=mode)
+    errands.add("h1", "get", result=0o600)
+    errands.add("h0", "set", result=0o600)
+
+
+@STORIES.of("P1", checks.check_attributes)
+def read_changes_the_access_time(guests, errands, doctored):
+    errands.add("h0", "set", result=5)
+    errands.add("h1", "get", result=1_800_000_000 if doctored else 5)
+
+
+@STORIES.of("ls", checks.check_rolls)
+def holder_is_not_listed(guests, errands, doctored):
+    image = guests.holder("h0")
+    errands.wait(1)
+    errands.add("surveyor", "roll", result={f"{FILE:x}.1": None if doctored else "h0"})
+    guests.wait(2)
+    image.write()
 
 
 @pytest.mark.parametrize("doctored", [False, True], ids=["true", "doctored"])

@@ -74,6 +74,20 @@ def target_is_refused_a_free_image(story, doctored):
     target.write(error="EBUSY")
 
 
+@STORIES.of("P4", travel.check_read_only_guests)
+def read_only_guest_writes(story, doctored):
+    story.add("h0", "scribble", result="written" if doctored else "refused")
+
+
+@STORIES.of("P4", leases.check_locks)
+def image_changes_while_a_read_only_guests_daemon_is_down(story, doctored):
+    disk = story.open("h0", "export")
+    disk.do("share")
+    story.fault("kill", "h0", 9)
+    story.holder("h1")
+    disk.do("read", error="" if doctored else "EIO")
+
+
 @STORIES.of("P1", travel.check_copies)
 def interrupted_copy_has_a_name(story, doctored):
     story.add("h0", "copy", path="copy", error="EIO")

@@ -18,6 +18,13 @@ def check_stale_guests(history):
             yield Violation("P4", "a guest with old memory wrote", (resume,))
 
 
+def check_read_only_guests(history):
+    for scribble in history.by_kind["scribble"]:
+        history.tally["writes tried by a read-only guest"] += 1
+        if scribble.result == "written":
+            yield Violation("P4", "a read-only guest wrote", (scribble,))
+
+
 def check_copies(history):
     """`atsfs cp` gives its copy a name only when it is whole, and has done so when it returns."""
     copies = {copy.path: copy for copy in history.by_kind["copy"]}

@@ -61,6 +61,7 @@ CHECKS = [
     progress.check_isolation,
     progress.check_progress,
     travel.check_stale_guests,
+    travel.check_read_only_guests,
     travel.check_copies,
     travel.check_takeovers,
 ]

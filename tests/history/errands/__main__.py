@@ -3,7 +3,9 @@
 import argparse
 import collections
 import concurrent.futures
+import contextlib
 import gc
+import json
 import os
 import shutil
 import signal
@@ -20,7 +22,7 @@ from history import machines, nemesis, one_machine, ordeals, record  # noqa: E40
 from history.checks import verdict  # noqa: E402
 from history.clock import Clock  # noqa: E402
 from history.errands import checks, work  # noqa: E402
-from history.mount import Mount  # noqa: E402
+from history.mount import Mount, run_atsfs  # noqa: E402
 from history.settings import Settings  # noqa: E402
 from processes import program, wait_until  # noqa: E402
 
@@ -51,6 +53,10 @@ def survey(folder, url, stopped):
                 "output": done.stdout[:4000],
                 "complaint": done.stderr[:500],
             }
+        with recorder.request("roll") as answer, contextlib.suppress(OSError):
+            files = json.loads(run_atsfs("ls", url, "--json"))["files"]
+            answer["result"] = {os.path.basename(row["path"]): row["holder"] for row in files
+                                if row["type"] == "file" and "." in row["path"]}
 
 
 def load(settings, folder, array, hosts):
@@ -122,6 +128,7 @@ def errands(_, folder):
     for name in settings.names:
         host = work.Errands(recorder_for(folder, name), str(folder / name / "mnt"), settings)
         rests = {host.append: 2, host.label: 1.5, host.race: 0.1, host.move: 8, host.cling: 0.5}
+        rests |= {host.mark: 3, host.lodge: 0.1}
         rounds += [(host.repeat, errand, rest) for errand, rest in rests.items()]
     with concurrent.futures.ThreadPoolExecutor(len(rounds)) as pool:
         for thread in [pool.submit(*each) for each in rounds]:

@@ -7,9 +7,11 @@ import os
 
 from history.checks import space
 from history.checks.history import CHANGES, ENDS_THE_DAEMON, Violation
+from history.checks.leases import handles_of
 from history.checks.spans import Spans
 from history.errands.exports import check_exports
 from history.errands.work import BOXES, LEDGERS
+from history.mount import file_id
 from history.record import NEVER, NO_ANSWER
 
 DEAD = {"EIO", "ENOTCONN", "ECONNABORTED"}  # the last is for a call in flight as the daemon ends
@@ -19,6 +21,9 @@ ORDINARY = {
     "append": {"EBUSY"},
     "poke": {"EBUSY"},
     "race": {"EEXIST"},
+    "build": {"EEXIST"},
+    "lodge": {"ENOENT"},
+    "demolish": {"ENOENT", "ENOTEMPTY"},
     "walk": {"ENOENT"},
     "move": {"ENOENT", "EINVAL"},
 }
@@ -52,14 +57,15 @@ def check_attributes(history, errands):
     """An attribute is a register. A change that failed may take effect at any later time."""
     changes = grouped(errands["set"], lambda entry: (entry.path, entry.target))
     for key, gets in grouped(errands["get"], lambda entry: (entry.path, entry.target)).items():
-        by_value = {entry.result: entry for entry in changes[key]}
+        by_value = grouped(changes[key], lambda entry: entry.result)  # only modes repeat
         done = sorted((entry for entry in changes[key] if entry.ok), key=lambda entry: entry.end)
         newest = [None, *itertools.accumulate(done, lambda a, b: a if a.start > b.start else b)]
         for get in (entry for entry in gets if entry.ok):
             history.tally["attributes read"] += 1
             bound = newest[bisect.bisect_left(done, get.start, key=lambda entry: entry.end)]
-            source = by_value.get(get.result)
-            if get.result and (not source or source.start > get.end):
+            sources = [entry for entry in by_value[get.result] if entry.start <= get.end]
+            source = max(sources, key=lambda entry: entry.end if entry.ok else NEVER, default=None)
+            if get.result and not source:
                 yield Violation("P1", "an attribute has a value that nobody gave it", (get,))
             elif bound and (not source or (source.ok and source.end < bound.start)):
                 yield Violation("P1", "an attribute is out of date", (get, source, bound))
@@ -76,6 +82,19 @@ def check_races(history, errands):
                 yield Violation("P10", "a name was given twice", winners)
             if path not in names and any(entry.error in ("", "EEXIST") for entry in attempts):
                 yield Violation("P1", "a name that was taken is missing", tuple(attempts))
+
+
+def check_rooms(history, errands):
+    """A directory is removed only while it is empty, so every name made in one is still there."""
+    history.tally["directories removed in a race"] = sum(entry.ok for entry in errands["demolish"])
+    for stock in errands["stock"]:
+        lodgers = set(stock.result["lodgers"])
+        for entry in errands["lodge"]:
+            history.tally["names made in such a race"] += entry.ok
+            if entry.ok and entry.path not in lodgers:
+                yield Violation("P10", "a name went with its directory", (entry,))
+            elif entry.error == "ENOENT" and entry.path in lodgers:
+                yield Violation("P10", "a name that was refused exists", (entry,))
 
 
 def check_boxes(history, errands):
@@ -191,6 +210,29 @@ def check_surveys(history, errands):
             yield Violation("P2", "atsfs check finds fault with the volume in use", (report,))
 
 
+def check_rolls(history, errands):
+    """`atsfs ls` names the host that wrote through one handle before it began and after it ended."""
+    for roll in errands["roll"]:
+        for name, holder in (roll.result or {}).items():
+            for handle in handles_of(history, history.by_file.get(file_id(name), ())):
+                if held_throughout(history, handle, roll):
+                    history.tally["holders listed"] += 1
+                    if holder != handle.opened.host:
+                        yield Violation("ls", f"the holder is given as {holder}", (roll, handle.taken))
+
+
+def held_throughout(history, handle, roll):
+    """An export has no lease while its daemon restarts."""
+    if not handle.taken or handle.taken.end > roll.start or handle.handoff:
+        return False
+    later = (e for e in handle.requests if e.kind == "write" and e.ok and e.start > roll.end)
+    write = next(later, None)
+    return write and not any(
+        fault.path in ENDS_THE_DAEMON and fault.start < write.end and handle.taken.start < fault.end
+        for fault in history.faults_of(handle.opened.host)
+    )
+
+
 def check_completeness(_, errands):
     if not errands["stock"] or {e.path for e in errands["ledger"] if e.ok} != set(LEDGERS):
         yield Violation("test", "the errands' results were not all read in the end")
@@ -200,6 +242,7 @@ CHECKS = [
     check_ledgers,
     check_attributes,
     check_races,
+    check_rooms,
     check_boxes,
     check_failed_handles,
     check_errors,
@@ -207,5 +250,6 @@ CHECKS = [
     check_guests_errors,
     check_exports,
     check_surveys,
+    check_rolls,
     check_completeness,
 ]

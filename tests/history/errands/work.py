@@ -15,6 +15,8 @@ LEDGERS = [f"{TOP}/ledger{index}" for index in range(16)]
 BOXES = [f"box{index}" for index in range(6)]
 ATTRIBUTE = "user.errand"
 RACE_SECONDS = 3
+ROOM_SECONDS = 5
+UTIME_OMIT = (1 << 30) - 2
 KEPT_HANDLES = 3
 RENAME_NOREPLACE = 1
 LINE = re.compile(rb"<([0-9a-f]{16})(\.*)>")
@@ -64,13 +66,28 @@ def read_attributes(mount, path):
         answer["result"] = int(os.getxattr(at(mount, path), ATTRIBUTE))
 
 
+def read_marks(mount, path):
+    with mount.recorder.request("get", path=path, target="mode") as answer:
+        answer["result"] = os.stat(path, dir_fd=mount.root).st_mode & 0o777
+    with mount.recorder.request("get", path=path, target="atime") as answer:
+        answer["result"] = os.stat(path, dir_fd=mount.root).st_atime_ns
+
+
+def set_access_time(mount, path, nanoseconds):
+    times = (ctypes.c_long * 4)(*divmod(nanoseconds, 10**9), 0, UTIME_OMIT)
+    if libc.utimensat(mount.root, path.encode(), times, 0):
+        raise OSError(ctypes.get_errno(), "utimensat")
+
+
 def prepare(mount):
-    for directory in ["", "/races", "/own", "/boxes", *(f"/boxes/{box}" for box in BOXES)]:
+    for directory in ["", "/races", "/rooms", "/own", "/boxes", *(f"/boxes/{b}" for b in BOXES)]:
         os.mkdir(TOP + directory, dir_fd=mount.root)
     for path in LEDGERS:
         with opened(mount, path, os.O_CREAT | os.O_WRONLY) as descriptor:
             os.setxattr(descriptor, ATTRIBUTE, b"0")
             os.chown(descriptor, 0, -1)
+            os.chmod(descriptor, 0)
+        set_access_time(mount, path, 0)
 
 
 def read_ledger(mount, path):
@@ -79,12 +96,13 @@ def read_ledger(mount, path):
         with mount.recorder.request("ledger", path=path) as answer:
             answer["result"] = lines_in(os.pread(descriptor, os.fstat(descriptor).st_size, 0))
     read_attributes(mount, path)
+    read_marks(mount, path)
 
 
 def take_stock(mount):
-    mount.recorder.event(
-        "stock", result={"boxes": boxes_in(mount), "races": mount.list(f"{TOP}/races")}
-    )
+    lodgers = [path for room in mount.list(f"{TOP}/rooms") for path in mount.list(room)]
+    found = {"boxes": boxes_in(mount), "races": mount.list(f"{TOP}/races"), "lodgers": lodgers}
+    mount.recorder.event("stock", result=found)
 
 
 class Errands:
@@ -123,6 +141,38 @@ class Errands:
             else:
                 os.setxattr(at(mount, path), ATTRIBUTE, b"%d" % value)
         read_attributes(mount, self.choices.choice(LEDGERS))
+
+    def mark(self, mount):
+        """Likewise modes and access times, which no read or append may change."""
+        path, which = self.choices.choice(LEDGERS), self.choices.choice(["mode", "atime"])
+        value = self.choices.randint(1, 0o777 if which == "mode" else 1 << 61)
+        with self.recorder.request("set", path=path, target=which, result=value):
+            if which == "mode":
+                os.chmod(path, value, dir_fd=mount.root)
+            else:
+                set_access_time(mount, path, value)
+        read_marks(mount, self.choices.choice(LEDGERS))
+
+    def lodge(self, mount):
+        """Some hosts put a name into an empty directory at the instant at which others remove it."""
+        heat = int(self.recorder.clock.now() / ROOM_SECONDS) + 1
+        room = f"{TOP}/rooms/{heat}"
+        path = f"{room}/{self.recorder.new_id():x}"
+        idle = max(0, self.settings.hosts - 4)
+        way = self.choices.choices(["create", "mkdir", "rmdir", None], [1, 1, 2, idle])[0]
+        if way:
+            with contextlib.suppress(FileExistsError), self.recorder.request("build", path=room):
+                os.mkdir(room, dir_fd=mount.root)
+        self.recorder.clock.sleep_until(heat * ROOM_SECONDS + self.choices.uniform(0, 0.004))
+        if way == "rmdir":
+            with self.recorder.request("demolish", path=room):
+                os.rmdir(room, dir_fd=mount.root)
+        elif way:
+            with self.recorder.request("lodge", path=path, target=room):
+                if way == "mkdir":
+                    os.mkdir(path, dir_fd=mount.root)
+                else:
+                    os.close(os.open(path, os.O_CREAT | os.O_EXCL, dir_fd=mount.root))
 
     def race(self, mount):
         """A quarter of the hosts go for one new name at one instant, each in its own way."""
