@@ -102,40 +102,66 @@ def export_dies_with_nothing_in_the_cache(guests, errands, doctored):
 
 
 @STORIES.of("restart", checks.check_exports)
-def export_dies_of_a_kill_long_after_a_lost_connection(guests, errands, doctored):
+def export_dies_of_a_kill_after_a_lost_connection(guests, errands, doctored):
     disk = guests.holder("h0", "export")
-    guests.add("array", "disconnect", target="h0")
-    guests.wait(1.1 if doctored else 0.9)
+    guests.add("array", "disconnect", target="h0", result=1)
+    guests.add("array", "login", target="h0", result=2)
+    guests.wait(0.3 if doctored else 0.2)
     guests.fault("kill", "h0")
+    guests.add("array", "disconnect", target="h0", result=2)
     disk.write(error="EIO")
 
 
 @STORIES.of("restart", checks.check_exports)
-def export_dies_of_a_kill_long_after_a_reset(guests, errands, doctored):
+def export_dies_of_a_kill_after_a_reset(guests, errands, doctored):
     disk = guests.holder("h0", "export")
     guests.add("array", "reset")
-    guests.fault("stall_array", "h1" if doctored else "h0", 3)
-    guests.wait(2)
+    guests.fault("pause_array" if doctored else "power_cycle", "*", 3)
+    guests.wait(2.5)
     guests.fault("kill", "h0")
     disk.write(error="EIO")
 
 
 @STORIES.of("restart", checks.check_exports)
-def export_dies_of_a_kill_as_the_array_pauses(guests, errands, doctored):
+def export_dies_of_a_power_cut_that_it_had_got_over(guests, errands, doctored):
     disk = guests.holder("h0", "export")
-    guests.fault("pause_array", "*", 10)
-    guests.wait(1 if doctored else 3)
+    guests.fault("power_cycle", "*")
+    guests.wait(1)
+    disk.do("fsync" if doctored else "read")
+    disk.write()
     guests.fault("kill", "h0")
-    disk.write(error="EIO", seconds=10)
+    disk.write(error="EIO")
 
 
 @STORIES.of("restart", checks.check_exports)
-def export_dies_of_a_daemon_that_never_logged_in(guests, errands, doctored):
+def export_dies_of_a_daemon_that_was_joining(guests, errands, doctored):
     disk = guests.holder("h0", "export")
     guests.fault("kill", "h0")
     guests.add("array", "login", target="h0", result=2)
-    guests.add("array", "disconnect", target="h0", result=1 if doctored else 2)
+    guests.fault("stall_fabric", "h1" if doctored else "h0", 1)
+    guests.wait(1)
+    guests.add("array", "disconnect", target="h0", result=2)
     disk.write(error="EIO")
+
+
+@STORIES.of("restart", checks.check_exports)
+def export_dies_after_it_outlived_a_long_restart(guests, errands, doctored):
+    disk = guests.holder("h0", "export")
+    guests.fault("kill", "h0", 4.5)
+    guests.wait(5)
+    if doctored:
+        disk.write()
+    guests.fault("kill", "h0")
+    disk.write(error="EIO")
+
+
+@STORIES.of("restart", checks.check_exports)
+def read_only_export_dies_of_another_reader(guests, errands, doctored):
+    disk = guests.open("h0", "export")
+    disk.do("share")
+    guests.fault("kill", "h0")
+    guests.open("h1").do("share" if doctored else "lock")
+    disk.do("read", error="EIO")
 
 
 @STORIES.of("restart", checks.check_exports)

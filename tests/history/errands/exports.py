@@ -6,69 +6,68 @@ from history.export import SWITCHOVER
 from history.schedule import EVERYONE
 
 HEARTBEAT = 1.0
-RESENDING = 1.0  # of working I/O, for a daemon to send its unflushed writes again
 NOTED_WITHIN = 0.2  # the audit log's usual lag
-SHORTEST_TIMEOUT = 2.0
+GREETING = 0.25  # of working I/O, for a new session's first commands on a loaded machine
 
 
 def sessions(history, kind, host, start, end):
     return [each for each in history.by_kind[kind] if each.target == host and start < each.end < end]
 
 
-def died_while_resending(history, host, since, restart):
-    """It had just lost a connection or seen a reset. A paused array logs neither in time."""
-    faults = history.faults_of(host, EVERYONE)
-    held_up = Spans([*((fault.start, fault.end) for fault in faults), *history.overload(host)])
-    signs = [each.end for each in sessions(history, "disconnect", host, since, restart.start)]
-    signs += [
-        reset.end
-        for reset in history.by_kind["reset"]
-        if since < reset.end < restart.start + NOTED_WITHIN
-    ]
-    signs += [
-        fault.start
-        for fault in faults
-        if fault.path == "pause_array" and since < fault.end
-        if fault.start + SHORTEST_TIMEOUT < min(fault.end, restart.start)
-    ]
-    return any(
-        restart.start - sign - held_up.amount_within(sign, restart.start) < RESENDING
-        for sign in signs
-    )
+def doubts(history, host, start, end):
+    """When the array lost its cache, when it told a new session so, and when a session ended before
+    it could have been told."""
+    window, faults = history.settings.window, history.faults_of(host, EVERYONE)
+    stalls = [(fault.start, fault.end) for fault in faults if fault.path not in ENDS_THE_DAEMON]
+    held_up = Spans([*stalls, *history.overload(host)])
+    yield from (until for _, until in history.cache_losses.touching(start, end))
+    for login in sessions(history, "login", host, start - window, end):
+        if history.cache_losses.touching(login.end - window, login.end):
+            yield login.end
+        ends = sessions(history, "disconnect", host, login.start, end + NOTED_WITHIN)
+        ended = next((each.end for each in ends if each.result == login.result), None)
+        if ended and ended - login.end - held_up.amount_within(login.end, ended) < GREETING:
+            yield ended
 
 
-def successor_lost_a_session(history, host, restart, end):
-    """A later daemon logged in, and died or lost its connection before the guest was answered."""
-    begun = {login.result for login in sessions(history, "login", host, restart.start, end)}
-    ended = sessions(history, "disconnect", host, restart.start, end + NOTED_WITHIN)
-    return any(disconnect.result in begun for disconnect in ended)
+def cache_was_in_doubt(history, handle, failure):
+    """A flush that began after a doubt, and succeeded, shows that the resending was over."""
+    flushes = (entry.start for entry in handle.requests if entry.kind == "fsync" and entry.ok)
+    settled = max(flushes, default=handle.leased.start)
+    return any(time > settled for time in doubts(history, handle.opened.host, settled, failure.end))
 
 
-def had_unflushed_writes(history, handle, restart):
+def had_unflushed_writes(history, handle, since, restart):
     return history.settings.cache == "volatile" and any(
         entry.kind in CHANGES
+        and since < entry.end
         and entry.start < restart.end
         and handle.durable_at(entry) > restart.start
         for entry in handle.requests
     )
 
 
-def may_cost_the_export(history, handle, restart, failure):
-    window, host = history.settings.window, handle.opened.host
-    cache_in_doubt = history.cache_losses.touching(
-        restart.start - window, failure.end
-    ) or died_while_resending(history, host, handle.taken.end, restart)
-    return (
-        restart.end - restart.start > window - HEARTBEAT  # a takeover may find no key to preempt
-        or (cache_in_doubt and had_unflushed_writes(history, handle, restart))
-        or successor_lost_a_session(history, host, restart, failure.end)
+def may_cost_the_export(history, handle, restarts, failure):
+    """Only the restarts count that the guest has not been answered since."""
+    answered = max(entry.start for entry in handle.requests if entry.ok and entry.kind != "close")
+    since = max((fault.start for fault in restarts if fault.end < answered), default=0)
+    fatal = [fault for fault in restarts if fault.end >= answered]
+    if not fatal:
+        return False
+    host = handle.opened.host
+    silence = Spans([*((f.start, f.end) for f in history.faults_of(host)), *history.overload(host)])
+    if silence.amount_within(fatal[0].start, failure.end) > history.settings.window - HEARTBEAT:
+        return True  # a takeover may find no key to preempt
+    return had_unflushed_writes(history, handle, since, fatal[0]) and cache_was_in_doubt(
+        history, handle, failure
     )
 
 
 def was_written_elsewhere(history, export, start, end):
+    rivals = CHANGES | {"unlink", "lock"} | ({"share"} if history.handles[export.id].taken else set())
     return any(
         entry.host != export.host
-        and entry.kind in CHANGES | {"unlink", "lock", "share"}
+        and entry.kind in rivals
         and entry.error != "EBUSY"
         and entry.start < end
         and start < entry.end
@@ -81,10 +80,10 @@ def check_exports(history, _):
     for export in (entry for entry in history.by_kind["export"] if entry.ok):
         handle, host = history.handles[export.id], export.host
         requests = [entry for entry in handle.requests if entry.kind != "close"]
-        if not handle.taken:
+        if not handle.leased:
             continue
         failure = next((entry for entry in requests if entry.error), None)
-        start, end = handle.taken.end, (failure or requests[-1]).end
+        start, end = handle.leased.end, (failure or requests[-1]).end
         faults = [f for f in history.faults_of(host) if f.start < end and start < f.end]
         restarts = [fault for fault in faults if fault.path in ENDS_THE_DAEMON]
         if not failure:
@@ -99,7 +98,7 @@ def check_exports(history, _):
             or was_written_elsewhere(history, export, start, end)
         ):
             history.tally["exports ended by a takeover"] += 1
-        elif any(may_cost_the_export(history, handle, f, failure) for f in restarts):
+        elif may_cost_the_export(history, handle, restarts, failure):
             history.tally["exports ended by a restart, for a listed reason"] += 1
         else:
             yield Violation("restart", "an export died for no listed reason", (failure, *faults))
