@@ -7,6 +7,7 @@ import contextlib
 import gc
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -28,6 +29,7 @@ from processes import program, wait_until  # noqa: E402
 
 RECORDS = "errands/apart"  # deeper than the guests' checks look
 SURVEY_SECONDS = 10
+IMAGE_PATH = re.compile(r"/(pool\d+|drafts|tours)/.+")
 
 
 class PathNotingNemesis(nemesis.ArrayNemesis):
@@ -55,8 +57,9 @@ def survey(folder, url, stopped):
             }
         with recorder.request("roll") as answer, contextlib.suppress(OSError):
             files = json.loads(run_atsfs("ls", url, "--json"))["files"]
-            answer["result"] = {os.path.basename(row["path"]): row["holder"] for row in files
-                                if row["type"] == "file" and "." in row["path"]}
+            answer["result"] = {
+                row["path"]: row["holder"] for row in files if IMAGE_PATH.fullmatch(row["path"])
+            }
 
 
 def load(settings, folder, array, hosts):
