@@ -33,6 +33,7 @@ class Tradesman(tours.Traveller):
             io.take()
             io.verify()
             io.run(10, self.stopped)
+            image.truncate(io.size)  # a guest cannot read past the end of its disk
             image.fsync()
         return True
 
