@@ -40,6 +40,23 @@ def array_is_busy(at, hosts, choices, window):
     yield Fault(at, "busy", EVERYONE, window * choices.uniform(0.05, 1.3))
 
 
+def crash_while_resending(at, hosts, choices, window):
+    """Daemons lose their connections, and die while the writes that they send again are held."""
+    for host in choices.sample(hosts, max(1, len(hosts) // 16)):
+        yield Fault(at, "stall_writes", host, 0.3 * window)
+        yield Fault(at + 0.02 * window, "drop", host, 0)
+        yield Fault(at + window * choices.uniform(0.05, 0.25), "kill", host, 0)
+
+
+def crash_while_joining(at, hosts, choices, window):
+    """So do their successors, which cannot finish the recovery."""
+    for host in choices.sample(hosts, max(1, len(hosts) // 16)):
+        yield Fault(at, "stall_writes", host, 0.3 * window)
+        yield Fault(at + 0.02 * window, "kill", host, 0)
+        yield Fault(at + window * choices.uniform(0.03, 0.25), "kill", host, 0)
+
+
+WITH_THE_TRADES = [crash_while_resending, crash_while_joining]  # one each for every four others
 WEIGHTS = {
     crash_in_flight: 40,
     long_silence: 12,
@@ -62,7 +79,8 @@ def collides(ordeal, other):
 def all_faults(settings):
     choices, added = random.Random(f"ordeals {settings.seed}"), []
     kinds, last = deck(WEIGHTS, choices), settings.seconds - settings.calm
-    for kind in [next(kinds) for _ in range(settings.ordeals)]:
+    aimed = WITH_THE_TRADES * (settings.ordeals // 4 if settings.trades else 0)
+    for kind in [next(kinds) for _ in range(settings.ordeals)] + aimed:
         for _ in range(100):  # to find a time and hosts that earlier ordeals leave alone
             parts = list(kind(choices.uniform(1, last), settings.names, choices, settings.window))
             if all(part.at + part.seconds < last for part in parts) and not any(

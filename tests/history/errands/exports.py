@@ -7,6 +7,7 @@ from history.schedule import EVERYONE
 
 HEARTBEAT = 1.0
 NOTED_WITHIN = 0.2  # the audit log's usual lag
+NO_STALL = ENDS_THE_DAEMON | {"stall_writes"}  # to the queries that a session begins with
 GREETING = 0.25  # of working I/O, for a new session's first commands on a loaded machine
 
 
@@ -18,7 +19,7 @@ def doubts(history, host, start, end):
     """When the array lost its cache, when it told a new session so, and when a session ended before
     it could have been told."""
     window, faults = history.settings.window, history.faults_of(host, EVERYONE)
-    stalls = [(fault.start, fault.end) for fault in faults if fault.path not in ENDS_THE_DAEMON]
+    stalls = [(fault.start, fault.end) for fault in faults if fault.path not in NO_STALL]
     held_up = Spans([*stalls, *history.overload(host)])
     yield from (until for _, until in history.cache_losses.touching(start, end))
     for login in sessions(history, "login", host, start - window, end):
