@@ -9,6 +9,11 @@ constexpr int max_tries = 6;
 
 bool is_damaged(const SectorBytes& bytes) { return !is_all_zeros(bytes) && !open_envelope(bytes); }
 
+bool is_of_volume(const SectorBytes& bytes, const Geometry& geometry) {
+  const auto envelope = open_envelope(bytes);
+  return envelope && envelope->volume_id == geometry.volume_id;
+}
+
 }  // namespace
 
 Task<Status> Backoff::pause() {
@@ -49,6 +54,11 @@ Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Da
       }
       if (!won) CO_TRY(co_await session_.barrier(lane_));  // a failed command promises no FUA
       co_return desired;
+    }
+    // No key keeps a host of a timed volume out of the next volume on its LUN.
+    if (now && damage == Damage::overwrite && session_.superblock().timed_fencing &&
+        !is_of_volume(*now, session_.geometry())) {
+      CO_TRY(co_await session_.require_same_volume());
     }
     if (now && damage == Damage::overwrite && !open_envelope(*now) && attempt < max_tries) {
       reached("owner_rewrote_damaged_record");

@@ -30,6 +30,15 @@ Task<Status> Session::notice_growth() {
   co_return ok();
 }
 
+Task<Status> Session::require_same_volume() {
+  for (Sector address : {superblock_address, superblock_copy_address}) {
+    SectorBytes bytes;
+    CO_TRY(co_await read(address, bytes, Lane::control));
+    if (decode<Superblock>(bytes, geometry(), address)) co_return ok();
+  }
+  co_return fence("the volume's superblock is gone; the LUN has been formatted or overwritten");
+}
+
 Duration Session::beat_interval() const {
   return std::min<Duration>(1s, superblock().stale_window / 8);
 }

@@ -27,6 +27,8 @@ class Session {
   const Superblock& superblock() const { return volume_.superblock; }
   // Takes in regions that a `grow` has added, on this host or another.
   Task<Status> notice_growth();
+  // Fences this session if neither copy of the superblock is this volume's any more.
+  Task<Status> require_same_volume();
 
   Incarnation self() const { return self_; }
   void become(Incarnation self) { self_ = self; }

@@ -74,6 +74,24 @@ struct SlotRecord {
   bool is_reusable() const { return state != SlotState::live && state != SlotState::fencing; }
 };
 
+// Where the slots of a volume of any shape are, in sectors.
+inline constexpr uint64_t any_slot_table = 64 * KiB / sector_bytes;
+inline constexpr uint64_t most_slots = max_host_slots + rescue_slots;
+
+// The names of the hosts that these sectors show as mounted. It needs no superblock.
+inline std::vector<std::string> mounted_hosts(std::span<const uint8_t> table) {
+  std::vector<std::string> names;
+  for (uint64_t index = 0; index < most_slots; ++index) {
+    const auto bytes = table.subspan(index * sector_bytes, sector_bytes);
+    const auto envelope = open_envelope(bytes);
+    if (!envelope || envelope->magic != SlotRecord::magic) continue;
+    SlotRecord slot;
+    Decoder{bytes.subspan(envelope_bytes)}(slot);
+    if (!slot.is_reusable()) names.push_back(slot.name);
+  }
+  return names;
+}
+
 // A finished takeover, for operators and for a restarted daemon's exports. It may be missing.
 struct EventRecord {
   static constexpr Magic magic{'E', 'V', 'N', 'T'};

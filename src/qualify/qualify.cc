@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "device/paths/path_keys.h"
+#include "layout/slot.h"
 #include "layout/superblock.h"
 #include "qualify/trial.h"
 
@@ -97,7 +98,8 @@ Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   CO_ASSIGN(Bytes tail, co_await trial.judge->read({{trial.traits.sectors - edge}, edge}));
   CO_ASSIGN(Bytes window, co_await trial.judge->read(trial.window));
   // A volume with timed fencing has no keys, even while it is in use.
-  if (decode_superblock(std::span(head).first(sector_bytes), Sector{0})) {
+  if (decode_superblock(std::span(head).first(sector_bytes), Sector{0}) ||
+      !mounted_hosts(std::span(head).subspan(any_slot_table * sector_bytes)).empty()) {
     report.occupancy = Occupancy::holds_volume;
   } else if (!trial.options.force &&
              !(is_all_zeros(head) && is_all_zeros(tail) && is_all_zeros(window))) {

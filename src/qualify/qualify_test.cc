@@ -2,6 +2,7 @@
 
 #include "device/device_test_fixture.h"
 #include "device/scsi/scsi.h"
+#include "layout/slot.h"
 #include "qualify/trial.h"
 
 namespace atsfs::qualify {
@@ -143,6 +144,17 @@ TEST(Qualify, OnlyReadsALunThatIsInUse) {
            rig.count("qualify", san::Operation::write) == 0 &&
            rig.count("qualify", san::Operation::reserve_out) == 0;
   });
+}
+
+// With timed fencing it has no keys either.
+TEST(Qualify, OnlyReadsAMountedVolumeWhoseSuperblockIsZeros) {
+  DeviceRig rig({.bytes = GiB});
+  const Geometry geometry(1, {.host_slots = 1});
+  Bytes slot(sector_bytes);
+  encode(SlotRecord{.state = SlotState::live, .number = 1}, geometry, geometry.slot({}), {1}, slot);
+  rig.array.poke(geometry.slot({}), slot);
+  EXPECT_EQ(run(rig, {.force = true}).occupancy, Occupancy::holds_volume);
+  EXPECT_EQ(rig.count("qualify", san::Operation::write), 0u);
 }
 
 TEST(Qualify, TouchesDataOnlyByForceAndPutsItBack) {

@@ -1,5 +1,7 @@
 #include "volume/format.h"
 
+#include <spdlog/spdlog.h>
+
 #include "claim/session.h"
 #include "layout/file.h"
 #include "layout/region.h"
@@ -12,50 +14,39 @@ namespace {
 
 constexpr uint32_t records_per_write = 2048;
 
-// Hosts that the volume lists as mounted are watched for a whole window. If none stirs they are
-// dead or stalled, and format fences them.
-Task<Status> refuse_if_in_use(Session& session, const VolumeDescription& old) {
-  const Geometry& geometry = old.geometry;
-  const Duration step = std::min<Duration>(250ms, old.superblock.stale_window / 8);
-  CO_ASSIGN(Bytes first,
-            co_await session.read_table(geometry.slot_table, geometry.slot_count(), Lane::control));
-  std::string names;
-  for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
-    auto slot = decode<SlotRecord>(sector_at(first, index.value), geometry, geometry.slot(index));
-    if (slot && !slot->record.is_reusable())
-      names += (names.empty() ? "" : ", ") + slot->record.name;
-  }
-  const Duration watch = old.superblock.stale_window + old.superblock.max_io_delay;
-  for (Duration waited{}; !names.empty() && waited <= watch; waited += step) {
+// Every host beats at least once a second, and writes its slot again if that has been wiped.
+constexpr Duration time_to_show_itself = 2s;
+
+// What is known of the hosts of whatever volume the LUN held.
+struct OldHosts {
+  Duration watch{};  // before they count as dead or stalled
+  Duration drain{};  // for their last writes, if no key keeps them out
+};
+
+Task<Result<Bytes>> read_slots(Session& session) {
+  return session.read_table({any_slot_table}, most_slots, Lane::control);
+}
+
+// If no slot stirs, the hosts are dead or stalled, and format fences them.
+Task<Status> refuse_if_in_use(Session& session, const Bytes& first, Duration watch) {
+  const Duration step = std::min<Duration>(250ms, watch / 8);
+  for (Duration waited{}; watch > 0s && waited <= watch; waited += step) {
     CO_TRY(co_await session.sleep(step));
-    CO_ASSIGN(Bytes now, co_await session.read_table(geometry.slot_table, geometry.slot_count(),
-                                                     Lane::control));
-    if (now != first) {
-      co_return fail(Code::busy, "this volume is in use by {}; unmount it everywhere first", names);
-    }
+    CO_ASSIGN(Bytes now, co_await read_slots(session));
+    if (now == first) continue;
+    const auto names = mounted_hosts(mounted_hosts(now).empty() ? first : now);
+    co_return fail(Code::busy, "this volume is in use by {}; unmount it everywhere first",
+                   fmt::join(names, ", "));
   }
   co_return ok();
 }
 
-Task<Status> check_overwrite(Session& session, bool force) {
-  Device& device = session.device();
-  auto old = co_await read_description(device);
-  if (failed_with(old, Code::damaged)) {
-    CO_ASSIGN(Bytes copy, co_await session.read_table(superblock_copy_address, 1, Lane::control));
-    if (auto intact = decode_superblock(copy, superblock_copy_address)) old = intact;
-  }
-  if (failed_with(old, Code::fenced) || failed_with(old, Code::denied)) co_return fail(old.error());
-  if (failed_with(old, Code::unsupported)) co_return fail(old.error());  // it may be in use
-  if (old && !force) {
-    co_return fail(Code::exists, "this LUN already holds an atsfs volume; --force destroys it");
-  }
-  if (old) co_return co_await refuse_if_in_use(session, *old);
-
-  // Partition tables, filesystems, LVM and RAID all mark the first or the last MiB.
-  const uint64_t span = std::min(block_sectors, device.info().sectors);
-  for (uint64_t first : {uint64_t(0), device.info().sectors - span}) {
+// Partition tables, filesystems, LVM and RAID all mark the first or the last MiB.
+Task<Status> refuse_data(Session& session) {
+  const uint64_t sectors = session.device().info().sectors, span = std::min(block_sectors, sectors);
+  for (uint64_t first : {uint64_t(0), sectors - span}) {
     CO_ASSIGN(Bytes bytes, co_await session.read_table({first}, span, Lane::control));
-    if (!force && !is_all_zeros(bytes)) {
+    if (!is_all_zeros(bytes)) {
       co_return fail(Code::exists,
                      "this LUN holds data; check the URL, or destroy it with --force");
     }
@@ -63,19 +54,48 @@ Task<Status> check_overwrite(Session& session, bool force) {
   co_return ok();
 }
 
-// Leaves our key as the only one, so that nothing of an earlier volume's hosts can land.
-Task<Status> take_reservation(Device& device, Key key, bool registered, bool timed_fencing) {
-  if (timed_fencing && !registered) co_return ok();
-  if (!registered) {
-    Status status = co_await device.register_key(key);
-    if (status) status = co_await device.reserve();
-    if (!status) {
-      co_return fail(status.error().code,
-                     "this LUN cannot fence a host ({}); use one with SCSI-3 "
-                     "persistent reservations, or accept the risk of --fencing timed",
-                     status.error().message);
-    }
+// With no superblock, the usual window and the new volume's delay stand in for the old ones.
+OldHosts judge_old_hosts(const Result<VolumeDescription>& old, const Superblock& next,
+                         bool has_mounts, bool is_reserved) {
+  const Duration wait = old ? old->superblock.stale_window + old->superblock.max_io_delay
+                            : FormatOptions{}.stale_window + next.max_io_delay;
+  const bool is_timed = old ? old->superblock.timed_fencing : has_mounts && !is_reserved;
+  const Duration least = !old && is_reserved ? time_to_show_itself : 0s;
+  return {.watch = has_mounts ? wait : least, .drain = is_timed ? wait : 0s};
+}
+
+Task<Result<OldHosts>> check_overwrite(Session& session, bool force, bool is_reserved) {
+  auto old = co_await read_description(session.device());
+  if (failed_with(old, Code::fenced) || failed_with(old, Code::denied)) co_return fail(old.error());
+  if (failed_with(old, Code::unsupported)) co_return fail(old.error());  // it may be in use
+  if (!old && (force || failed_with(old, Code::damaged))) {
+    CO_ASSIGN(Bytes copy, co_await session.read_table(superblock_copy_address, 1, Lane::control));
+    old = decode_superblock(copy, superblock_copy_address);
   }
+  if (old && !force) {
+    co_return fail(Code::exists, "this LUN already holds an atsfs volume; --force destroys it");
+  }
+  if (!force) CO_TRY(co_await refuse_data(session));
+
+  CO_ASSIGN(const Bytes slots, co_await read_slots(session));
+  const OldHosts hosts =
+      judge_old_hosts(old, session.superblock(), !mounted_hosts(slots).empty(), is_reserved);
+  CO_TRY(co_await refuse_if_in_use(session, slots, hosts.watch));
+  co_return hosts;
+}
+
+Task<Status> take_reservation(Device& device, Key key) {
+  Status status = co_await device.register_key(key);
+  if (status) status = co_await device.reserve();
+  if (status) co_return ok();
+  co_return fail(status.error().code,
+                 "this LUN cannot fence a host ({}); use one with SCSI-3 "
+                 "persistent reservations, or accept the risk of --fencing timed",
+                 status.error().message);
+}
+
+// Leaves our key as the only one, so that nothing of an earlier volume's hosts can land.
+Task<Status> preempt_others(Device& device, Key key) {
   CO_ASSIGN(auto keys, co_await device.registered_keys());
   for (Key other : keys) {
     if (other == key) continue;
@@ -83,6 +103,25 @@ Task<Status> take_reservation(Device& device, Key key, bool registered, bool tim
     if (outcome == Preemption::key_missing) CO_TRY(co_await device.reset());
   }
   co_return ok();
+}
+
+Task<Status> wipe(Session& session, Extent extent) {
+  CO_TRY(co_await session.zero({&extent, 1}, Lane::data));
+  co_return co_await session.flush(Lane::data);
+}
+
+// The superblock goes first, so that a crash leaves no volume rather than half of one. A host
+// registers before it reads the superblock, so it either finds none or has a key by then.
+Task<Status> end_old_volume(Session& session, std::optional<Key> key, const OldHosts& hosts) {
+  // Also beforehand, or a stalled `grow` could write the superblock back.
+  if (key) CO_TRY(co_await preempt_others(session.device(), *key));
+  CO_TRY(co_await wipe(session, {superblock_address, any_slot_table}));
+  if (key) CO_TRY(co_await preempt_others(session.device(), *key));
+  if (hosts.drain == 0s) co_return ok();
+  // With no slot a host cannot join, and one that has joined ends at its next heartbeat.
+  CO_TRY(co_await wipe(session, {{any_slot_table}, most_slots}));
+  spdlog::info("waiting {} for the old volume's last writes", format_duration(hosts.drain));
+  co_return co_await session.sleep(hosts.drain);
 }
 
 template <typename R>
@@ -97,10 +136,6 @@ Task<Status> write_records(Session& session, Sector first, uint64_t count, R rec
 
 Task<Status> write_metadata(Session& session) {
   const Geometry& geometry = session.geometry();
-  // The old superblock goes first, so that a crash leaves no volume rather than half of one.
-  const Extent head{superblock_address, geometry.slot_table.value};
-  CO_TRY(co_await session.zero({&head, 1}, Lane::data));
-  CO_TRY(co_await session.flush(Lane::data));
   // Journals are left alone: what they hold carries another volume's id.
   const Extent tables[] = {
       {geometry.slot_table, geometry.journal_area - geometry.slot_table},
@@ -138,11 +173,14 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   // Some arrays tell their size only to a registered host.
   auto volume = plan_volume(runtime, options, device.info().sectors * sector_bytes);
   Session session(runtime, device, volume.value_or(VolumeDescription{}));
-  Status allowed = volume ? ok() : fail(volume.error());
-  if (allowed) allowed = co_await check_overwrite(session, options.force);
+  Result<OldHosts> allowed = OldHosts{};
+  if (!volume) allowed = fail(volume.error());
+  if (allowed) allowed = co_await check_overwrite(session, options.force, registered);
   if (!allowed && registered) (void)co_await device.unregister_key();
   CO_TRY(allowed);
-  CO_TRY(co_await take_reservation(device, key, registered, options.timed_fencing));
+  const bool has_key = registered || !options.timed_fencing;
+  if (has_key && !registered) CO_TRY(co_await take_reservation(device, key));
+  CO_TRY(co_await end_old_volume(session, has_key ? std::optional(key) : std::nullopt, *allowed));
   CO_TRY(co_await write_metadata(session));
   if (!options.timed_fencing || !registered) co_return ok();
   CO_TRY(co_await device.release());  // the earlier volume's reservation

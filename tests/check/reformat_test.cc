@@ -1,0 +1,92 @@
+// `format --force` over a volume that has hosts: it refuses, or none of them writes again.
+#include <gmock/gmock.h>
+
+#include "tests/check/scene.h"
+
+namespace atsfs::check {
+namespace {
+
+// The parameter is whether fencing is timed.
+class Reformat : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Fencing, Reformat, testing::Bool(),
+                         [](const auto& test) { return test.param ? "Timed" : "Reservations"; });
+
+sim::ClusterOptions options_for(bool timed, bool mounted) {
+  sim::ClusterOptions options{.hosts = 1, .mount_all = mounted};
+  options.array.zeroing_per_mib = 20ms;  // so that no host is late enough to mount the new volume
+  options.format.stale_window = 3s;
+  options.format.timed_fencing = timed;
+  options.format.max_io_delay = timed ? 5s : 0s;
+  if (timed) options.array.reservations = san::Reservations::none;
+  return options;
+}
+
+Task<Status> reformat(sim::SimulatedCluster& cluster, Device& device) {
+  FormatOptions options = cluster.options().format;
+  options.force = true;
+  return format_volume(cluster.world(), device, options);
+}
+
+void expect_host_shut_out(sim::SimulatedCluster& cluster) {
+  int changes = 0;
+  cluster.audit = [&](sim::Life&, const san::AuditEvent& event) {
+    changes += event.changed_medium;
+  };
+  cluster.run_for(2min);
+  cluster.audit = nullptr;
+  EXPECT_EQ(changes, 0);
+  EXPECT_FALSE(cluster.life(0).is_serving());
+}
+
+TEST_P(Reformat, ShutsOutAHostThatMountsAtAnyMomentOfIt) {
+  int refused = 0, shut_out = 0;
+  for (Duration delay = 0us;; delay += 50us) {
+    SCOPED_TRACE(format_duration(delay));
+    sim::SimulatedCluster cluster(options_for(GetParam(), false));
+    Device& device = cluster.open_device("reformat");
+    if (delay == 0us) must(cluster.mount(0));
+    TaskGroup format(cluster.world());
+    format.spawn(reformat(cluster, device));
+    cluster.run_for(delay);
+    SectorBytes superblock;
+    cluster.array().peek(superblock_address, superblock);
+    if (delay > 0us && !is_all_zeros(superblock)) cluster.start(0);
+    const Status status = cluster.run(format.join());
+    if (!cluster.has_started(0)) break;
+    ASSERT_TRUE(status || failed_with(status, Code::busy));
+    ++(status ? shut_out : refused);
+    if (status) expect_host_shut_out(cluster);
+  }
+  EXPECT_GT(refused, 0);
+  EXPECT_GT(shut_out, 10);
+}
+
+TEST_P(Reformat, ShutsOutAHostThatWasCutOffThroughout) {
+  sim::SimulatedCluster cluster(options_for(GetParam(), true));
+  cluster.array().inject({san::Effect::cut_off, {.host = "h0"}, 1min});
+  must(cluster.run(reformat(cluster, cluster.open_device("reformat"))));
+  // As when the new volume has fewer slots.
+  cluster.array().poke(cluster.geometry().slot_table, Bytes(sector_bytes));
+  expect_host_shut_out(cluster);
+}
+
+TEST_P(Reformat, RefusesLiveHostsThoughTheSuperblockIsZeros) {
+  for (uint64_t sectors : {1, 128}) {
+    sim::SimulatedCluster cluster(options_for(GetParam(), true));
+    cluster.array().poke(superblock_address, Bytes(sectors * sector_bytes));
+    const Status status = cluster.run(reformat(cluster, cluster.open_device("reformat")));
+    ASSERT_TRUE(failed_with(status, Code::busy));
+    EXPECT_THAT(status.error().message, testing::HasSubstr("in use by h0"));
+    EXPECT_TRUE(cluster.life(0).is_serving());
+  }
+}
+
+TEST_P(Reformat, GoesOnOverDeadHostsThoughTheSuperblockIsZeros) {
+  sim::SimulatedCluster cluster(options_for(GetParam(), true));
+  cluster.crash(0);
+  cluster.array().poke(superblock_address, Bytes(128 * sector_bytes));
+  must(cluster.run(reformat(cluster, cluster.open_device("reformat"))));
+}
+
+}  // namespace
+}  // namespace atsfs::check
