@@ -37,6 +37,13 @@ void ByteLocks::drop_opening(OpeningId opening) {
   std::erase_if(locks_, [&](const ByteLock& held) { return held.opening == opening; });
 }
 
+bool ByteLocks::would_split(const ByteLock& unlocked) const {
+  return std::ranges::any_of(locks_, [&](const ByteLock& held) {
+    return held.owner == unlocked.owner && held.range.first < unlocked.range.first &&
+           held.range.last > unlocked.range.last;
+  });
+}
+
 bool ByteLocks::holds_any(LockOwner owner) const {
   return std::ranges::any_of(locks_, [&](const ByteLock& held) { return held.owner == owner; });
 }

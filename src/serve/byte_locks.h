@@ -44,6 +44,8 @@ class ByteLocks {
   void drop_opening(OpeningId opening);
 
   size_t size() const { return locks_.size(); }
+  // Whether unlocking that would leave one lock more.
+  bool would_split(const ByteLock& unlocked) const;
   bool holds_any(LockOwner owner) const;
   bool holds_exactly(OpeningId opening, ByteRange range) const;
   // The lease that QEMU's locks through this opening ask for.

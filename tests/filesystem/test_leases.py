@@ -107,6 +107,16 @@ def test_locks_exclude_local_processes(here):
             waiter.result()
 
 
+def test_unlocks_cannot_split_a_lock_without_bound(here):
+    with opened(here / "file") as file:
+        set_lock(file, fcntl.F_WRLCK, 1000, 0)
+        with fails_with(errno.ENOLCK):
+            for byte in range(1001, 11001, 2):
+                set_lock(file, fcntl.F_UNLCK, byte)
+        set_lock(file, fcntl.F_UNLCK, 0, 0)
+        set_lock(file, fcntl.F_WRLCK, 1000, 0)
+
+
 def test_a_posix_lock_goes_with_any_close_and_a_waiter_can_be_killed(here):
     wait_for_lock = "import fcntl, sys; f = open(sys.argv[1], 'w'); print(); fcntl.lockf(f, 2)"
     command = [sys.executable, "-u", "-c", wait_for_lock, here / "file"]

@@ -143,8 +143,12 @@ Task<Status> set_lock(Request request, fuse_ino_t, fuse_file_info info, flock wa
   Opening& opening = Opening::from(info.fh);
   Signal& changed = opening.file.changed;
   ByteLock lock = to_byte_lock(wanted, info);
-  if (wanted.l_type == F_UNLCK) co_return co_await serve_unlock(request, opening, lock);
-  if (opening.file.locks->size() >= max_locks_per_file) co_return request.reply_errno(ENOLCK);
+  const ByteLocks& locks = *opening.file.locks;
+  const bool unlocks = wanted.l_type == F_UNLCK;
+  if (locks.size() >= max_locks_per_file && (!unlocks || locks.would_split(lock))) {
+    co_return request.reply_errno(ENOLCK);
+  }
+  if (unlocks) co_return co_await serve_unlock(request, opening, lock);
 
   auto wake = [](fuse_req_t, void* signal) { static_cast<Signal*>(signal)->notify_all(); };
   if (wait) fuse_req_interrupt_func(request.raw, wake, &changed);
