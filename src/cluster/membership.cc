@@ -167,13 +167,15 @@ Task<Status> Membership::free_a_rescue_slot() {
     if (registry_.has_free_slot() && guard("joiner_takes_a_free_slot_at_once")) co_return ok();
     watched += interval;
   }
+  // All at once: with timed fencing each is a long wait.
+  TaskGroup group(session_.runtime());
   for (const Peer& peer : std::span(registry_.peers()).subspan(session_.geometry().host_slots)) {
     if (peer.intact && peer.version == at_first[peer.slot.value].version) {
       reached("rescue_slot_taken_over");
-      CO_TRY(co_await takeovers_.advance(peer.incarnation(), TakeoverReason::stale));
+      group.spawn(takeovers_.advance(peer.incarnation(), TakeoverReason::stale));
     }
   }
-  co_return ok();
+  co_return co_await group.join();
 }
 
 Task<Status> Membership::evict(std::string name) {

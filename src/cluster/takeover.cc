@@ -13,6 +13,12 @@ bool is_fencing(const SlotRecord& record, Incarnation victim) {
   return record.number == victim.number && record.state == SlotState::fencing;
 }
 
+// The control lane is not held back with an overdue heartbeat, so only a key can stop it (P3).
+Lane lane_for(const Session& session) {
+  const bool is_timed = session.superblock().timed_fencing;
+  return is_timed && guard("overdue_recoverer_is_held") ? Lane::metadata : Lane::control;
+}
+
 }  // namespace
 
 Takeovers::Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat, Replay replay)
@@ -73,7 +79,7 @@ Task<Status> Takeovers::advance(Incarnation victim, TakeoverReason reason) {
   if (stopping_ && session_.self())
     co_return fail(Code::not_ready, "this host is unmounting; use another");
   active_.insert(victim.slot);
-  Slot slot(session_, session_.geometry().slot(victim.slot), Lane::control);
+  Slot slot(session_, session_.geometry().slot(victim.slot), lane_for(session_));
   Status status = co_await take_steps(slot, victim, reason);
   if (!status) {
     // Every command of ours has ended, so a successor need not wait for us to be fenced.
@@ -176,7 +182,7 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
 }
 
 Task<> Takeovers::record_event(EventRecord event) {
-  Claim<EventRecord> claim(session_, session_.geometry().event(event.victim), Lane::control);
+  Claim<EventRecord> claim(session_, session_.geometry().event(event.victim), lane_for(session_));
   Status loaded = co_await claim.load();
   if (loaded || failed_with(loaded, Code::damaged)) {
     (void)co_await claim.try_write(std::move(event), ClaimedSector::Damage::overwrite);

@@ -212,7 +212,7 @@ void run_calm_phase(Referee& referee, CalmOptions options, const std::function<b
   trace("the calm phase begins");
   CalmPhase phase(referee);
   // One deadline for the takeovers and for the frees (P5), met before any visit to a file can help.
-  const Duration deadline = phase.reclaim_deadline();
+  const Duration deadline = phase.reclaim_deadline() + options.further_fencing;
   phase.await_recovery(deadline);
   require(referee.cluster().world().run_until(is_quiet, 10min), "progress",
           "a request never returned");

@@ -1,7 +1,9 @@
 #include "tests/simulation/seeded_run.h"
 
 #include <algorithm>
+#include <set>
 
+#include "layout/slot.h"
 #include "tests/simulation/faults/nemesis.h"
 #include "tests/simulation/inspector.h"
 #include "tests/simulation/stage.h"
@@ -53,6 +55,12 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   format.journal_bytes = dice.pick<uint64_t>({min_journal_capacity, 64, 256}) * 2 * sector_bytes;
   format.max_hosts = options.hosts + dice.pick({0, 1, 3});
   format.max_files = is_tight ? dice.pick({16, 64}) : 256 + 8 * options.hosts;
+  if (seed >= first_timed_seed) {
+    format.timed_fencing = true;
+    format.max_io_delay = Nemesis::unforced_delay + dice.spread(1s, 2 * format.stale_window);
+    options.array.reservations = san::Reservations::none;
+    options.array.lio_preemption = false;
+  }
   fit_array(options, regions);
   return options;
 }
@@ -71,6 +79,30 @@ WorkloadOptions draw_workload(Dice& dice, size_t hosts, Duration duration) {
   return options;
 }
 
+// With timed fencing P5 allows one more wait for each recoverer that has died. It also counts from
+// when a host is mounted, and the first to mount may have to wait for a slot.
+Duration further_fencing(SimulatedCluster& cluster) {
+  const FormatOptions& format = cluster.options().format;
+  if (!format.timed_fencing) return 0s;
+  const Geometry& geometry = cluster.geometry();
+  std::set<Incarnation> recoverers;
+  for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
+    SectorBytes bytes;
+    cluster.array().peek(geometry.slot(index), bytes);
+    auto slot = decode<SlotRecord>(bytes, geometry, geometry.slot(index));
+    if (slot && slot->record.state == SlotState::fencing && slot->record.recoverer) {
+      recoverers.insert(slot->record.recoverer);
+    }
+  }
+  bool has_survivor = false;
+  for (Life& life : cluster.lives()) {
+    if (!life.is_serving() || life.fate.deposed.has_come()) continue;
+    recoverers.erase(life.volume().incarnation());
+    has_survivor = true;
+  }
+  return (recoverers.size() + !has_survivor) * (format.stale_window / 2 + format.max_io_delay);
+}
+
 }  // namespace
 
 RunSummary run_seed(uint64_t seed, bool check_in_use) {
@@ -81,7 +113,7 @@ RunSummary run_seed(uint64_t seed, bool check_in_use) {
   if (is_tight) referee.note_scarcity();
 
   Duration window = cluster.options().format.stale_window;
-  Duration duration = dice.spread(window, 6 * window);
+  Duration duration = dice.spread(window, 6 * window) + 3 * cluster.options().format.max_io_delay;
   std::optional<Duration> fault_gap;
   if (!dice.one_in(12)) fault_gap = duration / dice.spread(2, 24);
   trace("{} hosts, {} paths, {} regions of {}, journals of {}, a window of {}, {} cache",
@@ -93,16 +125,18 @@ RunSummary run_seed(uint64_t seed, bool check_in_use) {
   WorkloadOptions load = draw_workload(dice, cluster.hosts(), duration);
   load.whole_blocks = outruns_zeroing(seed);
   Workload workload(referee, dice, load);
-  Nemesis nemesis(
-      referee, faults, workload, dice,
-      seed < first_seed_with_long_errors ? Nemesis::Errors::brief : Nemesis::Errors::long_lasting);
+  Nemesis nemesis(referee, faults, workload, dice,
+                  has_long_errors(seed) ? Nemesis::Errors::long_lasting : Nemesis::Errors::brief);
   std::optional<Inspector> inspector;
   if (check_in_use) inspector.emplace(cluster, duration / 20);
   nemesis.run(duration, fault_gap);
   faults.heal();
   inspector.reset();
   workload.wind_down();
-  run_calm_phase(referee, {.fill = is_tight && dice.one_in(2), .delete_everything = dice.one_in(2)},
+  run_calm_phase(referee,
+                 {.fill = is_tight && dice.one_in(2),
+                  .delete_everything = dice.one_in(2),
+                  .further_fencing = further_fencing(cluster)},
                  [&] { return workload.is_idle() && nemesis.is_idle(); });
 
   auto was_recovered = [](Life& life) { return life.fate.recovered.has_come(); };

@@ -8,8 +8,18 @@ namespace atsfs::sim {
 // From here on the array fails long runs of commands. The seeds below keep their meaning.
 inline constexpr uint64_t first_seed_with_long_errors = 1'000'000'000;
 
-// In the second half of each billion, zeroing is slow and many writes cover whole blocks.
-constexpr bool outruns_zeroing(uint64_t seed) { return seed % 1'000'000'000 >= 500'000'000; }
+// From here on fencing is timed, and the long errors begin again a billion later.
+inline constexpr uint64_t first_timed_seed = 10'000'000'000;
+
+constexpr bool has_long_errors(uint64_t seed) {
+  return seed % first_timed_seed >= first_seed_with_long_errors;
+}
+
+// In the second half of each billion, zeroing is slow and many writes cover whole blocks. One
+// zeroing can then take longer than a timed volume allows.
+constexpr bool outruns_zeroing(uint64_t seed) {
+  return seed < first_timed_seed && seed % 1'000'000'000 >= 500'000'000;
+}
 
 struct RunSummary {
   size_t hosts = 0;

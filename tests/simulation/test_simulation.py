@@ -11,6 +11,7 @@ BREAKS_P3 = "timed_fencing_fails_beyond_its_delay"
 TOO_LONG_FOR_CI = "scale_to_256_hosts"
 SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, TOO_LONG_FOR_CI)]
 LONG_ERRORS = 1_000_000_000  # see seeded_run.h
+TIMED = 10_000_000_000
 JOBS = max(2, CORES // 4)
 
 
@@ -26,6 +27,11 @@ def test_a_thousand_seeds(first):
     assert summary.totals["seeds"] == 1000
     assert summary.totals["takeovers"] > 500 and summary.totals["reruns"] > 0
     print("never reached:", summary.never_reached())
+
+
+@pytest.mark.parametrize("first", [TIMED + 1, TIMED + LONG_ERRORS + 1])
+def test_a_thousand_seeds_with_timed_fencing(first):
+    test_a_thousand_seeds(first)
 
 
 def test_seeds_under_sanitizers():

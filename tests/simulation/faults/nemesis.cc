@@ -89,7 +89,7 @@ san::Treatment Nemesis::strike_at(Life& life, const san::CommandView& command) {
   faults_.later(dice_.one_in(2) ? 0s : dice_.spread(10us, 2ms), [this, &life] {
     if (!life.is_over()) strike(life);
   });
-  if (dice_.one_in(3)) return faults_.hold(life, command.id, some_place(), some_duration());
+  if (dice_.one_in(3)) return faults_.hold(life, command.id, some_place(), some_delay());
   if (command.operation != san::Operation::write || !dice_.one_in(3)) return {};
   referee_.note_disturbance();
   return {.effect = tear, .garbage = writes_metadata(command) && dice_.one_in(2)};
@@ -105,6 +105,18 @@ Duration Nemesis::some_duration() {
                          : dice_.spread(window, window * 6);
 }
 
+// One command can meet every delay of a run, so the limit is on the whole run.
+Duration Nemesis::some_delay() {
+  const Duration drawn = some_duration(), now = cluster_.world().elapsed();
+  const FormatOptions& format = cluster_.options().format;
+  if (!format.timed_fencing) return drawn;
+  if (now > delays_end_ + unforced_delay / 2) delays_began_ = now;
+  const Duration left = delays_began_ + format.max_io_delay - unforced_delay - now;
+  const Duration delay = std::max<Duration>(std::min(drawn, left), 1ms);
+  delays_end_ = std::max(delays_end_, now + delay);
+  return delay;
+}
+
 san::Effect Nemesis::some_place() { return dice_.pick({hold_in_fabric, hold_inside, hold_reply}); }
 
 std::optional<uint16_t> Nemesis::some_portal() {
@@ -115,7 +127,7 @@ std::optional<uint16_t> Nemesis::some_portal() {
 void Nemesis::crash(Life& life) { faults_.crash(life); }
 
 void Nemesis::crash_with_queue(Life& life) {
-  faults_.stall(life, dice_.pick({hold_in_fabric, hold_inside}), some_duration());
+  faults_.stall(life, dice_.pick({hold_in_fabric, hold_inside}), some_delay());
   faults_.later(dice_.spread(1ms, 2s), [this, &life] { faults_.crash(life); });
 }
 
@@ -127,12 +139,12 @@ void Nemesis::crash_all(Life& life) {
 void Nemesis::pause(Life& life) { faults_.pause(life, some_duration()); }
 
 void Nemesis::stall(Life& life) {
-  faults_.hinder(life, {some_place(), {.portal = some_portal()}, some_duration()});
+  faults_.hinder(life, {some_place(), {.portal = some_portal()}, some_delay()});
 }
 
 void Nemesis::stall_all(Life&) {
   san::Effect place = some_place();
-  faults_.stall_all(place, some_duration());
+  faults_.stall_all(place, some_delay());
 }
 
 void Nemesis::cut_off(Life& life) {
@@ -155,9 +167,9 @@ void Nemesis::spoil_commands(Life& life) {
 }
 
 void Nemesis::spoil_aborts(Life& life) {
-  Duration duration = some_duration();
+  Duration duration = some_delay();
   if (dice_.one_in(2)) {
-    faults_.hinder(life, {.effect = slow_abort, .duration = duration, .delay = some_duration()});
+    faults_.hinder(life, {.effect = slow_abort, .duration = duration, .delay = some_delay()});
   } else {
     faults_.hinder(life, {.effect = tear_aborted, .duration = duration});
   }
@@ -211,6 +223,7 @@ void Nemesis::power_cut(Life& life) {
 }
 
 void Nemesis::disturb_clock(Life& life) {
+  if (cluster_.options().format.timed_fencing) return;
   if (dice_.one_in(2)) {
     double speedup = 1 + (max_clock_rate - 1) * double(dice_.below(101)) / 100;
     return faults_.set_clock_rate(life, dice_.one_in(2) ? speedup : 1 / speedup);

@@ -13,6 +13,10 @@ class Nemesis {
   // hundreds, so that claims end with their outcome unknown.
   enum class Errors { brief, long_lasting };
 
+  // Under timed fencing it keeps to what that assumes: clocks are true, and no command is held for
+  // longer than the volume's limit less this, which is for the array's own slowness.
+  static constexpr Duration unforced_delay = 2s;
+
   Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors);
 
   // With no `mean_gap` there are no faults.
@@ -55,6 +59,7 @@ class Nemesis {
 
   Life& some_life() { return cluster_.life(dice_.below(cluster_.hosts())); }
   Duration some_duration();
+  Duration some_delay();
   san::Effect some_place();
   std::optional<uint16_t> some_portal();
 
@@ -72,6 +77,7 @@ class Nemesis {
   Tripwire tripwire_;
   std::vector<uint32_t> weights_;
   std::vector<HostState> hosts_;
+  Duration delays_began_{}, delays_end_{};  // of the latest run of delays that overlap
   TaskGroup errands_;
 };
 

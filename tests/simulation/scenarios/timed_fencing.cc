@@ -100,6 +100,38 @@ SCENARIO(timed_fencing_holds_when_a_resend_is_delayed) {
   stage.finish();
 }
 
+// A recoverer meets BUSY in the middle of its takeover, until after it has been taken over itself.
+SCENARIO(timed_fencing_holds_back_a_deposed_recoverer) {
+  Stage stage(fenced_by(seed, declared_delay));
+  stage.faults.crash(stage.life(0));
+  const Geometry& geometry = stage.cluster.geometry();
+  Life* recoverer = nullptr;
+  // It reads the event's record before it writes it, and its successor gets there much later.
+  stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    if (!recoverer && command.operation == san::Operation::read &&
+        command.ranges.front().first >= geometry.event_table.value &&
+        command.ranges.front().first < geometry.journal_area.value) {
+      recoverer = &life;
+      stage.faults.later(0s, [&] {
+        stage.faults.hinder(*recoverer,
+                            {san::Effect::busy,
+                             {.operations = {san::Operation::compare_and_write},
+                              .sectors = {{geometry.event_table.value,
+                                           geometry.journal_area - geometry.event_table}}},
+                             2 * declared_delay});
+        stage.faults.hinder(*recoverer,
+                            {san::Effect::busy,
+                             {.sectors = {{geometry.slot_table.value, geometry.slot_count()}}},
+                             3 * declared_delay});
+      });
+    }
+    return san::Treatment{};
+  };
+  stage.cluster.run_for(8 * declared_delay);
+  require(recoverer && recoverer->fate.recovered.has_come(), "progress", "nobody was deposed");
+  stage.finish();
+}
+
 // From a host's death until a peer has written to its image.
 SCENARIO(failover_times) {
   for (Duration max_io_delay : {0s, 5s, 30s, 90s}) {
