@@ -44,6 +44,10 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
     Instant sent = runtime.now();
     CO_TRY(co_await slot_->load_and_update([&](SlotRecord& next) {
       if (!next.is_reusable() || next.number == UINT32_MAX) return Decision::leave;
+      // We won unseen, and have been taken over. With timed fencing only the slot can tell us.
+      if (next.key == identity.key.value && next.state == SlotState::recovered) {
+        return Decision::leave;
+      }
       next = next_life(next, identity, runtime.wall_time());
       return Decision::write;
     }));

@@ -106,25 +106,26 @@ SCENARIO(timed_fencing_holds_back_a_deposed_recoverer) {
   stage.faults.crash(stage.life(0));
   const Geometry& geometry = stage.cluster.geometry();
   Life* recoverer = nullptr;
-  // It reads the event's record before it writes it, and its successor gets there much later.
+  const san::SectorRange events{geometry.event_table.value,
+                                geometry.journal_area - geometry.event_table};
+  auto refuse = [&](Life& life, san::SectorRange sectors, Duration duration) {
+    stage.faults.hinder(life,
+                        {san::Effect::busy,
+                         {.operations = {san::Operation::compare_and_write}, .sectors = sectors},
+                         duration});
+  };
+  // It reads the record of the event just before it writes that.
   stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
-    if (!recoverer && command.operation == san::Operation::read &&
-        command.ranges.front().first >= geometry.event_table.value &&
-        command.ranges.front().first < geometry.journal_area.value) {
-      recoverer = &life;
-      stage.faults.later(0s, [&] {
-        stage.faults.hinder(*recoverer,
-                            {san::Effect::busy,
-                             {.operations = {san::Operation::compare_and_write},
-                              .sectors = {{geometry.event_table.value,
-                                           geometry.journal_area - geometry.event_table}}},
-                             2 * declared_delay});
-        stage.faults.hinder(*recoverer,
-                            {san::Effect::busy,
-                             {.sectors = {{geometry.slot_table.value, geometry.slot_count()}}},
-                             3 * declared_delay});
-      });
+    if (recoverer || command.operation != san::Operation::read ||
+        command.ranges.front().first - events.first >= events.count) {
+      return san::Treatment{};
     }
+    recoverer = &life;
+    stage.faults.later(0s, [&] {
+      refuse(*recoverer, events, 2 * declared_delay);
+      refuse(*recoverer, {geometry.slot_table.value, geometry.slot_count()}, 3 * declared_delay);
+      refuse(stage.life(recoverer == &stage.life(1) ? 2 : 1), events, 3 * declared_delay);
+    });
     return san::Treatment{};
   };
   stage.cluster.run_for(8 * declared_delay);
