@@ -101,3 +101,9 @@
 | An export died if its daemon was killed while resending after a reset or a lost connection, or while joining, or if the cache was lost after an earlier restart had flushed its writes | third independent check (C), and reading | Only what the next daemon cannot learn for itself is a doubt (lost-cache.md, export-lease.md) |
 | A login that met BUSY, or hung and was probed, could use up the power-on notice unseen, so a restarted export could vouch for lost writes (P1) | reading, for the fix above | A login asks until it has an answer, and the probe counts as asking |
 | A guest that waited for an image on a fenced host was shown as refused | third independent check | It is dead |
+| `format --force` missed a host that mounted just before the superblock was wiped, and any host if that was zeros already | safety review | It fences again after the wipe, and finds the slots without a superblock |
+| With timed fencing, a host outlived a format by writing its wiped slot again | the test of the fix above | It first checks that the superblock is still its volume's, and format waits out its writes |
+| With timed fencing, a recoverer wrote a slot or an event after its own takeover (P3) | seeded simulation with timed fencing | A takeover's commands are held with the rest |
+| With timed fencing, a joiner that had been taken over unawares took its slot again (P3) | seeded simulation with timed fencing | It recognises its own key |
+| With timed fencing, four dead rescue slots cost a mount four waits | seeded simulation with timed fencing | They are taken over together |
+| Unlocks could split one byte lock into any number | review of the front ends | ENOLCK at the limit |

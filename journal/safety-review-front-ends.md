@@ -57,4 +57,3 @@ The changes to `src/serve`, `src/cli` and `src/device` since 99430f1 were read, 
   note did refuse it. The history's test guests were of that kind, and went red until they took their rings along.
 - On an export, a first target is let in if its source ran on and handed over to a second that never wrote.
   So is the target of a paused guest if the note of its source's resumption could not be written; that is logged.
-- A local user can split one byte lock into any number by unlocking, and so slow the daemon.

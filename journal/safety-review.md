@@ -63,10 +63,8 @@ first guess was to spare keys while the table is full. It passed the new scenari
 red: in a crowd the table is full for less than a tick, and the joiner then slept for a window beside
 free slots. It needed both.
 
-**Timed fencing** has no random seeds of its own. After its fix, 3,000 were run once with it forced on,
-T at 14 windows and no clock faults. With P5's limit 6% were red, nearly all for a late recovery; the
-likely cause is that each dead recoverer costs T again, which P5 now says. With twelve times that
-allowance none was red.
+**Timed fencing** had no random seeds of its own then. It has now, and they found three more faults
+([timed-fencing.md](timed-fencing.md#random-seeds)).
 
 ## After the first freeze
 
@@ -88,14 +86,30 @@ and the second has a race of its own, as that reviewer proposed.
 
 The reader mark left by an unseen release was real, and is fixed ([claims-in-doubt.md](claims-in-doubt.md)).
 
-Seen by reading, not shown and not fixed:
+## Seen by reading, and since shown and fixed
 
-- Zeros over both copies of a root page look like a file that was never written. A repair frees its
-  blocks as leaks, and it keeps its name. docs/repair.md warns of it.
-- If a lease is destroyed while its file has no root page yet, a repair could apply to it a dead host's
-  records for the previous file of that index.
-- `format --force` fences the old volume's hosts before it wipes the superblock, so one that mounts in
-  the milliseconds between is missed. Nor does it look for live hosts if the superblock is all zeros.
+| What | Test, which failed first |
+|---|---|
+| Zeros over both copies of a root page passed for a file that was never written ([wiped-root.md](wiped-root.md)) | `WipedRoot.*`; `EachDamage`: `WipedRootPage` |
+| A repair gave a file with no lease and no root page the journal records of its index's previous file | `Repair.GivesAFileWithNoLeaseNothingOfItsPredecessor` |
+| `format --force` missed a host that mounted between its fencing and its wiping of the superblock | `Reformat.ShutsOutAHostThatMountsAtAnyMomentOfIt` |
+| It did not look for live hosts if the superblock was zeros, and nor did `qualify --force` | `Reformat.RefusesLiveHosts...`, `Qualify.OnlyReadsAMountedVolume...` |
+| With timed fencing, a host that was cut off during a format wrote its slot again and went on | `Reformat.ShutsOutAHostThatWasCutOffThroughout` |
+
+## Still open
+
+Each needs damage from outside, which no promise covers, and each can give a wrong answer.
+
+- **Zeros over both copies of a leaf page read as 1,000 MiB of holes, with no error.** `atsfs check` reports
+  it (`wrong_counter`, `leak`), and a repair sets the file aside. A running host cannot tell: the root
+  page has room for a bit for only a tenth of a file's leaves, and it is written in the same batch as
+  they are, so after a crash the bit could be there without its leaf.
+- **A wiped root page still passes for an empty file** if its lease is lost too, or if the file has
+  had neither a writer nor a repair since atsfs gained `has_root`.
+- **A repair can still give a file its predecessor's records** if the lease and both copies of the
+  predecessor's root page are all lost while the dead host's journal still has them.
+- **`format --force` cannot see the hosts of a timed volume whose slots are wiped** along with both
+  superblocks. They end at their next heartbeat, but it does not wait for their last writes.
 
 ## Tests that were changed after they were first committed
 

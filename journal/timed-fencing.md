@@ -36,8 +36,8 @@ system notices. CI requires that run to stay red. The first goes red too if the 
 **The choice.** The device, by default. The customer has seen stalls of 90 s, so T would have to be
 at least that: failover takes seven times as long, misses P5's window plus a minute, and is still
 only as safe as the guess. Timed fencing also trusts clocks, which nothing else here does: a
-recoverer whose clock runs fast or jumps forward waits too little. For that reason the random runs,
-which drift and jump clocks, use only device fencing.
+recoverer whose clock runs fast or jumps forward waits too little. For that reason the random runs
+with timed fencing leave the clocks alone.
 
 **A wrong guess.** The first version of the safe scenario held *all* of the victim's metadata commands
 for ten minutes, to stop its heartbeat, and broke P3 on its second seed: a compare-and-write on a
@@ -48,3 +48,16 @@ resends after a lost path, and both landed after a takeover. The first fix had a
 once it had had no path for half a window and T. That missed BUSY, and a resend just inside the limit
 could still take T more. Now the device itself holds every change while the heartbeat is overdue, so
 an outage of any length costs only time if nobody takes the host over.
+
+## Random seeds
+
+Seeds from 10,000,000,000 on use timed fencing, on an array with no reservations. A first trial had made
+T longer than any fault, 14 windows. Then no takeover ends while the faults last, and it found only late recoveries.
+So T is now 3 s to two windows and 2 s, and the nemesis cuts its delays to fit; pauses, outages and
+cut-offs keep their full length. Of the first 10,000 such seeds, 16 were red:
+
+| Seeds | Cause | Fix |
+|---:|---|---|
+| 6 | P3: a recoverer that had been taken over itself still changed its victim's slot or event. Those went by the control lane, which is not held back | They use the metadata lane |
+| 1 | P3: a joiner won its slot unseen, was taken over, and then took the slot again | It recognises its own key, and ends |
+| 9 | P5: dead rescue slots were taken over one after another, at T each; and the check did not allow what P5 does for each recoverer that dies | All at once. These seeds' deadline has one wait more for each dead recoverer that a slot names, and one if no host is mounted |
