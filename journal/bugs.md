@@ -107,3 +107,4 @@
 | With timed fencing, a joiner that had been taken over unawares took its slot again (P3) | seeded simulation with timed fencing | It recognises its own key |
 | With timed fencing, four dead rescue slots cost a mount four waits | seeded simulation with timed fencing | They are taken over together |
 | Unlocks could split one byte lock into any number | review of the front ends | ENOLCK at the limit |
+| An export let in a stale target that had no rings yet, or whose source had handed over to a second, or could not leave its note | third independent check; review | Every guest is checked, rings carry the stamp of their stop, and a new tenure stands in for the note ([export-lease.md](export-lease.md)) |

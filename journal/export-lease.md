@@ -37,11 +37,49 @@ What a target does know is the lease's tenure when it opened the image, because 
 | **the root page names the tenure that last wrote; refuse if it is later** | chosen: four bytes, and no command |
 
 On the mount that is all. It applies only to a descriptor that also locks byte 100, as QEMU does, so that
-other programs can still queue for an image. On an export it applies only to rings that have been used,
-and there are two more cases. A guest that is paused in the middle of a migration rightly goes through
+other programs can still queue for an image. On an export
+there are two more cases. A guest that is paused in the middle of a migration rightly goes through
 several tenures, so at its hand-over it leaves a note with the write count, which excuses them. And a
 guest that was migrated while paused runs on in the *same* tenure, so every resumption changes the note
 (`image_notes.h`). A reset is a resumption, so a guest's first migration after a boot pays for one note.
+
+## The targets that still got in
+
+The review and the last check (finding F) left five. Three now have a test with real guests that failed first.
+
+**A target with unused rings**, as between the firmware and the kernel. We had exempted those, so that a
+guest that boots could queue behind others. QEMU sends the same messages for both until a driver starts.
+
+| option | why not |
+|---|---|
+| look for `-incoming` on the peer's command line | it cannot be seen from another PID namespace, and knows only QEMU |
+| check only if the image was held at the arrival | nobody holds it while the source's daemon restarts |
+| **check every guest** | chosen: a wrong refusal costs one more start, a wrong admission a filesystem |
+
+A booting guest is now refused if another was resumed, or a later holder wrote, between its QEMU's start
+and its first request. So is one that connected while its host could not read the image's note, if there is
+one. Three in ten of the history's migrations bring no rings again, as all did when it found this.
+
+**A first target, after its source has handed over to a second.** The second hand-over's note excused both.
+To the daemons this is the same as a pause in mid-migration; only the guest's memory differs. So 13 more
+bits of the used ring's flags say at which write count the guest stopped, and the note excuses only that one.
+They repeat after 8,190 tenures that wrote, all of which would have to fall within one target's wait.
+
+**The target of a paused guest whose note cannot be written**, as when the image's attributes are full.
+The source now releases and claims again, so that its next write is in a later tenure. A target that is
+waiting may win that moment; its memory then matches the disk, and the source is the one refused.
+Our first version did that at any failure and read the notes again, so one bad read cost a guest its disk;
+an existing test showed it. An I/O error is now retried for 2 s first.
+
+These remain, because a rightful guest sends and finds exactly the same:
+
+- **A restore from a file**, or any target that starts after the later write. The stamp would show on an
+  export that the disk is not the one that the guest left. So it does for a guest restored beside a copy
+  or a backup of its disk, which is how most of `tests/guests` start. On the mount there is no stamp at all.
+- **A fenced guest on the mount that is migrated with nothing to flush** is a case of that. Its source makes
+  one call, an unlock, and QEMU ignores the error. Its target finds what any target finds, a holder or none.
+- **The first two together**: a first target with no rings has no stamp, like a rightful target whose guest
+  reset its disk during the migration.
 
 ## A switchover with no daemon
 

@@ -89,7 +89,7 @@ A fifth or so of each came from the harsher ranges, at the same place after 500 
 | C | An export dies if its daemon is killed just after a reset of the LUN or a lost connection | **Not fixed.** docs/guests.md now lists it, and the check follows that |
 | D | `atsfs check` of the volume in use reported a bad name that no client met and no later check found | A flaw that can do this was fixed in 51e8840. That it was the cause is inferred, not proven |
 | E | A third host took an image although `atsfs handoff` had succeeded. The source was evicted at that moment (P4) | At first only written into P4. [Fixed since](handoff-and-takeover.md). The check is unchanged, and these runs stay red |
-| F | A migration's stale target is let in if its guest has never made a request. It was refused before d08fa71 | **Not fixed.** docs/guests.md says so. The test's guest now carries its rings along, as QEMU's does |
+| F | A migration's stale target is let in if its guest has never made a request. It was refused before d08fa71 | At first the test's guest was made to carry its rings along. [Fixed since](export-lease.md#the-targets-that-still-got-in), and guests of both kinds now migrate |
 
 None of them lost a saved write or gave an image two writers. Also seen, and within the promises: with
 fewer free regions than hosts and some ten hosts in trouble at a time, first writes waited a median of

@@ -50,10 +50,5 @@ The changes to `src/serve`, `src/cli` and `src/device` since 99430f1 were read, 
 
 ## Suspected, and not shown
 
-- A guest on the mount whose host was fenced can be migrated if it has nothing to flush: QEMU ignores a
-  failed unlock. If another guest wrote before the target started, nothing refuses it.
-- A target whose QEMU starts while nobody holds the image, as for a restore from a file, is not checked.
-- Nor is a target on an export whose rings are unused, as between the firmware and the kernel's driver. The old
-  note did refuse it. The history's test guests were of that kind, and went red until they took their rings along.
-- On an export, a first target is let in if its source ran on and handed over to a second that never wrote.
-  So is the target of a paused guest if the note of its source's resumption could not be written; that is logged.
+- Five kinds of stale target were listed here. Three were then shown and closed, and two cannot be told from
+  rightful guests: see [export-lease.md](export-lease.md#the-targets-that-still-got-in).

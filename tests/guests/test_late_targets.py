@@ -1,5 +1,9 @@
 """A migration's target runs only if its memory matches the disk, and its source left nothing undone."""
 
+import contextlib
+import itertools
+import os
+
 import pytest
 from guest import QmpError
 from machines import BOTH_PATHS, IO_ERROR, MOUNT, VHOST, Disk
@@ -28,28 +32,72 @@ def assert_refused(target):
             target.qmp("cont")
 
 
-@pytest.mark.parametrize("disk", [MOUNT, Disk("blockdev", "qcow2")], ids=str)
-@pytest.mark.parametrize("host", [1, 0], ids=["another host", "the same host"])
-def test_target_on_the_mount_is_refused_once_the_source_has_run_on(make_fleet, disk, host):
+LATE_TARGETS = [
+    pytest.param(disk, host, False, id=f"running-{disk}-{place}")
+    for disk in (MOUNT, Disk("blockdev", "qcow2"))
+    for host, place in ((1, "another host"), (0, "the same host"))
+] + [pytest.param(disk, 1, True, id=f"paused-{disk}") for disk in BOTH_PATHS]
+
+
+def run_on_and_end(source, target):
+    source.qmp("cont")
+    source.wait_for_progress().kill()
+    assert_refused(target)
+
+
+@pytest.mark.parametrize("disk, host, paused", LATE_TARGETS)
+def test_target_is_refused_once_the_source_has_run_on(make_fleet, disk, host, paused):
     fleet = make_fleet()
     source, target = source_and_target(fleet, disk, host)
+    if paused:
+        source.qmp("stop")
     source.migrate_to(target)
-    source.qmp("cont")
-    source.wait_for_progress().kill()
-    assert_refused(target)
+    run_on_and_end(source, target)
     fleet.wake(target.host, disk).verify(source.synced())
 
 
-@both_paths
-def test_target_of_a_paused_guest_is_refused_once_the_source_has_run_on(make_fleet, disk):
+def fill_attributes(image):
+    numbers = itertools.count()
+    for size in (256, 64, 16, 1):
+        for _ in range(100):
+            with contextlib.suppress(OSError):
+                os.setxattr(image, f"user.{next(numbers)}", b"x" * size)
+
+
+def test_target_of_a_paused_guest_is_refused_although_no_note_can_be_left(make_fleet):
     fleet = make_fleet()
-    source, target = source_and_target(fleet, disk)
+    source, target = source_and_target(fleet, VHOST)
+    image = source.host.mount / source.image
+    fill_attributes(image)
     source.qmp("stop")
     source.migrate_to(target)
-    source.qmp("cont")
-    source.wait_for_progress().kill()
-    assert_refused(target)
-    fleet.wake(target.host, disk).verify(source.synced())
+    run_on_and_end(source, target)
+    assert "user.atsfs.ran_on" not in os.listxattr(image)
+
+
+def set_driver(machine, action):
+    """Without a driver the device is reset, as between the firmware and the kernel."""
+    machine.run(f"echo virtio0 >/sys/bus/virtio/drivers/virtio_blk/{action}")
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "source writes", "other guest writes"])
+def test_target_whose_guest_has_no_rings_yet(make_fleet, meanwhile):
+    fleet = make_fleet()
+    fleet.create_image(VHOST)
+    source = fleet.wake(fleet.lab.hosts[0], VHOST)
+    set_driver(source, "unbind")
+    target = fleet.target(fleet.lab.hosts[1], VHOST, arguments=["-S"])
+    source.migrate_to(target)
+    if meanwhile == "source writes":
+        source.qmp("cont")
+        set_driver(source, "bind")
+        source.start_load()
+    source.kill()
+    if meanwhile == "other guest writes":
+        fleet.wake(source.host, VHOST).start_load().kill()
+    target.qmp("cont")
+    set_driver(target, "bind")
+    assert target.export()["state"] == ("serving" if meanwhile == "nothing" else "refused")
 
 
 @both_paths
@@ -73,6 +121,32 @@ def test_first_target_is_refused_once_a_second_has_run(make_fleet, disk):
     with fleet.target(first.host, disk) as second:
         source.migrate_to(second)
         second.wait_for_progress()
+    assert_refused(first)
+
+
+@both_paths
+def test_first_target_is_refused_once_the_source_has_handed_over_to_a_second(make_fleet, disk):
+    fleet = make_fleet()
+    source, first = source_and_target(fleet, disk)
+    source.migrate_to(first)
+    source.qmp("cont")
+    source.wait_for_progress()
+    second = fleet.target(first.host, disk, arguments=["-S"])
+    second.set_capabilities("late-block-activate")
+    source.migrate_to(second)
+    assert_refused(first)
+    second.qmp("cont")
+    second.wait_for_progress().finish_load()
+
+
+def test_first_target_of_a_paused_guest_is_refused_likewise(make_fleet):
+    fleet = make_fleet()
+    source, first = source_and_target(fleet, VHOST)
+    source.qmp("stop")
+    source.migrate_to(first)
+    source.qmp("cont")
+    source.wait_for_progress()
+    source.migrate_to(fleet.target(first.host, VHOST, arguments=["-S"]))
     assert_refused(first)
 
 

@@ -146,6 +146,8 @@ class Migrant(Traveller):
                 target = self.export(exports, path, source)
                 target.wait_until_connected()
                 memory = source.depart()
+                if self.choices.random() < 0.3:
+                    memory = b""  # a guest between two drivers brings no rings
                 if self.choices.random() < 0.15:
                     return self.cancel(source, target, memory)
                 target.arrive(memory)

@@ -37,15 +37,15 @@ class MemoryDisk final : public vhost::Disk {
     write_through = on;
     co_return ok();
   }
-  Task<bool> try_claim(Duration, vhost::RingState rings) override {
-    rings_at_claim = rings;
+  Task<bool> try_claim(Duration, vhost::RingMark rings) override {
+    rings_at_claim = rings.state;
     co_return claimed = claimable;
   }
-  Task<bool> pause() override {
+  Task<Stop> pause() override {
     ATSFS_ASSERT(running == 0);
-    co_return true;
+    co_return vhost::RingStamp::paused;
   }
-  Task<bool> hand_over() override {
+  Task<Stop> hand_over() override {
     claimed = false;
     return pause();
   }

@@ -54,7 +54,7 @@ Task<> ImageDisk::restore(Restart restart) {
 
   // At once, and not when the rings start: the guest may be paused.
   Status status = co_await check_continuity(restart);
-  if (status) status = co_await claim(RingState::running);
+  if (status) status = co_await claim({RingState::running});
   if (status) {
     file_.set_unflushed_writes(false);  // the last holder's life has ended, and that takes a flush
   } else {

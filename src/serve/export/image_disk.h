@@ -41,9 +41,9 @@ class ImageDisk final : public Disk {
   bool is_read_only() const override { return record_.options.read_only; }
   bool writes_through() const override { return write_through_; }
   Task<Status> set_write_through(bool on) override;
-  Task<bool> try_claim(Duration waited, RingState rings) override;
-  Task<bool> pause() override;
-  Task<bool> hand_over() override;
+  Task<bool> try_claim(Duration waited, RingMark rings) override;
+  Task<Stop> pause() override;
+  Task<Stop> hand_over() override;
   Task<Status> read(uint64_t offset, Buffers into) override;
   Task<Status> write(uint64_t offset, Buffers from) override;
   Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) override;
@@ -52,11 +52,11 @@ class ImageDisk final : public Disk {
  private:
   Task<Status> check_continuity(Restart restart);
   Task<Status> open();
-  Task<Status> claim(RingState rings);
-  Task<Status> begin_tenure(RingState rings);
+  Task<Status> claim(RingMark rings);
+  Task<Status> begin_tenure(RingMark rings);
   Task<Status> learn_notes();
-  Task<> note_running_on();
-  Task<> leave_note(std::string value);
+  Task<Status> note_running_on();
+  Task<Status> leave_note(std::string value);
   Task<Status> end_tenure();
   void refuse(const Error& reason);
   void die(const Error& reason);

@@ -1,6 +1,7 @@
 // What a migration does not carry from one export to the next, kept in attributes of the image.
 #pragma once
 
+#include "serve/vhost/ring_state.h"
 #include "volume/volume.h"
 
 namespace atsfs::vhost {
@@ -8,7 +9,8 @@ namespace atsfs::vhost {
 // Set while the guest has its write cache switched off.
 inline constexpr const char* write_through_note = "user.atsfs.write_through";
 // A new value each time that a guest runs on after a stop, any of which may have been a switchover.
-// When such a guest hands over, it leaves handed_over_at(), which excuses what it has written.
+// When such a guest hands over, it leaves handed_over_at(), which excuses what it has written,
+// to the target that has the stamp of that hand-over.
 inline constexpr const char* ran_on_note = "user.atsfs.ran_on";
 
 // An empty note is an absent one.
@@ -23,8 +25,8 @@ struct Arrival {
 };
 
 std::string handed_over_at(WriteMark mark);
-// For a guest that has used its disk, but not through this export. `image` holds a lease.
-Status check_memory_is_current(const Arrival& arrival, const std::string& ran_on,
+// For a guest that has not yet run on this export. `image` holds a lease.
+Status check_memory_is_current(const Arrival& arrival, RingMark rings, const std::string& ran_on,
                                const Handle& image);
 
 Task<Result<ImageNotes>> read_notes(Runtime& runtime, Volume& volume, FileId file);

@@ -5,21 +5,34 @@
 #include "serve/export/image_disk.h"
 
 namespace atsfs::vhost {
+namespace {
 
-Task<bool> ImageDisk::try_claim(Duration waited, RingState rings) {
+// Errors that pass should not cost a guest its lease, which it might not get back.
+constexpr Duration note_patience = 2s;
+
+}  // namespace
+
+Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
   const bool has_run_here = record_.tenure.has_value();
-  if (!has_run_here && rings == RingState::running && guard("target_checks_that_rings_settled")) {
+  if (!has_run_here && rings.state == RingState::running &&
+      guard("target_checks_that_rings_settled")) {
     refuse({Code::superseded, "this guest left its last export while that was down or failing"});
   }
   if (!record_.refusal.empty()) co_return true;
   if (record_.is_holding()) {
-    if (guard("paused_source_notes_running_on")) co_await note_running_on();
-    co_return true;
+    if (!guard("paused_source_notes_running_on")) co_return true;
+    const Status noted = co_await note_running_on();
+    if (noted || failed_with(noted, Code::fenced) || !guard("new_tenure_stands_in_for_a_note"))
+      co_return true;
+    if (leaving_ || (failed_with(noted, Code::io) && waited < note_patience)) co_return false;
+    // A target can tell without a note, if the guest's next write is in a new tenure.
+    const Stop stopped = co_await hand_over();
+    if (!stopped) co_return true;
   }
   Instant started = host_.loop().now();
   Status status = co_await claim(rings);
   if (status) {
-    if (has_run_here) co_await note_running_on();
+    if (has_run_here) (void)co_await note_running_on();
     last_claim_ = waited + (host_.loop().now() - started);
     spdlog::info("{}: claimed for process {} in {}", name(), record_.guest.id,
                  format_duration(last_claim_));
@@ -36,7 +49,7 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingState rings) {
   co_return true;
 }
 
-Task<Status> ImageDisk::claim(RingState rings) {
+Task<Status> ImageDisk::claim(RingMark rings) {
   CO_TRY(co_await open());
   CO_TRY(
       co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
@@ -45,16 +58,15 @@ Task<Status> ImageDisk::claim(RingState rings) {
   co_return status;
 }
 
-Task<Status> ImageDisk::begin_tenure(RingState rings) {
+Task<Status> ImageDisk::begin_tenure(RingMark rings) {
   WriteMark mark = hold_->handle().write_mark();
-  CO_TRY(co_await learn_notes());
+  // A guest that runs on has no more use for them, and they may be what is failing.
+  if (!has_run_on_) CO_TRY(co_await learn_notes());
   const std::optional<Tenure> last = record_.tenure;
   if (last && !last->explains(mark)) {
     co_return fail(Code::superseded, "the image has been written since this guest last held it");
   }
-  if (!last && rings != RingState::unused) {
-    CO_TRY(check_memory_is_current(record_.arrival, ran_on_, hold_->handle()));
-  }
+  if (!last) CO_TRY(check_memory_is_current(record_.arrival, rings, ran_on_, hold_->handle()));
   ExportRecord holding = record_;
   holding.tenure = {.host = hold_->volume().incarnation(), .mark = mark};
   CO_TRY(file_.save(holding));
@@ -71,40 +83,45 @@ Task<Status> ImageDisk::learn_notes() {
   co_return ok();
 }
 
-Task<> ImageDisk::note_running_on() {
+Task<Status> ImageDisk::note_running_on() {
   has_run_on_ = true;
   return leave_note(fmt::format("{:016x}", host_.loop().random()));
 }
 
 // A failure here is no reason to take the disk from a guest that has every right to it.
-Task<> ImageDisk::leave_note(std::string value) {
-  if (is_read_only()) co_return;
+Task<Status> ImageDisk::leave_note(std::string value) {
+  if (is_read_only()) co_return ok();
   Status status = co_await write_note(hold_->volume(), record_.options.file, ran_on_note, value);
   if (!status) {
-    spdlog::error("{}: end any QEMU that is waiting to take this guest over: {}", name(),
-                  status.error().message);
+    spdlog::warn("{}: cannot leave a note for a migration's target: {}", name(),
+                 status.error().message);
   }
+  co_return status;
 }
 
 // A paused guest can be migrated with no further word to us.
-Task<bool> ImageDisk::pause() {
-  if (!record_.is_holding() || !record_.refusal.empty()) co_return false;
-  co_return !file_.has_unflushed_writes() || (co_await sync()).has_value();
+Task<Disk::Stop> ImageDisk::pause() {
+  if (!record_.is_holding() || !record_.refusal.empty()) co_return std::nullopt;
+  if (file_.has_unflushed_writes()) {
+    Status flushed = co_await sync();
+    if (!flushed) co_return std::nullopt;
+  }
+  co_return RingStamp::paused;
 }
 
-Task<bool> ImageDisk::hand_over() {
-  if (!record_.is_holding() || !record_.refusal.empty()) co_return false;
+Task<Disk::Stop> ImageDisk::hand_over() {
+  if (!record_.is_holding() || !record_.refusal.empty()) co_return std::nullopt;
   Instant started = host_.loop().now();
   Status status = co_await end_tenure();
-  if (status && has_run_on_) co_await leave_note(handed_over_at(record_.tenure->mark));
+  if (status && has_run_on_) (void)co_await leave_note(handed_over_at(record_.tenure->mark));
   if (status) status = co_await hold_->release();
   if (!status) {
     die(status.error());
-    co_return false;
+    co_return std::nullopt;
   }
   last_hand_over_ = host_.loop().now() - started;
   spdlog::info("{}: handed over in {}", name(), format_duration(last_hand_over_));
-  co_return true;
+  co_return stamp_of_hand_over(record_.tenure->mark.count);
 }
 
 // QEMU sends no flush at a switchover, and the next host could not vouch for our writes.

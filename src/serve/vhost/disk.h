@@ -2,6 +2,7 @@
 // run without a volume.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/buffers.h"
@@ -26,11 +27,12 @@ class Disk {
 
   // The guest is about to run, with its rings as it brought them. False: ask again soon. True:
   // requests may come, though they fail if the guest was refused.
-  virtual Task<bool> try_claim(Duration waited, RingState rings) = 0;
+  virtual Task<bool> try_claim(Duration waited, RingMark rings) = 0;
   // One of these follows a claim, once no request is running: the second if the guest stopped
-  // during a migration. True if its writes are flushed, and it could go on elsewhere.
-  virtual Task<bool> pause() = 0;
-  virtual Task<bool> hand_over() = 0;
+  // during a migration. A stamp if its writes are flushed, and it could go on elsewhere.
+  using Stop = std::optional<RingStamp>;
+  virtual Task<Stop> pause() = 0;
+  virtual Task<Stop> hand_over() = 0;
 
   // Whole sectors within size().
   virtual Task<Status> read(uint64_t offset, Buffers into) = 0;

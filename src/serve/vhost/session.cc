@@ -216,9 +216,9 @@ Status Session::start(Queue& ring) {
 Task<> Session::claim_disk() {
   Instant since = device_.loop.now();
   while (!started_queues().empty()) {
-    RingState rings = RingState::unused;
+    RingMark rings;
     for (Queue* ring : started_queues()) {
-      rings = std::max(rings, read_state(device_.memory, ring->setup));
+      rings = std::max(rings, read_mark(device_.memory, ring->setup));
     }
     device_.claimed = co_await device_.disk.try_claim(device_.loop.now() - since, rings);
     if (device_.claimed) break;
@@ -250,9 +250,10 @@ Task<> Session::settle(bool migrating) {
   co_await claiming_.wait_until_fewer_than(1);
   const std::set<Queue*> rings = std::exchange(unsettled_, {});
   if (!std::exchange(device_.claimed, false)) co_return;
-  Task<bool> stopping = migrating ? device_.disk.hand_over() : device_.disk.pause();
-  if (!co_await stopping) co_return;
-  for (Queue* ring : rings) mark_settled(device_.memory, ring->setup);
+  Task<Disk::Stop> stopping = migrating ? device_.disk.hand_over() : device_.disk.pause();
+  const Disk::Stop stamp = co_await stopping;
+  if (!stamp) co_return;
+  for (Queue* ring : rings) mark_settled(device_.memory, ring->setup, *stamp);
 }
 
 Result<Session::Reply> Session::get_config(ConfigWindow window) {
