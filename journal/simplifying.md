@@ -64,7 +64,7 @@ are the evidence, with the mutations.
   So a drain never waits for a free. An assertion that no change is under way in a drain, except at an unmount, held for 20,000 seeds.
   The tidier got past in the first phase in 20 of them, and in the drain in none. That case is gone.
 - **`Content`** has one loop that waits for space, and one place that commits a new block.
-- **`san/` and `src/check`** were read, but for the SAN's audit log, command line and CHAP, and the JSON of records.
+- **`san/` and `src/check`** were read, but for the SAN's audit log, the JSON of records and some headers.
   That found three unused members and five small repeats (4522252).
 
 ## In a clean root

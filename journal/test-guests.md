@@ -39,6 +39,13 @@ one processor (its commit c914d46d0a, "Do not elide memory barriers for !CF_PARA
 
 **Choice.** Test guests always have room for a second processor. KVM is not affected.
 
+## A third, of the guest's shell
+
+`test_an_observer_outlasts_a_path_that_loses_its_key` once waited two minutes for `kill -STOP` to end, and the shell then
+answered the next command. The line that marks a command's end was never printed. We infer that SIGCHLD interrupts
+the write of busybox's built-in `printf`, which does not try again. In a guest with no atsfs, where each round starts six short sleeps
+in the background and then runs five commands, 6 marks were lost in 137 rounds. With `printf` as a process of its own, none was lost in 549.
+
 ## Waking instead of booting
 
 Booting costs 3 to 4 s of a core, and the handoff tests need two guests for each of 48

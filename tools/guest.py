@@ -109,7 +109,8 @@ class Guest:
         """Runs a shell command in the guest, and returns its exit status and its output."""
         marker = f"command {next(self._command_numbers)} ended with"
         first = len(self.console)
-        self.send(f"{{ {command}\n}} </dev/null 2>&1; printf '\\n{marker} %d.\\n' $?")
+        # The shell's own printf loses its line if a child ends or stops at that moment.
+        self.send(f"{{ {command}\n}} </dev/null 2>&1; /bin/busybox printf '\\n{marker} %d.\\n' $?")
         status = int(self.wait_for(rf"{marker} (\d+)\.", timeout)[1])
         return status, "\n".join(self.console[first:self._lines_read - 1]).strip()
 
