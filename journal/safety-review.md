@@ -63,7 +63,7 @@ first guess was to spare keys while the table is full. It passed the new scenari
 red: in a crowd the table is full for less than a tick, and the joiner then slept for a window beside
 free slots. It needed both.
 
-**Timed fencing** had no random seeds of its own then. It has now, and they found three more faults
+**Timed fencing** had no random seeds of its own then. It has now, and they found five more faults
 ([timed-fencing.md](timed-fencing.md#random-seeds)).
 
 ## After the first freeze

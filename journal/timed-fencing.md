@@ -61,3 +61,10 @@ cut-offs keep their full length. Of the first 10,000 such seeds, 16 were red:
 | 6 | P3: a recoverer that had been taken over itself still changed its victim's slot or event. Those went by the control lane, which is not held back | They use the metadata lane |
 | 1 | P3: a joiner won its slot unseen, was taken over, and then took the slot again | It recognises its own key, and ends |
 | 9 | P5: dead rescue slots were taken over one after another, at T each; and the check did not allow what P5 does for each recoverer that dies | All at once. These seeds' deadline has one wait more for each dead recoverer that a slot names, and one if no host is mounted |
+
+With those fixed, and a check of handoffs added, 3 of 12,000 were red:
+
+| Seeds | Cause | Fix |
+|---:|---|---|
+| 1 | P6: only changes were held, so a *read* was sent again after the takeover, and met a block that had been freed. `timed_fencing_discards_a_late_read` gets another file's bytes that way | A read that returns while the heartbeat is overdue waits for the next |
+| 2 | P4: a handoff named a host that was still in a rescue slot, and the name lapsed when it moved. That can happen with reservations too, for a shorter time | Such a host is not mounted, so the handoff is refused |

@@ -100,7 +100,16 @@ Task<Status> Session::if_grown_to(Sector sector, Task<Status> change) {
 }
 
 Task<Status> Session::read(Sector first, Buffers into, Lane lane) {
-  return send(device_.read(first, into, lane), lane);
+  Task<Status> reading = send(device_.read(first, into, lane), lane);
+  const bool is_unfenced = superblock().timed_fencing && lane != Lane::control;
+  return is_unfenced ? if_still_ours(std::move(reading)) : std::move(reading);
+}
+
+// With no key to lose, a late read can meet a block that has gone to another file (P6).
+Task<Status> Session::if_still_ours(Task<Status> reading) {
+  CO_TRY(co_await reading);
+  if (!guard("late_read_waits_for_heartbeat")) co_return ok();
+  co_return co_await confirmed();
 }
 
 Task<Status> Session::read(Sector first, std::span<uint8_t> into, Lane lane) {

@@ -100,6 +100,27 @@ SCENARIO(timed_fencing_holds_when_a_resend_is_delayed) {
   stage.finish();
 }
 
+// A read is sent again when its path comes back, and by then its block is another file's.
+SCENARIO(timed_fencing_discards_a_late_read) {
+  Stage stage(fenced_by(seed, declared_delay));
+  Life& victim = stage.life(0);
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.must(image.write(0, KiB));
+  stage.must(image.sync());
+  stage.faults.hinder(victim, {.effect = san::Effect::cut_off, .duration = 4 * declared_delay});
+  stage.faults.hinder(
+      victim,
+      {san::Effect::busy, {.operations = {san::Operation::compare_and_write}}, 5 * declared_delay});
+  stage.begin(image.read(0, KiB));
+  stage.wait_for_recovery(victim);
+  stage.must(stage.client(1).unlink(in_root("image")));
+  stage.cluster.run_for(5s);
+  stage.populate(stage.create(1, "other"), 0, 56);
+  stage.cluster.run_for(4 * declared_delay);
+  stage.finish();
+}
+
 // A recoverer meets BUSY in the middle of its takeover, until after it has been taken over itself.
 SCENARIO(timed_fencing_holds_back_a_deposed_recoverer) {
   Stage stage(fenced_by(seed, declared_delay));
