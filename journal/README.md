@@ -42,6 +42,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A second round trip, hidden in first writes](second-round-trip.md)
 - [Threads on the data path](data-path-threads.md)
 - [Requests in convoy](convoys.md)
+- [Staying awake after an answer](staying-awake.md)
 - [A flood and its neighbours](floods.md)
 - [Corking libiscsi's socket](iscsi-batching.md)
 - [How large a discard an export takes](discard-limit.md)

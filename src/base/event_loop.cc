@@ -3,6 +3,7 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <ctime>
+#include <thread>
 
 namespace atsfs {
 
@@ -70,7 +71,16 @@ void EventLoop::run_until_done(Task<> task) {
   context_.restart();
   TaskGroup group(*this);
   group.spawn(std::move(task));
-  while (group.running() > 0) context_.run_one();
+  while (group.running() > 0) run_next();
+}
+
+void EventLoop::run_next() {
+  if (!lookout_.expects_request()) {
+    context_.run_one();
+  } else if (context_.poll_one() == 0) {
+    std::this_thread::yield();  // the guest may need this core
+    lookout_.give_up_if_late(now());
+  }
 }
 
 }  // namespace atsfs

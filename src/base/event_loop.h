@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/lookout.h"
 #include "base/runtime.h"
 #include "base/task_group.h"
 
@@ -16,6 +17,7 @@ namespace atsfs {
 class EventLoop final : public Runtime {
  public:
   asio::io_context& context() { return context_; }
+  Lookout& lookout() { return lookout_; }
 
   // Runs the loop until `task` has ended.
   template <typename T>
@@ -43,12 +45,14 @@ class EventLoop final : public Runtime {
   }
   static std::mt19937_64 seeded_generator();
   void run_until_done(Task<> task);
+  void run_next();
   void run_ready();
   void fire_timers();
   void arm_alarm();
 
   asio::io_context context_{1};
   std::vector<std::coroutine_handle<>> ready_, running_;
+  Lookout lookout_;
   std::mt19937_64 random_ = seeded_generator();
 
   // One system timer stands for all of ours, most of which are cancelled before they are due.

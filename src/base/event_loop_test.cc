@@ -23,5 +23,20 @@ TEST(EventLoop, TimersFireInOrderAndNeverEarlyUnlessCancelled) {
   EXPECT_THAT(fired, testing::ElementsAre(1, 3));
 }
 
+TEST(EventLoop, ServesTimersWhileItStaysAwakeAndThenGivesUp) {
+  EventLoop loop;
+  const Instant answered = loop.now() + 2ms;
+  for (int request = 0; request < 100; ++request) {
+    loop.lookout().note_request(answered);
+    loop.lookout().note_answer(answered);
+  }
+  ASSERT_TRUE(loop.lookout().expects_request());
+  bool fired = false;
+  loop.schedule(1ms, [&] { fired = true; });
+  loop.run(time_a_sleep(loop, 50ms));
+  EXPECT_TRUE(fired);
+  EXPECT_FALSE(loop.lookout().expects_request());
+}
+
 }  // namespace
 }  // namespace atsfs

@@ -122,7 +122,10 @@ Result<bool> Queue::take_batch() {
 }
 
 Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
+  EventLoop& loop = device_.loop;
+  loop.lookout().note_request(loop.now());
   std::optional<uint8_t> status = co_await device_.execute(request);
+  loop.lookout().note_answer(loop.now());
   if (status) {
     if (request.status) *request.status = *status;
     uint64_t data_bytes = request.fills_data() ? request.bytes : 0;

@@ -1,0 +1,59 @@
+# Staying awake after an answer
+
+**The problem.** Through vhost-user-blk, a host with four first writes in flight, each followed by a
+flush, made 0.76 to 0.85 of thick's rate. Nobody had traced it.
+
+**Where the time went.** Guest, server and array stamped each write, which they knew by its data. Mean us on
+the development machine, while it was busy with builds:
+
+| | to the server | to the array | inside | data back | journal back | to the guest | the flush |
+|---|---|---|---|---|---|---|---|
+| thick, 1 ms | | 242 in all | 1,062 | | | 225 in all | 139 |
+| atsfs, 1 ms | 98 | 221 | 1,122 | 194 | 48 | 99 | 165 |
+| thick, 200 us | | 194 in all | 241 | | | 148 in all | 122 |
+| atsfs, 200 us | 67 | 130 | 276 | 69 | 33 | 53 | 123 |
+
+No one hop is to blame. A write and its flush wake a sleeping thread six times, and here that takes 50 to 100 us
+each time. The flush sends no command, so it is two wake-ups and nothing else. We then trail by the journal's
+record, which shares a session with the data, and by slower wake-ups at 1 ms.
+
+**Tried**, each behind a switch, in turns. One host, first writes a second and the server's CPU us for each.
+Medians of five rounds on that machine. The lines above and below the gap are two runs.
+
+| | 200 us | 1 ms |
+|---|---|---|
+| thick | 5,290, 176 | 2,400, 210 |
+| as it was | 5,100, 72 | 2,010, 123 |
+| not waiting for the journal (unsafe; only to see its cost) | 5,720, 70 | 2,110, 110 |
+| look at the ring for 50 us after every answer | 7,210, 85 | 2,200, 136 |
+| the same, for 150 us | 6,940, 120 | 2,450, 150 |
+| the loop spins for 50 us after any event | 6,260, 93 | 2,120, 147 |
+| the same, for 150 us | 6,690, 116 | 2,190, 179 |
+| the loop never sleeps | 7,040, 144 | 2,390, 421 |
+| | | |
+| thick | 5,600, 154 | 2,490, 182 |
+| as it was | 5,230, 75 | 2,060, 113 |
+| awake until the next request, for at most 150 us | 7,580, 62 | 2,190, 116 |
+| **at most 250 us** | 7,230, 71 | 2,370, 127 |
+| at most 400 us | 6,870, 72 | 2,390, 122 |
+
+**Chosen** (`base/lookout.h`). After an answer the loop stays awake until the next request, but only if over three in four
+of the recent answers were followed in time, and fewer than eight requests are in flight. It gains as much as never
+sleeping, for about the CPU time of before, since being woken costs CPU time too. A fixed look would have been paid by every
+request of the fleet. A guest that keeps to depth 1 and pauses for just under 250 us can keep one core busy.
+
+**What it costs.** On a quiet machine that wakes threads quickly, with an empty volume (medians of four rounds):
+
+| First writes a second | 1 host | 4 hosts | 48 hosts |
+|---|---|---|---|
+| 200 us: thick, before, after | 6,010, 5,970, 5,910 | 21,200, 22,700, 23,900 | 103,000, 130,000, **119,000** |
+| 1 ms | 2,970, 2,890, 2,960 | 11,500, 11,300, 11,600 | 104,000, 115,000, 112,000 |
+
+So there the target was never missed, the gain is at most 5%, and **with every core busy we lose 8%**. Resting for
+5 or 20 ms after the core had been taken from us changed nothing that we could measure, on six busy cores. The storm's p99 was
+1.23 ms before and 1.26 after; only half of its answers are followed, so the loop does not stay awake there.
+
+**Wrong guesses.** docs/performance.md blamed thick's polling thread and its four sessions. Its flush is hardly quicker
+than ours was. And [I had ruled out spinning](data-path-threads.md) from measurements at depth 32 alone.
+
+The switches and the stamps are `staying-awake.patch`, against 207c288.

@@ -1,0 +1,62 @@
+#include "base/lookout.h"
+
+#include <gtest/gtest.h>
+
+namespace atsfs {
+namespace {
+
+class LookoutTest : public testing::Test {
+ protected:
+  // One request, sent `pause` after the last answer. True if the loop then stays awake.
+  bool serve_after(Duration pause) {
+    lookout_.note_request(now_ += pause);
+    lookout_.note_answer(now_ += 1ms);
+    return lookout_.expects_request();
+  }
+  void serve_a_prompt_guest() {
+    for (int request = 0; request < 100; ++request) serve_after(100us);
+  }
+
+  Lookout lookout_;
+  Instant now_;
+};
+
+TEST_F(LookoutTest, StaysAwakeForAPromptGuestUntilItsNextRequest) {
+  EXPECT_FALSE(serve_after(100us));
+  serve_a_prompt_guest();
+  EXPECT_TRUE(lookout_.expects_request());
+  lookout_.note_request(now_ + 100us);
+  EXPECT_FALSE(lookout_.expects_request());
+}
+
+TEST_F(LookoutTest, GivesUpWhenTheWindowEnds) {
+  serve_a_prompt_guest();
+  lookout_.give_up_if_late(now_ + 249us);
+  EXPECT_TRUE(lookout_.expects_request());
+  lookout_.give_up_if_late(now_ + 250us);
+  EXPECT_FALSE(lookout_.expects_request());
+}
+
+TEST_F(LookoutTest, SoonStopsForAGuestThatHasSlowedDown) {
+  serve_a_prompt_guest();
+  int in_vain = 0;
+  for (int request = 0; request < 100; ++request) in_vain += serve_after(1ms);
+  EXPECT_EQ(in_vain, 5);
+}
+
+TEST_F(LookoutTest, NeverStaysAwakeIfOneAnswerInThreeIsNotFollowed) {
+  for (int request = 0; request < 300; ++request) {
+    EXPECT_FALSE(serve_after(request % 3 == 0 ? 1000us : 100us));
+  }
+}
+
+TEST_F(LookoutTest, SleepsWhileManyRequestsAreInFlight) {
+  serve_a_prompt_guest();
+  for (int request = 0; request < 8; ++request) lookout_.note_request(now_);
+  EXPECT_FALSE(serve_after(100us));
+  lookout_.note_answer(now_);
+  EXPECT_TRUE(lookout_.expects_request());
+}
+
+}  // namespace
+}  // namespace atsfs
