@@ -110,3 +110,4 @@
 | An export let in a stale target that had no rings yet, or whose source had handed over to a second, or could not leave its note | third independent check; review | Every guest is checked, rings carry the stamp of their stop, and a new tenure stands in for the note ([export-lease.md](export-lease.md)) |
 | With timed fencing, a read that was sent again after its host's takeover returned another file's bytes (P6) | seeded simulation with timed fencing | Its result waits for a heartbeat |
 | A handoff could name a host in a rescue slot, and lapsed when that host got a slot of its own (P4) | seeded simulation with timed fencing | It is refused until the host is mounted |
+| With every host slot dead and every rescue slot under a dead recoverer, nobody could mount until a repair | seeded simulation with timed fencing, 1 seed in 30,000 | A joiner with no slot replaces the recoverer of a rescue slot |

@@ -63,7 +63,7 @@ first guess was to spare keys while the table is full. It passed the new scenari
 red: in a crowd the table is full for less than a tick, and the joiner then slept for a window beside
 free slots. It needed both.
 
-**Timed fencing** had no random seeds of its own then. It has now, and they found five more faults
+**Timed fencing** had no random seeds of its own then. It has now, and they found six more faults
 ([timed-fencing.md](timed-fencing.md#random-seeds)).
 
 ## After the first freeze
@@ -98,7 +98,10 @@ The reader mark left by an unseen release was real, and is fixed ([claims-in-dou
 
 ## Still open
 
-Each needs damage from outside, which no promise covers, and each can give a wrong answer.
+With timed fencing, a fenced guest on an export can find another file's bytes in the buffer of a read
+that failed with EIO ([timed-fencing.md](timed-fencing.md#random-seeds)).
+
+Each of the rest needs damage from outside, which no promise covers, and each can give a wrong answer.
 
 - **Zeros over both copies of a leaf page read as 1,000 MiB of holes, with no error.** `atsfs check` reports
   it (`wrong_counter`, `leak`), and a repair sets the file aside. A running host cannot tell: the root

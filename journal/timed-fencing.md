@@ -68,3 +68,11 @@ With those fixed, and a check of handoffs added, 3 of 12,000 were red:
 |---:|---|---|
 | 1 | P6: only changes were held, so a *read* was sent again after the takeover, and met a block that had been freed. `timed_fencing_discards_a_late_read` gets another file's bytes that way | A read that returns while the heartbeat is overdue waits for the next |
 | 2 | P4: a handoff named a host that was still in a rescue slot, and the name lapsed when it moved. That can happen with reservations too, for a shorter time | Such a host is not mounted, so the handoff is refused |
+
+Of 30,000 more, one was red (P5). Every host slot was dead, and each rescue slot was being fenced by a
+recoverer that had died too. A joiner with no slot can fence only rescue slots, so nobody could ever mount.
+Such a joiner now replaces their recoverer unasked, which is safe because they have no journal.
+
+**What is left.** On an export a read goes straight into the guest's memory, so a late one has put its
+bytes there by the time that the request fails with EIO. With timed fencing, a fenced guest that looks at
+the buffer of a failed read could see another file's data.

@@ -110,7 +110,12 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
       next.state = SlotState::fencing;
       next.reason = reason;
     } else {
-      if (next.recoverer == self || !is_replaceable(next.recoverer)) return Decision::leave;
+      // A host with no slot cannot fence a dead recoverer, and need not: it takes over only rescue
+      // slots, which have no journal for two recoverers to replay.
+      const bool has_no_slot = !self && guard("joiner_replaces_any_recoverer");
+      if (next.recoverer == self || !(has_no_slot || is_replaceable(next.recoverer))) {
+        return Decision::leave;
+      }
       reached("recoverer_replaced");
     }
     next.recoverer = self;

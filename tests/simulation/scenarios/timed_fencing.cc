@@ -121,6 +121,24 @@ SCENARIO(timed_fencing_discards_a_late_read) {
   stage.finish();
 }
 
+// The only host slot's owner dies while it waits out the four dead joiners in the rescue slots.
+SCENARIO(rescue_slots_outlive_their_recoverer) {
+  ClusterOptions options = fenced_by(seed, declared_delay);
+  options.hosts = 1 + rescue_slots;
+  options.format.max_hosts = 1;
+  options.mount_all = false;
+  Stage stage(options);
+  stage.mount(0);
+  for (size_t host = 1; host <= rescue_slots; ++host) stage.cluster.start(host);
+  stage.cluster.run_for(200ms);
+  for (size_t host = 1; host <= rescue_slots; ++host) stage.faults.crash(stage.life(host));
+  stage.cluster.run_for(stage.window() + 5s);
+  require(stage.life(rescue_slots).fate.deposed.has_come(), "progress", "nobody was deposed");
+  stage.faults.crash(stage.life(0));
+  stage.mount(0);
+  stage.finish({});
+}
+
 // A recoverer meets BUSY in the middle of its takeover, until after it has been taken over itself.
 SCENARIO(timed_fencing_holds_back_a_deposed_recoverer) {
   Stage stage(fenced_by(seed, declared_delay));
