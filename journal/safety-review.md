@@ -168,8 +168,31 @@ an fallocate of blocks that it held already. Each came within 0.6 s of the evict
 command, so nothing reached the disk. To see them, make the P3 check in `CheckedFile::apply` pass only
 `Edit::Kind::zero`.
 
-Two later changes, each checked by someone who did not write it. a72e791: a read of over a MiB that
-returned exactly its first MiB, on a handle that failed from then on, is a short read and not an end of
-file. And `heal()` now lets go of a command that reaches its hold after the faults have ended, as a
-slow zeroing can. Seeds 504012744 and 4398553 were red because the nemesis kept such a command for ever.
-No check or limit changed.
+Since fc448b8, which someone who did not write it has checked, `heal()` lets go of a command that reaches
+its hold after the faults have ended, as a slow zeroing can. Seeds 504012744 and 4398553 were red because
+the nemesis kept such a command for ever. No check or limit changed.
+
+## The fourth review
+
+One reviewer, who wrote none of them, read every change to `src/` and `san/` after 207c288, and these to
+tests. Two points were mended before they were committed: a dead source's successor had its half minute
+from the first contender and not from the takeover (P5), and an array that had once told a new session
+of the last was trusted to do so for ever (P1). What it found in `atsfs check` is in
+[check-in-use.md](check-in-use.md).
+
+| Change | As strict? |
+|---|---|
+| a72e791: a read that returns only its first MiB, on a handle that then fails, is no end of file | **Wider than its reason**: the host could fail any time later. **Narrowed** in 0c53dc1 to a host that had been killed or taken over when the read ended, as for any other error. The old check passes the new doctored record. |
+| 06d799e: the mutation `release_drains` names a race with a read | That race goes red on P6, and the old one still runs. But **no mutation made the old one fail** any more, since two waits now cover a write. 5e4b9ad removes both, and it goes red on P4. |
+| bbff228: the array logs a command before it answers | No check changed. The record is more complete. |
+| 7faad9a: a checker for handoffs; the model lets the source take its image back | Stricter, but for that case, which P4 has always allowed. The model gained three mutations. |
+| f3168a3: a power loss must make the next daemon doubt | Yes. It asserted a sequence of callbacks, and now their purpose, for a kill before, in and after the outage. It fails without its guard. |
+| 3bc5557 and the five after it: new trades; why an export may die | Stricter: resets, lost connections and daemons that die while joining no longer excuse. **One clause is wider**: a window of silence may be the sum of several faults between a kill and the failure. |
+| d58bc5b: seeds with timed fencing | Other seeds draw the same faults and keep their deadline. The new seeds' deadline was **lengthened after some were red on P5**, by one wait for each dead recoverer, which P5 already allowed. A further wait when no host is mounted is granted even if the first joiner finds a free slot. |
+| 0f0483f: the mutation `region_has_one_owner` names another scenario | Stricter: the old one went red in only some seeds, and still runs. The new one was red in each of four that the reviewer tried. |
+| 49431a4: two tests of late targets merged; three in ten migrations bring no rings | Yes. The same six cases and assertions. The workload has a harder case again. |
+| 3575497: a test guest's end mark comes from a program and not the shell | Yes. No limit or assertion changed. |
+| The reviewer's own: 0c53dc1 (also: a check in use that crashes is red), 5e4b9ad | Accepted by the tester, and the two lines of `src/` by another reader. |
+
+`atsfs check` ran all the while in 13,000 new seeds, on three of the day's commits, and raised no alarm.
+In use it still leaves unjudged every region that changes while a host comes or goes, and says how much that was.
