@@ -38,6 +38,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A zeroed pool, or a bitmap of written sectors](pool-or-bitmap.md)
 - [A pool that runs dry](dry-pool.md)
 - [Where a failover's time goes, and who feels it](failover-time.md)
+- [Where a handoff's time goes](handoff-time.md)
 - [Region size, and how far ahead to claim](region-size.md)
 - [A second round trip, hidden in first writes](second-round-trip.md)
 - [Threads on the data path](data-path-threads.md)

@@ -62,3 +62,40 @@ Replay now reads 128 KiB at a time. With 11 hosts and 8 victims, three runs each
 
 It costs 64 round trips for a full-sized journal. It was not measured again at 48 hosts. The whole ring
 is still read, because a sector beyond the first gap is what shows that the gap is damage.
+
+## Is it slower than `baseline`?
+
+The benchmark said so, by up to 0.5 s. **Up to 0.1 s of that is real, and is the replay in parts.** The
+rule for judging is the same at both commits, unless the LUN has been reset. What differs is where in the
+second the failure falls: a benchmark's rounds have fixed lengths, so they repeat much the same phase of the
+heartbeats, and each subject has its own. We killed one of four idle hosts at random moments, 40 times for
+each cell. Mean ms, and the range:
+
+| | `baseline` | 207c288 |
+|---|---|---|
+| Judged, after the window, 200 us | 495 (40 to 848) | 427 (67 to 759) |
+| The same, 1 ms | 417 (16 to 1,018) | 463 (68 to 818) |
+| Fence and replay, 200 us | 30 (13 to 43) | 45 (33 to 54) |
+| The same, 1 ms | 40 (24 to 62) | 115 (92 to 137) |
+
+Then the `failures` scenario itself, with 48 hosts on a quiet machine, three outages for each cell
+([failover-steps.patch](failover-steps.patch) adds the clocks to 207c288). In ms:
+
+| | | Judged | Replay | Restarting the guests |
+|---|---|---|---|---|
+| FUSE, 200 us, 1 host | `baseline` | 154 to 588 | 31 to 39 | 265 to 305 |
+| | 207c288 | 95 to 331 | 47 to 48 | 267 to 296 |
+| 8 hosts | `baseline` | 489 to 866 | 33 to 48 | 305 to 350 |
+| | 207c288 | 272 to 628 | 52 to 177 | 188 to 323 |
+| vhost-user-blk, 1 ms, 1 host | `baseline` | 157 to 553 | 23 to 156 | 876 to 966 |
+| | 207c288 | 306 to 581 | 107 to 133 | 926 to 954 |
+| 8 hosts | `baseline` | 625 to 776 | 50 to 339 | 1,997 to 2,176 |
+| | 207c288 | 236 to 622 | 117 to 343 | 2,027 to 2,508 |
+
+This time FUSE was the faster at 207c288, where it had been the slower.
+
+**The target is still missed now and then** in the last setting. These outages took 2.83 to 3.09 s, and
+`baseline`'s 2.91 to 3.11. Three quarters of that is starting 1,000 guests on the one machine that also runs
+the fleet and the array; 125 guests, with as many in each lane, take under half as long. Whether that step
+has become slower, three outages cannot say. We changed nothing: the judging is P8's margin, and the
+replay's 75 ms buy the recoverer's guests their tail.
