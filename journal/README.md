@@ -68,4 +68,5 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [An independent review of the safety argument](safety-review.md)
 - [A review of the front ends](safety-review-front-ends.md)
 - [The second independent check](second-check.md)
-- [The third and last independent check](final-check.md)
+- [The third independent check](third-check.md)
+- [The fourth and last independent check](final-check.md)

@@ -1,6 +1,6 @@
 # A successor's name when the source dies
 
-**The problem.** Twice in the [last check](final-check.md) (finding E) `atsfs handoff` exited 0 and a third
+**The problem.** Twice in the [third check](third-check.md) (finding E) `atsfs handoff` exited 0 and a third
 host took the image. The minute began only at the release, so a source that was taken over, or had
 been and had rejoined, left a name with no time at all. We first wrote that into P4. The simulation had
 no check for the rule; with one, the old code was red in 24 of 1,500 seeds.

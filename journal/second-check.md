@@ -84,4 +84,4 @@ was **red on one report** of an export that died. h27 was killed for 8 s, and th
 paused for 10 s across its restart, so it mounted 12 s after the kill, as soon as the array answered.
 The test's guest gives up after 10 s without a daemon, and the check allows for that only when the kill
 alone lasts so long. That reads as a gap in the check. It has not been changed, and the run was not repeated.
-[The third check](final-check.md) settled it.
+[The third check](third-check.md) settled it.

@@ -53,7 +53,7 @@ takeover. Some of each kind of report were traced, not all. They were mistakes o
 fixes for the third were checked against its 57 seeds and 30,000 new ones (at 1e61913, none red). The
 fourth had the narrower excuses of [safety-review.md](safety-review.md), and 3,449 seeds with 48 hosts.
 
-The last three belong to [the last independent check](final-check.md).
+The last three belong to [the third independent check](third-check.md).
 
 Two evictions of the third campaign (seeds 612078 and 679753 at 520f965, both against P8) were fixed
 later; [safety-review.md](safety-review.md) says how.
