@@ -111,3 +111,4 @@
 | With timed fencing, a read that was sent again after its host's takeover returned another file's bytes (P6) | seeded simulation with timed fencing | Its result waits for a heartbeat |
 | A handoff could name a host in a rescue slot, and lapsed when that host got a slot of its own (P4) | seeded simulation with timed fencing | It is refused until the host is mounted |
 | With every host slot dead and every rescue slot under a dead recoverer, nobody could mount until a repair | seeded simulation with timed fencing, 1 seed in 30,000 | A joiner with no slot replaces the recoverer of a rescue slot |
+| With timed fencing, a late read that failed had already put another file's bytes into the guest's memory (P6) | review | It is read aside, and copied after the heartbeat |

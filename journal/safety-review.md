@@ -98,10 +98,7 @@ The reader mark left by an unseen release was real, and is fixed ([claims-in-dou
 
 ## Still open
 
-With timed fencing, a fenced guest on an export can find another file's bytes in the buffer of a read
-that failed with EIO ([timed-fencing.md](timed-fencing.md#random-seeds)).
-
-Each of the rest needs damage from outside, which no promise covers, and each can give a wrong answer.
+Each of these needs damage from outside, which no promise covers, and each can give a wrong answer.
 
 - **Zeros over both copies of a leaf page read as 1,000 MiB of holes, with no error.** `atsfs check` reports
   it (`wrong_counter`, `leak`), and a repair sets the file aside. A running host cannot tell: the root

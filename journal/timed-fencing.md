@@ -73,6 +73,9 @@ Of 30,000 more, one was red (P5). Every host slot was dead, and each rescue slot
 recoverer that had died too. A joiner with no slot can fence only rescue slots, so nobody could ever mount.
 Such a joiner now replaces their recoverer unasked, which is safe because they have no journal.
 
-**What is left.** On an export a read goes straight into the guest's memory, so a late one has put its
-bytes there by the time that the request fails with EIO. With timed fencing, a fenced guest that looks at
-the buffer of a failed read could see another file's data.
+**Failing the late read was not enough.** On an export a read went straight into the guest's memory, so a
+late one had put another file's bytes there by the time that it failed with EIO. A review saw that, and we
+first only wrote it down. Now the simulation looks into the buffer of every failed read, which turned the
+same scenario red. A timed volume reads into memory of its own and copies after the heartbeat. That costs one
+copy of each read, which we have not timed; volumes with reservations pay nothing. Wiping the buffer after the
+failure would have been free, but the guest could have looked before.

@@ -100,16 +100,19 @@ Task<Status> Session::if_grown_to(Sector sector, Task<Status> change) {
 }
 
 Task<Status> Session::read(Sector first, Buffers into, Lane lane) {
-  Task<Status> reading = send(device_.read(first, into, lane), lane);
-  const bool is_unfenced = superblock().timed_fencing && lane != Lane::control;
-  return is_unfenced ? if_still_ours(std::move(reading)) : std::move(reading);
+  if (superblock().timed_fencing && lane != Lane::control) return read_aside(first, into, lane);
+  return send(device_.read(first, into, lane), lane);
 }
 
-// With no key to lose, a late read can meet a block that has gone to another file (P6).
-Task<Status> Session::if_still_ours(Task<Status> reading) {
-  CO_TRY(co_await reading);
-  if (!guard("late_read_waits_for_heartbeat")) co_return ok();
-  co_return co_await confirmed();
+// With no key to lose, a late read can meet a block that has gone to another file (P6). And `into`
+// may be a guest's memory, so nothing goes there before a heartbeat has vouched for it.
+Task<Status> Session::read_aside(Sector first, Buffers into, Lane lane) {
+  Bytes bytes(total_bytes(into));
+  const iovec aside = as_iovec(bytes);
+  CO_TRY(co_await send(device_.read(first, Buffers(&aside, 1), lane), lane));
+  if (guard("late_read_waits_for_heartbeat")) CO_TRY(co_await confirmed());
+  scatter(bytes, into);
+  co_return ok();
 }
 
 Task<Status> Session::read(Sector first, std::span<uint8_t> into, Lane lane) {

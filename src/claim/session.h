@@ -83,7 +83,7 @@ class Session {
  private:
   template <typename T>
   Task<Result<T>> send(Task<Result<T>> command, Lane lane);
-  Task<Status> if_still_ours(Task<Status> reading);
+  Task<Status> read_aside(Sector first, Buffers into, Lane lane);
   Task<Status> within_volume(Sector sector, Task<Status> change);
   Task<Status> if_grown_to(Sector sector, Task<Status> change);
   Task<Status> read_what_can_be(Sector first, std::span<uint8_t> into, Lane lane);

@@ -106,6 +106,18 @@ void ContentHistory::check_read(const Reader& reader, uint64_t offset, uint64_t 
   }
 }
 
+void ContentHistory::check_failed_read(const Fate& life, uint64_t offset,
+                                       std::span<const uint8_t> buffer, uint8_t untouched) const {
+  for (uint64_t at = offset; at < offset + buffer.size(); ++at) {
+    const uint8_t byte = buffer[at - offset];
+    auto explains = [&](const Edit& edit) {
+      return edit.first <= at && at < edit.last && edit.byte_at(at) == byte;
+    };
+    require(byte == 0 || byte == untouched || std::any_of(edits_.rbegin(), edits_.rend(), explains),
+            "P6", "a failed read of {} left {} foreign bytes at {}", name_, life.name, at);
+  }
+}
+
 void ContentHistory::check_hole(const Reader& reader, uint64_t first, uint64_t last) const {
   for (const Stretch& stretch : stretches(reader, first, last)) {
     auto is_zero = [](const Edit* edit) { return edit->stamp == 0; };

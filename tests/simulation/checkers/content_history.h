@@ -58,6 +58,9 @@ class ContentHistory {
 
   void check_read(const Reader& reader, uint64_t offset, uint64_t asked,
                   std::span<const uint8_t> got) const;
+  // A guest can look into the buffer of a read that failed. It was filled with `untouched`.
+  void check_failed_read(const Fate& life, uint64_t offset, std::span<const uint8_t> buffer,
+                         uint8_t untouched) const;
   void check_hole(const Reader& reader, uint64_t first, uint64_t last) const;
   // The size was somewhere in [at_least, at_most].
   void check_size(const Reader& reader, uint64_t at_least, uint64_t at_most) const;

@@ -66,6 +66,8 @@ Task<Status> CheckedFile::read(uint64_t offset, uint64_t length) {
     who.got_data = std::ranges::any_of(std::span(bytes).first(*count), std::identity{});
     history_.content.check_read(who, offset, length, std::span(bytes).first(*count));
     if (who.leased) referee_.check_prompt(life_, who.when, false);
+  } else if (!life_.has_crashed()) {
+    history_.content.check_failed_read(life_.fate, offset, bytes, never_data);
   }
   co_return status_of(count);
 }
