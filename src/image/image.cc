@@ -23,6 +23,7 @@ Image::Image(ImageContext& context, FileId id)
       lease_(context, id),
       passes_(session_.runtime()),
       changes_(session_.runtime()),
+      closures_(session_.runtime()),
       transition_(session_.runtime()),
       viewing_(session_.runtime()) {}
 

@@ -112,6 +112,7 @@ class Image {
   void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
   Task<> await_changes();
   Task<> drain();
+  Task<> await_reopening();  // needs no `transition_`
   bool may_be_releasing() const;
   bool is_release_starved() const;
   Task<Status> settle_locked();
@@ -136,6 +137,7 @@ class Image {
   bool is_directory_ = false;  // whose lease is held only to make or remove it
   Users users_;
   Gate passes_, changes_;  // the changes are among the Passes
+  Gate closures_;          // the releases and loads under way, which keep new Passes out
   bool release_awaits_changes_ = false;
   Semaphore transition_, viewing_;
 };

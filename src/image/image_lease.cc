@@ -80,6 +80,7 @@ Task<Status> Image::take_lease(Purpose purpose, Duration deadline) {
 
 // Follows the taking of a lease with no wait between. A failure is kept in `health_`.
 Task<> Image::load_leased() {
+  const auto closure = closures_.enter();
   co_await drain();
   FileRecords records;
   TaskGroup group(session_.runtime());
@@ -129,6 +130,14 @@ Task<> Image::drain() {
   }
 }
 
+// A read that will still have its lease must not queue for `transition_`: the next in line may be a
+// write, which waits for another host (P9).
+Task<> Image::await_reopening() {
+  while (phase_ != Phase::open && !closures_.is_empty() && guard("reads_pass_a_waiting_write")) {
+    co_await closures_.emptied().wait();
+  }
+}
+
 Task<Status> Image::settle_locked() {
   while (holds_too_much()) CO_TRY(co_await release());
   if (lease_.is_in_doubt()) CO_TRY(co_await lease_.end_doubt());
@@ -137,6 +146,7 @@ Task<Status> Image::settle_locked() {
 
 // Gives up the writer lease, staying on as a reader if that is needed; or else the reader lease.
 Task<Status> Image::release() {
+  const auto closure = closures_.enter();
   if (phase_ == Phase::open) {
     if (guard("reads_go_on_until_changes_end")) co_await await_changes();
     co_await drain();

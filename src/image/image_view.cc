@@ -19,6 +19,7 @@ bool is_same_basis(const LeaseRecord& then, const LeaseRecord& now) {
 
 Task<Status> Image::refresh() {
   CO_TRY(co_await session_.confirmed());
+  co_await await_reopening();
   if (is_protected() && health_ && !is_directory_) co_return ok();
   auto permit = co_await transition_.acquire();
   if (is_directory_) co_return fail(Code::is_directory, "a directory");
@@ -81,7 +82,8 @@ bool Image::may_have_unpublished_changes(const LeaseRecord& lease) const {
 
 Task<Result<std::optional<Image::View>>> Image::view() {
   CO_TRY(co_await session_.confirmed());
-  // It was only the heartbeat that was missing. A release may have `transition_` for a long time.
+  co_await await_reopening();
+  // The lease may be good after all, and a release may have `transition_` for a long time.
   if (is_protected() && health_ && guard("held_read_skips_the_release")) co_return std::nullopt;
   const Instant asked = session_.runtime().now();
   auto is_usable = [&] {

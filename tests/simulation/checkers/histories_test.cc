@@ -67,6 +67,13 @@ TEST_F(Histories, AnEvictedReaderMayMissAWriteOnlyByAnsweringFromMemory) {
   EXPECT_BREAKS(content.check_read(evicted, 0, 1, Bytes{older.byte_at(0)}), "P10");
 }
 
+TEST_F(Histories, AFailedReadMayLeaveOnlyThisFilesBytes) {
+  const Edit &own = write(1), foreign{.stamp = 99};
+  content.check_failed_read(reader, 0, Bytes{own.byte_at(0), 0, 0x55}, 0x55);
+  const Bytes leaked{foreign.byte_at(0), foreign.byte_at(1)};
+  EXPECT_BREAKS(content.check_failed_read(reader, 0, leaked, 0x55), "P6");
+}
+
 TEST_F(Histories, ForeignAndDiscardedBytesAreNeverAllowed) {
   Edit& discarded = write(1);
   EXPECT_BREAKS(read_back({.stamp = 99}, false), "P6");

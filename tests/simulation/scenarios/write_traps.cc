@@ -97,6 +97,30 @@ SCENARIO(a_release_that_waits_for_space_holds_up_no_read) {
   stage.finish();
 }
 
+// The source stays on as a reader. Its writes that miss the release wait 2 s for the successor.
+SCENARIO(a_refused_write_holds_up_no_read) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.must(image.set_access(Access::shared));
+  stage.populate(image, 0, 1);
+  image.note_handoff();
+  const auto& released =
+      stage.begin(stage.life(0).volume().handoff(image.id(), "h1", HandoffMode::release));
+  std::vector<const std::optional<Status>*> writes, reads;
+  while (!released) {
+    writes.push_back(&stage.begin(image.write(KiB, KiB)));
+    reads.push_back(&stage.begin(image.read(0, KiB)));
+    stage.cluster.run_for(200us);
+  }
+  stage.cluster.run_for(500ms);
+  require(!writes.back()->has_value(), "progress", "no write had to wait");
+  for (const auto* read : reads) {
+    require(read->has_value(), "P9", "a read waited behind a write that waits for the lease");
+  }
+  stage.cluster.run_for(stage.window());
+  stage.finish();
+}
+
 // Trap 7: the sync comes after the cache was lost, on another handle.
 SCENARIO(no_sync_vouches_for_a_lost_cache) {
   Stage stage(small_cluster(seed, 2));
