@@ -5,7 +5,8 @@
 namespace atsfs {
 namespace {
 
-constexpr Duration first_rejoin_delay = 100ms, longest_rejoin_delay = 5s;
+// Short, because a failing array may be back for only a few seconds before it stalls again.
+constexpr Duration first_rejoin_delay = 100ms, longest_rejoin_delay = 1s;
 
 }  // namespace
 
