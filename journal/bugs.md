@@ -113,3 +113,4 @@
 | With every host slot dead and every rescue slot under a dead recoverer, nobody could mount until a repair | seeded simulation with timed fencing, 1 seed in 30,000 | A joiner with no slot replaces the recoverer of a rescue slot |
 | With timed fencing, a late read that failed had already put another file's bytes into the guest's memory (P6) | review | It is read aside, and copied after the heartbeat |
 | A read under a reader's lease that came during a handoff's release queued behind a write, which waited 2 s to be refused (P9) | seeded simulation, 2 seeds in 180,000 | It waits for the release alone |
+| A fenced host tried to rejoin only every 5 s, and slept through 3 s between two outages of the array | fourth independent check | It tries every second |

@@ -189,6 +189,7 @@ of the last was trusted to do so for ever (P1). What it found in `atsfs check` i
 | 0f0483f: the mutation `region_has_one_owner` names another scenario | Stricter: the old one went red in only some seeds, and still runs. The new one was red in each of four that the reviewer tried. |
 | 49431a4: two tests of late targets merged; three in ten migrations bring no rings | Yes. The same six cases and assertions. The workload has a harder case again. |
 | 3575497: a test guest's end mark comes from a program and not the shell | Yes. No limit or assertion changed. |
+| a818961: the buffer of a failed read is checked; 234d2d7: a new scenario | They only add checks. Each commit had a fresh reviewer, who saw its check go red. |
 | The reviewer's own: 0c53dc1 (also: a check in use that crashes is red), 5e4b9ad | Accepted by the tester, and the two lines of `src/` by another reader. |
 
 `atsfs check` ran all the while in 13,000 new seeds, on three of the day's commits, and raised no alarm.

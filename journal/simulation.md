@@ -92,3 +92,22 @@ simulated array always has WRITE SAME.
 | `recoverer_yielded` | 89,840 | `free_waits_for_region` | 610,710 |
 | `recoverer_replaced` | 90,053 | `region_given_back_on_request` | 687,617 |
 | `handle_superseded` | 96,931 | `waited_for_lease` | 900,571 |
+
+## The last campaign
+
+Of each 100,000 seeds, 60,000 were ordinary, 10,000 came from each of the three harsher ranges, and 10,000 had timed fencing.
+
+| Commit | Seeds | Red |
+|---|---|---|
+| a9f22b8 | 100,000, from 20,000,001 | none |
+| a818961 | 100,000, from 40,000,001 | 40058936 and 540004773 (P9) |
+| **234d2d7**, whose core is final | **1,000,000**, from 60,000,001 | **none** |
+
+The million held 17,688 cluster-hours, 660 million requests and 1,814,258 takeovers; 3,521 seeds had 48 hosts.
+No seed reached `create_in_replaced_directory` or `write_same_rejected`.
+
+In both red seeds a host handed an image off and stayed on as a reader. A read that came during the release
+queued for the image's one semaphore, behind a write that then waited 2 s to be refused. Such a read now waits
+for the release alone (`Image::await_reopening`). Letting go of the semaphore while a write contends would have
+cured more, but every invariant of `Image` rests on it. So the same 2 s are still possible after a release or a load
+that met an I/O error, where the simulation does not check delays, and for a close, a lock or a read with no lease.

@@ -129,6 +129,21 @@ def test_evict_does_not_wait_for_the_window(make_lab):
     lab.check()
 
 
+def test_a_fenced_host_rejoins_in_a_short_spell_between_outages(make_lab):
+    lab = make_lab(stale_window=LONG_WINDOW)
+    fenced, peer = lab.hosts
+    outage = lab.san.fault("medium-error", host=fenced.name, op="read")
+    lab.atsfs("evict", peer.mount, fenced.name)
+    # By then its pauses are at their longest, and one has just begun.
+    wait_until(lambda: fenced.log_tail().count("cannot rejoin yet") >= 7, "failed rejoins", 90)
+    lab.san.clear(outage)
+    time.sleep(4)
+    outage = lab.san.fault("medium-error", host=fenced.name, op="read")
+    fenced.wait_for_rejoin()
+    lab.san.clear(outage)
+    lab.check()
+
+
 def test_a_restarted_daemon_recovers_itself_without_waiting(make_lab):
     lab = make_lab(hosts=1, stale_window=LONG_WINDOW)
     host = lab.hosts[0]
