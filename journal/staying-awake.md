@@ -49,11 +49,43 @@ request of the fleet. A guest that keeps to depth 1 and pauses for just under 25
 | 200 us: thick, before, after | 6,010, 5,970, 5,910 | 21,200, 22,700, 23,900 | 103,000, 130,000, **119,000** |
 | 1 ms | 2,970, 2,890, 2,960 | 11,500, 11,300, 11,600 | 104,000, 115,000, 112,000 |
 
-So there the target was never missed, the gain is at most 5%, and **with every core busy we lose 8%**. Resting for
-5 or 20 ms after the core had been taken from us changed nothing that we could measure, on six busy cores. The storm's p99 was
+So there the target was not missed, the gain is at most 5%, and **with every core busy we lose**: 8% in this run, and 18% in
+a second of ten rounds (149,000 against 122,000, and 76 us of CPU against 111), which came too late to change the code. Resting for 5 or 20 ms
+after the core had been taken from us won little back (126,000 and 127,000). The storm's p99 was
 1.23 ms before and 1.26 after; only half of its answers are followed, so the loop does not stay awake there.
 
 **Wrong guesses.** docs/performance.md blamed thick's polling thread and its four sessions. Its flush is hardly quicker
 than ours was. And [I had ruled out spinning](data-path-threads.md) from measurements at depth 32 alone.
+
+## Two other misses, traced and not fixed
+
+**Overwrites at depth 32, at 1 ms,** follow the number of cores on which the kernel runs guest, server and array. We sampled
+that 35 times in each of eight rounds, on the quiet machine:
+
+| | Thousands a second | Cores in use, of 3 | CPU us |
+|---|---|---|---|
+| thick | 23.3 to 25.1 | 2.8 to 3.0 | 26 to 33 |
+| atsfs, six rounds | 18.4 to 21.1 | 1.4 to 1.6 | 14 to 17 |
+| atsfs, two rounds | 21.8, 22.9 | 2.1, 2.4 | 21 |
+| batches of 1 | 23.4 to 24.4 | 2.6 to 2.9 | 26 to 35 |
+| give up the core after each batch and interrupt, seven rounds | 24.0 to 26.9 | 2.5 to 3.0 | 20 to 26 |
+| the same, one round | 19.4 | 1.5 | 15 |
+
+This kernel packs a light load onto one core, and atsfs is light enough. With everybody held to one core, atsfs beats thick (15.3
+against 11.7 thousand, two rounds). Giving up the core (`X_YI`, `X_YB`) looks like a cure. It was found after the last change to the code, its cost
+at 200 us and on a busy host is unknown, and it may work only by being heavy enough to be spread out.
+At 200 us all three have a core, and the daemon's is full: 12 to 15 us for each of 63,000 to 84,000 requests a second. The bare LUN makes 75,000 to 82,000.
+
+**Sequential growth measures the simulated array.** Its one thread for the session is 94 to 98% busy under every subject. Six
+rounds in turns at 1 ms, in MiB/s:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| the bare LUN | 972 | 748 | 266 | 260 | 259 | 226 |
+| thick | 1,013 | 1,144 | 263 | 263 | 269 | 258 |
+| atsfs | 944 | 1,115 | 265 | 268 | 254 | 263 |
+
+All three drop fourfold together, probably when the virtual machine begins to touch memory that it has not used before. I had
+suspected the second round trip of a write that fills a whole block, but by the stamps no write took that path.
 
 The switches and the stamps are `staying-awake.patch`, against 207c288.
