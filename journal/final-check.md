@@ -69,7 +69,7 @@ The lead blamed the system, since the runbook says that a fenced host rejoins on
 system was fixed, and tries every second. With no gap between the outages, the check would blame a host that could do nothing.
 
 **The same seed on 5f51686**, started by the lead on twelve cores of a shared machine: the incident came again, and h24
-joined 0.8 s into the gap. Its first 32 minutes have no report; the hour has not ended yet.
+joined 0.8 s into the gap. Its first 35 minutes have no report; the hour has not ended yet.
 
 ## What was added
 
