@@ -8,7 +8,7 @@ clients sent and got back, through FUSE and vhost-user-blk, at 48 hosts under fa
 
 **Of three full hours, two passed and one was red.** None shows a lost, stale or foreign byte, a block in two
 files, a second writer or a late write, in 6.2 million reads under 9,809 faults. The red one has five reports of one
-incident: a fenced host was slow to rejoin. 5f51686 fixes that, and the red seed is being run again on it.
+incident: a fenced host was slow to rejoin. 5f51686 fixes that, and **a fourth full hour, of the red seed on that final code, has no report**.
 
 | Seed | 620001 | 620002 | 620013 |
 |---|---|---|---|
@@ -69,7 +69,8 @@ The lead blamed the system, since the runbook says that a fenced host rejoins on
 system was fixed, and tries every second. With no gap between the outages, the check would blame a host that could do nothing.
 
 **The same seed on 5f51686**, started by the lead on twelve cores of a shared machine: the incident came again, and h24
-joined 0.8 s into the gap. Its first 35 minutes have no report; the hour has not ended yet.
+joined 0.8 s into the gap. None of the 34 checks, run side by side on the whole hour's record, has a report:
+997,077 reads and 315,954 fsyncs under 2,869 faults, 1,643 late writes stopped, 982 handoffs and 106 ENOSPC.
 
 ## What was added
 
