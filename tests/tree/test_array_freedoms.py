@@ -1,0 +1,81 @@
+"""Each row of docs/array-freedoms.md is covered, and by something that exists.
+
+A fault or habit is named as in the SAN's code (lose_reply); Python may spell it lose-reply.
+"""
+
+import re
+
+import pytest
+
+from processes import ROOT
+
+KINDS = "wire fault|wire habit|fault|habit|check|test"
+
+
+def text_of(*patterns):
+    return "".join(path.read_text() for pattern in patterns for path in sorted(ROOT.glob(pattern)))
+
+
+SAN = text_of("san/model/*.h", "san/iscsi/*.h")
+SIMULATED_MIX = text_of("tests/simulation/faults/nemesis*.cc", "tests/simulation/seeded_run.cc")
+HISTORIES_MIX = text_of(*(f"tests/history/{name}.py" for name in ("nemesis", "schedule", "habits")))
+QUALIFY = text_of("src/qualify/qualify.cc")
+TESTS = text_of("src/**/*_test.cc", "san/**/*_test.cc", "tests/**/*.cc", "tests/**/test_*.py")
+
+
+def has_word(text, name):
+    return re.search(rf"\b(no[-_])?{re.escape(name).replace('_', '[-_]')}\b", text)
+
+
+def complaint(kind, name):
+    if kind == "check":
+        return None if f'{{"{name}",' in QUALIFY else "qualify has no such check"
+    if kind == "test":
+        suite, _, case = name.rpartition(".")
+        found = (
+            re.search(rf"TEST\w*\({suite},\s+{case}\)", TESTS)
+            if suite
+            else re.search(rf"(def |SCENARIO\(\s*){name}\b", TESTS)
+        )
+        return None if found else "there is no such test, unit test (Suite.Name) or scenario"
+    if not has_word(SAN, name):
+        return "the SAN does not have it"
+    if not has_word(HISTORIES_MIX, name):
+        return "it is not in the histories' mix"
+    if not kind.startswith("wire") and not has_word(SIMULATED_MIX, name):
+        return "it is not in the simulation's mix"
+    return None
+
+
+def complaints(cell):
+    named = re.findall(rf"({KINDS}) `([^`]+)`", cell)
+    if len(named) != cell.count("`") // 2:
+        yield f"each name needs one of these before it: {KINDS}"
+    if "assumption" not in cell and all(kind == "test" for kind, _ in named):
+        yield "it needs a fault, a habit, a check or an assumption"
+    yield from (f"{name}: {why}" for kind, name in named if (why := complaint(kind, name)))
+
+
+def test_every_freedom_is_covered():
+    tables = (ROOT / "docs/array-freedoms.md").read_text().split("\n## ", 1)[1]
+    rows = [line.strip("| ").split(" | ") for line in tables.splitlines() if line.startswith("| ")]
+    rows = [row for row in rows if row[0] != "A target may"]
+    assert rows and all(len(row) == 3 for row in rows)
+    assert [(row[0], why) for row in rows for why in complaints(row[2])] == []
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [
+        "nothing",
+        "`lose_reply`",
+        "fault `melts`",
+        "habit `cache_bytes`",  # the SAN has it, but no mix does
+        "check `the weather`",
+        "test `test_every_freedom_is_covered`",
+        "assumption, test `Gone.Missing`",
+        "assumption, test `gone`",
+    ],
+)
+def test_a_row_that_is_not_covered_is_noticed(cell):
+    assert list(complaints(cell))
