@@ -25,6 +25,8 @@ class Session {
   Device& device() const { return device_; }
   const Geometry& geometry() const { return volume_.geometry; }
   const Superblock& superblock() const { return volume_.superblock; }
+  // Whether this host has heard that the feature is on, and so may write what it adds.
+  bool has(Feature feature) const { return superblock().features.has(feature); }
   // Takes in regions that a `grow` has added, on this host or another.
   Task<Status> notice_growth();
   // Fences this session if neither copy of the superblock is this volume's any more.

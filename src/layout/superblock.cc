@@ -1,6 +1,17 @@
 #include "layout/superblock.h"
 
 namespace atsfs {
+namespace {
+
+Status require_format(uint32_t format, Features features, Features known) {
+  if (format == current_format) return require_features(features, known);
+  return fail(Code::unsupported, "the volume has format {} and this atsfs uses format {}; {}",
+              format, current_format,
+              format > current_format ? "install a newer atsfs"
+                                      : "unmount it on every host, and run 'atsfs upgrade'");
+}
+
+}  // namespace
 
 bool Superblock::is_valid(const Geometry&) const {
   return format == current_format && shape.is_valid() && stale_window >= min_stale_window &&
@@ -8,19 +19,29 @@ bool Superblock::is_valid(const Geometry&) const {
          label.size() <= max_label_bytes;
 }
 
-Result<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sector address) {
+Status require_features(Features used, Features known) {
+  if (!(used - known)) return ok();
+  return fail(Code::unsupported,
+              "the volume uses features that this atsfs lacks ({}); install a newer atsfs",
+              to_string(used - known));
+}
+
+Status require_converted(const Superblock& superblock) {
+  if (superblock.conversion_stage == 0) return ok();
+  return fail(Code::unsupported, "an upgrade of this volume has not finished; run 'atsfs upgrade'");
+}
+
+Result<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sector address,
+                                            Features known) {
   Envelope envelope;
   uint32_t format = 0;
-  Decoder{bytes}(envelope, format);
+  Features features;
+  Decoder{bytes}(envelope, format, features);
   if (envelope.magic != Superblock::magic) {
     return fail(Code::invalid,
                 "this LUN holds no atsfs volume; check the URL, or create one with 'atsfs format'");
   }
-  if (open_envelope(bytes) && format > current_format) {
-    return fail(Code::unsupported,
-                "the volume has format {} and this atsfs knows only format {}; upgrade atsfs",
-                format, current_format);
-  }
+  if (open_envelope(bytes)) TRY(require_format(format, features, known));
   Geometry only_the_id;
   only_the_id.volume_id = envelope.volume_id;
   ASSIGN(auto stamped, decode<Superblock>(bytes, only_the_id, address));

@@ -4,10 +4,11 @@
 #include <string>
 
 #include "layout/envelope.h"
+#include "layout/features.h"
 
 namespace atsfs {
 
-inline constexpr uint32_t current_format = 1;
+inline constexpr uint32_t current_format = 2;
 inline constexpr size_t max_label_bytes = 63;
 inline constexpr Duration min_stale_window = 500ms;
 inline constexpr Duration max_stale_window = 1h;
@@ -17,7 +18,13 @@ struct Superblock {
   static constexpr const char* title = "superblock";
   static constexpr bool may_be_blank = false;
 
-  uint32_t format = current_format;  // first in every format, so that a newer one is recognised
+  // These two come first for ever, so that a newer volume is recognised whatever else it changes.
+  uint32_t format = current_format;
+  Features features;
+  Features proposed;  // about to go on, unless a joiner that lacks one objects
+  // While a volume of format 1 is being converted, and nobody may mount: see upgrade/convert.h.
+  uint8_t conversion_stage = 0;
+  uint64_t converter = 0;
   Shape shape;
   Duration stale_window{};
   bool timed_fencing = false;
@@ -27,8 +34,9 @@ struct Superblock {
   std::string label;
 
   static void fields(auto& codec, auto& self) {
-    codec(self.format, self.shape, self.stale_window, self.timed_fencing, self.max_io_delay,
-          self.created, self.under_repair, self.label);
+    codec(self.format, self.features, self.proposed, self.conversion_stage, self.converter);
+    codec(self.shape, self.stale_window, self.timed_fencing, self.max_io_delay, self.created,
+          self.under_repair, self.label);
   }
   bool is_valid(const Geometry&) const;
 };
@@ -38,7 +46,13 @@ struct VolumeDescription {
   Geometry geometry;
 };
 
-// Code::invalid if this is no atsfs superblock, unsupported if it is newer, else damaged.
-Result<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sector address);
+// Code::invalid if this is no atsfs superblock, unsupported if it is of another format or has a
+// feature beyond `known`, else damaged.
+Result<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sector address,
+                                            Features known = Features::of_this_program());
+
+Status require_features(Features used, Features known);
+// Code::unsupported while a conversion is under way, since the tables are then of neither format.
+Status require_converted(const Superblock& superblock);
 
 }  // namespace atsfs

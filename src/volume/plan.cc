@@ -69,7 +69,8 @@ Result<VolumeDescription> plan_volume(Runtime& runtime, const FormatOptions& opt
     return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
   }
   ASSIGN(Shape shape, choose_shape(options, lun_bytes));
-  VolumeDescription volume{{.shape = shape,
+  VolumeDescription volume{{.features = Features::of_this_program(),
+                            .shape = shape,
                             .stale_window = options.stale_window,
                             .timed_fencing = options.timed_fencing,
                             .max_io_delay = options.max_io_delay,

@@ -95,7 +95,7 @@ def test_a_volume_in_use_is_never_formatted(make_lab):
 
 
 @pytest.mark.parametrize(
-    "edit, words", [(raise_the_format, "upgrade atsfs"), (flip_a_bit, "bad checksum")]
+    "edit, words", [(raise_the_format, "install a newer atsfs"), (flip_a_bit, "bad checksum")]
 )
 def test_a_superblock_that_cannot_be_trusted(make_lab, tmp_path, edit, words):
     lab = make_lab(hosts=0)

@@ -24,6 +24,7 @@ struct Render {
   static Json of(const std::string& text) { return text; }
   static Json of(Duration duration) { return duration.count(); }
   static Json of(WallTime time) { return format_time(time); }
+  static Json of(Features features) { return features.names(); }
   static Json of(SlotState state) { return name_of(state); }
   static Json of(TakeoverReason reason) { return name_of(reason); }
   static Json of(FileKind kind) { return pick({"regular", "directory"}, kind); }
@@ -74,8 +75,9 @@ struct Render {
             FIELD(region_blocks), FIELD(max_regions),      FIELD(regions)};
   }
   static Json of(const Superblock& record) {
-    return {FIELD(format),       FIELD(shape),   FIELD(stale_window), FIELD(timed_fencing),
-            FIELD(max_io_delay), FIELD(created), FIELD(under_repair), FIELD(label)};
+    return {FIELD(format),       FIELD(features), FIELD(proposed),     FIELD(conversion_stage),
+            FIELD(converter),    FIELD(shape),    FIELD(stale_window), FIELD(timed_fencing),
+            FIELD(max_io_delay), FIELD(created),  FIELD(under_repair), FIELD(label)};
   }
   static Json of(const Bulletin& record) {
     return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),   FIELD(held_blocks),

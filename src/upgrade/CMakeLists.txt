@@ -1,0 +1,1 @@
+atsfs_library(atsfs_upgrade LINK atsfs_volume)
