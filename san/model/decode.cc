@@ -48,6 +48,7 @@ Problem check_transfer(const Request& request, const Options& options, Decoded& 
 
 Problem check_write_same(const Request& request, const Options& options, SectorRange& range) {
   constexpr uint8_t unmap_bit = 0x08, no_data_bit = 0x01;
+  if (!options.write_same) return sense::invalid_field_in_cdb;
   uint8_t flags = request.cdb[1];
   bool no_data = opcode_of(request.cdb) == Opcode::write_same16 && (flags & no_data_bit);
   if (flags & ~(unmap_bit | (no_data ? no_data_bit : 0))) return sense::invalid_field_in_cdb;

@@ -38,6 +38,7 @@ struct Options {
   Reservations reservations = Reservations::by_nexus;
   uint32_t max_registrations = 4096;
   bool compare_and_write = true;  // if false it is still advertised, as on tgt
+  bool write_same = true;         // likewise
   bool unmap_zeroes = true;       // if false LBPRZ is 0, and UNMAP leaves the old data in place
   bool strict_unmap = false;      // UNMAP ignores whatever is not a whole, aligned granule
   Duration zeroing_per_mib{};     // added service time of UNMAP and WRITE SAME

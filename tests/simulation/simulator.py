@@ -4,11 +4,13 @@ import json
 import os
 import re
 import subprocess
+import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 SIMULATED = "device layout claim cluster redo space image names volume".split()
 BROKEN_PROMISE = 3  # its exit code
+RARE_PATHS = tomllib.loads((ROOT / "tests/simulation/rare_paths.toml").read_text())
 
 
 def program(build="build-hooks"):
@@ -38,3 +40,7 @@ def hook_names(hook, layers=("",)):
         if path.suffix in (".cc", ".h") and not re.search(r"_test|_fuzz|^hooks\.", path.name)
         for name in pattern.findall(path.read_text())
     }
+
+
+def rare_paths_of(run_name):
+    return {path for path, named in RARE_PATHS.items() if named == run_name}

@@ -1,10 +1,11 @@
-"""The checks can fail: without any one of the core's guards, one of them goes red."""
+"""The checks can fail: without any one of the core's guards, the promise that it keeps is broken."""
 
+import re
 import subprocess
 import tomllib
 
 import pytest
-from simulator import ROOT, attempt, hook_names, program
+from simulator import BROKEN_PROMISE, ROOT, attempt, hook_names, program
 
 pytestmark = pytest.mark.compute
 
@@ -12,11 +13,23 @@ MUTATIONS = tomllib.loads((ROOT / "tests/simulation/mutations.toml").read_text()
 
 
 @pytest.mark.parametrize("guard", MUTATIONS)
-def test_a_check_goes_red_without(guard):
+def test_its_promise_is_broken_without(guard):
     """test_simulation.py shows the same runs green with the guard in place."""
-    result = attempt(*MUTATIONS[guard].split(), without_guard=guard)
-    print(result.stderr)
-    assert result.returncode != 0 and "broken " in result.stderr
+    mutation = MUTATIONS[guard]
+    result = attempt(*mutation["run"].split(), without_guard=guard)
+    if "keeps" in mutation:
+        assert result.returncode == BROKEN_PROMISE, result.stderr
+        assert result.stderr.startswith(f"broken {mutation['keeps']} in "), result.stderr
+    else:
+        assert result.returncode != 0 and mutation["says"] in result.stderr, result.stderr
+
+
+def test_every_mutation_names_a_promise_or_says_why_not():
+    promises = re.findall(r"^\*\*(P\d+)\.", (ROOT / "docs/guarantees.md").read_text(), re.MULTILINE)
+    for guard, mutation in MUTATIONS.items():
+        assert isinstance(mutation, dict) and all(mutation.values()), guard
+        assert mutation.keys() in ({"keeps", "run"}, {"says", "why", "run"}), guard
+        assert mutation.get("keeps", promises[0]) in promises, guard
 
 
 def test_every_guard_is_removed_by_some_test():

@@ -2,7 +2,7 @@
 
 import pytest
 from campaign import CORES, run_campaign
-from simulator import BROKEN_PROMISE, ROOT, attempt, program, run
+from simulator import BROKEN_PROMISE, ROOT, attempt, program, rare_paths_of, run
 
 pytestmark = pytest.mark.compute
 
@@ -12,6 +12,8 @@ TOO_LONG_FOR_CI = "scale_to_256_hosts"
 SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, TOO_LONG_FOR_CI)]
 LONG_ERRORS = 1_000_000_000  # see seeded_run.h
 TIMED = 10_000_000_000
+THOUSANDS = [1, 1001, 2001, LONG_ERRORS + 1, LONG_ERRORS + 1001, 500_000_001]
+TIMED_THOUSANDS = [TIMED + 1, TIMED + LONG_ERRORS + 1]
 JOBS = max(2, CORES // 4)
 
 
@@ -20,16 +22,16 @@ def regression_seeds():
     return [int(line.split()[0]) for line in lines if line and not line.startswith("#")]
 
 
-@pytest.mark.parametrize("first", [1, 1001, 2001, LONG_ERRORS + 1, LONG_ERRORS + 1001, 500_000_001])
+@pytest.mark.parametrize("first", THOUSANDS)
 def test_a_thousand_seeds(first):
     summary = run_campaign(program(), first, 1000, JOBS)
     assert summary.failures == {}
     assert summary.totals["seeds"] == 1000
     assert summary.totals["takeovers"] > 500 and summary.totals["reruns"] > 0
-    print("never reached:", summary.never_reached())
+    assert rare_paths_of(f"seeds {first}") - summary.reached.keys() == set()
 
 
-@pytest.mark.parametrize("first", [TIMED + 1, TIMED + LONG_ERRORS + 1])
+@pytest.mark.parametrize("first", TIMED_THOUSANDS)
 def test_a_thousand_seeds_with_timed_fencing(first):
     test_a_thousand_seeds(first)
 

@@ -31,7 +31,11 @@ bool is_owed(const Edit& edit, const Reader& reader) {
 }
 
 std::string_view promise_that_owes(const Edit& edit, const Reader& reader) {
-  if (edit.author == reader.life || edit.author->deposed.has_come()) return "P1";
+  if (edit.author == reader.life) return "P1";
+  if (edit.author->deposed.has_come()) {
+    const bool only_closed = edit.published.has_come() && edit.synced == edit.published;
+    return only_closed ? "P10" : "P1";
+  }
   return reader.leased ? "P4" : "P10";
 }
 

@@ -142,6 +142,13 @@ SCENARIO(no_third_host_slips_into_a_handoff) {
   stage.finish();
 }
 
+SCENARIO(a_writer_keeps_a_second_one_out) {
+  Stage stage(small_cluster(seed, 2));
+  stage.populate(stage.create(0, "image"), 0, 1);
+  std::ignore = stage.cluster.run(stage.open(1, "image").write(0, KiB));
+  stage.finish();
+}
+
 SCENARIO(readers_keep_a_writer_out) {
   Stage stage(small_cluster(seed, 3));
   stage.close(stage.create(0, "base"));
