@@ -25,6 +25,7 @@ atsfs::Reply translate(const Reply& reply, Buffers data_in) {
       return {Outcome::reservation_conflict};
     case ScsiStatus::busy:
     case ScsiStatus::task_set_full:
+    case ScsiStatus::aca_active:
       return {Outcome::busy};
     case ScsiStatus::task_aborted:
       return {Outcome::aborted};

@@ -4,6 +4,7 @@
 
 #include "san/model/engine.h"
 #include "san/model/sense.h"
+#include "san/model/wire.h"
 
 namespace atsfs::san {
 namespace {
@@ -13,6 +14,9 @@ constexpr size_t max_remembered_sessions = 8192;
 std::vector<JobHandle> jobs_of(const Session& session) {
   std::vector<JobHandle> jobs;
   jobs.reserve(session.jobs.size());
+  for (const JobHandle& job : session.inherited) {
+    if (job->is_inside()) jobs.push_back(job);
+  }
   for (const auto& [id, job] : session.jobs) jobs.push_back(job);
   return jobs;
 }
@@ -24,6 +28,15 @@ bool is_named_by(const Job& job, const Job& request) {
   return request.function != Management::abort_task || job.request.tag == request.request.tag;
 }
 
+// To an array that withholds its key, the sender has none, and cannot register while it is taken.
+Reply answer_without_key(const Request& request) {
+  const auto action = ReserveAction(service_action_of(request.cdb));
+  const bool quotes_no_key = request.data.size() >= 8 && get(request.data, 0, 8) == 0;
+  const bool registers = action == ReserveAction::register_and_ignore ||
+                         (action == ReserveAction::register_key && quotes_no_key);
+  return registers ? Reply{} : conflict();
+}
+
 }  // namespace
 
 void Engine::abort_jobs(Session& session, Aborter aborter, const Job* request, Drain& drain) {
@@ -31,6 +44,7 @@ void Engine::abort_jobs(Session& session, Aborter aborter, const Job* request, D
   bool at_once = aborter == Aborter::power_cut;
   const auto* slow = at_once ? nullptr : faults.take(Effect::slow_abort, session.nexus, session.id);
   Duration delay = slow ? slow->fault.delay : Duration::zero();
+  if (aborter == Aborter::lazy_login) delay = std::max(delay, options.old_session_lingers);
   if (request) drain.delay = std::max(drain.delay, delay);
 
   for (const JobHandle& job : jobs_of(session)) {
@@ -42,7 +56,7 @@ void Engine::abort_jobs(Session& session, Aborter aborter, const Job* request, D
     } else if (options.silent_aborts) {
       session.raise(sense::commands_cleared);
     }
-    if (job->stage == inside && slow) {
+    if (job->stage == inside && (slow || aborter == Aborter::lazy_login)) {
       job->stage = aborting;
       job->held.reset();
       job->abort_due = runtime.now() + delay;
@@ -101,7 +115,23 @@ void Engine::reply_once_drained(const JobHandle& job, Drain drain) {
   });
 }
 
+void Engine::update_access(Session& session) {
+  session.access = reservations.access(session.nexus);
+  if (session.handover != Session::Handover::key_withheld) return;
+  if (session.access.key == 0) session.handover = Session::Handover::done;
+  session.access = reservations.access_without_key();
+}
+
+Sense Engine::reset_notice() const {
+  return options.vague_resets ? sense::power_on : sense::logical_unit_reset;
+}
+
 void Engine::reserve_out(const JobHandle& job) {
+  if (job->session->handover == Session::Handover::key_withheld) {
+    job->reply = answer_without_key(job->request);
+    record(EventKind::refused, *job);
+    return send_reply(job);
+  }
   ReservationTable::Outcome outcome = reservations.reserve_out(job->session->nexus, job->request);
   job->reply = std::move(outcome.reply);
   job->victims = outcome.to_abort;
@@ -112,7 +142,7 @@ void Engine::reserve_out(const JobHandle& job) {
 
   Drain drain;
   for (auto& [nexus, session] : sessions) {
-    session->access = reservations.access(nexus);
+    update_access(*session);
     if (outcome.attentions.empty() && outcome.to_abort.empty()) continue;
     Nexus registrant = reservations.registrant(nexus);
     for (const auto& [whom, attention] : outcome.attentions) {
@@ -138,9 +168,18 @@ void Engine::manage(const JobHandle& job) {
     bool own = session == job->session;
     if (!own && !everyone) continue;
     abort_jobs(*session, own ? Aborter::own_request : Aborter::other_session, job.get(), drain);
-    if (job->function == Management::reset) session->raise(sense::logical_unit_reset);
+    if (job->function == Management::reset) session->raise(reset_notice());
   }
   reply_once_drained(job, std::move(drain));
+}
+
+void Engine::meddle(Management function) {
+  Drain drain;
+  for (auto& [nexus, session] : sessions) {
+    abort_jobs(*session, Aborter::other_session, nullptr, drain);
+    if (function == Management::reset) session->raise(reset_notice());
+  }
+  once_drained(std::move(drain), [] {});
 }
 
 void Engine::login(Login request) {
@@ -149,19 +188,45 @@ void Engine::login(Login request) {
     return request.done(nullptr);
   }
   auto earlier = sessions.find(request.nexus);
-  if (earlier == sessions.end()) return start_session(std::move(request));
+  if (earlier == sessions.end()) return void(start_session(std::move(request)));
   Drain drain;
   disconnect(*earlier->second, true);
+  if (options.login_wait != LoginWait::login) {
+    abort_jobs(*earlier->second, Aborter::lazy_login, nullptr, drain);
+    return hand_over(start_session(std::move(request)), std::move(drain));
+  }
   abort_jobs(*earlier->second, Aborter::lost_nexus, nullptr, drain);
-  if (drain.victims.empty()) return start_session(std::move(request));
+  if (drain.victims.empty()) return hand_over(start_session(std::move(request)), {});
   // From the top again, since another login may have come first meanwhile.
   once_drained(std::move(drain), [this, request] { login(request); });
 }
 
-void Engine::start_session(Login request) {
+void Engine::hand_over(const SessionHandle& session, Drain drain) {
+  using enum Session::Handover;
+  session->handover = draining;
+  session->inherited = drain.victims;
+  once_drained(std::move(drain), [this, session] {
+    session->inherited.clear();
+    session->handover = done;
+    if (options.key_handover > Duration::zero()) {
+      session->handover = key_withheld;
+      update_access(*session);
+      runtime.schedule(options.key_handover, [this, session] {
+        std::lock_guard exclusive(lock);
+        session->handover = done;
+        update_access(*session);
+      });
+    }
+    for (const JobHandle& job : std::exchange(session->parked, {})) {
+      if (job->stage == Job::Stage::fabric) accept(job);
+    }
+  });
+}
+
+SessionHandle Engine::start_session(Login request) {
   if (sessions.size() >= max_remembered_sessions) {
     std::erase_if(sessions, [&](const auto& entry) {
-      bool idle = !entry.second->connected && entry.second->jobs.empty();
+      bool idle = !entry.second->connected && jobs_of(*entry.second).empty();
       if (idle) add_counters(retired_counters, *entry.second);
       return idle;
     });
@@ -170,6 +235,7 @@ void Engine::start_session(Login request) {
   session->id = ++last_session;
   session->nexus = request.nexus;
   session->dropped = std::move(request.dropped);
+  if (options.one_notice) session->max_attentions = 1;
   session->access = reservations.access(request.nexus);
   SessionHandle earlier = std::exchange(sessions[request.nexus], session);
   if (earlier) {
@@ -181,6 +247,7 @@ void Engine::start_session(Login request) {
   }
   record(EventKind::login, session.get());
   request.done(session);
+  return session;
 }
 
 void Engine::disconnect(Session& session, bool tell_sender) {

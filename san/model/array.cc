@@ -120,6 +120,12 @@ void Array::drop_connections(const Scope& scope) {
   drop(*engine_, scope);
 }
 
+void Array::meddle(Management function) {
+  ATSFS_ASSERT(function == Management::reset || function == Management::clear_task_set);
+  std::lock_guard lock(engine_->lock);
+  engine_->meddle(function);
+}
+
 void Array::power_cut(PowerCut cut) {
   std::lock_guard lock(engine_->lock);
   engine_->power_cut(cut);

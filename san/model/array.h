@@ -56,8 +56,8 @@ class Array {
   // --- What an initiator can do.
 
   // Ends an earlier session of the same Nexus, and all its commands wherever they are, before it
-  // calls `done`; with null if the login is refused. `dropped` is called if the array's side ends
-  // the connection, after the completions of its commands.
+  // calls `done` (but see LoginWait); with null if the login is refused. `dropped` is called if the
+  // array's side ends the connection, after the completions of its commands.
   void login(Nexus nexus, std::function<void(SessionHandle)> done, std::function<void()> dropped);
   CommandId submit(const SessionHandle& session, Request request, Completion done);
   // Completes once the commands concerned have ended. `tag` is for Management::abort_task.
@@ -75,6 +75,8 @@ class Array {
   std::vector<HeldCommand> held() const;
   bool release(CommandId command);  // false if it is not held, or no longer exists
   void drop_connections(const Scope& scope);
+  // An initiator that is none of the sessions resets the LUN, or clears its task set.
+  void meddle(Management function);
   // Ends every session and command, and forgets registrations that were made without APTPL.
   void power_cut(PowerCut cut = {});
   SessionId newest_session() const;

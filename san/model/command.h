@@ -64,6 +64,7 @@ enum class ScsiStatus : uint8_t {
   busy = 0x08,
   reservation_conflict = 0x18,
   task_set_full = 0x28,
+  aca_active = 0x30,
   task_aborted = 0x40,
 };
 

@@ -48,6 +48,7 @@ class Engine {
   void login(Login request);
   void disconnect(Session& session, bool tell_sender);
   void power_cut(const PowerCut& cut);
+  void meddle(Management function);
 
   Runtime& runtime;
   Options options;
@@ -70,7 +71,7 @@ class Engine {
     std::vector<JobHandle> victims;
     Duration delay{};
   };
-  enum class Aborter { own_request, other_session, lost_nexus, power_cut };
+  enum class Aborter { own_request, other_session, lost_nexus, lazy_login, power_cut };
 
   // pipeline.cc, in the order that a command meets them
   void leave_fabric(const JobHandle& job);
@@ -83,6 +84,7 @@ class Engine {
   void deliver(const JobHandle& job);
   void end(const JobHandle& job);
 
+  bool waits_for_old_session(const Job& job) const;
   std::optional<Reply> reason_to_refuse(Job& job);
   void after(Duration delay, const JobHandle& job, Step next);
   Duration time_to_zero(uint64_t bytes);
@@ -110,7 +112,10 @@ class Engine {
   void finish_abort(const JobHandle& job, bool lands);
   void once_drained(Drain drain, std::function<void()> then);
   void reply_once_drained(const JobHandle& job, Drain drain);
-  void start_session(Login request);
+  SessionHandle start_session(Login request);
+  void hand_over(const SessionHandle& session, Drain drain);
+  void update_access(Session& session);
+  Sense reset_notice() const;
 
   Instant powered_at_{};
   std::mutex zeroing_mutex_;

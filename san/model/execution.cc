@@ -46,6 +46,9 @@ void Engine::run(Job& job) {
       break;
     case Operation::reserve_in:
       job.reply = reservations.reserve_in(job.request.cdb);
+      if (job.reply.data.size() > 8 && suffers(job, Effect::short_keys)) {
+        job.reply.data.resize(job.reply.data.size() - 8);
+      }
       break;
     default:
       job.reply = opcode_of(job.request.cdb) == Opcode::request_sense

@@ -24,6 +24,10 @@ enum class Effect : uint8_t {
   flip_bit,      // one bit of a READ's data, or of what a WRITE stores, is wrong; status is GOOD
   no_space,      // WRITE, WRITE SAME of data and COMPARE AND WRITE fail as on a full thin array
   busy,          // status BUSY
+  aca_active,    // status ACA ACTIVE, as when another initiator has frozen the task set
+  notice,        // a unit attention out of the blue, with any code
+  standby,       // the port is on standby: it takes logins, INQUIRY and reservation commands only
+  short_keys,    // PERSISTENT RESERVE IN announces more than it sends
   slow_abort,    // aborting these hosts' commands takes `delay`, and they land at the end of it
   cut_off,       // connections drop and logins are refused; commands already sent live on
 };

@@ -29,6 +29,40 @@ TEST_P(HeldWrite, LandsThoughItsSenderHasDied) {
   EXPECT_EQ(content_after_the_stall(), 1);
 }
 
+TEST(LateLogin, AnswersBeforeTheOldWriteLandsAndHoldsTheNextRead) {
+  for (LoginWait wait : {LoginWait::commands, LoginWait::medium_access}) {
+    Bench bench({.login_wait = wait, .old_session_lingers = 1s});
+    bench.array.inject({Effect::hold_inside, {"a"}, {}, 1});
+    bench.a.send(write(5, 1));
+    bench.a.log_in();
+    EXPECT_TRUE(bench.a.run({}).good());
+    Pending keys = bench.a.send({{uint8_t(Opcode::reserve_in)}});
+    EXPECT_EQ(keys->has_value(), wait == LoginWait::medium_access);
+    EXPECT_EQ(bench.content(5), 0);
+    EXPECT_TRUE(bench.a.run(read(9)).good());
+    EXPECT_EQ(bench.content(5), 1);
+  }
+}
+
+TEST(LateLogin, APreemptionWaitsForTheOldSessionToo) {
+  Bench bench({.login_wait = LoginWait::commands, .old_session_lingers = 1s});
+  bench.array.inject({Effect::hold_inside, {"a"}, {}, 1});
+  bench.a.send(write(5, 1));
+  bench.a.log_in();
+  EXPECT_TRUE(bench.b.run(preempt_and_abort(0xB, 0xA)).good());
+  EXPECT_EQ(bench.content(5), 1);
+}
+
+TEST(LateLogin, TheKeyIsOfNoUseUntilItIsHandedOver) {
+  Bench bench({.key_handover = 35ms});
+  bench.a.log_in();
+  EXPECT_FALSE(bench.a.run(reserve_out(ReserveAction::register_key, 0xA, 0xA)).good());
+  EXPECT_FALSE(bench.a.run(write(5, 1)).good());
+  EXPECT_TRUE(bench.a.run(reserve_out(ReserveAction::register_key, 0, 0xC)).good());
+  bench.time.run_for(36ms);
+  EXPECT_TRUE(bench.a.run(reserve_out(ReserveAction::register_key, 0xA, 0xA)).good());
+}
+
 TEST_P(HeldWrite, DoesNotLandAfterPreemptAndAbort) {
   EXPECT_TRUE(bench.b.run(preempt_and_abort(0xB, 0xA)).good());
   EXPECT_EQ(content_after_the_stall(), 0);

@@ -40,6 +40,12 @@ Bytes identification_page(const Options& options, uint16_t portal) {
   put(bytes, 16, 8, options.serial);
   put(bytes, 24, 4, 0x51'94'00'04);  // iSCSI, the relative target port, 4 bytes
   put(bytes, 30, 2, portal);
+  if (options.shifting_designators) {
+    Bytes second(12);
+    put(second, 0, 4, 0x01'02'00'08);  // binary, the logical unit's EUI-64 name, 8 bytes
+    put(second, 4, 8, options.serial);
+    bytes.insert(portal % 2 ? bytes.end() : bytes.begin() + 4, second.begin(), second.end());
+  }
   return bytes;
 }
 

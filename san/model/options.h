@@ -27,6 +27,13 @@ enum class Reservations {
   none,  // PERSISTENT RESERVE IN and OUT are unknown commands
 };
 
+// What waits until the commands of a path's old session have ended.
+enum class LoginWait {
+  login,         // the login itself, and they are aborted
+  commands,      // as on SCST: every command but TEST UNIT READY, and meanwhile they land
+  medium_access  // likewise, but only commands that have passed the check to read or write
+};
+
 struct Options {
   uint64_t bytes = 200 * TiB;
   uint64_t serial = 1;
@@ -44,10 +51,20 @@ struct Options {
   Duration zeroing_per_mib{};     // added service time of UNMAP and WRITE SAME
   uint64_t zeroing_bytes_per_second = 0;  // for all sessions together; 0 is no limit
   bool force_unit_access = true;  // if false DPOFUA is 0 and the bit is ignored, as on LIO's TCMU
-  // As on Linux LIO, whose vendor name it then takes: PREEMPT AND ABORT aborts nothing.
+  // As on Linux LIO, though not under its name: PREEMPT AND ABORT aborts nothing.
   bool lio_preemption = false;
   bool silent_aborts = false;   // TAS=0: a command that another session aborted gets no status
   bool login_attention = true;  // a new session hears of the power-on or of its lost nexus
+
+  LoginWait login_wait = LoginWait::login;
+  Duration old_session_lingers{};  // unless the login waits: how long its commands take to land
+  // As on SCST: for this long after that, the path's key is listed but still the old session's.
+  Duration key_handover{};
+  bool vague_resets = false;     // as on SCST: a reset is announced as 29/00, like a power loss
+  bool one_notice = false;       // a session keeps only its most urgent unit attention
+  bool eager_conflicts = false;  // a conflict comes before a notice, and to TEST UNIT READY too
+  bool repeated_keys = false;    // READ KEYS lists each key once for each of two target ports
+  bool shifting_designators = false;  // each portal lists the LUN's names in an order of its own
 };
 
 }  // namespace atsfs::san

@@ -18,6 +18,20 @@ bool ignores_attentions(Opcode opcode) {
          opcode == Opcode::request_sense;
 }
 
+bool works_on_standby(const Job& job) {
+  return ignores_attentions(opcode_of(job.request.cdb)) ||
+         job.decoded.operation == Operation::reserve_in ||
+         job.decoded.operation == Operation::reserve_out;
+}
+
+// Resets, changes of parameters, and some that mean nothing to atsfs.
+Sense any_attention(Runtime& runtime) {
+  constexpr uint16_t codes[] = {0x2800, 0x2900, 0x2901, 0x2902, 0x2903, 0x2904, 0x2905, 0x2906,
+                                0x2907, 0x2A01, 0x2A03, 0x2A04, 0x2A05, 0x2A06, 0x2A09, 0x2F00,
+                                0x2F02, 0x3807, 0x3F01, 0x3F03, 0x3F0E, 0x5D00, 0x8001};
+  return {sense::unit_attention, codes[runtime.random() % std::size(codes)]};
+}
+
 }  // namespace
 
 Engine::Engine(Runtime& clock, Options chosen, std::unique_ptr<Store> store)
@@ -31,6 +45,8 @@ Engine::~Engine() {
   for (auto& [nexus, session] : sessions) {
     for (auto& [id, job] : session->jobs) job->stage = Job::Stage::ended;
     session->jobs.clear();  // each points back at the session
+    session->parked.clear();
+    for (const JobHandle& job : session->inherited) job->session->jobs.clear();
   }
 }
 
@@ -56,14 +72,31 @@ void Engine::leave_fabric(const JobHandle& job) {
   if (!hold(*job, Effect::hold_in_fabric)) accept(job);
 }
 
+bool Engine::waits_for_old_session(const Job& job) const {
+  if (job.session->handover != Session::Handover::draining) return false;
+  if (options.login_wait == LoginWait::commands) {
+    return opcode_of(job.request.cdb) != Opcode::test_unit_ready;
+  }
+  return !job.decoded.ranges().empty() && job.session->access.allows(job.decoded.need);
+}
+
 std::optional<Reply> Engine::reason_to_refuse(Job& job) {
   bool always_answered = ignores_attentions(opcode_of(job.request.cdb));
   if (suffers(job, Effect::busy)) return Reply{.status = ScsiStatus::busy};
+  if (suffers(job, Effect::aca_active)) return Reply{.status = ScsiStatus::aca_active};
+  const bool is_test = opcode_of(job.request.cdb) == Opcode::test_unit_ready;
+  const bool conflicts = !job.session->access.allows(
+      options.eager_conflicts && is_test ? Need::reading : job.decoded.need);
   if (!always_answered) {
     if (job.request.lun != 0) return refusal(sense::logical_unit_not_supported);
+    if (conflicts && options.eager_conflicts) return conflict();
     if (auto attention = job.session->take_attention()) return refusal(*attention);
+    if (suffers(job, Effect::notice)) return refusal(any_attention(runtime));
   }
-  if (!job.session->access.allows(job.decoded.need)) return conflict();
+  if (!works_on_standby(job) && suffers(job, Effect::standby)) {
+    return refusal(sense::port_on_standby);
+  }
+  if (conflicts) return conflict();
   if (job.decoded.error) return refusal(*job.decoded.error);
   return {};
 }
@@ -73,6 +106,7 @@ void Engine::accept(const JobHandle& job) {
   Operation operation = job->decoded.operation;
   job->key_when_accepted = job->session->access.key;
   if (operation == Operation::management) return manage(job);
+  if (waits_for_old_session(*job)) return job->session->parked.push_back(job);
   if (std::optional<Reply> refused = reason_to_refuse(*job)) {
     job->stage = Job::Stage::executed;
     job->reply = std::move(*refused);

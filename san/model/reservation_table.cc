@@ -41,6 +41,7 @@ Bytes transport_id(const Nexus& nexus) {
 
 ReservationTable::ReservationTable(const Options& options, const ReservationState& saved)
     : by_name_(options.reservations == Reservations::by_name),
+      repeats_keys_(options.repeated_keys),
       max_registrations_(options.max_registrations),
       type_(saved.type),
       holder_(saved.holder),
@@ -91,6 +92,11 @@ Access ReservationTable::access(const Nexus& path) const {
   return {.key = key, .may_read = admitted || admits_readers(type_), .may_write = admitted};
 }
 
+Access ReservationTable::access_without_key() const {
+  return {.may_read = type_ == unreserved || admits_readers(type_),
+          .may_write = type_ == unreserved};
+}
+
 ReservationState ReservationTable::state() const {
   ReservationState state{generation_, {}, type_, holder_, persistent_};
   for (const auto& [nexus, key] : keys_) state.registrations.push_back({nexus, key});
@@ -129,6 +135,10 @@ Reply ReservationTable::reserve_in(const Cdb& cdb) const {
       for (const auto& [nexus, key] : keys_) {
         body.resize(body.size() + 8);
         put(body, body.size() - 8, 8, key);
+      }
+      if (repeats_keys_) {
+        const Bytes once = body;
+        body.insert(body.end(), once.begin(), once.end());
       }
       break;
     case read_reservation:

@@ -43,6 +43,7 @@ class ReservationTable {
 
   Nexus registrant(Nexus path) const;  // who gains access by a registration made on `path`
   Access access(const Nexus& path) const;
+  Access access_without_key() const;
   ReservationState state() const;
 
   Reply reserve_in(const Cdb& cdb) const;
@@ -72,7 +73,7 @@ class ReservationTable {
   Outcome clear(const Order& order);
   Outcome preempt(const Order& order);
 
-  const bool by_name_;
+  const bool by_name_, repeats_keys_;
   const uint32_t max_registrations_;
   std::map<Nexus, uint64_t> keys_;
   // By registrant(). Where several paths share one, the last to register or unregister decides.

@@ -8,6 +8,7 @@
 namespace atsfs::san {
 namespace sense {
 
+inline constexpr Sense port_on_standby{0x02, 0x040B};
 inline constexpr Sense communication_failure{0x02, 0x0800};
 
 inline constexpr Sense write_error{0x03, 0x0C00};

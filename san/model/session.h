@@ -55,8 +55,15 @@ struct Session {
   std::function<void()> dropped;
   std::map<CommandId, JobHandle> jobs;
   std::vector<Sense> attentions;  // the first is reported first
+  size_t max_attentions = SIZE_MAX;
   Access access;
   HostCounters counters;
+
+  // On an array whose logins do not wait. Any abort of this session covers `inherited` too.
+  enum class Handover { draining, key_withheld, done };
+  Handover handover = Handover::done;
+  std::vector<JobHandle> inherited;  // commands of earlier sessions
+  std::vector<JobHandle> parked;     // its own, which wait for those
 
   void raise(Sense attention);
   std::optional<Sense> take_attention();

@@ -20,9 +20,15 @@ constexpr auto fault_kinds = R"(Kinds:
   flip-bit      corrupt one bit of a read or write, and report success
   no-space      fail writes as a full thin array does
   busy          answer BUSY
+  aca-active    answer ACA ACTIVE
+  notice        answer with a unit attention of any kind
+  standby       be a port on standby
+  short-keys    send less of the list of keys than is announced
   slow-abort    make aborting these hosts' commands take --delay; the commands land meanwhile
   cut-off       drop connections and refuse logins
   drop          drop connections once
+  foreign-reset reset the LUN once, as some other initiator might
+  foreign-clear likewise, with CLEAR TASK SET
   power-cut     end every session, and lose writes that were not flushed
   release ID    let one held command go on (status lists them)
   clear [ID]    end one fault, or all
@@ -68,10 +74,26 @@ void add_personality(CLI::App& serve, Options& array) {
                  "Advertise COMPARE AND WRITE but reject it");
   serve.add_flag("!--no-fua", array.force_unit_access, "DPOFUA=0: only a flush makes data durable");
   serve.add_flag("--lio-preemption", array.lio_preemption,
-                 "Go by LIO's name, and like it abort nothing in PREEMPT AND ABORT");
+                 "Like LIO, abort nothing in PREEMPT AND ABORT");
   serve.add_flag("--silent-aborts", array.silent_aborts, "TAS=0: aborted commands get no status");
   serve.add_flag("!--no-login-attention", array.login_attention,
                  "Do not tell a new session that the power was cut");
+  add_choice(serve, "--login-wait", array.login_wait,
+             {{"login", LoginWait::login},
+              {"commands", LoginWait::commands},
+              {"medium", LoginWait::medium_access}},
+             "What waits for an old session's commands; commands is as on SCST (default login)");
+  add_parsed(serve, "--old-session-lingers", array.old_session_lingers, parse_duration,
+             "If the login does not wait, how long after it the old session's commands land");
+  add_parsed(serve, "--key-handover", array.key_handover, parse_duration,
+             "How long a new session cannot use its path's key, as on SCST");
+  serve.add_flag("--vague-resets", array.vague_resets, "Announce a reset like a power loss");
+  serve.add_flag("--one-notice", array.one_notice, "Keep only the most urgent unit attention");
+  serve.add_flag("--eager-conflicts", array.eager_conflicts,
+                 "Put a conflict before a unit attention, and give it to TEST UNIT READY too");
+  serve.add_flag("--repeated-keys", array.repeated_keys, "List each key twice");
+  serve.add_flag("--shifting-designators", array.shifting_designators,
+                 "List the LUN's names in another order on every second portal");
 }
 
 CLI::App* add_serve(CLI::App& app, ServeOptions& options) {

@@ -10,9 +10,10 @@ namespace {
 using nlohmann::json;
 
 // In the order of Effect.
-constexpr std::array<std::string_view, 12> effect_names{
-    "fabric",       "inside",   "reply",    "lose-reply", "tear",       "tear-aborted",
-    "medium-error", "flip-bit", "no-space", "busy",       "slow-abort", "cut-off"};
+constexpr std::array<std::string_view, 16> effect_names{
+    "fabric",       "inside",     "reply",      "lose-reply", "tear",       "tear-aborted",
+    "medium-error", "flip-bit",   "no-space",   "busy",       "aca-active", "notice",
+    "standby",      "short-keys", "slow-abort", "cut-off"};
 constexpr std::array<std::string_view, 3> loss_names{"random", "everything", "nothing"};
 static_assert(effect_names.size() == size_t(Effect::cut_off) + 1);
 
@@ -89,6 +90,10 @@ Result<json> fault(const Order& order, Array& array) {
   if (order.kind == "drop") {
     ASSIGN(Scope scope, parse_scope(order, array));
     array.drop_connections(scope);
+  } else if (order.kind == "foreign-reset") {
+    array.meddle(Management::reset);
+  } else if (order.kind == "foreign-clear") {
+    array.meddle(Management::clear_task_set);
   } else if (order.kind == "release") {
     if (!id || !array.release({*id})) {
       return fail(Code::not_found, "no command '{}' is held; see atsfs-san status", order.subject);
