@@ -114,3 +114,5 @@
 | With timed fencing, a late read that failed had already put another file's bytes into the guest's memory (P6) | review | It is read aside, and copied after the heartbeat |
 | A read under a reader's lease that came during a handoff's release queued behind a write, which waited 2 s to be refused (P9) | seeded simulation, 2 seeds in 180,000 | It waits for the release alone |
 | A fenced host tried to rejoin only every 5 s, and slept through 3 s between two outages of the array | fourth independent check | It tries every second |
+| Twenty small trims a second put off all of a file's frees for ever, and a peer got EAGAIN (P7) | outside review | Later trims put a turn off by one heartbeat at most |
+| So did opening, trimming and closing a file twenty times a second: every release cut the tidier's turn short (P7) | the scenario written for the row above | After three such turns, a release waits for one batch |

@@ -37,3 +37,10 @@ We chose 3. It adds one bit to a map entry and no new kind of object, and it nee
 - We thought that ENOSPC could be decided from the last heartbeat. A delete on one host and a write
   on another straight after would then be refused. A delete now waits until its host's slot says
   `tidying`, which costs one compare-and-write when the flag was down.
+- We thought that the tidier could wait for a pause in the trims: each one started its delay of an
+  eighth of a heartbeat afresh. At twenty a second there is no pause, and nothing was ever freed.
+  Dropping the delay would buy a checkpoint and a compare-and-write for every trim, so it stays, with
+  a limit of one heartbeat. `steady_trims_share_their_frees` holds the price to one turn in that time.
+- We thought that this limit was the whole cure. With it, a program that opened, trimmed and closed
+  a file every 50 ms still starved a peer, since the tidier gave way to every release. It must give
+  way to a migration's, so it does three times in a row, and then holds a release for one batch.

@@ -10,6 +10,9 @@ constexpr size_t parallel_regions = 16;
 // between them. A deleted file's are large, so that each visit to a region frees more.
 constexpr size_t batch_blocks = 2048;
 constexpr size_t orphan_batch_blocks = 64 * 1024;
+// One release is a migration, and must not wait. A run of them is a program that keeps opening
+// and closing the file.
+constexpr uint32_t turns_that_give_way = 3;
 
 // What is done under the lease. A user can release that at any wait, so each step asks for a Pass.
 struct Turn {
@@ -18,7 +21,7 @@ struct Turn {
   TidyQueue::Job& job;
 
   Task<Result<Tidied>> tidy(Image::Spell spell);
-  Task<Status> free_batch(Tenure tenure, size_t limit);
+  Task<Status> free_batch(Tenure tenure, size_t limit, Image::Release release);
   Task<Result<RegionPointer>> borrow(Block block);
   Task<Status> free_in_region(Tenure tenure, std::span<const Discarded> blocks);
   Task<Result<Tidied>> remove_orphan();
@@ -33,9 +36,14 @@ Task<Result<Tidied>> Turn::tidy(Image::Spell spell) {
     CO_TRY(co_await (orphan ? pass->discard_everything() : pass->scrub()));
   }
   if (job.cursor == LogicalBlock{}) job.wanted_in_pass.clear();
+  const bool insists = spell == Image::Spell::shared_with_users &&
+                       job.turns_cut_short >= turns_that_give_way &&
+                       guard("releases_do_not_starve_frees");
+  auto release = insists ? Image::Release::waits : Image::Release::goes_first;
   do {
     job.pending_blocks = content->root().discarded_blocks;
-    CO_TRY(co_await free_batch(tenure, orphan ? orphan_batch_blocks : batch_blocks));
+    CO_TRY(co_await free_batch(tenure, orphan ? orphan_batch_blocks : batch_blocks,
+                               std::exchange(release, Image::Release::goes_first)));
   } while (job.cursor < logical_end && spell != Image::Spell::background);
   job.pending_blocks = content->root().discarded_blocks;
   if (job.cursor < logical_end) co_return Tidied::more;
@@ -47,7 +55,12 @@ Task<Result<Tidied>> Turn::tidy(Image::Spell spell) {
   co_return outcome;
 }
 
-Task<Status> Turn::free_batch(Tenure tenure, size_t limit) {
+Task<Status> Turn::free_batch(Tenure tenure, size_t limit, Image::Release release) {
+  std::optional<Image::Pass> awaited;
+  if (release == Image::Release::waits) {
+    CO_ASSIGN(awaited, image.tidy_step(tenure));
+    awaited->mark_as_change(image);
+  }
   std::vector<Discarded> blocks;
   {
     CO_ASSIGN(Image::Pass pass, image.tidy_step(tenure));
@@ -55,7 +68,7 @@ Task<Status> Turn::free_batch(Tenure tenure, size_t limit) {
     if (blocks.empty()) co_return ok();
     if (guard("discard_is_published_before_free")) CO_TRY(co_await pass->publish());
   }
-  CO_TRY(co_await image.raise_reuse_count(tenure));
+  CO_TRY(co_await image.raise_reuse_count(tenure, release));
 
   std::ranges::sort(blocks, {}, &Discarded::block);
   const Geometry& geometry = image.context().geometry();
@@ -142,7 +155,10 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
   Result<Tidied> outcome = Tidied::blocked;
   if (spell) {
     Turn turn{*image, regions, job};
+    const Tenure tenure = image->content()->tenure();
     outcome = co_await turn.tidy(*spell);
+    const bool cut_short = failed_with(outcome, Code::not_ready) || !image->tidy_step(tenure);
+    job.turns_cut_short = cut_short ? job.turns_cut_short + 1 : 0;
   } else {
     outcome = fail(spell.error());
   }

@@ -86,7 +86,9 @@ class Image {
   enum class Spell { shared_with_users, background, orphan };
   Task<Result<Spell>> begin_tidying();
   Result<Pass> tidy_step(Tenure tenure);
-  Task<Status> raise_reuse_count(Tenure tenure);
+  // `waits`: the tidier holds a Pass that is marked as a change, until its batch is done.
+  enum class Release { goes_first, waits };
+  Task<Status> raise_reuse_count(Tenure tenure, Release release);
   Task<Status> renew();
   Task<Status> destroy();
   Task<Status> end_tidying();

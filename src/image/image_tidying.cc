@@ -41,8 +41,8 @@ Result<Image::Pass> Image::tidy_step(Tenure tenure) {
   return fail(lease_is_changing());
 }
 
-Task<Status> Image::raise_reuse_count(Tenure tenure) {
-  if (is_release_starved()) {
+Task<Status> Image::raise_reuse_count(Tenure tenure, Release release) {
+  if (is_release_starved() || (release == Release::waits && release_awaits_changes_)) {
     CO_ASSIGN([[maybe_unused]] Pass pass, tidy_step(tenure));
     co_return co_await lease_.raise_reuse_count();
   }

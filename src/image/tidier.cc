@@ -34,16 +34,19 @@ Task<> Tidier::run() {
   while (!context_.closing) {
     const Duration now = context_.heartbeat.healthy_time();
     Duration rest = session_.beat_interval();
-    std::vector<FileId> due;
+    std::vector<std::pair<Duration, FileId>> due;
     for (auto& [file, job] : queue_.jobs()) {
       if (job.running) continue;
       if (job.not_before > now) {
         rest = std::min(rest, std::max<Duration>(job.not_before - now, 1ms));
-      } else if (running_ + due.size() < max_jobs) {
-        due.push_back(file);
+      } else {
+        due.emplace_back(job.not_before, file);
       }
     }
-    for (FileId file : due) session_.background().spawn(work(file, queue_.jobs().at(file)));
+    // Those that have waited longest, or a few busy files could have every turn.
+    std::ranges::sort(due);
+    due.resize(std::min<size_t>(due.size(), max_jobs - running_));
+    for (auto [since, file] : due) session_.background().spawn(work(file, queue_.jobs().at(file)));
     update_bulletin();
     if (!co_await session_.wait(queue_.changed(), rest)) break;
   }
@@ -67,6 +70,7 @@ void Tidier::update_bulletin() {
 Task<> Tidier::work(FileId file, Job& job) {
   ++running_;
   job.running = true;
+  job.asked_at.reset();
   co_await session_.runtime().yield();
   const uint64_t additions = job.additions;
   Result<Tidied> outcome = co_await tidy_once(images_.get(file), regions_, job);

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/hooks.h"
 #include "cluster/heartbeat.h"
 #include "layout/pages.h"
 
@@ -13,20 +14,26 @@ namespace atsfs {
 class TidyQueue {
  public:
   struct Job {
-    Duration not_before{};   // in the heartbeat's healthy time
-    uint64_t additions = 0;  // so that a pass can tell whether more came while it ran
+    Duration not_before{};             // in the heartbeat's healthy time
+    std::optional<Duration> asked_at;  // the first add() since its last turn began
+    uint64_t additions = 0;            // so that a pass can tell whether more came while it ran
     bool running = false, retried = false;
+    uint32_t turns_cut_short = 0;  // in a row, by a release of the lease
     LogicalBlock cursor;
     uint64_t pending_blocks = 0;
     std::set<RegionIndex> wanted, wanted_in_pass;
   };
 
   TidyQueue(Session& session, Heartbeat& heartbeat)
-      : heartbeat_(heartbeat), changed_(session.runtime()) {}
+      : session_(session), heartbeat_(heartbeat), changed_(session.runtime()) {}
 
+  // Each call starts the delay afresh, so that a burst of trims shares one turn. But all of them
+  // together put the turn off by a heartbeat at most.
   void add(FileId file, Duration delay = {}) {
     Job& job = jobs_[file];
-    job.not_before = heartbeat_.healthy_time() + delay;
+    const Duration now = heartbeat_.healthy_time();
+    if (!job.asked_at || !guard("frees_are_put_off_only_so_long")) job.asked_at = now;
+    job.not_before = std::min(now, *job.asked_at + session_.beat_interval()) + delay;
     job.retried = false;
     ++job.additions;
     raise_flag();
@@ -53,6 +60,7 @@ class TidyQueue {
     changed_.notify_all();
   }
 
+  Session& session_;
   Heartbeat& heartbeat_;
   std::map<FileId, Job> jobs_;
   uint32_t sweeps_ = 0;
