@@ -38,7 +38,7 @@ Problem check_transfer(const Request& request, const Options& options, Decoded& 
   if (Problem problem = check_range(*decoded.range, options)) return problem;
 
   uint64_t bytes = decoded.range->count * sector_bytes;
-  bool fits = bytes <= max_transfer_bytes;
+  bool fits = bytes <= std::min(options.transfer_limit, max_transfer_bytes);
   if (decoded.operation == Operation::write) fits &= request.data.size() >= bytes;
   if (decoded.operation == Operation::compare_and_write) {
     fits &= options.compare_and_write && bytes <= sector_bytes && request.data.size() == 2 * bytes;
@@ -46,15 +46,20 @@ Problem check_transfer(const Request& request, const Options& options, Decoded& 
   return fits ? Problem{} : sense::invalid_field_in_cdb;
 }
 
-Problem check_write_same(const Request& request, const Options& options, SectorRange& range) {
+Problem check_write_same(const Request& request, const Options& options, Decoded& decoded) {
   constexpr uint8_t unmap_bit = 0x08, no_data_bit = 0x01;
-  if (!options.write_same) return sense::invalid_field_in_cdb;
   uint8_t flags = request.cdb[1];
+  SectorRange& range = *decoded.range;
+  decoded.may_unmap = flags & unmap_bit;
+  if (options.write_same == WriteSame::none) return sense::invalid_operation_code;
+  if (decoded.may_unmap && options.write_same == WriteSame::no_unmap_bit) {
+    return sense::invalid_field_in_cdb;
+  }
   bool no_data = opcode_of(request.cdb) == Opcode::write_same16 && (flags & no_data_bit);
   if (flags & ~(unmap_bit | (no_data ? no_data_bit : 0))) return sense::invalid_field_in_cdb;
   if (Problem problem = check_range(range, options)) return problem;
   if (range.count == 0) range.count = options.bytes / sector_bytes - range.first;
-  if (range.count * sector_bytes > max_write_same_bytes) return sense::invalid_field_in_cdb;
+  if (range.count * sector_bytes > options.write_same_limit) return sense::invalid_field_in_cdb;
   if (request.data.size() != (no_data ? 0 : sector_bytes)) return sense::invalid_field_in_cdb;
   return {};
 }
@@ -124,7 +129,7 @@ Problem check(const Request& request, const Options& options, Decoded& decoded) 
     case compare_and_write:
       return check_transfer(request, options, decoded);
     case write_same:
-      return check_write_same(request, options, *decoded.range);
+      return check_write_same(request, options, decoded);
     case unmap:
       return parse_unmap(request, options, decoded.unmap_ranges);
     case flush:

@@ -55,6 +55,7 @@ struct Decoded {
   std::optional<SectorRange> range;
   std::vector<SectorRange> unmap_ranges;
   bool force_unit_access = false;
+  bool may_unmap = false;  // WRITE SAME
 
   std::span<const SectorRange> ranges() const {
     return range ? std::span(&*range, 1) : std::span(unmap_ranges);

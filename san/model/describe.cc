@@ -20,6 +20,7 @@ Bytes mode_pages(uint8_t wanted, bool changeable, const Options& options) {
     control[3] = 0x10;                               // commands may be reordered freely
     control[5] = options.silent_aborts ? 0 : 0x40;   // TAS
   }
+  if (options.terse) caching.clear();
   if (wanted == caching_page || wanted == all_pages) append(pages, caching);
   if (wanted == control_page || wanted == all_pages) append(pages, control);
   return pages;

@@ -144,6 +144,7 @@ void Engine::compare_and_write(Job& job) {
 
 bool Engine::unmap(Job& job) {
   if (refused_by_medium(job, false) || !options.unmap_zeroes) return false;
+  if (options.advisory_unmap && runtime.random() % 3 == 0) return false;
   for (SectorRange range : job.decoded.ranges()) {
     job.reply = reply_to_change(medium.zero(options.strict_unmap ? whole_granules(range) : range));
     if (!job.reply.good()) break;
@@ -151,12 +152,15 @@ bool Engine::unmap(Job& job) {
   return !job.decoded.ranges().empty();
 }
 
-// Like any thin array, this one stores no zeros, with or without the UNMAP bit.
+// It stores no zeros, but without the unmap bit a full array refuses them all the same.
 bool Engine::write_same(Job& job) {
-  bool zeros = is_all_zeros(job.request.data);
-  if (refused_by_medium(job, !zeros)) return false;
+  bool zeros = is_all_zeros(job.request.data), unmaps = zeros && job.decoded.may_unmap;
+  if (refused_by_medium(job, !unmaps) || (unmaps && !options.unmap_zeroes)) return false;
   SectorRange range = *job.decoded.range;
+  bool rejects = suffers(job, Effect::reject_halfway).has_value();
+  if (rejects) range.count /= 2;
   job.reply = reply_to_change(zeros ? medium.zero(range) : medium.fill(range, job.request.data));
+  if (rejects) job.reply = refusal(sense::invalid_field_in_cdb);
   return true;
 }
 

@@ -22,7 +22,10 @@ enum class Effect : uint8_t {
   tear_aborted,  // a WRITE that is aborted inside the array lands on a random subset
   medium_error,  // a command that reads or changes the medium fails, and changes nothing
   flip_bit,      // one bit of a READ's data, or of what a WRITE stores, is wrong; status is GOOD
-  no_space,      // WRITE, WRITE SAME of data and COMPARE AND WRITE fail as on a full thin array
+  no_space,      // whatever needs space fails, as on a thin array that is full
+
+  reject_halfway,  // a WRITE SAME does half of its sectors, and fails with ILLEGAL REQUEST
+
   busy,          // status BUSY
   aca_active,    // status ACA ACTIVE, as when another initiator has frozen the task set
   notice,        // a unit attention out of the blue, with any code

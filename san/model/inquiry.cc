@@ -49,27 +49,37 @@ Bytes identification_page(const Options& options, uint16_t portal) {
   return bytes;
 }
 
-Bytes block_limits_page() {
+Bytes block_limits_page(const Options& options) {
   Bytes bytes(64);
   bytes[5] = 1;  // sectors in a COMPARE AND WRITE
   put(bytes, 6, 2, unmap_granularity_bytes / sector_bytes);
-  put(bytes, 8, 4, max_transfer_bytes / sector_bytes);
-  put(bytes, 12, 4, MiB / sector_bytes);
+  put(bytes, 8, 4, options.transfer_limit / sector_bytes);
+  put(bytes, 12, 4, std::min(options.transfer_limit, MiB) / sector_bytes);
   put(bytes, 20, 4, 0xFFFF'FFFF);  // UNMAP may cover any number of sectors
   put(bytes, 24, 4, max_unmap_descriptors);
   put(bytes, 28, 4, unmap_granularity_bytes / sector_bytes);
   bytes[32] = 0x80;  // granules are aligned to sector 0
-  put(bytes, 36, 8, max_write_same_bytes / sector_bytes);
+  put(bytes, 36, 8, options.write_same_limit / sector_bytes);
+  return bytes;
+}
+
+Bytes provisioning_page(const Options& options) {
+  constexpr uint8_t unmap = 0x80, both_write_sames = 0x60, reads_zeros = 0x04, thin = 0x02;
+  Bytes bytes(8);
+  bytes[5] = unmap | (options.write_same == WriteSame::unmapping ? both_write_sames : 0) |
+             (options.unmap_zeroes ? reads_zeros : 0);
+  bytes[6] = thin;
   return bytes;
 }
 
 // Empty if there is no such page.
 Bytes vital_product_page(uint8_t page, const Options& options, uint16_t portal) {
+  if (options.terse && page >= block_limits) return {};
   Bytes bytes(4);
   switch (page) {
     case supported_pages:
-      bytes.insert(bytes.end(), {supported_pages, serial_number, identification, block_limits,
-                                 characteristics, provisioning});
+      bytes.insert(bytes.end(), {supported_pages, serial_number, identification});
+      if (!options.terse) bytes.insert(bytes.end(), {block_limits, characteristics, provisioning});
       return bytes;
     case serial_number:
       fmt::format_to(std::back_inserter(bytes), "{:016x}", options.serial);
@@ -77,14 +87,13 @@ Bytes vital_product_page(uint8_t page, const Options& options, uint16_t portal) 
     case identification:
       return identification_page(options, portal);
     case block_limits:
-      return block_limits_page();
+      return block_limits_page(options);
     case characteristics:
       bytes.resize(64);
       bytes[5] = 1;  // it does not rotate
       return bytes;
-    case provisioning:  // UNMAP and both WRITE SAMEs, perhaps LBPRZ; thin
-      bytes.insert(bytes.end(), {0, uint8_t(0xE0 | (options.unmap_zeroes ? 0x04 : 0)), 0x02, 0});
-      return bytes;
+    case provisioning:
+      return provisioning_page(options);
     default:
       return {};
   }

@@ -9,7 +9,6 @@ namespace atsfs::san {
 
 inline constexpr uint64_t max_lun_bytes = PiB;
 inline constexpr uint64_t max_transfer_bytes = 32 * MiB;
-inline constexpr uint64_t max_write_same_bytes = 256 * MiB;
 inline constexpr uint32_t max_unmap_descriptors = 4095;
 inline constexpr uint64_t unmap_granularity_bytes = 4 * KiB;
 
@@ -34,6 +33,8 @@ enum class LoginWait {
   medium_access  // likewise, but only commands that have passed the check to read or write
 };
 
+enum class WriteSame { unmapping, no_unmap_bit, none };  // what is not offered is rejected
+
 struct Options {
   uint64_t bytes = 200 * TiB;
   uint64_t serial = 1;
@@ -45,10 +46,15 @@ struct Options {
   Reservations reservations = Reservations::by_nexus;
   uint32_t max_registrations = 4096;
   bool compare_and_write = true;  // if false it is still advertised, as on tgt
-  bool write_same = true;         // likewise
-  bool unmap_zeroes = true;       // if false LBPRZ is 0, and UNMAP leaves the old data in place
-  bool strict_unmap = false;      // UNMAP ignores whatever is not a whole, aligned granule
-  Duration zeroing_per_mib{};     // added service time of UNMAP and WRITE SAME
+  // If false LBPRZ is 0, and UNMAP leaves the old data in place. As on Linux LIO, and against SBC,
+  // so does WRITE SAME with its unmap bit.
+  bool unmap_zeroes = true;
+  bool strict_unmap = false;    // UNMAP ignores whatever is not a whole, aligned granule
+  bool advisory_unmap = false;  // one UNMAP in three does nothing, whatever LBPRZ says
+  WriteSame write_same = WriteSame::unmapping;
+  uint64_t write_same_limit = 256 * MiB, transfer_limit = max_transfer_bytes;
+  bool terse = false;          // it has no pages on its limits, its provisioning or its cache
+  Duration zeroing_per_mib{};  // added service time of UNMAP and WRITE SAME
   uint64_t zeroing_bytes_per_second = 0;  // for all sessions together; 0 is no limit
   bool force_unit_access = true;  // if false DPOFUA is 0 and the bit is ignored, as on LIO's TCMU
   // As on Linux LIO, though not under its name: PREEMPT AND ABORT aborts nothing.

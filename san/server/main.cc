@@ -19,6 +19,7 @@ constexpr auto fault_kinds = R"(Kinds:
   medium-error  fail reads and writes
   flip-bit      corrupt one bit of a read or write, and report success
   no-space      fail writes as a full thin array does
+  reject-halfway  do half of a WRITE SAME, and reject it
   busy          answer BUSY
   aca-active    answer ACA ACTIVE
   notice        answer with a unit attention of any kind
@@ -70,6 +71,17 @@ void add_personality(CLI::App& serve, Options& array) {
              "The most that UNMAP and WRITE SAME cover in a second, for all hosts together");
   serve.add_flag("!--no-unmap-zeroes", array.unmap_zeroes, "LBPRZ=0: UNMAP leaves the old data");
   serve.add_flag("--strict-unmap", array.strict_unmap, "UNMAP ignores parts of a 4 KiB granule");
+  serve.add_flag("--advisory-unmap", array.advisory_unmap, "One UNMAP in three does nothing");
+  add_choice(serve, "--write-same", array.write_same,
+             {{"unmapping", WriteSame::unmapping},
+              {"no-unmap-bit", WriteSame::no_unmap_bit},
+              {"none", WriteSame::none}},
+             "What it offers of WRITE SAME (default unmapping)");
+  add_parsed(serve, "--write-same-limit", array.write_same_limit, parse_size,
+             "The longest WRITE SAME (default 256M)");
+  add_parsed(serve, "--transfer-limit", array.transfer_limit, parse_size,
+             "The longest READ or WRITE (default 32M, which is the most)");
+  serve.add_flag("--terse", array.terse, "Have no pages on limits, provisioning or the cache");
   serve.add_flag("!--no-compare-and-write", array.compare_and_write,
                  "Advertise COMPARE AND WRITE but reject it");
   serve.add_flag("!--no-fua", array.force_unit_access, "DPOFUA=0: only a flush makes data durable");

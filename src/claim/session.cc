@@ -135,6 +135,10 @@ Task<Status> Session::zero(std::span<const Extent> extents, Lane lane) {
   return within_volume(last, send(device_.zero(extents, lane), lane));
 }
 
+Task<Status> Session::unmap(std::span<const Extent> extents, Lane lane) {
+  return send(device_.unmap(extents, lane), lane);
+}
+
 Task<Status> Session::flush(Lane lane) {
   Status flushed = co_await send(device_.flush(lane), lane);
   if (flushed || flushed.error().code == Code::fenced || !guard("failed_flush_is_final")) {

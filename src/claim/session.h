@@ -59,6 +59,7 @@ class Session {
   Task<Status> write(Sector first, Buffers from, Lane lane);
   Task<Status> write(Sector first, std::span<const uint8_t> from, Lane lane);
   Task<Status> zero(std::span<const Extent> extents, Lane lane);
+  Task<Status> unmap(std::span<const Extent> extents, Lane lane);
   Task<Status> flush(Lane lane);
   // A flush that is only for ordering, and so is left out when there is no cache to lose.
   Task<Status> barrier(Lane lane);

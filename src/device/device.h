@@ -49,11 +49,21 @@ struct Extent {
   uint64_t sectors = 0;
 };
 
+// Best first. UNMAP is not among them: an array may ignore it, whatever it says of itself.
+enum class Zeroing {
+  unmapping_write_same,  // cheap, and gives a thin array its space back
+  write_same,
+  plain_writes,
+};
+
 struct DeviceInfo {
+  bool zeroing_unmaps() const { return zeroing == Zeroing::unmapping_write_same; }
+
   uint64_t sectors = 0;
-  bool volatile_cache = true;   // true unless the LUN says that it has no write cache to lose
-  bool zeroing_unmaps = false;  // zero() is cheap, and gives a thin array its space back
-  std::string description;      // vendor, product and serial number, for messages
+  bool volatile_cache = true;  // true unless the LUN says that it has no write cache to lose
+  Zeroing zeroing = Zeroing::write_same;
+  bool takes_unmap = false;
+  std::string description;  // vendor, product and serial number, for messages
   // A power-on notice came before the first flush, so writes that an earlier Device left
   // unflushed may be gone. Never set for a LUN without a volatile cache.
   bool cache_may_have_been_lost = false;
@@ -83,6 +93,8 @@ class Device {
   virtual Task<Status> write(Sector first, Buffers from, Lane lane) = 0;
   // Like a write of zeros, by the cheapest means that this LUN can be trusted with.
   virtual Task<Status> zero(std::span<const Extent> extents, Lane lane) = 0;
+  // Tells a thin array that it may take the space back. The sectors may then hold anything.
+  virtual Task<Status> unmap(std::span<const Extent> extents, Lane lane) = 0;
   // Makes durable every write and zero that had returned, on any host, before this call.
   virtual Task<Status> flush(Lane lane) = 0;
 

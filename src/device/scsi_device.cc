@@ -92,6 +92,12 @@ bool ScsiDevice::fits_one_command(Buffers buffers) const {
          buffers.size() <= IOV_MAX;
 }
 
+// If so, the limit has been lowered, and the buffers no longer fit one command.
+bool ScsiDevice::is_too_long(const Reply& reply, Buffers buffers) {
+  return scsi::is_unsupported(reply) &&
+         lun_.lower_after_transfer(total_bytes(buffers) / sector_bytes);
+}
+
 Task<Status> ScsiDevice::read(Sector first, Buffers into, Lane lane) {
   if (fits_one_command(into)) return read_once(first, into, lane);
   return transfer_in_parts(Direction::read, first, into, lane);
@@ -138,6 +144,7 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Lane lane) {
   for (;;) {
     uint64_t disturbances = disturbances_;
     CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), lane, order));
+    if (is_too_long(reply, into)) co_return co_await read(first, into, lane);
     CO_TRY(scsi::to_status(reply, "read from the LUN"));
     if (reply.missing_bytes > 0) co_return fail(Code::io, "the array sent less than was read");
     // Without FUA a peer's claim shows before it is durable, and a slot that has been believed
@@ -153,6 +160,7 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Lane lane) {
 Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Lane lane) {
   if (log_is_full()) CO_TRY(co_await make_room_in_log(lane));
   CO_ASSIGN(Reply reply, co_await run(scsi::write(first, from), lane, Order::after_resent_writes));
+  if (is_too_long(reply, from)) co_return co_await write(first, from, lane);
   CO_TRY(scsi::to_status(reply, "write to the LUN"));
   if (info().volatile_cache) {
     unflushed_.add_write(first, from);
@@ -167,41 +175,50 @@ Task<Status> ScsiDevice::zero(std::span<const Extent> extents, Lane lane) {
 
 Task<Status> ScsiDevice::zero_extents(std::span<const Extent> extents, std::optional<Lane> lane) {
   TaskGroup steps(runtime_);
-  for (ZeroingStep& step : plan_zeroing(extents, lun_.traits())) {
+  for (Extent extent : plan_zeroing(extents, lun_.traits())) {
     co_await steps.wait_until_fewer_than(max_commands_per_request);
-    steps.spawn(zero_step(std::move(step), lane));
+    steps.spawn(zero_once(extent, lane));
   }
   CO_TRY(co_await steps.join());
   co_return paths_.check_not_ended();
 }
 
-Task<Status> ScsiDevice::zero_step(ZeroingStep step, std::optional<Lane> lane) {
+Task<Status> ScsiDevice::zero_once(Extent extent, std::optional<Lane> lane) {
   static const Bytes zeros(MiB);
   if (lane && log_is_full()) CO_TRY(co_await make_room_in_log(*lane));
+  // The limits may have fallen since the plan was made.
+  if (plan_zeroing({&extent, 1}, lun_.traits()).size() > 1) {
+    co_return co_await zero_extents({&extent, 1}, lane);
+  }
 
-  Extent extent = step.extents.front();
-  Reply reply;
-  if (step.means == ZeroingStep::Means::unmap) {
-    CO_ASSIGN(reply, co_await run(scsi::unmap(step.extents), lane, Order::after_resent_writes));
-  } else if (step.means == ZeroingStep::Means::write_same) {
-    Command command = scsi::write_zeros(extent, lun_.traits().write_same_unmaps);
-    CO_ASSIGN(reply, co_await run(command, lane, Order::after_resent_writes));
-    if (failed_with(scsi::to_status(reply, "zero"), Code::unsupported)) {
-      reached("write_same_rejected");
-      lun_.note_write_same_rejected();
-      co_return co_await zero_extents(step.extents, lane);
-    }
-  } else {
-    iovec piece = as_iovec(std::span(zeros).first(extent.sectors * sector_bytes));
-    Command command = scsi::write(extent.first, {&piece, 1});
-    CO_ASSIGN(reply, co_await run(command, lane, Order::after_resent_writes));
+  const Zeroing means = lun_.traits().zeroing;
+  iovec piece{};
+  Command command = scsi::write_zeros(extent, means == Zeroing::unmapping_write_same);
+  if (means == Zeroing::plain_writes) {
+    ATSFS_ASSERT(extent.sectors * sector_bytes <= zeros.size());
+    piece = as_iovec(std::span(zeros).first(extent.sectors * sector_bytes));
+    command = scsi::write(extent.first, {&piece, 1});
+  }
+  CO_ASSIGN(Reply reply, co_await run(command, lane, Order::after_resent_writes));
+  if (scsi::is_unsupported(reply) && lun_.lower_after_zeroing(means, extent.sectors)) {
+    reached("write_same_rejected");
+    co_return co_await zero_once(extent, lane);  // all of it, for any part may be undone
   }
   CO_TRY(scsi::to_status(reply, "zero part of the LUN"));
   if (lane && info().volatile_cache) {
-    for (Extent zeroed : step.extents) unflushed_.add_zeros(zeroed);
+    unflushed_.add_zeros(extent);
     flush_early_if_due();
   }
   co_return ok();
+}
+
+// It promises nothing, so there is nothing to send again after a loss of the cache.
+Task<Status> ScsiDevice::unmap(std::span<const Extent> extents, Lane lane) {
+  for (const std::vector<Extent>& list : plan_unmapping(extents, lun_.traits())) {
+    CO_ASSIGN(Reply reply, co_await run(scsi::unmap(list), lane, Order::after_resent_writes));
+    CO_TRY(scsi::to_status(reply, "give space back to the array"));
+  }
+  co_return paths_.check_not_ended();
 }
 
 Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorBytes& expected,

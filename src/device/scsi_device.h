@@ -29,6 +29,7 @@ class ScsiDevice final : public Device {
   Task<Status> read(Sector first, Buffers into, Lane lane) override;
   Task<Status> write(Sector first, Buffers from, Lane lane) override;
   Task<Status> zero(std::span<const Extent> extents, Lane lane) override;
+  Task<Status> unmap(std::span<const Extent> extents, Lane lane) override;
   Task<Status> flush(Lane lane) override;
   Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
                                        const SectorBytes& desired, Lane lane) override;
@@ -53,13 +54,14 @@ class ScsiDevice final : public Device {
   enum class Order { after_resent_writes, any };
 
   bool fits_one_command(Buffers buffers) const;
+  bool is_too_long(const Reply& reply, Buffers buffers);
   Task<Status> transfer_in_parts(Direction direction, Sector first, Buffers buffers, Lane lane);
   Task<Status> transfer_part(Direction direction, Sector first, std::vector<iovec> part, Lane lane);
   Task<Status> read_once(Sector first, Buffers into, Lane lane);
   Task<Status> write_once(Sector first, Buffers from, Lane lane);
   // With no lane, these are part of a resend: they wait for nothing and are not logged.
   Task<Status> zero_extents(std::span<const Extent> extents, std::optional<Lane> lane);
-  Task<Status> zero_step(ZeroingStep step, std::optional<Lane> lane);
+  Task<Status> zero_once(Extent extent, std::optional<Lane> lane);
   Task<Result<Reply>> run(const Command& command, std::optional<Lane> lane, Order order);
 
   // scsi_device_cache.cc

@@ -66,10 +66,17 @@ Task<> ScsiDevice::resend_unflushed() {
 }
 
 Task<Status> ScsiDevice::resend(UnflushedLog::Piece piece) {
-  iovec data = as_iovec({piece.data, piece.extent.sectors * sector_bytes});
-  CO_ASSIGN(Reply reply,
-            co_await paths_.send(scsi::write(piece.extent.first, {&data, 1}), Lane::data));
-  co_return scsi::to_status(reply, "write to the LUN");
+  for (uint64_t done = 0; done < piece.extent.sectors;) {
+    // The LUN may take less in one command than it did the first time.
+    uint64_t sectors = std::min(piece.extent.sectors - done, lun_.traits().max_transfer_sectors);
+    iovec data = as_iovec({piece.data + done * sector_bytes, sectors * sector_bytes});
+    Command command = scsi::write(piece.extent.first + done, {&data, 1});
+    CO_ASSIGN(Reply reply, co_await paths_.send(command, Lane::data));
+    if (is_too_long(reply, {&data, 1})) continue;
+    CO_TRY(scsi::to_status(reply, "write to the LUN"));
+    done += sectors;
+  }
+  co_return ok();
 }
 
 // Flushing at half of the limit means that writers seldom meet the limit.

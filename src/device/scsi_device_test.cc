@@ -73,8 +73,7 @@ TEST(Lanes, ControlPassesAFullDataLane) {
   for (auto& write : writes) EXPECT_TRUE(write->value());
 }
 
-bool zeroes_exactly(san::Options options) {
-  DeviceRig rig(options);
+bool zeroes_exactly(DeviceRig& rig) {
   Device& device = rig.open("alpha");
   EXPECT_TRUE(rig.world.run(rig.fill(device, {{0}, 8192}, 9)));
   std::vector<Extent> extents{{{4096}, 2048}, {{3}, 2050}, {{3000}, 1}};
@@ -86,21 +85,89 @@ bool zeroes_exactly(san::Options options) {
   return true;
 }
 
-TEST(Zeroing, OnALunWhoseUnmapKeepsData) { EXPECT_TRUE(zeroes_exactly({.unmap_zeroes = false})); }
-
-TEST(Zeroing, OnALunThatIgnoresUnalignedUnmap) {
-  expect_guarded("unmap_only_whole_granules",
-                 [] { return zeroes_exactly({.strict_unmap = true}); });
+bool zeroes_exactly(san::Options options) {
+  DeviceRig rig(options);
+  return zeroes_exactly(rig);
 }
 
-TEST(Zeroing, ScatteredBlocksShareOneCommand) {
+TEST(Zeroing, OnALunWhoseUnmapKeepsData) {
+  expect_guarded("unmap_bit_needs_lbprz", [] { return zeroes_exactly({.unmap_zeroes = false}); });
+}
+
+TEST(Zeroing, OnALunThatIgnoresUnalignedUnmap) {
+  EXPECT_TRUE(zeroes_exactly({.strict_unmap = true}));
+}
+
+TEST(Zeroing, OnALunThatIgnoresSomeUnmaps) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    DeviceRig rig({.advisory_unmap = true}, seed);
+    EXPECT_TRUE(zeroes_exactly(rig)) << seed;
+  }
+}
+
+TEST(Zeroing, WithinLimitsThatAreStatedOrNot) {
+  using enum san::WriteSame;
+  for (san::WriteSame offer : {unmapping, no_unmap_bit, none}) {
+    for (uint64_t limit : {64 * KiB, MiB + sector_bytes}) {
+      for (bool terse : {false, true}) {
+        EXPECT_TRUE(zeroes_exactly({.write_same = offer,
+                                    .write_same_limit = limit,
+                                    .transfer_limit = limit,
+                                    .terse = terse}))
+            << int(offer) << " " << limit << " " << terse;
+      }
+    }
+  }
+}
+
+TEST(Zeroing, AfterAnyNumberOfRejectionsHalfway) {
+  for (uint64_t count : {1, 3, 6, 1000}) {
+    DeviceRig rig;
+    rig.array.inject({.effect = Effect::reject_halfway, .count = count});
+    EXPECT_TRUE(zeroes_exactly(rig)) << count;
+  }
+}
+
+TEST(Zeroing, ARejectionIsForgottenAtTheNextLogin) {
+  DeviceRig rig;
+  Device& device = rig.open("alpha");
+  const Extent extent{{0}, 8};
+  rig.array.inject({.effect = Effect::reject_halfway, .count = 2});
+  ASSERT_TRUE(rig.world.run(device.zero({&extent, 1}, Lane::background)));
+  EXPECT_EQ(device.info().zeroing, Zeroing::plain_writes);
+  rig.array.drop_connections({});
+  ASSERT_TRUE(rig.write(device, 5, 1));
+  EXPECT_EQ(device.info().zeroing, Zeroing::unmapping_write_same);
+}
+
+TEST(Zeroing, NeighboursShareACommand) {
+  DeviceRig rig;
+  Device& device = rig.open("alpha");
+  std::vector<Extent> extents;
+  for (uint64_t block = 0; block < 1024; ++block) extents.push_back({{block * 2048}, 2048});
+  ASSERT_TRUE(rig.world.run(device.zero(extents, Lane::background)));
+  EXPECT_EQ(rig.count("alpha", Operation::write_same), 4u);
+  EXPECT_EQ(rig.count("alpha", Operation::unmap), 0u);
+}
+
+TEST(Unmapping, ScatteredBlocksShareOneCommand) {
   DeviceRig rig;
   Device& device = rig.open("alpha");
   std::vector<Extent> extents;
   for (uint64_t block = 0; block < 200; ++block) extents.push_back({{block * 4096}, 2048});
-  ASSERT_TRUE(rig.world.run(device.zero(extents, Lane::background)));
+  ASSERT_TRUE(rig.world.run(device.unmap(extents, Lane::background)));
   EXPECT_EQ(rig.count("alpha", Operation::unmap), 1u);
-  EXPECT_EQ(rig.count("alpha", Operation::write_same), 0u);
+}
+
+TEST(Transfer, ALimitThatIsNotStatedIsFound) {
+  expect_guarded("rejected_transfer_is_split", [] {
+    DeviceRig rig({.transfer_limit = 100 * KiB, .terse = true});
+    Bytes bytes(MiB);
+    const iovec piece = as_iovec(bytes);
+    return rig.world.run(rig.fill(rig.open("alpha"), {{0}, 2048}, 7)) &&
+           rig.world.run(rig.open("beta").read({0}, {&piece, 1}, Lane::data)) &&
+           bytes == Bytes(MiB, 7);
+  });
 }
 
 TEST(Cache, AFlushNeverVouchesForLostWrites) {

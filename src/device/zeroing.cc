@@ -2,12 +2,8 @@
 
 #include <algorithm>
 
-#include "base/hooks.h"
-
 namespace atsfs {
 namespace {
-
-using Means = ZeroingStep::Means;
 
 std::vector<Extent> merge_neighbours(std::span<const Extent> extents) {
   std::vector<Extent> sorted(extents.begin(), extents.end()), merged;
@@ -23,55 +19,40 @@ std::vector<Extent> merge_neighbours(std::span<const Extent> extents) {
   return merged;
 }
 
-Extent whole_granules(Extent extent, const LunTraits& traits) {
-  if (!traits.unmap_zeros) return {extent.first, 0};
-  if (!guard("unmap_only_whole_granules")) return extent;
-  uint64_t granule = traits.unmap_granule_sectors;
-  uint64_t head =
-      (granule + traits.unmap_alignment_sectors - extent.first.value % granule) % granule;
-  if (head >= extent.sectors) return {extent.first, 0};
-  return {extent.first + head, round_down(extent.sectors - head, granule)};
-}
-
-void add_writes(std::vector<ZeroingStep>& steps, Extent extent, const LunTraits& traits) {
-  Means means = traits.write_same ? Means::write_same : Means::write;
-  uint64_t most = traits.write_same ? traits.max_write_same_sectors : traits.max_transfer_sectors;
-  for (uint64_t done = 0; done < extent.sectors; done += most) {
-    steps.push_back({means, {{extent.first + done, std::min(most, extent.sectors - done)}}});
-  }
-}
-
-void add_unmaps(std::vector<ZeroingStep>& steps, std::span<const Extent> extents,
-                const LunTraits& traits) {
-  uint64_t room = 0;
-  for (Extent rest : extents) {
-    while (rest.sectors > 0) {
-      if (room == 0 || steps.back().extents.size() == traits.max_unmap_extents) {
-        steps.push_back({Means::unmap, {}});
-        room = round_down(traits.max_unmap_sectors, traits.unmap_granule_sectors);
-      }
-      uint64_t sectors = std::min(room, rest.sectors);
-      steps.back().extents.push_back({rest.first, sectors});
-      room -= sectors;
-      rest = {rest.first + sectors, rest.sectors - sectors};
+std::vector<Extent> cut_to(uint64_t most, std::span<const Extent> extents) {
+  // A thin array frees only whole granules, and a limit such as 65,535 would cut through them.
+  constexpr uint64_t granule = MiB / sector_bytes;
+  if (most > granule) most = round_down(most, granule);
+  std::vector<Extent> pieces;
+  for (Extent extent : merge_neighbours(extents)) {
+    for (uint64_t done = 0; done < extent.sectors; done += most) {
+      pieces.push_back({extent.first + done, std::min(most, extent.sectors - done)});
     }
   }
+  return pieces;
 }
 
 }  // namespace
 
-std::vector<ZeroingStep> plan_zeroing(std::span<const Extent> extents, const LunTraits& traits) {
-  std::vector<ZeroingStep> steps;
-  std::vector<Extent> unmappable;
-  for (Extent extent : merge_neighbours(extents)) {
-    Extent middle = whole_granules(extent, traits);
-    Sector middle_end = middle.first + middle.sectors;
-    unmappable.push_back(middle);
-    add_writes(steps, {extent.first, middle.first - extent.first}, traits);
-    add_writes(steps, {middle_end, extent.first + extent.sectors - middle_end}, traits);
+std::vector<Extent> plan_zeroing(std::span<const Extent> extents, const LunTraits& traits) {
+  const bool writes = traits.zeroing == Zeroing::plain_writes;
+  return cut_to(writes ? traits.max_transfer_sectors : traits.max_write_same_sectors, extents);
+}
+
+std::vector<std::vector<Extent>> plan_unmapping(std::span<const Extent> extents,
+                                                const LunTraits& traits) {
+  std::vector<std::vector<Extent>> lists;
+  if (!traits.takes_unmap()) return lists;
+  uint64_t room = 0;
+  for (Extent piece : cut_to(traits.max_unmap_sectors, extents)) {
+    if (piece.sectors > room || lists.back().size() == traits.max_unmap_extents) {
+      lists.emplace_back();
+      room = traits.max_unmap_sectors;
+    }
+    lists.back().push_back(piece);
+    room -= piece.sectors;
   }
-  add_unmaps(steps, unmappable, traits);
-  return steps;
+  return lists;
 }
 
 }  // namespace atsfs

@@ -1,4 +1,4 @@
-// Chooses the commands that make extents read as zeros on a given LUN.
+// Cuts extents into commands that keep within a LUN's limits.
 #pragma once
 
 #include <span>
@@ -9,15 +9,10 @@
 
 namespace atsfs {
 
-struct ZeroingStep {
-  enum class Means { unmap, write_same, write };
-
-  Means means;
-  std::vector<Extent> extents;  // several only for unmap
-};
-
-// Each step is one command within the LUN's limits. UNMAP is used only for whole granules, because
-// an array may ignore the rest.
-std::vector<ZeroingStep> plan_zeroing(std::span<const Extent> extents, const LunTraits& traits);
+// One extent for each WRITE SAME or WRITE.
+std::vector<Extent> plan_zeroing(std::span<const Extent> extents, const LunTraits& traits);
+// One list for each UNMAP, and none if the LUN does not take it.
+std::vector<std::vector<Extent>> plan_unmapping(std::span<const Extent> extents,
+                                                const LunTraits& traits);
 
 }  // namespace atsfs

@@ -29,29 +29,67 @@ Task<Status> try_increment(Trial& trial, Initiator& racer, uint64_t value, uint3
   co_return ok();
 }
 
-Task<Observation> zero_and_verify(Trial& trial, Device& device) {
-  // It begins and ends inside a granule, and its neighbours must survive.
-  constexpr uint64_t margin = 3;
+const char* name_of(Zeroing means) {
+  switch (means) {
+    case Zeroing::unmapping_write_same:
+      return "WRITE SAME with its unmap bit";
+    case Zeroing::write_same:
+      return "WRITE SAME";
+    case Zeroing::plain_writes:
+      return "plain writes";
+  }
+}
+
+// How long it took, if it left zeros in exactly those sectors of the window.
+Task<Result<Duration>> zero_exactly(Trial& trial, Device& device, std::span<const Extent> extents) {
   constexpr uint8_t pattern = 0x5A;
-  Extent inner{trial.window.first + margin, trial.window.sectors - 2 * margin};
   CO_TRY(co_await trial.judge->fill(trial.window, pattern));
   CO_TRY(co_await device.flush(Lane::data));
 
-  Instant start = trial.runtime.now();
-  CO_TRY(co_await device.zero({&inner, 1}, Lane::data));
+  const Instant start = trial.runtime.now();
+  CO_TRY(co_await device.zero(extents, Lane::data));
   CO_TRY(co_await device.flush(Lane::data));
-  std::chrono::duration<double> took = std::max<Duration>(trial.runtime.now() - start, 1us);
+  const Duration took = std::max<Duration>(trial.runtime.now() - start, 1us);
 
-  std::string means = trial.traits.unmap_zeros ? "UNMAP" : "writing zeros";
   Bytes expected(trial.window.sectors * sector_bytes, pattern);
-  std::fill_n(expected.begin() + margin * sector_bytes, inner.sectors * sector_bytes, 0);
-  CO_ASSIGN(Bytes found, co_await trial.judge->read(trial.window));
-  if (found != expected) {
-    co_return fail(Code::unsupported, "{} did not leave zeros in exactly the sectors named", means);
+  for (Extent extent : extents) {
+    std::fill_n(&expected[(extent.first - trial.window.first) * sector_bytes],
+                extent.sectors * sector_bytes, 0);
   }
-  if (trial.options.essentials_only) co_return "by " + means;
-  co_return fmt::format("by {}, at {}/s: thin images cannot grow faster for long", means,
-                        format_size(uint64_t(double(expected.size()) / took.count())));
+  CO_ASSIGN(Bytes found, co_await trial.judge->read(trial.window));
+  if (found == expected) co_return took;
+  co_return fail(Code::unsupported, "{} did not leave zeros in exactly the sectors named",
+                 name_of(device.info().zeroing));
+}
+
+// A target that treats the request as advice may skip parts of a granule, or one command in many.
+std::vector<Extent> many_small_extents(Extent window) {
+  constexpr uint64_t count = 128;
+  const uint64_t stride = window.sectors / count;
+  std::vector<Extent> extents;
+  for (uint64_t index = 0; index < count; ++index) {
+    const Sector first = window.first + index * stride;
+    extents.push_back(index % 2 ? Extent{first + 1, index % (stride - 2) + 1}
+                                : Extent{first, stride / 2});
+  }
+  return extents;
+}
+
+Task<Observation> zero_and_verify(Trial& trial, Device& device) {
+  CO_TRY(co_await zero_exactly(trial, device, many_small_extents(trial.window)));
+  // It begins and ends inside a granule, and its neighbours must survive.
+  constexpr uint64_t margin = 3;
+  const Extent inner{trial.window.first + margin, trial.window.sectors - 2 * margin};
+  CO_ASSIGN(std::chrono::duration<double> took, co_await zero_exactly(trial, device, {&inner, 1}));
+
+  const DeviceInfo& lun = device.info();
+  std::string seen = fmt::format("by {}", name_of(lun.zeroing));
+  if (!trial.options.essentials_only) {
+    seen += fmt::format(", at {}/s: thin images cannot grow faster for long",
+                        format_size(uint64_t(double(inner.sectors * sector_bytes) / took.count())));
+  }
+  if (!lun.zeroing_unmaps() && !lun.takes_unmap) seen += "; the array gets no freed space back";
+  co_return seen;
 }
 
 }  // namespace

@@ -35,6 +35,7 @@ Task<Status> expect_kept_out(Trial& trial, Initiator& outsider, std::string who)
       {"COMPARE AND WRITE", swap},
       {"WRITE", scsi::write(target.first, {&from, 1})},
       {"WRITE SAME", scsi::write_zeros(target, false)},
+      {"WRITE SAME with its unmap bit", scsi::write_zeros(target, true)},
       {"UNMAP", unmap}};
 
   std::vector<std::string> admitted;

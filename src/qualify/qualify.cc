@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "device/paths/path_keys.h"
+#include "device/zeroing.h"
 #include "layout/slot.h"
 #include "layout/superblock.h"
 #include "qualify/trial.h"
@@ -112,8 +113,10 @@ Task<Status> restore(Trial& trial, const Bytes& content) {
   if (!trial.judge->path().is_connected()) CO_TRY(co_await trial.judge->connect());
   Status keys = trial.options.reservations ? co_await remove_trial_keys(trial) : ok();
   // Giving a thin array its space back is a courtesy, so it is checked and not trusted.
-  if (is_all_zeros(content) && trial.traits.unmap_zeros) {
-    co_await trial.judge->send(scsi::unmap({&trial.window, 1}));
+  if (is_all_zeros(content)) {
+    for (const auto& list : plan_unmapping({&trial.window, 1}, trial.traits)) {
+      co_await trial.judge->send(scsi::unmap(list));
+    }
   }
   CO_ASSIGN(Bytes found, co_await trial.judge->read(trial.window));
   if (found != content) CO_TRY(co_await trial.judge->write(trial.window.first, content));

@@ -53,9 +53,12 @@ std::vector<std::string> failures(const Report& report) {
 }
 
 TEST(Qualify, PassesSoundArraysAndLeavesNoTrace) {
-  for (san::Options array : {san::Options{},
-                             {.volatile_cache = false, .unmap_zeroes = false},
-                             {.reservations = san::Reservations::by_name, .silent_aborts = true}}) {
+  for (san::Options array :
+       {san::Options{},
+        {.volatile_cache = false, .unmap_zeroes = false},
+        {.advisory_unmap = true, .write_same = san::WriteSame::no_unmap_bit},
+        {.write_same = san::WriteSame::none, .transfer_limit = 32 * KiB, .terse = true},
+        {.reservations = san::Reservations::by_name, .silent_aborts = true}}) {
     DeviceRig rig(array);
     Report report = run(rig);
     EXPECT_THAT(failures(report), IsEmpty());
@@ -104,10 +107,31 @@ TEST(Qualify, CatchesARaceThatBreaksOnlyAfterFencing) {
   EXPECT_THAT(failures(run(rig, {}, lie)), ElementsAre("race after fencing"));
 }
 
-TEST(Qualify, CatchesAnUnmapThatDoesNothingAndPassesAnyReservation) {
+TEST(Qualify, CatchesAWriteSameThatIsIgnoredOnceInAHundredTimes) {
+  for (bool essentials_only : {false, true}) {
+    DeviceRig rig;
+    int seen = 0;
+    Lie lie = [&](Command& command) {
+      return command.cdb[0] == 0x93 && ++seen == 100 ? std::optional(Reply{}) : std::nullopt;
+    };
+    EXPECT_THAT(failures(run(rig, {.essentials_only = essentials_only}, lie)),
+                ElementsAre("zeroing"));
+  }
+}
+
+TEST(Qualify, CatchesAnUnmapBitThatSkipsPartsOfAGranule) {
   DeviceRig rig;
   Lie lie = [](Command& command) {
-    return command.cdb[0] == 0x42 ? std::optional(Reply{}) : std::nullopt;
+    const bool skips = command.cdb[0] == 0x93 && command.cdb[1] == 0x08 && command.cdb[9] % 8 != 0;
+    return skips ? std::optional(Reply{}) : std::nullopt;
+  };
+  EXPECT_THAT(failures(run(rig, {.reservations = false}, lie)), ElementsAre("zeroing"));
+}
+
+TEST(Qualify, CatchesAnUnmapBitThatDoesNothingAndPassesAnyReservation) {
+  DeviceRig rig;
+  Lie lie = [](Command& command) {
+    return command.cdb[0] == 0x93 && command.cdb[1] == 0x08 ? std::optional(Reply{}) : std::nullopt;
   };
   EXPECT_THAT(failures(run(rig, {}, lie)),
               ElementsAre("zeroing", "reservation", "preempt and abort"));

@@ -5,7 +5,7 @@ namespace {
 
 using Action = scsi::ReservationAction;
 
-constexpr uint64_t step_bytes = 128 * KiB;  // within any array's limit on one transfer
+constexpr uint64_t step_bytes = min_transfer_bytes;
 
 }  // namespace
 

@@ -49,6 +49,7 @@ void OwnedRegion::apply(const JournalRecord& record, Sequence end) {
   ATSFS_ASSERT(taken ? ready_.test(offset) : used_.test(offset));
   used_.set(offset, taken);
   ready_.set(offset, false);
+  freed_.set(offset, !taken);
   if (taken) {
     --ready_count_;
   } else {
@@ -58,13 +59,14 @@ void OwnedRegion::apply(const JournalRecord& record, Sequence end) {
   if (record.change == Change::free_map_block) last_map_free_ = end;
 }
 
-std::vector<uint32_t> OwnedRegion::begin_batch(uint32_t limit) {
+std::vector<uint32_t> OwnedRegion::begin_batch(uint32_t limit, const BlockBitmap* among) {
   std::vector<uint32_t> offsets;
   for (uint32_t offset = 0; offset < session_.geometry().region_blocks && offsets.size() < limit;
        ++offset) {
-    if (used_.test(offset) || ready_.test(offset)) continue;
+    if (used_.test(offset) || ready_.test(offset) || (among && !among->test(offset))) continue;
     if (busy_.test(offset) && guard("batches_share_no_block")) continue;
     busy_.set(offset, true);
+    freed_.set(offset, false);
     offsets.push_back(offset);
   }
   busy_count_ = busy_.count();
@@ -82,19 +84,34 @@ void OwnedRegion::end_batch(std::span<const uint32_t> offsets, bool ready) {
   }
 }
 
-Task<Status> OwnedRegion::zero(uint32_t limit) {
-  const std::vector<uint32_t> offsets = begin_batch(limit);
-  if (offsets.empty()) co_return ok();
+std::vector<Extent> OwnedRegion::extents_of(std::span<const uint32_t> offsets) const {
   const Block first = session_.geometry().first_block(index_);
   std::vector<Extent> extents;  // the device joins neighbours
   extents.reserve(offsets.size());
   for (uint32_t offset : offsets) extents.push_back({first_sector(first + offset), block_sectors});
+  return extents;
+}
+
+Task<Status> OwnedRegion::zero(uint32_t limit) {
+  const std::vector<uint32_t> offsets = begin_batch(limit);
+  if (offsets.empty()) co_return ok();
+  const std::vector<Extent> extents = extents_of(offsets);
   Status zeroed;
   if (guard("blocks_are_zeroed")) {
     zeroed = co_await overwrite(session_.zero(extents, Lane::background), Lane::background);
   }
   end_batch(offsets, zeroed.has_value());
   co_return zeroed;
+}
+
+Task<Result<bool>> OwnedRegion::unmap(uint32_t limit) {
+  const std::vector<uint32_t> offsets = begin_batch(limit, &freed_);
+  if (offsets.empty()) co_return false;
+  const std::vector<Extent> extents = extents_of(offsets);
+  Status status = co_await overwrite(session_.unmap(extents, Lane::background), Lane::background);
+  end_batch(offsets, !guard("unmapped_blocks_stay_dirty"));
+  CO_TRY(status);
+  co_return true;
 }
 
 Task<Status> OwnedRegion::overwrite(Task<Status> command, Lane lane) {

@@ -35,6 +35,9 @@ class OwnedRegion {
 
   // Makes up to `limit` idle dirty blocks ready. Calls may overlap.
   Task<Status> zero(uint32_t limit);
+  // Offers a thin array up to `limit` of the dirty blocks that were freed here. They stay dirty,
+  // since it may ignore that. False if there were none.
+  Task<Result<bool>> unmap(uint32_t limit);
   Task<Status> checkpoint(Lane lane) { return write_back(false, lane); }
   // Nothing may be applied from here on, and no batch may be running.
   Task<Status> release(Lane lane) { return write_back(true, lane); }
@@ -43,7 +46,8 @@ class OwnedRegion {
   friend class Loan;
 
   // Chooses idle dirty blocks, and marks them as busy.
-  std::vector<uint32_t> begin_batch(uint32_t limit);
+  std::vector<uint32_t> begin_batch(uint32_t limit, const BlockBitmap* among = nullptr);
+  std::vector<Extent> extents_of(std::span<const uint32_t> offsets) const;
   // Runs a command that covers a batch, and makes it durable.
   Task<Status> overwrite(Task<Status> command, Lane lane);
   void end_batch(std::span<const uint32_t> offsets, bool ready);
@@ -56,6 +60,7 @@ class OwnedRegion {
   Tenure tenure_;
   bool owned_ = false;
   BlockBitmap used_, ready_, busy_;
+  BlockBitmap freed_;  // in this tenure, and in no batch since
   uint32_t ready_count_ = 0, dirty_count_ = 0, busy_count_ = 0;
   Sequence last_change_, last_written_, last_map_free_;
   Semaphore writing_;

@@ -79,8 +79,17 @@ Task<Result<RegionPointer>> Regions::borrow(RegionIndex index) {
 }
 
 Task<Status> Regions::give_back(RegionPointer region) {
-  // Unmapping returns the space to a thin array. If it fails, the next owner zeroes the blocks.
-  if (session_.device().info().zeroing_unmaps) (void)co_await region->zero(max_region_blocks);
+  // This returns the space to a thin array. If it fails, the next owner zeroes the blocks.
+  const DeviceInfo& lun = session_.device().info();
+  if (lun.zeroing_unmaps()) {
+    (void)co_await region->zero(max_region_blocks);
+  } else if (lun.takes_unmap) {
+    // A few at a time where the pool may need the others meanwhile.
+    constexpr uint32_t few = 16;
+    while (co_await region->unmap(region->pooled ? few : max_region_blocks) == true) {
+      changed_.notify_all();
+    }
+  }
   --region->pins;
   changed_.notify_all();
   if (region->is_idle() && !region->pooled) co_return co_await release(region, Lane::background);

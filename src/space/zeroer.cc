@@ -8,14 +8,14 @@ Zeroer::Zeroer(Session& session, Regions& regions, Waiters& waiters)
     : session_(session),
       regions_(regions),
       waiters_(waiters),
-      throttle_(session.device().info().zeroing_unmaps) {}
+      throttle_(session.device().info().zeroing_unmaps()) {}
 
 bool Zeroer::is_due(uint64_t ready, uint64_t wanted) const {
   const uint64_t promised = ready + blocks_coming_;
   const bool is_awaited = promised < waiters_.count;
   // Unmapping gives a thin array its space back, so it does not stop at what is wanted.
   const bool has_purpose =
-      promised < wanted || is_awaited || session_.device().info().zeroing_unmaps;
+      promised < wanted || is_awaited || session_.device().info().zeroing_unmaps();
   return has_purpose && throttle_.allows_another(running_, is_awaited);
 }
 

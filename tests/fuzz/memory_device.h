@@ -24,7 +24,9 @@ struct Lun {
 class MemoryDevice final : public Device {
  public:
   MemoryDevice(Runtime& runtime, Lun& lun)
-      : runtime_(runtime), lun_(lun), info_{.sectors = lun.capacity, .zeroing_unmaps = true} {}
+      : runtime_(runtime),
+        lun_(lun),
+        info_{.sectors = lun.capacity, .zeroing = Zeroing::unmapping_write_same} {}
 
   // Sees each change before it is made. `bytes` is empty for a zeroing.
   std::function<void(Extent extent, std::span<const uint8_t> bytes)> on_change;
@@ -35,6 +37,7 @@ class MemoryDevice final : public Device {
   Task<Status> read(Sector first, Buffers into, Lane) override;
   Task<Status> write(Sector first, Buffers from, Lane) override;
   Task<Status> zero(std::span<const Extent> extents, Lane) override;
+  Task<Status> unmap(std::span<const Extent>, Lane) override { return reach({}); }
   Task<Status> flush(Lane) override { return reach({}); }
   Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
                                        const SectorBytes& desired, Lane) override;

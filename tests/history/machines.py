@@ -15,7 +15,7 @@ import time
 import traceback
 from pathlib import Path
 
-from history import inspector, trades
+from history import habits, inspector, trades
 from history.audit import AuditFollower
 from history.clock import Clock
 from history.mount import Mount
@@ -146,7 +146,7 @@ class ArrayMachine(contextlib.ExitStack):
             cache=settings.cache,
             portals=settings.paths,
             audit_at_once=True,
-            **san_options,
+            **(habits.draw(settings) | san_options),
         )
         self.follower = AuditFollower(Path(folder, "audit.log").resolve(), self.recorder)
         self.nemesis = ArrayNemesis(settings, self.recorder, self)

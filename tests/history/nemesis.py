@@ -11,6 +11,7 @@ from history.schedule import EVERYONE
 from processes import program, wait_until
 
 CHANGING_COMMANDS = ["write", "compare_and_write"]
+ODD_ANSWERS = ["reject-halfway", "tear"]
 
 
 class Nemesis:
@@ -122,6 +123,14 @@ class ArrayNemesis(Nemesis):
         self._hold(
             fault, "lose-reply", op=random.Random(fault.at).choice(CHANGING_COMMANDS), count=3
         )
+
+    def odd_answers(self, fault):
+        """A few of each. None of them is an excuse for an error."""
+        choices = random.Random(fault.at)
+        for kind in ODD_ANSWERS:
+            options = {"count": choices.randint(1, 4), "skip": choices.randrange(20)}
+            self._order(kind, fault.host, seconds=fault.seconds, **options)
+        time.sleep(fault.seconds)
 
     def evict(self, fault):
         """It may be refused, since its victim or the array may be down already."""

@@ -38,6 +38,7 @@ class Settings:
     stale_window: float = option(5.0, "seconds; 0 leaves the system's default")
     paths: int = option(1, "portals of the array, in a run on one machine")
     cache: str = option("volatile", "the array's write cache: volatile or protected")
+    habits: str = option("random", "the array's habits: random (by the seed), none or all")
     latency: str = option("200us", "the array's time for a command")
     format_arguments: str = option("", "more arguments for atsfs format")
     witness: str = option("", "ADDRESS:PORT of the witness, for a run on several machines")

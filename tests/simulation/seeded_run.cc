@@ -26,6 +26,12 @@ san::Options draw_array(Dice& dice) {
   array.lio_preemption = array.reservations == san::Reservations::by_name && dice.one_in(4);
   array.force_unit_access = !dice.one_in(8);
   array.login_attention = !dice.one_in(5);
+  array.advisory_unmap = dice.one_in(2);
+  if (dice.one_in(6)) array.write_same = san::WriteSame::no_unmap_bit;
+  if (dice.one_in(30)) array.write_same = san::WriteSame::none;
+  if (dice.one_in(4)) array.write_same_limit = dice.pick({256 * KiB, 3 * MiB, 32 * MiB - 512});
+  if (dice.one_in(8)) array.transfer_limit = dice.pick({64 * KiB, 256 * KiB + 512});
+  array.terse = dice.one_in(16);
   return array;
 }
 

@@ -15,14 +15,20 @@ void KnownLun::adopt(LunTraits traits) {
   if (traits.sectors == 0) traits.sectors = traits_.sectors;
   // A cache that has been seen once may hold our writes still.
   if (!traits.write_cache || traits_.write_cache == true) traits.write_cache = traits_.write_cache;
-  traits.write_same = traits_.write_same;
   traits_ = traits;
 
   info_.sectors = traits_.sectors;
   info_.volatile_cache = traits_.write_cache.value_or(true);
-  info_.zeroing_unmaps = traits_.unmap_zeros || traits_.write_same_unmaps;
+  info_.zeroing = traits_.zeroing;
+  info_.takes_unmap = traits_.takes_unmap();
   info_.description = identity_->description;
   info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.came_before_first_flush();
+}
+
+bool KnownLun::lower_after_zeroing(Zeroing rejected, uint64_t sectors) {
+  const bool lowered = traits_.lower_after_zeroing(rejected, sectors);
+  info_.zeroing = traits_.zeroing;
+  return lowered;
 }
 
 void KnownLun::note_bad_news() {

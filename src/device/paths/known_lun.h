@@ -21,7 +21,9 @@ class KnownLun {
   // Adds what a path has just read to what was known.
   void adopt(LunTraits traits);
   void set_size(uint64_t sectors) { info_.sectors = sectors; }
-  void note_write_same_rejected() { traits_.write_same = false; }
+  // See LunTraits. What they give up is tried again after the next login.
+  bool lower_after_transfer(uint64_t sectors) { return traits_.lower_after_transfer(sectors); }
+  bool lower_after_zeroing(Zeroing rejected, uint64_t sectors);
   void note_reset() { ++info_.resets_noticed; }
   void note_bad_news();  // see Links::suspect_power_on()
 

@@ -1,7 +1,9 @@
 #include "device/scsi/lun_traits.h"
 
 #include <algorithm>
+#include <bit>
 
+#include "base/hooks.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
@@ -49,27 +51,29 @@ void lower_to(uint64_t& ours, uint64_t theirs) {
   if (theirs != 0) ours = std::min(ours, theirs);
 }
 
+// Our own bounds keep one command short enough not to look like a stall.
 void apply_limits(LunTraits& traits, std::span<const uint8_t> page) {
   lower_to(traits.max_transfer_sectors, get_number(page, 8, 4));
-  lower_to(traits.max_write_same_sectors, get_number(page, 36, 8));
-  // Our own bounds keep one command short enough not to look like a stall.
-  traits.max_unmap_sectors = std::min(get_number(page, 20, 4), GiB / sector_bytes);
-  traits.max_unmap_extents = std::min<uint64_t>(get_number(page, 24, 4), 255);
-  traits.unmap_granule_sectors = std::max<uint64_t>(get_number(page, 28, 4), 1);
-  uint64_t alignment = get_number(page, 32, 4);
-  bool alignment_valid = alignment >> 31;
-  if (alignment_valid) {
-    traits.unmap_alignment_sectors = (alignment & 0x7FFF'FFFF) % traits.unmap_granule_sectors;
+  const uint64_t stated = get_number(page, 36, 8);
+  if (stated != 0 && traits.zeroing == Zeroing::unmapping_write_same) {
+    traits.max_write_same_sectors = 256 * MiB / sector_bytes;
   }
+  lower_to(traits.max_write_same_sectors, stated);
+  traits.max_unmap_sectors = std::min(traits.max_unmap_sectors, get_number(page, 20, 4));
+  traits.max_unmap_extents = std::min<uint64_t>(get_number(page, 24, 4), 255);
 }
 
+// SBC has WRITE SAME leave zeros whatever LBPRZ says. But some targets, Linux LIO for one, take its
+// unmap bit for a plain UNMAP, so the bit is set only where unmapped sectors read as zeros.
 void apply_provisioning(LunTraits& traits, std::span<const uint8_t> capacity,
                         std::span<const uint8_t> page) {
-  bool unmapped_reads_zeros = (get_number(capacity, 14, 1) & 0xC0) == 0xC0;
-  uint64_t commands = unmapped_reads_zeros ? get_number(page, 5, 1) : 0;
-  traits.write_same_unmaps = commands & 0x40;
-  traits.unmap_zeros = (commands & 0x80) && traits.max_unmap_extents > 0 &&
-                       traits.max_unmap_sectors >= traits.unmap_granule_sectors;
+  const bool is_thin = get_number(capacity, 14, 1) & 0x80;
+  const bool unmapped_reads_zeros = get_number(capacity, 14, 1) & 0x40;
+  const uint64_t commands = is_thin ? get_number(page, 5, 1) : 0;
+  if (commands & 0x80) traits.max_unmap_sectors = GiB / sector_bytes;
+  if ((commands & 0x40) && (unmapped_reads_zeros || !guard("unmap_bit_needs_lbprz"))) {
+    traits.zeroing = Zeroing::unmapping_write_same;
+  }
 }
 
 void apply_caching(LunTraits& traits, std::span<const uint8_t> mode) {
@@ -81,6 +85,26 @@ void apply_caching(LunTraits& traits, std::span<const uint8_t> mode) {
 }
 
 }  // namespace
+
+bool LunTraits::lower_after_transfer(uint64_t rejected_sectors) {
+  if (rejected_sectors * sector_bytes <= min_transfer_bytes || !guard("rejected_transfer_is_split"))
+    return false;
+  lower_to(max_transfer_sectors, std::bit_floor(rejected_sectors - 1));
+  return true;
+}
+
+bool LunTraits::lower_after_zeroing(Zeroing rejected, uint64_t rejected_sectors) {
+  if (rejected == Zeroing::plain_writes) return lower_after_transfer(rejected_sectors);
+  if (rejected_sectors > std::min(max_write_same_sectors, MiB / sector_bytes)) {
+    lower_to(max_write_same_sectors, std::bit_floor(rejected_sectors - 1));
+  } else if (rejected == Zeroing::unmapping_write_same) {
+    zeroing = std::max(zeroing, Zeroing::write_same);
+    lower_to(max_write_same_sectors, LunTraits{}.max_write_same_sectors);
+  } else {
+    zeroing = Zeroing::plain_writes;
+  }
+  return true;
+}
 
 Task<Reply> execute_patiently(Runtime& runtime, Path& path, const Command& command) {
   constexpr int max_attempts = 16;
@@ -129,8 +153,8 @@ Task<Result<LunTraits>> read_traits(Runtime& runtime, Path& path) {
   if (!capacity.empty()) {
     CO_ASSIGN(traits.sectors, parse_capacity(capacity));
   }
-  apply_limits(traits, limits);
   apply_provisioning(traits, capacity, provisioning);
+  apply_limits(traits, limits);
   apply_caching(traits, caching);
   co_return traits;
 }

@@ -5,9 +5,13 @@
 #include <string>
 
 #include "base/runtime.h"
+#include "device/device.h"
 #include "device/scsi/path.h"
 
 namespace atsfs {
+
+// A LUN that cannot move this much in one command is of no use.
+inline constexpr uint64_t min_transfer_bytes = 32 * KiB;
 
 struct LunIdentity {
   std::string description;  // vendor, product and serial number
@@ -22,18 +26,20 @@ struct LunIdentity {
 
 // Under a reservation, a path without a key may learn neither the size nor the cache mode.
 struct LunTraits {
+  bool takes_unmap() const { return max_unmap_sectors > 0 && max_unmap_extents > 0; }
+  // A LUN need not state its limits, and can change them. So after it has rejected a command, these
+  // ask for less. They return false if there is no less to ask for.
+  bool lower_after_transfer(uint64_t rejected_sectors);
+  bool lower_after_zeroing(Zeroing rejected, uint64_t rejected_sectors);
+
   uint64_t sectors = 0;
   std::optional<bool> write_cache;
   bool force_unit_access = false;
   uint64_t max_transfer_sectors = MiB / sector_bytes;
 
-  bool write_same = true;  // until the array rejects it
-  bool write_same_unmaps = false;
+  Zeroing zeroing = Zeroing::write_same;
   uint64_t max_write_same_sectors = 16 * MiB / sector_bytes;
-
-  bool unmap_zeros = false;
   uint64_t max_unmap_sectors = 0, max_unmap_extents = 0;
-  uint64_t unmap_granule_sectors = 1, unmap_alignment_sectors = 0;
 };
 
 // Sends a command on one path, and again, a bounded number of times, if the array is busy or has

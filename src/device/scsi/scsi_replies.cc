@@ -117,6 +117,10 @@ Remedy remedy_for(const Reply& reply) {
 bool is_unit_attention(const Reply& reply) { return has_sense(reply, unit_attention); }
 bool is_miscompare(const Reply& reply) { return has_sense(reply, miscompare); }
 bool is_rejected(const Reply& reply) { return has_sense(reply, illegal_request); }
+bool is_unsupported(const Reply& reply) {
+  return is_rejected(reply) && reply.sense.code != sector_out_of_range &&
+         reply.sense.code != no_such_unit;
+}
 bool is_reset_notice(const Reply& reply) {
   constexpr uint16_t logical_unit_reset = 0x2903;
   return is_unit_attention(reply) && reply.sense.code == logical_unit_reset;

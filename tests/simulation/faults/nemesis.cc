@@ -18,6 +18,7 @@ const Nemesis::Kind Nemesis::kinds[] = {
     {1, &Nemesis::fail_commands},  {5, &Nemesis::power_cut},
     {3, &Nemesis::disturb_clock},  {3, &Nemesis::evict},
     {2, &Nemesis::unmount},        {1, &Nemesis::grow},
+    {4, &Nemesis::answer_oddly},
 };
 
 Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors)
@@ -174,6 +175,11 @@ void Nemesis::spoil_aborts(Life& life) {
     faults_.hinder(life, {.effect = tear_aborted, .duration = duration});
   }
   faults_.stall(life, hold_inside, duration);
+}
+
+// Nothing here is an excuse for an error.
+void Nemesis::answer_oddly(Life& life) {
+  faults_.hinder(life, {dice_.pick({reject_halfway}), {}, 2s, dice_.between(1, 3)});
 }
 
 void Nemesis::fail_commands(Life& life) {

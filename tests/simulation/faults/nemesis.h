@@ -45,6 +45,7 @@ class Nemesis {
   void drop_connections(Life& life);
   void spoil_commands(Life& life);
   void spoil_aborts(Life& life);
+  void answer_oddly(Life& life);
   void fail_commands(Life& life);
   void prolong(Life& life, san::Fault& fault);
   void power_cut(Life& life);

@@ -58,7 +58,8 @@ SCENARIO(a_path_whose_preemption_is_in_doubt_is_reset) {
 
 SCENARIO(blocks_are_zeroed_although_write_same_is_rejected) {
   ClusterOptions options = small_cluster(seed, 2);
-  options.array.unmap_zeroes = options.array.write_same = false;
+  options.array.unmap_zeroes = false;
+  options.array.write_same = san::WriteSame::none;
   Stage stage(options);
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 60);

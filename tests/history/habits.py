@@ -1,0 +1,25 @@
+"""What kind of array a run meets. docs/array-freedoms.md says why each habit is allowed."""
+
+import random
+
+# Options of atsfs-san serve: (how often, the values to choose from).
+HABITS = {
+    "advisory_unmap": (1 / 2, [True]),
+    "strict_unmap": (1 / 2, [True]),
+    "no_unmap_zeroes": (1 / 4, [True]),
+    "write_same": (1 / 4, ["no-unmap-bit", "no-unmap-bit", "none"]),
+    "write_same_limit": (1 / 4, ["3M", str(65535 * 512)]),
+    "transfer_limit": (1 / 4, ["128K", str(513 * 512)]),
+    "terse": (1 / 8, [True]),
+    "no_fua": (1 / 8, [True]),
+}
+
+
+def draw(settings):
+    """Each habit has dice of its own, so that a new one changes none of the others."""
+    chosen = {}
+    for name, (share, values) in HABITS.items():
+        dice = random.Random(f"{name} {settings.seed}")
+        if dice.random() < {"none": 0, "random": share, "all": 1}[settings.habits]:
+            chosen[name] = dice.choice(values)
+    return chosen

@@ -1,0 +1,60 @@
+// Arrays that allocate their space on demand, and take it back or do not.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::WriteSame;
+
+uint64_t sectors_in_use(Stage& stage) {
+  const san::SectorRange data{first_sector(stage.cluster.geometry().first_data_block).value,
+                              stage.cluster.geometry().data_blocks() * block_sectors};
+  uint64_t sectors = 0;
+  for (san::SectorRange range : stage.cluster.array().written_ranges(data)) sectors += range.count;
+  return sectors;
+}
+
+// Fills every block but the map's, and frees them all.
+CheckedFile& fill_and_free(Stage& stage) {
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, stage.cluster.geometry().data_blocks());
+  stage.must(image.truncate(0));
+  stage.cluster.run_for(2 * stage.window());
+  return image;
+}
+
+SCENARIO(an_ignored_unmap_shows_nothing_of_a_freed_block) {
+  for (san::WriteSame offer : {unmapping, no_unmap_bit}) {
+    ClusterOptions options = small_cluster(seed, 2);
+    options.array.advisory_unmap = true;
+    options.array.write_same = offer;
+    Stage stage(options);
+    stage.referee.note_scarcity();
+    fill_and_free(stage);
+    CheckedFile& next = stage.create(1, "next");
+    for (uint64_t block = 0; block < stage.cluster.geometry().data_blocks(); ++block) {
+      stage.must(next.write((block + 1) * block_bytes - KiB, KiB));
+    }
+    stage.must(next.verify());
+    stage.finish({});
+  }
+}
+
+SCENARIO(a_thin_array_gets_its_space_back) {
+  for (san::WriteSame offer : {unmapping, no_unmap_bit, none}) {
+    ClusterOptions options = small_cluster(seed, 2);
+    options.array.write_same = offer;
+    Stage stage(options);
+    stage.referee.note_scarcity();
+    fill_and_free(stage);
+    // Where zeros have to be written, those of the pools take space.
+    const uint64_t pools = offer == none ? stage.cluster.geometry().data_blocks() / 4 : 0;
+    require(sectors_in_use(stage) <= pools * block_sectors, "progress",
+            "the array still holds {} sectors", sectors_in_use(stage));
+    stage.finish({});
+  }
+}
+
+}  // namespace
+}  // namespace atsfs::sim
