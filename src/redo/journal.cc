@@ -47,9 +47,15 @@ Sequence Journal::append(const JournalRecord& record) {
   return end();
 }
 
+// An older refusal is no answer: the array may have been given room since, while we paused.
+bool Journal::is_refused_since(Attempt arrival) const {
+  return refusal_ && (refusal_->attempt > arrival || !guard("old_refusal_binds_nobody"));
+}
+
 Task<Status> Journal::written(Sequence end) {
+  const Attempt arrival = last_attempt_;
   while (!is_written(end)) {
-    if (refusal_) co_return fail(*refusal_);
+    if (is_refused_since(arrival)) co_return fail(refusal_->error);
     CO_TRY(co_await session_.wait(progress_));
   }
   co_return session_.alive();
@@ -98,6 +104,7 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
   ++writes_;
   Backoff backoff(session_, 10ms, 1s);
   for (int attempt = 1;; ++attempt) {
+    const Attempt begun = ++last_attempt_;
     Status status =
         co_await session_.write(geometry.journal(self.slot, first), bytes, Lane::metadata);
     if (status) break;
@@ -109,7 +116,7 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
       session_.fence("the journal cannot be written: " + status.error().message);
     }
     if (attempt >= quiet_attempts) {
-      refusal_ = status.error();
+      if (!refusal_ || refusal_->attempt < begun) refusal_ = {begun, status.error()};
       progress_.notify_all();
     }
     if (!co_await backoff.pause()) co_return;
@@ -154,7 +161,7 @@ Task<Status> Journal::advance_tail(Mark mark) {
 }
 
 Task<Status> Journal::wait_for_checkpoint(Duration deadline) {
-  if (refusal_) co_return fail(*refusal_);
+  if (refusal_) CO_TRY(co_await written(end()));
   if (heartbeat_.healthy_time() > deadline) {
     co_return fail(Code::not_ready, "checkpoints are not finishing; see this host's log");
   }

@@ -33,7 +33,8 @@ class Journal {
   Sequence append(const JournalRecord& record);
 
   bool is_written(Sequence end) const { return end <= written_end_; }
-  // Fails while the array refuses the journal. The records stay queued, so they may yet land.
+  // Fails if the array refuses a write of the journal that was sent after this call. The records
+  // stay queued, so they may yet land.
   Task<Status> written(Sequence end);
   Task<Status> durable(Sequence end, Lane lane);
   // Makes durable every record so far, and every write that has returned.
@@ -55,6 +56,13 @@ class Journal {
     bool done = false;
   };
 
+  using Attempt = Number<struct JournalAttemptTag, uint64_t>;
+  struct Refusal {
+    Attempt attempt;
+    Error error;
+  };
+
+  bool is_refused_since(Attempt arrival) const;
   Sequence end() const { return written_end_ + unwritten_.size(); }
   bool is_under_pressure() const;
   Task<> send_batches();
@@ -66,7 +74,8 @@ class Journal {
   Sequence durable_end_, written_end_, sent_end_;
   bool last_is_open_ = false, checkpoint_wanted_ = false;
   uint32_t batches_in_flight_ = 0;
-  std::optional<Error> refusal_;
+  Attempt last_attempt_;
+  std::optional<Refusal> refusal_;
   uint64_t writes_ = 0;
   Signal sendable_, progress_, checkpoint_due_, checkpointed_;
 };

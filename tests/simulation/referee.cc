@@ -67,6 +67,17 @@ void Referee::check_outcome(Life& life, const Error* error, bool makes_a_file) {
   }
 }
 
+// The array's refusal must be news: on its way to the host when the request began, or later still.
+void Referee::check_no_space(Life& life, Interval request) {
+  if (!is_roomy_ || life.fate.ended.has_come()) return;
+  constexpr Duration travel = 50ms;
+  const std::optional<Duration> refused = life.fate.met_full_array;
+  const Duration heard =
+      std::max({refused.value_or(0s), life.fate.impaired_until, all_stalled_until_});
+  require(refused && request.began.time <= heard + travel, "P7",
+          "{} was told that there is no space, although the array had room again", life.fate.name);
+}
+
 void Referee::check_prompt(Life& life, Interval request, bool may_need_space) {
   if ((may_need_space && !is_roomy_) || commands_may_fail_ || life.fate.deposed.has_come()) return;
   Duration last_fault = std::max(life.fate.impaired_until, all_stalled_until_);

@@ -46,15 +46,18 @@ class Referee {
   void note_doomed(Life& life);                       // it may be fenced, however well it is
   void note_all_stalled(Duration duration);           // excuses delays, and nothing else (P8)
   void note_disturbance() { is_disturbed_ = true; }   // some writer may be late to publish
-  void note_failing_commands();                       // the array fails commands from now on
-  void note_scarcity() { is_roomy_ = false; }         // the volume may fill up
-  void note_new_file() { ++new_files_; }              // or its file table
+  void note_array_full(Life& life) { life.fate.met_full_array = now().time; }
+  void note_failing_commands();                // the array fails commands from now on
+  void note_scarcity() { is_roomy_ = false; }  // the volume may fill up
+  void note_new_file() { ++new_files_; }       // or its file table
 
   // --- Verdicts.
 
   // Every request passes here as it returns.
   void check_outcome(Life& life, const Error* error, bool makes_a_file = false);
   // P9, for I/O to an image whose lease the host held throughout.
+  // For ENOSPC from a change to an image.
+  void check_no_space(Life& life, Interval request);
   void check_prompt(Life& life, Interval request, bool may_need_space);
   // P8: nobody is deposed, and nobody fences itself, without a cause.
   void check_survival(Life& life);

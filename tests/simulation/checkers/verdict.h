@@ -5,6 +5,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -47,6 +48,7 @@ struct Fate {
   bool has_slot = false;    // live, or being fenced
   bool is_leaving = false;  // it has begun to unmount
   bool saw_power_cut = false;
+  std::optional<Duration> met_full_array;  // when a command was last refused for want of space
 };
 
 // Names the present run in the report of a broken promise, a broken invariant or a crash.

@@ -1,5 +1,6 @@
 #include "tests/simulation/faults/faults.h"
 
+#include "san/model/sense.h"
 #include "tests/simulation/faults/tripwire.h"
 
 namespace atsfs::sim {
@@ -11,7 +12,7 @@ constexpr Duration reconnection = 1s;
 }  // namespace
 
 Faults::Faults(Referee& referee) : referee_(referee), cluster_(referee.cluster()) {
-  cluster_.audit = [this](Life&, const san::AuditEvent& event) { observe(event); };
+  cluster_.audit = [this](Life& life, const san::AuditEvent& event) { observe(life, event); };
 }
 
 Faults::~Faults() {
@@ -23,7 +24,7 @@ void Faults::cancel_timers() {
   for (TimerId timer : std::exchange(timers_, {})) cluster_.world().cancel(timer);
 }
 
-void Faults::observe(const san::AuditEvent& event) {
+void Faults::observe(Life& life, const san::AuditEvent& event) {
   if (!event.command) return;
   const san::CommandView& command = *event.command;
   // A reset in a takeover may delay everyone briefly (P9).
@@ -31,6 +32,7 @@ void Faults::observe(const san::AuditEvent& event) {
     referee_.note_all_stalled(std::max(aborts_end_ - cluster_.world().elapsed(), reconnection));
   }
   if (event.kind != san::EventKind::executed) return;
+  if (event.reply->sense == san::sense::space_allocation_failed) referee_.note_array_full(life);
   if (command.operation == san::Operation::flush && event.reply->good())
     unflushed_metadata_.clear();
   if (event.changed_medium && !command.force_unit_access && writes_metadata(command)) {

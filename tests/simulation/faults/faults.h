@@ -36,7 +36,7 @@ class Faults {
  private:
   void release(san::CommandId command, san::Effect place, Duration retry);
   void cancel_timers();
-  void observe(const san::AuditEvent& event);
+  void observe(Life& life, const san::AuditEvent& event);
 
   Referee& referee_;
   SimulatedCluster& cluster_;

@@ -56,5 +56,30 @@ SCENARIO(a_thin_array_gets_its_space_back) {
   }
 }
 
+// The journal tries a refused write again at longer and longer intervals, up to a second.
+SCENARIO(an_array_with_room_again_refuses_nothing) {
+  for (Duration full_for : {100ms, 700ms, 2500ms}) {
+    ClusterOptions options = small_cluster(seed, 2);
+    options.paths = 2;
+    Stage stage(options);
+    CheckedFile &image = stage.create(0, "image"), &other = stage.create(0, "other");
+    stage.populate(image, 0, 1);
+    const Geometry& geometry = stage.cluster.geometry();
+    const san::SectorRange journals{geometry.journal_area.value,
+                                    geometry.region_table - geometry.journal_area};
+    stage.faults.fail_commands({san::Effect::no_space, {.sectors = journals}, full_for});
+    const Duration room_at = stage.cluster.world().elapsed() + full_for;
+    require(failed_with(stage.cluster.run(image.write(block_bytes, KiB)), Code::no_space), "P7",
+            "a full array did not give ENOSPC");
+    stage.cluster.run_for(room_at + 1ms - stage.cluster.world().elapsed());
+
+    const auto& overwrite = stage.begin(image.write(0, 100));
+    const auto& first_write = stage.begin(other.write(0, 100));
+    stage.wait_until([&] { return overwrite && first_write; }, "both writes end");
+    require(*overwrite && *first_write, "P7", "a write was refused after the array had room again");
+    stage.finish();
+  }
+}
+
 }  // namespace
 }  // namespace atsfs::sim

@@ -124,6 +124,7 @@ Task<Status> CheckedFile::apply(Edit& edit, Task<Status> request) {
   edit.when.ended = referee_.now();
   edit.succeeded = accept(error_of(status), what);
   edit.refused = !status && is_refusal(status.error().code);
+  if (failed_with(status, Code::no_space)) referee_.check_no_space(life_, edit.when);
   if (!edit.succeeded) co_return status;
 
   require(edit.stamp == 0 || life_.fate.shut_out > edit.when.began, "P3",
