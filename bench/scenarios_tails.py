@@ -8,7 +8,7 @@ from guests import Guests
 
 GIB, TIB = 1 << 30, 1 << 40
 BEAT_SECONDS = 1
-JOURNAL_BYTES_PER_WRITE = 1024  # at least
+JOURNAL_BYTES_PER_WRITE = 8192  # at least
 SLOW_ZEROING_RATES, CAPPED_ZEROING_RATES = (250, 4000, 8000), (1000, 1800)
 
 # Three guests on one host, each a process with an image of its own.

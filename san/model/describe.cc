@@ -52,8 +52,9 @@ Reply read_capacity16(const Cdb& cdb, const Options& options) {
   Bytes bytes(32);
   put(bytes, 0, 8, options.bytes / sector_bytes - 1);
   put(bytes, 8, 4, sector_bytes);
-  bytes[13] = uint8_t(std::countr_zero(unmap_granularity_bytes / sector_bytes));
-  bytes[14] = 0x80 | (options.unmap_zeroes ? 0x40 : 0);  // LBPME, LBPRZ
+  bytes[13] = uint8_t(std::countr_zero(physical_sector_bytes / sector_bytes));
+  put(bytes, 14, 2, options.lowest_aligned_sector);
+  bytes[14] |= 0x80 | (options.unmap_zeroes ? 0x40 : 0);  // LBPME, LBPRZ
   return answer(std::move(bytes), get(cdb, 10, 4));
 }
 

@@ -116,9 +116,10 @@ bool Engine::tear(Job& job, const Treatment& how) {
     std::span data = range.bytes_of(part, std::span(job.request.data));
     changed |= medium.write(part.first, data, Medium::Write::plain).has_value();
   }
-  if (how.garbage && range.count > 0) {
-    uint64_t sector = range.first + runtime.random() % range.count;
-    changed |= medium.write(sector, random_sector(runtime), Medium::Write::plain).has_value();
+  if (!how.garbage || range.count == 0) return changed;
+  for (SectorRange ruin : choose_ruins({&range, 1}, runtime)) {
+    ruin = ruin.clipped_to({0, options.bytes / sector_bytes});
+    changed |= medium.write(ruin.first, noise_for(ruin, runtime), Medium::Write::plain).has_value();
   }
   return changed;
 }

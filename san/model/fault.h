@@ -26,13 +26,13 @@ enum class Effect : uint8_t {
 
   reject_halfway,  // a WRITE SAME does half of its sectors, and fails with ILLEGAL REQUEST
 
-  busy,          // status BUSY
-  aca_active,    // status ACA ACTIVE, as when another initiator has frozen the task set
-  notice,        // a unit attention out of the blue, with any code
-  standby,       // the port is on standby: it takes logins, INQUIRY and reservation commands only
-  short_keys,    // PERSISTENT RESERVE IN announces more than it sends
-  slow_abort,    // aborting these hosts' commands takes `delay`, and they land at the end of it
-  cut_off,       // connections drop and logins are refused; commands already sent live on
+  busy,        // status BUSY
+  aca_active,  // status ACA ACTIVE, as when another initiator has frozen the task set
+  notice,      // a unit attention out of the blue, with any code
+  standby,     // the port is on standby: it takes logins, INQUIRY and reservation commands only
+  short_keys,  // PERSISTENT RESERVE IN announces more than it sends
+  slow_abort,  // aborting these hosts' commands takes `delay`, and they land at the end of it
+  cut_off,     // connections drop and logins are refused; commands already sent live on
 };
 
 constexpr bool is_hold(Effect effect) { return effect <= Effect::hold_reply; }
@@ -54,7 +54,7 @@ struct Fault {
   std::optional<Duration> duration;  // until clear() if empty
   std::optional<uint64_t> count;     // only the next so many commands
   uint64_t skip = 0;                 // let so many commands pass first
-  bool garbage = false;              // tear, tear_aborted: one sector gets random bytes
+  bool garbage = false;              // tear, tear_aborted: see choose_ruins()
   Duration delay{};                  // slow_abort
 };
 
@@ -69,7 +69,7 @@ struct Treatment {
 struct PowerCut {
   enum class Loss { random, everything, nothing };
   Loss loss = Loss::random;  // of what was not flushed; random picks among writes and sectors
-  bool garbage = false;      // one sector that a plain WRITE was changing may get random bytes
+  bool garbage = false;      // in physical sectors that plain WRITEs were changing
   Duration outage{};         // logins are refused for this long
 };
 

@@ -109,7 +109,7 @@ TEST(Faults, AnAbortedWriteIsTornBeforeTheAbortCompletes) {
   for (uint64_t sector = 0; sector < 64; ++sector) contents.insert(bench.content(sector));
   EXPECT_GT(contents.count(0), 0u);
   EXPECT_GT(contents.count(1), 0u);
-  EXPECT_EQ(contents.count(-1), 1u);
+  EXPECT_EQ(contents.count(-1), 8u) << "one physical sector, with this seed";
 }
 
 TEST(Faults, ErrorsChangeNothing) {

@@ -119,7 +119,7 @@ void Medium::lose_power(const PowerCut& cut, Runtime& runtime) {
   enum Fate { kept, lost, torn };
   std::mt19937_64 random(runtime.random());
   std::unordered_set<uint64_t> settled;
-  std::vector<uint64_t> garbage_candidates;
+  std::vector<SectorRange> cut_off;
   if (cut.loss == PowerCut::Loss::nothing) unflushed_.clear();
 
   for (; !unflushed_.empty(); unflushed_.pop_back()) {
@@ -133,17 +133,31 @@ void Medium::lose_power(const PowerCut& cut, Runtime& runtime) {
         continue;
       }
       undo(entry, sector);
-      if (cut.garbage && entry.kind == Write::plain) garbage_candidates.push_back(sector);
+      if (cut.garbage && entry.kind == Write::plain) append_joined(cut_off, {sector, 1});
     }
   }
   cached_bytes_ = 0;
-  if (garbage_candidates.empty()) return;
-  uint64_t sector = garbage_candidates[random() % garbage_candidates.size()];
-  undo({{sector, 1}, Write::plain, random_sector(runtime)}, sector);
+  for (SectorRange ruin : choose_ruins(cut_off, runtime)) {
+    Status outcome = store_->write(ruin.first, noise_for(ruin, runtime));
+    if (!outcome) spdlog::warn("a power cut could not garble: {}", outcome.error().message);
+  }
 }
 
-Bytes random_sector(Runtime& runtime) {
-  Bytes bytes(sector_bytes);
+std::vector<SectorRange> choose_ruins(std::span<const SectorRange> writes, Runtime& runtime) {
+  constexpr uint64_t physical = physical_sector_bytes / sector_bytes;
+  std::vector<SectorRange> ruins;
+  for (SectorRange write : writes) {
+    for (uint64_t first = round_down(write.first, physical); first < write.end();
+         first += physical) {
+      ruins.push_back({first, physical});
+    }
+  }
+  if (ruins.empty() || runtime.random() % 2 == 0) return ruins;
+  return {ruins[runtime.random() % ruins.size()]};
+}
+
+Bytes noise_for(SectorRange range, Runtime& runtime) {
+  Bytes bytes(range.count * sector_bytes);
   std::mt19937_64 random(runtime.random());
   for (uint8_t& byte : bytes) byte = uint8_t(random());
   return bytes;

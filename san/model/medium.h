@@ -84,6 +84,9 @@ class Medium {
   uint64_t cached_bytes_ = 0;
 };
 
-Bytes random_sector(Runtime& runtime);
+// A write that is cut off can ruin any physical sector that it touches, with its neighbours' data.
+// Chooses all of those under `writes`, or else just one.
+std::vector<SectorRange> choose_ruins(std::span<const SectorRange> writes, Runtime& runtime);
+Bytes noise_for(SectorRange range, Runtime& runtime);
 
 }  // namespace atsfs::san

@@ -123,10 +123,11 @@ TEST(PowerCut, GarblesPlainWritesOnly) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Bench bench({}, seed);
     bench.a.run(compare_and_write(0, 0, 1));
-    bench.a.run(write(1, 1));
+    bench.a.run(write(9, 1));
     bench.array.power_cut({.loss = PowerCut::Loss::everything, .garbage = true});
-    EXPECT_EQ(bench.content(0), 0);
-    EXPECT_EQ(bench.content(1), -1);
+    for (uint64_t sector = 0; sector < 24; ++sector) {
+      EXPECT_EQ(bench.content(sector), sector / 8 == 1 ? -1 : 0) << "a whole physical sector";
+    }
   }
 }
 

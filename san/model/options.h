@@ -11,6 +11,7 @@ inline constexpr uint64_t max_lun_bytes = PiB;
 inline constexpr uint64_t max_transfer_bytes = 32 * MiB;
 inline constexpr uint32_t max_unmap_descriptors = 4095;
 inline constexpr uint64_t unmap_granularity_bytes = 4 * KiB;
+inline constexpr uint64_t physical_sector_bytes = 4 * KiB;
 
 // Uniform between the two, drawn for each command, which is what reorders commands.
 struct Delay {
@@ -38,6 +39,7 @@ enum class WriteSame { unmapping, no_unmap_bit, none };  // what is not offered 
 struct Options {
   uint64_t bytes = 200 * TiB;
   uint64_t serial = 1;
+  uint16_t lowest_aligned_sector = 0;  // only reported, to see the LUN refused
   bool volatile_cache = true;
   uint64_t cache_bytes = 256 * MiB;  // beyond this, the oldest unflushed writes become durable
 

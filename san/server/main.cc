@@ -158,7 +158,8 @@ void add_fault_options(CLI::App& fault, Order& order) {
   fault.add_option("--delay", order.delay, "slow-abort: how long an abort takes");
   fault.add_option("--lose", order.loss, "power-cut: random, everything or nothing")
       ->capture_default_str();
-  fault.add_flag("--garbage", order.garbage, "Tears and power-cut: fill one sector with noise");
+  fault.add_flag("--garbage", order.garbage,
+                 "Tears and power-cut: fill physical sectors with noise");
 }
 
 Status give_order(const std::filesystem::path& directory, const Order& order) {

@@ -23,6 +23,7 @@ class Codec {
 
   // False once a field has run past the end.
   bool fits() const { return fits_; }
+  std::span<Byte> rest() const { return rest_; }
 
   template <typename... Fields>
   void operator()(Fields&... fields) {

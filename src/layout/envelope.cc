@@ -37,6 +37,13 @@ Result<Stamp> verify_envelope(std::span<const uint8_t> bytes, Magic magic, const
   return envelope->stamp;
 }
 
+Error newer_record(const char* title, Sector address) {
+  return {Code::unsupported,
+          fmt::format("the {} at sector {} holds something that this atsfs does not know; install "
+                      "a newer atsfs",
+                      title, address)};
+}
+
 Error damaged_record(const char* title, Sector address, const char* what) {
   return {Code::damaged,
           fmt::format("the {} at sector {} {}; run 'atsfs check'", title, address, what)};

@@ -14,6 +14,7 @@
 
 #include "base/assert.h"
 #include "base/buffers.h"
+#include "base/hooks.h"
 #include "base/result.h"
 #include "layout/codec.h"
 #include "layout/geometry.h"
@@ -52,6 +53,7 @@ std::optional<Envelope> open_envelope(std::span<const uint8_t> bytes);
 Result<Stamp> verify_envelope(std::span<const uint8_t> bytes, Magic magic, const char* title,
                               uint64_t volume_id, Sector address);
 Error damaged_record(const char* title, Sector address, const char* what);
+Error newer_record(const char* title, Sector address);
 
 template <typename R>
 struct Stamped {
@@ -80,6 +82,8 @@ void encode(const R& record, const Geometry& geometry, Sector address, Stamp sta
   seal(bytes);
 }
 
+// Code::unsupported for a record with more in it than this program knows, which must be left as it
+// is.
 template <typename R>
 Result<Stamped<R>> decode(std::span<const uint8_t> bytes, const Geometry& geometry,
                           Sector address) {
@@ -88,6 +92,9 @@ Result<Stamped<R>> decode(std::span<const uint8_t> bytes, const Geometry& geomet
   ASSIGN(result.stamp, verify_envelope(bytes, R::magic, R::title, geometry.volume_id, address));
   Decoder decoder(bytes.subspan(envelope_bytes));
   decoder(result.record);
+  if (decoder.fits() && !is_all_zeros(decoder.rest()) && guard("unknown_fields_are_refused")) {
+    return fail(newer_record(R::title, address));
+  }
   if (!decoder.fits() || !result.record.is_valid(geometry)) {
     return fail(damaged_record(R::title, address, "holds impossible values"));
   }

@@ -4,6 +4,7 @@
 //   name buckets | xattrs | data blocks ...
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/files.h"
@@ -14,7 +15,7 @@ namespace atsfs {
 using Block = Number<struct BlockTag, uint32_t>;  // MiB from the start of the LUN; 0 means none
 using LogicalBlock = Number<struct LogicalBlockTag, uint32_t>;  // MiB from the start of a file
 using RegionIndex = Number<struct RegionIndexTag, uint32_t>;
-using Sequence = Number<struct SequenceTag, uint64_t>;  // counts one incarnation's journal sectors
+using Sequence = Number<struct SequenceTag, uint64_t>;  // counts one incarnation's journal pages
 using Tenure = Number<struct TenureTag, uint32_t>;      // counts the owners of a region or a lease
 
 inline constexpr uint64_t block_sectors = block_bytes / sector_bytes;
@@ -24,8 +25,9 @@ inline constexpr uint64_t max_blocks = uint64_t(1) << 31;  // a map entry's top 
 inline constexpr uint32_t max_region_blocks = 2048;
 inline constexpr uint32_t max_host_slots = 256;
 inline constexpr uint32_t max_file_count = 65536;
-inline constexpr uint32_t min_journal_capacity = 16;
+inline constexpr uint32_t min_journal_capacity = 2;
 inline constexpr uint32_t max_journal_capacity = 65536;
+inline constexpr uint64_t journal_bytes_per_page = 2 * page_bytes;  // it is stored twice
 // Slots after the hosts' own, from which a joiner recovers others when it finds none free.
 inline constexpr uint32_t rescue_slots = 4;
 inline constexpr uint32_t events_per_slot = 4;
@@ -36,7 +38,9 @@ inline constexpr Sector superblock_copy_address{64};
 // The numbers chosen at format time. Only `regions` ever changes, and only upwards.
 struct Shape {
   uint32_t host_slots = 0;
-  uint32_t journal_capacity = 0;  // journal sectors for each host; each is stored twice
+  uint32_t journal_capacity = 0;  // pages for each host
+  uint32_t journal_sectors =
+      0;  // all first copies are at the start of these, the second at the end
   uint32_t files = 0;
   uint32_t region_blocks = 0;
   uint32_t max_regions = 0;
@@ -44,6 +48,11 @@ struct Shape {
 
   bool operator==(const Shape&) const = default;
   bool is_valid() const;
+  uint64_t sectors_of_one_journal_copy() const {
+    return uint64_t(host_slots) * journal_capacity * page_sectors;
+  }
+  // Sets journal_sectors to the least that keeps the two copies a MiB apart.
+  Shape& make_room_for_journals();
 };
 
 constexpr Sector first_sector(Block block) { return {block.value * block_sectors}; }
@@ -66,10 +75,18 @@ struct Geometry : Shape {
   Sector event(Incarnation victim) const {
     return event_table + (victim.slot.value * events_per_slot + victim.number % events_per_slot);
   }
-  // The first of the two adjacent copies.
-  Sector journal(SlotIndex index, Sequence sequence) const {
-    return journal_area +
-           2 * (uint64_t(index.value) * journal_capacity + sequence.value % journal_capacity);
+  // Both copies carry the address of the first.
+  Sector journal(SlotIndex index, Sequence sequence, int copy = 0) const {
+    const uint64_t page =
+        uint64_t(index.value) * journal_capacity + sequence.value % journal_capacity;
+    return journal_area + (page * page_sectors + copy * between_journal_copies());
+  }
+  uint64_t between_journal_copies() const {
+    return round_down(journal_sectors, page_sectors) - sectors_of_one_journal_copy();
+  }
+  // How many pages from `first` lie in a row, before the ring wraps.
+  uint32_t journal_run(Sequence first, uint64_t most) const {
+    return uint32_t(std::min(most, journal_capacity - first.value % journal_capacity));
   }
   Sector region(RegionIndex index) const { return region_table + index.value; }
   Sector lease(FileIndex file) const { return file_table + 2 * file.value; }

@@ -5,20 +5,37 @@
 #include "base/hooks.h"
 
 namespace atsfs {
+namespace {
 
-std::optional<JournalSector> decode_journal_sector(std::span<const uint8_t> copies,
-                                                   const Geometry& geometry, Incarnation owner,
-                                                   Sequence sequence) {
-  Sector address = geometry.journal(owner.slot, sequence);
-  for (uint64_t copy : {0, 1}) {
-    auto bytes = copies.subspan(copy * sector_bytes, sector_bytes);
-    Envelope envelope;
-    Decoder{bytes}(envelope);
-    if (envelope.stamp.version != sequence.value) continue;
-    if (guard("journal_ignores_earlier_lives") && envelope.stamp.author != owner) continue;
-    if (auto sector = decode<JournalSector>(bytes, geometry, address)) return sector->record;
-  }
-  return std::nullopt;
+constexpr uint64_t pages_per_read = 32;
+// Far enough to find the pages beyond a MiB that is lost in both copies.
+constexpr uint64_t pages_past_the_end = block_bytes / page_bytes + pages_per_read;
+
+bool has_unknown_change(std::span<const uint8_t> bytes) {
+  JournalPage page;
+  Decoder{bytes.subspan(envelope_bytes)}(page);
+  return std::ranges::any_of(page.records,
+                             [](auto& record) { return record.change > last_change; });
+}
+
+}  // namespace
+
+Result<std::optional<JournalPage>> decode_journal_page(std::span<const uint8_t> bytes,
+                                                       const Geometry& geometry, Incarnation owner,
+                                                       Sequence sequence) {
+  if (bytes.empty()) return std::nullopt;
+  const Sector address = geometry.journal(owner.slot, sequence);
+  Envelope envelope;
+  Decoder{bytes}(envelope);
+  if (envelope.stamp.version != sequence.value) return std::nullopt;
+  if (guard("journal_ignores_earlier_lives") && envelope.stamp.author != owner) return std::nullopt;
+  auto page = decode<JournalPage>(bytes, geometry, address);
+  if (page) return std::move(page->record);
+  const bool is_intact =
+      verify_envelope(bytes, JournalPage::magic, JournalPage::title, geometry.volume_id, address)
+          .has_value();
+  if (!is_intact || !guard("unknown_record_is_not_the_end")) return std::nullopt;
+  return fail(has_unknown_change(bytes) ? newer_record(JournalPage::title, address) : page.error());
 }
 
 bool JournalRecord::is_valid(const Geometry& geometry) const {
@@ -47,33 +64,41 @@ int JournalRecord::used_change() const {
   return 0;
 }
 
-bool JournalSector::is_valid(const Geometry& geometry) const {
-  return records.size() <= records_per_sector &&
+bool JournalPage::is_valid(const Geometry& geometry) const {
+  return records.size() <= records_per_page &&
          std::ranges::all_of(records, [&](auto& record) { return record.is_valid(geometry); });
 }
 
-Result<std::vector<SequencedRecord>> parse_journal(std::span<const uint8_t> ring,
-                                                   const Geometry& geometry, Incarnation owner,
-                                                   Sequence tail) {
-  ATSFS_ASSERT(ring.size() == 2 * geometry.journal_capacity * sector_bytes);
-  std::vector<SequencedRecord> records;
-  std::optional<Sequence> gap;
-  for (uint32_t step = 0; step < geometry.journal_capacity; ++step) {
-    Sequence sequence = tail + step;
-    auto copies = ring.subspan(sequence.value % geometry.journal_capacity * 2 * sector_bytes);
-    auto sector = decode_journal_sector(copies, geometry, owner, sequence);
-    if (!sector) {
-      if (!gap) gap = sequence;
-    } else if (!gap || !guard("journal_ends_at_gap")) {
-      for (const JournalRecord& record : sector->records) records.push_back({sequence, record});
-    } else if (sector->durable_end > *gap) {
-      return fail(damaged_record(JournalSector::title, geometry.journal(owner.slot, *gap),
-                                 "is lost in both copies"));
-    } else {
-      reached("journal_sector_after_gap");
-    }
+uint32_t JournalScan::pages_wanted() const {
+  const Sequence end =
+      std::min(tail_ + geometry_.journal_capacity, last_seen_ + pages_past_the_end);
+  return geometry_.journal_run(next_, std::min(end - std::min(next_, end), pages_per_read));
+}
+
+Status JournalScan::take(const std::array<std::span<const uint8_t>, 2>& copies) {
+  const Sequence sequence = std::exchange(next_, next_ + 1);
+  ASSIGN(auto page, decode_journal_page(copies[0], geometry_, owner_, sequence));
+  if (!page && guard("journal_has_a_second_copy")) {
+    ASSIGN(page, decode_journal_page(copies[1], geometry_, owner_, sequence));
   }
-  return records;
+  if (!page) {
+    // Not knowing is not the same as a gap: the records might be there.
+    if (!gap_ && (copies[0].empty() || copies[1].empty())) {
+      return fail(Code::io, "the array cannot read the end of the journal");
+    }
+    gap_ = gap_.value_or(sequence);
+    return ok();
+  }
+  last_seen_ = sequence;
+  if (!gap_ || !guard("journal_ends_at_gap")) {
+    for (const JournalRecord& record : page->records) records_.push_back({sequence, record});
+  } else if (page->durable_end > *gap_) {
+    return fail(damaged_record(JournalPage::title, geometry_.journal(owner_.slot, *gap_),
+                               "is lost in both copies"));
+  } else {
+    reached("journal_sector_after_gap");
+  }
+  return ok();
 }
 
 }  // namespace atsfs

@@ -1,8 +1,13 @@
-// A host's redo journal: a ring of sectors, each written once and stored twice side by side. A
-// sector's stamp is its sequence and its incarnation, so older laps and older lives never match.
+// A host's redo journal: a ring of pages, each written once. A page's stamp is its sequence and its
+// incarnation, so older laps and older lives never match.
 //
-// The journal is the unbroken run of sectors from the slot's tail. Nothing is acknowledged until
-// every sector before it has been written, so a gap hides nothing that a flush vouched for.
+// - A page is a whole physical sector, so a write that is cut off can ruin only itself.
+// - Each page is stored twice, a MiB or more apart, and nothing is acknowledged until both copies
+// of
+//   it and of every page before it have been written.
+// - So the journal is the unbroken run of pages from the slot's tail, and a gap hides nothing that
+// a
+//   flush vouched for.
 #pragma once
 
 #include <vector>
@@ -24,6 +29,7 @@ enum class Change : uint8_t {
   resize,          // the size becomes `value`
   touch,           // this tenure's first change, at wall time `value`
 };
+inline constexpr Change last_change = Change::touch;
 
 struct JournalRecord {
   Change change = Change::map;
@@ -44,14 +50,14 @@ struct JournalRecord {
   int used_change() const;
 };
 
-inline constexpr size_t records_per_sector = 13;
+inline constexpr size_t records_per_page = 122;
 
-struct JournalSector {
+struct JournalPage {
   static constexpr Magic magic{'R', 'E', 'D', 'O'};
-  static constexpr const char* title = "journal sector";
+  static constexpr const char* title = "journal page";
   static constexpr bool may_be_blank = false;
 
-  // Every sector before this one was durable when this was sent: a gap below it is damage.
+  // Every page before this one was durable when this was sent: a gap below it is damage.
   Sequence durable_end;
   std::vector<JournalRecord> records;
 
@@ -59,20 +65,36 @@ struct JournalSector {
   bool is_valid(const Geometry& geometry) const;
 };
 
-// From the two copies at its place in the ring. Nothing unless one of them is that very sector.
-std::optional<JournalSector> decode_journal_sector(std::span<const uint8_t> copies,
-                                                   const Geometry& geometry, Incarnation owner,
-                                                   Sequence sequence);
+// One copy, as read from its place in the ring. Nothing unless it is that very page, and an error
+// if it is but cannot be understood: that must never pass for the end of the journal.
+Result<std::optional<JournalPage>> decode_journal_page(std::span<const uint8_t> bytes,
+                                                       const Geometry& geometry, Incarnation owner,
+                                                       Sequence sequence);
 
 struct SequencedRecord {
   Sequence sequence;
   JournalRecord record;
 };
 
-// The records of `owner` from `tail` on. `ring` is the slot's whole journal area, with zeros for
-// what could not be read. Code::damaged if a sector that was durable is gone in both copies.
-Result<std::vector<SequencedRecord>> parse_journal(std::span<const uint8_t> ring,
-                                                   const Geometry& geometry, Incarnation owner,
-                                                   Sequence tail);
+// Finds the records of `owner` from `tail` on, and tells the end of the journal from damage.
+class JournalScan {
+ public:
+  JournalScan(const Geometry& geometry, Incarnation owner, Sequence tail)
+      : geometry_(geometry), owner_(owner), tail_(tail), next_(tail), last_seen_(tail) {}
+
+  Sequence next() const { return next_; }
+  uint32_t pages_wanted() const;  // from next() on, in a row; 0 when it is done
+  // Both copies of the page at next(). An empty span stands for one that could not be read.
+  Status take(const std::array<std::span<const uint8_t>, 2>& copies);
+
+  std::vector<SequencedRecord>& records() { return records_; }
+
+ private:
+  const Geometry& geometry_;
+  Incarnation owner_;
+  Sequence tail_, next_, last_seen_;
+  std::optional<Sequence> gap_;
+  std::vector<SequencedRecord> records_;
+};
 
 }  // namespace atsfs

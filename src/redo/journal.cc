@@ -9,7 +9,9 @@ namespace {
 
 // Enough that a first write rarely queues behind another's record; beyond it, records share writes.
 constexpr uint32_t max_batches_in_flight = 16;
-constexpr uint32_t max_batch_sectors = 64;
+// Each write takes a page of its own, so a journal that is filling up makes them fewer and fuller.
+constexpr uint32_t max_batches_under_pressure = 4;
+constexpr uint32_t max_batch_pages = 16;
 constexpr int quiet_attempts = 3;
 constexpr int max_attempts = 64;
 
@@ -25,24 +27,22 @@ Journal::Journal(Session& session, Heartbeat& heartbeat)
 
 void Journal::start() { session_.background().spawn(send_batches()); }
 
-bool Journal::has_room() const {
-  return used_sectors() + 2 <= session_.geometry().journal_capacity;
-}
+bool Journal::has_room() const { return used_pages() < session_.geometry().journal_capacity; }
 
 bool Journal::is_under_pressure() const {
-  return used_sectors() > session_.geometry().journal_capacity / 2;
+  return used_pages() > session_.geometry().journal_capacity / 2;
 }
 
 Sequence Journal::append(const JournalRecord& record) {
   ATSFS_ASSERT(record.is_valid(session_.geometry()));
-  if (!last_is_open_ || unwritten_.back().sector.records.size() == records_per_sector) {
+  if (!last_is_open_ || unwritten_.back().page.records.size() == records_per_page) {
     unwritten_.emplace_back();
     last_is_open_ = true;
-    ATSFS_ASSERT(used_sectors() <= session_.geometry().journal_capacity);
+    ATSFS_ASSERT(used_pages() <= session_.geometry().journal_capacity);
     sendable_.notify_all();
     if (is_under_pressure()) checkpoint_due_.notify_all();
   }
-  unwritten_.back().sector.records.push_back(record);
+  unwritten_.back().page.records.push_back(record);
   heartbeat_.bulletin().used += record.used_change();
   return end();
 }
@@ -74,12 +74,15 @@ Task<Status> Journal::flush(Lane lane) {
   co_return ok();
 }
 
+uint32_t Journal::batches_allowed() const {
+  return is_under_pressure() ? max_batches_under_pressure : max_batches_in_flight;
+}
+
 Task<> Journal::send_batches() {
-  const uint32_t capacity = session_.geometry().journal_capacity;
   while (co_await session_.wait(sendable_)) {
-    while (sent_end_ < end() && batches_in_flight_ < max_batches_in_flight) {
-      auto count = uint32_t(std::min<uint64_t>(
-          {end() - sent_end_, max_batch_sectors, capacity - sent_end_.value % capacity}));
+    while (sent_end_ < end() && batches_in_flight_ < batches_allowed()) {
+      const uint32_t count = session_.geometry().journal_run(
+          sent_end_, std::min<uint64_t>(end() - sent_end_, max_batch_pages));
       Sequence first = std::exchange(sent_end_, sent_end_ + count);
       if (sent_end_ == end()) last_is_open_ = false;
       session_.background().spawn(write_batch(first, count));
@@ -90,37 +93,19 @@ Task<> Journal::send_batches() {
 Task<> Journal::write_batch(Sequence first, uint32_t count) {
   const Geometry& geometry = session_.geometry();
   const Incarnation self = session_.self();
-  Bytes bytes(2 * count * sector_bytes);
+  Bytes bytes(count * page_bytes);
   for (uint32_t index = 0; index < count; ++index) {
-    JournalSector& sector = unwritten_[first + index - written_end_].sector;
-    sector.durable_end = durable_end_;
-    auto copy = std::span(bytes).subspan(2 * index * sector_bytes, sector_bytes);
-    encode(sector, geometry, geometry.journal(self.slot, first + index),
-           {first.value + index, self}, copy);
-    std::ranges::copy(copy, copy.data() + sector_bytes);
+    JournalPage& page = unwritten_[first + index - written_end_].page;
+    page.durable_end = durable_end_;
+    encode(page, geometry, geometry.journal(self.slot, first + index), {first.value + index, self},
+           std::span(bytes).subspan(index * page_bytes, page_bytes));
   }
 
   ++batches_in_flight_;
   ++writes_;
-  Backoff backoff(session_, 10ms, 1s);
-  for (int attempt = 1;; ++attempt) {
-    const Attempt begun = ++last_attempt_;
-    Status status =
-        co_await session_.write(geometry.journal(self.slot, first), bytes, Lane::metadata);
-    if (status) break;
-    reached("journal_write_failed");
-    // A thin array that is full will take the write once it is given room. Guests can pause for
-    // that.
-    if (status.error().code == Code::no_space) attempt = std::min(attempt, quiet_attempts);
-    if (attempt >= max_attempts) {
-      session_.fence("the journal cannot be written: " + status.error().message);
-    }
-    if (attempt >= quiet_attempts) {
-      if (!refusal_ || refusal_->attempt < begun) refusal_ = {begun, status.error()};
-      progress_.notify_all();
-    }
-    if (!co_await backoff.pause()) co_return;
-  }
+  TaskGroup copies(session_.runtime());
+  for (int copy : {0, 1}) copies.spawn(write_copy(geometry.journal(self.slot, first, copy), bytes));
+  if (!co_await copies.join()) co_return;  // fenced
   --batches_in_flight_;
 
   for (uint32_t index = 0; index < count; ++index) {
@@ -132,6 +117,27 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
   }
   progress_.notify_all();
   if (sent_end_ < end()) sendable_.notify_all();
+}
+
+Task<Status> Journal::write_copy(Sector first, const Bytes& bytes) {
+  Backoff backoff(session_, 10ms, 1s);
+  for (int attempt = 1;; ++attempt) {
+    const Attempt begun = ++last_attempt_;
+    Status status = co_await session_.write(first, bytes, Lane::metadata);
+    if (status) co_return ok();
+    reached("journal_write_failed");
+    // A thin array that is full will take the write once it is given room. Guests can pause for
+    // that.
+    if (status.error().code == Code::no_space) attempt = std::min(attempt, quiet_attempts);
+    if (attempt >= max_attempts) {
+      session_.fence("the journal cannot be written: " + status.error().message);
+    }
+    if (attempt >= quiet_attempts) {
+      if (!refusal_ || refusal_->attempt < begun) refusal_ = {begun, status.error()};
+      progress_.notify_all();
+    }
+    CO_TRY(co_await backoff.pause());
+  }
 }
 
 Task<Status> Journal::wait_until_checkpoint_due(Duration period) {
@@ -153,7 +159,7 @@ Task<Status> Journal::advance_tail(Mark mark) {
   if (heartbeat_.bulletin().journal_tail != mark.sequence) heartbeat_.announce_soon();
   heartbeat_.bulletin().journal_tail = mark.sequence;
   heartbeat_.bulletin().used_at_tail = mark.used;
-  if (used_sectors() > session_.geometry().journal_capacity / 4) {
+  if (used_pages() > session_.geometry().journal_capacity / 4) {
     CO_TRY(co_await heartbeat_.announce());
   }
   checkpointed_.notify_all();

@@ -4,7 +4,7 @@
 // - A change is made in memory and appended here in one step, with no wait between, and only
 //   while has_room(). So the journal's order is the order of events.
 // - Writes overlap, but count as written in order. What survives a crash is a prefix.
-// - A sector is sent once with all that it will ever hold, and is overwritten only after the slot
+// - A page is sent once with all that it will ever hold, and is overwritten only after the slot
 //   on the disk shows a tail beyond it.
 // - Nothing may be checkpointed before the records that it reflects are durable.
 #pragma once
@@ -18,7 +18,7 @@ namespace atsfs {
 
 class Journal {
  public:
-  // A point in the history, at a sector boundary.
+  // A point in the history, at a page boundary.
   struct Mark {
     Sequence sequence;
     int64_t used = 0;
@@ -27,7 +27,7 @@ class Journal {
   Journal(Session& session, Heartbeat& heartbeat);
   void start();
 
-  // Room for one step of up to records_per_sector records.
+  // Room for one step of up to records_per_page records.
   bool has_room() const;
   // Returns the sequence to wait for. Records appended together share a write.
   Sequence append(const JournalRecord& record);
@@ -47,12 +47,12 @@ class Journal {
   // For a writer that is out of room, here or in memory. Code::not_ready after the deadline.
   Task<Status> wait_for_checkpoint(Duration deadline);
 
-  uint64_t used_sectors() const { return end() - heartbeat_.announced().journal_tail; }
+  uint64_t used_pages() const { return end() - heartbeat_.announced().journal_tail; }
   uint64_t writes() const { return writes_; }
 
  private:
   struct Unwritten {
-    JournalSector sector;
+    JournalPage page;
     bool done = false;
   };
 
@@ -65,8 +65,10 @@ class Journal {
   bool is_refused_since(Attempt arrival) const;
   Sequence end() const { return written_end_ + unwritten_.size(); }
   bool is_under_pressure() const;
+  uint32_t batches_allowed() const;
   Task<> send_batches();
   Task<> write_batch(Sequence first, uint32_t count);
+  Task<Status> write_copy(Sector first, const Bytes& bytes);
 
   Session& session_;
   Heartbeat& heartbeat_;

@@ -3,8 +3,8 @@
 namespace atsfs {
 namespace {
 
-constexpr uint32_t first_read_sectors = 8;
-constexpr uint32_t max_read_sectors = 512;
+constexpr uint32_t first_read_pages = 8;
+constexpr uint32_t max_read_pages = 128;
 
 struct Scanned {
   Sequence end_of_changes;
@@ -18,21 +18,32 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
     return record.file == file && record.change != Change::touch;
   };
   Scanned scanned{.gap = tail};
-  for (uint32_t stride = first_read_sectors; scanned.gap - tail < capacity;
-       stride = std::min(2 * stride, max_read_sectors)) {
-    const uint64_t count = std::min<uint64_t>(stride, capacity - scanned.gap.value % capacity);
-    CO_ASSIGN(Bytes bytes, co_await session.read_table(geometry.journal(writer.slot, scanned.gap),
-                                                       2 * count, Lane::metadata));
-    for (uint64_t step = 0; step < count; ++step) {
-      auto copies = sector_at(bytes, 2 * step, 2);
-      auto sector = decode_journal_sector(copies, geometry, writer, scanned.gap);
-      if (!sector && is_unreadable(copies)) {
-        co_return fail(Code::io, "the array cannot read the journal of this file's writer");
+  // One copy is enough, until it lacks a page. Then the other is asked, from there on.
+  int copy = 0, copies_lacking = 0;
+  bool was_unreadable = false;
+  for (uint32_t stride = first_read_pages; scanned.gap - tail < capacity && copies_lacking < 2;) {
+    const uint32_t count = geometry.journal_run(scanned.gap, stride);
+    CO_ASSIGN(Bytes run,
+              co_await session.read_table(geometry.journal(writer.slot, scanned.gap, copy),
+                                          count * page_sectors, Lane::metadata));
+    stride = std::min(2 * stride, max_read_pages);
+    for (uint32_t step = 0; step < count; ++step) {
+      const auto bytes = sector_at(run, step * page_sectors, page_sectors);
+      CO_ASSIGN(const auto page, decode_journal_page(bytes, geometry, writer, scanned.gap));
+      if (!page) {
+        was_unreadable = is_unreadable(bytes) || (copies_lacking > 0 && was_unreadable);
+        ++copies_lacking;
+        copy = 1 - copy;
+        stride = 1;
+        break;
       }
-      if (!sector) co_return scanned;
+      copies_lacking = 0;
       ++scanned.gap;
-      if (std::ranges::any_of(sector->records, changes_file)) scanned.end_of_changes = scanned.gap;
+      if (std::ranges::any_of(page->records, changes_file)) scanned.end_of_changes = scanned.gap;
     }
+  }
+  if (copies_lacking == 2 && was_unreadable) {
+    co_return fail(Code::io, "the array cannot read the journal of this file's writer");
   }
   co_return scanned;
 }
@@ -42,7 +53,7 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
 Task<Result<Sequence>> find_end_of_changes(Session& session, Registry& registry, Incarnation writer,
                                            FileIndex file) {
   const Peer& peer = registry.peer(writer.slot);
-  // Sectors are overwritten only below the tail, so a gap that it has not passed is the real end.
+  // Pages are overwritten only below the tail, so a gap that it has not passed is the real end.
   // What was acknowledged before this call is within a lap of the tail, which bounds the retries.
   std::optional<Scanned> scanned;
   std::optional<Sequence> limit;

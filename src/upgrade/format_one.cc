@@ -6,30 +6,54 @@ namespace {
 // Fields that format 1 lacks keep their defaults.
 struct OldSuperblock : Superblock {
   uint32_t old_format = 1;
+  uint32_t old_journal_capacity = 0;  // sectors for each host, each stored twice
 
   static void fields(auto& codec, auto& self) {
-    codec(self.old_format, self.shape, self.stale_window, self.timed_fencing, self.max_io_delay,
-          self.created, self.under_repair, self.label);
+    auto& shape = self.shape;
+    codec(self.old_format, shape.host_slots, self.old_journal_capacity, shape.files,
+          shape.region_blocks, shape.max_regions, shape.regions);
+    codec(self.stale_window, self.timed_fencing, self.max_io_delay, self.created, self.under_repair,
+          self.label);
   }
-  bool is_valid(const Geometry& geometry) const {
-    return old_format == 1 && Superblock::is_valid(geometry);
+  bool is_valid(const Geometry&) const {
+    return old_format == 1 && shape.host_slots <= max_host_slots && old_journal_capacity <= 65536;
   }
 };
 
+// The tables stay where they are, so the journals get as many pages as their old space allows.
+Superblock with_paged_journals(const OldSuperblock& old) {
+  Superblock superblock = old;
+  Shape& shape = superblock.shape;
+  shape.journal_sectors = 2 * shape.host_slots * old.old_journal_capacity;
+  shape.journal_capacity = old.old_journal_capacity / page_sectors;
+  while (shape.journal_capacity > min_journal_capacity && !shape.is_valid())
+    --shape.journal_capacity;
+  return superblock;
+}
+
 }  // namespace
 
-std::optional<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sector address) {
+std::optional<Result<VolumeDescription>> decode_superblock(std::span<const uint8_t> bytes,
+                                                           Sector address) {
   Geometry only_the_id;
   only_the_id.volume_id = open_envelope(bytes).value_or(Envelope()).volume_id;
   const auto old = decode<OldSuperblock>(bytes, only_the_id, address);
   if (!old) return std::nullopt;
-  const Superblock& superblock = old->record;
+  const Superblock superblock = with_paged_journals(old->record);
+  if (!superblock.is_valid(only_the_id)) {
+    return fail(
+        Code::unsupported,
+        "this volume's journals are too small for format 2; copy its images to a new volume "
+        "with the old 'atsfs cp'");
+  }
   return VolumeDescription{superblock, Geometry(only_the_id.volume_id, superblock.shape)};
 }
 
 SectorBytes encode_superblock(const VolumeDescription& volume, Sector address, Stamp stamp) {
   SectorBytes bytes;
-  encode(OldSuperblock{volume.superblock}, volume.geometry, address, stamp, bytes);
+  OldSuperblock old{volume.superblock};
+  old.old_journal_capacity = old.shape.journal_sectors / 2 / old.shape.host_slots;
+  encode(old, volume.geometry, address, stamp, bytes);
   return bytes;
 }
 

@@ -7,7 +7,8 @@ namespace atsfs::format_one {
 
 // The same volume as format 2 describes it, with no feature on. Nothing unless `bytes` is an intact
 // superblock of format 1.
-std::optional<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sector address);
+std::optional<Result<VolumeDescription>> decode_superblock(std::span<const uint8_t> bytes,
+                                                           Sector address);
 
 // The way back, for a conversion that gives up before it has changed anything else.
 SectorBytes encode_superblock(const VolumeDescription& volume, Sector address, Stamp stamp);

@@ -23,8 +23,9 @@ Result<Shape> choose_shape(const FormatOptions& options, uint64_t lun_bytes) {
   }
   // Defaults give every host many regions, and the journals under 1% of a small volume.
   Shape shape{.host_slots = either(options.max_hosts, max_host_slots)};
-  shape.journal_capacity = either(divide_up(options.journal_bytes, 2 * sector_bytes),
-                                  std::clamp<uint64_t>(blocks / 32, 64, 8192));
+  shape.journal_capacity = either(divide_up(options.journal_bytes, journal_bytes_per_page),
+                                  std::clamp<uint64_t>(blocks / 256, 8, 8192));
+  shape.make_room_for_journals();
   shape.files = either(options.max_files, std::clamp<uint64_t>(blocks, 1024, max_file_count));
   shape.region_blocks = either(options.region_bytes / block_bytes,
                                std::clamp<uint64_t>(std::bit_floor(blocks / 1024), 4, 1024));
@@ -55,8 +56,8 @@ Result<Shape> choose_shape(const FormatOptions& options, uint64_t lun_bytes) {
         Code::invalid,
         "the limits are {} hosts, 2 to {} files, regions of up to {} and journals of {} to {}",
         max_host_slots, max_file_count, format_size(max_region_blocks * block_bytes),
-        format_size(2 * sector_bytes * min_journal_capacity),
-        format_size(2 * sector_bytes * max_journal_capacity));
+        format_size(journal_bytes_per_page * min_journal_capacity),
+        format_size(journal_bytes_per_page * max_journal_capacity));
   }
   return shape;
 }

@@ -11,32 +11,21 @@ namespace atsfs {
 namespace {
 
 constexpr size_t parallel_objects = 32;
-constexpr uint64_t sectors_per_read = 128 * KiB / sector_bytes;
 using Records = std::vector<SequencedRecord>;
 
-// Not knowing is not the same as a gap: the records might be there.
-Status check_gap_is_readable(const Bytes& ring, const Geometry& geometry, Sequence gap) {
-  const uint64_t position = 2 * (gap.value % geometry.journal_capacity);
-  if (!is_unreadable(sector_at(ring, position, 2))) return ok();
-  return fail(Code::io, "the array cannot read the end of the journal");
-}
-
+// A little at a time: this host's guests share its thread and its paths.
 Task<Result<Records>> read_journal(Session& session, Incarnation victim, Sequence tail) {
   const Geometry& geometry = session.geometry();
-  const uint64_t sectors = 2 * geometry.journal_capacity;
-  Bytes ring;
-  ring.reserve(sectors * sector_bytes);
-  // A little at a time: this host's guests share its thread and its paths.
-  for (uint64_t done = 0; done < sectors; done += sectors_per_read) {
-    CO_ASSIGN(Bytes part, co_await session.read_table(geometry.journal(victim.slot, {}) + done,
-                                                      std::min(sectors_per_read, sectors - done),
-                                                      Lane::metadata));
-    ring.insert(ring.end(), part.begin(), part.end());
+  JournalScan scan(geometry, victim, tail);
+  while (const uint32_t pages = scan.pages_wanted()) {
+    const PageAddress first{{geometry.journal(victim.slot, scan.next(), 0),
+                             geometry.journal(victim.slot, scan.next(), 1)}};
+    CO_ASSIGN(const auto run, co_await PageCopies::read(session, first, pages, Lane::metadata));
+    for (uint32_t page = 0; page < pages; ++page) {
+      CO_TRY(scan.take({run.copy(0, page), run.copy(1, page)}));
+    }
   }
-  CO_ASSIGN(Records records, parse_journal(ring, geometry, victim, tail));
-  CO_TRY(
-      check_gap_is_readable(ring, geometry, records.empty() ? tail : records.back().sequence + 1));
-  co_return records;
+  co_return std::move(scan.records());
 }
 
 bool still_holds(Incarnation victim, Incarnation owner, Tenure recorded, Tenure tenure) {

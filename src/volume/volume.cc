@@ -140,8 +140,8 @@ VolumeCounters Volume::counters() const {
           .pool_blocks = parts.pool.ready_blocks(),
           .owned_regions = parts.regions.all().size(),
           .blocks_waiting_to_be_freed = parts.heartbeat.bulletin().pending_frees,
-          .journal_used_bytes = parts.journal.used_sectors() * 2 * sector_bytes,
-          .journal_bytes = parts.session.geometry().journal_capacity * 2 * sector_bytes,
+          .journal_used_bytes = parts.journal.used_pages() * journal_bytes_per_page,
+          .journal_bytes = parts.session.geometry().journal_capacity * journal_bytes_per_page,
           .map_cache_bytes = parts.context.cache.bytes(),
           .open_images = parts.images.open_count()};
 }

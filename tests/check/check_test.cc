@@ -132,7 +132,8 @@ Report check_slowly(Scene& scene, Duration longest_pause) {
 }
 
 // The shortest journal wraps between two polls, and the other never does.
-constexpr std::array<uint64_t, 2> journal_sizes{16 * KiB, 1 * MiB};
+constexpr std::array<uint64_t, 2> journal_sizes{16 * journal_bytes_per_page,
+                                                1024 * journal_bytes_per_page};
 
 size_t false_alarms(int rounds) {
   size_t alarms = 0;

@@ -95,7 +95,7 @@ TEST(Repair, SetsAsideTheFilesOfABrokenJournal) {
   const Sequence tail = scene.peek<SlotRecord>(scene.geometry().slot(slot)).bulletin.journal_tail;
   scene.garble(scene.geometry().journal(slot, tail));
   EXPECT_THAT(scene.problems(), IsEmpty()) << "the other copy serves";
-  scene.garble(scene.geometry().journal(slot, tail), 2);
+  scene.garble(scene.geometry().journal(slot, tail, 1));
   EXPECT_THAT(scene.problems(), Contains(Problem::damaged_journal));
   must(scene.repair());
   expect_fate(scene, {.fate_of_a = Damage::Fate::moved});

@@ -31,7 +31,7 @@ class Scene : public sim::SimulatedCluster {
   static constexpr std::array<uint32_t, 4> written{0, 1, 300, 200'000};
 
   // It ends with both hosts mounted, and every file closed.
-  explicit Scene(uint64_t seed = 1, uint64_t journal_bytes = 128 * KiB);
+  explicit Scene(uint64_t seed = 1, uint64_t journal_bytes = 128 * journal_bytes_per_page);
   void unmount_all();
 
   // Through a mounted host.

@@ -1,3 +1,4 @@
+#include "check/views/record_json.h"
 #include "layout/bucket.h"
 #include "layout/file.h"
 #include "layout/journal.h"
@@ -21,7 +22,7 @@ Magic magic_of_table(const Geometry& geometry, Sector sector) {
     return (sector - geometry.file_table) % 2 == 0 ? LeaseRecord::magic : InodeRecord::magic;
   }
   if (sector >= geometry.region_table) return RegionRecord::magic;
-  if (sector >= geometry.journal_area) return JournalSector::magic;
+  if (sector >= geometry.journal_area) return JournalPage::magic;
   if (sector >= geometry.event_table) return EventRecord::magic;
   ATSFS_ASSERT(sector >= geometry.slot_table);
   return SlotRecord::magic;
@@ -33,11 +34,12 @@ void require_right_place(const Geometry& geometry, Extent extent, std::span<cons
   ATSFS_ASSERT(!bytes.empty());
   for (Sector sector = extent.first; !bytes.empty();) {
     const Magic magic = magic_of_table(geometry, sector);
-    const size_t size = magic == RootPage::magic ? page_bytes : sector_bytes;
+    const size_t size = *check::record_bytes(magic);
     const std::optional<Envelope> envelope = open_envelope(bytes.first(size));
     ATSFS_ASSERT(envelope && envelope->magic == magic);
-    const uint64_t to_copy =
-        magic == RootPage::magic ? geometry.files * page_sectors : magic == JournalSector::magic;
+    const uint64_t to_copy = magic == RootPage::magic      ? geometry.files * page_sectors
+                             : magic == JournalPage::magic ? geometry.between_journal_copies()
+                                                           : 0;
     ATSFS_ASSERT(sector == envelope->address || sector == envelope->address + to_copy);
     sector = sector + size / sector_bytes;
     bytes = bytes.subspan(size);

@@ -12,6 +12,7 @@ namespace {
 
 const Geometry geometry(7, {.host_slots = 200,
                             .journal_capacity = 16,
+                            .journal_sectors = 51'200,
                             .files = 60'000,
                             .region_blocks = 2000,
                             .max_regions = 1'000'000,
@@ -35,10 +36,9 @@ void decode_as(std::span<const uint8_t> body) {
 }
 
 constexpr std::array decoders{
-    decode_as<Superblock>,    decode_as<SlotRecord>,   decode_as<EventRecord>,
-    decode_as<JournalSector>, decode_as<RegionRecord>, decode_as<LeaseRecord>,
-    decode_as<InodeRecord>,   decode_as<XattrRecord>,  decode_as<BucketRecord>,
-    decode_as<RootPage>,      decode_as<LeafPage>};
+    decode_as<Superblock>,   decode_as<SlotRecord>,  decode_as<EventRecord>, decode_as<JournalPage>,
+    decode_as<RegionRecord>, decode_as<LeaseRecord>, decode_as<InodeRecord>, decode_as<XattrRecord>,
+    decode_as<BucketRecord>, decode_as<RootPage>,    decode_as<LeafPage>};
 
 }  // namespace
 }  // namespace atsfs::fuzz

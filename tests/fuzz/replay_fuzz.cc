@@ -45,14 +45,14 @@ Lun with_journal(FuzzedDataProvider& input) {
   Sequence sequence = record_at<SlotRecord>(geometry.slot(slot)).bulletin.journal_tail +
                       input.ConsumeIntegralInRange(0, 15);
   for (; input.remaining_bytes() > 0; ++sequence) {
-    JournalSector sector{.durable_end = sequence};
-    while (input.remaining_bytes() > 0 && sector.records.size() < records_per_sector) {
+    JournalPage page{.durable_end = sequence};
+    while (input.remaining_bytes() > 0 && page.records.size() < 13) {
       const JournalRecord record = any_record(input, geometry);
-      if (record.is_valid(geometry)) sector.records.push_back(record);
+      if (record.is_valid(geometry)) page.records.push_back(record);
     }
-    SectorBytes bytes;
+    Bytes bytes(page_bytes);
     const Sector address = geometry.journal(slot, sequence);
-    encode(sector, geometry, address, {sequence.value, sample.dead_host}, bytes);
+    encode(page, geometry, address, {sequence.value, sample.dead_host}, bytes);
     lun.write(address, bytes);
   }
   return lun;

@@ -41,7 +41,7 @@ Task<Status> make(Runtime& runtime, SampleVolume& sample) {
   MemoryDevice formatter(runtime, sample.lun), device(runtime, sample.lun);
   const FormatOptions options{.stale_window = 2s,
                               .region_bytes = 8 * MiB,
-                              .journal_bytes = 32 * KiB,
+                              .journal_bytes = 32 * journal_bytes_per_page,
                               .max_bytes = 256 * MiB,
                               .max_hosts = 2,
                               .max_files = 16};

@@ -58,7 +58,8 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   FormatOptions& format = options.format;
   format.stale_window = dice.pick<Duration>({3s, 6s, 15s, 15s});
   format.region_bytes = region_blocks * block_bytes;
-  format.journal_bytes = dice.pick<uint64_t>({min_journal_capacity, 64, 256}) * 2 * sector_bytes;
+  format.journal_bytes =
+      dice.pick<uint64_t>({min_journal_capacity, 16, 64, 256}) * journal_bytes_per_page;
   format.max_hosts = options.hosts + dice.pick({0, 1, 3});
   format.max_files = is_tight ? dice.pick({16, 64}) : 256 + 8 * options.hosts;
   if (seed >= first_timed_seed) {

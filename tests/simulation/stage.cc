@@ -16,10 +16,11 @@ Task<Status> close_and_drop(SharedFile file) { co_return co_await file->close();
 void fit_array(ClusterOptions& options, uint64_t regions) {
   FormatOptions& format = options.format;
   Shape shape{.host_slots = format.max_hosts,
-              .journal_capacity = uint32_t(format.journal_bytes / 2 / sector_bytes),
+              .journal_capacity = uint32_t(format.journal_bytes / journal_bytes_per_page),
               .files = format.max_files,
               .max_regions = uint32_t(2 * regions)};
-  uint64_t metadata_bytes = Geometry(0, shape).first_data_block.value * block_bytes;
+  uint64_t metadata_bytes =
+      Geometry(0, shape.make_room_for_journals()).first_data_block.value * block_bytes;
   options.array.bytes = metadata_bytes + regions * format.region_bytes;
   format.max_bytes = options.array.bytes + regions * format.region_bytes;
 }
@@ -28,7 +29,7 @@ ClusterOptions small_cluster(uint64_t seed, size_t hosts) {
   ClusterOptions options{.seed = seed, .hosts = hosts};
   options.format = {.stale_window = 3s,
                     .region_bytes = 4 * block_bytes,
-                    .journal_bytes = 64 * KiB,
+                    .journal_bytes = 64 * journal_bytes_per_page,
                     .max_hosts = uint32_t(hosts + 1),
                     .max_files = 64};
   options.mount.pool_blocks = 2;

@@ -3,20 +3,25 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "base/task_group.h"
 
 namespace atsfs::check {
 namespace {
 
 constexpr Duration poll_interval = 100ms;
-constexpr uint64_t first_read_sectors = 4, max_read_sectors = 512;
+constexpr uint64_t first_read_pages = 4, max_read_pages = 128;
 
-std::optional<JournalSector> intact_copy(std::span<const uint8_t> pair, const Geometry& geometry,
-                                         Incarnation host, Sequence sequence) {
-  for (auto bytes : {pair.first(sector_bytes), pair.last(sector_bytes)}) {
-    auto found = decode<JournalSector>(bytes, geometry, geometry.journal(host.slot, sequence));
-    if (found && found->stamp == Stamp{sequence.value, host}) return found->record;
+// Nothing if the journal can be replayed from `tail`.
+Task<Result<std::optional<Error>>> flaw_from(const Reader& reader, Incarnation host,
+                                             Sequence tail) {
+  JournalScan scan(reader.geometry(), host, tail);
+  while (const uint32_t pages = scan.pages_wanted()) {
+    CO_ASSIGN(const auto run, co_await JournalRun::read(reader, host.slot, scan.next(), pages));
+    for (uint32_t page = 0; page < pages; ++page) {
+      if (Status taken = scan.take(run.copies(page)); !taken) co_return taken.error();
+    }
   }
-  return std::nullopt;
+  co_return std::nullopt;
 }
 
 template <typename Map>
@@ -26,6 +31,35 @@ Records look_up(const Map& records, const typename Map::key_type& claim) {
 }
 
 }  // namespace
+
+Task<Result<JournalRun>> JournalRun::read(const Reader& reader, SlotIndex slot, Sequence first,
+                                          uint32_t pages) {
+  JournalRun run;
+  TaskGroup reads(reader.runtime());
+  for (int copy : {0, 1}) {
+    run.bytes_[copy].resize(pages * page_bytes);
+    reads.spawn(read_sectors(reader.device(), reader.geometry().journal(slot, first, copy),
+                             run.bytes_[copy]));
+  }
+  CO_TRY(co_await reads.join());
+  co_return run;
+}
+
+std::array<std::span<const uint8_t>, 2> JournalRun::copies(uint32_t page) const {
+  std::array<std::span<const uint8_t>, 2> copies;
+  for (int copy : {0, 1}) {
+    const auto bytes = std::span(bytes_[copy]).subspan(page * page_bytes, page_bytes);
+    if (!is_unreadable(bytes)) copies[copy] = bytes;
+  }
+  return copies;
+}
+
+Result<std::optional<JournalPage>> JournalRun::page(uint32_t index, const Geometry& geometry,
+                                                    Incarnation host, Sequence sequence) const {
+  const auto both = copies(index);
+  auto first = decode_journal_page(both[0], geometry, host, sequence);
+  return !first || *first ? first : decode_journal_page(both[1], geometry, host, sequence);
+}
 
 Task<Status> Journals::begin() {
   cursors_.resize(reader_.geometry().host_slots);
@@ -49,7 +83,7 @@ Task<Status> Journals::follow() {
     co_await stop_requested_.wait_for(poll_interval);
     if (!stopping_) CO_TRY(co_await poll());
   }
-  // The second shows whether the first stopped at a journal's end or at an overwritten sector.
+  // The second shows whether the first stopped at a journal's end or at an overwritten page.
   CO_TRY(co_await poll());
   co_return co_await poll();
 }
@@ -88,28 +122,25 @@ Task<Status> Journals::catch_up(SlotIndex slot) {
   Cursor& cursor = cursors_[slot.value];
   if (cursor.host != host) cursor = {host, tail};
 
-  uint64_t wanted = first_read_sectors;
+  uint64_t wanted = first_read_pages;
   for (uint64_t budget = 2 * geometry.journal_capacity; budget > 0;) {
-    uint64_t to_ring_end =
-        geometry.journal_capacity - cursor.next.value % geometry.journal_capacity;
-    const uint64_t count = std::min({wanted, to_ring_end, budget});
-    Bytes bytes(2 * count * sector_bytes);
-    CO_TRY(co_await read_sectors(reader_.device(), geometry.journal(slot, cursor.next), bytes));
-    for (uint64_t index = 0; index < count; ++index) {
-      auto pair = std::span(bytes).subspan(2 * index * sector_bytes, 2 * sector_bytes);
-      auto sector = intact_copy(pair, geometry, host, cursor.next);
-      if (!sector && cursor.next >= tail) co_return ok();
-      if (!sector) {
+    const uint32_t count = geometry.journal_run(cursor.next, std::min(wanted, budget));
+    CO_ASSIGN(const auto run, co_await JournalRun::read(reader_, slot, cursor.next, count));
+    for (uint32_t index = 0; index < count; ++index) {
+      // find_damage() reports a page that makes no sense.
+      const auto page = run.page(index, geometry, host, cursor.next).value_or(std::nullopt);
+      if (!page && cursor.next >= tail) co_return ok();
+      if (!page) {
         reached("check_missed_journal_records");
         gaps_.insert(slot);
         cursor.next = tail;
         break;
       }
-      for (const JournalRecord& change : sector->records) note(host, {cursor.next, change});
+      for (const JournalRecord& change : page->records) note(host, {cursor.next, change});
       ++cursor.next;
     }
     budget -= count;
-    wanted = std::min(4 * wanted, max_read_sectors);
+    wanted = std::min(4 * wanted, max_read_pages);
   }
   gaps_.insert(slot);  // it writes faster than we read
   co_return ok();
@@ -137,19 +168,17 @@ Task<Result<std::optional<Error>>> Journals::find_damage(Incarnation host) const
   if (host.slot.value >= geometry.host_slots) co_return std::nullopt;
   // A journal that has grown past its first gap had no damage there, only a write under way.
   const Sequence end = cursors_[host.slot.value].next;
-  Bytes ring(2 * geometry.journal_capacity * sector_bytes);
-  CO_TRY(co_await read_sectors(reader_.device(), geometry.journal(host.slot, {}), ring));
-  auto records = parse_journal(ring, geometry, host, end);
-  if (records) co_return std::nullopt;
+  CO_ASSIGN(const auto flaw, co_await flaw_from(reader_, host, end));
+  if (!flaw) co_return std::nullopt;
 
-  CO_TRY(co_await read_sectors(reader_.device(), geometry.journal(host.slot, {}), ring));
+  CO_ASSIGN(const auto again, co_await flaw_from(reader_, host, end));
   CO_ASSIGN(Registry registry, co_await Registry::read(reader_));
   if (!registry.is_active(host) || registry.slot(host.slot)->bulletin.journal_tail > end) {
     co_return std::nullopt;
   }
-  auto again = parse_journal(ring, geometry, host, end);
-  if (again || again.error().message != records.error().message) co_return std::nullopt;
-  co_return records.error();
+  if (!again || again->message != flaw->message) co_return std::nullopt;
+  if (flaw->code == Code::unsupported) co_return fail(*flaw);
+  co_return flaw;
 }
 
 }  // namespace atsfs::check

@@ -20,6 +20,21 @@ namespace atsfs::check {
 
 using Records = std::span<const SequencedRecord>;
 
+// Both copies of some pages that lie in a row.
+class JournalRun {
+ public:
+  static Task<Result<JournalRun>> read(const Reader& reader, SlotIndex slot, Sequence first,
+                                       uint32_t pages);
+
+  std::array<std::span<const uint8_t>, 2> copies(uint32_t page) const;  // empty if unreadable
+  // decode_journal_page(), from either copy.
+  Result<std::optional<JournalPage>> page(uint32_t index, const Geometry& geometry,
+                                          Incarnation host, Sequence sequence) const;
+
+ private:
+  std::array<Bytes, 2> bytes_;
+};
+
 class Journals {
  public:
   explicit Journals(const Reader& reader) : reader_(reader), stop_requested_(reader.runtime()) {}
@@ -46,7 +61,7 @@ class Journals {
   // With gaps, the records from before the start are not to be relied on either.
   std::vector<Block> changed_blocks() const;
 
-  // Looks for a durable sector that is lost in both copies, which would stop a replay.
+  // Looks for what would stop a replay, such as a durable page that is lost in both copies.
   Task<Result<std::optional<Error>>> find_damage(Incarnation host) const;
 
  private:

@@ -48,6 +48,14 @@ Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> into)
   co_return co_await read_sectors(device, first + half, into.subspan(half * sector_bytes));
 }
 
+bool is_unreadable(std::span<const uint8_t> sectors) {
+  for (; !sectors.empty(); sectors = sectors.subspan(sector_bytes)) {
+    if (std::ranges::count(sectors.first(sector_bytes), unreadable_byte) == sector_bytes)
+      return true;
+  }
+  return false;
+}
+
 Task<Status> for_each_index(Runtime& runtime, uint64_t count, IndexedWork work) {
   uint64_t next = 0;
   TaskGroup workers(runtime);

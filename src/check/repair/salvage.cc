@@ -1,43 +1,54 @@
 #include "check/repair/salvage.h"
 
+#include "check/reading/journals.h"
+
 namespace atsfs::check {
 namespace {
 
-using Sectors = std::map<Sequence, JournalSector>;
+constexpr uint32_t pages_per_read = 256;
+
+// Nothing for a page that is intact, but makes no sense.
+using Pages = std::map<Sequence, std::optional<JournalPage>>;
 
 // By the number of the incarnation that wrote them.
-Task<Result<std::map<uint32_t, Sectors>>> read_ring(const Reader& reader, SlotIndex slot) {
+Task<Result<std::map<uint32_t, Pages>>> read_ring(const Reader& reader, SlotIndex slot) {
   const Geometry& geometry = reader.geometry();
-  const Extent ring{geometry.journal(slot, {}), 2 * geometry.journal_capacity};
-  std::map<uint32_t, Sectors> lives;
-  Reader::SectorVisitor keep = [&](Sector sector, std::span<const uint8_t> bytes) {
-    const Sector address = ring.first + round_down(sector - ring.first, 2);
-    auto found = decode<JournalSector>(bytes, geometry, address);
-    if (!found || found->stamp.author.slot != slot) return;
-    const Sequence sequence{found->stamp.version};
-    if (geometry.journal(slot, sequence) != address) return;
-    lives[found->stamp.author.number][sequence] = found->record;
-  };
-  CO_TRY(co_await reader.scan(ring, keep));
+  std::map<uint32_t, Pages> lives;
+  for (Sequence first; first.value < geometry.journal_capacity; first = first + pages_per_read) {
+    const uint32_t count = geometry.journal_run(first, pages_per_read);
+    CO_ASSIGN(const auto run, co_await JournalRun::read(reader, slot, first, count));
+    for (uint32_t index = 0; index < 2 * count; ++index) {
+      const auto bytes = run.copies(index / 2)[index % 2];
+      const auto envelope = bytes.empty() ? std::nullopt : open_envelope(bytes);
+      if (!envelope || envelope->stamp.author.slot != slot) continue;
+      const Incarnation host = envelope->stamp.author;
+      const Sequence sequence{envelope->stamp.version};
+      if (geometry.journal(slot, sequence) != geometry.journal(slot, first + index / 2)) continue;
+      const auto page = decode_journal_page(bytes, geometry, host, sequence);
+      if (failed_with(page, Code::unsupported)) co_return fail(page.error());
+      if (!page || *page) lives[host.number][sequence] = page.value_or(std::nullopt);
+    }
+  }
   co_return lives;
 }
 
-SalvagedJournal salvage(Incarnation host, const Sectors& sectors, std::optional<Sequence> tail) {
+SalvagedJournal salvage(Incarnation host, const Pages& pages, std::optional<Sequence> tail) {
   Sequence durable_end;
-  for (const auto& [sequence, sector] : sectors) {
-    durable_end = std::max(durable_end, std::min(sector.durable_end, sequence));
+  for (const auto& [sequence, page] : pages) {
+    if (page) durable_end = std::max(durable_end, std::min(page->durable_end, sequence));
   }
   // To start too early does no harm, as long as the run is unbroken from there to its end.
   Sequence next = tail.value_or(durable_end);
-  while (!tail && next.value > 0 && sectors.contains({next.value - 1})) --next.value;
+  while (!tail && next.value > 0 && pages.contains({next.value - 1})) --next.value;
 
   SalvagedJournal journal{host};
-  for (auto found = sectors.lower_bound(next); found != sectors.end(); ++found) {
-    const auto& [sequence, sector] = *found;
+  for (auto found = pages.lower_bound(next); found != pages.end(); ++found) {
+    const auto& [sequence, page] = *found;
     if (sequence != next && sequence > durable_end && next >= durable_end) break;
-    journal.is_broken |= sequence != next;
+    journal.is_broken |= sequence != next || !page;
     next = sequence + 1;
-    for (const JournalRecord& record : sector.records) {
+    if (!page) continue;
+    for (const JournalRecord& record : page->records) {
       journal.records[{record.file, record.file_tenure}].push_back({sequence, record});
     }
   }
@@ -57,8 +68,8 @@ Task<Result<std::map<SlotIndex, SalvagedJournal>>> salvage_journals(const Reader
       journals[index] =
           salvage({index, slot->number}, lives[slot->number], slot->bulletin.journal_tail);
     } else if (!lives.empty()) {
-      const auto& [number, sectors] = *lives.rbegin();
-      journals[index] = salvage({index, number}, sectors, std::nullopt);
+      const auto& [number, pages] = *lives.rbegin();
+      journals[index] = salvage({index, number}, pages, std::nullopt);
     }
   }
   co_return journals;

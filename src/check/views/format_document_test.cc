@@ -71,7 +71,7 @@ void expect_rows_to_match(const std::vector<Row>& rows, size_t offset, Bytes bas
 template <typename R>
 class FormatDocument : public testing::Test {};
 using Kinds =
-    testing::Types<Superblock, SlotRecord, EventRecord, JournalSector, RegionRecord, LeaseRecord,
+    testing::Types<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
                    InodeRecord, XattrRecord, BucketRecord, RootPage, LeafPage>;
 TYPED_TEST_SUITE(FormatDocument, Kinds);
 
@@ -104,7 +104,8 @@ TEST(FormatDocumentText, GivesTheEnvelope) {
 }
 
 const Geometry example(77, {.host_slots = 256,
-                            .journal_capacity = 2048,
+                            .journal_capacity = 256,
+                            .journal_sectors = 1048576,
                             .files = 65536,
                             .region_blocks = 1024,
                             .max_regions = 1048576,
@@ -123,13 +124,13 @@ TEST(FormatDocumentText, PlacesTheTables) {
 }
 
 TEST(FormatDocumentText, NumbersTheChanges) {
-  const auto changes = matches_in_section("Journal sector", std::regex(R"(^\| (\d) `(\w+)` )"));
-  ASSERT_EQ(changes.size(), size_t(Change::touch) + 1);
+  const auto changes = matches_in_section("Journal page", std::regex(R"(^\| (\d) `(\w+)` )"));
+  ASSERT_EQ(changes.size(), size_t(last_change) + 1);
   for (const std::smatch& change : changes) {
     SectorBytes bytes{};
-    const JournalSector sector{.records = {{Change(std::stoi(change[1]))}}};
-    Encoder{std::span(bytes).subspan(envelope_bytes)}(sector);
-    EXPECT_EQ(fields_json(JournalSector::magic, bytes)["records"][0]["change"], change.str(2));
+    const JournalPage page{.records = {{Change(std::stoi(change[1]))}}};
+    Encoder{std::span(bytes).subspan(envelope_bytes)}(page);
+    EXPECT_EQ(fields_json(JournalPage::magic, bytes)["records"][0]["change"], change.str(2));
   }
 }
 

@@ -65,12 +65,13 @@ Task<Result<Places>> journal_places(const Reader& reader, Incarnation host, Sequ
   for (uint32_t step = 0; step < geometry.journal_capacity; ++step) {
     const Sector address = geometry.journal(host.slot, tail + step);
     const size_t before = places.size();
-    for (uint64_t copy = 0; copy < 2 && places.size() == before; ++copy) {
-      SectorBytes bytes;
-      CO_TRY(co_await read_sectors(reader.device(), address + copy, bytes));
+    for (int copy = 0; copy < 2 && places.size() == before; ++copy) {
+      const Sector sector = geometry.journal(host.slot, tail + step, copy);
+      Bytes bytes(page_bytes);
+      CO_TRY(co_await read_sectors(reader.device(), sector, bytes));
       auto envelope = open_envelope(bytes);
       if (envelope && envelope->stamp == Stamp{tail.value + step, host}) {
-        places.push_back({JournalSector::magic, address + copy, address});
+        places.push_back({JournalPage::magic, sector, address});
       }
     }
     if (places.size() == before) break;
@@ -135,7 +136,8 @@ Task<Result<Places>> place_of_sector(const Reader& reader, const std::string& wo
   Decoder{bytes}(envelope);
   const uint64_t distance = sector - envelope.address;
   const bool is_copy =
-      (envelope.magic == JournalSector::magic && distance == 1) ||
+      (envelope.magic == JournalPage::magic &&
+       distance == reader.geometry().between_journal_copies()) ||
       (envelope.magic == LeafPage::magic && distance == block_sectors / 2) ||
       (envelope.magic == RootPage::magic && distance == reader.geometry().files * page_sectors);
   co_return Places{{envelope.magic, sector, is_copy ? envelope.address : sector}};

@@ -71,7 +71,7 @@ struct Render {
   static Json of(const Ownership& record) { return {FIELD(mode), FIELD(user), FIELD(group)}; }
   static Json of(const Xattr& record) { return {FIELD(name), FIELD(value)}; }
   static Json of(const Shape& record) {
-    return {FIELD(host_slots),    FIELD(journal_capacity), FIELD(files),
+    return {FIELD(host_slots),    FIELD(journal_capacity), FIELD(journal_sectors), FIELD(files),
             FIELD(region_blocks), FIELD(max_regions),      FIELD(regions)};
   }
   static Json of(const Superblock& record) {
@@ -96,7 +96,7 @@ struct Render {
     return {FIELD(change), FIELD(file),  FIELD(file_tenure),   FIELD(logical),
             FIELD(count),  FIELD(block), FIELD(region_tenure), FIELD(value)};
   }
-  static Json of(const JournalSector& record) { return {FIELD(durable_end), FIELD(records)}; }
+  static Json of(const JournalPage& record) { return {FIELD(durable_end), FIELD(records)}; }
   static Json of(const RegionRecord& record) {
     return {FIELD(owner), FIELD(tenure), FIELD(zeroed), FIELD(used)};
   }
@@ -146,7 +146,7 @@ struct Render {
 void with_kind(Magic magic, auto action) {
   auto try_each = [&]<typename... R>() { ((magic == R::magic ? action(R{}) : void()), ...); };
   try_each.template
-  operator()<Superblock, SlotRecord, EventRecord, JournalSector, RegionRecord, LeaseRecord,
+  operator()<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
              InodeRecord, XattrRecord, BucketRecord, RootPage, LeafPage>();
 }
 
@@ -167,7 +167,8 @@ std::string format_time(WallTime time) {
 }
 
 std::optional<size_t> record_bytes(Magic magic) {
-  if (magic == RootPage::magic || magic == LeafPage::magic) return page_bytes;
+  if (magic == RootPage::magic || magic == LeafPage::magic || magic == JournalPage::magic)
+    return page_bytes;
   std::optional<size_t> size;
   with_kind(magic, [&](auto) { size = sector_bytes; });
   return size;

@@ -28,16 +28,17 @@ std::string describe(const Geometry& geometry, san::SectorRange range) {
     Sector first;
     uint64_t entry_sectors;
   };
-  const Table tables[] = {{"block", first_sector(geometry.first_data_block), block_sectors},
-                          {"xattrs", geometry.xattr_table, xattr_sectors_per_file},
-                          {"bucket", geometry.name_table, 1},
-                          {"directory", geometry.directory_table, 1},
-                          {"root", geometry.root_table, 2 * page_sectors},
-                          {"file", geometry.file_table, 2},
-                          {"region", geometry.region_table, 1},
-                          {"journal", geometry.journal_area, 2 * geometry.journal_capacity},
-                          {"event", geometry.event_table, 1},
-                          {"slot", geometry.slot_table, 1}};
+  const Table tables[] = {
+      {"block", first_sector(geometry.first_data_block), block_sectors},
+      {"xattrs", geometry.xattr_table, xattr_sectors_per_file},
+      {"bucket", geometry.name_table, 1},
+      {"directory", geometry.directory_table, 1},
+      {"root", geometry.root_table, 2 * page_sectors},
+      {"file", geometry.file_table, 2},
+      {"region", geometry.region_table, 1},
+      {"journal", geometry.journal_area, page_sectors * geometry.journal_capacity},
+      {"event", geometry.event_table, 1},
+      {"slot", geometry.slot_table, 1}};
   for (const Table& table : tables) {
     if (geometry.volume_id == 0 || range.first < table.first.value) continue;
     uint64_t offset = range.first - table.first.value;

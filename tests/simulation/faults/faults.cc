@@ -1,5 +1,6 @@
 #include "tests/simulation/faults/faults.h"
 
+#include "san/model/medium.h"
 #include "san/model/sense.h"
 #include "tests/simulation/faults/tripwire.h"
 
@@ -36,8 +37,7 @@ void Faults::observe(Life& life, const san::AuditEvent& event) {
   if (command.operation == san::Operation::flush && event.reply->good())
     unflushed_metadata_.clear();
   if (event.changed_medium && !command.force_unit_access && writes_metadata(command)) {
-    san::SectorRange range = command.ranges.front();
-    unflushed_metadata_.push_back({range.first + cluster_.world().random() % range.count});
+    unflushed_metadata_.push_back(command.ranges.front());
   }
 }
 
@@ -116,12 +116,10 @@ void Faults::power_cut(san::PowerCut cut) {
   referee_.note_all_stalled(cut.outage + reconnection);
   outage_ends_ = cluster_.world().elapsed() + cut.outage;
   cluster_.power_cut(cut);
-  if (garbage && !unflushed_metadata_.empty()) {
-    Sector sector = unflushed_metadata_[cluster_.world().random() % unflushed_metadata_.size()];
-    trace("sector {} is garbage", sector);
-    SectorBytes bytes;
-    for (uint8_t& byte : bytes) byte = uint8_t(cluster_.world().random());
-    cluster_.array().poke(sector, bytes);
+  if (!garbage) unflushed_metadata_.clear();
+  for (san::SectorRange ruin : san::choose_ruins(unflushed_metadata_, cluster_.world())) {
+    trace("the physical sector at {} is garbage", ruin.first);
+    cluster_.array().poke({ruin.first}, san::noise_for(ruin, cluster_.world()));
   }
   unflushed_metadata_.clear();
 }

@@ -43,7 +43,7 @@ class Faults {
   std::vector<TimerId> timers_;
   std::vector<std::pair<san::CommandId, san::Effect>> holds_;
   Duration outage_ends_{}, aborts_end_{};
-  std::vector<Sector> unflushed_metadata_;
+  std::vector<san::SectorRange> unflushed_metadata_;
 };
 
 }  // namespace atsfs::sim

@@ -66,7 +66,7 @@ void growth_storm(uint64_t seed, uint64_t percent_full) {
   constexpr uint64_t regions = 8192, growers = 40, blocks_each = 6;
   ClusterOptions options = small_cluster(seed, 48);
   options.format.stale_window = 15s;
-  options.format.journal_bytes = 4 * MiB;
+  options.format.journal_bytes = 4096 * journal_bytes_per_page;
   fit_array(options, regions);
   Stage stage(options);
   CheckedFile& ballast = stage.create(47, "ballast");

@@ -264,7 +264,7 @@ SCENARIO(a_region_won_unawares_is_given_back) {
 // nothing, its overwrites and its peers go on, and it resumes when the sector does.
 SCENARIO(a_region_that_cannot_be_written_stops_only_its_owners_growth) {
   ClusterOptions options = small_cluster(seed, 2);
-  options.format.journal_bytes = min_journal_capacity * 2 * sector_bytes;
+  options.format.journal_bytes = 16 * journal_bytes_per_page;
   fit_array(options, 16);
   Stage stage(options);
   const Geometry& geometry = stage.cluster.geometry();

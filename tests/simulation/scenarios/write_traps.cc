@@ -9,16 +9,26 @@ namespace {
 using enum san::Effect;
 using enum san::PowerCut::Loss;
 
+// Both copies: the second is sent right after the first.
 void hold_next_record(Stage& stage, uint64_t skip) {
   const Geometry& geometry = stage.cluster.geometry();
-  auto is_journal_write = [&](Life&, const san::CommandView& command) {
-    return command.operation == san::Operation::write &&
-           command.ranges.front().first >= geometry.journal_area.value &&
-           command.ranges.front().first < geometry.region_table.value;
+  auto writes_into = [](san::SectorRange area) {
+    return [area](Life&, const san::CommandView& command) {
+      return command.operation == san::Operation::write && command.ranges.front().overlaps(area);
+    };
   };
-  stage.tripwire.arm(is_journal_write, skip, [&](Life& life, const san::CommandView& command) {
+  auto hold = [&](Life& life, const san::CommandView& command) {
     return stage.faults.hold(life, command.id, hold_in_fabric, 1h);
-  });
+  };
+  const san::SectorRange first_copies{geometry.journal_area.value,
+                                      geometry.sectors_of_one_journal_copy()};
+  stage.tripwire.arm(writes_into(first_copies), skip,
+                     [=, &stage, &geometry](Life& life, const san::CommandView& command) {
+                       san::SectorRange twin = command.ranges.front();
+                       twin.first += geometry.between_journal_copies();
+                       stage.tripwire.arm(writes_into(twin), 0, hold);
+                       return hold(life, command);
+                     });
 }
 
 // Begins a first write, and keeps its journal record from the array.
