@@ -100,16 +100,21 @@ TEST(Faults, AnInterceptorTearsTheSectorsThatItChooses) {
 }
 
 TEST(Faults, AnAbortedWriteIsTornBeforeTheAbortCompletes) {
-  Bench bench;
-  bench.inject(Effect::hold_inside, "a");
-  bench.array.inject({.effect = Effect::tear_aborted, .garbage = true});
-  bench.a.send(write(0, 1, 64));
-  bench.b.run(preempt_and_abort(0xB, 0xA));
-  std::multiset<int> contents;
-  for (uint64_t sector = 0; sector < 64; ++sector) contents.insert(bench.content(sector));
-  EXPECT_GT(contents.count(0), 0u);
-  EXPECT_GT(contents.count(1), 0u);
-  EXPECT_EQ(contents.count(-1), 8u) << "one physical sector, with this seed";
+  std::set<size_t> ruined;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    Bench bench({}, seed);
+    bench.inject(Effect::hold_inside, "a");
+    bench.array.inject({.effect = Effect::tear_aborted, .garbage = true});
+    bench.a.send(write(1, 1, 62));
+    bench.b.run(preempt_and_abort(0xB, 0xA));
+    std::multiset<int> contents;
+    for (uint64_t sector = 0; sector < 72; ++sector) contents.insert(bench.content(sector));
+    ruined.insert(contents.count(-1));
+    if (contents.count(-1) == 64) continue;
+    EXPECT_GT(contents.count(0), 10u);
+    EXPECT_GT(contents.count(1), 0u);
+  }
+  EXPECT_EQ(ruined, (std::set<size_t>{8, 64})) << "one whole physical sector, or all of them";
 }
 
 TEST(Faults, ErrorsChangeNothing) {

@@ -13,20 +13,33 @@ constexpr uint8_t unreadable_filler = 0xFF;
 
 }  // namespace
 
-Session::Session(Runtime& runtime, Device& device, VolumeDescription volume)
-    : runtime_(runtime), device_(device), volume_(std::move(volume)) {}
+Session::Session(Runtime& runtime, Device& device, VolumeDescription volume, Features known)
+    : runtime_(runtime), device_(device), volume_(std::move(volume)), known_features_(known) {}
 
-Task<Status> Session::notice_growth() {
+Task<Status> Session::reread_superblock() {
   CO_ASSIGN(Bytes bytes, co_await read_table(superblock_address, 1, Lane::metadata));
   // While the superblock is damaged, the volume keeps the size that we know.
   auto superblock = decode<Superblock>(bytes, geometry(), superblock_address);
   if (!superblock) co_return ok();
+  if (const Features seen = superblock->record.features; seen - features_) {
+    CO_TRY(co_await hear_once_durable(seen));
+  }
   const uint32_t regions = std::min(superblock->record.shape.regions, geometry().max_regions);
   if (regions <= geometry().regions) co_return ok();
   CO_TRY(watch(co_await device_.refresh_info()));
   if (first_sector(geometry().first_block({regions})).value > device_.info().sectors)
     co_return ok();
   volume_.geometry.regions = std::max(regions, geometry().regions);
+  co_return ok();
+}
+
+// Without FUA, a compare-and-write can be read before it is safe from a power cut.
+Task<Status> Session::hear_once_durable(Features seen) {
+  if (guard("feature_is_durable_before_use")) CO_TRY(co_await barrier(Lane::metadata));
+  CO_ASSIGN(Bytes bytes, co_await read_table(superblock_address, 1, Lane::metadata));
+  if (auto again = decode<Superblock>(bytes, geometry(), superblock_address)) {
+    hear_of(seen & again->record.features);
+  }
   co_return ok();
 }
 
@@ -93,7 +106,7 @@ Task<Status> Session::within_volume(Sector sector, Task<Status> change) {
 
 // A map can name a block past the end that we know: rightly, if a peer has grown the volume.
 Task<Status> Session::if_grown_to(Sector sector, Task<Status> change) {
-  CO_TRY(co_await notice_growth());
+  CO_TRY(co_await reread_superblock());
   if (sector < geometry().end()) co_return co_await change;
   co_return fail(Code::damaged,
                  "a map names sector {}, past the end of the volume; run 'atsfs check'", sector);

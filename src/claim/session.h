@@ -19,16 +19,21 @@ namespace atsfs {
 
 class Session {
  public:
-  Session(Runtime& runtime, Device& device, VolumeDescription volume);
+  Session(Runtime& runtime, Device& device, VolumeDescription volume,
+          Features known = Features::of_this_program());
 
   Runtime& runtime() const { return runtime_; }
   Device& device() const { return device_; }
   const Geometry& geometry() const { return volume_.geometry; }
   const Superblock& superblock() const { return volume_.superblock; }
   // Whether this host has heard that the feature is on, and so may write what it adds.
-  bool has(Feature feature) const { return superblock().features.has(feature); }
-  // Takes in regions that a `grow` has added, on this host or another.
-  Task<Status> notice_growth();
+  bool has(Feature feature) const { return features_.has(feature); }
+  Features features() const { return features_; }
+  Features known_features() const { return known_features_; }
+  // Only for features that are durably on: seen in two reads, with a flush between.
+  void hear_of(Features features) { features_ = features_ | (features & known_features_); }
+  // Takes in what a `grow` or an `upgrade` has added, on this host or another.
+  Task<Status> reread_superblock();
   // Fences this session if neither copy of the superblock is this volume's any more.
   Task<Status> require_same_volume();
 
@@ -86,6 +91,7 @@ class Session {
  private:
   template <typename T>
   Task<Result<T>> send(Task<Result<T>> command, Lane lane);
+  Task<Status> hear_once_durable(Features seen);
   Task<Status> read_aside(Sector first, Buffers into, Lane lane);
   Task<Status> within_volume(Sector sector, Task<Status> change);
   Task<Status> if_grown_to(Sector sector, Task<Status> change);
@@ -94,6 +100,7 @@ class Session {
   Runtime& runtime_;
   Device& device_;
   VolumeDescription volume_;
+  Features known_features_, features_;
   Incarnation self_;
   std::optional<Error> fenced_;
   Instant confirmed_until_ = Instant::max();

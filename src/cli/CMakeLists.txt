@@ -4,6 +4,5 @@ pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 # Commands register themselves from static objects, which a linker would drop from a library.
 file(GLOB sources CONFIGURE_DEPENDS *.cc commands/*.cc)
 add_executable(atsfs ${sources})
-target_compile_definitions(atsfs PRIVATE ATSFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(atsfs PRIVATE atsfs_check atsfs_export atsfs_fuse atsfs_qualify atsfs_repair
                                     atsfs_upgrade CLI11::CLI11 PkgConfig::systemd PkgConfig::toml)

@@ -16,7 +16,7 @@ constexpr int exit_failure = 1, exit_usage = 2;
 
 int run(int argument_count, char** arguments) {
   CLI::App app("A clustered filesystem for VM images on one shared SCSI LUN", "atsfs");
-  app.set_version_flag("--version", "atsfs " ATSFS_VERSION);
+  app.set_version_flag("--version", "atsfs " + version_of_this_program());
   app.require_subcommand(0, 1);
   app.footer("`atsfs COMMAND --help` has the options and examples of a command.");
   app.fallthrough();

@@ -15,8 +15,8 @@ namespace atsfs::cli {
 struct Target {
   std::string url;
   // For a mountpoint whose daemon answered: {"host", "url", "mountpoint", "pid", "state" (mounted
-  // or rejoining), "slot", "incarnation", "rejoins", "last_fence", "paths": [{"name", "usable"}],
-  // "counters": {...}}.
+  // or rejoining), "slot", "incarnation", "version", "rejoins", "last_fence", "paths": [{"name",
+  // "usable"}], "counters": {...}}.
   std::optional<Json> daemon;
   // For a mountpoint whose daemon did not: why.
   std::optional<std::string> daemon_problem;

@@ -17,7 +17,8 @@ SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallT
           .name = identity.name,
           .bulletin = {.used_at_tail = last.bulletin.used,
                        .used = last.bulletin.used,
-                       .tidying = last.sweep_due}};
+                       .tidying = last.sweep_due},
+          .version = identity.version};
 }
 
 Punctuality judge(bool succeeded, Duration lateness, Duration interval, Duration stale_window) {
@@ -49,6 +50,7 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
         return Decision::leave;
       }
       next = next_life(next, identity, runtime.wall_time());
+      next.known_features = session_.known_features();
       return Decision::write;
     }));
     const SlotRecord& record = slot_->record();
@@ -156,6 +158,7 @@ Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
     next.beats += scheduled;
     next.beat_at = session_.runtime().wall_time();
     next.bulletin = in_flight_ = draft_;
+    next.features_in_use = session_.features();
     if (state == SlotState::left) {
       next.sweep_due = draft_.tidying;
       next.bulletin = {.used_at_tail = draft_.used, .used = draft_.used};

@@ -12,6 +12,7 @@ struct HostIdentity {
   std::string name;
   uint64_t machine_id = 0;
   Key key;
+  std::string version;
 };
 
 class Heartbeat {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "cluster/feature_switch.h"
 #include "cluster/reservation.h"
 
 namespace atsfs {
@@ -45,6 +46,10 @@ Task<Status> Membership::join(HostIdentity identity) {
     if (!joined) {
       CO_TRY(co_await free_a_rescue_slot());
       continue;
+    }
+    if (Status confirmed = co_await confirm_features(session_); !confirmed) {
+      (void)co_await heartbeat_.leave();
+      co_return confirmed;
     }
     takeovers_.start();
     CO_TRY(co_await recover_predecessors());

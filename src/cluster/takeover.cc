@@ -170,6 +170,9 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
                     .records_replayed = replayed.records,
                     .victim_name = slot->name,
                     .recoverer_name = registry_.name_of(self)};
+  if (session_.has(Feature::event_versions) || !guard("new_field_waits_for_its_feature")) {
+    event.victim_version = slot->version;
+  }
   co_await record_event(event);
 
   CO_TRY(co_await slot.update([&](SlotRecord& next) {

@@ -27,6 +27,10 @@ std::vector<std::string> Features::names() const {
   return names;
 }
 
+std::string version_of_this_program() {
+  return Features::of_this_program() == Features::all() ? ATSFS_VERSION : ATSFS_VERSION "~older";
+}
+
 std::string to_string(Features features) {
   return features ? fmt::to_string(fmt::join(features.names(), ", ")) : "none";
 }

@@ -17,8 +17,9 @@ namespace atsfs {
 // The value is the bit on the disk, so new ones go at the end.
 enum class Feature : uint8_t {
   event_versions,  // a takeover's event says which version of atsfs its victim ran
+  locks,           // file locks exclude across hosts
 };
-inline constexpr std::array<std::string_view, 1> feature_names{"event_versions"};
+inline constexpr std::array<std::string_view, 2> feature_names{"event_versions", "locks"};
 
 struct Features {
   uint32_t bits = 0;
@@ -31,8 +32,9 @@ struct Features {
 
   bool operator==(const Features&) const = default;
   explicit operator bool() const { return bits != 0; }
-  Features operator|(Features other) const { return {bits | other.bits}; }
-  Features operator-(Features other) const { return {bits & ~other.bits}; }
+  constexpr Features operator|(Features other) const { return {bits | other.bits}; }
+  constexpr Features operator&(Features other) const { return {bits & other.bits}; }
+  constexpr Features operator-(Features other) const { return {bits & ~other.bits}; }
   bool has(Feature feature) const { return !(of(feature) - *this); }
 
   // One that this program has never heard of is called by its number.
@@ -40,5 +42,8 @@ struct Features {
 };
 
 std::string to_string(Features features);
+
+// For people. Nothing is decided by it.
+std::string version_of_this_program();
 
 }  // namespace atsfs

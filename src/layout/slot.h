@@ -9,10 +9,12 @@
 #include <vector>
 
 #include "layout/envelope.h"
+#include "layout/features.h"
 
 namespace atsfs {
 
 inline constexpr size_t max_host_name_bytes = 63;
+inline constexpr size_t max_version_bytes = 23;
 inline constexpr size_t max_wanted_regions = 64;
 
 enum class SlotState : uint8_t { empty, live, fencing, recovered, left };
@@ -62,14 +64,20 @@ struct SlotRecord {
   std::string name;
   Bulletin bulletin;
 
+  std::string version;  // of its atsfs
+  Features known_features;
+  Features features_in_use;  // those that it has heard to be on
+
   static void fields(auto& codec, auto& self) {
     codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
           self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
+    codec(self.version, self.known_features, self.features_in_use);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&
            geometry.has_slot(recoverer) && reason <= TakeoverReason::restarted &&
-           name.size() <= max_host_name_bytes && bulletin.wanted.size() <= max_wanted_regions;
+           name.size() <= max_host_name_bytes && version.size() <= max_version_bytes &&
+           bulletin.wanted.size() <= max_wanted_regions;
   }
   bool is_reusable() const { return state != SlotState::live && state != SlotState::fencing; }
 };
@@ -104,10 +112,11 @@ struct EventRecord {
   Duration took{};
   uint64_t records_replayed = 0;
   std::string victim_name, recoverer_name;
+  std::string victim_version;  // with Feature::event_versions
 
   static void fields(auto& codec, auto& self) {
     codec(self.victim, self.recoverer, self.reason, self.time, self.took, self.records_replayed,
-          self.victim_name, self.recoverer_name);
+          self.victim_name, self.recoverer_name, self.victim_version);
   }
   bool is_valid(const Geometry&) const { return reason <= TakeoverReason::restarted; }
 };

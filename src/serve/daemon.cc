@@ -122,6 +122,7 @@ Json Daemon::state() {
           {"state", volume()->is_fenced() ? "rejoining" : "mounted"},
           {"slot", volume()->incarnation().slot.value},
           {"incarnation", volume()->incarnation().number},
+          {"version", version_of_this_program()},
           {"rejoins", rejoiner_.rejoins()},
           {"last_fence", rejoiner_.last_fence()},
           {"paths", paths},

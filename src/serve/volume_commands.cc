@@ -47,6 +47,13 @@ Task<Result<Json>> grow(Daemon* daemon, Json) {
   co_return Json{{"gained_bytes", gained}};
 }
 
+Task<Result<Json>> upgrade(Daemon* daemon, Json request) {
+  CO_ASSIGN(uint64_t wanted, field<uint64_t>(request, "features"));
+  std::shared_ptr<Volume> volume = daemon->volume();
+  CO_ASSIGN(Features switched_on, co_await volume->switch_on({uint32_t(wanted)}));
+  co_return Json{{"switched_on", switched_on.bits}};
+}
+
 }  // namespace
 
 void add_volume_commands(Daemon& daemon) {
@@ -55,6 +62,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("handoff", std::bind_front(handoff, &daemon));
   daemon.add_command("evict", std::bind_front(evict, &daemon));
   daemon.add_command("grow", std::bind_front(grow, &daemon));
+  daemon.add_command("upgrade", std::bind_front(upgrade, &daemon));
 }
 
 }  // namespace atsfs

@@ -73,7 +73,7 @@ Task<Status> Claimer::search_and_judge() {
   const bool judging = waiters_.count > 0 && is_crowded();
   bool more_to_come = true;
   if (judging) {
-    CO_TRY(co_await session_.notice_growth());
+    CO_TRY(co_await session_.reread_superblock());
     more_to_come = heartbeat_.bulletin().tidying;
     CO_TRY(co_await registry_.refresh());
     more_to_come |= may_space_return(registry_, session_.self());

@@ -115,7 +115,7 @@ Task<Status> Pool::wait_for_block(Duration deadline) {
 Task<Result<bool>> Pool::might_supply(uint64_t blocks) {
   for (bool fresh : {false, true}) {
     if (fresh) {
-      CO_TRY(co_await session_.notice_growth());
+      CO_TRY(co_await session_.reread_superblock());
       CO_TRY(co_await registry_.refresh());
     }
     uint64_t used = used_blocks(registry_, session_.self(), heartbeat_.bulletin());

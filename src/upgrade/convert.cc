@@ -27,7 +27,8 @@ class Conversion {
  private:
   Task<Status> go_through_stages();
   Task<Status> require_idle_slots();
-  Task<Status> withdraw_unless_idle();
+  Task<Status> require_steps_can_run();
+  Task<Status> withdraw_unless(Task<Status> condition);
   Task<Status> fence_others();
   Task<Status> stay_confirmed();
 
@@ -69,11 +70,12 @@ Task<Status> Conversion::go_through_stages() {
     session_.background().spawn(stay_confirmed());
   }
   // The first look spares the guests of a host that has just mounted. The second one decides.
-  if (found == announced) CO_TRY(co_await withdraw_unless_idle());
+  if (found == announced) CO_TRY(co_await withdraw_unless(require_idle_slots()));
   if (guard("conversion_fences_hosts")) CO_TRY(co_await fence_others());
   if (found == announced && guard("conversion_looks_again")) {
-    CO_TRY(co_await withdraw_unless_idle());
+    CO_TRY(co_await withdraw_unless(require_idle_slots()));
   }
+  if (found == announced) CO_TRY(co_await withdraw_unless(require_steps_can_run()));
 
   const auto steps = conversion_steps();
   for (size_t step = std::max(found, first_step) - first_step; step < steps.size(); ++step) {
@@ -107,12 +109,17 @@ Task<Status> Conversion::require_idle_slots() {
                  fmt::join(hosts, ", "), hosts.front());
 }
 
-Task<Status> Conversion::withdraw_unless_idle() {
-  const Status idle = co_await require_idle_slots();
-  if (failed_with(idle, Code::busy) || failed_with(idle, Code::damaged)) {
-    CO_TRY(co_await superblocks_.restore_format_one());
+Task<Status> Conversion::require_steps_can_run() {
+  for (const ConversionStep& step : conversion_steps()) {
+    if (step.check) CO_TRY(co_await step.check(session_));
   }
-  co_return idle;
+  co_return ok();
+}
+
+Task<Status> Conversion::withdraw_unless(Task<Status> condition) {
+  const Status holds = co_await condition;
+  if (!holds && !session_.is_fenced()) CO_TRY(co_await superblocks_.restore_format_one());
+  co_return holds;
 }
 
 // Each of them registers before it reads the superblock, so it has seen our mark or has a key.

@@ -17,6 +17,8 @@ namespace atsfs {
 struct ConversionStep {
   const char* what;  // for the operator, as in "converting the maps"
   Task<Status> (*run)(Session& session);
+  // Optional, and only reads. It runs before any step, while a refusal still leaves format 1.
+  Task<Status> (*check)(Session& session) = nullptr;
 };
 
 std::span<const ConversionStep> conversion_steps();

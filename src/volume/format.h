@@ -5,6 +5,7 @@
 
 #include "base/runtime.h"
 #include "device/device.h"
+#include "layout/features.h"
 
 namespace atsfs {
 
@@ -20,6 +21,7 @@ struct FormatOptions {
   uint64_t max_bytes = 0;      // how far `grow` can take it
   uint32_t max_hosts = 0;
   uint32_t max_files = 0;
+  Features features = Features::of_this_program();
 };
 
 // `device` is open and has no key yet.

@@ -30,7 +30,7 @@ Task<Status> raise_regions(Session& session, Sector address, uint32_t regions) {
 }  // namespace
 
 Task<Result<uint64_t>> grow_volume(Session& session) {
-  CO_TRY(co_await session.notice_growth());
+  CO_TRY(co_await session.reread_superblock());
   CO_TRY(session.watch(co_await session.device().refresh_info()));
   const Geometry geometry = session.geometry();
   const uint64_t lun_blocks = session.device().info().sectors / block_sectors;
@@ -54,7 +54,7 @@ Task<Result<uint64_t>> grow_volume(Session& session) {
   // The copy first: a repair from a copy that knew too few regions would cut data off.
   CO_TRY(co_await raise_regions(session, superblock_copy_address, regions));
   CO_TRY(co_await raise_regions(session, superblock_address, regions));
-  CO_TRY(co_await session.notice_growth());
+  CO_TRY(co_await session.reread_superblock());
   co_return uint64_t(regions - geometry.regions) * geometry.region_blocks* block_bytes;
 }
 

@@ -70,7 +70,7 @@ Result<VolumeDescription> plan_volume(Runtime& runtime, const FormatOptions& opt
     return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
   }
   ASSIGN(Shape shape, choose_shape(options, lun_bytes));
-  VolumeDescription volume{{.features = Features::of_this_program(),
+  VolumeDescription volume{{.features = options.features,
                             .shape = shape,
                             .stale_window = options.stale_window,
                             .timed_fencing = options.timed_fencing,

@@ -1,6 +1,7 @@
 #include "volume/volume.h"
 
 #include "base/hooks.h"
+#include "cluster/feature_switch.h"
 #include "cluster/membership.h"
 #include "image/tidier.h"
 #include "volume/attach.h"
@@ -12,7 +13,7 @@
 namespace atsfs {
 namespace {
 
-constexpr uint64_t ticks_between_size_checks = 4;
+constexpr uint64_t ticks_between_superblocks = 4;
 constexpr Duration tidying_before_unmount = 3s;
 
 }  // namespace
@@ -20,11 +21,11 @@ constexpr Duration tidying_before_unmount = 3s;
 // The layers, bottom up.
 struct Volume::Parts {
   Parts(Runtime& runtime, Device& device, VolumeDescription volume, const MountOptions& options)
-      : session(runtime, device, std::move(volume)),
+      : session(runtime, device, std::move(volume), options.known_features),
         pool(session, registry, heartbeat, regions, options.pool_blocks),
         context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)} {}
 
-  Task<> watch_size();
+  Task<> watch_superblock();
   Task<Status> give_everything_back();
 
   Session session;
@@ -46,9 +47,11 @@ struct Volume::Parts {
   Signal never{session.runtime()};
 };
 
-Task<> Volume::Parts::watch_size() {
+Task<> Volume::Parts::watch_superblock() {
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
-    if (tick % ticks_between_size_checks == 0) (void)co_await session.notice_growth();
+    if (tick % ticks_between_superblocks == 0 || is_behind_on_features(session, registry)) {
+      (void)co_await session.reread_superblock();
+    }
   }
 }
 
@@ -74,8 +77,9 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
     co_return fail(Code::invalid, "a host name must have 1 to {} bytes", max_host_name_bytes);
   }
   const HostIdentity identity{options.host_name, options.machine_id,
-                              make_key(KeyKind::host, runtime.random())};
+                              make_key(KeyKind::host, runtime.random()), options.version};
   CO_ASSIGN(auto description, co_await attach(device, identity.key, options.restore_reservation));
+  CO_TRY(require_features(description.superblock.features, options.known_features));
   std::unique_ptr<Volume> volume(
       new Volume(std::make_unique<Parts>(runtime, device, std::move(description), options)));
   Parts& parts = *volume->parts_;
@@ -88,7 +92,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   parts.sweeper.start();
   parts.tidier.start();
   parts.checkpointer.start();
-  parts.session.background().spawn(parts.watch_size());
+  parts.session.background().spawn(parts.watch_superblock());
   co_return volume;
 }
 
@@ -240,5 +244,12 @@ Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
 Task<Status> Volume::evict(std::string host) { return parts_->membership.evict(std::move(host)); }
 
 Task<Result<uint64_t>> Volume::grow() { return grow_volume(parts_->session); }
+
+Task<Result<Features>> Volume::switch_on(Features wanted) {
+  return atsfs::switch_on(parts_->session, parts_->registry, parts_->heartbeat,
+                          wanted | parts_->session.known_features());
+}
+
+Features Volume::features() const { return parts_->session.features(); }
 
 }  // namespace atsfs

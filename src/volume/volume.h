@@ -16,6 +16,7 @@
 #include "base/runtime.h"
 #include "device/device.h"
 #include "image/handle.h"
+#include "layout/features.h"
 
 namespace atsfs {
 
@@ -28,6 +29,9 @@ struct MountOptions {
   uint32_t pool_blocks = 0;  // zeroed blocks to keep ready at rest; 0 chooses
   // The operator has confirmed that no host kept running while the array had no reservation.
   bool restore_reservation = false;
+  // Only a test plays another version.
+  std::string version = version_of_this_program();
+  Features known_features = Features::of_this_program();
 };
 
 struct SpaceUsage {
@@ -108,6 +112,10 @@ class Volume {
   Task<Status> evict(std::string host);
   // Takes in an enlarged LUN, and returns the bytes gained.
   Task<Result<uint64_t>> grow();
+  // Switches on `wanted` and all that this host knows, and returns those that were off. Code::busy
+  // while a host lacks one.
+  Task<Result<Features>> switch_on(Features wanted);
+  Features features() const;  // those that this host has heard to be on
 
  private:
   struct Parts;

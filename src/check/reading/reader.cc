@@ -22,7 +22,7 @@ Task<Status> work_through(uint64_t& next, uint64_t count, const IndexedWork& wor
   co_return ok();
 }
 
-// A crashed grow leaves the copy ahead in `regions`, and in nothing else.
+// A crashed grow leaves the copy ahead in `regions`.
 bool is_copy_of(const VolumeDescription& copy, const VolumeDescription& original) {
   Shape grown = copy.superblock.shape;
   grown.regions = original.superblock.shape.regions;
@@ -75,8 +75,12 @@ Task<Result<Reader>> Reader::open(Runtime& runtime, Device& device) {
   CO_TRY(co_await read_sectors(device, superblock_address, bytes));
   const auto original = decode_superblock(bytes, superblock_address);
   CO_TRY(co_await read_sectors(device, superblock_copy_address, bytes));
-  const auto copy = decode_superblock(bytes, superblock_copy_address);
+  // An upgrade that gave up may have left the copy with more features than the original.
+  const auto copy =
+      decode_superblock(bytes, superblock_copy_address,
+                        original ? Features{UINT32_MAX} : Features::of_this_program());
   if (failed_with(original, Code::unsupported)) co_return fail(original.error());
+  if (!original && failed_with(copy, Code::unsupported)) co_return fail(copy.error());
   if (!original && !copy) {
     if (original.error().code == Code::invalid && copy.error().code == Code::invalid) {
       co_return fail(original.error());

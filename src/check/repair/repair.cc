@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "check/repair/planners.h"
+#include "check/views/record_json.h"
 
 namespace atsfs::check {
 namespace {
@@ -70,6 +71,48 @@ Task<Status> write(Device& device, Sector first, std::span<const uint8_t> bytes)
   co_return co_await device.write(first, {&buffer, 1}, Lane::metadata);
 }
 
+// A plain write that is cut off may ruin the seven records that share its physical sector. So it
+// is only for a sector that cannot be read, and therefore not compared.
+Task<Status> replace_record(Device& device, Sector address, const SectorBytes& found,
+                            const SectorBytes& desired) {
+  if (is_unreadable(found) || !guard("repair_spares_neighbours")) {
+    co_return co_await write(device, address, desired);
+  }
+  CO_ASSIGN(const bool won,
+            co_await device.compare_and_write(address, found, desired, Lane::metadata));
+  SectorBytes now = desired;
+  if (!won) CO_TRY(co_await read_sectors(device, address, now));  // it may have won unseen
+  if (now == desired) co_return ok();
+  co_return fail(Code::busy, "sector {} changed during the repair; run it again", address);
+}
+
+Task<Status> replace(Device& device, Sector address, const Bytes& bytes) {
+  if (bytes.size() != sector_bytes) co_return co_await write(device, address, bytes);
+  SectorBytes found, desired;
+  CO_TRY(co_await read_sectors(device, address, found));
+  std::ranges::copy(bytes, desired.begin());
+  co_return co_await replace_record(device, address, found, desired);
+}
+
+// What a newer atsfs wrote looks like damage to the planners.
+Task<Status> require_understood(const Reader& reader, Sector address, const Bytes& replacement) {
+  Bytes found(replacement.size());
+  CO_TRY(co_await read_sectors(reader.device(), address, found));
+  const Envelope envelope = *open_envelope(replacement);
+  const Status status = verify_record(envelope.magic, found, reader.geometry(), envelope.address);
+  co_return failed_with(status, Code::unsupported) ? status : ok();
+}
+
+Task<Status> for_each_write(const Reader& reader, const Plan::Writes& stage,
+                            std::function<Task<Status>(Sector, const Bytes&)> action) {
+  auto next = stage.begin();
+  IndexedWork work = [&](uint64_t) {
+    const auto& [address, bytes] = *next++;
+    return action(address, bytes);
+  };
+  co_return co_await for_each_index(reader.runtime(), stage.size(), work);
+}
+
 // One after the other, and a damaged one first, so that one of them is intact at every moment.
 Task<Status> write_superblocks(const Reader& reader, bool under_repair) {
   Superblock superblock = reader.superblock();
@@ -79,11 +122,17 @@ Task<Status> write_superblocks(const Reader& reader, bool under_repair) {
     std::ranges::reverse(order);
   }
   for (Sector address : order) {
-    SectorBytes bytes;
-    CO_TRY(co_await read_sectors(reader.device(), address, bytes));
-    const uint64_t version = open_envelope(bytes).value_or(Envelope()).stamp.version;
-    encode(superblock, reader.geometry(), address, {version + 1}, bytes);
-    CO_TRY(co_await write(reader.device(), address, bytes));
+    SectorBytes found, desired;
+    CO_TRY(co_await read_sectors(reader.device(), address, found));
+    const auto now = decode_superblock(found, address);
+    if (address == superblock_address &&
+        (failed_with(now, Code::unsupported) ||
+         (now && now->superblock.features - superblock.features))) {
+      co_return fail(Code::busy, "the volume was upgraded during the repair; run it again");
+    }
+    const uint64_t version = open_envelope(found).value_or(Envelope()).stamp.version;
+    encode(superblock, reader.geometry(), address, {version + 1}, desired);
+    CO_TRY(co_await replace_record(reader.device(), address, found, desired));
     CO_TRY(co_await reader.device().flush(Lane::metadata));
   }
   co_return ok();
@@ -107,12 +156,8 @@ Task<Status> fence_all_hosts(const Reader& reader, Key own_key) {
 Task<Status> carry_out(const Reader& reader, const Plan& plan) {
   for (const Plan::Writes& stage : plan.stages()) {
     if (stage.empty()) continue;
-    auto next = stage.begin();
-    IndexedWork work = [&](uint64_t) {
-      const auto& [address, bytes] = *next++;
-      return write(reader.device(), address, bytes);
-    };
-    CO_TRY(co_await for_each_index(reader.runtime(), stage.size(), work));
+    CO_TRY(co_await for_each_write(reader, stage,
+                                   std::bind_front(replace, std::ref(reader.device()))));
     CO_TRY(co_await reader.device().flush(Lane::metadata));
   }
   co_return ok();
@@ -126,6 +171,10 @@ Task<Status> repair_volume(Runtime& runtime, Device& device, Key key, RepairOpti
   CO_ASSIGN(const Registry silent, co_await require_silence(reader));
   CO_ASSIGN(const Plan shown, co_await make_plan(reader, options));
   if (shown.steps().empty()) co_return ok();
+  for (const Plan::Writes& stage : shown.stages()) {
+    CO_TRY(co_await for_each_write(reader, stage,
+                                   std::bind_front(require_understood, std::cref(reader))));
+  }
   if (!approve(shown.steps())) co_return fail(Code::denied, "nothing was changed");
 
   CO_TRY(co_await require_no_change(reader, silent));

@@ -84,13 +84,17 @@ struct Render {
             FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted)};
   }
   static Json of(const SlotRecord& record) {
-    return {FIELD(state),     FIELD(number), FIELD(key),       FIELD(machine_id), FIELD(joined),
-            FIELD(beat_at),   FIELD(beats),  FIELD(recoverer), FIELD(drained),    FIELD(reason),
-            FIELD(sweep_due), FIELD(name),   FIELD(bulletin)};
+    return {FIELD(state),          FIELD(number),    FIELD(key),
+            FIELD(machine_id),     FIELD(joined),    FIELD(beat_at),
+            FIELD(beats),          FIELD(recoverer), FIELD(drained),
+            FIELD(reason),         FIELD(sweep_due), FIELD(name),
+            FIELD(bulletin),       FIELD(version),   FIELD(known_features),
+            FIELD(features_in_use)};
   }
   static Json of(const EventRecord& record) {
-    return {FIELD(victim), FIELD(recoverer),        FIELD(reason),      FIELD(time),
-            FIELD(took),   FIELD(records_replayed), FIELD(victim_name), FIELD(recoverer_name)};
+    return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),
+            FIELD(time),        FIELD(took),           FIELD(records_replayed),
+            FIELD(victim_name), FIELD(recoverer_name), FIELD(victim_version)};
   }
   static Json of(const JournalRecord& record) {
     return {FIELD(change), FIELD(file),  FIELD(file_tenure),   FIELD(logical),

@@ -23,13 +23,16 @@ Task<Result<int>> list_events(bool json, const check::Reader& reader) {
   for (const EventRecord& event : events) {
     list.push_back({{"time", check::format_time(event.time)},
                     {"victim", event.victim_name},
+                    {"victim_version", text_or_null(event.victim_version)},
                     {"slot", event.victim.slot.value},
                     {"incarnation", event.victim.number},
                     {"recoverer", event.recoverer_name},
                     {"reason", check::name_of(event.reason)},
                     {"took_seconds", in_seconds(event.took)},
                     {"records_replayed", event.records_replayed}});
-    table.push_back({local_time(event.time), event.victim_name, event.recoverer_name,
+    const std::string version =
+        event.victim_version.empty() ? "" : " (" + event.victim_version + ")";
+    table.push_back({local_time(event.time), event.victim_name + version, event.recoverer_name,
                      format_duration(event.took), fmt::format("{} records", event.records_replayed),
                      explain(event.reason)});
   }

@@ -48,6 +48,9 @@ OrderedJson hosts_json(const std::vector<check::HostView>& hosts) {
                     {"heartbeat_age_seconds",
                      host.heartbeat_age ? OrderedJson(in_seconds(*host.heartbeat_age)) : nullptr},
                     {"joined", check::format_time(host.slot.joined)},
+                    {"version", text_or_null(host.slot.version)},
+                    {"known_features", host.slot.known_features.names()},
+                    {"features_in_use", host.slot.features_in_use.names()},
                     {"key", fmt::format("{:016x}", host.slot.key)},
                     {"held_bytes", bulletin_of(host).held_blocks * block_bytes},
                     {"being_freed_bytes", bulletin_of(host).pending_frees * block_bytes},
@@ -57,14 +60,15 @@ OrderedJson hosts_json(const std::vector<check::HostView>& hosts) {
 }
 
 void print_hosts(const std::vector<check::HostView>& hosts) {
-  Table table{{"HOST", "STATE", "HEARTBEAT", "HOLDS", "TO FREE", "SLOT", "JOINED"}};
+  Table table{{"HOST", "STATE", "HEARTBEAT", "HOLDS", "TO FREE", "SLOT", "VERSION", "JOINED"}};
   for (const check::HostView& host : hosts) {
     table.push_back(
         {host.slot.name, state_of(host) + (host.recoverer.empty() ? "" : " by " + host.recoverer),
          host.heartbeat_age ? fmt::format("{:.1f} s ago", in_seconds(*host.heartbeat_age)) : "",
          format_blocks(bulletin_of(host).held_blocks),
          format_blocks(bulletin_of(host).pending_frees),
-         std::to_string(host.incarnation.slot.value), local_time(host.slot.joined)});
+         std::to_string(host.incarnation.slot.value), host.slot.version,
+         local_time(host.slot.joined)});
   }
   print_table(table);
 }

@@ -65,6 +65,8 @@ OrderedJson to_json(const VolumeStatus& status, const check::Reader& reader, con
   OrderedJson json = health_json(status.warnings);
   json["volume"] = {{"label", superblock.label},
                     {"id", fmt::format("{:016x}", geometry.volume_id)},
+                    {"format", superblock.format},
+                    {"features", superblock.features.names()},
                     {"fencing", superblock.timed_fencing ? "timed" : "reservations"},
                     {"stale_window_seconds", in_seconds(superblock.stale_window)},
                     {"region_bytes", geometry.region_blocks * block_bytes},
@@ -116,6 +118,9 @@ void print(const VolumeStatus& status, const check::Reader& reader) {
       superblock.label.empty() ? "" : ", ", reader.geometry().volume_id,
       superblock.timed_fencing ? "timer" : "reservations",
       format_duration(superblock.stale_window));
+  const Features off = Features::of_this_program() - superblock.features;
+  say("format:  {}, with features: {}{}\n", superblock.format, to_string(superblock.features),
+      off ? fmt::format("; 'atsfs upgrade' would add {}", to_string(off)) : "");
   say("space:   {} of {} used ({}%), {} provisioned\n", format_blocks(used), format_blocks(total),
       100 * used / total, format_size(status.provisioned_bytes));
   say("         {} free, of which hosts hold {}; {} waiting to be freed\n",

@@ -17,6 +17,7 @@ std::unique_ptr<san::InProcessPath> make_path(Runtime& runtime, san::Array& arra
 
 Life::Life(Machine& machine, san::Array& array, Timeline& timeline, std::string name)
     : fate{.name = std::move(name)},
+      known_features(machine.mount.known_features),
       machine_(machine),
       timeline_(timeline),
       stopping_(machine.runtime),
@@ -53,7 +54,9 @@ Task<Status> Life::mount(san::Array& array) {
   if (!device) paths_.clear();
   CO_ASSIGN(device_, std::move(device));
   if (has_crashed_) device_->abandon("crashed");
-  CO_ASSIGN(volume_, co_await Volume::mount(runtime(), *device_, machine_.mount));
+  MountOptions options = machine_.mount;
+  options.known_features = known_features;
+  CO_ASSIGN(volume_, co_await Volume::mount(runtime(), *device_, options));
   co_return ok();
 }
 

@@ -11,6 +11,9 @@
 
 namespace atsfs::sim {
 
+// What an older version of atsfs would know.
+inline constexpr Features older_features = Features::all() - Features::of(Feature::event_versions);
+
 // What outlasts a restart.
 struct Machine {
   explicit Machine(VirtualTime& world) : runtime(world) {}
@@ -46,6 +49,7 @@ class Life {
   VirtualHost& runtime() { return machine_.runtime; }
 
   Fate fate;
+  const Features known_features;  // its machine may be given another version while it runs
 
  private:
   Task<> run(san::Array& array);

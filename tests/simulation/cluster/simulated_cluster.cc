@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/superblock.h"
+#include "tests/simulation/cluster/feature_watcher.h"
 
 namespace atsfs::sim {
 namespace {
@@ -131,6 +132,7 @@ void SimulatedCluster::observe(const san::AuditEvent& event) {
   if (is_flush) fence_watcher_.observe_flush();
   if (!sender) return;
   if (event.changed_medium) fence_watcher_.observe(*event.command, sender->fate);
+  if (event.changed_medium) check_features(array_, geometry_, *sender, *event.command);
   if (audit) audit(*sender, event);
 }
 

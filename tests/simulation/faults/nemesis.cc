@@ -18,7 +18,7 @@ const Nemesis::Kind Nemesis::kinds[] = {
     {1, &Nemesis::fail_commands},  {5, &Nemesis::power_cut},
     {3, &Nemesis::disturb_clock},  {3, &Nemesis::evict},
     {2, &Nemesis::unmount},        {1, &Nemesis::grow},
-    {4, &Nemesis::answer_oddly},
+    {4, &Nemesis::answer_oddly},   {3, &Nemesis::upgrade},
 };
 
 Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors)
@@ -42,13 +42,22 @@ Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dic
 }
 
 void Nemesis::run(Duration duration, std::optional<Duration> mean_gap) {
-  for (size_t host = 0; host < cluster_.hosts(); ++host) cluster_.start(host);
+  for (size_t host = 0; host < cluster_.hosts(); ++host) start_some_version(host);
   for (Duration passed = 0s; passed < duration; passed += tending_interval) {
     if (mean_gap && dice_.one_in(std::max<uint64_t>(*mean_gap / tending_interval, 1))) plan_fault();
     cluster_.run_for(tending_interval);
     tend_hosts();
   }
   tripwire_.disarm();
+}
+
+// Only this life may be old, so that the calm phase can always mount.
+void Nemesis::start_some_version(size_t host) {
+  const bool is_old = cluster_.options().format.features == older_features && dice_.one_in(3);
+  Features& known = cluster_.machine(host).mount.known_features;
+  known = is_old ? older_features : Features::all();
+  cluster_.start(host);
+  known = Features::all();
 }
 
 void Nemesis::tend_hosts() {
@@ -63,7 +72,7 @@ void Nemesis::tend_hosts() {
     // With a new local disk it has no proof that its predecessor is dead.
     if (dice_.one_in(6)) life.machine().mount.machine_id += hosts_.size();
     state = {};
-    cluster_.start(host);
+    start_some_version(host);
   }
 }
 
@@ -246,6 +255,24 @@ void Nemesis::grow(Life& life) {
   uint64_t added = regions * cluster_.geometry().region_blocks * block_bytes;
   ATSFS_ASSERT(cluster_.array().grow(cluster_.array().options().bytes + added).has_value());
   errands_.spawn(grow_from(life));
+}
+
+// Often just as some host comes back, which may be old.
+void Nemesis::upgrade(Life& life) {
+  if (cluster_.options().format.features == Features::all()) return;
+  const size_t host = dice_.below(cluster_.hosts());
+  if (cluster_.life(host).is_over()) {
+    hosts_[host] = {};
+    start_some_version(host);
+  }
+  errands_.spawn(upgrade_from(life));
+}
+
+Task<> Nemesis::upgrade_from(Life& life) {
+  co_await life.runtime().sleep(dice_.spread(10us, 50ms));
+  if (!life.is_serving()) co_return;
+  Result<Features> added = co_await life.volume().switch_on({});
+  trace("{} upgrades -> {}", life.fate.name, added ? to_string(*added) : added.error().message);
 }
 
 Task<> Nemesis::evict_from(Life& life, Life& victim) {

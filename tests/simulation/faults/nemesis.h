@@ -30,6 +30,7 @@ class Nemesis {
   };
   static const Kind kinds[];
 
+  void start_some_version(size_t host);
   void tend_hosts();
   void plan_fault();
   san::Treatment strike_at(Life& life, const san::CommandView& command);
@@ -53,10 +54,12 @@ class Nemesis {
   void evict(Life& life);
   void unmount(Life& life);
   void grow(Life& life);
+  void upgrade(Life& life);
 
   Task<> evict_from(Life& life, Life& victim);
   Task<> unmount_on(Life& life);
   Task<> grow_from(Life& life);
+  Task<> upgrade_from(Life& life);
 
   Life& some_life() { return cluster_.life(dice_.below(cluster_.hosts())); }
   Duration some_duration();

@@ -1,0 +1,114 @@
+#include "cluster/feature_switch.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr int max_proposals = 16;
+
+// From a fresh read of the whole table, where the registry's copy may be old or partial.
+Task<Status> require_of_every_host(Session& session, Features wanted) {
+  const Geometry& geometry = session.geometry();
+  CO_ASSIGN(const Bytes table, co_await session.read_table(geometry.slot_table,
+                                                           geometry.slot_count(), Lane::metadata));
+  std::vector<std::string> older;
+  for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
+    CO_ASSIGN(const auto slot,
+              decode<SlotRecord>(sector_at(table, index.value), geometry, geometry.slot(index)));
+    if (slot.record.is_reusable() || !(wanted - slot.record.known_features)) continue;
+    older.push_back(fmt::format("{} (atsfs {})", slot.record.name, slot.record.version));
+  }
+  if (older.empty() || !guard("feature_waits_for_every_host")) co_return ok();
+  co_return fail(Code::busy,
+                 "{} cannot go on while these hosts lack it: {}; install the new atsfs there and "
+                 "restart it, or evict a host that is dead",
+                 to_string(wanted), fmt::join(older, ", "));
+}
+
+// False if somebody else has written to the superblock meanwhile.
+Task<Result<bool>> propose_and_commit(Session& session, Claim<Superblock>& superblock,
+                                      Features wanted) {
+  CO_TRY(co_await require_of_every_host(session, wanted));  // so that a refusal writes nothing
+  Superblock next = superblock.record();
+  next.proposed = wanted;
+  CO_ASSIGN(const bool is_proposed, co_await superblock.try_write(next));
+  if (!is_proposed) co_return false;
+  if (guard("switcher_looks_after_proposing")) {
+    CO_TRY(co_await require_of_every_host(session, wanted));
+  }
+
+  // The copy first: a repair from it must never switch off what is in use.
+  Claim<Superblock> copy(session, superblock_copy_address);
+  CO_TRY(co_await copy.load_and_update([&](Superblock& next_copy) {
+    if (!(wanted - next_copy.features)) return Decision::leave;
+    next_copy.features = next_copy.features | wanted;
+    return Decision::write;
+  }));
+  next.features = next.features | std::exchange(next.proposed, {});
+  co_return co_await superblock.try_write(next);
+}
+
+Task<Status> wait_until_all_have_heard(Session& session, Registry& registry, Heartbeat& heartbeat,
+                                       Features wanted) {
+  const Duration deadline = heartbeat.healthy_time() + session.patience();
+  auto has_not_heard = [&](const Peer& peer) {
+    return peer.is_live() && bool(wanted - peer.record.features_in_use);
+  };
+  heartbeat.announce_soon();
+  for (;;) {
+    const auto slow = std::ranges::find_if(registry.peers(), has_not_heard);
+    if (slow == registry.peers().end()) co_return ok();
+    if (heartbeat.healthy_time() > deadline) {
+      co_return fail(Code::not_ready, "the features are on, but {} has not noticed; read its log",
+                     slow->record.name);
+    }
+    CO_TRY(co_await heartbeat.next_tick());
+  }
+}
+
+}  // namespace
+
+Task<Status> confirm_features(Session& session) {
+  const Features known = session.known_features();
+  Claim<Superblock> superblock(session, superblock_address, Lane::control);
+  CO_TRY(co_await superblock.load_and_update([&](Superblock& next) -> Result<Decision> {
+    if (guard("joiner_looks_after_joining")) TRY(require_features(next.features, known));
+    if (!(next.proposed - known) || !guard("joiner_strikes_out_a_proposal")) return Decision::leave;
+    reached("joiner_struck_out_a_proposal");
+    next.proposed = {};
+    return Decision::write;
+  }));
+  session.hear_of(session.superblock().features & superblock->features);  // joining has flushed
+  co_return ok();
+}
+
+Task<Result<Features>> switch_on(Session& session, Registry& registry, Heartbeat& heartbeat,
+                                 Features wanted) {
+  Claim<Superblock> superblock(session, superblock_address);
+  CO_TRY(co_await superblock.load());
+  const Features were_off = wanted - superblock->features;
+  Backoff backoff(session, 1ms, 1s);
+  for (int attempt = 0; wanted - superblock->features; ++attempt) {
+    if (attempt == max_proposals) {
+      co_return fail(Code::not_ready, "the superblock keeps changing; try again");
+    }
+    CO_ASSIGN(const bool is_on,
+              co_await propose_and_commit(session, superblock, wanted - superblock->features));
+    if (is_on) break;
+    CO_TRY(co_await backoff.pause());
+    CO_TRY(co_await superblock.load());
+  }
+  CO_TRY(co_await session.reread_superblock());
+  CO_TRY(co_await registry.refresh());
+  CO_TRY(co_await wait_until_all_have_heard(session, registry, heartbeat, wanted));
+  co_return were_off;
+}
+
+bool is_behind_on_features(const Session& session, const Registry& registry) {
+  return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
+    return bool(peer.record.features_in_use - session.features());
+  });
+}
+
+}  // namespace atsfs

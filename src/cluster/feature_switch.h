@@ -1,0 +1,27 @@
+// Switching features on while hosts run and join.
+//
+//   the switcher:  propose in the superblock, read every slot, commit if the proposal is untouched
+//   a joiner:      take a slot, read the superblock, strike out a proposal that it lacks
+//
+// Each writes before it reads, so at least one of them sees the other. A switcher that dies leaves
+// only a proposal, which holds nobody up.
+//
+// Invariant: a host that lacks a feature that is on writes nothing but slots and their events.
+#pragma once
+
+#include "cluster/heartbeat.h"
+
+namespace atsfs {
+
+// For a host that has just taken a slot. Code::unsupported if it lacks a feature, and must leave.
+Task<Status> confirm_features(Session& session);
+
+// Returns those that were off, once every live host has heard. Code::busy, with nothing switched
+// on, if some host that is mounted or not yet recovered lacks one of `wanted`.
+Task<Result<Features>> switch_on(Session& session, Registry& registry, Heartbeat& heartbeat,
+                                 Features wanted);
+
+// Whether some peer uses a feature that this host has not heard of yet.
+bool is_behind_on_features(const Session& session, const Registry& registry);
+
+}  // namespace atsfs
