@@ -66,6 +66,13 @@ std::unexpected<Error> Session::fence(std::string reason) {
   return fail(*fenced_);
 }
 
+void Session::note_heartbeat(Instant sent) {
+  // Timed fencing waits out the longer span anyway.
+  const Duration span = superblock().timed_fencing ? confirmation_span() : memory_span();
+  claims_held_until_ = std::max(claims_held_until_, sent + span);
+  confirm_until(sent + confirmation_span());
+}
+
 void Session::confirm_until(Instant time) {
   confirmed_until_ = time;
   // The device retries and resends by itself, and the array would take that from a fenced host.
@@ -82,6 +89,13 @@ Task<Status> Session::confirmed() {
   co_return alive();
 }
 
+Task<Status> Session::vouch_for(Instant asked) {
+  if (is_vouched_for(asked) || !guard("memory_is_vouched_for")) co_return ok();
+  reached("array_vouched_for_memory");
+  SectorBytes any;
+  co_return co_await read(superblock_address, any, Lane::metadata);
+}
+
 Task<Status> Session::wait(Signal& signal, std::optional<Duration> limit) {
   CO_TRY(alive());
   auto entry = waits_.insert(waits_.end(), &signal);
@@ -91,13 +105,18 @@ Task<Status> Session::wait(Signal& signal, std::optional<Duration> limit) {
 }
 
 template <typename T>
-Task<Result<T>> Session::send(Task<Result<T>> command, Lane lane) {
+Task<Result<T>> Session::send(Task<Result<T>> command, Lane lane, bool meets_array) {
   CO_TRY(alive());
   if (lane == Lane::control) co_return watch(co_await command);
   if (!is_confirmed()) CO_TRY(co_await confirmed());
   if (quiescent_) co_return fail(being_unmounted());
   auto entry = in_flight_.enter();
-  co_return watch(co_await command);
+  const Instant sent = runtime_.now();
+  Result<T> outcome = watch(co_await command);
+  // The array still knew our key, and a takeover removes that first.
+  if (outcome && meets_array && !superblock().timed_fencing)
+    claims_held_until_ = std::max(claims_held_until_, sent);
+  co_return outcome;
 }
 
 Task<Status> Session::within_volume(Sector sector, Task<Status> change) {
@@ -145,7 +164,7 @@ Task<Status> Session::write(Sector first, std::span<const uint8_t> from, Lane la
 Task<Status> Session::zero(std::span<const Extent> extents, Lane lane) {
   Sector last;
   for (const Extent& extent : extents) last = std::max(last, extent.first);
-  return within_volume(last, send(device_.zero(extents, lane), lane));
+  return within_volume(last, send(device_.zero(extents, lane), lane, !extents.empty()));
 }
 
 Task<Status> Session::unmap(std::span<const Extent> extents, Lane lane) {
@@ -153,7 +172,7 @@ Task<Status> Session::unmap(std::span<const Extent> extents, Lane lane) {
 }
 
 Task<Status> Session::flush(Lane lane) {
-  Status flushed = co_await send(device_.flush(lane), lane);
+  Status flushed = co_await send(device_.flush(lane), lane, device_.info().volatile_cache);
   if (flushed || flushed.error().code == Code::fenced || !guard("failed_flush_is_final")) {
     co_return flushed;
   }

@@ -3,6 +3,7 @@
 // Invariants:
 // - Fencing is final. It fails every command and ends every wait, so all tasks unwind.
 // - While the heartbeat is overdue, only the control lane sends anything.
+// - No answer is given to a request that was made after this host's takeover ended: see vouch_for.
 // - A failed flush fences: the array may have dropped what it could not write, so no later flush
 //   could vouch for it.
 #pragma once
@@ -43,6 +44,9 @@ class Session {
   Duration beat_interval() const;
   // How long after it was sent a heartbeat lets this host go on.
   Duration confirmation_span() const { return superblock().stale_window / 2; }
+  // How long after it was sent a heartbeat lets this host answer from memory without asking the
+  // array. No takeover ends until twice as long has passed on the recoverer's clock.
+  Duration memory_span() const { return beat_interval() * 3 / 2; }
   // How long to wait for something that may take a takeover.
   Duration patience() const { return superblock().stale_window + superblock().max_io_delay + 60s; }
 
@@ -50,10 +54,16 @@ class Session {
   Status alive() const { return fenced_ ? Status(fail(*fenced_)) : ok(); }
   std::unexpected<Error> fence(std::string reason);
 
+  void note_heartbeat(Instant sent);
   void confirm_until(Instant time);
   bool is_confirmed() const { return !fenced_ && runtime_.now() <= confirmed_until_; }
-  // For answers from memory, which the device cannot refuse.
   Task<Status> confirmed();
+
+  // The device cannot refuse an answer from memory. So before any answer is given, this shows that
+  // no peer had our claims when the request was made. It costs a command only if the heartbeat is
+  // late and the request has sent none of its own.
+  Task<Status> vouch_for(Instant asked);
+  bool is_vouched_for(Instant asked) const { return asked <= claims_held_until_; }
 
   // These end early, with the failure, when the session is fenced.
   Task<Status> wait(Signal& signal, std::optional<Duration> limit = std::nullopt);
@@ -90,7 +100,7 @@ class Session {
 
  private:
   template <typename T>
-  Task<Result<T>> send(Task<Result<T>> command, Lane lane);
+  Task<Result<T>> send(Task<Result<T>> command, Lane lane, bool meets_array = true);
   Task<Status> hear_once_durable(Features seen);
   Task<Status> read_aside(Sector first, Buffers into, Lane lane);
   Task<Status> within_volume(Sector sector, Task<Status> change);
@@ -104,6 +114,7 @@ class Session {
   Incarnation self_;
   std::optional<Error> fenced_;
   Instant confirmed_until_ = Instant::max();
+  Instant claims_held_until_ = Instant::min();
   bool quiescent_ = false;
   Gate in_flight_{runtime_};  // outside the control lane
   std::list<Signal*> waits_;

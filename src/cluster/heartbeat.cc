@@ -61,7 +61,7 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
     }
 
     session_.become({peer.slot, record.number});
-    session_.confirm_until(sent + session_.confirmation_span());
+    session_.note_heartbeat(sent);
     draft_ = in_flight_ = record.bulletin;
     inherited_sweep_ = draft_.tidying;
     last_punctual_tick_ = last_good_beat_sent_ = runtime.now();
@@ -136,7 +136,7 @@ Task<Status> Heartbeat::beat(bool scheduled) {
   if (status) {
     last_good_beat_ = number;
     last_good_beat_sent_ = sent;
-    session_.confirm_until(sent + session_.confirmation_span());
+    session_.note_heartbeat(sent);
     beaten_.notify_all();
   } else if (!session_.is_fenced()) {
     spdlog::warn("a heartbeat failed: {}", status.error().message);

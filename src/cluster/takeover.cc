@@ -8,6 +8,7 @@ namespace atsfs {
 namespace {
 
 constexpr int rest_ticks = 3;
+constexpr int looks_while_waiting = 24;
 
 bool is_fencing(const SlotRecord& record, Incarnation victim) {
   return record.number == victim.number && record.state == SlotState::fencing;
@@ -52,6 +53,12 @@ Task<> Takeovers::watch() {
 
 bool Takeovers::is_replaceable(Incarnation recoverer) const {
   return registry_.is_drained(recoverer) || !guard("recoverer_drained_before_replaced");
+}
+
+// A tick can be late, or be hurried by a jump of the clock, so half of them are to spare. A stale
+// peer has been silent for longer still.
+bool Takeovers::is_mute(const Peer& peer) const {
+  return peer.silent_ticks * session_.beat_interval() > 2 * wait_for_muteness();
 }
 
 bool Takeovers::needs_us(const Peer& peer) const {
@@ -100,6 +107,7 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
   const Incarnation self = session_.self();
   const Instant began = session_.runtime().now();
   const uint64_t silent_version = registry_.peer(victim.slot).version;
+  const bool was_mute = is_mute(registry_.peer(victim.slot));
   CO_TRY(co_await slot.load_and_update([&](SlotRecord& next) {
     if (next.number != victim.number || next.is_reusable()) return Decision::leave;
     if (next.state == SlotState::live) {
@@ -109,6 +117,7 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
       }
       next.state = SlotState::fencing;
       next.reason = reason;
+      next.mute = was_mute && slot.version() == silent_version;
     } else {
       // A host with no slot cannot fence a dead recoverer, and need not: it takes over only rescue
       // slots, which have no journal for two recoverers to replay.
@@ -121,6 +130,13 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
     next.recoverer = self;
     return Decision::write;
   }));
+  if (reason == TakeoverReason::restarted) {
+    // We know that it is dead, which spares the wait also if a peer is evicting it.
+    CO_TRY(co_await slot.update([&](SlotRecord& next) {
+      if (!is_fencing(next, victim) || std::exchange(next.mute, true)) return Decision::leave;
+      return Decision::write;
+    }));
+  }
   if (!is_fencing(slot.record(), victim)) co_return ok();
 
   if (!slot->drained && (slot->recoverer == self || registry_.is_being_fenced(slot->recoverer))) {
@@ -151,6 +167,18 @@ Task<Status> Takeovers::drain(Slot& slot, Incarnation victim) {
   });
 }
 
+// Its last heartbeat was sent before step 1. In short sleeps, so that a jump of our clock can cut
+// only one of them short. With timed fencing, draining has waited for longer.
+Task<Status> Takeovers::wait_until_mute(Slot& slot, Incarnation victim) {
+  if (session_.superblock().timed_fencing || !guard("takeover_outwaits_memory")) co_return ok();
+  for (int look = 0; look < looks_while_waiting; ++look) {
+    if (!is_fencing(slot.record(), victim) || slot->mute) break;
+    CO_TRY(co_await session_.sleep(wait_for_muteness() / looks_while_waiting));
+    CO_TRY(co_await slot.load());
+  }
+  co_return ok();
+}
+
 Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   ATSFS_ASSERT(slot->drained);
   const Incarnation self = session_.self();
@@ -161,6 +189,7 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
     // We are about to yield, and a write that is not flushed may be sent again at any time.
     if (!outcome && guard("yield_is_flushed")) CO_TRY(co_await session_.barrier(Lane::metadata));
     CO_ASSIGN(replayed, std::move(outcome));
+    CO_TRY(co_await wait_until_mute(slot, victim));
   }
   EventRecord event{.victim = victim,
                     .recoverer = self,

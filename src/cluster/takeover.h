@@ -4,6 +4,8 @@
 // - A journal is replayed only by the recoverer that the slot names, and only once the victim is
 //   drained.
 // - A recoverer is replaced only when it is drained itself, or has yielded with nothing in flight.
+// - A takeover ends only once the victim can answer nothing from memory. That alone rests on
+// clocks.
 // - Draining waits for no other takeover, so hosts that die recovering each other cannot deadlock.
 #pragma once
 
@@ -40,10 +42,13 @@ class Takeovers {
 
   Task<> watch();
   bool is_replaceable(Incarnation recoverer) const;
+  Duration wait_for_muteness() const { return 2 * session_.memory_span(); }
+  bool is_mute(const Peer& peer) const;
   bool needs_us(const Peer& peer) const;
   Task<> attempt(Incarnation victim);
   Task<Status> take_steps(Slot& slot, Incarnation victim, TakeoverReason reason);
   Task<Status> drain(Slot& slot, Incarnation victim);
+  Task<Status> wait_until_mute(Slot& slot, Incarnation victim);
   Task<Status> recover(Slot& slot, Incarnation victim, Instant began);
   Task<> record_event(EventRecord event);
 

@@ -15,8 +15,14 @@ Error view_keeps_changing() {
 // Runs `ask(content, is_leased)` until its answer is known to be true.
 template <typename Ask>
 Task<Result<uint64_t>> answer(Image& image, Ask ask) {
+  Session& session = image.context().session;
+  const Instant asked = session.runtime().now();
   for (int attempt = 0; attempt < max_view_attempts; ++attempt) {
-    if (auto pass = image.try_read()) co_return co_await ask(**pass, true);
+    if (auto pass = image.try_read()) {
+      Result<uint64_t> result = co_await ask(**pass, true);
+      if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
+      co_return result;
+    }
     CO_ASSIGN(auto view, co_await image.view());
     if (!view) continue;
     // A view's failure may also come of a map block that has been reused.
@@ -30,12 +36,16 @@ Task<Result<uint64_t>> answer(Image& image, Ask ask) {
 // Runs `apply(content)` under the writer lease.
 template <typename T, typename Apply>
 Task<Result<T>> change(Image& image, User& user, Apply apply) {
+  Session& session = image.context().session;
+  const Instant asked = session.runtime().now();
   std::optional<Image::Pass> pass = image.try_change(user);
   if (!pass) {
     CO_ASSIGN(Image::Pass granted, co_await image.begin_change(user));
     pass.emplace(std::move(granted));
   }
-  co_return co_await apply(**pass);
+  Result<T> result = co_await apply(**pass);
+  if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
+  co_return result;
 }
 
 }  // namespace
@@ -87,8 +97,12 @@ Task<Result<uint64_t>> Handle::append(Buffers from) {
 // Whatever has been acknowledged is on the device already, mapping and all.
 Task<Status> Handle::sync() {
   if (!guard("sync_flushes")) co_return ok();
+  Session& session = image_->context().session;
+  const Instant asked = session.runtime().now();
   std::shared_ptr<Content> content = image_->content();
-  co_return co_await content->sync();
+  CO_TRY(co_await content->sync());
+  if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
+  co_return ok();
 }
 
 Task<Status> Handle::truncate(uint64_t size) {

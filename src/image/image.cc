@@ -72,6 +72,8 @@ Task<Status> Image::hold(User& user, Purpose purpose, Duration deadline) {
 
 Task<Status> Image::set_access(User& user, Access access) {
   CO_TRY(co_await session_.confirmed());
+  if (access != Access::none && access >= user.access)
+    CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
   const Duration deadline = context_.deadline(lease_wait);
   auto permit = co_await transition_.acquire();
   if (access < user.access) {

@@ -19,6 +19,7 @@ bool is_same_basis(const LeaseRecord& then, const LeaseRecord& now) {
 
 Task<Status> Image::refresh() {
   CO_TRY(co_await session_.confirmed());
+  if (is_protected()) CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
   co_await await_reopening();
   if (is_protected() && health_ && !is_directory_) co_return ok();
   auto permit = co_await transition_.acquire();

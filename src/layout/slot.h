@@ -57,6 +57,7 @@ struct SlotRecord {
   // While fencing. Only `recoverer` may replay, and none means that the job is open.
   Incarnation recoverer;
   bool drained = false;  // no command of the victim can land any more
+  bool mute = false;     // nor can it answer from memory
   TakeoverReason reason = TakeoverReason::stale;
 
   // An ended incarnation may have left files half deleted; someone has yet to look.
@@ -71,7 +72,7 @@ struct SlotRecord {
   static void fields(auto& codec, auto& self) {
     codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
           self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
-    codec(self.version, self.known_features, self.features_in_use);
+    codec(self.version, self.known_features, self.features_in_use, self.mute);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

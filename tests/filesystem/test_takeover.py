@@ -4,7 +4,7 @@ import contextlib
 import errno
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from mounted import GiB, MiB, doomed, fails_with, fallocate, opened, pattern, succeeds
 from processes import wait_until
@@ -108,6 +108,25 @@ def test_evicting_a_host_that_was_already_taken_over_succeeds(make_lab):
     lab.atsfs("evict", survivor.mount, dead.name)
     lab.atsfs("evict", survivor.mount, dead.name)
     assert len(lab.json("events")["events"]) == 1
+
+
+def test_an_evicted_host_that_is_cut_off_reads_no_hole_that_a_peer_has_filled(make_lab):
+    lab = make_lab(hosts=2, stale_window=LONG_WINDOW, cache="protected")
+    victim, survivor = lab.hosts
+    with doomed(victim.mount / "image") as old, ThreadPoolExecutor(2) as threads:
+        os.ftruncate(old, 60 * MiB)
+        cut = lab.san.fault("cut-off", host=victim.name)
+        try:
+            lab.atsfs("evict", survivor.mount, victim.name)
+            with opened(survivor.mount / "image") as new:
+                write_and_sync(new, "new")
+            requests = [threads.submit(os.pread, old, 4096, 0), threads.submit(os.fsync, old)]
+            wait(requests, timeout=0.5)
+        finally:
+            lab.san.clear(cut)
+        for request in requests:
+            with fails_with(errno.EIO):
+                request.result()
 
 
 def test_evict_does_not_wait_for_the_window(make_lab):

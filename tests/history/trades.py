@@ -118,7 +118,6 @@ class Librarian(Tradesman):
                 readers = [disk for disk in readers if self.still_reads(disk)]
 
     def still_reads(self, disk):
-        """It begins with data, since an evicted host may answer for a hole from memory."""
         with contextlib.suppress(OSError):
             self.io(disk).verify()
             return True

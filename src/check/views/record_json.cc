@@ -84,12 +84,12 @@ struct Render {
             FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted)};
   }
   static Json of(const SlotRecord& record) {
-    return {FIELD(state),          FIELD(number),    FIELD(key),
-            FIELD(machine_id),     FIELD(joined),    FIELD(beat_at),
-            FIELD(beats),          FIELD(recoverer), FIELD(drained),
-            FIELD(reason),         FIELD(sweep_due), FIELD(name),
-            FIELD(bulletin),       FIELD(version),   FIELD(known_features),
-            FIELD(features_in_use)};
+    return {FIELD(state),           FIELD(number),    FIELD(key),
+            FIELD(machine_id),      FIELD(joined),    FIELD(beat_at),
+            FIELD(beats),           FIELD(recoverer), FIELD(drained),
+            FIELD(reason),          FIELD(sweep_due), FIELD(name),
+            FIELD(bulletin),        FIELD(version),   FIELD(known_features),
+            FIELD(features_in_use), FIELD(mute)};
   }
   static Json of(const EventRecord& record) {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),

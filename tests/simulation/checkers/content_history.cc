@@ -15,12 +15,7 @@ bool is_visible(const Edit& edit, const Reader& reader) {
 bool is_owed(const Edit& edit, const Reader& reader) {
   Moment start = reader.when.began;
   if (!edit.succeeded || edit.when.ended > start) return false;
-  // Just after an eviction, a host may still grant a punch, a reservation or a truncation that
-  // changes nothing in the file as it remembers it.
-  if (edit.when.began > edit.author->shut_out) return false;
   if (edit.author == reader.life) return true;
-  // A host that has been deposed may answer from memory until its next heartbeat.
-  if (reader.life->deposed.has_come() && !reader.got_data) return false;
   if (edit.published < reader.opened) return true;
   if (edit.published.time + reader.lag < start.time) return true;
   if (reader.waits && edit.synced < start && edit.synced.time + reader.lag < start.time)

@@ -44,7 +44,6 @@ struct Reader {
   Duration lag{};             // how far a reader with no lease may be behind
   bool writers_well = false;  // no fault keeps a writer from publishing in time
   bool waits = false;         // a read waits for a writer that is not well; a stat does not
-  bool got_data = false;      // so the answer came from the array, and not from memory
 };
 
 class ContentHistory {

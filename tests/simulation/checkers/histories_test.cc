@@ -55,15 +55,14 @@ TEST_F(Histories, OnlyAReaderWithNoLeaseMayLagAndOnlyUntilTheClose) {
   EXPECT_BREAKS(read_back(older, false), "P10");
 }
 
-TEST_F(Histories, AnEvictedReaderMayMissAWriteOnlyByAnsweringFromMemory) {
+TEST_F(Histories, AnEvictedReaderMayMissNoWrite) {
   Edit& older = write(1);
   write(2);
   content.note_published(writer, interval());
   reader.deposed = timeline.now();
   Moment opened = timeline.now();
   Reader evicted{&reader, interval(), opened, false, 2s};
-  content.check_read(evicted, 0, 1, Bytes{0});
-  evicted.got_data = true;
+  EXPECT_BREAKS(content.check_read(evicted, 0, 1, Bytes{0}), "P10");
   EXPECT_BREAKS(content.check_read(evicted, 0, 1, Bytes{older.byte_at(0)}), "P10");
 }
 

@@ -3,8 +3,6 @@
 namespace atsfs::sim {
 
 void LeaseHistory::check_granted(const Fate& life, bool writable, Interval request) const {
-  // A deposed host may grant from memory what it can no longer use; its writes are P3's concern.
-  if (life.deposed.has_come()) return;
   for (const Hold& hold : holds_) {
     bool conflicts = hold.life != &life && (hold.writable || writable);
     bool throughout = hold.when.began < request.began && hold.when.ended > request.ended;

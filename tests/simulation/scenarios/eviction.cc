@@ -80,25 +80,112 @@ SCENARIO(an_overdue_host_answers_nothing_from_memory) {
   stage.finish();
 }
 
-// None of these requests needs a command, so only the heartbeat can tell the host of its eviction.
-SCENARIO(an_evicted_host_answers_from_memory_for_a_heartbeat_at_most) {
-  ClusterOptions options = small_cluster(seed, 2);
-  options.array.volatile_cache = false;
-  Stage stage(options);
-  CheckedFile& image = stage.create(0, "image");
-  stage.must(image.truncate(2 * block_bytes));
-  stage.cluster.run_for(stage.window() + Duration(stage.cluster.world().random() % 1'000'000'000));
-  stage.must(stage.client(1).evict(stage.life(0)));
-  stage.cluster.run_for(stage.window() / 8);
+// A sparse image whose writer, h0, can answer everything below with no command.
+struct SparseImage {
+  explicit SparseImage(uint64_t seed) : stage(options_for(seed)), image(stage.create(0, "image")) {
+    stage.must(image.truncate(2 * block_bytes));
+    stage.cluster.run_for(stage.window() +
+                          Duration(stage.cluster.world().random() % 1'000'000'000));
+  }
 
-  auto is_refused = [&](Task<Status> request) {
-    return failed_with(stage.cluster.run(std::move(request)), Code::fenced);
-  };
-  require(is_refused(image.read(0, KiB)) && is_refused(image.truncate(2 * block_bytes)) &&
-              is_refused(image.zero(0, block_bytes, ZeroMode::punch, true)) &&
-              is_refused(image.sync()),
-          "P3", "an evicted host still answers");
+  static ClusterOptions options_for(uint64_t seed) {
+    ClusterOptions options = small_cluster(seed, 3);
+    options.array.volatile_cache = false;
+    options.format.stale_window = 15s;
+    return options;
+  }
+
+  void ask_from_memory() {
+    stage.begin(image.read(0, KiB));
+    stage.begin(image.seek_data(0));
+    stage.begin(image.truncate(2 * block_bytes));
+    stage.begin(image.zero(0, block_bytes, ZeroMode::punch, true));
+    stage.begin(image.set_access(Access::exclusive));
+    stage.begin(image.sync());
+  }
+
+  void evict_cut_off_and_overwrite() {
+    stage.faults.hinder(stage.life(0), {cut_off, {}, stage.window()});
+    stage.must(stage.client(1).evict(stage.life(0)));
+    CheckedFile& heir = stage.open(1, "image");
+    stage.populate(heir, 0, 3);
+    stage.close(heir);
+  }
+
+  Stage stage;
+  CheckedFile& image;
+};
+
+SCENARIO(an_evicted_host_answers_nothing_from_memory) {
+  SparseImage story(seed);
+  story.stage.must(story.stage.client(1).evict(story.stage.life(0)));
+  story.ask_from_memory();
+  story.stage.finish();
+}
+
+// The clocks are as far apart as the simulation allows, and the recoverer's also jumps.
+SCENARIO(an_evicted_host_that_is_cut_off_answers_nothing_from_memory) {
+  SparseImage story(seed);
+  Stage& stage = story.stage;
+  stage.faults.set_clock_rate(stage.life(0), 1 / max_clock_rate);
+  stage.faults.set_clock_rate(stage.life(1), max_clock_rate);
+  stage.faults.later(200ms, [&] { stage.faults.jump_clock(stage.life(1), 1h, 0s); });
+  story.evict_cut_off_and_overwrite();
+  story.ask_from_memory();
   stage.finish();
+}
+
+SCENARIO(an_evicted_host_that_is_cut_off_shows_no_old_size) {
+  SparseImage story(seed);
+  story.evict_cut_off_and_overwrite();
+  Stage& stage = story.stage;
+  require(!stage.cluster.run(stage.life(0).volume().open(story.image.id())), "P10",
+          "an evicted host opened a file as it was before a peer's write and close");
+  stage.finish();
+}
+
+SCENARIO(answers_from_memory_cost_no_command_unless_the_heartbeat_is_late) {
+  SparseImage story(seed);
+  Stage& stage = story.stage;
+  Life& life = stage.life(0);
+  auto is_instant = [&](Task<Status> request) {
+    const Duration began = stage.cluster.world().elapsed();
+    stage.must(std::move(request));
+    const Duration took = stage.cluster.world().elapsed() - began;
+    require(took < 10ms, "P9", "a request waited for the heartbeat");
+    return took == 0s;
+  };
+  for (int round = 0; round < 50; ++round) {
+    require(is_instant(story.image.read(0, KiB)) && is_instant(story.image.sync()), "progress",
+            "an answer from memory asked the array");
+    stage.cluster.run_for(70ms);
+  }
+  const Sector slot = stage.cluster.geometry().slot(life.volume().incarnation().slot);
+  stage.faults.hinder(
+      life, {hold_in_fabric,
+             {.operations = {san::Operation::compare_and_write}, .sectors = {{slot.value, 1}}},
+             4s});
+  stage.cluster.run_for(3s);
+  require(!is_instant(story.image.read(0, KiB)), "P3", "a late heartbeat still vouched");
+  stage.finish();
+}
+
+// A dead host can answer nothing, and its next life or a long silence proves that.
+SCENARIO(a_takeover_with_proof_of_silence_does_not_wait) {
+  enum class Proof { restart, restart_during_an_eviction, long_silence };
+  for (Proof proof : {Proof::restart, Proof::restart_during_an_eviction, Proof::long_silence}) {
+    SparseImage story(seed);
+    Stage& stage = story.stage;
+    Life& dead = stage.life(0);
+    stage.faults.crash(dead);
+    if (proof == Proof::long_silence) stage.cluster.run_for(9s);
+    if (proof != Proof::restart) stage.begin(stage.client(1).evict(dead));
+    stage.cluster.run_for(50ms);
+    if (proof != Proof::long_silence) stage.cluster.start(0);
+    stage.cluster.run_for(250ms);
+    require(dead.fate.recovered.has_come(), "progress", "takeover {} waited", int(proof));
+    stage.finish();
+  }
 }
 
 }  // namespace

@@ -100,6 +100,22 @@ SCENARIO(timed_fencing_holds_when_a_resend_is_delayed) {
   stage.finish();
 }
 
+// The host's path is back, and its heartbeat is not. With no key, the array tells it nothing.
+SCENARIO(timed_fencing_answers_nothing_from_memory) {
+  Stage stage(fenced_by(seed, declared_delay));
+  Life& victim = stage.life(0);
+  CheckedFile& image = stage.create(0, "image");
+  stage.must(image.truncate(block_bytes));
+  stage.cluster.run_for(2s);
+  stage.faults.hinder(
+      victim,
+      {san::Effect::busy, {.operations = {san::Operation::compare_and_write}}, 4 * declared_delay});
+  stage.wait_for_recovery(victim);
+  stage.begin(image.sync());
+  stage.cluster.run_for(1s);
+  stage.finish();
+}
+
 // A read is sent again when its path comes back, and by then its block is another file's.
 SCENARIO(timed_fencing_discards_a_late_read) {
   Stage stage(fenced_by(seed, declared_delay));

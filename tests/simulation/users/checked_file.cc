@@ -49,6 +49,11 @@ bool CheckedFile::accept(const Error* error, std::string_view what) {
   return !error && !life_.has_crashed();
 }
 
+void CheckedFile::check_not_taken_over(Moment began, std::string_view what) const {
+  require(life_.fate.recovered > began, "P3", "a {} that {} began after its takeover succeeded",
+          what, life_.fate.name);
+}
+
 Reader CheckedFile::reader(Moment began) {
   bool leased = hold_ && hold_->when.began < began;
   Reader who = referee_.reader(life_, {began, referee_.now()}, opened_, leased);
@@ -63,8 +68,8 @@ Task<Status> CheckedFile::read(uint64_t offset, uint64_t length) {
   Result<uint64_t> count = co_await handle_->read(offset, pieces);
   if (accept(error_of(count), fmt::format("read {}+{}", offset, length))) {
     Reader who = reader(began);
-    who.got_data = std::ranges::any_of(std::span(bytes).first(*count), std::identity{});
     history_.content.check_read(who, offset, length, std::span(bytes).first(*count));
+    check_not_taken_over(began, "read");
     if (who.leased) referee_.check_prompt(life_, who.when, false);
   } else if (!life_.has_crashed()) {
     history_.content.check_failed_read(life_.fate, offset, bytes, never_data);
@@ -80,6 +85,7 @@ Task<Status> CheckedFile::seek_data(uint64_t offset) {
     co_return status_of(found);
   }
   history_.content.check_hole(reader(began), offset, only_holes ? max_file_bytes : *found);
+  check_not_taken_over(began, "seek");
   co_return ok();
 }
 
@@ -90,6 +96,7 @@ Task<Status> CheckedFile::seek_hole(uint64_t offset) {
     Reader who = reader(began);
     history_.content.check_size(who, *found, end_of_everything);
     history_.content.check_hole(who, *found, *found + 1);
+    check_not_taken_over(began, "seek");
   }
   co_return status_of(found);
 }
@@ -129,6 +136,7 @@ Task<Status> CheckedFile::apply(Edit& edit, Task<Status> request) {
 
   require(edit.stamp == 0 || life_.fate.shut_out > edit.when.began, "P3",
           "a write that {} began after its takeover succeeded", life_.fate.name);
+  check_not_taken_over(edit.when.began, "change");
   if (held && held == hold_) referee_.check_prompt(life_, edit.when, true);
   note_granted(true, edit.when, before);
   co_return status;
@@ -191,6 +199,7 @@ Task<Status> CheckedFile::sync() {
   if (accept(error_of(status), "sync")) {
     require(sync_failed_ > began, "P1", "a sync of {} vouched for one that had failed",
             life_.fate.name);
+    check_not_taken_over(began, "sync");
     history_.content.note_synced(life_.fate, {began, referee_.now()});
   } else if (hold_ && hold_->writable) {
     sync_failed_ = std::min(sync_failed_, referee_.now());
@@ -224,6 +233,7 @@ Task<Status> CheckedFile::set_access(Access access) {
   if (accept(error_of(status), fmt::format("set access {}", int(access)))) {
     access_ = access;
     if (access != Access::none) {
+      check_not_taken_over(began, "lock");
       note_granted(access == Access::exclusive, {began, referee_.now()}, before);
       if (access == Access::exclusive) pin_size();
     }
@@ -247,7 +257,7 @@ void CheckedFile::pin_size() {
   auto is_open = [&](const Edit& edit) {
     return edit.author == &life_.fate && !edit.succeeded && !edit.refused;
   };
-  if (life_.fate.deposed.has_come() || std::ranges::any_of(history_.content.edits(), is_open))
+  if (life_.fate.recovered.has_come() || std::ranges::any_of(history_.content.edits(), is_open))
     return;
   uint64_t size = handle_->size();
   history_.content.check_size(reader(referee_.now()), size, size);
@@ -265,18 +275,15 @@ void CheckedFile::note_handoff() {
 void CheckedFile::check_not_superseded(Interval request) const {
   for (const Edit& edit : history_.content.edits()) {
     bool between = edit.when.began > first_held_ && edit.when.ended < request.began;
-    require(!between || !edit.succeeded || edit.stamp == 0 || edit.author == &life_.fate ||
-                life_.fate.deposed.has_come(),
-            "P4", "an old handle of {} took the lease back after {} had written", life_.fate.name,
+    require(!between || !edit.succeeded || edit.stamp == 0 || edit.author == &life_.fate, "P4",
+            "an old handle of {} took the lease back after {} had written", life_.fate.name,
             edit.author->name);
   }
 }
 
 void CheckedFile::note_granted(bool writable, Interval request, Releases before) {
   history_.leases.check_granted(life_.fate, writable, request);
-  if (writable && !life_.fate.deposed.has_come()) {
-    referee_.handoffs().check_granted(id_, life_.machine().name, request);
-  }
+  if (writable) referee_.handoffs().check_granted(id_, life_.machine().name, request);
   if (writable && !(hold_ && hold_->writable)) check_not_superseded(request);
   if (writable) first_held_ = std::min(first_held_, request.ended);
   bool raced_a_release = before.running > 0 || releases_->begun != before.begun;

@@ -50,6 +50,7 @@ class CheckedFile {
   Reader reader(Moment began);
   // Counts the answer. False if it is a failure, or one that a dead process would not have seen.
   bool accept(const Error* error, std::string_view what);
+  void check_not_taken_over(Moment began, std::string_view what) const;
   void check_not_superseded(Interval request) const;
   void note_granted(bool writable, Interval request, Releases before);
   void pin_size();
