@@ -116,3 +116,7 @@
 | A fenced host tried to rejoin only every 5 s, and slept through 3 s between two outages of the array | fourth independent check | It tries every second |
 | Twenty small trims a second put off all of a file's frees for ever, and a peer got EAGAIN (P7) | outside review | Later trims put a turn off by one heartbeat at most |
 | So did opening, trimming and closing a file twenty times a second: every release cut the tidier's turn short (P7) | the scenario written for the row above | After three such turns, a release waits for one batch |
+| `sendfile`, `splice` and private mappings answered from the kernel's page cache, after a peer's write, a delete or a fence (P3, P10) | outside review | Reads into the page cache are refused ([page-cache.md](page-cache.md)) |
+| A large asynchronous append was shuffled, `RWF_APPEND` overwrote a peer's data, and `RWF_NOAPPEND` appended | outside review | One rule for a write's place ([appends.md](appends.md)) |
+| After a failed asynchronous write, the kernel truncated the file to the size that it remembered, and cut off what a peer had synced (P1) | reading the kernel for the row above | That truncate is refused |
+| `copy_file_range` could copy more than its answer can count, and neither it nor fallocate or truncate flushed for `O_SYNC` | outside review | 2 GiB in a call; every change through such a descriptor flushes |

@@ -85,6 +85,13 @@ Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {
   co_return length;
 }
 
+Task<Status> Handle::prepare_change() {
+  if (!can_change_at_once()) CO_TRY(co_await image_->begin_change(*user_));
+  co_return ok();
+}
+
+bool Handle::can_change_at_once() const { return image_->try_change(*user_).has_value(); }
+
 Task<Status> Handle::write(uint64_t offset, Buffers from) {
   return change<void>(*image_, *user_,
                       [=](Content& content) { return content.write(offset, from); });

@@ -56,6 +56,11 @@ class Handle {
   // Whether a later tenure than that has changed the file; never for 0. Exact under a lease.
   bool is_written_after(Tenure tenure) const;
 
+  // Takes the writer lease as a change would, and changes nothing. Then size() is exact, and
+  // write_mark() is this tenure's.
+  Task<Status> prepare_change();
+  bool can_change_at_once() const;
+
   // Any offset, length and alignment. A read is short only at the end of the file.
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
   Task<Status> write(uint64_t offset, Buffers from);

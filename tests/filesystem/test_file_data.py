@@ -12,7 +12,7 @@ import pytest
 from processes import wait_until
 from mounted import (
     COLLAPSE_RANGE, KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE, GiB, KiB, MiB, TiB, allocated, data_ranges,
-    fails_with, fallocate, free_bytes, opened, pattern,
+    doomed, fails_with, fallocate, free_bytes, opened, pattern,
 )
 
 
@@ -71,6 +71,31 @@ def test_a_synchronous_write_flushes_the_array(pair, here):
         for _ in range(50):
             os.pwrite(file, b"x" * 4096, 0)
         assert flushes() - before >= 50
+
+
+@pytest.mark.parametrize("change", ["copy", "punch", "truncate", "open", "close"])
+def test_a_change_that_was_promised_durable_survives_a_power_cut(make_lab, change):
+    """close() promises that by itself, because the kernel does not pass syncfs on."""
+    lab = make_lab(hosts=1, size="4G")
+    host = lab.hosts[0]
+    old, new = pattern("old", 8 * KiB), pattern("new", 8 * KiB)
+    expected = {"punch": bytes(8 * KiB), "truncate": old[:5], "open": b""}.get(change, new)
+    (host.mount / "from").write_bytes(new)
+    (host.mount / "to").write_bytes(old)
+    flags = os.O_RDWR | {"open": os.O_TRUNC | os.O_SYNC, "close": 0}.get(change, os.O_DSYNC)
+    with doomed(host.mount / "from") as source, doomed(host.mount / "to", flags) as file:
+        if change == "copy":
+            os.copy_file_range(source, file, len(new), 0, 0)
+        elif change == "punch":
+            fallocate(file, PUNCH_HOLE | KEEP_SIZE, 0, len(old))
+        elif change == "truncate":
+            os.ftruncate(file, 5)
+        elif change == "close":
+            os.pwrite(file, new, 0)
+            os.close(os.dup(file))
+        host.kill()
+    lab.san.fault("power-cut", lose="everything")
+    assert (host.start().mount / "to").read_bytes() == expected
 
 
 def test_the_largest_image_is_thin(here, there):
@@ -139,6 +164,14 @@ def test_copy_file_range_keeps_holes(here, there):
         assert os.pread(copy, 20 * MiB, 7 * GiB) == pattern("copy", 20 * MiB)
 
 
+def test_one_copy_file_range_stays_within_what_its_answer_can_count(here):
+    """Some kernels ask for more than 4 GiB, and take the answer modulo 2**32."""
+    with opened(here / "from") as source, opened(here / "to") as destination:
+        os.ftruncate(source, 8 * GiB)
+        copied = os.copy_file_range(source, destination, 8 * GiB, 0, 0)
+        assert 0 < copied <= 2 * GiB and os.fstat(destination).st_size == copied
+
+
 def test_a_reader_on_another_host_follows_an_open_writer(here, there):
     with opened(here / "image") as writer, opened(there / "image", os.O_RDONLY) as reader:
         for step in range(3):
@@ -179,5 +212,3 @@ def test_what_is_not_supported_says_so(here):
             fcntl.ioctl(file, get_flags, bytes(8))
         with fails_with(errno.ENODEV):
             mmap.mmap(file, MiB, mmap.MAP_SHARED)
-        with mmap.mmap(file, 2 * MiB, mmap.MAP_PRIVATE) as private:
-            assert private[:] == pattern("mapped", 2 * MiB)

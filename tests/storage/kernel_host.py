@@ -31,10 +31,10 @@ iscsid --foreground > /tmp/iscsid.log 2>&1 &
 
 
 class KernelHost:
-    def __init__(self, directory, bin_directory=None):
+    def __init__(self, directory, bin_directory=None, programs=(), modules=()):
         initramfs = build_initramfs(
-            Path(directory) / "initramfs", modules=MODULES, files=FILES, script=START,
-            programs=[*PROGRAMS, program("atsfs", bin_directory)])
+            Path(directory) / "initramfs", modules=[*MODULES, *modules], files=FILES, script=START,
+            programs=[*PROGRAMS, *programs, program("atsfs", bin_directory)])
         self.guest = Guest(initramfs, ["-nic", "user,model=virtio-net-pci"], memory_mib=768)
         self.run, self.attempt = self.guest.run, self.guest.attempt
         self.disks = []

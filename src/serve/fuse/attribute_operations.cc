@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "serve/fuse/placement.h"
 #include "serve/fuse/request.h"
 
 namespace atsfs::fuse {
@@ -36,9 +37,9 @@ AttributeChanges to_changes(const struct stat& values, int which, WallTime now) 
 Task<Status> truncate(Request request, FileId file, uint64_t size, uint64_t file_handle) {
   if (file_handle) {
     Opening& opening = Opening::from(file_handle);
+    CO_TRY(co_await check_truncate_is_meant(request, opening, size));
     Status truncated = co_await opening.handle->truncate(size);
-    ++opening.changes;
-    co_return truncated;
+    co_return co_await end_change(opening, truncated);
   }
   auto volume = co_await request.volume();
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file));
@@ -51,6 +52,7 @@ Task<Status> set_attributes(Request request, fuse_ino_t inode, struct stat value
                             fuse_file_info info) {
   if (which & FUSE_SET_ATTR_SIZE) {
     CO_TRY(co_await truncate(request, file_id(inode), values.st_size, info.fh));
+    request.filesystem.sizes.of(inode).note_truncate(values.st_size);
   }
   AttributeChanges changes = to_changes(values, which, request.filesystem.host.loop().wall_time());
   if (!changes.mode && !changes.user && !changes.group && !changes.accessed && !changes.modified) {

@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t bytes_per_step = 16 * max_request_bytes;
 constexpr Duration longest_call = 2s;
+// The answer counts in 32 bits, and not every kernel keeps its requests within that.
+constexpr uint64_t most_bytes_per_call = 2 * GiB;
 
 Task<Status> copy_piece(BufferPool& buffers, RangeCopy copy, uint64_t skip, uint64_t length) {
   BufferPool::Buffer buffer = buffers.take();
@@ -48,6 +50,7 @@ Task<Result<uint64_t>> copy_step(Runtime& runtime, BufferPool& buffers, RangeCop
 Task<Result<uint64_t>> copy_range(Runtime& runtime, BufferPool& buffers, RangeCopy copy,
                                   uint64_t length) {
   Instant deadline = runtime.now() + longest_call;
+  length = std::min(length, most_bytes_per_call);
   uint64_t copied = 0;
   while (copied < length) {
     Result<uint64_t> step = co_await copy_step(runtime, buffers, copy, length - copied);

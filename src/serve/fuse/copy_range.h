@@ -15,8 +15,8 @@ struct RangeCopy {
 };
 
 // Returns how much it copied. That is less than `length` at the end of the source, after a failure
-// part of the way, and when a call has gone on for long: the kernel holds the file's lock
-// meanwhile.
+// part of the way, after 2 GiB, and when a call has gone on for long: the kernel holds the file's
+// lock meanwhile.
 Task<Result<uint64_t>> copy_range(Runtime& runtime, BufferPool& buffers, RangeCopy copy,
                                   uint64_t length);
 

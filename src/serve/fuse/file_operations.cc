@@ -3,7 +3,9 @@
 
 #include <cstring>
 
+#include "base/hooks.h"
 #include "serve/fuse/copy_range.h"
+#include "serve/fuse/placement.h"
 #include "serve/fuse/request.h"
 
 namespace atsfs::fuse {
@@ -30,13 +32,18 @@ Task<Status> open(Request request, fuse_ino_t inode, fuse_file_info info) {
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file_id(inode)));
   if (info.flags & O_TRUNC) {
     Status truncated = co_await handle->truncate(0);
+    if (truncated && (info.flags & O_DSYNC)) truncated = co_await handle->sync();
     if (!truncated) {
       (void)co_await handle->close();
       co_return truncated;
     }
   }
   Opening& opening = request.filesystem.files.add(volume, std::move(handle));
-  if (info.flags & O_TRUNC) ++opening.changes;
+  opening.is_synchronous = info.flags & O_DSYNC;
+  if (info.flags & O_TRUNC) {
+    ++opening.changes;
+    request.filesystem.sizes.of(inode).note_truncate(0);
+  }
   co_return co_await request.reply_opened(opening);
 }
 
@@ -54,19 +61,13 @@ Task<> read(Request request, Opening& opening, uint64_t offset, size_t size) {
 Task<> write(Request request, Opening& opening, uint64_t offset, iovec memory, int flags,
              [[maybe_unused]] BufferPool::Buffer buffer) {
   Stopwatch stopwatch(request, opening);
-  Status status;
-  if (flags & O_APPEND) {
-    // The kernel's idea of the end is old if another host has written since.
-    Result<uint64_t> appended = co_await opening.handle->append({&memory, 1});
-    if (!appended) status = fail(appended.error());
-  } else {
-    status = co_await opening.handle->write(offset, {&memory, 1});
-  }
+  Status status = co_await write_in_place(request, opening, offset, {&memory, 1}, flags);
   ++opening.changes;
-  // With direct_io, the kernel leaves O_SYNC and O_DSYNC to us.
+  // With direct_io, the kernel leaves O_DSYNC to us. It sets it for O_SYNC and RWF_DSYNC too.
   if (status && (flags & O_DSYNC)) status = co_await opening.handle->sync();
   stopwatch.stop(Operation::write, memory.iov_len, status.has_value());
   if (!status) co_return request.reply_error(status.error());
+  request.filesystem.sizes.of(request.inode).note_growth(offset + memory.iov_len);
   fuse_reply_write(request.raw, memory.iov_len);
 }
 
@@ -102,7 +103,7 @@ Task<Status> release(Request request, fuse_ino_t, fuse_file_info info) {
   co_return request.reply_done();
 }
 
-Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t length,
+Task<Status> allocate(Request request, fuse_ino_t inode, int mode, off_t offset, off_t length,
                       fuse_file_info info) {
   Opening& opening = Opening::from(info.fh);
   bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
@@ -118,8 +119,8 @@ Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t
   } else {
     co_return request.reply_errno(EOPNOTSUPP);
   }
-  ++opening.changes;
-  CO_TRY(status);
+  CO_TRY(co_await end_change(opening, status));
+  if (!keep_size) request.filesystem.sizes.of(inode).note_growth(offset + length);
   co_return request.reply_done();
 }
 
@@ -134,20 +135,34 @@ Task<Status> seek(Request request, fuse_ino_t, off_t offset, int whence, fuse_fi
   co_return ok();
 }
 
-Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info from, fuse_ino_t,
-                  off_t to_offset, fuse_file_info to, size_t length, int) {
+Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info from,
+                  fuse_ino_t to_inode, off_t to_offset, fuse_file_info to, size_t length, int) {
   Filesystem& filesystem = request.filesystem;
   RangeCopy range{*Opening::from(from.fh).handle, uint64_t(from_offset),
                   *Opening::from(to.fh).handle, uint64_t(to_offset)};
   auto copied = co_await copy_range(filesystem.host.loop(), filesystem.buffers, range, length);
-  ++Opening::from(to.fh).changes;
-  CO_TRY(copied);
+  const Status outcome = copied ? ok() : fail(copied.error());
+  CO_TRY(co_await end_change(Opening::from(to.fh), outcome));
+  if (*copied > 0) filesystem.sizes.of(to_inode).note_growth(to_offset + *copied);
   fuse_reply_write(request.raw, *copied);
   co_return ok();
 }
 
+// The kernel names the reading process, except when it reads into its page cache: for a mapping,
+// for readahead, and on some kernels for splice and sendfile. It would answer from those pages
+// without asking us, however long we were stalled or fenced. See journal/page-cache.md.
+bool would_fill_page_cache(const fuse_file_info& read) {
+  return read.lock_owner == 0 && guard("page_cache_stays_empty");
+}
+
 void start_read(fuse_req_t raw, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   Request request(raw);
+  if (would_fill_page_cache(*info)) {
+    // EINVAL is what makes a caller of sendfile fall back on read.
+    return request.reply_error({Code::invalid,
+                                "a read through the page cache was refused; use read() in place of "
+                                "mmap, or O_DIRECT with sendfile and splice"});
+  }
   request.filesystem.requests.spawn(read(request, Opening::from(info->fh), offset, size));
 }
 
@@ -172,6 +187,12 @@ void start_sync(fuse_req_t raw, fuse_ino_t, int, fuse_file_info* info) {
 }
 
 }  // namespace
+
+Task<Status> end_change(Opening& opening, Status outcome) {
+  ++opening.changes;
+  if (!outcome || !opening.is_synchronous) co_return outcome;
+  co_return co_await opening.handle->sync();
+}
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = route<open>;

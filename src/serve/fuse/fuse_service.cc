@@ -42,8 +42,8 @@ std::string mount_options(const FuseOptions& options) {
   char* source = nullptr;
   ATSFS_ASSERT(fuse_opt_add_opt_escaped(&source, options.source.c_str()) == 0);
   std::unique_ptr<char, decltype(&free)> owner(source, free);
-  return fmt::format("-odefault_permissions,allow_other,noatime,fsname={},subtype={}", source,
-                     options.subtype);
+  return fmt::format("-odefault_permissions,allow_other,noatime,noexec,fsname={},subtype={}",
+                     source, options.subtype);
 }
 
 class FuseService final : public Service {

@@ -1,5 +1,6 @@
-// Directories and the names in them. An inode number is the FileId itself, so the daemon keeps no
-// table of inodes, and the kernel's stay valid across a rejoin.
+// Directories and the names in them. An inode number is the FileId itself, so the kernel's
+// inodes stay valid across a rejoin.
+#include <fcntl.h>
 #include <linux/fs.h>
 
 #include "serve/fuse/request.h"
@@ -37,6 +38,11 @@ Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
   co_return request.reply_entry(attributes);
 }
 
+void forget(fuse_req_t raw, fuse_ino_t inode, uint64_t lookups) {
+  Request(raw).filesystem.sizes.forget(inode, lookups);
+  fuse_reply_none(raw);
+}
+
 Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t mode,
                     fuse_file_info info) {
   auto volume = co_await request.volume();
@@ -48,6 +54,7 @@ Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t
   }
   if (!created) co_return fail(created.error());
   Opening& opening = request.filesystem.files.add(volume, std::move(created->handle));
+  opening.is_synchronous = info.flags & O_DSYNC;
   opening.unnamed = name == no_name;
   if (!opening.unnamed)
     request.filesystem.failures.remember(created->attributes.id, file_id(parent), name);
@@ -155,6 +162,7 @@ Task<Status> read_directory(Request request, fuse_ino_t inode, size_t size, off_
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = route<lookup>;
+  operations.forget = forget;
   operations.create = route<create>;
   operations.mknod = route<make_node>;
   operations.mkdir = route<make_directory>;

@@ -23,6 +23,7 @@ struct Opening {
   std::unique_ptr<Handle> handle;
   uint64_t changes = 0;  // counts those that have ended, well or not
   uint64_t published_changes = 0;
+  bool is_synchronous = false;   // opened with O_SYNC or O_DSYNC, which fcntl cannot change
   bool unnamed = false;          // made by O_TMPFILE, and not linked yet
   Access access = Access::none;  // what its locks have obtained
   bool flushed = false;          // a descriptor of it was closed, so its RELEASE may be on the way
@@ -37,18 +38,31 @@ struct Opening {
   }
 };
 
+// Writes that may be appends, and what came behind them, wait here to be placed. The kernel cuts a
+// large call into pieces, and each is off by as much as the first.
+struct WriteQueue {
+  explicit WriteQueue(Runtime& runtime) : turn(runtime) {}
+  bool is_in_use() const { return doubts > 0 || next_piece; }
+
+  Semaphore turn;
+  int doubts = 0;                      // those that wait, and were in doubt when they came
+  std::optional<uint64_t> next_piece;  // where the kernel would go on from a write that we moved
+};
+
 struct OpenFile {
   OpenFile(Host& host, FileId id)
       : meter(host.activity().meter(id)),
         locks(host.locks(id)),
         lock_changes(host.loop()),
-        changed(host.loop()) {}
+        changed(host.loop()),
+        doubtful_writes(host.loop()) {}
 
   std::list<Opening> openings;
   std::shared_ptr<Activity::Meter> meter;
   std::shared_ptr<ByteLocks> locks;
   Semaphore lock_changes;  // held while a change of locks waits for its lease
   Signal changed;          // a lock or an opening has gone
+  WriteQueue doubtful_writes;
 };
 
 class OpenFiles {

@@ -44,6 +44,11 @@ bool send(fuse_req_t request, const Answer& answer) {
   return fuse_reply_buf(request, reinterpret_cast<const char*>(&answer), sizeof answer) == 0;
 }
 
+void note_entry(Filesystem& filesystem, const Attributes& attributes) {
+  filesystem.sizes.note_lookup(attributes.id.inode_number());
+  filesystem.sizes.of(attributes.id.inode_number()).note_answer(attributes.size);
+}
+
 Task<> answer_failure(Request request, Task<Status> operation, std::string name) {
   Status status = co_await operation;
   if (!status) request.reply_error(status.error(), name);
@@ -71,11 +76,12 @@ void Request::reply_error(const Error& error, std::string_view name) const {
 }
 
 Status Request::reply_entry(const Attributes& attributes) const {
-  send(raw, to_entry(attributes));
+  if (send(raw, to_entry(attributes))) note_entry(filesystem, attributes);
   return ok();
 }
 
 Status Request::reply_attributes(const Attributes& attributes) const {
+  filesystem.sizes.of(inode).note_answer(attributes.size);
   send(raw, fuse_attr_out{.attr = to_kernel(attributes)});
   return ok();
 }
@@ -88,6 +94,7 @@ Task<Status> Request::reply_opened(Opening& opening, const Attributes* created) 
   fuse_open_out open{.fh = opening.id().value,
                      .open_flags = FOPEN_DIRECT_IO | parallel_direct_writes};
   bool delivered = created ? send(raw, Created{to_entry(*created), open}) : send(raw, open);
+  if (delivered && created) note_entry(filesystem, *created);
   if (!delivered) (void)co_await filesystem.files.close(opening);
   co_return ok();
 }

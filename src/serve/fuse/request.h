@@ -11,6 +11,7 @@
 
 #include "serve/fuse/buffer_pool.h"
 #include "serve/fuse/failure_log.h"
+#include "serve/fuse/kernel_size.h"
 #include "serve/fuse/open_files.h"
 
 namespace atsfs::fuse {
@@ -25,6 +26,7 @@ struct Filesystem {
   BufferPool::Buffer incoming = buffers.take();  // holds the request that is being dispatched
   fuse_ino_t incoming_inode = 0;
   OpenFiles files;
+  KernelSizes sizes;
   FailureLog failures;
   std::map<uint64_t, std::vector<DirectoryEntry>> listings;  // by file handle
   uint64_t last_listing = 0;
@@ -87,6 +89,9 @@ void add_attribute_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 void add_name_operations(fuse_lowlevel_ops& operations);
+
+// Counts a change that has ended, and makes it durable if its descriptor asks for that.
+Task<Status> end_change(Opening& opening, Status outcome);
 
 // For close(2), which drops all of a process's POSIX locks on the file.
 Task<Status> drop_locks(OpenFile& file, LockOwner owner);

@@ -1,0 +1,115 @@
+#include "serve/fuse/placement.h"
+
+#include <fcntl.h>
+
+#include "base/hooks.h"
+#include "serve/fuse/caller.h"
+
+namespace atsfs::fuse {
+namespace {
+
+// Whether a write's offset is the kernel's size of the file.
+enum class Doubt {
+  none,
+  slight,  // it is a size that the kernel has probably replaced, or that no other host has changed
+  grave,
+};
+
+enum class Place { offset, end, unknown };
+
+KernelSize& kernel_size(Request request) { return request.filesystem.sizes.of(request.inode); }
+
+Task<Call> call_behind(Request request) {
+  return find_call(request.filesystem.host.loop(), fuse_req_ctx(request.raw)->pid, request.inode);
+}
+
+Error size_is_outdated() {
+  return {Code::superseded,
+          "another host has changed the size of this file, and the kernel may have placed a change "
+          "by the old one; call fstat() and try again"};
+}
+
+bool is_prepared(const Opening& opening, const KernelSize& size) {
+  return opening.handle->can_change_at_once() && size.is_compared_in(opening.handle->write_mark());
+}
+
+// The true size is known only under the lease, which the change would take anyway.
+Task<Status> prepare(Opening& opening, KernelSize& size) {
+  CO_TRY(co_await opening.handle->prepare_change());
+  size.compare(opening.handle->write_mark(), opening.handle->size());
+  co_return ok();
+}
+
+Doubt doubt_on_arrival(const Opening& opening, const KernelSize& size, uint64_t offset) {
+  if (!size.may_be(offset) || !guard("append_finds_the_true_end")) return Doubt::none;
+  const bool is_current = is_prepared(opening, size) && !size.is_outdated();
+  return size.is_latest(offset) && !is_current ? Doubt::grave : Doubt::slight;
+}
+
+Place choose_place(Call call, bool descriptor_appends, Doubt doubt) {
+  if (call == Call::append) return Place::end;
+  if (call == Call::no_append) return Place::offset;
+  if (descriptor_appends) return Place::end;
+  return call == Call::unknown && doubt == Doubt::grave ? Place::unknown : Place::offset;
+}
+
+Task<Status> write_in_turn(Request request, Opening& opening, uint64_t offset, Buffers from,
+                           int flags, Doubt doubt) {
+  KernelSize& size = kernel_size(request);
+  WriteQueue& queue = opening.file.doubtful_writes;
+  // Beside the wait for our turn, so that each does not wait anew for a lease that is refused.
+  TaskGroup preparation(request.filesystem.host.loop());
+  preparation.spawn(prepare(opening, size));
+  queue.doubts += doubt != Doubt::none;
+  auto turn = co_await queue.turn.acquire();
+  const Status prepared = co_await preparation.join();
+  queue.doubts -= doubt != Doubt::none;
+
+  if (std::exchange(queue.next_piece, std::nullopt) == offset) doubt = Doubt::grave;
+  if (doubt != Doubt::none) queue.next_piece = offset + total_bytes(from);
+  CO_TRY(prepared);
+
+  if (doubt != Doubt::none && offset != opening.handle->size()) {
+    const Place place = choose_place(co_await call_behind(request), flags & O_APPEND, doubt);
+    if (place == Place::unknown) co_return fail(size_is_outdated());
+    if (place == Place::end) {
+      CO_TRY(co_await opening.handle->append(from));
+      co_return ok();
+    }
+    size.rule_out(offset);
+  }
+  queue.next_piece.reset();
+  turn.reset();
+  co_return co_await opening.handle->write(offset, from);
+}
+
+Task<Status> prepare_and_write(Opening& opening, KernelSize& size, uint64_t offset, Buffers from) {
+  CO_TRY(co_await prepare(opening, size));
+  co_return co_await opening.handle->write(offset, from);
+}
+
+}  // namespace
+
+Task<Status> write_in_place(Request request, Opening& opening, uint64_t offset, Buffers from,
+                            int flags) {
+  KernelSize& size = kernel_size(request);
+  const Doubt doubt = doubt_on_arrival(opening, size, offset);
+  if (doubt != Doubt::none || opening.file.doubtful_writes.is_in_use()) {
+    return write_in_turn(request, opening, offset, from, flags, doubt);
+  }
+  if (!is_prepared(opening, size)) return prepare_and_write(opening, size, offset, from);
+  return opening.handle->write(offset, from);
+}
+
+Task<Status> check_truncate_is_meant(Request request, Opening& opening, uint64_t new_size) {
+  KernelSize& size = kernel_size(request);
+  opening.file.doubtful_writes.next_piece.reset();
+  CO_TRY(co_await prepare(opening, size));
+  if (!size.is_outdated() || !guard("kernel_does_not_truncate_a_peers_data")) co_return ok();
+  const Call call = co_await call_behind(request);
+  if (call == Call::truncate) co_return ok();
+  size.note_refused_truncate(new_size);
+  co_return fail(size_is_outdated());
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,215 @@
+"""What the kernel remembers, pages and sizes, gives no wrong answer when another host has changed
+the file. Each test runs under this machine's kernel and under Debian 12's."""
+
+import contextlib
+import itertools
+import os
+import time
+
+import pytest
+from kernels import OldestKernel, ThisKernel
+
+from mounted import MiB, opened
+from processes import ROOT, wait_until
+
+READER_LAG = 2
+OLD, NEW = b"old!" * 1024, b"new!" * 1024
+_numbers = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def lab(make_shared_lab):
+    return make_shared_lab(hosts=2, size="16G", stale_window="60s", latency="200us")
+
+
+@pytest.fixture(scope="module", params=["this", "oldest"])
+def kernel(request, lab, tmp_path_factory):
+    with contextlib.ExitStack() as cleanup:
+        if request.param == "this":
+            yield ThisKernel(lab.hosts[0])
+        else:
+            yield OldestKernel(lab, tmp_path_factory.mktemp("guest"), cleanup)
+
+
+@pytest.fixture
+def file(lab):
+    """A new file of eight bytes, as the other host sees it."""
+    path = lab.hosts[1].mount / f"file{next(_numbers)}"
+    path.write_bytes(b"AAAAAAAA")
+    return path
+
+
+def overwrite(path, data, offset=0):
+    with opened(path) as descriptor:
+        os.pwrite(descriptor, data, offset)
+
+
+def grow(path):
+    overwrite(path, b"BBBBBBBB", 8)
+
+
+def numbered(count):
+    return b"".join(bytes([number]) * MiB for number in range(count))
+
+
+def cached_reads(call):
+    """What each way into the page cache answers. A mapping comes last, since it empties the cache."""
+    routes = [("sendfile",), ("splice",), ("splice", "readahead"), ("mmap",)]
+    return {call("read", route, 0, 4, *options) for route, *options in routes}
+
+
+def test_no_read_returns_what_a_peer_has_overwritten(kernel, file):
+    file.write_bytes(OLD)
+    with kernel.open(file.name, "<") as call:
+        cached_reads(call)
+        overwrite(file, NEW)
+        time.sleep(READER_LAG)
+        assert cached_reads(call) <= {"new!", "EINVAL", "SIGBUS"}
+        for route in ("sendfile", "splice", "aio", "uring"):
+            assert call("read", route, 0, 4, "direct") == "new!"
+
+
+def test_no_read_succeeds_after_a_delete(kernel, file):
+    with kernel.open(file.name, "<") as call:
+        cached_reads(call)
+        file.unlink()
+        assert cached_reads(call) <= {"ESTALE", "EINVAL", "SIGBUS"}
+
+
+def test_mapping_and_executing_are_refused(kernel, file):
+    file.write_text("#!/bin/sh\necho it ran\n")
+    file.chmod(0o755)
+    with kernel.open(file.name, "<") as call:
+        assert call("read", "mmap", 0, 4) == "SIGBUS"
+    assert "use read() in place of mmap" in kernel.log()
+    assert "Permission denied" in kernel.shell(f"{kernel.directory}/{file.name}")
+
+
+def test_programs_that_prefer_sendfile_still_copy(kernel, file):
+    assert kernel.shell(f"busybox cat {kernel.directory}/{file.name}") == "AAAAAAAA"
+
+
+def test_a_loop_device_reads_what_a_peer_wrote(kernel, file):
+    file.write_bytes(OLD)
+    path = f"{kernel.directory}/{file.name}"
+    device = kernel.shell(f'loop=$(losetup -f); losetup -r $loop {path} && echo $loop')
+    read = f"dd if={device} bs=4096 count=1 iflag=direct status=none | head -c 4"
+    try:
+        assert kernel.shell(read) == "old!"
+        overwrite(file, NEW)
+        wait_until(lambda: kernel.shell(read) == "new!", "the new data", 30)
+    finally:
+        kernel.shell(f"losetup -d {device}")
+
+
+@pytest.mark.parametrize("route", ["sync", "aio", "uring"])
+@pytest.mark.parametrize("peer_writes", [False, True], ids=["alone", "after_a_peer"])
+def test_a_large_append_keeps_its_order(kernel, file, route, peer_writes):
+    with kernel.open(file.name, ">>") as call:
+        if peer_writes:
+            grow(file)
+        before = file.read_bytes()
+        assert call("write", route, 0, 24, "numbered") == str(24 * MiB)
+        assert call("write", route, 0, "CC") == "2"
+    assert file.read_bytes() == before + numbered(24) + b"CC"
+
+
+@pytest.mark.parametrize("size", [0, 3, 16, 5 * MiB])
+def test_rwf_append_finds_the_end_that_a_peer_made(kernel, file, size):
+    with kernel.open(file.name, "<>") as call:
+        file.write_bytes(b"B" * size)
+        assert call("write", "sync", 0, 3, "append", "numbered") == str(3 * MiB)
+        assert call("write", "sync", 0, "CC", "append") == "2"
+    assert file.read_bytes() == b"B" * size + numbered(3) + b"CC"
+
+
+def test_a_plain_write_at_the_old_end_is_no_append(kernel, file):
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        assert call("write", "sync", 8, "CC") == "2"
+    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+
+
+@pytest.mark.parametrize("route", ["aio", "uring"])
+def test_an_asynchronous_write_that_may_be_an_append_is_refused(kernel, file, route):
+    with kernel.open(file.name, "<>") as call:
+        overwrite(file, b"B" * 4 * MiB, 8)
+        assert call("write", route, 0, 3, "append", "numbered") == "EBUSY"
+        assert call("write", route, 8, "CC") == "EBUSY"
+        # As a migration's target does. It may then write at the old size.
+        call("stat", "sync", 0, "-")
+        assert call("write", route, 8, "CC") == "2"
+        assert call("write", route, 0, "DD", "append") == "2"
+    assert file.read_bytes() == b"AAAAAAAACC" + b"B" * (4 * MiB - 2) + b"DD"
+    assert "call fstat() and try again" in kernel.log()
+
+
+@pytest.mark.parametrize("route", ["sync", "aio", "uring"])
+@pytest.mark.parametrize("peer_writes", [False, True], ids=["alone", "after_a_peer"])
+def test_rwf_noappend_does_not_append(kernel, file, route, peer_writes):
+    with kernel.open(file.name, ">>") as call:
+        if peer_writes:
+            grow(file)
+        before = file.read_bytes()
+        answer = call("write", route, 0, "DD", "noappend")
+    # The flag came with Linux 6.9.
+    assert (answer, file.read_bytes()) in [("2", b"DD" + before[2:]), ("EOPNOTSUPP", before)]
+
+
+@pytest.mark.parametrize("route", ["aio", "uring"])
+def test_a_failed_write_does_not_cut_off_what_a_peer_wrote(kernel, file, route):
+    """The kernel tidies up after it, by truncating the file to the size that it remembers."""
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        assert call("write", route, 100, "CC", "unmapped") == "EFAULT"
+        assert call("write", route, 1 << 46, "CC") == "EFBIG"
+    assert file.read_bytes() == b"AAAAAAAABBBBBBBB"
+
+
+def test_a_program_may_truncate_to_the_old_size(kernel, file):
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        assert call("truncate", "sync", 8, "-") == "0"
+    assert file.read_bytes() == b"AAAAAAAA"
+
+
+def test_no_read_succeeds_after_a_fence(lab, kernel, file):
+    with kernel.open(file.name, "<") as call:
+        cached_reads(call)
+        lab.atsfs("evict", lab.hosts[1].mount, kernel.name)
+        assert cached_reads(call) <= {"EIO", "EINVAL", "SIGBUS"}
+    path = f"{kernel.directory}/{file.name}"
+    wait_until(lambda: kernel.shell(f"cat {path}") == "AAAAAAAA", "the host to rejoin")
+
+
+@pytest.fixture
+def without_guard(make_lab, monkeypatch):
+    def make(guard):
+        monkeypatch.setenv("ATSFS_REMOVE_GUARD", guard)
+        lab = make_lab(size="4G", bin_directory=ROOT / "build-hooks/bin")
+        file = lab.hosts[1].mount / "file"
+        file.write_bytes(b"AAAAAAAA")
+        return ThisKernel(lab.hosts[0]), file
+    return make
+
+
+def test_without_its_guard_the_page_cache_is_filled(without_guard):
+    kernel, file = without_guard("page_cache_stays_empty")
+    with kernel.open(file.name, "<") as call:
+        assert call("read", "mmap", 0, 4) == "AAAA"
+
+
+def test_without_its_guard_an_append_overwrites(without_guard):
+    kernel, file = without_guard("append_finds_the_true_end")
+    with kernel.open(file.name, ">>") as call:
+        grow(file)
+        call("write", "sync", 0, "CC")
+    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+
+
+def test_without_its_guard_the_kernel_cuts_off_a_peers_data(without_guard):
+    kernel, file = without_guard("kernel_does_not_truncate_a_peers_data")
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        call("write", "aio", 100, "CC", "unmapped")
+    assert file.read_bytes() == b"AAAAAAAA"
