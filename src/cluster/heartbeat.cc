@@ -28,9 +28,10 @@ Punctuality judge(bool succeeded, Duration lateness, Duration interval, Duration
 
 }  // namespace
 
-Heartbeat::Heartbeat(Session& session, Registry& registry)
+Heartbeat::Heartbeat(Session& session, Registry& registry, std::function<void()> on_rewritten)
     : session_(session),
       registry_(registry),
+      on_rewritten_(std::move(on_rewritten)),
       wake_(session.runtime()),
       beaten_(session.runtime()),
       ticked_(session.runtime()) {}
@@ -62,6 +63,7 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
 
     session_.become({peer.slot, record.number});
     session_.note_heartbeat(sent);
+    durable_version_ = slot_->version();
     draft_ = in_flight_ = record.bulletin;
     inherited_sweep_ = draft_.tidying;
     last_punctual_tick_ = last_good_beat_sent_ = runtime.now();
@@ -147,6 +149,9 @@ Task<Status> Heartbeat::beat(bool scheduled) {
 Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
   const Incarnation self = session_.self();
   auto decide = [&](SlotRecord& next) -> Result<Decision> {
+    if (slot_->version() < durable_version_ && guard("slot_that_went_back_fences")) {
+      return session_.fence("the LUN has gone back in time: it is a clone, or was rolled back");
+    }
     bool ours = next.number == self.number;
     if (state == SlotState::left && (!ours || next.state == state)) return Decision::leave;
     if (!ours || next.state != SlotState::live) {
@@ -169,7 +174,9 @@ Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
   using Damage = ClaimedSector::Damage;
   CO_TRY(
       co_await slot_->update(decide, state == SlotState::left ? Damage::fail : Damage::overwrite));
+  durable_version_ = slot_->version();
   registry_.note(self.slot, slot_->record(), slot_->version());
+  on_rewritten_();
   co_return ok();
 }
 

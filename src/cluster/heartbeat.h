@@ -2,6 +2,7 @@
 // scheduled beat is followed by a read of the other slots; together those are a tick.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "cluster/registry.h"
@@ -17,7 +18,8 @@ struct HostIdentity {
 
 class Heartbeat {
  public:
-  Heartbeat(Session& session, Registry& registry);
+  // `on_rewritten` is called when a change of ours is durable, and in the registry.
+  Heartbeat(Session& session, Registry& registry, std::function<void()> on_rewritten);
 
   // Takes the lowest free slot, or else a rescue slot, and starts beating. False if there is none.
   Task<Result<bool>> join(const HostIdentity& identity);
@@ -47,10 +49,11 @@ class Heartbeat {
 
   Session& session_;
   Registry& registry_;
+  std::function<void()> on_rewritten_;
   std::unique_ptr<Claim<SlotRecord>> slot_;
   Bulletin draft_, in_flight_;
   bool inherited_sweep_ = false, wanted_ = false, leaving_ = false, beating_ = false;
-  uint64_t beats_begun_ = 0, last_good_beat_ = 0;
+  uint64_t beats_begun_ = 0, last_good_beat_ = 0, durable_version_ = 0;
   Duration healthy_time_{};
   Instant last_punctual_tick_, last_good_beat_sent_;
   Signal wake_, beaten_, ticked_;

@@ -14,11 +14,12 @@ constexpr int namesake_watch_ticks = 3;
 
 }  // namespace
 
-Membership::Membership(Session& session, Replay replay)
+Membership::Membership(Session& session, LastingMemory* memory, Replay replay)
     : session_(session),
       registry_(session),
-      heartbeat_(session, registry_),
-      takeovers_(session, registry_, heartbeat_, std::move(replay)) {}
+      succession_(session, registry_, memory),
+      heartbeat_(session, registry_, [this] { succession_.note_own_slot(); }),
+      takeovers_(session, registry_, heartbeat_, succession_, std::move(replay)) {}
 
 bool Membership::is_predecessor(const Peer& peer) const {
   return peer.record.name == identity_.name && peer.record.key != identity_.key.value &&
@@ -29,15 +30,7 @@ Task<Status> Membership::join(HostIdentity identity) {
   identity_ = std::move(identity);
   CO_TRY(co_await registry_.refresh());
   CO_TRY(co_await refuse_namesake());
-
-  // A life that still holds its slot is the latest; among ended ones, this machine's clock tells.
-  const Peer* latest = nullptr;
-  auto rank = [](const Peer& peer) { return std::pair(peer.is_live(), peer.record.joined); };
-  for (const Peer& peer : registry_.peers()) {
-    if (is_predecessor(peer) && (!latest || rank(peer) > rank(*latest))) latest = &peer;
-  }
-  if (latest) latest_life_ = latest->incarnation();
-  if (latest && latest->record.state == SlotState::left) undisturbed_predecessor_ = latest_life_;
+  CO_TRY(co_await succession_.read_will(identity_));
 
   // In a crowd, each slot that comes free may go to another joiner.
   const uint32_t attempts = spare_join_attempts + session_.geometry().slot_count();
@@ -54,6 +47,8 @@ Task<Status> Membership::join(HostIdentity identity) {
     takeovers_.start();
     CO_TRY(co_await recover_predecessors());
     if (session_.self().slot.value < session_.geometry().host_slots) {
+      co_await succession_.begin();
+      CO_TRY(session_.alive());
       if (!session_.superblock().timed_fencing) {
         session_.background().spawn(watch_reservation(session_, registry_, heartbeat_));
       }
@@ -62,6 +57,7 @@ Task<Status> Membership::join(HostIdentity identity) {
     reached("joined_through_rescue_slot");
     Status freed = co_await wait_for_host_slot();
     co_await takeovers_.stop();
+    co_await succession_.say_farewell();
     CO_TRY(co_await heartbeat_.leave());
     session_.become({});
     session_.confirm_until(Instant::max());
@@ -73,6 +69,7 @@ Task<Status> Membership::join(HostIdentity identity) {
 Task<Status> Membership::leave() {
   co_await takeovers_.stop();
   CO_TRY(co_await session_.quiesce());
+  co_await succession_.say_farewell();
   co_return co_await heartbeat_.leave();
 }
 
@@ -93,8 +90,8 @@ Task<Status> Membership::refuse_namesake() {
 }
 
 Task<Status> Membership::recover_predecessors() {
-  // Twice: the later of two earlier lives may have died as the recoverer of the other.
-  for (int pass = 0; pass < 2; ++pass) {
+  // Each earlier life may have died as the recoverer of another, which can be taken only after it.
+  for (bool has_ended_one = true; std::exchange(has_ended_one, false);) {
     for (const Peer& peer : registry_.peers()) {
       if (!is_predecessor(peer) || peer.record.is_reusable()) continue;
       const Incarnation victim = peer.incarnation();
@@ -102,32 +99,10 @@ Task<Status> Membership::recover_predecessors() {
       Status status = co_await takeovers_.advance(victim, TakeoverReason::restarted);
       CO_TRY(session_.alive());
       if (!status) spdlog::error("cannot recover the last mount: {}", status.error().message);
-      if (victim == latest_life_ && peer.incarnation() == victim &&
-          peer.record.reason == TakeoverReason::restarted) {
-        undisturbed_predecessor_ = victim;
-      }
+      has_ended_one |= registry_.has_ended(victim);
     }
   }
   co_return ok();
-}
-
-Task<bool> Membership::ended_undisturbed(Incarnation life) {
-  if (!undisturbed_predecessor_ || !session_.geometry().has_slot(life)) co_return false;
-  if (life != undisturbed_predecessor_) {  // the lives in between died while joining
-    const bool restarted = co_await was_ended_by_restart(life);
-    if (!restarted) co_return false;
-  }
-  // A peer may be finishing what one of those began.
-  const Status ended = co_await wait_until_ended(life);
-  co_return ended && !session_.is_fenced();
-}
-
-Task<bool> Membership::was_ended_by_restart(Incarnation life) {
-  const Peer& peer = registry_.peer(life.slot);
-  if (peer.incarnation() == life) co_return peer.record.reason == TakeoverReason::restarted;
-  Claim<EventRecord> event(session_, session_.geometry().event(life), Lane::control);
-  const Status loaded = co_await event.load();
-  co_return loaded && event->victim == life && event->reason == TakeoverReason::restarted;
 }
 
 Task<Status> Membership::wait_until_ended(Incarnation victim) {

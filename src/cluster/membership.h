@@ -7,7 +7,7 @@ namespace atsfs {
 
 class Membership {
  public:
-  Membership(Session& session, Replay replay);
+  Membership(Session& session, LastingMemory* memory, Replay replay);
 
   Registry& registry() { return registry_; }
   Heartbeat& heartbeat() { return heartbeat_; }
@@ -19,24 +19,23 @@ class Membership {
   Task<Status> leave();
   Task<Status> evict(std::string name);
 
-  Task<bool> ended_undisturbed(Incarnation life);  // see Volume
+  Lineage lineage() const { return succession_.lineage(); }
+  Task<Status> wait_until_ended(Incarnation victim);
 
  private:
   bool is_predecessor(const Peer& peer) const;
   Task<Status> refuse_namesake();
   Task<Status> recover_predecessors();
-  Task<bool> was_ended_by_restart(Incarnation life);
-  Task<Status> wait_until_ended(Incarnation victim);
   Task<Status> wait_for_host_slot();
   Task<Status> free_a_rescue_slot();
   Error registry_full() const;
 
   Session& session_;
   Registry registry_;
+  Succession succession_;
   Heartbeat heartbeat_;
   Takeovers takeovers_;
   HostIdentity identity_;
-  Incarnation latest_life_, undisturbed_predecessor_;
 };
 
 }  // namespace atsfs

@@ -3,12 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "cluster/events.h"
 
 namespace atsfs {
 namespace {
 
 constexpr int rest_ticks = 3;
 constexpr int looks_while_waiting = 24;
+constexpr uint32_t successors_head_start_ticks = 2;
 
 bool is_fencing(const SlotRecord& record, Incarnation victim) {
   return record.number == victim.number && record.state == SlotState::fencing;
@@ -22,10 +24,12 @@ Lane lane_for(const Session& session) {
 
 }  // namespace
 
-Takeovers::Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat, Replay replay)
+Takeovers::Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat,
+                     Succession& succession, Replay replay)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),
+      succession_(succession),
       replay_(std::move(replay)),
       finished_(session.runtime()),
       tasks_(session.runtime()) {}
@@ -61,6 +65,20 @@ bool Takeovers::is_mute(const Peer& peer) const {
   return peer.silent_ticks * session_.beat_interval() > 2 * wait_for_muteness();
 }
 
+bool Takeovers::is_earlier_life(const SlotRecord& record) const {
+  const SlotRecord& own = registry_.peer(session_.self().slot).record;
+  return session_.self() && record.name == own.name && record.machine_id == own.machine_id;
+}
+
+// A daemon that was killed while restarting has just been drained, most likely by the next one.
+// Only that one can send the victim's unflushed writes, and only if it comes first.
+bool Takeovers::is_kept_for_its_successor(const SlotRecord& record) const {
+  const Peer& last = registry_.peer(record.recoverer.slot);
+  return record.reason == TakeoverReason::restarted && !is_earlier_life(record) &&
+         last.incarnation() == record.recoverer &&
+         last.silent_ticks < successors_head_start_ticks && guard("successor_has_a_head_start");
+}
+
 bool Takeovers::needs_us(const Peer& peer) const {
   if (peer.slot == session_.self().slot || active_.contains(peer.slot)) return false;
   auto rest = rest_until_.find(peer.slot);
@@ -68,7 +86,8 @@ bool Takeovers::needs_us(const Peer& peer) const {
   if (peer.record.state != SlotState::fencing) return registry_.is_stale(peer);
 
   Incarnation recoverer = peer.record.recoverer;
-  if (recoverer == session_.self() || is_replaceable(recoverer)) return true;
+  if (recoverer == session_.self()) return true;
+  if (is_replaceable(recoverer)) return !is_kept_for_its_successor(peer.record);
   // Its recoverer is a victim too. Any host may drain it, but each one after the first would find
   // the key gone and reset the LUN, so that is left to the janitor.
   return !peer.record.drained && registry_.is_being_fenced(recoverer) && registry_.is_janitor();
@@ -116,8 +135,8 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
         return Decision::leave;
       }
       next.state = SlotState::fencing;
-      next.reason = reason;
       next.mute = was_mute && slot.version() == silent_version;
+      next.reason = is_earlier_life(next) ? TakeoverReason::restarted : reason;
     } else {
       // A host with no slot cannot fence a dead recoverer, and need not: it takes over only rescue
       // slots, which have no journal for two recoverers to replay.
@@ -126,6 +145,10 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
         return Decision::leave;
       }
       reached("recoverer_replaced");
+      const bool was_only_restarted = next.reason == TakeoverReason::restarted;
+      if (was_only_restarted && !is_earlier_life(next) && guard("peer_ends_a_restart")) {
+        next.reason = reason;
+      }
     }
     next.recoverer = self;
     return Decision::write;
@@ -183,6 +206,9 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   ATSFS_ASSERT(slot->drained);
   const Incarnation self = session_.self();
   const bool has_journal = victim.slot.value < session_.geometry().host_slots;
+  if (slot->reason == TakeoverReason::restarted || !guard("only_a_restart_inherits")) {
+    CO_TRY(co_await succession_.inherit(victim));
+  }
   Replayed replayed;
   if (has_journal) {
     Result<Replayed> outcome = co_await replay_(victim, slot->bulletin.journal_tail);
@@ -202,7 +228,7 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   if (session_.has(Feature::event_versions) || !guard("new_field_waits_for_its_feature")) {
     event.victim_version = slot->version;
   }
-  co_await record_event(event);
+  co_await record_event(session_, event, lane_for(session_));
 
   CO_TRY(co_await slot.update([&](SlotRecord& next) {
     if (!is_fencing(next, victim) || next.recoverer != self) return Decision::leave;
@@ -216,14 +242,6 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   spdlog::info("took over from {} in {}, replaying {} records", event.victim_name,
                format_duration(event.took), event.records_replayed);
   co_return ok();
-}
-
-Task<> Takeovers::record_event(EventRecord event) {
-  Claim<EventRecord> claim(session_, session_.geometry().event(event.victim), lane_for(session_));
-  Status loaded = co_await claim.load();
-  if (loaded || failed_with(loaded, Code::damaged)) {
-    (void)co_await claim.try_write(std::move(event), ClaimedSector::Damage::overwrite);
-  }
 }
 
 }  // namespace atsfs

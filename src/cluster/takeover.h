@@ -13,7 +13,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/heartbeat.h"
+#include "cluster/succession.h"
 
 namespace atsfs {
 
@@ -25,7 +25,8 @@ using Replay = std::function<Task<Result<Replayed>>(Incarnation victim, Sequence
 
 class Takeovers {
  public:
-  Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat, Replay replay);
+  Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat, Succession& succession,
+            Replay replay);
 
   // Looks at the slots after every tick, until stop().
   void start();
@@ -44,17 +45,19 @@ class Takeovers {
   bool is_replaceable(Incarnation recoverer) const;
   Duration wait_for_muteness() const { return 2 * session_.memory_span(); }
   bool is_mute(const Peer& peer) const;
+  bool is_earlier_life(const SlotRecord& record) const;
+  bool is_kept_for_its_successor(const SlotRecord& record) const;
   bool needs_us(const Peer& peer) const;
   Task<> attempt(Incarnation victim);
   Task<Status> take_steps(Slot& slot, Incarnation victim, TakeoverReason reason);
   Task<Status> drain(Slot& slot, Incarnation victim);
   Task<Status> wait_until_mute(Slot& slot, Incarnation victim);
   Task<Status> recover(Slot& slot, Incarnation victim, Instant began);
-  Task<> record_event(EventRecord event);
 
   Session& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
+  Succession& succession_;
   Replay replay_;
   bool stopping_ = false;
   std::set<SlotIndex> active_;

@@ -36,12 +36,13 @@ constexpr Key make_key(KeyKind kind, uint64_t random) {
 }
 constexpr bool is_kind(Key key, KeyKind kind) { return key.value >> 56 == uint64_t(kind); }
 
-// A command never waits on this host behind one of a later lane.
+// A command never waits on this host behind one of a later lane, `recovery` being `metadata`.
 enum class Lane {
   control,     // heartbeats and fencing
   metadata,    // the journal, claims and map pages that a request is waiting for
   data,        // guest I/O
   background,  // zeroing, checkpoints, scans
+  recovery,    // writes for a dead host, which only this incarnation may ever send again
 };
 
 struct Extent {
@@ -63,10 +64,7 @@ struct DeviceInfo {
   bool volatile_cache = true;  // true unless the LUN says that it has no write cache to lose
   Zeroing zeroing = Zeroing::write_same;
   bool takes_unmap = false;
-  std::string description;  // vendor, product and serial number, for messages
-  // A power-on notice came before the first flush, so writes that an earlier Device left
-  // unflushed may be gone. Never set for a LUN without a volatile cache.
-  bool cache_may_have_been_lost = false;
+  std::string description;      // vendor, product and serial number, for messages
   uint64_t resets_noticed = 0;  // by anyone; one reset may count several times
 };
 
@@ -79,6 +77,8 @@ enum class Preemption {
   drained,      // the key is gone, and every command sent under it has ended
   key_missing,  // someone else removed it, so its commands may still be running
 };
+
+class SavedWrites;
 
 class Device {
  public:
@@ -97,6 +97,9 @@ class Device {
   virtual Task<Status> unmap(std::span<const Extent> extents, Lane lane) = 0;
   // Makes durable every write and zero that had returned, on any host, before this call.
   virtual Task<Status> flush(Lane lane) = 0;
+  // From now on a write or zero outside the recovery lane, once it has returned, is durable or in
+  // `saved`. None stays there once a flush that covers it has returned.
+  virtual void save_writes_in(SavedWrites& saved) = 0;
 
   // True if it won, and then durably. False does not prove that it lost: an earlier copy whose
   // reply went missing may have won. claim/ settles that.

@@ -86,12 +86,10 @@ Result<std::string> read_secret(const std::string& file) {
 Result<std::vector<std::unique_ptr<Path>>> make_kernel_paths(EventLoop& loop,
                                                              OpenOptions& options) {
   ASSIGN(auto disks, find_kernel_disks(options.url));
-  // A tool that came between two daemons must not use up the news that the second needs.
-  auto notes = options.device.on_cache_doubt ? PathLock::Notes::write : PathLock::Notes::only_read;
   bool& borrows = options.device.borrows_key;
   std::vector<std::shared_ptr<PathLock>> locks;
   for (const KernelDisk& disk : disks) {
-    locks.push_back(std::make_shared<PathLock>(disk.address, notes));
+    locks.push_back(std::make_shared<PathLock>(disk.address));
     ASSIGN(bool ours, locks.back()->try_to_take());
     borrows |= options.read_only && !ours;
   }

@@ -2,7 +2,6 @@
 // the Runtime, so it runs unchanged in the simulation.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
@@ -19,11 +18,6 @@ struct DeviceOptions {
   Duration failover_after = 4s;
   // On a LUN with a volatile cache, the most unflushed data to keep for sending again.
   uint64_t unflushed_limit_bytes = 64 * MiB;
-  // Told, perhaps repeatedly, whether a process that followed this one now could fail to learn
-  // that acknowledged writes were lost. See paths/power_news.h.
-  std::function<void(bool)> on_cache_doubt;
-  // The same for what an earlier Device left unflushed, which is a doubt that no resending ends.
-  std::function<void()> on_inherited_doubt;
   // The paths carry the key of another program on this machine, so register_key() leaves them be.
   bool borrows_key = false;
 };

@@ -35,7 +35,6 @@ ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> path
                 {runtime, {32 * paths.size(), 4 * MiB * paths.size()}},
                 {runtime, {72 * paths.size(), 16 * MiB * paths.size()}},
                 {runtime, {16, 4 * MiB}}}},
-      lun_(PowerNews(options.on_cache_doubt, options.on_inherited_doubt)),
       paths_(runtime, std::move(paths), lun_, options.failover_after,
              [this] { note_disturbance(); }),
       options_(options),
@@ -70,7 +69,7 @@ Task<Result<std::vector<Key>>> ScsiDevice::registered_keys() {
 
 Task<Result<Reply>> ScsiDevice::run(const Command& command, std::optional<Lane> lane, Order order) {
   if (!lane) co_return co_await paths_.send(command, Lane::data);
-  Budget& budget = budgets_[size_t(*lane)];
+  Budget& budget = budgets_[size_t(lane == Lane::recovery ? Lane::metadata : *lane)];
   uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
   if (!budget.try_take(bytes)) co_await budget.take(bytes);
   for (;;) {
@@ -162,10 +161,7 @@ Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Lane lane) {
   CO_ASSIGN(Reply reply, co_await run(scsi::write(first, from), lane, Order::after_resent_writes));
   if (is_too_long(reply, from)) co_return co_await write(first, from, lane);
   CO_TRY(scsi::to_status(reply, "write to the LUN"));
-  if (info().volatile_cache) {
-    unflushed_.add_write(first, from);
-    flush_early_if_due();
-  }
+  if (!log({first, total_bytes(from) / sector_bytes}, from, lane)) CO_TRY(co_await flush(lane));
   co_return ok();
 }
 
@@ -205,10 +201,7 @@ Task<Status> ScsiDevice::zero_once(Extent extent, std::optional<Lane> lane) {
     co_return co_await zero_once(extent, lane);  // all of it, for any part may be undone
   }
   CO_TRY(scsi::to_status(reply, "zero part of the LUN"));
-  if (lane && info().volatile_cache) {
-    unflushed_.add_zeros(extent);
-    flush_early_if_due();
-  }
+  if (lane && !log(extent, {}, *lane)) CO_TRY(co_await flush(*lane));
   co_return ok();
 }
 

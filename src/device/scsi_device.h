@@ -31,6 +31,7 @@ class ScsiDevice final : public Device {
   Task<Status> zero(std::span<const Extent> extents, Lane lane) override;
   Task<Status> unmap(std::span<const Extent> extents, Lane lane) override;
   Task<Status> flush(Lane lane) override;
+  void save_writes_in(SavedWrites& saved) override { unflushed_.save_in(saved); }
   Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
                                        const SectorBytes& desired, Lane lane) override;
 
@@ -65,10 +66,11 @@ class ScsiDevice final : public Device {
   Task<Result<Reply>> run(const Command& command, std::optional<Lane> lane, Order order);
 
   // scsi_device_cache.cc
+  bool log(Extent extent, Buffers data, Lane lane);  // false if only a flush can keep it
   Status judge_flush(const Reply& reply);
   void note_disturbance();
   Task<> resend_unflushed();
-  Task<Status> resend(UnflushedLog::Piece piece);
+  Task<Status> resend(Piece piece);
   bool log_is_full() const { return unflushed_.memory_bytes() >= options_.unflushed_limit_bytes; }
   Task<Status> make_room_in_log(Lane lane);
   void flush_early_if_due();

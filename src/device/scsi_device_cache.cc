@@ -11,23 +11,30 @@ Task<Status> ScsiDevice::flush(Lane lane) {
   CO_ASSIGN(Reply reply, co_await run(scsi::synchronize_cache(), lane, Order::after_resent_writes));
   CO_TRY(judge_flush(reply));
   unflushed_.forget_before(covered);
-  lun_.power_news().note_flushed();
   co_return ok();
+}
+
+bool ScsiDevice::log(Extent extent, Buffers data, Lane lane) {
+  if (!info().volatile_cache) return true;
+  // Once this host is drained, another may finish its recoveries, and others write there.
+  const bool is_own = lane != Lane::recovery || !guard("recovery_writes_are_not_inherited");
+  const bool is_kept = unflushed_.add(extent, data, is_own);
+  if (!is_kept) reached("no_room_to_save_a_write");
+  flush_early_if_due();
+  return is_kept || !guard("unsaved_write_is_flushed");
 }
 
 Status ScsiDevice::judge_flush(const Reply& reply) {
   Status status = scsi::to_status(reply, "flush the array's cache");
-  if (!status) paths_.suspect_power_on();  // the array may have dropped what it could not save
+  if (!status) note_disturbance();  // the array may have dropped what it could not save
   return status;
 }
 
 void ScsiDevice::note_disturbance() {
   if (!guard("lost_writes_are_resent")) return;
   disturbances_ += info().volatile_cache;
-  if (resending_) return;
-  if (unflushed_.empty()) return lun_.power_news().note_caught_up();
+  if (resending_ || unflushed_.empty()) return;
   resending_ = true;
-  lun_.power_news().begin_resending();
   tasks_.spawn(resend_unflushed());
 }
 
@@ -42,7 +49,7 @@ Task<> ScsiDevice::resend_unflushed() {
     disturbances = disturbances_;
     TaskGroup resends(runtime_);
     std::vector<Extent> zeroed;
-    for (UnflushedLog::Piece piece : unflushed_.newest_content()) {
+    for (Piece piece : unflushed_.newest_content()) {
       co_await resends.wait_until_fewer_than(max_commands);
       if (disturbances != disturbances_) break;
       if (piece.data) {
@@ -58,14 +65,12 @@ Task<> ScsiDevice::resend_unflushed() {
   if (!status) {
     abandon(fmt::format("the array may have lost writes, and refuses to take them again: {}",
                         status.error().message));
-  } else {
-    lun_.power_news().note_caught_up();
   }
   resending_ = false;
   caught_up_.notify_all();
 }
 
-Task<Status> ScsiDevice::resend(UnflushedLog::Piece piece) {
+Task<Status> ScsiDevice::resend(Piece piece) {
   for (uint64_t done = 0; done < piece.extent.sectors;) {
     // The LUN may take less in one command than it did the first time.
     uint64_t sectors = std::min(piece.extent.sectors - done, lun_.traits().max_transfer_sectors);

@@ -252,6 +252,22 @@ TEST(Cache, FlushedWritesAreNotResentOverAnotherHosts) {
   EXPECT_EQ(rig.on_medium(5), 2);
 }
 
+// No array is known to drop its cache in a reset, but nothing promises that one will not.
+TEST(Cache, NoFlushSlipsInBeforeTheReplyToOurOwnReset) {
+  expect_guarded("reset_may_lose_the_cache", [] {
+    DeviceRig rig;
+    Device& device = rig.join("alpha", alpha_key);
+    EXPECT_TRUE(rig.write(device, 5, 1));
+    rig.hold_next(Operation::management, Effect::hold_reply, "alpha");
+    auto reset = rig.start(device.reset());
+    rig.array.poke({5}, SectorBytes{});
+    auto flush = rig.start(device.flush(Lane::data));
+    rig.release_everything();
+    EXPECT_TRUE(reset->value() && flush->value());
+    return rig.on_medium(5) == 1;
+  });
+}
+
 TEST(Cache, WritesThatCannotBeResentFence) {
   DeviceRig rig;
   Device& device = rig.join("alpha", alpha_key);
@@ -282,129 +298,6 @@ TEST(Cache, AProtectedCacheCostsNothing) {
   EXPECT_EQ(rig.world.run(rig.first_byte(device, 5)), 1);
   EXPECT_EQ(rig.count("alpha", Operation::write), 1u);
   EXPECT_EQ(rig.count("alpha", Operation::flush), 0u);
-}
-
-TEST(Cache, OnlyAFailedFirstFlushCastsDoubtOnAPredecessorsWrites) {
-  for (bool is_first : {true, false}) {
-    DeviceRig rig;
-    rig.open("alpha").abandon("it has heard the new array's notice");
-    bool doubts = false;
-    Device& device =
-        rig.join("alpha", alpha_key, 1, {.on_inherited_doubt = [&] { doubts = true; }});
-    if (!is_first) ASSERT_TRUE(rig.world.run(device.flush(Lane::data)));
-    rig.array.inject({.effect = Effect::medium_error, .scope = {"alpha", {}, {Operation::flush}}});
-    ASSERT_FALSE(rig.world.run(device.flush(Lane::data)));
-    EXPECT_EQ(doubts, is_first);
-    EXPECT_EQ(device.info().cache_may_have_been_lost, is_first);
-  }
-}
-
-// A process with one unflushed write, which it will not live to send again.
-class Doomed {
- public:
-  explicit Doomed(DeviceRig& rig) : rig_(rig) {
-    device_ = &rig.join("alpha", alpha_key, 1,
-                        {.on_cache_doubt = [word = word_](bool doubt) { *word = doubt; }});
-    EXPECT_TRUE(rig.write(*device_, 5, 1));
-    rig.array.inject(
-        {.effect = Effect::hold_in_fabric, .scope = {"alpha", {}, {Operation::write}}});
-  }
-
-  void beat() { rig_.start(DeviceRig::swap(*device_, 1, 0, 1)); }
-  bool leaves_word() const { return *word_; }
-  // Whether the next process knows that the write may be lost.
-  bool successor_doubts() {
-    const bool word = *word_;
-    device_->abandon("a crash");
-    rig_.array.drop_connections({"alpha"});
-    rig_.release_everything();
-    return rig_.open("alpha").info().cache_may_have_been_lost || word;
-  }
-
- private:
-  DeviceRig& rig_;
-  Device* device_;
-  std::shared_ptr<bool> word_ = std::make_shared<bool>();
-};
-
-TEST(Cache, ASuccessorLearnsOfAPowerLoss) {
-  for (Duration lives_on : {0s, 2s, 10s}) {  // until before, in and after the outage
-    DeviceRig rig;
-    Doomed first(rig);
-    rig.array.power_cut({.outage = 5s});
-    rig.world.run_for(lives_on);
-    EXPECT_TRUE(first.successor_doubts()) << format_duration(lives_on);
-  }
-  expect_guarded("bad_news_stands_until_resent", [] {
-    DeviceRig rig;
-    Doomed first(rig);
-    rig.array.power_cut();
-    rig.world.run_for(3s);
-    return first.successor_doubts();
-  });
-}
-
-TEST(Cache, ResendingEndsTheDoubt) {
-  DeviceRig rig;
-  Doomed first(rig);
-  rig.array.power_cut();
-  rig.world.run_for(3s);
-  EXPECT_TRUE(first.leaves_word());
-  rig.release_everything();
-  EXPECT_FALSE(first.successor_doubts());
-}
-
-TEST(Cache, AResetOrALostConnectionAloneLeavesNoDoubt) {
-  for (bool reset : {true, false}) {
-    DeviceRig rig;
-    Device& beta = rig.join("beta", beta_key);
-    Doomed first(rig);
-    if (reset) {
-      ASSERT_TRUE(rig.world.run(beta.reset()));
-      first.beat();  // an idle host would not meet the notice
-    } else {
-      rig.cut_off("alpha");
-    }
-    rig.world.run_for(3s);
-    EXPECT_FALSE(first.successor_doubts()) << reset;
-  }
-}
-
-TEST(Cache, ALostConnectionIsAllThatASilentArrayTells) {
-  expect_guarded("silent_array_is_doubted", [] {
-    DeviceRig rig({.login_attention = false});
-    Doomed first(rig);
-    rig.array.power_cut();
-    rig.world.run_for(3s);
-    return first.successor_doubts();
-  });
-}
-
-// Whichever command of the new session is held, or all from it on, and for however long.
-TEST(Cache, NoCommandOfALoginUsesUpTheNoticeInSecret) {
-  for (Effect effect : {Effect::hold_reply, Effect::hold_in_fabric, Effect::busy}) {
-    for (uint64_t skip = 0; skip < 6; ++skip) {
-      for (std::optional<uint64_t> count : {std::optional<uint64_t>(), {1}, {2}}) {
-        for (Duration lives_on : {2s, 5s, 15s}) {
-          DeviceRig rig;
-          Doomed first(rig);
-          rig.array.inject({.effect = effect,
-                            .scope = {"alpha", {}, {Operation::other}},
-                            .count = count,
-                            .skip = skip});
-          rig.array.power_cut();
-          rig.world.run_for(lives_on);
-          EXPECT_TRUE(first.successor_doubts()) << int(effect) << " after " << skip;
-        }
-      }
-    }
-  }
-}
-
-TEST(Cache, ABusyArraysNoticeIsWaitedFor) {
-  DeviceRig rig;
-  rig.array.inject({.effect = Effect::busy, .count = 1});
-  EXPECT_TRUE(rig.open("alpha").info().cache_may_have_been_lost);
 }
 
 }  // namespace

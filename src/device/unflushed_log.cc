@@ -1,61 +1,54 @@
 #include "device/unflushed_log.h"
 
 #include <algorithm>
-#include <map>
+
+#include "base/hooks.h"
 
 namespace atsfs {
 
 // The fixed part also bounds the number of entries, and so the time that touches() takes.
 uint64_t UnflushedLog::cost(const Entry& entry) {
-  return KiB + (entry.data ? entry.extent.sectors * sector_bytes : 0);
+  return KiB + (entry.piece.data ? entry.piece.extent.sectors * sector_bytes : 0);
 }
 
-void UnflushedLog::add_write(Sector first, Buffers from) {
-  uint64_t bytes = total_bytes(from);
-  auto data = std::make_unique_for_overwrite<uint8_t[]>(bytes);
-  gather(from, {data.get(), bytes});
-  memory_bytes_ +=
-      cost(entries_.emplace_back(Entry{{first, bytes / sector_bytes}, std::move(data)}));
-}
-
-void UnflushedLog::add_zeros(Extent extent) {
-  memory_bytes_ += cost(entries_.emplace_back(Entry{extent}));
+bool UnflushedLog::add(Extent extent, Buffers data, bool for_next_process) {
+  const bool to_be_saved = for_next_process && saved_;
+  const std::optional<Piece> saved = to_be_saved ? saved_->add(extent, data) : std::nullopt;
+  Entry& entry = entries_.emplace_back(saved.value_or(Piece{extent}));
+  if (saved) {
+    entry.saved_until = saved_->end();
+  } else if (const uint64_t bytes = total_bytes(data)) {
+    entry.heap = std::make_unique_for_overwrite<uint8_t[]>(bytes);
+    gather(data, {entry.heap.get(), bytes});
+    entry.piece.data = entry.heap.get();
+  }
+  memory_bytes_ += cost(entry);
+  return saved || !to_be_saved;
 }
 
 void UnflushedLog::forget_before(Mark mark) {
+  std::optional<SavedWrites::Position> saved_until;
   for (; first_ < mark; ++first_) {
+    if (entries_.front().saved_until) saved_until = entries_.front().saved_until;
     memory_bytes_ -= cost(entries_.front());
     entries_.pop_front();
   }
+  if (saved_until && guard("flushed_writes_are_not_inherited")) saved_->forget_before(*saved_until);
 }
 
 bool UnflushedLog::touches(Extent extent) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return entry.extent.first < extent.first + extent.sectors &&
-           extent.first < entry.extent.first + entry.extent.sectors;
+    const Extent& other = entry.piece.extent;
+    return other.first < extent.first + extent.sectors &&
+           extent.first < other.first + other.sectors;
   });
 }
 
-std::vector<UnflushedLog::Piece> UnflushedLog::newest_content() const {
-  std::map<Sector, Piece> by_end;
-  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-    Sector at = entry->extent.first, end = at + entry->extent.sectors;
-    while (at < end) {
-      auto newer = by_end.upper_bound(at);
-      if (newer != by_end.end() && newer->second.extent.first <= at) {
-        at = newer->first;
-        continue;
-      }
-      Sector stop = newer == by_end.end() ? end : std::min(end, newer->second.extent.first);
-      uint64_t offset = (at - entry->extent.first) * sector_bytes;
-      by_end[stop] = {{at, stop - at}, entry->data ? entry->data.get() + offset : nullptr};
-      at = stop;
-    }
-  }
+std::vector<Piece> UnflushedLog::newest_content() const {
   std::vector<Piece> pieces;
-  pieces.reserve(by_end.size());
-  for (const auto& [end, piece] : by_end) pieces.push_back(piece);
-  return pieces;
+  pieces.reserve(entries_.size());
+  for (const Entry& entry : entries_) pieces.push_back(entry.piece);
+  return atsfs::newest_content(pieces);
 }
 
 }  // namespace atsfs

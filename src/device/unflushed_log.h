@@ -1,12 +1,13 @@
 // A copy of each write that the array has acknowledged and no flush has covered yet, for sending
-// again if the array may have lost its cache.
+// again if the array may have lost its cache. There is one copy: among the SavedWrites, where the
+// next process finds it too, or else on the heap.
 #pragma once
 
 #include <deque>
 #include <memory>
 #include <vector>
 
-#include "device/device.h"
+#include "device/saved_writes.h"
 
 namespace atsfs {
 
@@ -14,13 +15,10 @@ class UnflushedLog {
  public:
   using Mark = Number<struct UnflushedMarkTag, uint64_t>;
 
-  struct Piece {
-    Extent extent;
-    const uint8_t* data = nullptr;  // none for zeros; valid until the log next changes
-  };
+  void save_in(SavedWrites& saved) { saved_ = &saved; }
 
-  void add_write(Sector first, Buffers from);
-  void add_zeros(Extent extent);
+  // With no `data`, zeros. False if the next process should have had it, and there was no room.
+  [[nodiscard]] bool add(Extent extent, Buffers data, bool for_next_process);
 
   Mark end() const { return first_ + entries_.size(); }
   void forget_before(Mark mark);
@@ -28,18 +26,17 @@ class UnflushedLog {
   bool empty() const { return entries_.empty(); }
   uint64_t memory_bytes() const { return memory_bytes_; }
   bool touches(Extent extent) const;
-
-  // The newest content of every sector in the log. The pieces do not overlap, so they can be sent
-  // in any order, and no reader or crash in the middle meets an older write over a newer one.
-  std::vector<Piece> newest_content() const;
+  std::vector<Piece> newest_content() const;  // valid until the log next changes
 
  private:
   struct Entry {
-    Extent extent;
-    std::unique_ptr<uint8_t[]> data;
+    Piece piece;
+    std::optional<SavedWrites::Position> saved_until;
+    std::unique_ptr<uint8_t[]> heap;
   };
   static uint64_t cost(const Entry& entry);
 
+  SavedWrites* saved_ = nullptr;
   std::deque<Entry> entries_;
   Mark first_;
   uint64_t memory_bytes_ = 0;

@@ -58,6 +58,7 @@ struct SlotRecord {
   Incarnation recoverer;
   bool drained = false;  // no command of the victim can land any more
   bool mute = false;     // nor can it answer from memory
+  // `restarted` only while no recoverer has been anything but a later life of the same host.
   TakeoverReason reason = TakeoverReason::stale;
 
   // An ended incarnation may have left files half deleted; someone has yet to look.
@@ -101,7 +102,7 @@ inline std::vector<std::string> mounted_hosts(std::span<const uint8_t> table) {
   return names;
 }
 
-// A finished takeover, for operators and for a restarted daemon's exports. It may be missing.
+// A finished takeover, for operators; or a host's farewell, for its successor. It may be missing.
 struct EventRecord {
   static constexpr Magic magic{'E', 'V', 'N', 'T'};
   static constexpr const char* title = "event";
@@ -120,6 +121,7 @@ struct EventRecord {
           self.victim_name, self.recoverer_name, self.victim_version);
   }
   bool is_valid(const Geometry&) const { return reason <= TakeoverReason::restarted; }
+  bool is_farewell() const { return victim == recoverer; }
 };
 
 }  // namespace atsfs

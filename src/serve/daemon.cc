@@ -76,10 +76,7 @@ Task<Status> Daemon::start() {
 }
 
 Task<Status> Daemon::stay_joined() {
-  auto tell_services = [this] {
-    for (const auto& service : services_) service->note_fence();
-  };
-  Status status = co_await rejoiner_.stay_joined(tell_services);
+  Status status = co_await rejoiner_.stay_joined();
   if (!status) request_stop("cannot rejoin");
   co_return status;
 }

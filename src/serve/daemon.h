@@ -37,7 +37,6 @@ class Daemon final : public Host {
   EventLoop& loop() override { return loop_; }
   std::shared_ptr<Volume> volume() override { return rejoiner_.volume(); }
   const std::filesystem::path& run_directory() const override { return options_.run_directory; }
-  const DeviceInfo& device_info() const override { return rejoiner_.device().info(); }
   Activity& activity() override { return activity_; }
   std::shared_ptr<ByteLocks> locks(FileId file) override;
   void add_command(std::string name, ControlCommand command) override {

@@ -24,7 +24,6 @@ class Host {
   virtual std::shared_ptr<Volume> volume() = 0;
   // Private to this host name and volume on this machine. It outlasts the daemon, not a reboot.
   virtual const std::filesystem::path& run_directory() const = 0;
-  virtual const DeviceInfo& device_info() const = 0;  // of the present incarnation
   virtual Activity& activity() = 0;
   // Front ends share a host's leases, so they keep each other off an image through these locks.
   // A file's locks last for as long as anyone holds the pointer.
@@ -42,8 +41,6 @@ class Service {
   // if start() succeeded, before the volume is unmounted. If it takes too long, the daemon fences
   // the volume, which ends every request.
   virtual Task<> stop() = 0;
-  // The volume has been fenced, and the next incarnation has yet to log in.
-  virtual void note_fence() {}
 };
 
 }  // namespace atsfs

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hooks.h"
+
 namespace atsfs {
 namespace {
 
@@ -57,7 +59,7 @@ Task<Status> Rejoiner::join() {
   co_return ok();
 }
 
-Task<Status> Rejoiner::stay_joined(std::function<void()> on_fence) {
+Task<Status> Rejoiner::stay_joined() {
   while (!stopping_) {
     Error reason = co_await life_->volume->wait_until_fenced();
     if (stopping_) break;
@@ -65,7 +67,6 @@ Task<Status> Rejoiner::stay_joined(std::function<void()> on_fence) {
     last_fence_ = reason.message;
     spdlog::error("fenced: {}. Files that are open here now fail with EIO; restart their guests",
                   reason.message);
-    on_fence();
     (void)co_await end_life(life_, false);
     CO_TRY(co_await rejoin());
   }
@@ -83,14 +84,18 @@ Task<Status> Rejoiner::rejoin() {
       continue;
     }
     // The kernel still knows files by their ids on the old volume.
-    bool same_volume = (*life)->volume->volume_id() == life_->volume->volume_id();
+    bool same_volume = (*life)->volume->lineage().history == life_->volume->lineage().history ||
+                       !guard("rejoin_needs_the_same_history");
     if (same_volume && !stopping_) {
       life_ = *life;
       ++rejoins_;
       break;
     }
     (void)co_await end_life(*life, true);
-    if (!same_volume) co_return fail(Code::invalid, "the LUN now holds another volume. Mount anew");
+    if (!same_volume) {
+      co_return fail(Code::invalid,
+                     "the LUN now holds another volume, or an older copy of this one. Mount anew");
+    }
   }
   co_return ok();
 }

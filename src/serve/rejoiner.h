@@ -19,8 +19,7 @@ class Rejoiner {
 
   Task<Status> join();
   // Rejoins after every fence. Returns after stop_rejoining(), or fails if it never can rejoin.
-  // `on_fence` comes before the next login, with which the old device's doubts are forgotten.
-  Task<Status> stay_joined(std::function<void()> on_fence);
+  Task<Status> stay_joined();
   // Also gives up a join that is under way.
   void stop_rejoining();
   // Gives everything back. Only after join() has succeeded, and with stop_rejoining().

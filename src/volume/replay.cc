@@ -83,7 +83,7 @@ Task<Status> replay_map(Session& session, Incarnation victim, FileIndex index,
   std::vector<PageWrite> pages;
   co_await map.snapshot(tenure, std::move(applied), pages);
   PagesWritten progress;
-  co_return co_await write_pages(session, pages, Lane::metadata, progress);
+  co_return co_await write_pages(session, pages, Lane::recovery, progress);
 }
 
 Task<Status> replay_file(Session& session, Incarnation victim, FileIndex index, Records records) {

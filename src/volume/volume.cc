@@ -22,6 +22,10 @@ constexpr Duration tidying_before_unmount = 3s;
 struct Volume::Parts {
   Parts(Runtime& runtime, Device& device, VolumeDescription volume, const MountOptions& options)
       : session(runtime, device, std::move(volume), options.known_features),
+        membership(session, options.memory,
+                   [this](Incarnation victim, Sequence tail) {
+                     return replay_journal(session, victim, tail);
+                   }),
         pool(session, registry, heartbeat, regions, options.pool_blocks),
         context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)} {}
 
@@ -29,9 +33,7 @@ struct Volume::Parts {
   Task<Status> give_everything_back();
 
   Session session;
-  Membership membership{session, [this](Incarnation victim, Sequence tail) {
-                          return replay_journal(session, victim, tail);
-                        }};
+  Membership membership;
   Registry& registry = membership.registry();
   Heartbeat& heartbeat = membership.heartbeat();
   Journal journal{session, heartbeat};
@@ -117,8 +119,11 @@ bool Volume::is_fenced() const { return parts_->session.is_fenced(); }
 Incarnation Volume::incarnation() const { return parts_->session.self(); }
 uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
 
-Task<bool> Volume::ended_undisturbed(Incarnation life) {
-  return parts_->membership.ended_undisturbed(life);
+Lineage Volume::lineage() const { return parts_->membership.lineage(); }
+
+Task<Status> Volume::wait_until_ended(Incarnation life) {
+  if (!parts_->session.geometry().has_slot(life)) co_return ok();
+  co_return co_await parts_->membership.wait_until_ended(life);
 }
 
 SpaceUsage Volume::space_usage() const {

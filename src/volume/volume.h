@@ -14,11 +14,14 @@
 
 #include "base/files.h"
 #include "base/runtime.h"
+#include "cluster/lineage.h"
 #include "device/device.h"
 #include "image/handle.h"
 #include "layout/features.h"
 
 namespace atsfs {
+
+class LastingMemory;
 
 struct MountOptions {
   std::string host_name;  // at most 63 bytes
@@ -32,6 +35,8 @@ struct MountOptions {
   // Only a test plays another version.
   std::string version = version_of_this_program();
   Features known_features = Features::of_this_program();
+  // What this host's incarnations leave to each other. It outlives the Volume.
+  LastingMemory* memory = nullptr;
 };
 
 struct SpaceUsage {
@@ -76,9 +81,9 @@ class Volume {
   bool is_fenced() const;
 
   Incarnation incarnation() const;
-  // Whether `life`, an earlier incarnation of this host, is known to have ended with no peer taking
-  // it over, or the one before this mount either. If so, its writes have been flushed.
-  Task<bool> ended_undisturbed(Incarnation life);
+  Lineage lineage() const;
+  // Until the claims of `life`, an earlier incarnation in this history, are void.
+  Task<Status> wait_until_ended(Incarnation life);
   uint64_t volume_id() const;
   SpaceUsage space_usage() const;
   VolumeCounters counters() const;

@@ -24,20 +24,23 @@ UNIT_TESTS = {
 }
 
 GUEST_TESTS = {
-    "cache_doubt_is_inherited": "test_news_of_a_lost_cache",
-    "export_checks_cache": "test_no_flush_vouches and was_down and False",
-    "export_checks_predecessor": "test_export_stays_dead_after_a_takeover",
+    "export_checks_history": "test_an_idle_export_does_not_attach",
+    "export_checks_lineage": "test_export_stays_dead_after_a_takeover",
     "export_checks_write_mark": "test_export_stays_dead_if_another_host_wrote",
     "hand_over_excuses_only_its_own_target": "has_handed_over_to_a_second and vhost",
     "local_source_is_superseded": "test_source_is_refused and same and blockdev",
     "late_target_is_superseded": "test_target_is_refused_once_the_source and running-drive and another",
-    "login_leaves_word_of_its_doubt": "was_joining and True",
     "new_tenure_stands_in_for_a_note": "although_no_note_can_be_left",
+    "older_clone_is_another_history": "test_a_restart_onto_an_older_clone and kill and unused",
     "paused_source_notes_running_on": "test_target_is_refused_once_the_source and paused-vhost",
+    "rejoin_needs_the_same_history": "test_a_running_daemon and unused",
+    "reused_slot_needs_a_farewell": "test_a_restart_onto_an_older_clone and stop and reused",
+    "slot_that_went_back_fences": "test_a_running_daemon and unused",
     "target_checks_for_later_writers": "test_target_is_refused_once_another_guest and vhost",
     "target_checks_that_rings_settled": "test_switchover_while_the_daemon_is_down and kill and True",
     "target_checks_that_source_stayed_stopped": "test_target_is_refused_once_the_source and paused-vhost",
     "target_without_rings_is_checked": "has_no_rings_yet and source and writes",
+    "will_names_its_lun": "test_a_clone_with_another_serial",
     "export_respects_local_locks": "test_second_guest_is_refused and vhost-raw-vhost",
 }
 

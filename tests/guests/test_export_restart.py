@@ -1,4 +1,4 @@
-"""An export outlives its daemon, unless the guest's disk may have changed behind its back."""
+"""An export outlives its daemon if its unflushed writes were sent again, and nobody else wrote."""
 
 import json
 import os
@@ -10,11 +10,32 @@ from processes import wait_until
 
 WRITE = "echo unflushed | dd of=/dev/vda bs=512 conv=sync oflag=direct"
 FLUSH = "sync /dev/vda"
+SILENT = {"no_login_attention": True}  # as Linux LIO is
 
 
 def exported_guest(fleet):
     fleet.create_image(VHOST)
     return fleet.wake(fleet.lab.hosts[0], VHOST)
+
+
+def guest_with_an_unflushed_write(fleet):
+    machine = exported_guest(fleet)
+    # The checkpoint after a first write would flush it, so the one at risk is an overwrite.
+    machine.run(WRITE.replace("unflushed", "earlier"))
+    wait_until(lambda: machine.host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    machine.run(WRITE)
+    return machine
+
+
+def kill_when_held(san, host, stall):
+    san.wait_until_held()
+    host.kill()
+    san.fault("drop", host=host.name)
+    san.clear(stall)
+
+
+def assert_goes_on(machine):
+    machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
 
 
 def assert_dead(machine, reason):
@@ -132,37 +153,61 @@ def test_export_stays_dead_if_another_host_wrote_during_an_upgrade(make_fleet):
     machine.wait_for(IO_ERROR)
 
 
-@pytest.mark.parametrize("flushed", [False, True])
-def test_no_flush_vouches_for_a_write_lost_while_the_daemon_was_down(make_fleet, flushed):
-    fleet = make_fleet(hosts=1)
-    machine = exported_guest(fleet)
-    machine.run(f"{WRITE} && {FLUSH}" if flushed else WRITE)
+@pytest.mark.parametrize("array_tells", [True, False])
+def test_a_write_that_was_lost_while_the_daemon_was_down_is_sent_again(make_fleet, array_tells):
+    fleet = make_fleet(hosts=1, san_options={"no_login_attention": not array_tells})
+    machine = guest_with_an_unflushed_write(fleet)
     machine.host.kill()
     fleet.lab.san.fault("power-cut", lose="everything")
     machine.host.start()
-    assert (machine.attempt(FLUSH)[0] == 0) == flushed
-    if not flushed:
-        assert_dead(machine, "lost its cache")
+    assert_goes_on(machine)
 
 
-def test_news_of_a_lost_cache_outlives_the_daemon_that_heard_it(make_fleet):
+def test_a_loaded_guest_outlives_kills_in_which_the_cache_is_lost(make_fleet):
+    fleet = make_fleet(hosts=1, latency="1ms", san_options=SILENT)
+    machine = exported_guest(fleet).start_load()
+    for _ in range(4):
+        machine.host.kill()
+        fleet.lab.san.fault("power-cut", lose="everything")
+        machine.host.start()
+        machine.wait_for_progress()
+    machine.finish_load()
+    fleet.lab.check()
+
+
+@pytest.mark.parametrize("harm, reason", [
+    ("removed", "lost a file"), ("cut short", "sent again"), ("altered", "sent again")])
+def test_no_flush_vouches_for_a_write_whose_copy_is_lost(make_fleet, harm, reason):
+    fleet = make_fleet(hosts=1, san_options=SILENT)
+    machine = guest_with_an_unflushed_write(fleet)
+    machine.host.kill()
+    fleet.lab.san.fault("power-cut", lose="everything")
+    copies = machine.host.run_directory / "unflushed"
+    assert stat.S_IMODE(copies.stat().st_mode) == 0o600
+    place = copies.read_bytes().index(b"unflushed")
+    if harm == "removed":
+        copies.unlink()
+    elif harm == "cut short":
+        os.truncate(copies, place)
+    else:
+        with copies.open("r+b") as file:
+            file.seek(place)
+            file.write(b"U")
+    machine.host.start()
+    assert machine.attempt(FLUSH)[0] != 0
+    assert_dead(machine, reason)
+
+
+def test_a_kill_while_resending_after_a_lost_cache(make_fleet):
     fleet = make_fleet(hosts=1)
-    san, machine = fleet.lab.san, exported_guest(fleet)
-    # The checkpoint after a first write would flush it, so the one at risk is an overwrite.
-    machine.run(WRITE.replace("unflushed", "earlier"))
-    wait_until(lambda: machine.host.counters()["journal_used_bytes"] == 0, "the checkpoint")
-    machine.run(WRITE)
+    san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
     machine.host.pause()
     san.fault("power-cut", lose="everything")
     stall = san.fault("stall", host="h0", op="write")
     machine.host.resume()
-    san.wait_until_held()  # it knows, and is sending the write again
-    machine.host.kill()
-    san.fault("drop", host="h0")
-    san.clear(stall)
+    kill_when_held(san, machine.host, stall)
     machine.host.start()
-    assert machine.attempt(FLUSH)[0] != 0
-    assert_dead(machine, "lost its cache")
+    assert_goes_on(machine)
 
 
 def test_guest_on_the_mount_gets_errors_after_a_restart_and_starts_again(make_fleet):
@@ -233,7 +278,7 @@ def test_a_start_that_got_nowhere_casts_no_doubt_on_the_cache(make_fleet, op):
 
 
 @pytest.mark.parametrize("restarts_again", [False, True])
-def test_no_flush_vouches_for_a_write_lost_while_the_daemon_was_joining(make_fleet, restarts_again):
+def test_a_write_that_was_lost_while_the_daemon_was_joining_is_sent_again(make_fleet, restarts_again):
     fleet = make_fleet(hosts=1)
     san, machine = fleet.lab.san, exported_guest(fleet)
     machine.run(WRITE)
@@ -250,28 +295,7 @@ def test_no_flush_vouches_for_a_write_lost_while_the_daemon_was_joining(make_fle
     if restarts_again:
         machine.host.start()
     machine.host.wait_until_mounted()
-    assert machine.attempt(FLUSH)[0] != 0
-    assert_dead(machine, "lost its cache")
-
-
-def guest_with_an_unflushed_write(fleet):
-    machine = exported_guest(fleet)
-    # The checkpoint after a first write would flush it, so the one at risk is an overwrite.
-    machine.run(WRITE.replace("unflushed", "earlier"))
-    wait_until(lambda: machine.host.counters()["journal_used_bytes"] == 0, "the checkpoint")
-    machine.run(WRITE)
-    return machine
-
-
-def kill_when_held(san, host, stall):
-    san.wait_until_held()
-    host.kill()
-    san.fault("drop", host=host.name)
-    san.clear(stall)
-
-
-def assert_goes_on(machine):
-    machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
+    assert_goes_on(machine)
 
 
 @pytest.mark.parametrize("array_tells", [True, False])
@@ -282,16 +306,15 @@ def test_a_kill_while_resending_after_a_lost_connection(make_fleet, array_tells)
     san.fault("drop", host="h0")
     kill_when_held(san, machine.host, stall)
     machine.host.start()
-    if array_tells:
-        assert_goes_on(machine)
-    else:
-        assert_dead(machine, "lost its cache")
+    assert_goes_on(machine)
 
 
 @pytest.mark.parametrize("power_cut", [False, True])
 @pytest.mark.parametrize("op, skip, times", [
     ("compare_and_write", 1, 1),  # it has a slot
-    ("flush", 0, 1),  # it is replaying
+    ("write", 0, 1),  # it is sending the guest's write again
+    ("flush", 0, 1),  # it is flushing that
+    ("flush", 1, 1),  # it is replaying
     ("compare_and_write", 5, 1),  # it has recovered the last daemon, and is claiming the image
     ("compare_and_write", 5, 2),  # and the next takes the slot that showed who had done so
 ])
@@ -306,11 +329,7 @@ def test_a_kill_while_joining_costs_nothing_by_itself(make_fleet, op, skip, time
         machine.host.start(wait=False)
         kill_when_held(san, machine.host, stall)
     machine.host.start()
-    if power_cut:
-        assert machine.attempt(FLUSH)[0] != 0
-        assert_dead(machine, "lost its cache")
-    else:
-        assert_goes_on(machine)
+    assert_goes_on(machine)
 
 
 def test_a_kill_while_joining_does_not_hide_a_takeover(make_fleet):
@@ -337,20 +356,19 @@ def test_a_restart_flushes_the_guests_writes_for_good(make_fleet):
     assert_goes_on(machine)
 
 
-def test_a_fence_is_on_record_before_the_next_login_ends_the_doubt(make_fleet):
+def test_no_flush_vouches_for_a_write_that_the_array_would_not_take_again(make_fleet):
     fleet = make_fleet(hosts=1)
     san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
     machine.host.pause()
     san.fault("power-cut", lose="everything")
     refusal = san.fault("no-space", host="h0", op="write")  # so it cannot resend
     machine.host.resume()
-    wait_until(lambda: machine.host.state()["state"] == "rejoining"
-               or machine.host.state()["rejoins"], "the fence")
+    machine.host.wait_for_rejoin()
     machine.host.kill()
     san.clear(refusal)
     machine.host.start()
     assert machine.attempt(FLUSH)[0] != 0
-    assert_dead(machine, "fenced")
+    assert machine.export()["state"] == "dead"
 
 
 def test_a_waiting_guest_on_a_fenced_host_is_dead_and_not_refused(make_fleet):

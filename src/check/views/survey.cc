@@ -166,7 +166,8 @@ Task<Result<std::vector<EventRecord>>> survey_events(const Reader& reader) {
   CO_ASSIGN(const auto records, co_await reader.table<EventRecord>(all_events(reader.geometry())));
   std::vector<EventRecord> events;
   for (const Found<EventRecord>& found : records) {
-    if (found && found->record.victim) events.push_back(found->record);
+    if (found && found->record.victim && !found->record.is_farewell())
+      events.push_back(found->record);
   }
   std::ranges::sort(events, {}, &EventRecord::time);
   co_return events;

@@ -12,6 +12,7 @@
 #include "serve/export/export_service.h"
 #include "serve/fuse/fuse_service.h"
 #include "serve/host_lock.h"
+#include "serve/mapped_memory.h"
 #include "serve/metrics.h"
 #include "serve/mount_table.h"
 
@@ -50,12 +51,13 @@ Result<fs::path> choose_run_directory(const Options& options) {
 }
 
 Status serve(const Options& options, DaemonOptions daemon_options) {
-  ASSIGN(vhost::CacheDoubt doubt, vhost::CacheDoubt::open(daemon_options.run_directory));
-  daemon_options.device.device.on_cache_doubt = [&](bool value) { doubt.set_by_device(value); };
-  daemon_options.device.device.on_inherited_doubt = [&] { doubt.set_by_login(); };
+  ASSIGN(std::unique_ptr<MappedMemory> memory,
+         MappedMemory::open(daemon_options.run_directory / "unflushed",
+                            daemon_options.device.device.unflushed_limit_bytes));
+  daemon_options.mount.memory = memory.get();
   EventLoop loop;
   Daemon daemon(loop, daemon_options);
-  daemon.add_service(vhost::make_export_service(daemon, doubt));
+  daemon.add_service(vhost::make_export_service(daemon));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(
       daemon, {.mountpoint = daemon_options.mountpoint,
@@ -112,8 +114,9 @@ Action define(CLI::App& app) {
                   "Memory for block maps (128M)");
   app.add_option("--pool-blocks", options->mount.pool_blocks,
                  "Zeroed blocks of 1 MiB to keep ready (by the size of the volume)");
-  app.add_option("--run-directory", options->run_directory,
-                 "For this host's lock and its record of exports (one under /run/atsfs)")
+  app.add_option(
+         "--run-directory", options->run_directory,
+         "For this host's lock, exports and unflushed writes; in RAM (one under /run/atsfs)")
       ->type_name("DIRECTORY");
   app.add_flag("--restore-reservation", options->mount.restore_reservation,
                "The array lost its reservation, and you have made sure that no host is running");

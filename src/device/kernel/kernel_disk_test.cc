@@ -11,6 +11,7 @@
 #include "device/kernel/multipath_config.h"
 #include "device/kernel/notice_watch.h"
 #include "device/kernel/pass_through.h"
+#include "device/kernel/path_lock.h"
 
 namespace atsfs {
 namespace {
@@ -63,17 +64,13 @@ class KernelDiskTest : public testing::Test {
     put("etc/multipath.conf", config);
     return refusal(disks_behind("254:0", root_));
   }
-  std::shared_ptr<PathLock> lock(PathLock::Notes notes = PathLock::Notes::write) {
-    auto made = std::make_shared<PathLock>("2:0:0:0", notes, root_ / "run");
+  std::shared_ptr<PathLock> lock() {
+    auto made = std::make_shared<PathLock>("2:0:0:0", root_ / "run");
     EXPECT_EQ(made->try_to_take(), true);
     return made;
   }
-  NoticeWatch watch(PathLock::Notes notes = PathLock::Notes::write) {
-    return {*disk_at("2:0:0:0", root_), lock(notes)};
-  }
   NoticeWatch settled_watch() {
-    NoticeWatch made = watch();
-    made.has_news();
+    NoticeWatch made(*disk_at("2:0:0:0", root_));
     EXPECT_FALSE(made.has_news());
     return made;
   }
@@ -129,7 +126,7 @@ TEST_F(KernelDiskTest, OnlyAKeyForThisLunIsRefused) {
 
 TEST_F(KernelDiskTest, ALockHasOneHolder) {
   auto first = lock();
-  PathLock second("2:0:0:0", PathLock::Notes::write, root_ / "run");
+  PathLock second("2:0:0:0", root_ / "run");
   EXPECT_EQ(second.try_to_take(), false);
   first.reset();
   EXPECT_EQ(second.try_to_take(), true);
@@ -161,17 +158,11 @@ TEST_F(KernelDiskTest, OurOwnLateFailureDoesNotHideAnother) {
   EXPECT_TRUE(seen.has_news());
 }
 
-TEST_F(KernelDiskTest, NewsWaitsForTheNextDaemon) {
-  settled_watch();
-  EXPECT_FALSE(watch().has_news());
+TEST_F(KernelDiskTest, ALoginByTheKernelIsNews) {
+  NoticeWatch seen = settled_watch();
   put("sys/class/iscsi_connection/connection2:0/local_port", "40001");
-  EXPECT_TRUE(watch().has_news());  // and it is killed before it can act
-  {
-    NoticeWatch tool = watch(PathLock::Notes::only_read);
-    EXPECT_TRUE(tool.has_news());
-    EXPECT_FALSE(tool.has_news());
-  }
-  EXPECT_TRUE(watch().has_news());
+  EXPECT_TRUE(seen.has_news());
+  EXPECT_FALSE(seen.has_news());
 }
 
 TEST(PassThroughTest, OnlyTheArraysOwnAnswerEndsACommand) {

@@ -67,7 +67,7 @@ Task<Status> KernelPath::open_and_probe(uint64_t attempt) {
   CO_TRY(opening->status);
   opening_ = opening;
   disk_.name = opening->found.name;
-  if (lock_) watch_.emplace(opening->found, lock_);
+  if (lock_) watch_.emplace(opening->found);
 
   // INQUIRY leaves the array's notices for our caller. A borrower has no use for a path on which
   // the lender has no key, and only a read shows that.
@@ -92,7 +92,7 @@ Task<Status> KernelPath::open_and_probe(uint64_t attempt) {
 // A lender that is still there will register again. One that has gone leaves us the conflict.
 bool KernelPath::waits_for_lender(const Reply& reply) const {
   return !lock_ && reply.outcome == Outcome::reservation_conflict &&
-         PathLock(disk_.address, PathLock::Notes::only_read).try_to_take() == false;
+         PathLock(disk_.address).try_to_take() == false;
 }
 
 // Read-only, since udev reads a disk that a writer closes. SG_IO needs only CAP_SYS_RAWIO.

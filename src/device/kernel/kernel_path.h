@@ -10,6 +10,7 @@
 #include "device/kernel/blocking_calls.h"
 #include "device/kernel/notice_watch.h"
 #include "device/kernel/pass_through.h"
+#include "device/kernel/path_lock.h"
 
 namespace atsfs {
 
@@ -30,7 +31,6 @@ class KernelPath final : public Path {
 
   Task<Reply> execute(const Command& command) override;
   Task<Reply> reset_unit() override;
-  bool shares_its_session() const override { return true; }
   bool may_have_missed_a_notice() override;
 
  private:

@@ -2,9 +2,6 @@
 
 #include <fcntl.h>
 
-#include <optional>
-#include <sstream>
-
 #include "base/hooks.h"
 
 namespace atsfs {
@@ -18,12 +15,15 @@ std::optional<uint64_t> read_number(const FileDescriptor& file) {
 
 }  // namespace
 
-NoticeWatch::NoticeWatch(const KernelDisk& disk, std::shared_ptr<PathLock> lock)
-    : lock_(std::move(lock)),
-      failures_file_(open((disk.directory / "ioerr_cnt").c_str(), O_RDONLY | O_CLOEXEC)),
-      port_file_(open(disk.local_port_file.c_str(), O_RDONLY | O_CLOEXEC)) {
-  std::istringstream(lock_->note()) >> noted_.failures >> noted_.port;
-  expected_ = noted_;
+NoticeWatch::NoticeWatch(const KernelDisk& disk)
+    : failures_file_(open((disk.directory / "ioerr_cnt").c_str(), O_RDONLY | O_CLOEXEC)),
+      port_file_(open(disk.local_port_file.c_str(), O_RDONLY | O_CLOEXEC)),
+      expected_(look().value_or(Trace{})) {}
+
+std::optional<NoticeWatch::Trace> NoticeWatch::look() const {
+  const std::optional<uint64_t> failures = read_number(failures_file_);
+  if (!failures) return std::nullopt;
+  return Trace{*failures, read_number(port_file_).value_or(0)};
 }
 
 void NoticeWatch::explain_failure(uint64_t sent_in_round) {
@@ -31,20 +31,14 @@ void NoticeWatch::explain_failure(uint64_t sent_in_round) {
 }
 
 bool NoticeWatch::has_news() {
-  std::optional<uint64_t> failures = read_number(failures_file_);
-  Trace found{failures.value_or(0), read_number(port_file_).value_or(0)};
+  const std::optional<Trace> seen = look();
+  Trace found = seen.value_or(Trace{});
   if (!guard("kernel_failures_are_counted")) found.failures = expected_.failures;
   if (!guard("kernel_logins_are_noticed")) found.port = expected_.port;
-  if (!failures || found != expected_) {
-    expected_ = found;
-    ++round_;
-    return true;
-  }
-  // Only now, so that news which this process did not live to act on reaches the next.
-  if (std::exchange(noted_, found) != found) {
-    lock_->leave_note(fmt::format("{} {}", found.failures, found.port));
-  }
-  return false;
+  if (seen && found == expected_) return false;
+  expected_ = found;
+  ++round_;
+  return true;
 }
 
 }  // namespace atsfs

@@ -4,17 +4,17 @@
 // connection's port. A change that our own replies do not explain may have been such a notice.
 #pragma once
 
-#include <memory>
+#include <optional>
 
+#include "base/file_descriptor.h"
 #include "device/kernel/kernel_disk.h"
-#include "device/kernel/path_lock.h"
 
 namespace atsfs {
 
 class NoticeWatch {
  public:
-  // It goes on from what the lock's last holder had accounted for.
-  NoticeWatch(const KernelDisk& disk, std::shared_ptr<PathLock> lock);
+  // What came before is no news: a path that comes up has the unflushed writes sent again anyway.
+  explicit NoticeWatch(const KernelDisk& disk);
 
   // A failure explains one count, unless a call to has_news() has taken that count for news
   // already. So quote the round in which the command was sent.
@@ -30,9 +30,10 @@ class NoticeWatch {
     bool operator==(const Trace&) const = default;
   };
 
-  std::shared_ptr<PathLock> lock_;
+  std::optional<Trace> look() const;
+
   FileDescriptor failures_file_, port_file_;
-  Trace expected_, noted_;
+  Trace expected_;
   uint64_t round_ = 0;
 };
 

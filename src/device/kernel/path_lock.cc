@@ -5,12 +5,11 @@
 #include <sys/stat.h>
 
 #include <cstring>
-#include <fstream>
 
 namespace atsfs {
 
-PathLock::PathLock(const std::string& address, Notes notes, const std::filesystem::path& directory)
-    : file_(directory / address), notes_(notes) {}
+PathLock::PathLock(const std::string& address, const std::filesystem::path& directory)
+    : file_(directory / address) {}
 
 Result<bool> PathLock::try_to_take() {
   if (!descriptor_) {
@@ -24,20 +23,6 @@ Result<bool> PathLock::try_to_take() {
   if (errno == EWOULDBLOCK) return false;
   return fail(Code::denied, "cannot lock {}: {}; a kernel device needs root", file_.string(),
               std::strerror(errno));
-}
-
-std::string PathLock::note() const {
-  std::string line;
-  std::ifstream stream(file_);
-  std::getline(stream, line);
-  return line;
-}
-
-// If this fails the note is out of date, and its reader assumes the worst.
-void PathLock::leave_note(const std::string& line) {
-  if (notes_ == Notes::only_read) return;
-  std::string text = line + "\n";
-  std::ignore = pwrite(descriptor_.number(), text.data(), text.size(), 0);
 }
 
 }  // namespace atsfs

@@ -16,20 +16,13 @@ namespace atsfs {
 
 class PathLock {
  public:
-  enum class Notes { write, only_read };
-
-  PathLock(const std::string& address, Notes notes,
-           const std::filesystem::path& directory = "/run/atsfs/paths");
+  explicit PathLock(const std::string& address,
+                    const std::filesystem::path& directory = "/run/atsfs/paths");
 
   Result<bool> try_to_take();  // true if it is ours, now or already
 
-  // One line that the holder leaves for the next.
-  std::string note() const;
-  void leave_note(const std::string& line);
-
  private:
   std::filesystem::path file_;
-  Notes notes_;
   FileDescriptor descriptor_;
 };
 

@@ -22,18 +22,12 @@ void KnownLun::adopt(LunTraits traits) {
   info_.zeroing = traits_.zeroing;
   info_.takes_unmap = traits_.takes_unmap();
   info_.description = identity_->description;
-  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.came_before_first_flush();
 }
 
 bool KnownLun::lower_after_zeroing(Zeroing rejected, uint64_t sectors) {
   const bool lowered = traits_.lower_after_zeroing(rejected, sectors);
   info_.zeroing = traits_.zeroing;
   return lowered;
-}
-
-void KnownLun::note_bad_news() {
-  power_news_.note_bad();
-  info_.cache_may_have_been_lost = info_.volatile_cache && power_news_.came_before_first_flush();
 }
 
 }  // namespace atsfs

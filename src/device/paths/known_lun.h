@@ -2,19 +2,15 @@
 #pragma once
 
 #include "device/device.h"
-#include "device/paths/power_news.h"
 #include "device/scsi/lun_traits.h"
 
 namespace atsfs {
 
 class KnownLun {
  public:
-  explicit KnownLun(PowerNews power_news) : power_news_(std::move(power_news)) {}
-
   const DeviceInfo& info() const { return info_; }
   const LunTraits& traits() const { return traits_; }
   bool preemption_needs_reset() const { return identity_->preemption_needs_reset; }
-  PowerNews& power_news() { return power_news_; }
 
   // The first path to log in says which LUN this is, and every later login must agree.
   Status check_identity(const LunIdentity& identity);
@@ -25,13 +21,11 @@ class KnownLun {
   bool lower_after_transfer(uint64_t sectors) { return traits_.lower_after_transfer(sectors); }
   bool lower_after_zeroing(Zeroing rejected, uint64_t sectors);
   void note_reset() { ++info_.resets_noticed; }
-  void note_bad_news();  // see Links::suspect_power_on()
 
  private:
   std::optional<LunIdentity> identity_;
   LunTraits traits_;
   DeviceInfo info_;
-  PowerNews power_news_;
 };
 
 }  // namespace atsfs

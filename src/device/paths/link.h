@@ -21,7 +21,6 @@ struct Link {
   Session session;
   Session dead_through;  // no command of this session or an earlier one can land
   Session burying;       // the last session that a task is making sure of
-  Session heard;         // the last session that has heard all that the array had to tell it
   bool usable = false;
 
   uint64_t attempts = 0;  // to make it usable, that have ended

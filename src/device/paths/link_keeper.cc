@@ -100,13 +100,10 @@ Task<Status> LinkKeeper::log_in(Link& link) {
   ++link.session;
   links_.changed().notify_all();
 
-  // An inquiry uses up no notice, so a stalled array is met here, where it leaves no doubt.
-  if (lun_.power_news().is_wanted()) CO_TRY(co_await read_identity(runtime_, *link.path));
   const Reply reply = co_await hear_notices(link);
   if (scsi::remedy_for(reply) != scsi::Remedy::none) {
     co_return scsi::to_status(reply, "use the LUN");
   }
-  link.heard = link.session;
 
   CO_ASSIGN(LunIdentity identity, co_await read_identity(runtime_, *link.path));
   co_return lun_.check_identity(identity);
@@ -114,23 +111,14 @@ Task<Status> LinkKeeper::log_in(Link& link) {
 
 Task<Reply> LinkKeeper::hear_notices(Link& link) {
   constexpr int max_notices = 32;
-  lun_.power_news().begin_listening();
-  if (link.path->may_have_missed_a_notice()) links_.suspect_power_on();
   Reply reply;
-  bool told = false;
   for (int notices = 0; notices < max_notices; ++notices) {
     reply = co_await link.path->execute(scsi::test_unit_ready());
-    if (scsi::is_power_on_notice(reply) || reply.outcome == Outcome::lost) {
-      links_.suspect_power_on();
-    }
-    told |= scsi::tells_of_last_session(reply);
+    if (scsi::is_power_on_notice(reply)) links_.suspect_lost_cache();
     if (scsi::is_unit_attention(reply)) continue;
-    // A busy array keeps its notice, and would give it to a command that takes no note of it.
     if (scsi::remedy_for(reply) != scsi::Remedy::retry) break;
     co_await links_.pause(notices * 1ms);
   }
-  if (scsi::remedy_for(reply) == scsi::Remedy::none) lun_.power_news().note_login(told);
-  lun_.power_news().end_listening();
   co_return reply;
 }
 

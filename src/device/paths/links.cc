@@ -17,10 +17,7 @@ constexpr Duration straggler_limit = 1s;
 Links::Links(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, KnownLun& lun,
              std::function<void()> disturbed)
     : runtime_(runtime), lun_(lun), disturbed_(std::move(disturbed)) {
-  for (auto& path : paths) {
-    if (path->shares_its_session()) lun_.power_news().note_shared_session();
-    links_.emplace_back(std::move(path), links_.size());
-  }
+  for (auto& path : paths) links_.emplace_back(std::move(path), links_.size());
 }
 
 std::vector<PathState> Links::states() const {
@@ -73,8 +70,8 @@ Task<Reply> Links::execute(Link& link, const Command& command) {
   }
   link.answered_at_tick = tick_;
   link.silent_ticks = 0;
-  if (scsi::is_power_on_notice(reply)) suspect_power_on();
-  if (scsi::is_reset_notice(reply)) lun_.note_reset();
+  if (scsi::is_power_on_notice(reply)) suspect_lost_cache();
+  if (scsi::is_reset_notice(reply)) note_reset();
   if (link.resets > 0 && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
     link.notice_deferred = true;
@@ -83,7 +80,7 @@ Task<Reply> Links::execute(Link& link, const Command& command) {
     reached("path_met_notice");
     drop(link, session, scsi::to_status(reply, "use it").error().message);
   }
-  if (lun_.info().volatile_cache && link.path->may_have_missed_a_notice()) suspect_power_on();
+  if (lun_.info().volatile_cache && link.path->may_have_missed_a_notice()) suspect_lost_cache();
   co_return reply;
 }
 
@@ -93,9 +90,14 @@ void Links::put_to_use(Link& link) {
   disturbed_();
 }
 
-void Links::suspect_power_on() {
-  lun_.note_bad_news();
+void Links::suspect_lost_cache() {
   if (!ended_) disturbed_();
+}
+
+// At once: a path that is carrying a reset of ours stays in use, and could carry a flush.
+void Links::note_reset() {
+  lun_.note_reset();
+  if (guard("reset_may_lose_the_cache")) suspect_lost_cache();
 }
 
 void Links::drop(Link& link, Session session, std::string_view why) {

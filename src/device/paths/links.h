@@ -30,7 +30,8 @@ class Links {
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
   Task<Reply> execute(Link& link, const Command& command);
 
-  void suspect_power_on();  // a disturbance too
+  void suspect_lost_cache();
+  void note_reset();  // by anyone
   void put_to_use(Link& link);
   // Does nothing if the path has gone on to a later session.
   void drop(Link& link, Session session, std::string_view why);

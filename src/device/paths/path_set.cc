@@ -25,7 +25,7 @@ PathSet::PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, Kno
       registration_(runtime, links_),
       resetter_(runtime, links_, lun),
       keeper_(runtime, links_, lun, registration_),
-      watch_(links_, lun.power_news(), tasks_, failover_after) {}
+      watch_(links_, tasks_, failover_after) {}
 
 Task<Status> PathSet::open() {
   for (Link& link : links_.all()) tasks_.spawn(keeper_.keep_usable(link));

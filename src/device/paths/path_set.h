@@ -27,7 +27,6 @@ class PathSet {
   std::vector<PathState> states() const { return links_.states(); }
   Registration& registration() { return registration_; }
   Resetter& resetter() { return resetter_; }
-  void suspect_power_on() { links_.suspect_power_on(); }
 
   // The reply is the command's result: all that can be waited out or retried has been.
   Task<Result<Reply>> send(const Command& command, Lane lane = Lane::control);

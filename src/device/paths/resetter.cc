@@ -31,7 +31,7 @@ Task<Status> Resetter::send_reset() {
     co_await let_commands_end(*link);
     Reply reply = co_await link->path->reset_unit();
     CO_TRY(links_.check_not_ended());
-    lun_.note_reset();
+    links_.note_reset();
     if (--link->resets == 0 && std::exchange(link->notice_deferred, false)) {
       links_.drop(*link, session, "this host has reset the LUN");
     }

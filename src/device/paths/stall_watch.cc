@@ -29,8 +29,7 @@ Task<> StallWatch::run() {
         link.path->disconnect();
       } else {
         // Its notice tells a dropped command from a slow one.
-        const bool may_hear_news = power_news_.is_wanted() && link.heard != link.session;
-        tasks_.spawn(may_hear_news ? probe_new_session(link) : probe(link));
+        tasks_.spawn(probe(link));
       }
     }
     if (std::ranges::all_of(links_.all(), &Link::usable)) patience_used = 0;
@@ -65,16 +64,5 @@ void StallWatch::inspect(Link& link) {
 }
 
 Task<> StallWatch::probe(Link& link) { co_await links_.execute(link, scsi::test_unit_ready()); }
-
-// It may be the one to hear of a power loss, so it takes the same care as a login.
-Task<> StallWatch::probe_new_session(Link& link) {
-  const Session session = link.session;
-  Reply reply = co_await links_.execute(link, scsi::inquiry());
-  if (reply.outcome == Outcome::lost || link.session != session || link.heard == session) co_return;
-  power_news_.begin_listening();
-  reply = co_await links_.execute(link, scsi::test_unit_ready());
-  if (reply.outcome == Outcome::lost) links_.suspect_power_on();
-  power_news_.end_listening();
-}
 
 }  // namespace atsfs

@@ -10,9 +10,8 @@ namespace atsfs {
 class StallWatch {
  public:
   // Its probes run in `tasks`.
-  StallWatch(Links& links, PowerNews& power_news, TaskGroup& tasks, Duration failover_after)
+  StallWatch(Links& links, TaskGroup& tasks, Duration failover_after)
       : links_(links),
-        power_news_(power_news),
         tasks_(tasks),
         failover_ticks_(uint32_t(std::max<int64_t>(failover_after / 1s, 1))) {}
 
@@ -21,10 +20,8 @@ class StallWatch {
  private:
   void inspect(Link& link);
   Task<> probe(Link& link);
-  Task<> probe_new_session(Link& link);
 
   Links& links_;
-  PowerNews& power_news_;
   TaskGroup& tasks_;
   const uint32_t failover_ticks_;
   uint64_t patience_ticks_ = 120;

@@ -68,9 +68,8 @@ class Path {
   // commands return too, as aborted or lost, even if the array drops them in silence.
   virtual Task<Reply> reset_unit() = 0;
 
-  virtual bool shares_its_session() const { return false; }
-  // For a path whose session others use too: since the last call, by this Path or the one before
-  // it, somebody else may have been told that the array lost its cache.
+  // For a path whose session others use too: since the last call or connect(), somebody else may
+  // have been told that the array lost its cache.
   virtual bool may_have_missed_a_notice() { return false; }
 };
 

@@ -80,7 +80,6 @@ Remedy remedy_for(const Reply& reply);
 bool is_unit_attention(const Reply& reply);
 bool is_reset_notice(const Reply& reply);
 bool is_power_on_notice(const Reply& reply);
-bool tells_of_last_session(const Reply& reply);  // that it ended, with the power or without
 bool is_miscompare(const Reply& reply);
 bool is_rejected(const Reply& reply);     // ILLEGAL REQUEST
 bool is_unsupported(const Reply& reply);  // rejected for its form, and not for its address

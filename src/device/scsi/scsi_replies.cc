@@ -20,7 +20,6 @@ enum SenseCode : uint16_t {
   power_on_or_reset = 0x2900,
   power_on = 0x2901,
   internal_reset = 0x2904,
-  nexus_lost = 0x2907,
   access_state_changed = 0x2A06,
   capacity_changed = 0x2A09,
   space_running_low = 0x3807,
@@ -129,9 +128,6 @@ bool is_power_on_notice(const Reply& reply) {
   uint16_t code = reply.sense.code;
   return is_unit_attention(reply) &&
          (code == power_on_or_reset || code == power_on || code == internal_reset);
-}
-bool tells_of_last_session(const Reply& reply) {
-  return is_power_on_notice(reply) || (is_unit_attention(reply) && reply.sense.code == nexus_lost);
 }
 
 Status to_status(const Reply& reply, std::string_view action) {

@@ -13,11 +13,11 @@ constexpr Duration pause_after_turning_away = 100ms;
 Export::Export(Host& host, RecordFile file, ExportRecord record)
     : loop_(host.loop()), disk_(host, std::move(file), std::move(record)) {}
 
-Task<Status> Export::start(std::optional<Restart> restart) {
+Task<Status> Export::start(Origin origin) {
   const ExportOptions& options = disk_.record().options;
   CO_TRY(listener_.listen(options.socket, options.owner));
-  if (restart) {
-    co_await disk_.restore(*restart);
+  if (origin == Origin::earlier_daemon) {
+    co_await disk_.restore();
   } else {
     CO_TRY(co_await disk_.create());
   }

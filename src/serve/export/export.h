@@ -8,14 +8,14 @@ namespace atsfs::vhost {
 
 class Export {
  public:
+  enum class Origin { command, earlier_daemon };
+
   Export(Host& host, RecordFile file, ExportRecord record);
 
   const ImageDisk& disk() const { return disk_; }
   bool has_guest();
 
-  // A new export, or with `restart` an earlier daemon's.
-  Task<Status> start(std::optional<Restart> restart);
-  void note_fence() { disk_.look_around(); }
+  Task<Status> start(Origin origin);
   // Leaves the record for the next daemon.
   Task<> stop();
 

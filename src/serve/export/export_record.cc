@@ -1,7 +1,5 @@
 #include "serve/export/export_record.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/socket.h>
 #include <xxhash.h>
 
@@ -31,8 +29,6 @@ uint64_t start_time(pid_t process) {
 
 Json to_json(Incarnation host) { return {host.slot.value, host.number}; }
 Incarnation parse_incarnation(const Json& json) { return {{json.at(0)}, json.at(1)}; }
-
-fs::path flag_path(fs::path record) { return record.replace_extension("unflushed"); }
 
 }  // namespace
 
@@ -87,29 +83,10 @@ fs::path RecordFile::path_for(const fs::path& directory, const std::string& sock
   return directory / fmt::format("{:016x}.json", XXH3_64bits(socket.data(), socket.size()));
 }
 
-Result<RecordFile> RecordFile::open(fs::path path) {
-  std::error_code ignored;
-  fs::create_directory(path.parent_path(), ignored);
-  Descriptor flag(::open(flag_path(path).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  void* byte = MAP_FAILED;
-  if (flag && fallocate(flag.number(), 0, 0, 1) == 0) {
-    byte = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, flag.number(), 0);
-  }
-  if (byte == MAP_FAILED)
-    return fail_with_errno(Code::io, "cannot use {}", flag_path(path).native());
-  RecordFile file;
-  file.path_ = std::move(path);
-  file.unflushed_.reset(static_cast<uint8_t*>(byte));
-  return file;
-}
-
-void RecordFile::Unmap::operator()(volatile uint8_t* byte) const {
-  munmap(const_cast<uint8_t*>(byte), 1);
-}
-
 Result<ExportRecord> RecordFile::load() const try {
   const Json json = Json::parse(std::ifstream(path_));
   ExportRecord record{
+      .history = json.value("history", uint64_t(0)),
       .size = json.at("size"),
       .guest = {json.at("guest").at(0), json.at("guest").at(1)},
       .connected = json.at("connected"),
@@ -120,9 +97,9 @@ Result<ExportRecord> RecordFile::load() const try {
   if (json.contains("tenure")) {
     const Json& tenure = json["tenure"];
     record.tenure = {parse_incarnation(tenure.at("host")),
+                     {record.history, tenure.value("breaks", uint64_t(0))},
                      {tenure.at("mark"), parse_incarnation(tenure.at("writer"))},
-                     tenure.at("ended"),
-                     tenure.value("set_down", false)};
+                     tenure.at("ended")};
   }
   return record;
 } catch (const Json::exception& error) {
@@ -131,7 +108,8 @@ Result<ExportRecord> RecordFile::load() const try {
 
 Status RecordFile::save(const ExportRecord& record) const {
   Json json = to_json(record.options);
-  json.update({{"size", record.size},
+  json.update({{"history", record.history},
+               {"size", record.size},
                {"guest", {record.guest.id, record.guest.started}},
                {"connected", record.connected},
                {"ran_on_at_arrival", record.arrival.ran_on},
@@ -143,8 +121,10 @@ Status RecordFile::save(const ExportRecord& record) const {
                       {"mark", tenure->mark.count},
                       {"writer", to_json(tenure->mark.writer)},
                       {"ended", tenure->ended},
-                      {"set_down", tenure->set_down}};
+                      {"breaks", tenure->lineage.breaks}};
   }
+  std::error_code ignored;
+  fs::create_directory(path_.parent_path(), ignored);
   fs::path draft = fs::path(path_).replace_extension("draft");
   std::ofstream file(draft);
   file << json.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -155,9 +135,6 @@ Status RecordFile::save(const ExportRecord& record) const {
   return failure;
 }
 
-void RecordFile::remove(const fs::path& path) {
-  unlink(path.c_str());
-  unlink(flag_path(path).c_str());
-}
+void RecordFile::remove(const fs::path& path) { unlink(path.c_str()); }
 
 }  // namespace atsfs::vhost

@@ -1,7 +1,7 @@
 // What an export leaves in the run directory for the next daemon, and what that daemon concludes.
 //
-// A guest may go on after a restart only if its disk is exactly as it believes: nobody took this
-// host over, nobody else wrote, and no write that it was told of can have been lost.
+// A guest that has run here may go on only if its disk is exactly as it believes: the Lineage is
+// the same, so no write that it was told of is lost, and nobody else has written.
 #pragma once
 
 #include <filesystem>
@@ -37,10 +37,9 @@ struct Process {
 // One guest's latest hold on the image.
 struct Tenure {
   Incarnation host;
+  Lineage lineage;
   WriteMark mark;  // when the hold began or, once it has, when it ended
   bool ended = false;
-  // Its daemon flushed and let go before it stopped, so what became of the slot does not matter.
-  bool set_down = false;
 
   // Whether `now` shows no write but this guest's own.
   bool explains(WriteMark now) const;
@@ -48,6 +47,7 @@ struct Tenure {
 
 struct ExportRecord {
   ExportOptions options;
+  uint64_t history = 0;  // in which its file id means this image; see Lineage
   uint64_t size = 0;
   Process guest;
   bool connected = false;
@@ -59,36 +59,24 @@ struct ExportRecord {
   bool is_holding() const { return tenure && !tenure->ended; }
 };
 
-struct Restart {
-  bool inherited_cache_doubt = false;
-};
-
 Json to_json(const ExportOptions& options);
 Result<ExportOptions> parse_options(const Json& json);
 
-// The files of one export. They are never synced: they need only outlast a process.
+// The file of one export. It is never synced: it need only outlast a process.
 class RecordFile {
  public:
   static std::vector<std::filesystem::path> list(const std::filesystem::path& directory);
   static std::filesystem::path path_for(const std::filesystem::path& directory,
                                         const std::string& socket);
-  static Result<RecordFile> open(std::filesystem::path path);
   static void remove(const std::filesystem::path& path);
+
+  explicit RecordFile(std::filesystem::path path) : path_(std::move(path)) {}
 
   Result<ExportRecord> load() const;
   Status save(const ExportRecord& record) const;
 
-  // It changes with every write and flush, so it is a mapped byte and costs no system call.
-  bool has_unflushed_writes() const { return *unflushed_; }
-  void set_unflushed_writes(bool value) { *unflushed_ = value; }
-
  private:
-  struct Unmap {
-    void operator()(volatile uint8_t* byte) const;
-  };
-
   std::filesystem::path path_;
-  std::unique_ptr<volatile uint8_t, Unmap> unflushed_;
 };
 
 }  // namespace atsfs::vhost

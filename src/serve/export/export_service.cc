@@ -2,10 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <fstream>
 #include <functional>
 
-#include "base/hooks.h"
 #include "base/semaphore.h"
 #include "serve/export/export.h"
 
@@ -18,16 +16,14 @@ constexpr size_t max_exports = 4096;
 
 class ExportService final : public Service {
  public:
-  ExportService(Host& host, CacheDoubt& doubt) : host_(host), doubt_(doubt) {}
+  explicit ExportService(Host& host) : host_(host) {}
 
   Task<Status> start() override {
-    const Restart restart{.inherited_cache_doubt = doubt_.was_inherited()};
     TaskGroup restoring(host_.loop());
     for (const fs::path& path : RecordFile::list(directory())) {
-      restoring.spawn(restore_or_drop(path, restart));
+      restoring.spawn(restore_or_drop(path));
     }
     co_await restoring.wait_until_fewer_than(1);
-    doubt_.end_start_up();
 
     host_.add_command("export", std::bind_front(&ExportService::add, this));
     host_.add_command("unexport", std::bind_front(&ExportService::remove, this));
@@ -43,30 +39,26 @@ class ExportService final : public Service {
     exports_.clear();
   }
 
-  void note_fence() override {
-    for (auto& [socket, served] : exports_) served->note_fence();
-  }
-
  private:
   fs::path directory() const { return host_.run_directory() / "exports"; }
 
-  Task<Status> launch(RecordFile file, ExportRecord record, std::optional<Restart> restart) {
+  Task<Status> launch(RecordFile file, ExportRecord record, Export::Origin origin) {
     std::string socket = record.options.socket;
     auto served = std::make_unique<Export>(host_, std::move(file), std::move(record));
-    CO_TRY(co_await served->start(restart));
+    CO_TRY(co_await served->start(origin));
     exports_[socket] = std::move(served);
     co_return ok();
   }
 
-  Task<Status> restore(fs::path path, Restart restart) {
-    CO_ASSIGN(RecordFile file, RecordFile::open(path));
+  Task<Status> restore(fs::path path) {
+    RecordFile file(path);
     CO_ASSIGN(ExportRecord record, file.load());
-    co_return co_await launch(std::move(file), std::move(record), restart);
+    co_return co_await launch(std::move(file), std::move(record), Export::Origin::earlier_daemon);
   }
 
   // A record that sat out one incarnation could never be trusted again.
-  Task<> restore_or_drop(fs::path path, Restart restart) {
-    Status status = co_await restore(path, restart);
+  Task<> restore_or_drop(fs::path path) {
+    Status status = co_await restore(path);
     if (status) co_return;
     spdlog::error("an export could not be restored: {}", status.error().message);
     RecordFile::remove(path);
@@ -98,8 +90,8 @@ class ExportService final : public Service {
       co_return fail(Code::no_space, "a host can have {} exports; unexport some", max_exports);
     }
     fs::path path = RecordFile::path_for(directory(), options.socket);
-    CO_ASSIGN(RecordFile file, RecordFile::open(path));
-    Status status = co_await launch(std::move(file), {.options = options}, std::nullopt);
+    Status status =
+        co_await launch(RecordFile(path), {.options = options}, Export::Origin::command);
     if (!status) RecordFile::remove(path);
     CO_TRY(status);
     co_return Json::object();
@@ -138,51 +130,14 @@ class ExportService final : public Service {
   }
 
   Host& host_;
-  CacheDoubt& doubt_;
   Semaphore changing_{host_.loop()};
   std::map<std::string, std::unique_ptr<Export>> exports_;  // by socket
 };
 
 }  // namespace
 
-Result<CacheDoubt> CacheDoubt::open(const fs::path& run_directory) {
-  CacheDoubt doubt;
-  doubt.marker_ = run_directory / "cache-in-doubt";
-  doubt.inherited_ = access(doubt.marker_.c_str(), F_OK) == 0 && guard("cache_doubt_is_inherited");
-  TRY(doubt.update());
-  return doubt;
-}
-
-void CacheDoubt::set_by_device(bool doubt) {
-  if (std::exchange(device_doubts_, doubt) != doubt) update_or_log();
-}
-
-void CacheDoubt::update_or_log() const {
-  if (Status status = update(); !status) spdlog::error("{}", status.error().message);
-}
-
-void CacheDoubt::set_by_login() {
-  login_doubts_ = guard("login_leaves_word_of_its_doubt");
-  update_or_log();
-}
-
-void CacheDoubt::end_start_up() {
-  starting_ = false;
-  update_or_log();
-}
-
-Status CacheDoubt::update() const {
-  const bool exports_must_hear = starting_ && (inherited_ || login_doubts_);
-  if (!exports_must_hear && !device_doubts_) {
-    unlink(marker_.c_str());
-  } else if (!std::ofstream(marker_)) {
-    return fail_with_errno(Code::io, "cannot write {}", marker_.native());
-  }
-  return ok();
-}
-
-std::unique_ptr<Service> make_export_service(Host& host, CacheDoubt& doubt) {
-  return std::make_unique<ExportService>(host, doubt);
+std::unique_ptr<Service> make_export_service(Host& host) {
+  return std::make_unique<ExportService>(host);
 }
 
 }  // namespace atsfs::vhost

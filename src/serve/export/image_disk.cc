@@ -41,43 +41,41 @@ std::string ImageDisk::serial() const {
 }
 
 Task<Status> ImageDisk::create() {
+  record_.history = host_.volume()->lineage().history;
   CO_TRY(co_await open());
   co_await close();
-  file_.set_unflushed_writes(false);
   co_return file_.save(record_);
 }
 
-Task<> ImageDisk::restore(Restart restart) {
+Task<> ImageDisk::restore() {
+  const std::shared_ptr<Volume> volume = host_.volume();
+  if (record_.history != volume->lineage().history && guard("export_checks_history")) {
+    die({Code::superseded,
+         "the LUN is an older copy or another volume, or the run directory has lost a file"});
+  }
   if (!record_.connected) co_return;
   if (!record_.guest.is_alive()) co_return co_await disconnect();
   if (!record_.is_holding() || !record_.refusal.empty()) co_return;
 
   // At once, and not when the rings start: the guest may be paused.
-  Status status = co_await check_continuity(restart);
+  Status status = check_continuity(*volume);
+  // A peer may be finishing the replay that a killed successor of that life began.
+  if (status) status = co_await volume->wait_until_ended(record_.tenure->host);
   if (status) status = co_await claim({RingState::running});
-  if (status) {
-    file_.set_unflushed_writes(false);  // the last holder's life has ended, and that takes a flush
-  } else {
-    die(status.error());
-    co_await close();
-  }
+  if (status) co_return;
+  die(status.error());
+  co_await close();
 }
 
 // The write mark is checked later, under the lease.
-Task<Status> ImageDisk::check_continuity(Restart restart) {
-  const std::shared_ptr<Volume> volume = host_.volume();
-  if (!record_.tenure->set_down && guard("export_checks_predecessor")) {
-    const bool undisturbed = co_await volume->ended_undisturbed(record_.tenure->host);
-    if (!undisturbed) co_return fail(Code::fenced, "a peer took this host over");
+Status ImageDisk::check_continuity(const Volume& volume) const {
+  if (!record_.tenure || record_.tenure->lineage == volume.lineage() ||
+      !guard("export_checks_lineage")) {
+    return ok();
   }
-  // Only now, since the cache was at risk until that life's end.
-  const DeviceInfo& device = host_.device_info();
-  const bool may_be_lost =
-      device.cache_may_have_been_lost || (device.volatile_cache && restart.inherited_cache_doubt);
-  if (may_be_lost && file_.has_unflushed_writes() && guard("export_checks_cache")) {
-    co_return fail(Code::io, "the array may have lost its cache, with writes of the guest in it");
-  }
-  co_return ok();
+  return fail(Code::superseded,
+              "a peer took this host over, or the last mount's unflushed writes could not be sent "
+              "again");
 }
 
 Task<> ImageDisk::connect(Process guest) {
@@ -86,7 +84,7 @@ Task<> ImageDisk::connect(Process guest) {
     record_.guest = guest;
     record_.tenure.reset();
     has_run_on_ = write_through_ = false;
-    file_.set_unflushed_writes(false);
+    flushed_changes_ = changes_;
     if (!record_.dead) record_.refusal.clear();
   }
   record_.connected = true;
@@ -107,16 +105,10 @@ Task<> ImageDisk::disconnect() {
 
 Task<> ImageDisk::close() {
   if (!hold_) co_return;
-  if (record_.is_holding() && file_.has_unflushed_writes()) (void)co_await sync();
+  if (record_.is_holding() && has_unflushed_writes()) (void)co_await sync();
   record_.size = size();
   std::unique_ptr<ImageHold> closing = std::move(hold_);
   co_await closing->close();
-  // A slot that is left in order can be reused at once, and then shows nothing of this life.
-  if (leaving_ && record_.is_holding() && !file_.has_unflushed_writes() &&
-      !closing->volume().is_fenced()) {
-    record_.tenure->set_down = true;
-    save();
-  }
 }
 
 void ImageDisk::look_around() {

@@ -3,8 +3,8 @@
 //
 // Invariants:
 // - No request reaches the image unless the record says that this guest holds it.
-// - The record is saved before what it describes matters: a hold before its first request, its end
-//   before the release, an unflushed write before its answer.
+// - The record is saved before what it describes matters: a hold before its first request, and
+//   its end before the release.
 // - A refusal is for good. The guest's memory no longer matches the disk.
 #pragma once
 
@@ -24,7 +24,7 @@ class ImageDisk final : public Disk {
 
   // One of these two comes first. A restored disk stays connected if its guest may come back.
   Task<Status> create();
-  Task<> restore(Restart restart);
+  Task<> restore();
 
   Task<> connect(Process guest);
   Task<> disconnect();
@@ -50,7 +50,8 @@ class ImageDisk final : public Disk {
   Task<Status> sync() override;
 
  private:
-  Task<Status> check_continuity(Restart restart);
+  Status check_continuity(const Volume& volume) const;
+  bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
   Task<Status> open();
   Task<Status> claim(RingMark rings);
   Task<Status> begin_tenure(RingMark rings);
@@ -74,7 +75,7 @@ class ImageDisk final : public Disk {
   std::string ran_on_;       // the note, as last read
   bool has_run_on_ = false;  // this guest, after a stop
   bool leaving_ = false;
-  uint64_t changes_ = 0;
+  uint64_t changes_ = 0, flushed_changes_ = 0;
   Duration last_claim_{}, last_hand_over_{};
 };
 

@@ -11,10 +11,7 @@ Result<Instant> ImageDisk::admit() const {
 
 Status ImageDisk::account(Operation operation, uint64_t bytes, Instant started, Status status) {
   meter_->record(operation, bytes, host_.loop().now() - started, status.has_value());
-  if (operation == Operation::write || operation == Operation::discard) {
-    ++changes_;
-    file_.set_unflushed_writes(true);
-  }
+  if (operation == Operation::write || operation == Operation::discard) ++changes_;
   // A failed flush must stay failed, in the next daemon too.
   if (!status && (operation == Operation::sync || status.error().code == Code::fenced)) {
     die(status.error());
@@ -46,7 +43,7 @@ Task<Status> ImageDisk::sync() {
   CO_ASSIGN(Instant started, admit());
   uint64_t covered = changes_;
   Status status = co_await hold_->handle().sync();
-  if (status && changes_ == covered) file_.set_unflushed_writes(false);
+  if (status) flushed_changes_ = std::max(flushed_changes_, covered);
   co_return account(Operation::sync, 0, started, std::move(status));
 }
 

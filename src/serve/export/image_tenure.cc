@@ -51,6 +51,7 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
 
 Task<Status> ImageDisk::claim(RingMark rings) {
   CO_TRY(co_await open());
+  CO_TRY(check_continuity(hold_->volume()));
   CO_TRY(
       co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
   Status status = co_await begin_tenure(rings);
@@ -68,7 +69,8 @@ Task<Status> ImageDisk::begin_tenure(RingMark rings) {
   }
   if (!last) CO_TRY(check_memory_is_current(record_.arrival, rings, ran_on_, hold_->handle()));
   ExportRecord holding = record_;
-  holding.tenure = {.host = hold_->volume().incarnation(), .mark = mark};
+  holding.tenure = {
+      .host = hold_->volume().incarnation(), .lineage = hold_->volume().lineage(), .mark = mark};
   CO_TRY(file_.save(holding));
   record_ = std::move(holding);
   co_return ok();
@@ -102,7 +104,7 @@ Task<Status> ImageDisk::leave_note(std::string value) {
 // A paused guest can be migrated with no further word to us.
 Task<Disk::Stop> ImageDisk::pause() {
   if (!record_.is_holding() || !record_.refusal.empty()) co_return std::nullopt;
-  if (file_.has_unflushed_writes()) {
+  if (has_unflushed_writes()) {
     Status flushed = co_await sync();
     if (!flushed) co_return std::nullopt;
   }
@@ -126,7 +128,7 @@ Task<Disk::Stop> ImageDisk::hand_over() {
 
 // QEMU sends no flush at a switchover, and the next host could not vouch for our writes.
 Task<Status> ImageDisk::end_tenure() {
-  if (file_.has_unflushed_writes()) CO_TRY(co_await sync());
+  if (has_unflushed_writes()) CO_TRY(co_await sync());
   record_.tenure->mark = hold_->handle().write_mark();
   record_.tenure->ended = true;
   save();

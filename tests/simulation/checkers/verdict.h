@@ -43,6 +43,7 @@ struct Fate {
   Moment deposed;       // a peer moved its slot out of LIVE
   Moment shut_out;      // its slot says that its commands have drained
   Moment recovered;     // its slot says that its claims are free
+  Moment continued;     // a later life has mounted with its Lineage
   Duration impaired{};  // how long faults aimed at this host alone have held it up
   Duration impaired_until{};
   bool has_slot = false;    // live, or being fenced

@@ -7,12 +7,15 @@
 #include "device/open_paths.h"
 #include "san/in_process/in_process_path.h"
 #include "tests/simulation/checkers/verdict.h"
+#include "tests/support/heap_memory.h"
 #include "volume/volume.h"
 
 namespace atsfs::sim {
 
 // What an older version of atsfs would know.
 inline constexpr Features older_features = Features::all() - Features::of(Feature::event_versions);
+
+class Life;
 
 // What outlasts a restart.
 struct Machine {
@@ -23,7 +26,9 @@ struct Machine {
   uint16_t paths = 1;
   DeviceOptions device;
   MountOptions mount;
-  int evictions_running = 0;  // each may hit a life that has yet to begin
+  std::unique_ptr<HeapMemory> memory;  // its run directory
+  std::vector<Life*> mounted;          // every life that has got that far
+  int evictions_running = 0;           // each may hit a life that has yet to begin
 };
 
 class Life {
@@ -54,6 +59,7 @@ class Life {
  private:
   Task<> run(san::Array& array);
   Task<Status> mount(san::Array& array);
+  void vouch_for_earlier_lives();
   void stop(std::string reason);
 
   Machine& machine_;

@@ -27,6 +27,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     machine.mount = options_.mount;
     machine.mount.host_name = machine.name;
     machine.mount.machine_id = host + 1;
+    machine.memory = std::make_unique<HeapMemory>(options_.device.unflushed_limit_bytes);
+    machine.mount.memory = machine.memory.get();
   }
   array_.audit([this](const san::AuditEvent& event) { observe(event); });
   array_.intercept([this](const san::CommandView& command) {

@@ -1,5 +1,7 @@
 #include "tests/simulation/faults/nemesis.h"
 
+#include "device/saved_writes.h"
+
 namespace atsfs::sim {
 namespace {
 
@@ -19,6 +21,7 @@ const Nemesis::Kind Nemesis::kinds[] = {
     {3, &Nemesis::disturb_clock},  {3, &Nemesis::evict},
     {2, &Nemesis::unmount},        {1, &Nemesis::grow},
     {4, &Nemesis::answer_oddly},   {3, &Nemesis::upgrade},
+    {6, &Nemesis::restart},
 };
 
 Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors)
@@ -71,6 +74,7 @@ void Nemesis::tend_hosts() {
     if (now < *state.restart_at) continue;
     // With a new local disk it has no proof that its predecessor is dead.
     if (dice_.one_in(6)) life.machine().mount.machine_id += hosts_.size();
+    if (dice_.one_in(8)) damage_memory(life.machine());
     state = {};
     start_some_version(host);
   }
@@ -144,6 +148,26 @@ void Nemesis::crash_with_queue(Life& life) {
 void Nemesis::crash_all(Life& life) {
   for (size_t host = 0; host < cluster_.hosts(); ++host) faults_.crash(cluster_.life(host));
   if (dice_.one_in(2)) power_cut(life);
+}
+
+// The next daemon comes before any peer does, and finds an array that has lost its cache.
+void Nemesis::restart(Life& life) {
+  using enum san::PowerCut::Loss;
+  faults_.crash(life);
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    if (&cluster_.life(host) == &life) hosts_[host].restart_at = 0s;
+  }
+  faults_.later(dice_.spread(10us, 2 * tending_interval),
+                [this] { faults_.power_cut({dice_.pick({random, everything}), dice_.one_in(4)}); });
+}
+
+// In the will, in the ends of the saved writes, or among the first of those.
+void Nemesis::damage_memory(Machine& machine) {
+  const uint64_t start = dice_.pick<uint64_t>(
+      {0, SavedWrites::bytes_left_to_owner, LastingMemory::always_backed_bytes});
+  const uint64_t place = start + dice_.spread(1, 4 * KiB) - 1;
+  trace("the run directory of {} is damaged at {}", machine.name, place);
+  machine.memory->bytes()[place] ^= 1 << dice_.below(8);
 }
 
 void Nemesis::pause(Life& life) { faults_.pause(life, some_duration()); }

@@ -39,6 +39,8 @@ class Nemesis {
   void crash(Life& life);
   void crash_with_queue(Life& life);
   void crash_all(Life&);
+  void restart(Life& life);
+  void damage_memory(Machine& machine);
   void pause(Life& life);
   void stall(Life& life);
   void stall_all(Life&);

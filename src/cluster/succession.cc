@@ -1,0 +1,175 @@
+#include "cluster/succession.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "cluster/events.h"
+
+namespace atsfs {
+namespace {
+
+constexpr size_t parallel_writes = 128;
+
+uint64_t place_of(const Session& session, const HostIdentity& identity) {
+  const std::string text =
+      fmt::format("{} {} {} {}", identity.machine_id, identity.name, session.geometry().volume_id,
+                  guard("will_names_its_lun") ? session.device().info().description : "");
+  return XXH3_64bits(text.data(), text.size());
+}
+
+}  // namespace
+
+Succession::Succession(Session& session, Registry& registry, LastingMemory* memory)
+    : session_(session), registry_(registry) {
+  static_assert(Lasting<Will>::bytes <= SavedWrites::bytes_left_to_owner);
+  if (!memory) return;
+  memory_.emplace(Lasting<Will>(memory->bytes().first<Lasting<Will>::bytes>()),
+                  SavedWrites(*memory));
+}
+
+Task<Status> Succession::read_will(const HostIdentity& identity) {
+  identity_ = identity;
+  const std::optional<Will> found = memory_ ? memory_->will.load() : std::nullopt;
+  if (!found || found->place != place_of(session_, identity_) ||
+      !session_.geometry().has_slot(found->life())) {
+    begin_history();
+    co_return ok();
+  }
+  will_ = *found;
+  if (will_.key == 0) co_return ok();
+
+  Claim<SlotRecord> slot(session_, session_.geometry().slot(will_.life().slot), Lane::control);
+  const Status loaded = co_await slot.load();
+  CO_TRY(session_.alive());
+  if (!loaded) {
+    break_lineage(loaded.error().message);
+  } else if (has_gone_back(slot) && guard("older_clone_is_another_history")) {
+    spdlog::warn("this LUN is older than when {} last used it: it is a clone, or was rolled back",
+                 identity_.name);
+    begin_history();
+  } else {
+    const bool has_left = co_await has_left_in_order(slot.record());
+    owes_writes_ = !has_left;
+  }
+  co_return session_.alive();
+}
+
+// A takeover on a clone raises the version there too, but not the count of heartbeats.
+bool Succession::has_gone_back(const Claim<SlotRecord>& slot) const {
+  if (slot.version() < will_.version || slot->number < will_.number) return true;
+  return slot->number == will_.number && (slot->key != will_.key || slot->beats < will_.beats);
+}
+
+// A slot that is left is free at once. Once it is reused, only the farewell tells this LUN from a
+// clone on which that life was taken over, or never began.
+Task<bool> Succession::has_left_in_order(const SlotRecord& slot) {
+  if (will_.farewell == 0) co_return false;
+  if (slot.number == will_.number && slot.state == SlotState::left) co_return true;
+  if (!guard("reused_slot_needs_a_farewell")) co_return true;
+  Claim<EventRecord> event(session_, session_.geometry().event(will_.life()), Lane::control);
+  const Status loaded = co_await event.load();
+  co_return loaded && event->is_farewell() && event->victim == will_.life() &&
+      event->time.time_since_epoch().count() == will_.farewell;
+}
+
+Task<Status> Succession::inherit(Incarnation victim) {
+  auto turn = co_await settling_.acquire();
+  if (!owes_writes_ || victim != will_.life()) co_return ok();
+  const Status sent = co_await send_saved_writes();
+  CO_TRY(session_.alive());
+  if (sent) {
+    name_self();
+  } else {
+    break_lineage(sent.error().message);
+  }
+  co_return ok();
+}
+
+Task<Status> Succession::send_saved_writes() {
+  CO_ASSIGN(const std::vector<Piece> saved, memory_->writes.read());
+  if (saved.empty() || !guard("inherited_writes_are_sent")) co_return ok();
+  reached("inherited_writes_sent");
+  TaskGroup group(session_.runtime());
+  for (const Piece& piece : newest_content(saved)) {
+    co_await group.wait_until_fewer_than(parallel_writes);
+    group.spawn(send(piece));
+  }
+  CO_TRY(co_await group.join());
+  if (guard("inherited_writes_are_flushed")) CO_TRY(co_await session_.flush(Lane::metadata));
+  spdlog::info("sent {} unflushed writes of the last mount again", saved.size());
+  co_return ok();
+}
+
+Task<Status> Succession::send(Piece piece) {
+  if (!piece.data) co_return co_await session_.zero({&piece.extent, 1}, Lane::recovery);
+  const std::span data(piece.data, piece.extent.sectors * sector_bytes);
+  co_return co_await session_.write(piece.extent.first, data, Lane::recovery);
+}
+
+Task<> Succession::begin() {
+  auto turn = co_await settling_.acquire();
+  if (session_.is_fenced()) co_return;  // the next life may yet inherit
+  if (owes_writes_ && guard("lineage_needs_inherited_writes")) {
+    break_lineage("this host was not the one to recover it");
+  }
+  name_self();
+  if (memory_) session_.device().save_writes_in(memory_->writes);
+}
+
+void Succession::note_own_slot() {
+  if (!names_self()) return;
+  const Peer& own = registry_.peer(session_.self().slot);
+  Will will = will_;
+  will.version = own.version;
+  will.beats = own.record.beats;
+  store(will);
+}
+
+Task<> Succession::say_farewell() {
+  if (!memory_ || !names_self()) co_return;
+  const EventRecord farewell{.victim = session_.self(),
+                             .recoverer = session_.self(),
+                             .time = session_.runtime().wall_time(),
+                             .victim_name = identity_.name};
+  Will will = will_;
+  will.farewell = farewell.time.time_since_epoch().count();
+  store(will);
+  memory_->writes.clear();
+  co_await record_event(session_, farewell, Lane::control);
+}
+
+void Succession::begin_history() {
+  store({.place = place_of(session_, identity_), .lineage = {session_.runtime().random()}});
+}
+
+void Succession::break_lineage(std::string_view why) {
+  reached("lineage_broken");
+  spdlog::info("the last mount's guests cannot go on, as its unflushed writes may be lost: {}",
+               why);
+  store({.place = will_.place, .lineage = {will_.lineage.history, will_.lineage.breaks + 1}});
+  owes_writes_ = false;
+}
+
+bool Succession::names_self() const {
+  return will_.key == identity_.key.value && will_.life() == session_.self();
+}
+
+void Succession::name_self() {
+  if (memory_) memory_->writes.clear();
+  const Peer& own = registry_.peer(session_.self().slot);
+  store({.place = will_.place,
+         .lineage = will_.lineage,
+         .key = identity_.key.value,
+         .slot = own.slot.value,
+         .number = session_.self().number,
+         .version = own.version,
+         .beats = own.record.beats});
+  owes_writes_ = false;
+}
+
+void Succession::store(const Will& will) {
+  will_ = will;
+  if (memory_) memory_->will.store(will_);
+}
+
+}  // namespace atsfs

@@ -1,0 +1,126 @@
+#include "device/saved_writes.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/assert.h"
+#include "base/hooks.h"
+
+namespace atsfs {
+
+std::vector<Piece> newest_content(std::span<const Piece> oldest_first) {
+  std::map<Sector, Piece> by_end;
+  for (auto write = oldest_first.rbegin(); write != oldest_first.rend(); ++write) {
+    Sector at = write->extent.first, end = at + write->extent.sectors;
+    while (at < end) {
+      auto newer = by_end.upper_bound(at);
+      if (newer != by_end.end() && newer->second.extent.first <= at) {
+        at = newer->first;
+        continue;
+      }
+      Sector stop = newer == by_end.end() ? end : std::min(end, newer->second.extent.first);
+      uint64_t offset = (at - write->extent.first) * sector_bytes;
+      by_end[stop] = {{at, stop - at}, write->data ? write->data + offset : nullptr};
+      at = stop;
+    }
+  }
+  std::vector<Piece> pieces;
+  pieces.reserve(by_end.size());
+  for (const auto& [end, piece] : by_end) pieces.push_back(piece);
+  return pieces;
+}
+
+// Its data follows. One with no sectors says that the next entry did not fit before the ring's end.
+struct SavedWrites::Header {
+  static constexpr uint64_t bytes = 64;  // keeps the data on cache lines
+
+  Extent extent;
+  uint64_t data_bytes = 0;
+  uint64_t sum = 0;
+
+  // With its position, so that no entry of an earlier lap can pass for it.
+  uint64_t sum_at(Position position, const uint8_t* entry) const {
+    const uint64_t words[] = {position.value, extent.first.value, extent.sectors,
+                              XXH3_64bits(entry + bytes, data_bytes)};
+    return XXH3_64bits(words, sizeof words);
+  }
+};
+
+SavedWrites::SavedWrites(LastingMemory& memory)
+    : memory_(memory),
+      lasting_ends_(memory.bytes().subspan<bytes_left_to_owner, Lasting<Ends>::bytes>()),
+      ring_(memory.bytes().subspan(LastingMemory::always_backed_bytes)) {
+  ATSFS_ASSERT(!ring_.empty() && ring_.size() % Header::bytes == 0);
+}
+
+SavedWrites::Position SavedWrites::next_lap(Position position) const {
+  return {round_up(position.value, ring_.size())};
+}
+
+bool SavedWrites::back(Position position, uint64_t bytes) const {
+  return memory_.back(at(position) + bytes - memory_.bytes().data());
+}
+
+Result<std::vector<Piece>> SavedWrites::read() const {
+  const auto damaged = fail(Code::damaged, "their copy in the run directory is damaged");
+  const std::optional<Ends> ends = lasting_ends_.load();
+  if (!ends || ends->end - ends->first > ring_.size() || ends->first.value % Header::bytes != 0) {
+    return damaged;
+  }
+  std::vector<Piece> pieces;
+  for (Position position = ends->first; position < ends->end;) {
+    Header header;
+    if (!back(position, Header::bytes)) return damaged;
+    std::memcpy(&header, at(position), sizeof header);
+    const Position data = position + Header::bytes;
+    if (header.data_bytes > next_lap(data) - data ||
+        (header.data_bytes != 0 && header.data_bytes != header.extent.sectors * sector_bytes) ||
+        !back(position, Header::bytes + header.data_bytes) ||
+        (header.sum != header.sum_at(position, at(position)) &&
+         guard("saved_writes_are_checked"))) {
+      return damaged;
+    }
+    if (header.extent.sectors > 0) {
+      pieces.push_back({header.extent, header.data_bytes > 0 ? at(data) : nullptr});
+    }
+    position = header.extent.sectors > 0 ? data + header.data_bytes : next_lap(data);
+  }
+  return pieces;
+}
+
+void SavedWrites::clear() {
+  lasting_ends_.store(ends_ = {});
+  memory_.shrink();
+}
+
+std::optional<Piece> SavedWrites::add(Extent extent, Buffers data) {
+  const uint64_t data_bytes = total_bytes(data), bytes = Header::bytes + data_bytes;
+  ATSFS_ASSERT(extent.sectors > 0 && (data.empty() || data_bytes == extent.sectors * sector_bytes));
+  const bool skips = bytes > next_lap(ends_.end + 1) - ends_.end;
+  const Position place = skips ? next_lap(ends_.end) : ends_.end;
+  if (place + bytes - ends_.first > ring_.size() || !back(place, bytes)) return std::nullopt;
+  if (skips && !back(ends_.end, Header::bytes)) return std::nullopt;
+
+  if (skips) put_header(ends_.end, {});
+  uint8_t* copy = at(place) + Header::bytes;
+  gather(data, {copy, data_bytes});
+  put_header(place, {extent, data_bytes});
+  ends_.end = place + bytes;
+  lasting_ends_.store(ends_);
+  return Piece{extent, data.empty() ? nullptr : copy};
+}
+
+void SavedWrites::put_header(Position position, Header header) {
+  header.sum = header.sum_at(position, at(position));
+  std::memcpy(at(position), &header, sizeof header);
+}
+
+void SavedWrites::forget_before(Position position) {
+  ATSFS_ASSERT(ends_.first <= position && position <= ends_.end);
+  ends_.first = position;
+  // So a host whose guests flush often keeps to a few pages, which stay in the processor's cache.
+  if (ends_.first == ends_.end) ends_.first = ends_.end = next_lap(position);
+  lasting_ends_.store(ends_);
+}
+
+}  // namespace atsfs

@@ -1,0 +1,244 @@
+// A daemon is killed with unflushed writes, on an array that loses its cache and tells nobody.
+// Whenever a later life has the same Lineage, the referee holds it to all of those writes.
+#include "device/saved_writes.h"
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+using san::Operation;
+
+ClusterOptions silent_cluster(uint64_t seed, size_t hosts) {
+  ClusterOptions options = small_cluster(seed, hosts);
+  options.array.login_attention = false;
+  return options;
+}
+
+void lose_the_cache(Stage& stage) { stage.faults.power_cut({san::PowerCut::Loss::everything}); }
+
+// An overwrite, a first write, a discard and a new size.
+Lineage kill_with_unflushed_writes(Stage& stage) {
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 2);
+  stage.cluster.run_for(2s);
+  stage.must(image.write(0, 2 * KiB));
+  stage.must(image.write(KiB, 512));
+  stage.must(image.zero(block_bytes, KiB, ZeroMode::punch, true));
+  stage.must(image.write(5 * block_bytes, 2 * KiB));
+  stage.faults.crash(stage.life(0));
+  return stage.cluster.volume(0).lineage();
+}
+
+// As a guest would: under the lease, and with no stat first.
+void read_back_and_finish(Stage& stage) {
+  const FileId id = stage.must(stage.cluster.volume(0).lookup(root_directory, "image")).id;
+  const SharedFile image = stage.must(stage.client(0).open(id));
+  stage.must(image->set_access(Access::exclusive));
+  stage.must(image->verify());
+  stage.must(image->close());
+  stage.finish({});
+}
+
+void require_continued(Stage& stage, Lineage lineage) {
+  require(stage.cluster.volume(0).lineage() == lineage, "progress",
+          "a restart alone broke the lineage");
+}
+
+// Starts host 0, and kills it as it sends a step. False if it has mounted before that step.
+bool kill_at_step(Stage& stage, uint64_t step, bool lands) {
+  Life& life = stage.cluster.start(0);
+  stage.tripwire.arm_for_step(life, step, [&](Life&, const san::CommandView& command) {
+    return stage.faults.hold(life, command.id, lands ? hold_reply : hold_in_fabric, 1h);
+  });
+  stage.wait_until([&] { return !stage.tripwire.is_armed() || !life.is_mounting(); }, "the step");
+  const bool was_mounting = !stage.tripwire.is_armed();
+  stage.tripwire.disarm();
+  stage.cluster.run_for(1ms);
+  stage.faults.crash(life);
+  return was_mounting;
+}
+
+// Keeps the next command of `life` that passes the filter in the fabric.
+void hold_next(Stage& stage, Life& life, Duration duration,
+               std::function<bool(const san::CommandView&)> filter) {
+  stage.tripwire.arm(
+      [&](Life& sender, auto& command) { return &sender == &life && filter(command); }, 0,
+      [&](Life&, const san::CommandView& command) {
+        return stage.faults.hold(life, command.id, hold_in_fabric, duration);
+      });
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the command is held");
+}
+
+bool is_write(const san::CommandView& command) { return command.operation == Operation::write; }
+
+SCENARIO(a_restart_sends_again_what_the_array_lost) {
+  for (bool is_timed : {false, true}) {
+    ClusterOptions options = silent_cluster(seed, 2);
+    if (is_timed) {
+      options.format.timed_fencing = true;
+      options.format.max_io_delay = 3s;
+      options.array.reservations = san::Reservations::none;
+    }
+    Stage stage(options);
+    const Lineage lineage = kill_with_unflushed_writes(stage);
+    lose_the_cache(stage);
+    stage.mount(0);
+    require_continued(stage, lineage);
+    read_back_and_finish(stage);
+  }
+}
+
+// The successor is killed at each of its steps, and its own successor at every fifth.
+SCENARIO(a_restart_may_be_killed_at_any_step) {
+  bool was_mounting = true;
+  for (uint64_t step = 0; was_mounting; ++step) {
+    for (uint64_t second = (step + seed) % 5; second < 40; second += 5) {
+      Stage stage(silent_cluster(seed, 2));
+      const Lineage lineage = kill_with_unflushed_writes(stage);
+      lose_the_cache(stage);
+      was_mounting = kill_at_step(stage, step, second % 2 == 0);
+      lose_the_cache(stage);
+      kill_at_step(stage, second, step % 2 == 0);
+      lose_the_cache(stage);
+      stage.mount(0);
+      require_continued(stage, lineage);
+      read_back_and_finish(stage);
+    }
+  }
+}
+
+SCENARIO(a_peer_leaves_a_broken_restart_to_the_next) {
+  Stage stage(silent_cluster(seed, 2));
+  const Lineage lineage = kill_with_unflushed_writes(stage);
+  lose_the_cache(stage);
+  Life& first = stage.cluster.start(0);
+  hold_next(stage, first, 1h, is_write);
+  stage.faults.crash(first);
+
+  // The peer looks at the slots while the job is open.
+  Life& second = stage.cluster.start(0);
+  hold_next(stage, second, stage.window() / 8 + 10ms,
+            [&](auto&) { return first.fate.shut_out.has_come(); });
+  stage.wait_until([&] { return !second.is_mounting(); }, "it has mounted");
+  require_continued(stage, lineage);
+  read_back_and_finish(stage);
+}
+
+SCENARIO(a_host_that_a_peer_recovered_vouches_for_nothing) {
+  Stage stage(silent_cluster(seed, 2));
+  kill_with_unflushed_writes(stage);
+  lose_the_cache(stage);
+  stage.wait_for_recovery(stage.life(0));
+  stage.mount(0);
+  read_back_and_finish(stage);
+}
+
+// The peer comes first, or after a restart that was killed. It dies in the middle of its replay.
+SCENARIO(nothing_is_sent_again_once_a_peer_has_begun_to_replay) {
+  for (bool restarts_first : {false, true}) {
+    Stage stage(silent_cluster(seed, 2));
+    const Lineage lineage = kill_with_unflushed_writes(stage);
+    if (restarts_first) {
+      hold_next(stage, stage.cluster.start(0), 1h, is_write);
+      stage.faults.crash(stage.life(0));
+    }
+    Life& peer = stage.life(1);
+    hold_next(stage, peer, 1h, is_write);
+    stage.faults.crash(peer);
+    // Its own successor only drains it, so that the job is open when host 0 comes.
+    hold_next(stage, stage.cluster.start(1), 1h,
+              [&](auto&) { return peer.fate.shut_out.has_come(); });
+    stage.faults.crash(stage.life(1));
+    stage.mount(0);
+    require(stage.cluster.volume(0).lineage() != lineage, "P3",
+            "a host went on although a peer had taken it over");
+    stage.finish({});
+  }
+}
+
+SCENARIO(a_restart_does_not_repeat_a_replay_for_another_host) {
+  Stage stage(silent_cluster(seed, 2));
+  stage.populate(stage.create(1, "image"), 0, 1);
+  stage.faults.crash(stage.life(1));
+  std::optional<uint64_t> page;
+  hold_next(stage, stage.life(0), 1h, [&](const san::CommandView& command) {
+    if (is_write(command)) page = command.ranges.front().first;
+    return page && command.operation == Operation::flush;
+  });
+  Life& recoverer = stage.life(0);
+  stage.faults.crash(recoverer);
+
+  // From its drain on, any host may take its job, finish it, and give that page a new use.
+  stage.tripwire.arm(
+      [](Life&, auto& command) { return is_write(command); }, 0,
+      [&](Life&, const san::CommandView& command) {
+        require(command.ranges.front().first != *page || recoverer.fate.recovered.has_come(), "P2",
+                "a successor wrote to a map that its predecessor never held");
+        return san::Treatment{};
+      });
+  stage.mount(0);
+  stage.finish({});
+}
+
+SCENARIO(a_restart_does_not_repeat_what_was_flushed) {
+  Stage stage(silent_cluster(seed, 2));
+  for (size_t host : {0, 1}) {
+    CheckedFile& image = host == 0 ? stage.create(0, "image") : stage.open(1, "image");
+    stage.populate(image, 0, 1);
+    stage.close(image);
+  }
+  stage.faults.crash(stage.life(0));
+  stage.mount(0);
+  read_back_and_finish(stage);
+}
+
+SCENARIO(a_damaged_copy_is_not_sent) {
+  Stage stage(silent_cluster(seed, 2));
+  const Lineage lineage = kill_with_unflushed_writes(stage);
+  stage.cluster.machine(0).memory->bytes()[LastingMemory::always_backed_bytes + 100] ^= 0x80;
+  stage.mount(0);
+  read_back_and_finish(stage);
+  require(stage.cluster.volume(0).lineage() != lineage, "P1", "a damaged copy was vouched for");
+}
+
+SCENARIO(a_write_that_cannot_be_saved_is_flushed) {
+  Stage stage(silent_cluster(seed, 2));
+  stage.cluster.machine(0).memory->room = LastingMemory::always_backed_bytes;
+  const Lineage lineage = kill_with_unflushed_writes(stage);
+  lose_the_cache(stage);
+  stage.mount(0);
+  require_continued(stage, lineage);
+  read_back_and_finish(stage);
+}
+
+SCENARIO(a_host_mounts_although_the_array_refuses_its_last_writes) {
+  Stage stage(silent_cluster(seed, 2));
+  kill_with_unflushed_writes(stage);
+  lose_the_cache(stage);
+  stage.faults.fail_commands(
+      {.effect = no_space, .scope = {"h0", {}, {Operation::write}}, .count = 1});
+  stage.mount(0);
+  read_back_and_finish(stage);
+}
+
+SCENARIO(an_orderly_restart_outlasts_the_reuse_of_its_slot) {
+  ClusterOptions options = silent_cluster(seed, 2);
+  options.mount_all = false;
+  Stage stage(options);
+  stage.mount(0);
+  stage.must(stage.create(0, "image").write(0, KiB));
+  const Lineage lineage = stage.cluster.volume(0).lineage();
+  const SlotIndex slot = stage.cluster.volume(0).incarnation().slot;
+  stage.must(stage.life(0).unmount());
+  lose_the_cache(stage);
+  stage.mount(1);
+  require(stage.cluster.volume(1).incarnation().slot == slot, "progress", "the slot is unused");
+  stage.mount(0);
+  require_continued(stage, lineage);
+  read_back_and_finish(stage);
+}
+
+}  // namespace
+}  // namespace atsfs::sim
