@@ -21,6 +21,7 @@ import scenarios_growth
 import scenarios_image
 import scenarios_tails
 from contest import Contest
+from older_programs import built_from
 from subjects import SUBJECTS
 
 FRONT_ENDS, LATENCIES = ["fuse", "vhost"], ["200us", "1ms"]
@@ -109,16 +110,7 @@ def parse_options():
 def baseline_programs(baseline):
     if Path(baseline).is_dir():
         return Path(baseline).resolve()
-    commit = subprocess.check_output(
-        ["git", "rev-parse", f"{baseline}^{{commit}}"], cwd=ROOT, text=True
-    )
-    tree = ROOT / "build" / f"baseline-{commit[:12]}"
-    if not tree.exists():
-        archive = subprocess.check_output(["git", "archive", baseline], cwd=ROOT)
-        tree.mkdir(parents=True)
-        subprocess.run(["tar", "-x", "-C", tree], input=archive, check=True)
-    subprocess.run([tree / "dev", "build", "release", "atsfs"], check=True)
-    return tree / "build" / "bin"
+    return built_from(baseline)
 
 
 def measure(options):

@@ -51,6 +51,19 @@ TEST(Transfer, LargeSectorsAreRefused) {
   EXPECT_THAT(sectors.error().message, testing::HasSubstr("4096-byte sectors"));
 }
 
+TEST(Transfer, PhysicalSectorsThatStraddlePagesAreRefused) {
+  for (uint16_t lowest : {0, 1, 7}) {
+    DeviceRig rig({.lowest_aligned_sector = lowest});
+    std::vector<std::unique_ptr<Path>> paths;
+    paths.push_back(
+        std::make_unique<san::InProcessPath>(rig.world, rig.array, san::Nexus{"iqn:a"}));
+    auto device = rig.world.run(open_paths(rig.world, std::move(paths)));
+    ASSERT_EQ(device.has_value(), lowest == 0);
+    if (device) rig.world.run((*device)->close());
+    if (!device) EXPECT_THAT(device.error().message, testing::HasSubstr("no alignment offset"));
+  }
+}
+
 TEST(Transfer, GrowthIsSeenAfterARefresh) {
   DeviceRig rig({.bytes = GiB});
   Device& device = rig.join("alpha", alpha_key);

@@ -81,6 +81,9 @@ Result<ChosenPage<Page>> choose_copy(const std::array<std::span<const uint8_t>, 
     return ChosenPage<Page>{first->record, first->stamp.version, 0};
   }
   auto second = decode_copy<Page>(copies[1], geometry, address.copies[0], file);
+  // The other copy must not stand in for one that a newer atsfs wrote, and then replace it.
+  if (failed_with(first, Code::unsupported)) return fail(first.error());
+  if (failed_with(second, Code::unsupported)) return fail(second.error());
   // Damage is final, but a copy that the array could not read may yet be good.
   if (!first && !second) return fail((failed_with(second, Code::io) ? second : first).error());
   reached("page_copies_differ");

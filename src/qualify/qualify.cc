@@ -99,7 +99,8 @@ Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   CO_ASSIGN(Bytes tail, co_await trial.judge->read({{trial.traits.sectors - edge}, edge}));
   CO_ASSIGN(Bytes window, co_await trial.judge->read(trial.window));
   // A volume with timed fencing has no keys, even while it is in use.
-  if (decode_superblock(std::span(head).first(sector_bytes), Sector{0}) ||
+  const auto volume = decode_superblock(std::span(head).first(sector_bytes), Sector{0});
+  if (volume || failed_with(volume, Code::unsupported) ||
       !mounted_hosts(std::span(head).subspan(any_slot_table * sector_bytes)).empty()) {
     report.occupancy = Occupancy::holds_volume;
   } else if (!trial.options.force &&

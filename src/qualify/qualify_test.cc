@@ -3,6 +3,7 @@
 #include "device/device_test_fixture.h"
 #include "device/scsi/scsi.h"
 #include "layout/slot.h"
+#include "layout/superblock.h"
 #include "qualify/trial.h"
 
 namespace atsfs::qualify {
@@ -179,6 +180,17 @@ TEST(Qualify, OnlyReadsAMountedVolumeWhoseSuperblockIsZeros) {
   rig.array.poke(geometry.slot({}), slot);
   EXPECT_EQ(run(rig, {.force = true}).occupancy, Occupancy::holds_volume);
   EXPECT_EQ(rig.count("qualify", san::Operation::write), 0u);
+}
+
+TEST(Qualify, SparesAVolumeOfAnotherFormat) {
+  DeviceRig rig({.bytes = GiB});
+  SectorBytes bytes{};
+  const Envelope envelope{.magic = Superblock::magic};
+  const uint32_t format = 1;
+  Encoder{bytes}(envelope, format);
+  seal(bytes);
+  rig.array.poke(superblock_address, bytes);
+  EXPECT_EQ(run(rig, {.force = true}).occupancy, Occupancy::holds_volume);
 }
 
 TEST(Qualify, TouchesDataOnlyByForceAndPutsItBack) {

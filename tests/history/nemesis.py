@@ -101,6 +101,16 @@ class ArrayNemesis(Nemesis):
         self._order("tear-aborted", fault.host, seconds=fault.seconds, op="write")
         self.stall_array(fault)
 
+    def stall_and_garble(self, fault):
+        """The takeover's abort leaves garbage in every physical sector of the journals and the root
+        pages that the host was writing. Guests' data has no defence against that."""
+        pages = {"op": "write", "sectors": self.array.metadata_sectors, "seconds": fault.seconds}
+        self._order("tear-aborted", fault.host, garbage=True, **pages)
+        self._order("stall", fault.host, where="inside", **pages)
+        time.sleep(fault.seconds / 8)  # while its heartbeats pass, it goes on sending pages
+        self._order("stall", fault.host, where="inside", seconds=fault.seconds * 7 / 8)
+        time.sleep(fault.seconds * 7 / 8)
+
     def stall_writes(self, fault):
         self._hold(fault, "stall", where="fabric", op="write")
 

@@ -13,6 +13,7 @@ HOST_FAULTS = {
     "stall_fabric": 4,
     "stall_array": 2,
     "stall_and_tear": 2,
+    "stall_and_garble": 2,
     "cut": 3,
     "evict": 2,
     "restart": 1,

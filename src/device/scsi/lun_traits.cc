@@ -139,6 +139,15 @@ Result<uint64_t> parse_capacity(std::span<const uint8_t> data) {
                 "512-byte emulation (512e)",
                 sector_size);
   }
+  // Pages start at multiples of eight sectors, and must not share a physical sector.
+  const uint64_t sectors_per_physical = uint64_t(1) << (get_number(data, 13, 1) & 0x0F);
+  const uint64_t lowest_aligned = get_number(data, 14, 2) & 0x3FFF;
+  if (lowest_aligned % std::min<uint64_t>(sectors_per_physical, 8) != 0) {
+    return fail(Code::unsupported,
+                "the LUN's physical sectors start at sector {}, so a write that is cut off could "
+                "ruin its neighbours; use a LUN with no alignment offset",
+                lowest_aligned);
+  }
   return get_number(data, 0, 8) + 1;
 }
 

@@ -1,0 +1,24 @@
+"""The atsfs program of an earlier commit, built from the project's own history."""
+
+import fcntl
+import subprocess
+
+from processes import ROOT
+
+
+def built_from(revision):
+    """Returns the directory of the program. Any number of processes may ask at once."""
+    commit = subprocess.check_output(
+        ["git", "rev-parse", f"{revision}^{{commit}}"], cwd=ROOT, text=True
+    ).strip()
+    tree = ROOT / "build" / f"baseline-{commit[:12]}"
+    tree.mkdir(parents=True, exist_ok=True)
+    with open(tree / ".lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (tree / ".unpacked").exists():
+            archive = subprocess.check_output(["git", "archive", commit], cwd=ROOT)
+            subprocess.run(["tar", "-x", "-C", tree], input=archive, check=True)
+            (tree / ".unpacked").touch()
+        # Other tests' daemons have heartbeats to keep.
+        subprocess.run(["nice", "-n", "15", tree / "dev", "build", "release", "atsfs"], check=True)
+    return tree / "build" / "bin"
