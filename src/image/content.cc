@@ -236,6 +236,13 @@ Status Content::check_extension(uint64_t end) const {
   return fail(Code::io, "an earlier truncate of this file failed halfway; try again");
 }
 
+Task<Status> Content::sync() {
+  const Sequence covered = context_.journal.written_end();
+  CO_TRY(co_await io_.flush());
+  context_.journal.note_durable(covered);
+  co_return ok();
+}
+
 Task<Status> Content::publish() {
   // Even an overwrite changes the root, so that the checkpoint and its flush are never skipped.
   const bool flush_due = io_.take_flush_due() && guard("release_flushes_every_write");

@@ -34,7 +34,7 @@ class Content {
   Task<Result<uint64_t>> seek(uint64_t offset, bool for_data);
   Task<Status> write(uint64_t offset, Buffers from);
   Task<Result<uint64_t>> append(Buffers from);
-  Task<Status> sync() { return io_.flush(); }
+  Task<Status> sync();
 
   // A checkpoint that includes every change that has ended, and the time of the last.
   Task<Status> publish();

@@ -70,7 +70,7 @@ Task<Status> Journal::flush(Lane lane) {
   CO_TRY(co_await written(end()));
   Sequence covered = written_end_;
   CO_TRY(co_await session_.barrier(lane));
-  durable_end_ = std::max(durable_end_, covered);
+  note_durable(covered);
   co_return ok();
 }
 

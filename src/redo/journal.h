@@ -39,6 +39,9 @@ class Journal {
   Task<Status> durable(Sequence end, Lane lane);
   // Makes durable every record so far, and every write that has returned.
   Task<Status> flush(Lane lane);
+  // For a flush from elsewhere, so that later pages can show the loss of these to be damage.
+  Sequence written_end() const { return written_end_; }
+  void note_durable(Sequence end) { durable_end_ = std::max(durable_end_, end); }
 
   // The checkpointer's side: take a mark, checkpoint everything, and then advance to it.
   Task<Status> wait_until_checkpoint_due(Duration period);

@@ -5,6 +5,7 @@ machine or on many.
 """
 
 import contextlib
+import json
 import os
 import shlex
 import signal
@@ -172,6 +173,10 @@ class ArrayMachine(contextlib.ExitStack):
         return ",".join(self.san.urls)
 
     def start_faults(self, faults):
+        if any(fault.kind == "stall_and_garble" for fault in faults):
+            asked = [program("atsfs"), "inspect", self.url, "region", "0", "--json"]
+            region = json.loads(subprocess.check_output(asked, stdin=subprocess.DEVNULL))["records"][0]
+            self.up_to_the_journals_end = f"0+{region['sector']}"
         self.nemesis.start([fault for fault in faults if fault.kind not in DONE_ON_THE_HOST])
 
     @contextlib.contextmanager

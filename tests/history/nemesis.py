@@ -102,9 +102,9 @@ class ArrayNemesis(Nemesis):
         self.stall_array(fault)
 
     def stall_and_garble(self, fault):
-        """The takeover's abort leaves garbage in every physical sector of the journals and the root
-        pages that the host was writing. Guests' data has no defence against that."""
-        pages = {"op": "write", "sectors": self.array.metadata_sectors, "seconds": fault.seconds}
+        """The takeover's abort leaves garbage in the physical sectors of the journal that the
+        host was writing. Guests' data has no defence against that."""
+        pages = {"op": "write", "sectors": self.array.up_to_the_journals_end, "seconds": fault.seconds}
         self._order("tear-aborted", fault.host, garbage=True, **pages)
         self._order("stall", fault.host, where="inside", **pages)
         time.sleep(fault.seconds / 8)  # while its heartbeats pass, it goes on sending pages
