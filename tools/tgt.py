@@ -10,14 +10,15 @@ NAME = "iqn.2027-01.org.example:tgt"
 
 
 @contextlib.contextmanager
-def serve(directory, size):
-    """Yields its URL and its pid. It needs root."""
+def serve(directory, size, settings=None, chap=None, address="127.0.0.1"):
+    """Yields its URL and its pid. It needs root. `settings` are the target's, by tgt's names, and
+    `chap` is a user and a secret."""
     port, disk = free_port(), directory / "disk"
     disk.touch()
     os.truncate(disk, size)
     options = {"env": os.environ | {"TGT_IPC_SOCKET": str(directory / "control")},
                "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-    daemon = subprocess.Popen(["tgtd", "-f", "--iscsi", f"portal=127.0.0.1:{port}"], **options)
+    daemon = subprocess.Popen(["tgtd", "-f", "--iscsi", f"portal={address}:{port}"], **options)
 
     def administer(words):
         return subprocess.run(["tgtadm", "--lld", "iscsi", *words.split()], **options).returncode == 0
@@ -26,7 +27,12 @@ def serve(directory, size):
         wait_until(lambda: administer(f"-m target -o new -t 1 -T {NAME}"), "tgtd to start")
         assert administer(f"-m logicalunit -o new -t 1 -l 1 -b {disk}")
         assert administer("-m target -o bind -t 1 -I ALL")
-        yield f"iscsi://127.0.0.1:{port}/{NAME}/1", daemon.pid
+        for name, value in (settings or {}).items():
+            assert administer(f"-m target -o update -t 1 -n {name} -v {value}")
+        if chap:
+            assert administer("-m account -o new -u {} -p {}".format(*chap))
+            assert administer(f"-m account -o bind -t 1 -u {chap[0]}")
+        yield f"iscsi://{address}:{port}/{NAME}/1", daemon.pid
     finally:
         daemon.kill()
         daemon.wait()

@@ -4,38 +4,32 @@
 #include <map>
 
 #include "base/signal.h"
+#include "device/scsi/ending.h"
 
 namespace atsfs::san {
 namespace {
 
-atsfs::Reply translate(const Reply& reply, Buffers data_in) {
-  switch (reply.status) {
-    case ScsiStatus::good: {
-      uint64_t wanted = total_bytes(data_in), got = std::min<uint64_t>(reply.data.size(), wanted);
-      if (got == wanted) {
-        scatter(std::span(reply.data).first(got), data_in);
-      } else {
-        scatter(reply.data, slice(data_in, 0, got));
-      }
-      return {.missing_bytes = uint32_t(wanted - got)};
-    }
-    case ScsiStatus::check_condition:
-      return {Outcome::check_condition, {reply.sense.key, reply.sense.code}};
-    case ScsiStatus::reservation_conflict:
-      return {Outcome::reservation_conflict};
-    case ScsiStatus::busy:
-    case ScsiStatus::task_set_full:
-    case ScsiStatus::aca_active:
-      return {Outcome::busy};
-    case ScsiStatus::task_aborted:
-      return {Outcome::aborted};
+atsfs::Reply translate(const Reply& reply, const Command* command) {
+  if (!command) return {};  // a reset
+  const uint64_t room = total_bytes(command->data_in);
+  const auto data = std::span(reply.data).first(std::min<uint64_t>(reply.data.size(), room));
+  if (data.size() == room) {
+    scatter(data, command->data_in);
+  } else {
+    scatter(data, slice(command->data_in, 0, data.size()));
   }
+  const Bytes sense = reply.status == ScsiStatus::check_condition ? reply.sense_bytes() : Bytes();
+  return scsi::to_reply(*command,
+                        {.target_failed = reply.target_failed,
+                         .status = uint8_t(reply.status),
+                         .sense = sense,
+                         .missing_bytes = room > 0 ? room - data.size() : reply.unmoved_bytes});
 }
 
 }  // namespace
 
 struct InProcessPath::Call : std::suspend_always {
-  Buffers data_in;
+  const Command* command = nullptr;
   std::coroutine_handle<> waiter;
   std::optional<atsfs::Reply> reply;
 
@@ -62,7 +56,7 @@ struct InProcessPath::Connection {
       // A command that was ended in silence goes on waiting, as it would on a wire.
       if (!reply.delivered) return;
       if (auto entry = self->calls.extract(number)) {
-        entry.mapped()->finish(translate(reply, entry.mapped()->data_in));
+        entry.mapped()->finish(translate(reply, entry.mapped()->command));
       }
     };
   }
@@ -131,9 +125,11 @@ Task<atsfs::Reply> InProcessPath::execute(const Command& command) {
   if (!is_connected()) co_return atsfs::Reply{Outcome::lost};
   Request request{.cdb = command.cdb, .data = Bytes(total_bytes(command.data_out))};
   gather(command.data_out, request.data);
-  Call call{.data_in = command.data_in, .runtime = runtime_};
-  array_.submit(connection_->session, std::move(request), Connection::expect(connection_, call));
+  auto connection = connection_;
+  Call call{.command = &command, .runtime = runtime_};
+  array_.submit(connection->session, std::move(request), Connection::expect(connection, call));
   co_await call;
+  if (call.reply->outcome == Outcome::lost && connection == connection_) disconnect();
   co_return *call.reply;
 }
 

@@ -1,2 +1,3 @@
 find_package(OpenSSL REQUIRED COMPONENTS Crypto)
-atsfs_library(atsfs_san_iscsi LINK atsfs_san_model OpenSSL::Crypto)
+pkg_check_modules(libisal REQUIRED IMPORTED_TARGET libisal)
+atsfs_library(atsfs_san_iscsi LINK atsfs_san_model OpenSSL::Crypto PkgConfig::libisal)

@@ -9,7 +9,7 @@ namespace {
 constexpr uint8_t read_flag = 0x40, write_flag = 0x20;
 constexpr uint8_t overflow_flag = 0x04, underflow_flag = 0x02, status_flag = 0x01;
 constexpr uint64_t max_bytes_in_flight = GiB;
-constexpr uint32_t max_managements_in_flight = 2 * command_window;
+constexpr uint32_t max_managements_in_flight = 2 * max_command_window;
 
 enum ManagementResponse : uint8_t { no_such_task = 1, no_such_lun = 2, unsupported_function = 5 };
 
@@ -44,14 +44,18 @@ void Connection::on_command(const Pdu& pdu) {
   const Header& header = pdu.header;
   uint32_t tag = header[Field::task_tag], expected = header[Field::expected_length];
   bool writes = header.flags() & write_flag;
-  if (commands_.contains(tag) || tag == no_tag || pdu.data.size() > (writes ? expected : 0)) {
+  const Negotiated& terms = login_.negotiated();
+  const uint32_t first_burst = writes ? std::min(expected, terms.first_burst_bytes) : 0;
+  const bool more_comes = pdu.data.size() < first_burst && !(header.flags() & final_flag);
+  if (commands_.contains(tag) || tag == no_tag || (more_comes && !terms.unsolicited_data) ||
+      pdu.data.size() > (terms.immediate_data ? first_burst : 0)) {
     return reject(pdu, Rejection::protocol_error);
   }
   Command& command = commands_[tag];
   if (writes && expected > max_transfer_bytes) {
     return answer_command(tag, refusal(sense::invalid_field_in_cdb));
   }
-  if (commands_.size() > 2 * command_window || bytes_in_flight_ > max_bytes_in_flight) {
+  if (commands_.size() > 2 * max_command_window || bytes_in_flight_ > max_bytes_in_flight) {
     return answer_command(tag, {.status = ScsiStatus::task_set_full});
   }
   command.request.tag = tag;
@@ -61,10 +65,9 @@ void Connection::on_command(const Pdu& pdu) {
   command.expected_bytes = expected;
   command.reads = !writes && (header.flags() & read_flag);
   command.gathering = writes && pdu.data.size() < expected;
-  command.burst_end = expected;
+  command.burst_end = first_burst;
   bytes_in_flight_ += std::min<uint64_t>(expected, max_transfer_bytes);
-  bool unsolicited_data_follows = command.gathering && !(header.flags() & final_flag);
-  if (!unsolicited_data_follows) ask_for_data_or_submit(command);
+  if (!more_comes) ask_for_data_or_submit(command);
 }
 
 void Connection::on_data_out(const Pdu& pdu) {
@@ -111,38 +114,48 @@ void Connection::answer_command(uint32_t tag, const Reply& reply) {
   if (!reply.delivered) return;
 
   uint64_t moved = reply.data.empty() ? command.transferred_bytes : reply.data.size();
+  if (!command.reads) moved -= std::min<uint64_t>(moved, reply.unmoved_bytes);
   uint8_t flags = moved == expected ? 0 : moved > expected ? overflow_flag : underflow_flag;
   Header status(PduKind::response, final_flag | flags, tag);
+  if (reply.target_failed) status = Header(PduKind::response, final_flag, tag);
+  status.bytes[2] = reply.target_failed;
   status.bytes[3] = uint8_t(reply.status);
   status.set(Field::residual, std::max(moved, expected) - std::min(moved, expected));
   size_t sent = command.reads ? std::min<uint64_t>(reply.data.size(), expected) : 0;
-  if (sent > 0) return send_data(std::span(reply.data).first(sent), status);
+  if (manner_.pings && status_number_ % 16 == 0) ping();
+  const bool rides = sent > 0 && reply.status == ScsiStatus::good && !manner_.separate_status;
+  const uint32_t pdus =
+      send_data(tag, std::span(reply.data).first(sent), rides ? &status : nullptr);
+  if (rides) return;
 
   Bytes sense;
   if (reply.status == ScsiStatus::check_condition) {
     sense = reply.sense_bytes();
     sense.insert(sense.begin(), {0, uint8_t(sense.size())});
   }
-  status.set(Field::data_number, command.bursts_asked);
+  status.set(Field::data_number, command.bursts_asked + pdus);
   send(status, sense);
 }
 
-// Only a command that went well has data, so the last PDU can carry the status.
-void Connection::send_data(std::span<const uint8_t> data, const Header& status) {
+// Returns the number of PDUs. The last carries `status`, if there is one.
+uint32_t Connection::send_data(uint32_t tag, std::span<const uint8_t> data, const Header* status) {
   const Negotiated& limits = login_.negotiated();
-  for (size_t offset = 0, number = 0; offset < data.size(); ++number) {
+  const size_t most = std::min(limits.send_segment_bytes, manner_.data_in_bytes);
+  uint32_t number = 0;
+  for (size_t offset = 0; offset < data.size(); ++number) {
     size_t burst_end = std::min(data.size(), round_up(offset + 1, limits.burst_bytes));
-    size_t end = std::min(burst_end, offset + limits.send_segment_bytes);
-    bool last = end == data.size();
-    uint8_t flags = last ? status.flags() | status_flag : end == burst_end ? final_flag : 0;
-    Header header(PduKind::data_in, flags, status[Field::task_tag]);
+    size_t end = std::min(burst_end, offset + most);
+    bool has_status = status && end == data.size();
+    uint8_t flags = has_status ? status->flags() | status_flag : end == burst_end ? final_flag : 0;
+    Header header(PduKind::data_in, flags, tag);
     header.set(Field::transfer_tag, no_tag);
     header.set(Field::data_number, number);
     header.set(Field::buffer_offset, offset);
-    if (last) header.set(Field::residual, status[Field::residual]);
-    send(header, data.subspan(offset, end - offset), last);
+    if (has_status) header.set(Field::residual, (*status)[Field::residual]);
+    send(header, data.subspan(offset, end - offset), has_status);
     offset = end;
   }
+  return number;
 }
 
 void Connection::on_management(const Pdu& pdu) {

@@ -1,5 +1,7 @@
 #include "san/iscsi/connection.h"
 
+#include <isa-l/crc.h>
+
 namespace atsfs::san {
 namespace {
 
@@ -12,19 +14,31 @@ Header header_of(std::span<const uint8_t> bytes) {
   return header;
 }
 
-size_t wire_bytes_of(const Header& header) {
-  return header_bytes + header.additional_header_bytes() + round_up(header.data_bytes(), 4);
+constexpr size_t digest_bytes = 4;
+
+std::array<uint8_t, digest_bytes> digest_of(std::span<const uint8_t> bytes) {
+  const uint32_t sum = ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), int(bytes.size()), ~0u);
+  std::array<uint8_t, digest_bytes> digest;
+  put(digest, 0, digest_bytes, std::byteswap(sum));
+  return digest;
+}
+
+bool is_intact(std::span<const uint8_t> bytes, size_t its_digest_bytes) {
+  return its_digest_bytes == 0 || bytes.empty() ||
+         std::ranges::equal(digest_of(bytes.first(bytes.size() - digest_bytes)),
+                            bytes.last(digest_bytes));
 }
 
 }  // namespace
 
 Connection::Connection(Array& array, const TargetConfig& config, uint16_t portal,
-                       std::function<void()> wake)
+                       std::function<void()> wake, Manner manner)
     : array_(array),
       config_(config),
       portal_(portal),
+      manner_(manner),
       mailbox_(std::make_shared<Mailbox>(std::move(wake))),
-      login_(config, portal) {}
+      login_(config, manner_, portal) {}
 
 // A login that completes after this leaves a session that sends nothing, until the next login.
 Connection::~Connection() {
@@ -54,18 +68,30 @@ void Connection::work() {
   }
 }
 
+size_t Connection::wire_bytes_of(const Header& header) const {
+  const size_t data = round_up(header.data_bytes(), 4);
+  return header_bytes + header.additional_header_bytes() + header_digest_bytes_ + data +
+         (data > 0 ? data_digest_bytes_ : 0);
+}
+
 std::optional<Pdu> Connection::next_pdu(size_t& wire_bytes) {
   if (!wants_input() || input.size() < header_bytes) return {};
   Header header = header_of(input.contents());
-  if (header.data_bytes() > (logging_in() ? max_text_bytes : max_segment_bytes) ||
+  if (header.data_bytes() > (logging_in() ? max_text_bytes : manner_.segment_bytes) ||
       logging_in() != (header.kind() == PduKind::login)) {
     phase_ = Phase::finished;
     return {};
   }
   wire_bytes = wire_bytes_of(header);
   if (input.size() < wire_bytes) return {};
-  return Pdu{header, input.contents().subspan(header_bytes + header.additional_header_bytes(),
-                                              header.data_bytes())};
+  const auto bytes = input.contents().first(wire_bytes);
+  const size_t head = header_bytes + header.additional_header_bytes() + header_digest_bytes_;
+  if (!is_intact(bytes.first(head), header_digest_bytes_) ||
+      !is_intact(bytes.subspan(head), data_digest_bytes_)) {
+    phase_ = Phase::finished;
+    return {};
+  }
+  return Pdu{header, bytes.subspan(head, header.data_bytes())};
 }
 
 void Connection::dispatch(const Pdu& pdu) {
@@ -87,7 +113,7 @@ void Connection::dispatch(const Pdu& pdu) {
 bool Connection::take_command_number(const Header& header) {
   if (header.immediate()) return true;
   uint32_t ahead = header[Field::command_number] - expected_command_number_;
-  if (ahead >= command_window) return false;
+  if (ahead >= manner_.command_window) return false;
   expected_command_number_ += ahead + 1;
   return true;
 }
@@ -118,6 +144,7 @@ void Connection::read_mail() {
         if (letter.reply.delivered) answer_logout(letter.tag);
         break;
       case Letter::About::dropped:
+        if (manner_.announces_end && phase_ == Phase::full_feature) announce_end();
         phase_ = Phase::finished;
         break;
     }
@@ -127,14 +154,19 @@ void Connection::read_mail() {
 void Connection::send(Header header, std::span<const uint8_t> data, bool carries_status) {
   static constexpr std::array<uint8_t, 3> padding{};
   if (finished()) return;
-  auto open_slots = uint32_t(command_window - std::min<size_t>(commands_.size(), command_window));
+  const uint32_t window = manner_.command_window;
+  auto open_slots = uint32_t(window - std::min<size_t>(commands_.size(), window));
   put(header.bytes, 5, 3, data.size());
   header.set(Field::status_number, carries_status ? status_number_++ : status_number_);
   header.set(Field::expected_command_number, expected_command_number_);
   header.set(Field::max_command_number, expected_command_number_ + open_slots - 1);
   output.append(header.bytes);
+  if (header_digest_bytes_ > 0) output.append(digest_of(header.bytes));
   output.append(data);
   output.append(std::span(padding).first(-data.size() % 4));
+  if (data_digest_bytes_ > 0 && !data.empty()) {
+    output.append(digest_of(output.contents().last(round_up(data.size(), 4))));
+  }
 }
 
 void Connection::reject(const Pdu& pdu, Rejection reason) {
@@ -166,8 +198,26 @@ void Connection::answer_login() {
   put(header.bytes, 14, 2, login_answer_.complete ? session_handle : 0);
   put(header.bytes, 36, 2, uint16_t(login_answer_.status));
   send(header, login_answer_.text);
-  if (login_answer_.complete) phase_ = Phase::full_feature;
+  if (login_answer_.complete) {
+    phase_ = Phase::full_feature;
+    header_digest_bytes_ = login_.negotiated().header_digest ? digest_bytes : 0;
+    data_digest_bytes_ = login_.negotiated().data_digest ? digest_bytes : 0;
+  }
   if (login_answer_.status != LoginStatus::success) phase_ = Phase::finished;
+}
+
+void Connection::ping() {
+  Header header(PduKind::nop_in, final_flag, no_tag);
+  header.set(Field::transfer_tag, status_number_ % 1000);
+  send(header, {}, false);
+}
+
+void Connection::announce_end() {
+  constexpr uint8_t logout_wanted = 1;
+  if (status_number_ % 2 == 0) return reject({login_request_}, Rejection::not_supported);
+  Header header(PduKind::asynchronous_message, final_flag, no_tag);
+  header.bytes[36] = logout_wanted;
+  send(header);
 }
 
 void Connection::on_nop(const Pdu& pdu) {

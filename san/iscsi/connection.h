@@ -14,7 +14,8 @@ namespace atsfs::san {
 
 class Connection {
  public:
-  Connection(Array& array, const TargetConfig& config, uint16_t portal, std::function<void()> wake);
+  Connection(Array& array, const TargetConfig& config, uint16_t portal, std::function<void()> wake,
+             Manner manner = {});
   ~Connection();  // the Array sees a sender that died
 
   ByteQueue input, output;
@@ -43,6 +44,7 @@ class Connection {
   };
 
   // connection.cc
+  size_t wire_bytes_of(const Header& header) const;
   std::optional<Pdu> next_pdu(size_t& wire_bytes);
   void dispatch(const Pdu& pdu);
   bool take_command_number(const Header& header);
@@ -52,6 +54,8 @@ class Connection {
   void reject(const Pdu& pdu, Rejection reason);
   void on_login(const Pdu& pdu);
   void answer_login();
+  void ping();
+  void announce_end();
   void on_nop(const Pdu& pdu);
   void on_text(const Pdu& pdu);
   void on_logout(const Pdu& pdu);
@@ -62,13 +66,14 @@ class Connection {
   void on_data_out(const Pdu& pdu);
   void ask_for_data_or_submit(Command& command);
   void answer_command(uint32_t tag, const Reply& reply);
-  void send_data(std::span<const uint8_t> data, const Header& status);
+  uint32_t send_data(uint32_t tag, std::span<const uint8_t> data, const Header* status);
   void on_management(const Pdu& pdu);
   void answer_management(uint32_t tag, uint8_t response);
 
   Array& array_;
   const TargetConfig& config_;
   const uint16_t portal_;
+  const Manner manner_;
   Phase phase_ = Phase::login;
   std::shared_ptr<Mailbox> mailbox_;
   std::vector<Letter> letters_;
@@ -78,13 +83,12 @@ class Connection {
   Login::Answer login_answer_;
   SessionHandle session_;
 
-  uint32_t status_number_ = 0;
+  size_t header_digest_bytes_ = 0, data_digest_bytes_ = 0;  // they begin after the login
+  uint32_t status_number_ = manner_.first_status_number;
   uint32_t expected_command_number_ = 0;
   std::unordered_map<uint32_t, Command> commands_;  // by task tag
   uint64_t bytes_in_flight_ = 0;
   uint32_t managements_in_flight_ = 0;
 };
-
-inline constexpr uint32_t command_window = 2048;
 
 }  // namespace atsfs::san

@@ -56,7 +56,9 @@ void fuzz(FuzzedDataProvider input) {
   bench.a.run(reserve_out(ReserveAction::release, 0xA));
   TargetConfig config{.portals = {"127.0.0.1:3260"}};
   if (input.ConsumeIntegral<uint8_t>() > 200) config.initiator_credentials = {"user", "secret"};
-  Connection connection(bench.array, config, 1, [] {});
+  const Manner manner =
+      input.ConsumeBool() ? Manner{} : Manner::drawn(input.ConsumeIntegral<uint8_t>());
+  Connection connection(bench.array, config, 1, [] {}, manner);
   if (input.ConsumeBool()) send_login(connection, config, straight_to_full_feature, input);
 
   while (input.remaining_bytes() > 0 && !connection.finished()) {

@@ -8,6 +8,7 @@ namespace {
 enum Stage : uint8_t { security_stage = 0, operational_stage = 1, full_feature_stage = 3 };
 constexpr uint8_t transit_flag = 0x80, continue_flag = 0x40;
 constexpr size_t max_name_bytes = 223;
+constexpr std::string_view our_offer = "X-dev.atsfs.Offer";
 
 // A name goes into logs as it is.
 bool is_plausible_name(std::string_view name) {
@@ -18,7 +19,8 @@ bool is_plausible_name(std::string_view name) {
 
 bool needs_no_answer(std::string_view key) {
   return key == "InitiatorName" || key == "InitiatorAlias" || key == "TargetName" ||
-         key == "SessionType" || key == "AuthMethod" || key.starts_with("CHAP_");
+         key == "SessionType" || key == "AuthMethod" || key.starts_with("CHAP_") ||
+         key == our_offer;
 }
 
 std::optional<uint32_t> parse_length(std::string_view offer) {
@@ -29,10 +31,27 @@ std::optional<uint32_t> parse_length(std::string_view offer) {
 
 }  // namespace
 
-Login::Login(const TargetConfig& config, uint16_t portal)
-    : config_(config), portal_(portal), security_(Security::choosing) {}
+Login::Login(const TargetConfig& config, const Manner& manner, uint16_t portal)
+    : config_(config), manner_(manner), portal_(portal), security_(Security::choosing) {}
 
 Login::Answer Login::receive(const Pdu& request) {
+  if (rest_of_answer_) {
+    if (!request.data.empty()) return {LoginStatus::initiator_error};
+    return *std::exchange(rest_of_answer_, std::nullopt);
+  }
+  Answer answer = respond(request);
+  if (!manner_.wordy_login || answer.status != LoginStatus::success || answer.text.size() < 2) {
+    return answer;
+  }
+  const auto middle = answer.text.begin() + ptrdiff_t(answer.text.size() / 2);
+  Answer first{.flags = uint8_t((answer.flags & 0x0C) | continue_flag),
+               .text = Bytes(answer.text.begin(), middle)};
+  answer.text.erase(answer.text.begin(), middle);
+  rest_of_answer_ = std::move(answer);
+  return first;
+}
+
+Login::Answer Login::respond(const Pdu& request) {
   uint8_t flags = request.header.flags(), stage = flags >> 2 & 3, next = flags & 3;
   bool wants_transit = flags & transit_flag;
   if (request.header.bytes[3] != 0) return {LoginStatus::unsupported_version};
@@ -57,9 +76,12 @@ Login::Answer Login::receive(const Pdu& request) {
     if (auto value = negotiate(key, offer)) append_key(answer.text, key, *value);
   }
   if (stage == operational_stage && !std::exchange(declared_limit_, true)) {
-    append_key(answer.text, "MaxRecvDataSegmentLength", std::to_string(max_segment_bytes));
+    append_key(answer.text, "MaxRecvDataSegmentLength", std::to_string(manner_.segment_bytes));
+    awaits_answer_ = manner_.wordy_login;
+    if (awaits_answer_) append_key(answer.text, our_offer, "Yes");
   }
-  if (wants_transit && security_ == Security::passed) {
+  awaits_answer_ &= !keys->contains(our_offer);
+  if (wants_transit && security_ == Security::passed && !awaits_answer_) {
     answer.flags |= transit_flag | next;
     answer.complete = next == full_feature_stage;
   }
@@ -104,9 +126,19 @@ std::optional<std::string> Login::negotiate(std::string_view key, std::string_vi
   if (needs_no_answer(key)) return {};
   if (fixed.contains(key)) return std::string(value_of(fixed, key));
   if (key == "HeaderDigest" || key == "DataDigest") {
-    return list_contains(offer, "None") ? "None" : "Reject";
+    bool& digest = key == "HeaderDigest" ? negotiated_.header_digest : negotiated_.data_digest;
+    const bool wanted = key == "HeaderDigest" ? manner_.header_digest : manner_.data_digest;
+    digest = list_contains(offer, "CRC32C") && (wanted || !list_contains(offer, "None"));
+    return digest ? "CRC32C" : list_contains(offer, "None") ? "None" : "Reject";
   }
-  if (key == "InitialR2T" || key == "ImmediateData") return offer == "Yes" ? "Yes" : "No";
+  if (key == "InitialR2T") {
+    negotiated_.unsolicited_data = offer == "No" && manner_.unsolicited_data;
+    return negotiated_.unsolicited_data ? "No" : "Yes";
+  }
+  if (key == "ImmediateData") {
+    negotiated_.immediate_data = offer == "Yes" && manner_.immediate_data;
+    return negotiated_.immediate_data ? "Yes" : "No";
+  }
   if (key == "DefaultTime2Wait") return std::to_string(parse_number(offer).value_or(0));
 
   bool is_declaration = key == "MaxRecvDataSegmentLength";
@@ -115,8 +147,13 @@ std::optional<std::string> Login::negotiate(std::string_view key, std::string_vi
   }
   std::optional<uint32_t> bytes = parse_length(offer);
   if (!bytes) return "Reject";
-  if (key == "MaxBurstLength") negotiated_.burst_bytes = *bytes;
-  if (!is_declaration) return std::to_string(*bytes);
+  if (key == "MaxBurstLength") {
+    return std::to_string(negotiated_.burst_bytes = std::min(*bytes, manner_.burst_bytes));
+  }
+  if (key == "FirstBurstLength") {
+    const uint32_t most = std::min(manner_.first_burst_bytes, manner_.burst_bytes);
+    return std::to_string(negotiated_.first_burst_bytes = std::min(*bytes, most));
+  }
   negotiated_.send_segment_bytes = *bytes;
   return {};
 }

@@ -1,21 +1,22 @@
 // The login phase of one connection: who is calling, their proof, and the limits of the session.
-// One connection for each session, error recovery level 0, no digests.
+// One connection for each session, error recovery level 0.
 #pragma once
 
 #include <vector>
 
 #include "san/iscsi/chap.h"
+#include "san/iscsi/manner.h"
 #include "san/iscsi/pdu.h"
 
 namespace atsfs::san {
 
-inline constexpr uint32_t max_segment_bytes = MiB;  // of a PDU that we receive
 inline constexpr uint32_t max_text_bytes = 64 * KiB;
 
 struct TargetConfig {
   std::string name = "iqn.2027-01.dev.atsfs:san";
   std::vector<std::string> portals;  // ADDRESS:PORT; the first is portal 1
   std::optional<Credentials> initiator_credentials, target_credentials;
+  bool varied_manner = false;  // each connection draws a Manner of its own
 };
 
 // RFC 7143's defaults, until the initiator offers something else.
@@ -24,6 +25,9 @@ struct Negotiated {
   bool discovery = false;
   uint32_t send_segment_bytes = 8 * KiB;
   uint32_t burst_bytes = 256 * KiB;
+  uint32_t first_burst_bytes = 64 * KiB;
+  bool immediate_data = true, unsolicited_data = false;
+  bool header_digest = false, data_digest = false;
 };
 
 enum class LoginStatus : uint16_t {
@@ -46,7 +50,7 @@ class Login {
     bool complete = false;  // sending this starts the full feature phase
   };
 
-  Login(const TargetConfig& config, uint16_t portal);
+  Login(const TargetConfig& config, const Manner& manner, uint16_t portal);
 
   Answer receive(const Pdu& request);
   const Negotiated& negotiated() const { return negotiated_; }
@@ -54,17 +58,21 @@ class Login {
  private:
   enum class Security { choosing, chap, passed };
 
+  Answer respond(const Pdu& request);
   LoginStatus identify(const Keys& keys, Bytes& text);
   LoginStatus authenticate(const Keys& keys, Bytes& text);
   std::optional<std::string> negotiate(std::string_view key, std::string_view offer);
 
   const TargetConfig& config_;
+  const Manner& manner_;
   const uint16_t portal_;
   Security security_;
   Chap chap_;
   Negotiated negotiated_;
   Bytes partial_text_;
   bool declared_limit_ = false;
+  bool awaits_answer_ = false;            // to an offer of ours
+  std::optional<Answer> rest_of_answer_;  // for the initiator's next, empty request
 };
 
 }  // namespace atsfs::san

@@ -1,4 +1,4 @@
-// The protocol data units of iSCSI (RFC 7143), without digests.
+// The protocol data units of iSCSI (RFC 7143).
 #pragma once
 
 #include <array>
@@ -26,6 +26,7 @@ enum class PduKind : uint8_t {
   data_in = 0x25,
   logout_response = 0x26,
   ready_to_transfer = 0x31,
+  asynchronous_message = 0x32,
   rejection = 0x3F,
 };
 

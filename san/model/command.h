@@ -82,9 +82,13 @@ struct Reply {
   ScsiStatus status = ScsiStatus::good;
   Sense sense;
   uint32_t miscompare_offset = 0;
-  Bytes data;  // data-in, cut to the CDB's allocation length
+  Bytes data;                  // data-in, cut to the CDB's allocation length
+  bool target_failed = false;  // so says the transport, whatever the status
+  uint32_t unmoved_bytes = 0;  // of those that the CDB asks for
 
-  bool good() const { return delivered && status == ScsiStatus::good; }
+  bool good() const {
+    return delivered && status == ScsiStatus::good && !target_failed && unmoved_bytes == 0;
+  }
   Bytes sense_bytes() const;  // fixed format
 };
 

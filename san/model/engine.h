@@ -96,6 +96,7 @@ class Engine {
 
   // execution.cc: each sets the job's reply, and records it
   void run(Job& job);
+  uint64_t sectors_to_move(Job& job);
   void read(Job& job);
   void write(Job& job);
   void compare_and_write(Job& job);

@@ -74,6 +74,15 @@ void Engine::flip_one_bit(std::span<uint8_t> bytes) {
   bytes[bit / 8] ^= uint8_t(1 << bit % 8);
 }
 
+// It notes the rest in the job's reply.
+uint64_t Engine::sectors_to_move(Job& job) {
+  const uint64_t count = job.decoded.range->count;
+  if (count == 0 || !suffers(job, Effect::short_transfer)) return count;
+  const uint64_t moved = runtime.random() % count;
+  job.reply.unmoved_bytes = uint32_t((count - moved) * sector_bytes);
+  return moved;
+}
+
 void Engine::read(Job& job) {
   SectorRange range = *job.decoded.range;
   Medium::RangeLock held(medium, range, true);
@@ -84,6 +93,7 @@ void Engine::read(Job& job) {
     }
     if (job.decoded.force_unit_access) medium.flush(range);
     if (suffers(job, Effect::flip_bit)) flip_one_bit(job.reply.data);
+    if (job.reply.good()) job.reply.data.resize(sectors_to_move(job) * sector_bytes);
   }
   record(EventKind::executed, job);
 }
@@ -96,11 +106,14 @@ void Engine::write(Job& job) {
     job.reply = refusal(sense::aborted_command);
     return record(EventKind::executed, job, tear(job, *how), true);
   }
-  std::span data = std::span(job.request.data).first(range.count * sector_bytes);
+  std::span data = std::span(job.request.data).first(sectors_to_move(job) * sector_bytes);
+  if (data.empty()) return record(EventKind::executed, job);
   if (suffers(job, Effect::flip_bit)) flip_one_bit(data);
   auto kind = job.decoded.force_unit_access ? Medium::Write::durable : Medium::Write::plain;
-  job.reply = reply_to_change(medium.write(range.first, data, kind));
-  record(EventKind::executed, job, true);
+  if (Status outcome = medium.write(range.first, data, kind); !outcome) {
+    job.reply = reply_to_change(outcome);
+  }
+  record(EventKind::executed, job, true, job.reply.unmoved_bytes > 0);
 }
 
 // Says whether anything landed. The caller holds the range.

@@ -31,6 +31,13 @@ enum class Effect : uint8_t {
   notice,      // a unit attention out of the blue, with any code
   standby,     // the port is on standby: it takes logins, INQUIRY and reservation commands only
   short_keys,  // PERSISTENT RESERVE IN announces more than it sends
+
+  // The transport reports a Target Failure, beside status GOOD. The command may run all the same.
+  target_failure,
+  // Status GOOD, with a residual. A READ or WRITE moves only its first sectors, perhaps none. Other
+  // commands that bring data do nothing.
+  short_transfer,
+
   slow_abort,  // aborting these hosts' commands takes `delay`, and they land at the end of it
   cut_off,     // connections drop and logins are refused; commands already sent live on
 };

@@ -98,6 +98,14 @@ std::optional<Reply> Engine::reason_to_refuse(Job& job) {
   }
   if (conflicts) return conflict();
   if (job.decoded.error) return refusal(*job.decoded.error);
+  if (suffers(job, Effect::target_failure)) {
+    if (runtime.random() % 2 == 0) return Reply{.target_failed = true};
+    job.complete({.target_failed = true});
+  }
+  if (!job.request.data.empty() && job.decoded.operation != Operation::write &&
+      suffers(job, Effect::short_transfer)) {
+    return Reply{.unmoved_bytes = uint32_t(job.request.data.size())};
+  }
   return {};
 }
 

@@ -25,6 +25,7 @@ std::string_view name_of(EventKind kind) {
 }
 
 std::string_view name_of(const Reply& reply) {
+  if (reply.target_failed || reply.unmoved_bytes > 0) return "error";
   if (reply.status == ScsiStatus::good) return "good";
   if (reply.status == ScsiStatus::reservation_conflict) return "conflict";
   if (reply.status != ScsiStatus::check_condition) return "busy";

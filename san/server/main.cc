@@ -25,6 +25,8 @@ constexpr auto fault_kinds = R"(Kinds:
   notice        answer with a unit attention of any kind
   standby       be a port on standby
   short-keys    send less of the list of keys than is announced
+  target-failure  fail a command in the transport, beside status GOOD; it may run all the same
+  short-transfer  move only part of a command's data, and answer GOOD with a residual
   slow-abort    make aborting these hosts' commands take --delay; the commands land meanwhile
   cut-off       drop connections and refuse logins
   drop          drop connections once
@@ -133,6 +135,8 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
   add_parsed(serve, "--mutual-chap", options.target.target_credentials, parse_credentials,
              "USER:SECRET that the target proves when asked")
       ->envname("ATSFS_SAN_MUTUAL_CHAP");
+  serve.add_flag("--varied-manner", options.target.varied_manner,
+                 "Each connection draws its iSCSI terms and ways at random");
   add_personality(serve, options.array);
   return &serve;
 }

@@ -12,22 +12,9 @@ using nlohmann::json;
 // In the order of Effect.
 constexpr auto effect_names = std::to_array<std::string_view>({
     "fabric",  //
-    "inside",
-    "reply",
-    "lose-reply",
-    "tear",
-    "tear-aborted",
-    "medium-error",
-    "flip-bit",
-    "no-space",
-    "reject-halfway",
-    "busy",
-    "aca-active",
-    "notice",
-    "standby",
-    "short-keys",
-    "slow-abort",
-    "cut-off",
+    "inside",   "reply",      "lose-reply",     "tear",           "tear-aborted", "medium-error",
+    "flip-bit", "no-space",   "reject-halfway", "busy",           "aca-active",   "notice",
+    "standby",  "short-keys", "target-failure", "short-transfer", "slow-abort",   "cut-off",
 });
 constexpr std::array<std::string_view, 3> loss_names{"random", "everything", "nothing"};
 static_assert(effect_names.size() == size_t(Effect::cut_off) + 1);

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
+#include <random>
+
 #include "san/iscsi/connection.h"
 #include "san/server/threaded_runtime.h"
 
@@ -114,7 +116,9 @@ void Target::start_worker(FileDescriptor socket, uint16_t portal) {
         std::stop_callback on_stop(stop, rouse);
         ThreadTimers timers;
         {
-          Connection connection(array_, config_, portal, rouse);
+          Connection connection(
+              array_, config_, portal, rouse,
+              config_.varied_manner ? Manner::drawn(std::random_device()()) : Manner{});
           converse(connection, socket.number(), worker.wake.number(), timers, stop);
         }
         socket = FileDescriptor();

@@ -145,7 +145,6 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Lane lane) {
     CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), lane, order));
     if (is_too_long(reply, into)) co_return co_await read(first, into, lane);
     CO_TRY(scsi::to_status(reply, "read from the LUN"));
-    if (reply.missing_bytes > 0) co_return fail(Code::io, "the array sent less than was read");
     // Without FUA a peer's claim shows before it is durable, and a slot that has been believed
     // must never go back.
     bool may_go_back = info().volatile_cache && !lun_.traits().force_unit_access;

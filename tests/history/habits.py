@@ -11,6 +11,7 @@ HABITS = {
     "write_same_limit": (1 / 4, ["3M", str(65535 * 512)]),
     "transfer_limit": (1 / 4, ["128K", str(513 * 512)]),
     "terse": (1 / 8, [True]),
+    "varied_manner": (1 / 2, [True]),
     "no_fua": (1 / 8, [True]),
 }
 

@@ -142,6 +142,12 @@ class ArrayNemesis(Nemesis):
             self._order(kind, fault.host, seconds=fault.seconds, **options)
         time.sleep(fault.seconds)
 
+    def feign_success(self, fault):
+        """Commands end with status GOOD, and have not been done."""
+        choices = random.Random(fault.at)
+        self._hold(fault, choices.choice(["target-failure", "short-transfer"]), count=3,
+                   op=choices.choice([*CHANGING_COMMANDS, "read", "write_same"]))
+
     def evict(self, fault):
         """It may be refused, since its victim or the array may be down already."""
         subprocess.run(

@@ -20,6 +20,7 @@ HOST_FAULTS = {
     "drop": 2,
     "lose_replies": 2,
     "odd_answers": 3,
+    "feign_success": 2,
 }
 ARRAY_FAULTS = {"stall_all": 1, "pause_array": 1, "kill_array": 1, "power_cycle": 2}
 DONE_ON_THE_HOST = {"kill", "pause", "restart", "abandon"}

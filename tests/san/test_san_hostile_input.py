@@ -15,7 +15,7 @@ SANITIZED = ROOT / "build-asan"
 
 
 @pytest.mark.compute
-@pytest.mark.parametrize("fuzzer", ["array_fuzz", "connection_fuzz"])
+@pytest.mark.parametrize("fuzzer", ["array_fuzz", "connection_fuzz", "initiator_fuzz"])
 def test_fuzzer(fuzzer, tmp_path):
     done = subprocess.run([SANITIZED / "fuzz" / fuzzer, "-seed=1", "-max_total_time=20",
                            "-max_len=1024", "-len_control=0", "-timeout=60"],

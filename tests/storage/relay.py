@@ -50,7 +50,7 @@ class Connection:
 
 class Relay:
     def __init__(self, array_port):
-        self._array_port = array_port
+        self.array_port = array_port
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.port = self._listener.getsockname()[1]
         self.connections = []
@@ -60,7 +60,7 @@ class Relay:
         with contextlib.suppress(OSError):
             while True:
                 client, _ = self._listener.accept()
-                server = socket.create_connection(("127.0.0.1", self._array_port))
+                server = socket.create_connection(("127.0.0.1", self.array_port))
                 for end in (client, server):
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self.connections.append(Connection(client, server))

@@ -5,10 +5,14 @@ import contextlib
 import itertools
 import multiprocessing
 import os
+import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
+from relay import Relay
 from storage_support import atsfs, succeed
 
 from lab import Host
@@ -147,25 +151,53 @@ def test_a_restart_of_the_array_costs_only_time(make_lab):
             load.wait_for_progress()
 
 
-@pytest.mark.parametrize("removed_guard", ["", "libiscsi_never_reconnects"])
-def test_a_host_logs_in_again_under_the_same_identity(make_lab, removed_guard):
-    """Left to itself, libiscsi swaps the socket under the event loop, and draws a new ISID."""
-    lab = make_lab(hosts=0, bin_directory=Path(__file__).parents[2] / "build-hooks" / "bin")
-    host = Host("h0", lab.url, lab.directory / "h0", bin_directory=lab.bin_directory)
-    host.environment = {"ATSFS_REMOVE_GUARD": removed_guard}
+def test_a_host_logs_in_again_under_the_same_identity(make_lab):
+    lab = make_lab(hosts=1)
 
     def is_back():
         logins = [event["isid"] for event in lab.san.audit()
                   if event["event"] == "login" and event["host"] == "h0"]
         return len(logins) > 1 and len(set(logins)) == 1
 
-    try:
-        host.start()
-        lab.san.fault("drop", host="h0")
-        with pytest.raises(TimeoutError) if removed_guard else contextlib.nullcontext():
-            wait_until(is_back, "a second login", 5 if removed_guard else 60)
-    finally:
-        host.remove()
+    lab.san.fault("drop", host="h0")
+    wait_until(is_back, "a second login", 60)
+
+
+@pytest.mark.parametrize("removed_guard", ["", "login_stays_in_its_portal_group"])
+def test_a_login_at_another_portal_group_proves_no_old_write_dead(make_lab, removed_guard):
+    """The address moves to the array's other port, as one may at a failover. With timed fencing
+    there is no key whose absence would give that away."""
+    lab = make_lab(hosts=0, san_options={"portals": 2}, cache="protected", stale_window="60s",
+                   format_options=["--fencing", "timed", "--max-io-delay", "60s"],
+                   bin_directory=Path(__file__).parents[2] / "build-hooks" / "bin")
+    first, second = (urlsplit(url).port for url in lab.san.urls)
+    with contextlib.closing(Relay(first)) as relay, ThreadPoolExecutor() as writer:
+        url = lab.san.url.replace(f":{first}/", f":{relay.port}/")
+        host = Host("h0", url, lab.directory / "h0", bin_directory=lab.bin_directory)
+        lab.hosts.append(host)
+        host.environment = {"ATSFS_REMOVE_GUARD": removed_guard}
+        image = host.start().mount / "image"
+
+        def write(*letters):
+            for letter in letters:
+                subprocess.run(["dd", f"of={image}", "bs=24k", "iflag=fullblock", "status=none",
+                                "conv=notrunc,fsync"], input=letter * 24576, check=True)
+
+        write(b"a")
+        data = next(event["ranges"][0] for event in lab.san.audit()
+                    if event.get("op") == "write" and event["ranges"][0][1] == 48)
+        lab.san.fault("stall", host="h0", op="write", sectors="{}+{}".format(*data), count=1)
+        writing = writer.submit(write, b"b", b"c")
+        try:
+            lab.san.wait_until_held()
+            relay.array_port = second
+            lab.san.fault("drop", host="h0")
+            wait_until(lambda: writing.done() or "portal group 2" in host.log.read_text(), "a login")
+        finally:
+            lab.san.clear()
+            relay.array_port = first
+        writing.result(60)
+        assert image.read_bytes()[:1] == (b"b" if removed_guard else b"c")
 
 
 def test_chap_takes_its_secret_from_a_file_and_shows_it_nowhere(tmp_path):

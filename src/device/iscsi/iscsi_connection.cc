@@ -1,274 +1,201 @@
 #include "device/iscsi/iscsi_connection.h"
 
-#include <iscsi/iscsi.h>
-#include <iscsi/scsi-lowlevel.h>
-#include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <asio/post.hpp>
 
-#include "base/hooks.h"
-#include "device/scsi/scsi.h"
-
-namespace atsfs {
+namespace atsfs::iscsi {
 namespace {
 
+using asio::ip::tcp;
+
 constexpr Duration login_limit = 5s;
+constexpr int max_calls_in_a_turn = 16;  // then other work gets the thread
 
-Reply to_reply(int status, const scsi_task* task) {
-  switch (status) {
-    case SCSI_STATUS_GOOD: {
-      bool short_read = task->residual_status == SCSI_RESIDUAL_UNDERFLOW;
-      return {.missing_bytes = short_read ? uint32_t(task->residual) : 0};
-    }
-    case SCSI_STATUS_CHECK_CONDITION: {
-      // A deferred error is about an earlier write. Losing the session gets those sent again.
-      bool deferred = task->sense.error_type == 0x71 || task->sense.error_type == 0x73;
-      if (deferred) return {Outcome::lost};
-      return {Outcome::check_condition, {uint8_t(task->sense.key), uint16_t(task->sense.ascq)}};
-    }
-    case SCSI_STATUS_RESERVATION_CONFLICT:
-      return {Outcome::reservation_conflict};
-    case SCSI_STATUS_BUSY:
-    case SCSI_STATUS_TASK_SET_FULL:
-    case SCSI_STATUS_ACA_ACTIVE:
-      return {Outcome::busy};
-    case SCSI_STATUS_TASK_ABORTED:
-      return {Outcome::aborted};
-    default:
-      return {Outcome::lost};
-  }
+void tune(int socket) {
+  const auto set = [socket](int level, int option, int value) {
+    setsockopt(socket, level, option, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // After a long cut TCP backs off for minutes. A new connection notices the repair at once.
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, 6000);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 2);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set(IPPROTO_TCP, TCP_KEEPCNT, 4);
 }
 
-// Without the words that libiscsi puts around the cause.
-std::string last_error(iscsi_context* context) {
-  std::string text = iscsi_get_error(context);
-  for (std::string_view lead : {"socket error ", "Status: "}) {
-    if (size_t at = text.find(lead); at != std::string::npos) {
-      return text.substr(at + lead.size(), text.find('(', at) - at - lead.size());
-    }
-  }
-  return text;
+msghdr message_of(Buffers pieces) {
+  return {.msg_iov = const_cast<iovec*>(pieces.data()), .msg_iovlen = pieces.size()};
 }
 
-void set_cork(int socket, int corked) {
-  setsockopt(socket, IPPROTO_TCP, TCP_CORK, &corked, sizeof corked);
-}
+bool would_wait() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
 
-struct IscsiConnection::Call : std::suspend_always {
-  IscsiConnection& connection;
-  bool has_data_out = false;
-  std::coroutine_handle<> waiter;
-  Reply reply;
+Connection::Connection(EventLoop& loop, const IscsiLogin& login)
+    : loop_(loop), login_(login), socket_(loop.context()), login_ended_(loop) {}
 
-  void await_suspend(std::coroutine_handle<> self) { waiter = self; }
-  void finish(Reply result) {
-    reply = result;
-    connection.must_close_ |= reply.outcome == Outcome::lost;
-    connection.loop_.post(waiter);
-  }
-};
-
-IscsiConnection::IscsiConnection(EventLoop& loop, const IscsiLogin& login)
-    : loop_(loop),
-      login_(login),
-      context_(iscsi_create_context(login.initiator.c_str())),
-      socket_(loop.context()),
-      login_advanced_(loop) {
-  ATSFS_ASSERT(context_ != nullptr);
-  configure();
+Task<Result<LoginOutcome>> Connection::log_in(std::string portal) {
+  look_up(split_portal(portal));
+  if (!login_outcome_) co_await login_ended_.wait_for(login_limit);
+  if (!login_outcome_) close("no answer");
+  co_return *std::move(login_outcome_);
 }
 
-void IscsiConnection::configure() {
-  iscsi_set_noautoreconnect(context_, guard("libiscsi_never_reconnects"));
-  iscsi_set_session_type(context_, ISCSI_SESSION_NORMAL);
-  iscsi_set_targetname(context_, login_.target.c_str());
-  iscsi_set_isid_random(context_, login_.session_id >> 16 & 0xFF'FFFF, login_.session_id & 0xFFFF);
-  if (!login_.chap_secret.empty()) {
-    iscsi_set_initiator_username_pwd(context_, login_.chap_user.c_str(),
-                                     login_.chap_secret.c_str());
+void Connection::look_up(const HostAndPort& portal) {
+  std::error_code error;
+  const asio::ip::address address = asio::ip::make_address(portal.host, error);
+  const std::optional<uint32_t> port = parse_number(portal.port);
+  if (portal.host.empty() || port.value_or(UINT32_MAX) > UINT16_MAX) {
+    return close("the target sends us on to no valid address");
   }
-  // After a long cut TCP backs off for minutes. A new connection notices the repair at once.
-  iscsi_set_tcp_user_timeout(context_, 6000);
-  iscsi_set_tcp_keepidle(context_, 2);
-  iscsi_set_tcp_keepintvl(context_, 1);
-  iscsi_set_tcp_keepcnt(context_, 4);
+  if (!error) return connect({address, uint16_t(*port)});
+
+  // Only a redirection brings a name. Asio asks the name server on a thread of its own.
+  auto resolver = std::make_shared<tcp::resolver>(loop_.context());
+  resolver->async_resolve(portal.host, portal.port,
+                          [self = shared_from_this(), resolver](
+                              std::error_code failure, const tcp::resolver::results_type& found) {
+                            if (failure) return self->close(failure.message());
+                            if (self->state_ == State::connecting) self->connect(*found.begin());
+                          });
 }
 
-Task<Result<std::string>> IscsiConnection::log_in(std::string portal) {
-  Instant deadline = loop_.now() + login_limit;
-  if (iscsi_connect_async(context_, portal.c_str(), on_login_step, this) != 0) {
-    co_return fail(Code::not_ready, "cannot connect: {}", iscsi_get_error(context_));
-  }
-  socket_.assign(iscsi_get_fd(context_));
-  if (Status status = co_await finish_login_step(deadline); !status) {
-    co_return fail(Code::not_ready,
-                   "cannot connect: {}; check the address, and that the target is up",
-                   status.error().message);
-  }
-  // Asio would go on being woken whenever the socket has room, which is always.
-  socket_.assign(socket_.release());
-
-  login_status_.reset();
-  if (iscsi_login_async(context_, on_login_step, this) != 0) {
-    co_return fail(Code::not_ready, "cannot log in: {}", iscsi_get_error(context_));
-  }
-  Status status = co_await finish_login_step(deadline);
-  if (context_ && login_status_ == SCSI_STATUS_REDIRECT) {
-    co_return iscsi_get_target_address(context_);
-  }
-  if (!status) {
-    co_return fail(Code::not_ready,
-                   "cannot log in as {}: {}; check the target's name, its list of initiators and "
-                   "the CHAP secret",
-                   login_.initiator, status.error().message);
-  }
-  logged_in_ = true;
-  co_return "";
+void Connection::connect(const tcp::endpoint& endpoint) {
+  const int number = socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (number < 0) return close(std::strerror(errno));
+  tune(number);
+  socket_.assign(endpoint.protocol(), number);
+  socket_.async_connect(endpoint, [self = shared_from_this(), endpoint](std::error_code error) {
+    if (error) return self->close(error.message());
+    if (self->state_ != State::connecting) return;
+    // Asio would go on being woken whenever the socket has room, which is always.
+    self->socket_.assign(endpoint.protocol(), self->socket_.release());
+    self->begin_login();
+  });
 }
 
-Task<Status> IscsiConnection::finish_login_step(Instant deadline) {
-  watch_socket();
-  while (context_ && !login_status_ && loop_.now() < deadline) {
-    co_await login_advanced_.wait_for(deadline - loop_.now());
+void Connection::begin_login() {
+  state_ = State::logging_in;
+  login_phase_.emplace(login_, outbox_);
+  await_input();
+  send();
+}
+
+Status Connection::continue_login() {
+  while (!login_outcome_) {
+    ASSIGN(const std::optional<Pdu> pdu, inbox_.take_pdu());
+    if (!pdu) return ok();
+    ASSIGN(std::optional<LoginOutcome> outcome, login_phase_->receive(*pdu));
+    if (outcome) login_outcome_ = *std::move(outcome);
   }
-  if (context_ && login_status_ == SCSI_STATUS_GOOD) co_return ok();
-  if (login_error_.empty()) login_error_ = context_ ? "no answer" : "the connection was closed";
-  co_return fail(Code::not_ready, "{}", login_error_);
+  login_ended_.notify_all();
+  const auto* admission = std::get_if<Admission>(&**login_outcome_);
+  if (!admission) return fail(Code::not_ready, "the target sends us on");
+  inbox_.use(admission->terms.digests);
+  outbox_.use(admission->terms.digests);
+  session_.emplace(*admission, login_.lun, outbox_,
+                   [this](Call& call) { loop_.post(call.waiter); });
+  state_ = State::working;
+  return ok();
 }
 
-void IscsiConnection::on_login_step(iscsi_context* context, int status, void*, void* connection) {
-  auto& self = *static_cast<IscsiConnection*>(connection);
-  self.login_status_ = status;
-  if (status != SCSI_STATUS_GOOD) self.login_error_ = last_error(context);
-  self.login_advanced_.notify_all();
-}
-
-void IscsiConnection::close() {
-  if (!context_) return;
-  logged_in_ = false;
+void Connection::close(std::string_view why) {
+  const State was = std::exchange(state_, State::closed);
+  if (was == State::closed) return;
   if (socket_.is_open()) {
     // Otherwise the kernel would go on sending what is queued, for minutes.
-    linger discard{.l_onoff = 1, .l_linger = 0};
-    setsockopt(socket_.release(), SOL_SOCKET, SO_LINGER, &discard, sizeof discard);
+    const linger discard{.l_onoff = 1, .l_linger = 0};
+    setsockopt(socket_.native_handle(), SOL_SOCKET, SO_LINGER, &discard, sizeof discard);
+    std::error_code ignored;
+    std::ignore = socket_.close(ignored);
   }
-  iscsi_destroy_context(std::exchange(context_, nullptr));  // this ends every Call
-  login_advanced_.notify_all();
+  if (session_) session_->end();
+  if (login_outcome_) return;
+  login_outcome_ =
+      was == State::connecting
+          ? fail(Code::not_ready,
+                 "cannot connect: {}; check the address, and that the target is up", why)
+          : fail(Code::not_ready,
+                 "cannot log in as {}: {}; check the target's name, its list of initiators and "
+                 "the CHAP secret",
+                 login_.initiator, why);
+  login_ended_.notify_all();
 }
 
-Task<Reply> IscsiConnection::execute(std::shared_ptr<IscsiConnection> self,
-                                     const Command& command) {
-  if (!self || !self->logged_in_) co_return Reply{Outcome::lost};
-  bool out = !command.data_out.empty();
-  Buffers data = out ? command.data_out : command.data_in;
-  auto cdb = command.cdb;
-  std::unique_ptr<scsi_task, decltype(&scsi_free_scsi_task)> task(
-      scsi_create_task(command.cdb_bytes, cdb.data(),
-                       out            ? SCSI_XFER_WRITE
-                       : data.empty() ? SCSI_XFER_NONE
-                                      : SCSI_XFER_READ,
-                       int(total_bytes(data))),
-      scsi_free_scsi_task);
-  ATSFS_ASSERT(task != nullptr);
-  // libiscsi edits the list as it goes, so it gets a copy. The data itself is not copied.
-  std::vector<scsi_iovec> pieces;
-  pieces.reserve(data.size());
-  for (const iovec& piece : data) pieces.push_back({piece.iov_base, piece.iov_len});
-  if (!pieces.empty()) {
-    (out ? scsi_task_set_iov_out : scsi_task_set_iov_in)(task.get(), pieces.data(),
-                                                         int(pieces.size()));
+void Connection::fail_with(const Error& error) {
+  // The layers above know only that the connection was lost.
+  if (state_ == State::working)
+    spdlog::info("the session at {} ends: {}", login_.portal, error.message);
+  close(error.message);
+}
+
+Task<Reply> Connection::execute(std::shared_ptr<Connection> self, const Command* command) {
+  struct Answer : std::suspend_always {
+    Call call;
+    void await_suspend(std::coroutine_handle<> waiter) { call.waiter = waiter; }
+  };
+  if (!self || !self->is_logged_in()) co_return Reply{Outcome::lost};
+  Answer answer{.call = {.command = command}};
+  self->session_->start(answer.call);
+  self->send_soon();
+  co_await answer;
+  co_return answer.call.reply;
+}
+
+void Connection::await_input() {
+  socket_.async_wait(socket_.wait_read, [self = shared_from_this()](std::error_code) {
+    if (self->state_ == State::closed) return;
+    if (Status status = self->receive(); !status) return self->fail_with(status.error());
+    self->await_input();
+    // The target may have asked for data, or opened its window.
+    if (self->sending_ != Sending::awaiting_room) self->send();
+  });
+}
+
+Status Connection::receive() {
+  for (int calls = 0; calls < max_calls_in_a_turn; ++calls) {
+    const Buffers room = inbox_.room();
+    const uint64_t room_bytes = total_bytes(room);
+    msghdr message = message_of(room);
+    const ssize_t count = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+    if (count < 0 && would_wait()) break;
+    if (count < 0) return fail(Code::io, "{}", std::strerror(errno));
+    if (count == 0) return fail(Code::io, "the target closed the connection");
+    inbox_.note_received(count);
+    if (state_ == State::logging_in) TRY(continue_login());
+    if (state_ == State::working) TRY(session_->receive(inbox_));
+    if (uint64_t(count) < room_bytes) break;
   }
+  return ok();
+}
 
-  Call call{.connection = *self, .has_data_out = out};
-  if (iscsi_scsi_command_async(self->context_, self->login_.lun, task.get(), on_reply, nullptr,
-                               &call) != 0) {
-    self->close();
-    co_return Reply{Outcome::lost};
+// Commands that are issued in one turn of the loop leave in one system call.
+void Connection::send_soon() {
+  if (sending_ != Sending::idle) return;
+  sending_ = Sending::due;
+  asio::post(loop_.context(), [self = shared_from_this()] {
+    if (self->sending_ == Sending::due) self->send();
+  });
+}
+
+void Connection::send() {
+  sending_ = Sending::idle;
+  if (state_ == State::closed) return;
+  for (int calls = 0; calls < max_calls_in_a_turn && !outbox_.empty(); ++calls) {
+    const msghdr message = message_of(outbox_.pieces());
+    const ssize_t count = sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (count < 0 && would_wait()) break;
+    if (count < 0) return fail_with({Code::io, std::strerror(errno)});
+    outbox_.note_sent(count);
   }
-  self->send_soon(out ? 2 : 1);
-  ++self->outstanding_;
-  co_await call;
-  co_return call.reply;
+  if (session_) session_->note_sent();
+  if (outbox_.empty()) return;
+  sending_ = Sending::awaiting_room;
+  socket_.async_wait(socket_.wait_write,
+                     [self = shared_from_this()](std::error_code) { self->send(); });
 }
 
-void IscsiConnection::on_reply(iscsi_context* context, int status, void* data, void* opaque) {
-  Call& call = *static_cast<Call*>(opaque);
-  Reply reply = to_reply(status, static_cast<const scsi_task*>(data));
-  // A target may refuse a write before it has all the data. libiscsi would then send the rest
-  // from a buffer that its owner has taken back.
-  bool refused = call.has_data_out && reply.outcome != Outcome::good &&
-                 reply.outcome != Outcome::lost && !scsi::is_miscompare(reply);
-  if (refused && (iscsi_which_events(context) & POLLOUT)) call.connection.must_close_ = true;
-  --call.connection.outstanding_;
-  call.finish(reply);
-}
-
-Task<Reply> IscsiConnection::reset_unit(std::shared_ptr<IscsiConnection> self) {
-  if (!self || !self->logged_in_) co_return Reply{Outcome::lost};
-  Call call{.connection = *self};
-  if (iscsi_task_mgmt_async(self->context_, self->login_.lun, ISCSI_TM_LUN_RESET, 0xFFFF'FFFF, 0,
-                            on_reset, &call) != 0) {
-    self->close();
-    co_return Reply{Outcome::lost};
-  }
-  self->send_soon(1);
-  co_await call;
-  co_return call.reply;
-}
-
-void IscsiConnection::on_reset(iscsi_context*, int status, void* data, void* opaque) {
-  Call& call = *static_cast<Call*>(opaque);
-  if (status != SCSI_STATUS_GOOD) return call.finish({Outcome::lost});
-  // The commands that a reset ends get no reply on the session that sent it.
-  call.connection.must_close_ |= call.connection.outstanding_ > 0;
-  bool complete = *static_cast<const uint32_t*>(data) == ISCSI_TMR_FUNC_COMPLETE;
-  call.finish(complete ? Reply{} : Reply{Outcome::check_condition, {.key = 0x5, .code = 0x2000}});
-}
-
-// Commands that are issued in one turn of the loop leave together.
-void IscsiConnection::send_soon(unsigned pieces) {
-  if (unsent_pieces_ == 0)
-    asio::post(loop_.context(), [self = shared_from_this()] { self->send(); });
-  unsent_pieces_ += pieces;
-}
-
-void IscsiConnection::send() {
-  unsigned pieces = std::exchange(unsent_pieces_, 0);
-  if (!context_ || !(iscsi_which_events(context_) & POLLOUT)) return;
-  // libiscsi writes each header and each payload on its own, and each would be a packet.
-  bool cork = pieces > 1;
-  if (cork) set_cork(socket_.native_handle(), 1);
-  service(POLLOUT);
-  if (cork && context_) set_cork(socket_.native_handle(), 0);
-  watch_socket();
-}
-
-void IscsiConnection::service(int events) {
-  if (context_ && (iscsi_service(context_, events) != 0 || must_close_)) close();
-}
-
-void IscsiConnection::watch_socket() {
-  if (!context_) return;
-  int wanted = iscsi_which_events(context_);
-  if ((wanted & POLLIN) && !std::exchange(awaiting_input_, true)) {
-    socket_.async_wait(socket_.wait_read, [self = shared_from_this()](std::error_code) {
-      self->awaiting_input_ = false;
-      if (self->unsent_pieces_ > 0) self->send();
-      self->service(POLLIN);
-      self->send();  // the target may have asked for data, or opened its window
-      self->watch_socket();
-    });
-  }
-  if ((wanted & POLLOUT) && unsent_pieces_ == 0 && !std::exchange(awaiting_room_, true)) {
-    socket_.async_wait(socket_.wait_write, [self = shared_from_this()](std::error_code) {
-      self->awaiting_room_ = false;
-      self->service(POLLOUT);
-      self->watch_socket();
-    });
-  }
-}
-
-}  // namespace atsfs
+}  // namespace atsfs::iscsi

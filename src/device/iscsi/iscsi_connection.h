@@ -1,66 +1,57 @@
-// One libiscsi context and its socket, driven by the EventLoop. It is used for one login, and once
-// closed it stays closed: libiscsi's own reconnect would resend commands under a new identity.
+// One TCP connection to a target, driven by the EventLoop: it moves bytes between the socket and
+// the phases of the protocol. It is used for one login, and once closed it stays closed.
+//
+// Invariant: after close() nothing more leaves this machine, and no command's buffer is touched.
 #pragma once
 
-#include <asio/posix/stream_descriptor.hpp>
+#include <asio/ip/tcp.hpp>
 #include <memory>
-#include <string>
 
 #include "base/event_loop.h"
-#include "device/scsi/path.h"
+#include "device/iscsi/full_feature_phase.h"
 
-struct iscsi_context;
+namespace atsfs::iscsi {
 
-namespace atsfs {
-
-struct IscsiLogin {
-  std::string portal;  // numeric, because looking up a name would block the loop
-  std::string target;
-  int lun = 0;
-  std::string initiator;
-  uint64_t session_id = 0;     // the ISID is made of its low 40 bits
-  std::shared_ptr<void> seat;  // keeps other programs on this machine from taking that ISID
-  std::string chap_user, chap_secret;
-};
-
-class IscsiConnection : public std::enable_shared_from_this<IscsiConnection> {
+class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  IscsiConnection(EventLoop& loop, const IscsiLogin& login);
-  ~IscsiConnection() { close(); }
+  Connection(EventLoop& loop, const IscsiLogin& login);
+  ~Connection() { close(); }
 
-  // Empty once logged in; otherwise the portal that the target sends us on to.
-  Task<Result<std::string>> log_in(std::string portal);
-  bool is_logged_in() const { return logged_in_; }
-  void close();
+  Task<Result<LoginOutcome>> log_in(std::string portal);
+  bool is_logged_in() const { return state_ == State::working; }
+  void close(std::string_view why = "the connection was closed");
 
-  // These two keep the connection alive for as long as they wait.
-  static Task<Reply> execute(std::shared_ptr<IscsiConnection> self, const Command& command);
-  static Task<Reply> reset_unit(std::shared_ptr<IscsiConnection> self);
+  // A command, or without one a LOGICAL UNIT RESET. It keeps the connection alive while it waits.
+  static Task<Reply> execute(std::shared_ptr<Connection> self, const Command* command);
 
  private:
-  struct Call;
-  static void on_reply(iscsi_context* context, int status, void* data, void* call);
-  static void on_reset(iscsi_context* context, int status, void* data, void* call);
-  static void on_login_step(iscsi_context* context, int status, void* data, void* connection);
+  enum class State : uint8_t { connecting, logging_in, working, closed };
+  enum class Sending : uint8_t { idle, due, awaiting_room };
 
-  void configure();
-  Task<Status> finish_login_step(Instant deadline);
-  void send_soon(unsigned pieces);
+  void look_up(const HostAndPort& portal);
+  void connect(const asio::ip::tcp::endpoint& endpoint);
+  void begin_login();
+  Status continue_login();
+
+  void await_input();
+  Status receive();
+  void send_soon();
   void send();
-  void service(int events);
-  void watch_socket();
+  void fail_with(const Error& error);
 
   EventLoop& loop_;
   const IscsiLogin& login_;
-  iscsi_context* context_;
-  asio::posix::stream_descriptor socket_;
-  bool logged_in_ = false, must_close_ = false;
-  bool awaiting_input_ = false, awaiting_room_ = false;
-  unsigned unsent_pieces_ = 0, outstanding_ = 0;
+  asio::ip::tcp::socket socket_;
+  State state_ = State::connecting;
+  Sending sending_ = Sending::idle;
 
-  std::optional<int> login_status_;
-  std::string login_error_;
-  Signal login_advanced_;
+  Inbox inbox_;
+  Outbox outbox_;
+  std::optional<LoginPhase> login_phase_;
+  std::optional<FullFeaturePhase> session_;
+
+  std::optional<Result<LoginOutcome>> login_outcome_;
+  Signal login_ended_;
 };
 
-}  // namespace atsfs
+}  // namespace atsfs::iscsi

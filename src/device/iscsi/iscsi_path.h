@@ -1,20 +1,23 @@
-// A Path over iSCSI. Every login uses the same initiator name and ISID, which obliges the target
-// to end the previous session and its commands first (session reinstatement, RFC 7143).
+// A Path over iSCSI. Every login uses the same initiator name and ISID, and reaches the same portal
+// group, which obliges the target to end the previous session (session reinstatement, RFC 7143).
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
-#include "device/iscsi/iscsi_connection.h"
+#include "base/event_loop.h"
+#include "device/iscsi/address.h"
+#include "device/scsi/path.h"
 
 namespace atsfs {
-
-// Fills in the portal, target, LUN and CHAP user. It may wait for a name server.
-Result<IscsiLogin> parse_iscsi_url(const std::string& url);
+namespace iscsi {
+class Connection;
+}
 
 class IscsiPath final : public Path {
  public:
-  IscsiPath(EventLoop& loop, IscsiLogin login);
+  IscsiPath(EventLoop& loop, IscsiLogin login) : loop_(loop), login_(std::move(login)) {}
   ~IscsiPath() override { disconnect(); }
 
   const IscsiLogin& login() const { return login_; }
@@ -22,17 +25,19 @@ class IscsiPath final : public Path {
   std::string name() const override;
   Task<Status> connect() override;
   void disconnect() override;
-  bool is_connected() const override { return connection_ && connection_->is_logged_in(); }
+  bool is_connected() const override;
 
-  Task<Reply> execute(const Command& command) override {
-    return IscsiConnection::execute(connection_, command);
-  }
-  Task<Reply> reset_unit() override { return IscsiConnection::reset_unit(connection_); }
+  Task<Reply> execute(const Command& command) override;
+  Task<Reply> reset_unit() override;
 
  private:
+  Task<Status> log_in();
+  Status check_portal_group(const std::string& group);
+
   EventLoop& loop_;
   const IscsiLogin login_;
-  std::shared_ptr<IscsiConnection> connection_;
+  std::shared_ptr<iscsi::Connection> connection_;
+  std::optional<std::string> portal_group_;  // of the first login
 };
 
 }  // namespace atsfs

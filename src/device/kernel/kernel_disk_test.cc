@@ -167,10 +167,10 @@ TEST_F(KernelDiskTest, ALoginByTheKernelIsNews) {
 
 TEST(PassThroughTest, OnlyTheArraysOwnAnswerEndsACommand) {
   auto decode = [](uint8_t status, uint16_t host_status, Bytes sense = {}) {
-    return decode_reply({.sbp = sense.data(),
-                         .status = status,
-                         .sb_len_wr = uint8_t(sense.size()),
-                         .host_status = host_status});
+    return decode_reply({}, {.sbp = sense.data(),
+                             .status = status,
+                             .sb_len_wr = uint8_t(sense.size()),
+                             .host_status = host_status});
   };
   EXPECT_EQ(decode(0x00, 0).outcome, Outcome::good);
   for (uint16_t host_status = 1; host_status <= 0x14; ++host_status) {

@@ -158,7 +158,7 @@ Task<Result<Reply>> KernelPath::send(const Command& command) {
     co_return fail(Code::not_ready, "the kernel refuses to send it commands: {}",
                    std::strerror(request->error()));
   }
-  Reply reply = request->reply();
+  Reply reply = request->reply(command);
   if (reply.outcome != Outcome::lost) request->copy_data_to(command.data_in);
   bool is_plain_failure =
       reply.outcome == Outcome::reservation_conflict ||

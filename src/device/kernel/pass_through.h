@@ -17,7 +17,7 @@ class PassThrough {
   PassThrough(const PassThrough&) = delete;
 
   void send(int disk);  // blocks, and no signal ends the wait
-  Reply reply() const;
+  Reply reply(const Command& command) const;
   int error() const { return error_; }  // the errno with which the kernel refused to send it
   void copy_data_to(Buffers data_in) const;
 
@@ -29,7 +29,7 @@ class PassThrough {
   int error_ = 0;
 };
 
-Reply decode_reply(const sg_io_hdr& header);
+Reply decode_reply(const Command& command, const sg_io_hdr& header);
 
 // LOGICAL UNIT RESET, and nothing wider if that fails. It blocks.
 bool reset_through_kernel(int disk);

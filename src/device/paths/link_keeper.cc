@@ -71,7 +71,7 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       pause = first_retry;
       links_.put_to_use(link);
     } else {
-      if (registration_.is_complete() && news) {
+      if (opened_ && news && (registration_.is_complete() || !registration_.key())) {
         spdlog::warn("path {} stays down: {}", link.path->name(), status.error().message);
       }
       link.path->disconnect();

@@ -15,6 +15,13 @@ constexpr Duration pause_between_preemptions = 500ms;
 
 Duration backoff(uint32_t attempt) { return 100us * (1 << std::min(attempt, 10u)); }
 
+// As opposed to a stall, a notice or a lost connection.
+bool has_failed_in_array(const Reply& reply) {
+  if (reply.outcome == Outcome::lost) return reply.sense.key != 0;
+  return reply.outcome == Outcome::check_condition &&
+         scsi::remedy_for(reply) == scsi::Remedy::retry;
+}
+
 }  // namespace
 
 PathSet::PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, KnownLun& lun,
@@ -67,15 +74,16 @@ Task<Result<Reply>> PathSet::send(const Command& command, Lane lane) {
     }
     scsi::Remedy remedy = scsi::remedy_for(reply);
     if (remedy == scsi::Remedy::none) co_return reply;
-    if (remedy == scsi::Remedy::retry) {
-      // A busy array is a stall, but one that keeps failing a command has given its answer.
-      failures += reply.outcome == Outcome::check_condition;
-      if (failures == max_failed_attempts) co_return reply;
-      co_await links_.pause(backoff(attempt));
-    } else if (reply.outcome == Outcome::lost && scsi::changes_state(command)) {
+    if (reply.outcome == Outcome::lost && scsi::changes_state(command)) {
       reached("command_lost");
       if (guard("resend_waits_for_old_copy")) co_await wait_until_dead(*link, session);
     }
+    // A busy array is a stall, but one that keeps failing a command has given its answer.
+    if (has_failed_in_array(reply) && ++failures == max_failed_attempts) {
+      CO_TRY(links_.check_not_ended());
+      co_return Reply{Outcome::check_condition, reply.sense};
+    }
+    if (remedy == scsi::Remedy::retry || failures > 0) co_await links_.pause(backoff(attempt));
   }
 }
 

@@ -42,8 +42,8 @@ struct Sense {
 
 struct Reply {
   Outcome outcome = Outcome::good;
-  Sense sense;                 // with check_condition
-  uint32_t missing_bytes = 0;  // how much of data_in the array did not fill
+  Sense sense;                 // with check_condition, and with lost if the array was the cause
+  uint32_t missing_bytes = 0;  // how much room an answer left unused; a READ leaves none
 };
 
 class Path {

@@ -169,4 +169,14 @@ void set_own_key(const Command& reservation_out, uint64_t key) {
 
 bool changes_state(const Command& command) { return !command.data_out.empty(); }
 
+bool must_move_all_data(const Command& command) {
+  return !command.data_out.empty() || command.cdb[0] == read_16;
+}
+
+bool is_urgent(const Command& command) {
+  const uint8_t code = command.cdb[0];
+  return code == test_unit_ready_6 || code == reservation_in_10 || code == reservation_out_10 ||
+         code == compare_and_write_16;
+}
+
 }  // namespace atsfs::scsi

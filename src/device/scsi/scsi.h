@@ -66,6 +66,10 @@ bool is_reservation_out(const Command& command);
 void set_own_key(const Command& reservation_out, uint64_t key);
 // Whether a stray copy of the command could do harm.
 bool changes_state(const Command& command);
+// False if its buffer is only room for an answer, which may be shorter.
+bool must_move_all_data(const Command& command);
+// Heartbeats, claims and fencing, which must not wait in a transport behind guests' I/O.
+bool is_urgent(const Command& command);
 
 Result<std::vector<uint64_t>> parse_keys(std::span<const uint8_t> data);
 Result<bool> parse_is_reserved(std::span<const uint8_t> data);

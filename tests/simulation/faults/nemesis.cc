@@ -189,8 +189,11 @@ void Nemesis::drop_connections(Life& life) { faults_.drop_connections(life, some
 
 void Nemesis::spoil_commands(Life& life) {
   using enum san::Operation;
-  san::Fault fault{dice_.pick({lose_reply, lose_reply, tear, busy}), {}, 2s, dice_.between(1, 3)};
-  if (fault.effect == lose_reply && dice_.one_in(2)) {
+  san::Fault fault{dice_.pick({lose_reply, lose_reply, tear, busy, target_failure, short_transfer}),
+                   {},
+                   2s,
+                   dice_.between(1, 3)};
+  if (fault.effect != tear && fault.effect != busy && dice_.one_in(2)) {
     fault.scope.operations = {
         dice_.pick({compare_and_write, compare_and_write, write, reserve_out})};
     // Past the slots, or heartbeats would take all of it.

@@ -1,0 +1,290 @@
+#include "device/iscsi/full_feature_phase.h"
+
+#include "base/hooks.h"
+#include "device/scsi/ending.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs::iscsi {
+namespace {
+
+constexpr uint8_t read_flag = 0x40, write_flag = 0x20, simple_task = 0x01;
+constexpr uint8_t overflow_flag = 0x04, underflow_flag = 0x02, status_flag = 0x01;
+constexpr uint8_t logical_unit_reset = 5, vendors_notice = 255;
+constexpr size_t max_commands = 4096;
+constexpr size_t max_waiting_pdus = 1 << 20;
+
+auto broken(std::string_view how) {
+  return fail(Code::io, "the target broke the iSCSI protocol: it {}", how);
+}
+
+bool carries_status(const Header& header) {
+  switch (header.opcode()) {
+    case Opcode::data_in:
+      return header.flags() & status_flag;
+    case Opcode::ready_to_transfer:
+    case Opcode::nop_in:  // we send no pings of our own
+      return false;
+    default:
+      return true;
+  }
+}
+
+bool writes(const Call& call) { return call.command && !call.command->data_out.empty(); }
+bool reads(const Call& call) { return call.command && !call.command->data_in.empty(); }
+
+}  // namespace
+
+FullFeaturePhase::FullFeaturePhase(const Admission& admission, uint16_t lun, Outbox& outbox,
+                                   std::function<void(Call&)> finish)
+    : terms_(admission.terms),
+      lun_(lun),
+      outbox_(outbox),
+      finish_(std::move(finish)),
+      expected_status_number_(admission.last_response[Field::status_number] + 1) {
+  note_window(admission.last_response);
+}
+
+void FullFeaturePhase::start(Call& call) {
+  if (!call.command) return send_reset(call);
+  ATSFS_ASSERT(!reads(call) || !writes(call));
+  call.length = uint32_t(total_bytes(call.command->data_in) + total_bytes(call.command->data_out));
+  (scsi::is_urgent(*call.command) ? urgent_ : waiting_).push_back(&call);
+  send_waiting_commands();
+}
+
+bool FullFeaturePhase::window_is_open() const {
+  return !is_before(max_command_number_, next_command_number_) &&
+         sent_.size() - free_places_.size() < max_commands;
+}
+
+void FullFeaturePhase::send_waiting_commands() {
+  for (std::deque<Call*>* line : {&urgent_, &waiting_}) {
+    for (; !line->empty() && window_is_open(); line->pop_front()) send_command(*line->front());
+  }
+}
+
+Header FullFeaturePhase::request(Opcode opcode, uint8_t flags, uint32_t tag) const {
+  Header header(opcode, flags, tag);
+  header.set_lun(lun_);
+  if (opcode != Opcode::data_out) header.set(Field::command_number, next_command_number_);
+  header.set(Field::expected_status_number, expected_status_number_);
+  return header;
+}
+
+void FullFeaturePhase::send_command(Call& call) {
+  give_tag(call);
+  const uint32_t first_burst = writes(call) ? std::min(call.length, terms_.first_burst_bytes) : 0;
+  const uint32_t immediate =
+      terms_.immediate_data ? std::min(first_burst, terms_.segment_bytes) : 0;
+  const uint32_t unsolicited = terms_.unsolicited_data ? first_burst - immediate : 0;
+  const uint8_t direction = writes(call) ? write_flag : reads(call) ? read_flag : 0;
+
+  Header header = request(Opcode::command,
+                          (unsolicited == 0 ? final_flag : 0) | direction | simple_task, call.tag);
+  ++next_command_number_;
+  header.set(Field::expected_length, call.length);
+  std::ranges::copy(call.command->cdb, &header.bytes[32]);
+  call.last_pdu = outbox_.push(header, call.command->data_out, 0, immediate);
+  call.moved = immediate;
+  send_data(call, unsolicited, no_tag);
+}
+
+void FullFeaturePhase::send_data(Call& call, uint32_t length, uint32_t transfer_tag) {
+  for (uint32_t number = 0; length > 0; ++number) {
+    const uint32_t segment = std::min(length, terms_.segment_bytes);
+    length -= segment;
+    Header header = request(Opcode::data_out, length == 0 ? final_flag : 0, call.tag);
+    if (transfer_tag == no_tag) header.set_lun(0);
+    header.set(Field::transfer_tag, transfer_tag);
+    header.set(Field::data_number, number);
+    header.set(Field::buffer_offset, call.moved);
+    call.last_pdu = outbox_.push(header, call.command->data_out, call.moved, segment);
+    call.moved += segment;
+  }
+}
+
+// It needs no room in the window, which may be full of the commands that it is to end.
+void FullFeaturePhase::send_reset(Call& call) {
+  give_tag(call);
+  Header header = request(Opcode::management, final_flag | logical_unit_reset, call.tag);
+  header.make_immediate();
+  header.set(Field::referenced_tag, no_tag);
+  call.last_pdu = outbox_.push(header);
+}
+
+Status FullFeaturePhase::receive(Inbox& inbox) {
+  for (;;) {
+    ASSIGN(const std::optional<Pdu> pdu, inbox.take_pdu());
+    if (!pdu) break;
+    TRY(receive(*pdu));
+  }
+  if (const auto header = inbox.divertible(); header && header->opcode() == Opcode::data_in) {
+    ASSIGN(const Call* call, reader_of(*header));
+    inbox.divert(call->command->data_in, call->moved);
+  }
+  send_waiting_commands();
+  return ok();
+}
+
+void FullFeaturePhase::note_window(const Header& header) {
+  const uint32_t most = header[Field::max_command_number];
+  const bool is_void = is_before(most, header[Field::expected_command_number] - 1);
+  if (!is_void && is_before(max_command_number_, most)) max_command_number_ = most;
+}
+
+Status FullFeaturePhase::receive(const Pdu& pdu) {
+  const Header& header = pdu.header;
+  note_window(header);
+  if (carries_status(header)) expected_status_number_ = header[Field::status_number] + 1;
+  switch (header.opcode()) {
+    case Opcode::data_in:
+      return on_data(pdu);
+    case Opcode::response:
+      return on_response(pdu);
+    case Opcode::ready_to_transfer:
+      return on_request_for_data(header);
+    case Opcode::management_response:
+      return on_reset_response(header);
+    case Opcode::nop_in:
+      return on_ping(header);
+    case Opcode::notice:
+      // The others tell of a unit attention, of ended commands or of the session's own end.
+      if (header.bytes[36] == vendors_notice) return ok();
+      return fail(Code::io, "the target sent asynchronous event {}", header.bytes[36]);
+    case Opcode::rejection:
+      return fail(Code::io, "the target rejected a request, for reason {}", header.bytes[2]);
+    default:
+      return broken("sent a PDU that we did not ask for");
+  }
+}
+
+Status FullFeaturePhase::on_data(const Pdu& pdu) {
+  ASSIGN(Call * call, reader_of(pdu.header));
+  copy_into(call->command->data_in, call->moved, pdu.data);
+  call->moved += pdu.header.data_bytes();
+  ++call->next_data_number;
+  return pdu.header.flags() & status_flag ? conclude(*call, pdu.header, {}) : ok();
+}
+
+Status FullFeaturePhase::on_response(const Pdu& pdu) {
+  ASSIGN(Call * call, call_for(pdu.header));
+  if (!call->command) return broken("answered a reset as if it were a command");
+  const size_t sense_bytes = scsi::get_number(pdu.data, 0, 2);
+  const auto rest = pdu.data.subspan(std::min<size_t>(2, pdu.data.size()));
+  return conclude(*call, pdu.header, rest.first(std::min(sense_bytes, rest.size())));
+}
+
+Status FullFeaturePhase::conclude(Call& call, const Header& header,
+                                  std::span<const uint8_t> sense) {
+  // The target cannot have taken what is still in the Outbox.
+  const uint32_t unmoved = outbox_.has_sent(call.last_pdu) ? call.length - call.moved : call.length;
+  const uint32_t reported = header.flags() & underflow_flag ? header[Field::residual] : 0;
+  call.reply = scsi::to_reply(
+      *call.command,
+      {.target_failed = header.opcode() == Opcode::response && header.bytes[2] != 0,
+       .status = header.bytes[3],
+       .sense = sense,
+       .missing_bytes = std::max(guard("moved_bytes_are_counted") ? unmoved : 0, reported),
+       .overflowed = (header.flags() & overflow_flag) && header[Field::residual] > 0});
+  if (call.reply.outcome == Outcome::lost) {
+    return fail(Code::io, "the target failed a command (response {}, status {})", header.bytes[2],
+                header.bytes[3]);
+  }
+  retire(call);
+  return ok();
+}
+
+Status FullFeaturePhase::on_request_for_data(const Header& header) {
+  ASSIGN(Call * call, call_for(header));
+  const uint32_t length = header[Field::desired_length];
+  if (!writes(*call) || header[Field::buffer_offset] != call->moved || length == 0 ||
+      length > call->length - call->moved || header[Field::transfer_tag] == no_tag) {
+    return broken("asked for data out of order, or for more than there is");
+  }
+  send_data(*call, length, header[Field::transfer_tag]);
+  return ok();
+}
+
+Status FullFeaturePhase::on_reset_response(const Header& header) {
+  constexpr Sense invalid_command{.key = 0x5, .code = 0x2000};
+  ASSIGN(Call * call, call_for(header));
+  if (call->command) return broken("answered a command as if it were a reset");
+  call->reply = header.bytes[2] == 0 ? Reply{} : Reply{Outcome::check_condition, invalid_command};
+  retire(*call);
+  // The commands that a reset ends get no reply on the session that sent it.
+  const auto is_command = [](const Call* other) { return other && other->command; };
+  if (std::ranges::none_of(sent_, is_command)) return ok();
+  return fail(Code::io, "this host has reset the LUN");
+}
+
+Status FullFeaturePhase::on_ping(const Header& header) {
+  if (header[Field::transfer_tag] == no_tag) return ok();  // it only moves the window
+  if (outbox_.waiting_pdus() > max_waiting_pdus) return broken("pings, and reads no answers");
+  Header answer = request(Opcode::nop_out, final_flag, no_tag);
+  answer.make_immediate();
+  std::copy_n(&header.bytes[8], 8, &answer.bytes[8]);  // the LUN
+  answer.set(Field::transfer_tag, header[Field::transfer_tag]);
+  outbox_.push(answer);
+  return ok();
+}
+
+// The high half of a tag keeps a repeated reply from passing for that of the place's next command.
+void FullFeaturePhase::give_tag(Call& call) {
+  if (free_places_.empty()) {
+    ATSFS_ASSERT(sent_.size() < UINT16_MAX);
+    free_places_.push_back(uint16_t(sent_.size()));
+    sent_.push_back(nullptr);
+  }
+  const uint16_t place = free_places_.back();
+  free_places_.pop_back();
+  sent_[place] = &call;
+  call.tag = uint32_t(++tags_given_) << 16 | place;
+}
+
+Result<Call*> FullFeaturePhase::call_for(const Header& header) const {
+  const uint32_t tag = header[Field::task_tag];
+  const uint16_t place = uint16_t(tag);
+  if (place < sent_.size() && sent_[place] && sent_[place]->tag == tag) return sent_[place];
+  return broken("answered a command that is not outstanding");
+}
+
+Result<Call*> FullFeaturePhase::reader_of(const Header& data) const {
+  ASSIGN(Call * call, call_for(data));
+  if (!reads(*call) || data[Field::buffer_offset] != call->moved ||
+      data[Field::data_number] != call->next_data_number ||
+      data.data_bytes() > call->length - call->moved) {
+    return broken("sent data out of order, or more than was asked for");
+  }
+  return call;
+}
+
+void FullFeaturePhase::retire(Call& call) {
+  const uint16_t place = uint16_t(call.tag);
+  sent_[place] = nullptr;
+  free_places_.push_back(place);
+  if (outbox_.has_sent(call.last_pdu)) return finish_(call);
+  answered_early_.push_back(&call);
+}
+
+void FullFeaturePhase::note_sent() {
+  std::erase_if(answered_early_, [this](Call* call) {
+    if (!outbox_.has_sent(call->last_pdu)) return false;
+    finish_(*call);
+    return true;
+  });
+}
+
+void FullFeaturePhase::end() {
+  const auto finish_all = [this](auto& calls) {
+    for (Call* call : std::exchange(calls, {})) {
+      if (call) finish_(*call);
+    }
+  };
+  finish_all(answered_early_);
+  finish_all(sent_);
+  finish_all(urgent_);
+  finish_all(waiting_);
+  free_places_.clear();
+}
+
+}  // namespace atsfs::iscsi
