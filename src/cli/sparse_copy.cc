@@ -1,10 +1,12 @@
 #include "cli/sparse_copy.h"
 
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <atomic>
 #include <future>
 #include <mutex>
+#include <optional>
 
 #include "base/buffers.h"
 #include "base/files.h"
@@ -16,17 +18,35 @@ constexpr int copier_threads = 8;
 
 class SparseCopy {
  public:
-  SparseCopy(int from, int to, uint64_t size) : from_(from), to_(to), size_(size) {}
+  SparseCopy(int from, std::optional<int> to, uint64_t size) : from_(from), to_(to), size_(size) {}
 
+  Result<CopyProgress> run(const CopyObserver& observe) {
+    std::vector<std::future<Status>> copiers(copier_threads);
+    for (auto& copier : copiers) copier = std::async(std::launch::async, &SparseCopy::work, this);
+    Status observed;
+    for (auto& copier : copiers) {
+      while (copier.wait_for(200ms) != std::future_status::ready) {
+        if (observed) observed = observe(progress());
+        if (!observed) failed_ = true;
+      }
+    }
+    TRY(observed);
+    for (auto& copier : copiers) TRY(copier.get());
+    TRY(observe(progress()));
+    return progress();
+  }
+
+ private:
   Status work() {
     Status status = copy_blocks();
     if (!status) failed_ = true;
     return status;
   }
 
-  CopyProgress progress() const { return {std::min<uint64_t>(position_, size_), size_, written_}; }
+  CopyProgress progress() const {
+    return {std::min<uint64_t>(position_, size_), size_, written_, digest_};
+  }
 
- private:
   // The offset of the next block that holds data, or the size.
   Result<uint64_t> next_block() {
     std::lock_guard lock(mutex_);
@@ -52,7 +72,9 @@ class SparseCopy {
       std::span block(buffer.data(), std::min(block_bytes, size_ - offset));
       TRY(transfer(pread, from_, block, offset, "read the source"));
       if (is_all_zeros(block)) continue;
-      TRY(transfer(pwrite, to_, block, offset, "write the copy"));
+      digest_ += XXH3_64bits_withSeed(block.data(), block.size(), offset);
+      if (!to_) continue;
+      TRY(transfer(pwrite, *to_, block, offset, "write the copy"));
       written_ += block.size();
     }
   }
@@ -68,29 +90,26 @@ class SparseCopy {
     return ok();
   }
 
-  int from_, to_;
+  int from_;
+  std::optional<int> to_;
   uint64_t size_;
   std::mutex mutex_;
   uint64_t data_end_ = 0;
-  std::atomic<uint64_t> position_ = 0, written_ = 0;
+  std::atomic<uint64_t> position_ = 0, written_ = 0, digest_ = 0;
   std::atomic<bool> failed_ = false;
 };
 
 }  // namespace
 
-Result<CopyProgress> copy_sparsely(int from, int to, uint64_t size,
-                                   const std::function<void(CopyProgress)>& report) {
+Result<CopyProgress> copy_sparsely(int from, int to, uint64_t size, const CopyObserver& observe) {
   // First, because the kernel does not run writes past the end in parallel.
   if (ftruncate(to, off_t(size)) != 0)
     return fail_with_errno(Code::io, "cannot set the size of the copy");
-  SparseCopy copy(from, to, size);
-  std::vector<std::future<Status>> copiers(copier_threads);
-  for (auto& copier : copiers) copier = std::async(std::launch::async, &SparseCopy::work, &copy);
-  for (auto& copier : copiers) {
-    while (copier.wait_for(200ms) != std::future_status::ready) report(copy.progress());
-  }
-  for (auto& copier : copiers) TRY(copier.get());
-  return copy.progress();
+  return SparseCopy(from, to, size).run(observe);
+}
+
+Result<CopyProgress> read_sparsely(int from, uint64_t size, const CopyObserver& observe) {
+  return SparseCopy(from, std::nullopt, size).run(observe);
 }
 
 }  // namespace atsfs::cli

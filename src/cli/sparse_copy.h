@@ -10,10 +10,14 @@ namespace atsfs::cli {
 struct CopyProgress {
   uint64_t position = 0, size = 0;
   uint64_t written_bytes = 0;
+  uint64_t digest = 0;  // of what has been read, whichever of its zeros were holes
 };
 
-// Calls `report` on the caller's thread, a few times a second.
-Result<CopyProgress> copy_sparsely(int from, int to, uint64_t size,
-                                   const std::function<void(CopyProgress)>& report);
+// Is called on the caller's thread, a few times a second. A failure ends the work.
+using CopyObserver = std::function<Status(CopyProgress)>;
+
+Result<CopyProgress> copy_sparsely(int from, int to, uint64_t size, const CopyObserver& observe);
+// Reads as a copy would, for the digest.
+Result<CopyProgress> read_sparsely(int from, uint64_t size, const CopyObserver& observe);
 
 }  // namespace atsfs::cli

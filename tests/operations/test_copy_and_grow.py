@@ -1,6 +1,9 @@
 """`atsfs cp` and `atsfs grow`."""
 
+import contextlib
+import errno
 import fcntl
+import mmap
 import os
 import subprocess
 import threading
@@ -8,9 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from processes import wait_until
+from processes import ROOT, program, wait_until
 from mounted import (
-    QEMU_WRITES, GiB, MiB, TiB, allocated, fallocate, free_bytes, opened, pattern, run, set_lock,
+    QEMU_WRITES, GiB, MiB, TiB, allocated, fails_with, fallocate, free_bytes, opened, pattern, run,
+    set_lock,
 )
 
 
@@ -72,6 +76,91 @@ def test_cp_does_not_go_on_without_its_lock(make_lab, tmp_path):
     assert "cannot lock" in lab.atsfs("cp", here / "image", tmp_path / "copy", check=False).stderr
     lab.san.clear()
     assert not (tmp_path / "copy").exists()
+
+
+BLOCKS = 64
+
+
+@contextlib.contextmanager
+def source_with_writer(form, atsfs_directory, local_directory):
+    """A source, and a function that changes its first and last block and takes no lock."""
+    path = (atsfs_directory if form.startswith("atsfs") else local_directory) / "source"
+    path.write_bytes(pattern("block", MiB) * BLOCKS)
+    ends = (0, (BLOCKS - 1) * MiB)
+    with contextlib.ExitStack() as cleanup:
+        early = None if form.endswith("opened late") else cleanup.enter_context(opened(path))
+        if early is not None:
+            os.pwrite(early, b"old", 0)  # on atsfs, this takes the writer lease
+        if form == "mapped":
+            memory = cleanup.enter_context(mmap.mmap(early, 0))
+            for offset in ends:  # only a page's first change moves the file's time
+                memory[offset] = memory[offset]
+
+        def write():
+            before = path.stat()
+            with opened(path) if early is None else contextlib.nullcontext(early) as file:
+                for offset in ends:
+                    if form == "mapped":
+                        memory[offset : offset + 3] = b"new"
+                    else:
+                        os.pwrite(file, b"new", offset)
+            if "same time" in form:
+                os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+        if form == "device":  # written from below, as a shared LUN is by another machine
+            device = run("losetup", "--find", "--show", "--read-only", path).stdout.strip()
+            cleanup.callback(run, "losetup", "--detach", device)
+        yield device if form == "device" else path, write
+
+
+def copy_beside(lab, source, destination, write, environment=None):
+    """The exit code and the complaint of a copy that waits half way while `write` runs."""
+    stall = lab.san.fault("stall", host="h0", op="write", skip=24)
+    command = [program("atsfs", environment and ROOT / "build-hooks/bin"), "cp", source, destination]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, env=environment) as copier:
+        try:
+            wait_until(lab.san.held, "the copy to be under way")
+            write()
+        finally:
+            lab.san.clear(stall)
+        complaint = copier.stderr.read()
+    return copier.returncode, complaint
+
+
+@pytest.mark.parametrize("form", [
+    "atsfs", "atsfs, same time", "local", "local, same time, opened late", "mapped", "device"])
+def test_cp_fails_if_a_writer_without_a_lock_changes_the_source(pair, here, there, tmp_path, form):
+    with source_with_writer(form, there, tmp_path) as (source, write):
+        code, complaint = copy_beside(pair, source, here / "copy", write)
+    assert code != 0 and "changed while it was being copied" in complaint
+    assert not (here / "copy").exists()
+
+
+def test_without_its_guard_a_copy_is_torn(pair, here, there, tmp_path):
+    environment = os.environ | {"ATSFS_REMOVE_GUARD": "uncertain_source_is_read_again"}
+    with source_with_writer("device", there, tmp_path) as (source, write):
+        assert copy_beside(pair, source, here / "copy", write, environment)[0] == 0
+    copy = (here / "copy").read_bytes()
+    assert not copy.startswith(b"new") and copy[-MiB:].startswith(b"new")
+
+
+def test_cp_keeps_out_a_writer_that_comes_later_on_the_same_host(pair, here, there, tmp_path):
+    with source_with_writer("atsfs, opened late", there, tmp_path) as (source, write):
+        def is_refused():
+            with fails_with(errno.EBUSY):
+                write()
+
+        assert copy_beside(pair, source, here / "copy", is_refused)[0] == 0
+        assert (here / "copy").read_bytes() == source.read_bytes()
+
+
+def test_cp_reads_again_only_if_somebody_could_have_written(pair, here, tmp_path):
+    for source in (here / "source", tmp_path / "source"):
+        source.write_text("still")
+        command = ("cp", "--progress", "--force", source, here / "copy")
+        assert "again" not in pair.atsfs(*command).stderr
+        with opened(source):
+            assert "again" in pair.atsfs(*command).stderr
 
 
 @pytest.mark.parametrize("victim", ["copier", "daemon"])

@@ -2,7 +2,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/hooks.h"
 #include "cli/command.h"
+#include "cli/source_watch.h"
 #include "cli/sparse_copy.h"
 #include "cli/staged_file.h"
 #include "serve/byte_locks.h"
@@ -29,13 +31,14 @@ Error being_written(const std::string& path) {
           path + " is being written. Stop its guest first; `atsfs ls` names the holder"};
 }
 
-// Takes the lock that QEMU takes on a backing file. On atsfs it keeps every host from writing.
+// Takes the lock that QEMU takes on a backing file. On atsfs it keeps other hosts from writing.
 Status keep_writers_out(int file, const std::string& path) {
   flock forbid{.l_type = F_RDLCK, .l_start = qemu_forbids_writers.first, .l_len = 1};
   if (fcntl(file, F_OFD_SETLK, &forbid) != 0) {
     if (errno == EAGAIN || errno == EACCES) return fail(being_written(path));
     const bool has_no_locks = errno == ENOLCK || errno == EINVAL || errno == EOPNOTSUPP;
-    if (!has_no_locks) return fail_with_errno(Code::io, "cannot lock {}", path);
+    const auto refusal = fail_with_errno(Code::io, "cannot lock {}", path);
+    if (!has_no_locks || is_on_atsfs(file)) return refusal;
   }
   return has_writing_guest(file) ? fail(being_written(path)) : ok();
 }
@@ -70,6 +73,41 @@ Result<fs::path> choose_destination(const Options& options) {
   return to;
 }
 
+Error changed_meanwhile(const std::string& path) {
+  return {Code::busy, path + " changed while it was being copied. Stop what writes it, and retry"};
+}
+
+// Succeeds only if the copy is what the source held at one moment.
+Status copy_consistently(int from, int to, const Options& options) {
+  ASSIGN(SourceWatch watch, SourceWatch::begin(from));
+  const off_t size = lseek(from, 0, SEEK_END);
+  if (size < 0) return fail_with_errno(Code::io, "cannot seek in {}", options.from);
+
+  const bool verbose = options.progress || isatty(STDERR_FILENO);
+  const Clock::time_point started = Clock::now();
+  auto observe = [&](CopyProgress progress) -> Status {
+    if (verbose) show_progress(progress, Clock::now() - started);
+    ASSIGN(const bool looks_the_same, watch.look());
+    return looks_the_same ? ok() : fail(changed_meanwhile(options.from));
+  };
+  // Another machine may have written a shared device or a network file behind this kernel's cache.
+  auto drop_cache = [&] { (void)posix_fadvise(from, 0, 0, POSIX_FADV_DONTNEED); };
+
+  if (!watch.is_certain()) drop_cache();
+  const Result<CopyProgress> copied = copy_sparsely(from, to, size, observe);
+  if (verbose) say(stderr, "\n");
+  TRY(copied);
+  if (watch.end() || !guard("uncertain_source_is_read_again")) return ok();
+
+  // What two readings in a row agree on was all there in between.
+  if (verbose) say(stderr, "Reading it again, since something could have written to it\n");
+  drop_cache();
+  const Result<CopyProgress> again = read_sparsely(from, size, observe);
+  if (verbose) say(stderr, "\n");
+  TRY(again);
+  return again->digest == copied->digest ? ok() : fail(changed_meanwhile(options.from));
+}
+
 Result<int> run(const Options& options) {
   int from = open(options.from.c_str(), O_RDONLY);
   struct stat status;
@@ -80,20 +118,9 @@ Result<int> run(const Options& options) {
     return fail(Code::invalid, "{} is neither a file nor a block device", options.from);
   }
   TRY(keep_writers_out(from, options.from));
-  off_t size = lseek(from, 0, SEEK_END);
-  if (size < 0) return fail_with_errno(Code::io, "cannot seek in {}", options.from);
-
   ASSIGN(fs::path to, choose_destination(options));
   ASSIGN(auto copy, StagedFile::create(to, status.st_mode & 0777));
-  bool verbose = options.progress || isatty(STDERR_FILENO);
-  Clock::time_point started = Clock::now();
-  auto report = [&](CopyProgress progress) {
-    if (verbose) show_progress(progress, Clock::now() - started);
-  };
-  Result<CopyProgress> copied = copy_sparsely(from, copy->descriptor(), size, report);
-  if (copied) report(*copied);
-  if (verbose) say(stderr, "\n");
-  TRY(copied);
+  TRY(copy_consistently(from, copy->descriptor(), options));
   if (options.force) TRY(check_replaceable(to));  // a guest may have started meanwhile
   TRY(copy->commit(options.force));
   return 0;
