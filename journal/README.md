@@ -28,6 +28,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The FUSE front end: one thread, no kernel cache, and batches](fuse-front-end.md)
 - [The kernel's page cache stays empty](page-cache.md)
 - [Where an append goes](appends.md)
+- [A copy is consistent, or fails](consistent-copies.md)
+- [One name, one live host](host-names.md)
 - [When an export holds the lease, and when its guest may go on](export-lease.md)
 - [A successor's name when the source dies](handoff-and-takeover.md)
 - [Checking a volume that is in use](check-in-use.md)

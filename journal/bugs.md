@@ -120,3 +120,5 @@
 | A large asynchronous append was shuffled, `RWF_APPEND` overwrote a peer's data, and `RWF_NOAPPEND` appended | outside review | One rule for a write's place ([appends.md](appends.md)) |
 | After a failed asynchronous write, the kernel truncated the file to the size that it remembered, and cut off what a peer had synced (P1) | reading the kernel for the row above | That truncate is refused |
 | `copy_file_range` could copy more than its answer can count, and neither it nor fallocate or truncate flushed for `O_SYNC` | outside review | 2 GiB in a call; every change through such a descriptor flushes |
+| `atsfs cp` made a torn copy beside a writer that took no lock, and exited 0 | outside review | A read lease of the kernel's, or a second reading ([consistent-copies.md](consistent-copies.md)) |
+| Two live hosts shared a name, if one mounted while the other stalled for 6 s, or both joined at once (P4) | outside review | A slot asks for its name before it takes it ([host-names.md](host-names.md)) |

@@ -19,7 +19,8 @@ bool is_on_local_filesystem(int file) {
   return fstatfs(file, &filesystem) == 0 && std::ranges::count(local, uint32_t(filesystem.f_type));
 }
 
-// Only a regular file can have one. The default signal for a lease that breaks would end the process. This one is ignored.
+// Only a regular file can have one. The default signal for a lease that breaks would end the
+// process. This one is ignored.
 bool take_lease(int file) {
   return fcntl(file, F_SETSIG, SIGURG) == 0 && fcntl(file, F_SETLEASE, F_RDLCK) == 0;
 }
@@ -36,7 +37,8 @@ bool is_on_atsfs(int file) {
 Result<SourceWatch> SourceWatch::begin(int file) {
   SourceWatch watch(file);
   watch.has_lease_ = (is_on_local_filesystem(file) || is_on_atsfs(file)) && take_lease(file);
-  if (fstat(file, &watch.at_first_) != 0) return fail_with_errno(Code::io, "cannot stat the source");
+  if (fstat(file, &watch.at_first_) != 0)
+    return fail_with_errno(Code::io, "cannot stat the source");
   return watch;
 }
 

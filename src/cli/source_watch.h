@@ -1,8 +1,8 @@
 // Notices writes to a file that is being copied, by programs that take no lock.
 //
-// The kernel grants a read lease only while nobody has the file open for writing, and breaks it when
-// somebody tries to. That vouches for the copy where every writer must pass through this kernel.
-// Anywhere else, only a second reading can. See journal/consistent-copies.md.
+// The kernel grants a read lease only while nobody has the file open for writing, and breaks it
+// when somebody tries to. That vouches for the copy where every writer must pass through this
+// kernel. Anywhere else, only a second reading can. See journal/consistent-copies.md.
 #pragma once
 
 #include <sys/stat.h>

@@ -51,6 +51,7 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
         return Decision::leave;
       }
       next = next_life(next, identity, runtime.wall_time());
+      next.is_joining = true;
       next.known_features = session_.known_features();
       return Decision::write;
     }));
@@ -72,6 +73,11 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
     co_return true;
   }
   co_return false;
+}
+
+Task<Status> Heartbeat::take_name() {
+  has_name_ = true;
+  return announce();
 }
 
 Task<Status> Heartbeat::leave() {
@@ -160,6 +166,7 @@ Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
                                         ours ? registry_.name_of(next.recoverer) : "another host"));
     }
     next.state = state;
+    next.is_joining = !has_name_;
     next.beats += scheduled;
     next.beat_at = session_.runtime().wall_time();
     next.bulletin = in_flight_ = draft_;

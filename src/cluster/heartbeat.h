@@ -23,6 +23,8 @@ class Heartbeat {
 
   // Takes the lowest free slot, or else a rescue slot, and starts beating. False if there is none.
   Task<Result<bool>> join(const HostIdentity& identity);
+  // Until this has returned, the slot only asks for its name.
+  Task<Status> take_name();
   // Voids this incarnation's claims. Nothing of it may be in flight, or left to replay.
   Task<Status> leave();
 
@@ -53,6 +55,7 @@ class Heartbeat {
   std::unique_ptr<Claim<SlotRecord>> slot_;
   Bulletin draft_, in_flight_;
   bool inherited_sweep_ = false, wanted_ = false, leaving_ = false, beating_ = false;
+  bool has_name_ = false;
   uint64_t beats_begun_ = 0, last_good_beat_ = 0, durable_version_ = 0;
   Duration healthy_time_{};
   Instant last_punctual_tick_, last_good_beat_sent_;

@@ -10,7 +10,7 @@ namespace atsfs {
 namespace {
 
 constexpr uint32_t spare_join_attempts = 8;
-constexpr int namesake_watch_ticks = 3;
+constexpr int ticks_before_telling_of_a_wait = 3;
 
 }  // namespace
 
@@ -29,7 +29,6 @@ bool Membership::is_predecessor(const Peer& peer) const {
 Task<Status> Membership::join(HostIdentity identity) {
   identity_ = std::move(identity);
   CO_TRY(co_await registry_.refresh());
-  CO_TRY(co_await refuse_namesake());
   CO_TRY(co_await succession_.read_will(identity_));
 
   // In a crowd, each slot that comes free may go to another joiner.
@@ -47,6 +46,7 @@ Task<Status> Membership::join(HostIdentity identity) {
     takeovers_.start();
     CO_TRY(co_await recover_predecessors());
     if (session_.self().slot.value < session_.geometry().host_slots) {
+      CO_TRY(co_await take_name());
       co_await succession_.begin();
       CO_TRY(session_.alive());
       if (!session_.superblock().timed_fencing) {
@@ -73,20 +73,40 @@ Task<Status> Membership::leave() {
   co_return co_await heartbeat_.leave();
 }
 
-Task<Status> Membership::refuse_namesake() {
-  const Peer* namesake = registry_.find_live(identity_.name);
-  if (!namesake || is_predecessor(*namesake)) co_return ok();
-  const uint64_t version = namesake->version;
-  CO_TRY(co_await session_.sleep(namesake_watch_ticks * session_.beat_interval()));
+// Each joiner writes its slot before it reads the others, so of two with one name at least one sees
+// the other. See journal/host-names.md.
+Task<Status> Membership::take_name() {
   CO_TRY(co_await registry_.refresh());
-  if (namesake->version == version || !namesake->is_live() ||
-      namesake->record.name != identity_.name) {
-    co_return ok();
+  const std::vector<Peer> at_first = registry_.peers();
+  auto is_namesake = [&](const Peer& peer) {
+    return peer.is_live() && peer.record.name == identity_.name &&
+           peer.slot != session_.self().slot &&
+           (!peer.record.is_joining || guard("joiners_respect_each_others_name"));
+  };
+  // One that is silent may be dead or only stalled, and nothing but its takeover settles that.
+  auto has_the_better_claim = [&](const Peer& peer) {
+    return is_namesake(peer) && peer.version != at_first[peer.slot.value].version &&
+           (!peer.record.is_joining || peer.slot < session_.self().slot);
+  };
+
+  const Duration deadline = heartbeat_.healthy_time() + session_.patience();
+  for (int ticks = 0; std::ranges::any_of(registry_.peers(), is_namesake); ++ticks) {
+    if (std::ranges::any_of(registry_.peers(), has_the_better_claim) ||
+        heartbeat_.healthy_time() > deadline) {
+      CO_TRY(co_await leave());
+      co_return fail(Code::exists,
+                     "another machine has this volume mounted as '{}'; choose a "
+                     "different name with --host",
+                     identity_.name);
+    }
+    if (ticks == ticks_before_telling_of_a_wait) {
+      if (!guard("silent_namesake_is_taken_over_first")) break;
+      spdlog::info("waiting until a silent host that is also named {} has been taken over",
+                   identity_.name);
+    }
+    CO_TRY(co_await heartbeat_.next_tick());
   }
-  co_return fail(Code::exists,
-                 "another machine has this volume mounted as '{}'; choose a "
-                 "different name with --host",
-                 identity_.name);
+  co_return co_await heartbeat_.take_name();
 }
 
 Task<Status> Membership::recover_predecessors() {

@@ -13,7 +13,8 @@ class Membership {
   Heartbeat& heartbeat() { return heartbeat_; }
   Takeovers& takeovers() { return takeovers_; }
 
-  // Ends in a host slot, having recovered this host's earlier lives that nobody else had.
+  // Ends in a host slot, having recovered this host's earlier lives that nobody else had. No
+  // other live host then has its name, or can get it.
   Task<Status> join(HostIdentity identity);
   // Everything must have been checkpointed.
   Task<Status> leave();
@@ -24,7 +25,7 @@ class Membership {
 
  private:
   bool is_predecessor(const Peer& peer) const;
-  Task<Status> refuse_namesake();
+  Task<Status> take_name();
   Task<Status> recover_predecessors();
   Task<Status> wait_for_host_slot();
   Task<Status> free_a_rescue_slot();

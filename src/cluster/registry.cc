@@ -21,13 +21,10 @@ Registry::Registry(Session& session) : session_(session) {
 }
 
 const Peer* Registry::find_live(std::string_view name) const {
-  // A replaced machine shares its name with a silent slot until that is taken over.
-  const Peer* best = nullptr;
-  for (const Peer& peer : peers_) {
-    if (!peer.is_live() || peer.record.name != name) continue;
-    if (!best || peer.silent_ticks < best->silent_ticks) best = &peer;
-  }
-  return best;
+  const auto found = std::ranges::find_if(peers_, [&](const Peer& peer) {
+    return peer.is_live() && !peer.record.is_joining && peer.record.name == name;
+  });
+  return found == peers_.end() ? nullptr : &*found;
 }
 
 std::string Registry::name_of(Incarnation incarnation) const {

@@ -32,7 +32,7 @@ class Registry {
 
   const std::vector<Peer>& peers() const { return peers_; }  // every slot, our own too
   const Peer& peer(SlotIndex slot) const { return peers_[slot.value]; }
-  const Peer* find_live(std::string_view name) const;
+  const Peer* find_live(std::string_view name) const;  // not one that is still joining
   std::string name_of(Incarnation incarnation) const;
 
   // Its claims are void. True of Incarnation{}, which is nobody.

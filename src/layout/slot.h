@@ -69,11 +69,13 @@ struct SlotRecord {
   std::string version;  // of its atsfs
   Features known_features;
   Features features_in_use;  // those that it has heard to be on
+  bool is_joining = false;   // the name is only asked for: another live slot may have it
 
   static void fields(auto& codec, auto& self) {
     codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
           self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
     codec(self.version, self.known_features, self.features_in_use, self.mute);
+    codec(self.is_joining);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

@@ -235,10 +235,7 @@ Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
   }
   CO_TRY(co_await parts_->registry.refresh());
   const Peer* successor = parts_->registry.find_live(host);
-  // One in a rescue slot is still joining, and the name would lapse when it leaves that slot.
-  const bool is_mounted =
-      successor && successor->slot.value < parts_->session.geometry().host_slots;
-  if (!is_mounted && !host.empty()) {
+  if (!successor && !host.empty()) {
     co_return fail(Code::not_found, "no host named '{}' is mounted; see 'atsfs hosts'", host);
   }
   const std::shared_ptr<Image> image = parts_->images.get(file);

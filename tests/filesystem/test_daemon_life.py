@@ -78,6 +78,23 @@ def test_a_second_daemon_with_the_same_name_is_refused(make_lab, tmp_path, where
         os.fsync(image)
 
 
+def test_a_name_is_not_taken_from_a_host_that_only_stalls(make_lab, tmp_path):
+    lab = make_lab(hosts=1, stale_window="60s")
+    first = lab.hosts[0]
+    second = Host(first.name, lab.url, tmp_path, ["--initiator-name", "iqn.2027-01.dev.atsfs:twin"])
+    first.pause()
+    try:
+        second.start(wait=False)
+        wait_until(lambda: second.is_mounted() or "silent host" in second.log_tail(), "its verdict")
+        states = sorted(host["state"] for host in lab.json("hosts")["hosts"])
+        first.resume()
+        assert states == ["joining", "live"] and second.wait_for_exit() == 1
+    finally:
+        first.resume()
+        second.remove()
+    assert "name with --host" in second.log_tail() and first.state()["rejoins"] == 0
+
+
 def test_a_live_mountpoint_is_not_mounted_over(pair, tmp_path):
     refusal = pair.atsfs("mount", pair.url, pair.hosts[0].mount, "--run-directory", tmp_path,
                          check=False)

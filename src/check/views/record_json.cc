@@ -89,7 +89,7 @@ struct Render {
             FIELD(beats),           FIELD(recoverer), FIELD(drained),
             FIELD(reason),          FIELD(sweep_due), FIELD(name),
             FIELD(bulletin),        FIELD(version),   FIELD(known_features),
-            FIELD(features_in_use), FIELD(mute)};
+            FIELD(features_in_use), FIELD(mute),      FIELD(is_joining)};
   }
   static Json of(const EventRecord& record) {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),

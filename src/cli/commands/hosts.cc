@@ -27,6 +27,10 @@ Action define(CLI::App& app) {
 const Command command("hosts", "List the hosts of a volume and their heartbeats", define);
 
 // An ended host's bulletin is its last word, and no longer true.
+std::string_view state_of_slot(const SlotRecord& slot) {
+  return slot.state == SlotState::live && slot.is_joining ? "joining" : check::name_of(slot.state);
+}
+
 Bulletin bulletin_of(const check::HostView& host) {
   return host.slot.is_reusable() ? Bulletin() : host.slot.bulletin;
 }
@@ -34,7 +38,7 @@ Bulletin bulletin_of(const check::HostView& host) {
 }  // namespace
 
 std::string state_of(const check::HostView& host) {
-  return std::string(host.is_silent ? "silent" : check::name_of(host.slot.state));
+  return std::string(host.is_silent ? "silent" : state_of_slot(host.slot));
 }
 
 OrderedJson hosts_json(const std::vector<check::HostView>& hosts) {
@@ -43,7 +47,7 @@ OrderedJson hosts_json(const std::vector<check::HostView>& hosts) {
     list.push_back({{"name", host.slot.name},
                     {"slot", host.incarnation.slot.value},
                     {"incarnation", host.incarnation.number},
-                    {"state", check::name_of(host.slot.state)},
+                    {"state", state_of_slot(host.slot)},
                     {"silent", host.is_silent},
                     {"heartbeat_age_seconds",
                      host.heartbeat_age ? OrderedJson(in_seconds(*host.heartbeat_age)) : nullptr},

@@ -37,12 +37,24 @@ void FenceWatcher::observe_power_cut() {
   observe_flush();
 }
 
+// A handoff names its successor by it.
+void FenceWatcher::observe_name(SlotIndex index, const SlotRecord& slot) {
+  live_names_.erase(index);
+  if (slot.state != SlotState::live || slot.is_joining) return;
+  for (const auto& [other, name] : live_names_) {
+    require(name != slot.name, "P4", "slots {} and {} are both live as {}", other, index, name);
+  }
+  live_names_[index] = slot.name;
+}
+
 void FenceWatcher::observe_slot(const SlotWrite& write) {
   const auto& [index, sender, bytes] = write;
   Fate& writer = *sender;
   auto decoded = decode<SlotRecord>(bytes, geometry_, geometry_.slot(index));
   require(decoded.has_value(), "P3", "{} left slot {} unreadable", writer.name, index);
   const SlotRecord& slot = decoded->record;
+
+  observe_name(index, slot);
 
   auto [entry, is_new] = owners_.emplace(Incarnation{index, slot.number}, &writer);
   Fate& owner = *entry->second;

@@ -32,12 +32,14 @@ class FenceWatcher {
   };
 
   void observe_slot(const SlotWrite& write);
+  void observe_name(SlotIndex index, const SlotRecord& slot);
 
   const san::Array& array_;
   const bool slots_wait_for_flush_;  // a slot counts only once it is durable
   const Geometry& geometry_;
   Timeline& timeline_;
   std::map<Incarnation, Fate*> owners_;
+  std::map<SlotIndex, std::string> live_names_;
   std::vector<SlotWrite> unflushed_;
 };
 

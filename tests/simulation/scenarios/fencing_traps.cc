@@ -152,6 +152,52 @@ SCENARIO(a_second_machine_with_the_same_name_is_refused) {
   stage.finish();
 }
 
+// Trap 12: it mounts while the first is stalled, for less than a stale window and for more.
+SCENARIO(a_stalled_host_keeps_its_name_until_it_is_taken_over) {
+  for (Duration stall : {6s, 12s, 40s}) {
+    ClusterOptions options = small_cluster(seed, 3);
+    options.format.stale_window = 15s;
+    Stage stage(options);
+    stage.must(stage.life(1).unmount());
+    stage.cluster.machine(1).mount.host_name = "h0";
+    Life& first = stage.life(0);
+    stage.faults.stall(first, hold_in_fabric, stall);
+    const Status mounted = stage.cluster.mount(1);
+    require(mounted.has_value() == first.fate.deposed.has_come(), "P4",
+            "a second h0 has {}mounted during a stall of {}", mounted ? "" : "not ",
+            format_duration(stall));
+    require(mounted.has_value() == (stall > stage.window()), "P8", "the wrong h0 has the name");
+    stage.cluster.run_for(stall);
+    stage.cluster.machine(1).mount.host_name = "h1";
+    stage.finish();
+  }
+}
+
+// Trap 12: one is held at each of its commands in turn, and the other mounts meanwhile.
+SCENARIO(of_two_joiners_with_one_name_exactly_one_mounts) {
+  for (uint64_t command = 0;; ++command) {
+    for (Duration hold : {Duration(1ms), Duration(2s)}) {
+      ClusterOptions options = small_cluster(seed, 2);
+      options.format.stale_window = 15s;
+      options.mount_all = false;
+      Stage stage(options);
+      stage.cluster.machine(1).mount.host_name = "h0";
+      Life& first = stage.cluster.start(0);
+      stage.tripwire.arm([&](Life& life, auto&) { return &life == &first; }, command,
+                         [&](Life& life, const san::CommandView& held) {
+                           return stage.faults.hold(life, held.id, hold_in_fabric, hold);
+                         });
+      stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "a command is held");
+      if (first.has_mounted()) return stage.finish();
+      Life& second = stage.cluster.start(1);
+      stage.wait_until([&] { return !first.is_mounting() && !second.is_mounting(); }, "both end");
+      require(first.has_mounted() != second.has_mounted(), "P4",
+              "{} of two hosts named h0 mounted, with command {} held",
+              first.has_mounted() ? "both" : "neither", command);
+    }
+  }
+}
+
 // Trap 13: every host dies, every slot is taken, and they all return with new local disks.
 SCENARIO(all_state_is_on_the_lun) {
   ClusterOptions options = small_cluster(seed, 3);
