@@ -14,6 +14,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A file's name is in its inode](names.md)
 - [Claims in doubt, and writes that are not over](claims-in-doubt.md)
 - [How a reader with no lease knows that it is not far behind](reader-lag.md)
+- [Locks across hosts, and data that follows them](locks.md)
 - [How a restarted daemon knows that its predecessor is dead](proof-of-a-dead-predecessor.md)
 
 ## The device

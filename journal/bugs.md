@@ -122,3 +122,5 @@
 | `copy_file_range` could copy more than its answer can count, and neither it nor fallocate or truncate flushed for `O_SYNC` | outside review | 2 GiB in a call; every change through such a descriptor flushes |
 | `atsfs cp` made a torn copy beside a writer that took no lock, and exited 0 | outside review | A read lease of the kernel's, or a second reading ([consistent-copies.md](consistent-copies.md)) |
 | Two live hosts shared a name, if one mounted while the other stalled for 6 s, or both joined at once (P4) | outside review | A slot asks for its name before it takes it ([host-names.md](host-names.md)) |
+| Two hosts both got an exclusive `fcntl` or `flock` lock, and SQLite lost commits | outside review | [A lock record](locks.md) for each file |
+| For up to a heartbeat after a takeover, a lock was still refused for the dead host's place in line | seeded simulation, 13 seeds in 1,600, before it was released | The slot of whoever stands in the way is read again |

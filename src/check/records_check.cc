@@ -1,5 +1,6 @@
 #include "check/records_check.h"
 
+#include "check/locks_check.h"
 #include "check/names_check.h"
 #include "check/reading/registry.h"
 
@@ -99,6 +100,7 @@ Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
                              : report.files);
   }
   check_names(geometry, catalog, names, findings);
+  check_locks(geometry, catalog, names, registry, findings);
   co_return findings;
 }
 

@@ -1,4 +1,5 @@
-// One look at everything but space: superblocks, slots, events, leases, inodes, names and xattrs.
+// One look at everything but space: superblocks, slots, events, leases, inodes, names, locks,
+// xattrs.
 //
 // Each finding's evidence is the versions of the records that it rests on. Versions only rise, so
 // if two looks give the same evidence, those records all held together between the two.

@@ -137,6 +137,8 @@ Task<Result<uint64_t>> Handle::seek_hole(uint64_t offset) {
 
 Task<Status> Handle::set_access(Access access) { return image_->set_access(*user_, access); }
 
+bool Handle::takes_turns() const { return user_->takes_turns; }
+
 Task<Status> Handle::publish() { return image_->publish(); }
 
 Task<Status> Handle::close() {

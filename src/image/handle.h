@@ -5,7 +5,7 @@
 // moment (its close may be on its way) and then fail with Code::busy.
 //
 // A handle that was open when this host gave the lease up is refused changes and exclusive access,
-// with Code::superseded, once another host has written.
+// with Code::superseded, once another host has written, unless it has asked for a lock (src/locks).
 #pragma once
 
 #include <memory>
@@ -79,6 +79,9 @@ class Handle {
   // handle needs the lease, it has been released when this returns. A lowering takes effect
   // even if it fails; the release is then finished in the background.
   Task<Status> set_access(Access access);
+
+  // It has asked for a lock that other hosts see, and so expects them to write between its turns.
+  bool takes_turns() const;
 
   // Lets every host see the data and the size. For close(2), which may come many times.
   Task<Status> publish();

@@ -60,9 +60,9 @@ Task<Result<Image::Pass>> Image::begin_change(User& user) {
 
 // The caller marks the user as needing the lease before its next wait.
 Task<Status> Image::hold(User& user, Purpose purpose, Duration deadline) {
-  if (user.superseded) co_return fail(superseded());
+  if (user.is_superseded()) co_return fail(superseded());
   Status status = co_await take_lease(purpose, deadline);
-  if (status && user.superseded) status = fail(superseded());
+  if (status && user.is_superseded()) status = fail(superseded());
   if (status && !(purpose == Purpose::remove && failed_with(health_, Code::damaged))) {
     status = health_;
   }
@@ -102,6 +102,15 @@ Task<Status> Image::publish() {
 Task<Status> Image::settle() {
   auto permit = co_await transition_.acquire();
   co_return co_await settle_locked();
+}
+
+Task<Status> Image::end_turn() {
+  {
+    auto permit = co_await transition_.acquire();
+    users_.end_turns();
+    CO_TRY(co_await settle_locked());
+  }
+  co_return co_await publish();  // a user that takes no turns may keep the lease
 }
 
 Task<Result<bool>> Image::create(User& user, std::span<const uint8_t> lease_bytes) {

@@ -65,6 +65,12 @@ class Image {
   Task<Status> publish();
   Task<Status> settle();
 
+  // For locks. After end_turn() other hosts see every change that has returned here, and the users
+  // that take turns no longer keep them from writing. Reads after begin_turn() see the same of
+  // them.
+  Task<Status> end_turn();
+  void begin_turn();
+
   // For operations on names.
   Task<Result<bool>> create(User& user, std::span<const uint8_t> lease_bytes);
   Task<Status> hold_for_removal(User& user);
@@ -121,6 +127,7 @@ class Image {
   Task<Status> release();
   Task<Status> release_as_writer();
 
+  bool is_of_this_turn(uint64_t turn) const;
   Task<Status> load_view();
   Task<Status> wait_until_published();
   bool may_have_unpublished_changes(const LeaseRecord& lease) const;
@@ -134,6 +141,7 @@ class Image {
   Status health_;  // why the leased Content must not be used: the file is damaged, or deleted
   LeaseRecord view_basis_;
   Instant view_expires_;
+  uint64_t turns_ = 0;         // a view that began to load in an earlier one is not kept
   bool orphan_ = false;        // unlinked here, and kept for its open handles
   bool tidying_ = false;       // the background lease is needed
   bool is_directory_ = false;  // whose lease is held only to make or remove it

@@ -34,8 +34,18 @@ Tenure Image::writers_tenure() const {
   return view_basis_.writer && !view_basis_.background ? view_basis_.tenure : Tenure{};
 }
 
+void Image::begin_turn() {
+  ++turns_;
+  view_expires_ = {};
+}
+
+bool Image::is_of_this_turn(uint64_t turn) const {
+  return turn == turns_ || !guard("view_from_before_a_lock_is_not_kept");
+}
+
 Task<Status> Image::load_view() {
   const Instant began = session_.runtime().now();
+  const uint64_t turn = turns_;
   view_expires_ = {};
   CO_ASSIGN(FileRecords records, co_await read_file(session_, id_));
   if (!records.is_linked()) co_return fail(file_is_gone());
@@ -45,7 +55,7 @@ Task<Status> Image::load_view() {
   CO_ASSIGN(auto root, co_await read_root(session_, id_, records.lease.has_root));
   replace_content(root, {});
   view_basis_ = records.lease;
-  if (is_complete) view_expires_ = began + view_life;
+  if (is_complete && is_of_this_turn(turn)) view_expires_ = began + view_life;
   co_return ok();
 }
 
@@ -93,9 +103,10 @@ Task<Result<std::optional<Image::View>>> Image::view() {
   if (is_usable()) co_return View{content_, view_basis_};
 
   // This wait must not keep a migration's target from taking the lease.
-  auto turn = co_await viewing_.acquire();
+  auto only_loader = co_await viewing_.acquire();
   if (is_usable()) co_return View{content_, view_basis_};
   const Instant began = session_.runtime().now();
+  const uint64_t turn = turns_;
   // A lease of ours, even one that is released before we look again, means no earlier writer is
   // left.
   if (!lease_.is_held()) CO_TRY(co_await wait_until_published());
@@ -107,7 +118,7 @@ Task<Result<std::optional<Image::View>>> Image::view() {
     co_return std::nullopt;
   }
   CO_TRY(co_await load_view());
-  view_expires_ = began + view_life;
+  if (is_of_this_turn(turn)) view_expires_ = began + view_life;
   co_return View{content_, view_basis_};
 }
 

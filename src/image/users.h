@@ -1,7 +1,8 @@
 // Those on this host who have one file open, and which lease they need between them. No I/O.
 //
 // A user that was here when the lease was given up is superseded once another host has written:
-// letting it write again would put a migrated guest's old memory over a newer disk.
+// letting it write again would put a migrated guest's old memory over a newer disk. But one that
+// takes turns with other hosts, by locks, has said that it expects their writes.
 #pragma once
 
 #include <algorithm>
@@ -19,7 +20,12 @@ struct User {
   bool has_changed = false;  // which holds the writer lease
   // The file's write count when this host last gave the lease up while this user was open.
   std::optional<uint32_t> released_at;
-  bool superseded = false;
+  bool written_since_release = false;
+  bool takes_turns = false;
+
+  bool is_superseded() const {
+    return written_since_release && !(takes_turns && guard("lock_holder_is_not_superseded"));
+  }
 };
 
 class Users {
@@ -39,6 +45,9 @@ class Users {
   void forget_changes() {
     for (User& user : users_) user.has_changed = false;
   }
+  void end_turns() {
+    for (User& user : users_) user.has_changed &= !user.takes_turns;
+  }
 
   void note_release(uint32_t write_count) {
     for (User& user : users_) user.released_at = write_count;
@@ -48,7 +57,7 @@ class Users {
       auto released_at = std::exchange(user.released_at, std::nullopt);
       if (released_at && *released_at != write_count && guard("old_handle_is_superseded")) {
         reached("handle_superseded");
-        user.superseded = true;
+        user.written_since_release = true;
       }
     }
   }

@@ -34,6 +34,7 @@ static_assert(max_file_count - 1 <= UINT16_MAX);
 
 struct BucketRecord {
   static constexpr Magic magic{'N', 'A', 'M', 'E'};
+  static constexpr Magic alternates_with{'L', 'O', 'C', 'K'};  // see layout/locks.h
   static constexpr const char* title = "name bucket";
   static constexpr bool may_be_blank = true;
 

@@ -24,6 +24,12 @@ std::optional<Envelope> open_envelope(std::span<const uint8_t> bytes) {
   return envelope;
 }
 
+Magic magic_of(std::span<const uint8_t> bytes) {
+  Envelope envelope;
+  Decoder{bytes}(envelope);
+  return envelope.magic;
+}
+
 Result<Stamp> verify_envelope(std::span<const uint8_t> bytes, Magic magic, const char* title,
                               uint64_t volume_id, Sector address) {
   auto envelope = open_envelope(bytes);

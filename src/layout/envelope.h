@@ -5,6 +5,8 @@
 // A record type R provides:
 //   magic, title                 its kind on disk, and its name in messages
 //   may_be_blank                 whether all zeros means R{}
+//   alternates_with              optionally, a kind that may lie in its place in the table of
+//                                directories, and of which it takes only the leading generation
 //   fields(codec, self)          see codec.h
 //   is_valid(geometry)           every index in it is in range, so its users need not check
 #pragma once
@@ -49,6 +51,8 @@ inline constexpr size_t envelope_bytes = 42;
 void seal(std::span<uint8_t> bytes);
 // The envelope, if the checksum holds.
 std::optional<Envelope> open_envelope(std::span<const uint8_t> bytes);
+// What the bytes claim to be, intact or not.
+Magic magic_of(std::span<const uint8_t> bytes);
 // The stamp, if the envelope is the one that belongs here.
 Result<Stamp> verify_envelope(std::span<const uint8_t> bytes, Magic magic, const char* title,
                               uint64_t volume_id, Sector address);
@@ -89,6 +93,15 @@ Result<Stamped<R>> decode(std::span<const uint8_t> bytes, const Geometry& geomet
                           Sector address) {
   Stamped<R> result{};
   if (R::may_be_blank && is_all_zeros(bytes)) return result;
+  if constexpr (requires { R::alternates_with; }) {
+    if (magic_of(bytes) == R::alternates_with &&
+        address - geometry.directory_table < geometry.files) {
+      ASSIGN(result.stamp,
+             verify_envelope(bytes, R::alternates_with, R::title, geometry.volume_id, address));
+      Decoder{bytes.subspan(envelope_bytes)}(result.record.generation);
+      return result;
+    }
+  }
   ASSIGN(result.stamp, verify_envelope(bytes, R::magic, R::title, geometry.volume_id, address));
   Decoder decoder(bytes.subspan(envelope_bytes));
   decoder(result.record);

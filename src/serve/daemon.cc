@@ -76,7 +76,10 @@ Task<Status> Daemon::start() {
 }
 
 Task<Status> Daemon::stay_joined() {
-  Status status = co_await rejoiner_.stay_joined();
+  auto end_its_locks = [this](Incarnation fenced) {
+    for (const auto& [file, locks] : locks_) locks.lock()->drop_life(fenced);
+  };
+  Status status = co_await rejoiner_.stay_joined(end_its_locks);
   if (!status) request_stop("cannot rejoin");
   co_return status;
 }

@@ -7,8 +7,8 @@
 #include <string>
 
 #include "base/event_loop.h"
+#include "locks/byte_locks.h"
 #include "serve/activity.h"
-#include "serve/byte_locks.h"
 #include "serve/control.h"
 #include "volume/volume.h"
 

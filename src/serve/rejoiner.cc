@@ -59,7 +59,7 @@ Task<Status> Rejoiner::join() {
   co_return ok();
 }
 
-Task<Status> Rejoiner::stay_joined() {
+Task<Status> Rejoiner::stay_joined(std::function<void(Incarnation)> on_fence) {
   while (!stopping_) {
     Error reason = co_await life_->volume->wait_until_fenced();
     if (stopping_) break;
@@ -67,6 +67,7 @@ Task<Status> Rejoiner::stay_joined() {
     last_fence_ = reason.message;
     spdlog::error("fenced: {}. Files that are open here now fail with EIO; restart their guests",
                   reason.message);
+    on_fence(life_->volume->incarnation());
     (void)co_await end_life(life_, false);
     CO_TRY(co_await rejoin());
   }

@@ -19,7 +19,7 @@ class Rejoiner {
 
   Task<Status> join();
   // Rejoins after every fence. Returns after stop_rejoining(), or fails if it never can rejoin.
-  Task<Status> stay_joined();
+  Task<Status> stay_joined(std::function<void(Incarnation)> on_fence);
   // Also gives up a join that is under way.
   void stop_rejoining();
   // Gives everything back. Only after join() has succeeded, and with stop_rejoining().

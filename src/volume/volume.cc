@@ -4,6 +4,7 @@
 #include "cluster/feature_switch.h"
 #include "cluster/membership.h"
 #include "image/tidier.h"
+#include "locks/locks.h"
 #include "volume/attach.h"
 #include "volume/checkpointer.h"
 #include "volume/grow.h"
@@ -42,6 +43,7 @@ struct Volume::Parts {
   ImageContext context;
   Images images{context};
   Tidier tidier{context, images, regions};
+  Locks locks{context, images};
   FileAttributes attributes{context, images};
   Directories directories{context, images, attributes};
   Sweeper sweeper{context, directories};
@@ -93,6 +95,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   parts.pool.start();
   parts.sweeper.start();
   parts.tidier.start();
+  parts.locks.start();
   parts.checkpointer.start();
   parts.session.background().spawn(parts.watch_superblock());
   co_return volume;
@@ -210,6 +213,10 @@ Task<Status> Volume::rename(FileId from_directory, std::string from_name, FileId
                             std::string to_name, RenameMode mode) {
   return parts_->directories.rename(from_directory, std::move(from_name), to_directory,
                                     std::move(to_name), mode);
+}
+
+std::shared_ptr<FileLocks> Volume::locks(const Handle& file, std::shared_ptr<ByteLocks> table) {
+  return parts_->locks.of(file.id(), std::move(table));
 }
 
 Task<Result<std::string>> Volume::get_xattr(FileId file, std::string name) {

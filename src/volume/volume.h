@@ -22,6 +22,8 @@
 namespace atsfs {
 
 class LastingMemory;
+class ByteLocks;
+class FileLocks;
 
 struct MountOptions {
   std::string host_name;  // at most 63 bytes
@@ -105,6 +107,9 @@ class Volume {
   Task<Status> remove_directory(FileId directory, std::string name);
   Task<Status> rename(FileId from_directory, std::string from_name, FileId to_directory,
                       std::string to_name, RenameMode mode);
+
+  // The locks of an open file. `table` is this host's, the same for as long as anybody keeps it.
+  std::shared_ptr<FileLocks> locks(const Handle& file, std::shared_ptr<ByteLocks> table);
 
   Task<Result<std::string>> get_xattr(FileId file, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);

@@ -4,6 +4,7 @@
 #include "bench/age/age.h"
 #include "check/records_check.h"
 #include "layout/bucket.h"
+#include "layout/locks.h"
 #include "layout/slot.h"
 #include "tests/check/scene.h"
 
@@ -54,6 +55,21 @@ TEST(Check, LosesOnlyOneRecordToAnUnreadableSector) {
   const Report report = scene.check();
   ASSERT_THAT(report.findings, testing::SizeIs(1));
   EXPECT_THAT(report.findings[0].message, testing::HasSubstr(fmt::format("sector {} ", sector)));
+}
+
+TEST(Check, FindsConflictingLocksOfLiveHosts) {
+  Scene scene;
+  auto lock_on_both = [&](bool exclusive, bool second_waits) {
+    scene.edit<LockRecord>(scene.geometry().directory(scene.a.index), [&](LockRecord& locks) {
+      locks = {scene.a.generation,
+               {{{{0, 9}, false}, false, 1}, {{{9, 20}, exclusive}, second_waits, 2}},
+               {scene.volume(0).incarnation(), scene.volume(1).incarnation()}};
+    });
+    return scene.problems();
+  };
+  EXPECT_THAT(lock_on_both(false, false), IsEmpty());
+  EXPECT_THAT(lock_on_both(true, true), IsEmpty());
+  EXPECT_THAT(lock_on_both(true, false), Contains(Problem::bad_claim));
 }
 
 TEST(Check, FindsAWriterBesideAReader) {

@@ -1,6 +1,7 @@
 #include "tests/check/damage.h"
 
 #include "layout/bucket.h"
+#include "layout/locks.h"
 #include "layout/slot.h"
 
 namespace atsfs::check {
@@ -23,6 +24,11 @@ void map_in_a(Scene& s, Block block) {
     root.entries[7] = MapEntry::live(block);
     ++root.live_blocks;
   });
+}
+
+void lock_a(Scene& s, LockRecord locks) {
+  locks.generation += s.a.generation;
+  s.edit<LockRecord>(s.geometry().directory(s.a.index), [&](LockRecord& old) { old = locks; });
 }
 
 List destroyed_records() {
@@ -140,6 +146,11 @@ List wrong_claims_and_names() {
          });
        },
        bad_claim},
+      {"GarbledLocks", [](Scene& s) { s.garble(s.geometry().directory(s.a.index)); },
+       damaged_record},
+      {"LockOfALaterLife",
+       [](Scene& s) { lock_a(s, {0, {{{every_byte, true}, false, 1}}, {{{0}, 99}}}); }, bad_claim},
+      {"LocksOfALaterFile", [](Scene& s) { lock_a(s, {.generation = 5}); }, bad_claim},
       {"FailedReplay",
        [](Scene& s) {
          s.edit<LeaseRecord>(lease_of_a(s), [](LeaseRecord& lease) { lease.damaged = true; });

@@ -2,9 +2,11 @@
 #include "layout/bucket.h"
 #include "layout/file.h"
 #include "layout/journal.h"
+#include "layout/locks.h"
 #include "layout/region.h"
 #include "layout/slot.h"
 #include "layout/superblock.h"
+#include "locks/file_locks.h"
 #include "tests/fuzz/sample_volume.h"
 
 namespace atsfs::fuzz {
@@ -36,7 +38,9 @@ void require_right_place(const Geometry& geometry, Extent extent, std::span<cons
     const Magic magic = magic_of_table(geometry, sector);
     const size_t size = *check::record_bytes(magic);
     const std::optional<Envelope> envelope = open_envelope(bytes.first(size));
-    ATSFS_ASSERT(envelope && envelope->magic == magic);
+    const bool may_be_locks = sector - geometry.directory_table < geometry.files;
+    ATSFS_ASSERT(envelope && (envelope->magic == magic ||
+                              (may_be_locks && envelope->magic == LockRecord::magic)));
     const uint64_t to_copy = magic == RootPage::magic      ? geometry.files * page_sectors
                              : magic == JournalPage::magic ? geometry.between_journal_copies()
                                                            : 0;
@@ -62,6 +66,15 @@ Task<> use_handle(Handle& handle) {
   (void)co_await handle.close();
 }
 
+Task<> use_locks(Volume& volume, Handle& handle) {
+  const auto table = std::make_shared<ByteLocks>();
+  const std::shared_ptr<FileLocks> locks = volume.locks(handle, table);
+  (void)co_await locks->find_remote_holder({every_byte, true});
+  (void)co_await locks->try_lock(handle, {.range = {0, 9}, .exclusive = true});
+  table->drop_opening({});
+  (void)co_await locks->settle();
+}
+
 Task<> use_directory(Volume& volume, FileId directory, int depth) {
   if (auto fresh = co_await volume.create(directory, "fresh", {0644})) {
     co_await use_handle(*fresh->handle);
@@ -75,7 +88,10 @@ Task<> use_directory(Volume& volume, FileId directory, int depth) {
       if (depth < max_depth) co_await use_directory(volume, entry.id, depth + 1);
       (void)co_await volume.remove_directory(directory, entry.name);
     } else if (entry.name != "fresh") {
-      if (auto handle = co_await volume.open(entry.id)) co_await use_handle(**handle);
+      if (auto handle = co_await volume.open(entry.id)) {
+        co_await use_locks(volume, **handle);
+        co_await use_handle(**handle);
+      }
       (void)co_await volume.rename(directory, entry.name, directory, "fresh", RenameMode::replace);
     }
   }

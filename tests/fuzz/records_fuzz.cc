@@ -4,6 +4,7 @@
 #include "layout/bucket.h"
 #include "layout/file.h"
 #include "layout/journal.h"
+#include "layout/locks.h"
 #include "layout/region.h"
 #include "layout/superblock.h"
 
@@ -38,7 +39,7 @@ void decode_as(std::span<const uint8_t> body) {
 constexpr std::array decoders{
     decode_as<Superblock>,   decode_as<SlotRecord>,  decode_as<EventRecord>, decode_as<JournalPage>,
     decode_as<RegionRecord>, decode_as<LeaseRecord>, decode_as<InodeRecord>, decode_as<XattrRecord>,
-    decode_as<BucketRecord>, decode_as<RootPage>,    decode_as<LeafPage>};
+    decode_as<BucketRecord>, decode_as<RootPage>,    decode_as<LeafPage>,    decode_as<LockRecord>};
 
 }  // namespace
 }  // namespace atsfs::fuzz

@@ -2,6 +2,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 #include <spdlog/spdlog.h>
+#include "locks/file_locks.h"
 
 #include "check/views/record_json.h"
 #include "layout/pages.h"
@@ -31,6 +32,8 @@ Task<Status> fill(Runtime& runtime, Volume& volume, Handles& open) {
     CO_TRY(co_await write_at(*open.back(), {0, 1, 300}));
   }
   CO_TRY(co_await open.front()->close());
+  const auto locks = volume.locks(*open[1], std::make_shared<ByteLocks>());
+  CO_TRY(co_await locks->try_lock(*open[1], {.range = {5, 50}, .exclusive = true}));
   co_await runtime.sleep(3s);
   CO_TRY(co_await volume.unlink(directory.id, "deleted"));
   CO_TRY(co_await open[1]->zero(MiB, MiB, ZeroMode::punch, true));

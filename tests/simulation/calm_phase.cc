@@ -222,6 +222,7 @@ void run_calm_phase(Referee& referee, CalmOptions options, const std::function<b
   phase.await_frees(deadline, false);
 
   phase.prove_every_host_works();
+  if (options.also_require) options.also_require();
   std::vector<Found> files = phase.verify_files();
   if (options.fill) phase.fill();
   if (options.delete_everything) phase.remove(files);

@@ -9,7 +9,8 @@ namespace atsfs::sim {
 struct CalmOptions {
   bool fill = false;  // one host takes all free space (P7)
   bool delete_everything = true;
-  Duration further_fencing{};  // what P5 adds to its limit for recoverers that have died
+  Duration further_fencing{};          // what P5 adds to its limit for recoverers that have died
+  std::function<void()> also_require;  // once every dead host has been recovered
 };
 
 // How long P5 allows for a takeover and the frees that follow from it, together.

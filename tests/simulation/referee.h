@@ -1,8 +1,8 @@
 // The checkers of one run, and what they need to know about the faults in it.
 //
-// Content, leases, handoffs and names have a history each (checkers/). The promises about service
-// are here: a failure or a delay needs an excuse, and only a fault that was really injected gives
-// one.
+// Content, leases, locks, handoffs and names have a history each (checkers/). The promises about
+// service are here: a failure or a delay needs an excuse, and only a fault that was really injected
+// gives one.
 #pragma once
 
 #include <map>
@@ -10,16 +10,18 @@
 #include "tests/simulation/checkers/content_history.h"
 #include "tests/simulation/checkers/handoff_history.h"
 #include "tests/simulation/checkers/lease_history.h"
+#include "tests/simulation/checkers/lock_history.h"
 #include "tests/simulation/checkers/name_history.h"
 #include "tests/simulation/cluster/simulated_cluster.h"
 
 namespace atsfs::sim {
 
 struct FileHistory {
-  explicit FileHistory(const std::string& name) : content(name), leases(name) {}
+  explicit FileHistory(const std::string& name) : content(name), leases(name), locks(name) {}
 
   ContentHistory content;
   LeaseHistory leases;
+  LockHistory locks;
 };
 
 // Clocks run at between 1 / max_clock_rate and max_clock_rate of the true one.
@@ -50,6 +52,8 @@ class Referee {
   void note_failing_commands();                // the array fails commands from now on
   void note_scarcity() { is_roomy_ = false; }  // the volume may fill up
   void note_new_file() { ++new_files_; }       // or its file table
+
+  bool is_disturbed() const { return is_disturbed_; }
 
   // --- Verdicts.
 

@@ -144,7 +144,8 @@ RunSummary run_seed(uint64_t seed, bool check_in_use) {
   run_calm_phase(referee,
                  {.fill = is_tight && dice.one_in(2),
                   .delete_everything = dice.one_in(2),
-                  .further_fencing = further_fencing(cluster)},
+                  .further_fencing = further_fencing(cluster),
+                  .also_require = [&] { workload.lock_users().require_all_free(); }},
                  [&] { return workload.is_idle() && nemesis.is_idle(); });
 
   auto was_recovered = [](Life& life) { return life.fate.recovered.has_come(); };

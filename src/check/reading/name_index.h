@@ -1,4 +1,5 @@
 // Every name bucket as one read found it, and the rule by which a lookup would use them.
+// Also the lock records, which lie among them.
 #pragma once
 
 #include <map>
@@ -6,6 +7,7 @@
 
 #include "check/reading/catalog.h"
 #include "layout/bucket.h"
+#include "layout/locks.h"
 
 namespace atsfs::check {
 
@@ -20,6 +22,7 @@ struct NameIndex {
   Search search(const Geometry& geometry, FileId directory, NameHash hash) const;
 
   std::map<Sector, Found<BucketRecord>> buckets;  // those that are not blank
+  std::map<Sector, Found<LockRecord>> locks;      // those of them that only count as empty buckets
 };
 
 }  // namespace atsfs::check

@@ -131,6 +131,19 @@ class NamePlanner {
     write_inode(file, inode);
   }
 
+  // A repair ends every host, and so voids every lock but those of lives and files yet to come.
+  bool holds_bad_locks(Sector address) const {
+    auto found = wreck_.names.locks.find(address);
+    if (found == wreck_.names.locks.end()) return false;
+    const FileIndex file{uint32_t(address - geometry_.directory_table)};
+    auto may_come = [&](Incarnation host) {
+      return !wreck_.registry.slot(host.slot) || wreck_.registry.has_yet_to_exist(host);
+    };
+    return !found->second ||
+           found->second->record.generation > wreck_.catalog.id_of(file).generation ||
+           std::ranges::any_of(found->second->record.hosts, may_come);
+  }
+
   // Every entry that is right stays where it is, so that an intact bucket is not rewritten.
   Status rebuild_buckets() {
     std::map<std::pair<uint16_t, NameHash>, std::pair<Name, FileIndex>> missing;
@@ -141,7 +154,7 @@ class NamePlanner {
     BucketEditor editor{geometry_};
     for (const auto& [address, found] : wreck_.names.buckets) {
       BucketRecord& bucket = editor.buckets[address];
-      if (!found) continue;
+      if (!found || holds_bad_locks(address)) continue;
       if (address < geometry_.name_table) {
         bucket = {found->record.generation, found->record.overflowed};
       }
@@ -167,7 +180,7 @@ class NamePlanner {
       auto found = wreck_.names.buckets.find(address);
       const Found<BucketRecord> old =
           found == wreck_.names.buckets.end() ? Found<BucketRecord>() : found->second;
-      if (old && old->record.entries == bucket.entries &&
+      if (old && !holds_bad_locks(address) && old->record.entries == bucket.entries &&
           old->record.generation == bucket.generation &&
           old->record.overflowed == bucket.overflowed) {
         continue;

@@ -10,6 +10,7 @@
 #include "layout/bucket.h"
 #include "layout/file.h"
 #include "layout/journal.h"
+#include "layout/locks.h"
 #include "layout/region.h"
 #include "layout/superblock.h"
 
@@ -72,7 +73,7 @@ template <typename R>
 class FormatDocument : public testing::Test {};
 using Kinds =
     testing::Types<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
-                   InodeRecord, XattrRecord, BucketRecord, RootPage, LeafPage>;
+                   InodeRecord, XattrRecord, BucketRecord, LockRecord, RootPage, LeafPage>;
 TYPED_TEST_SUITE(FormatDocument, Kinds);
 
 TYPED_TEST(FormatDocument, GivesEveryFieldItsBytes) {

@@ -5,6 +5,7 @@
 #include "check/reading/catalog.h"
 #include "check/reading/maps.h"
 #include "layout/bucket.h"
+#include "layout/locks.h"
 
 namespace atsfs::check {
 
@@ -14,7 +15,7 @@ events HOST     the last takeovers of that slot
 journal HOST    its journal, from the tail
 region NUMBER   a region's owner and bitmap
 block NUMBER    the same, for the region that holds a block
-lease FILE      likewise inode, xattrs, and root (of the map)
+lease FILE      likewise inode, locks, xattrs, and root (of the map)
 leaf FILE MIB   the map page that covers that MiB of the file
 bucket FILE     a directory's own name bucket
 sector NUMBER   whatever is there
@@ -110,6 +111,7 @@ Task<Result<Places>> places_of_file(const Reader& reader, const std::vector<std:
   if (kind == "lease") co_return run_of(LeaseRecord::magic, geometry.lease(file), 1);
   if (kind == "inode") co_return run_of(InodeRecord::magic, geometry.inode(file), 1);
   if (kind == "bucket") co_return run_of(BucketRecord::magic, geometry.directory(file), 1);
+  if (kind == "locks") co_return run_of(LockRecord::magic, geometry.directory(file), 1);
   if (kind == "xattrs") {
     co_return run_of(XattrRecord::magic, geometry.xattrs(file), xattr_sectors_per_file);
   }
@@ -164,7 +166,7 @@ Task<Result<Places>> find_places(const Reader& reader, const std::vector<std::st
   }
   if (is(1, {"slot", "events", "journal"})) co_return co_await places_of_host(reader, words);
   if (is(1, {"region", "block"})) co_return place_of_region(reader.geometry(), words);
-  if (is(1, {"lease", "inode", "xattrs", "root", "bucket"}) || is(2, {"leaf"})) {
+  if (is(1, {"lease", "inode", "xattrs", "root", "bucket", "locks"}) || is(2, {"leaf"})) {
     co_return co_await places_of_file(reader, words);
   }
   if (is(1, {"sector"})) co_return co_await place_of_sector(reader, words[1]);
@@ -184,7 +186,7 @@ OrderedJson describe(const Place& place, std::span<const uint8_t> bytes, const G
     Envelope envelope;
     Decoder{bytes}(envelope);
     json["envelope"] = envelope_json(envelope);
-    json["fields"] = fields_json(place.magic, bytes);
+    json["fields"] = fields_json(status ? envelope.magic : place.magic, bytes);
   }
   return json;
 }

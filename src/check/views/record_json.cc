@@ -5,6 +5,7 @@
 #include "layout/bucket.h"
 #include "layout/file.h"
 #include "layout/journal.h"
+#include "layout/locks.h"
 #include "layout/region.h"
 #include "layout/superblock.h"
 
@@ -126,6 +127,16 @@ struct Render {
   static Json of(const BucketRecord& record) {
     return {FIELD(generation), FIELD(overflowed), FIELD(entries)};
   }
+  static Json of(const LockEntry& entry) {
+    return {{"first", entry.lock.range.first},
+            {"last", entry.lock.range.last},
+            {"exclusive", entry.lock.exclusive},
+            {"waiting", entry.waiting},
+            {"hosts", entry.hosts}};
+  }
+  static Json of(const LockRecord& record) {
+    return {FIELD(generation), FIELD(entries), FIELD(hosts)};
+  }
   static Json of(const RootPage& record) {
     return {FIELD(file),
             FIELD(size),
@@ -151,7 +162,7 @@ void with_kind(Magic magic, auto action) {
   auto try_each = [&]<typename... R>() { ((magic == R::magic ? action(R{}) : void()), ...); };
   try_each.template
   operator()<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
-             InodeRecord, XattrRecord, BucketRecord, RootPage, LeafPage>();
+             InodeRecord, XattrRecord, BucketRecord, LockRecord, RootPage, LeafPage>();
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include "cli/source_watch.h"
 #include "cli/sparse_copy.h"
 #include "cli/staged_file.h"
-#include "serve/byte_locks.h"
+#include "locks/byte_locks.h"
 
 namespace atsfs::cli {
 namespace {

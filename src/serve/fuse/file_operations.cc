@@ -93,7 +93,7 @@ Task<Status> flush(Request request, fuse_ino_t, fuse_file_info info) {
   Opening& opening = Opening::from(info.fh);
   opening.flushed = true;
   Status published = co_await publish(opening);
-  CO_TRY(co_await drop_locks(opening.file, {info.lock_owner}));
+  CO_TRY(co_await drop_locks(request.filesystem, opening, {info.lock_owner}));
   CO_TRY(published);
   co_return request.reply_done();
 }

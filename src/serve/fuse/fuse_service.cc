@@ -21,9 +21,10 @@ constexpr int max_requests_per_turn = 64;
 constexpr size_t write_header_bytes = sizeof(fuse_in_header) + sizeof(fuse_write_in);
 
 void negotiate(void*, fuse_conn_info* connection) {
-  connection->want = connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO |
-                                            FUSE_CAP_POSIX_LOCKS | FUSE_CAP_ATOMIC_O_TRUNC |
-                                            FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_AUTO_INVAL_DATA);
+  connection->want =
+      connection->capable &
+      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+       FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_AUTO_INVAL_DATA);
   connection->max_write = max_request_bytes;
   connection->max_background = connection->congestion_threshold = max_background_requests;
   connection->time_gran = 1;

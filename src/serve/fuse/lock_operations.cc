@@ -1,8 +1,11 @@
-// Byte-range locks. They exclude only processes on this host, except for the two bytes by which
-// QEMU claims an image: those take a lease, so a live migration hands the image over by itself.
+// fcntl and flock locks. They exclude across hosts through src/locks, except for QEMU's: the two
+// bytes by which it claims an image take a lease, so a live migration hands the image over by
+// itself.
 //
 // A lock is granted only once its lease is held, and an unlock is answered only once its lease is
 // given up. QEMU tells the migration's target to go ahead as soon as it has that answer.
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "base/hooks.h"
@@ -14,27 +17,47 @@ namespace {
 constexpr size_t max_locks_per_file = 4096;
 constexpr Duration longest_wait_for_release = 2s;
 constexpr Duration lease_retry_interval = 1s;
+// A flock ends at the RELEASE of its file, which close(2) on another host has not waited for.
+constexpr Duration first_wait_for_close = 4ms, last_wait_for_close = 128ms;
 
-ByteLock to_byte_lock(const flock& lock, const fuse_file_info& info) {
-  uint64_t last = lock.l_len == 0 ? every_byte.last : lock.l_start + lock.l_len - 1;
-  return {.range = {uint64_t(lock.l_start), last},
-          .exclusive = lock.l_type == F_WRLCK,
+ByteLock to_byte_lock(Request request, const fuse_file_info& info, LockedRange lock) {
+  const fuse_ctx* caller = fuse_req_ctx(request.raw);
+  return {.range = lock.range,
+          .exclusive = lock.exclusive,
           .owner = {info.lock_owner},
           .opening = {info.fh},
-          .process = lock.l_pid};
+          .process = caller->pid,
+          .user = caller->uid};
 }
 
-void test_lock(fuse_req_t raw, fuse_ino_t, fuse_file_info* info, flock* lock) {
-  auto conflict = Opening::from(info->fh).file.locks->conflict_with(to_byte_lock(*lock, *info));
-  flock answer{.l_type = F_UNLCK};
+ByteLock to_byte_lock(Request request, const fuse_file_info& info, const flock& lock) {
+  uint64_t last = lock.l_len == 0 ? every_byte.last : lock.l_start + (lock.l_len - 1);
+  ByteLock result = to_byte_lock(
+      request, info, LockedRange{{uint64_t(lock.l_start), last}, lock.l_type == F_WRLCK});
+  result.process = lock.l_pid;  // the caller's is a thread's
+  return result;
+}
+
+Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock question) {
+  Opening& opening = Opening::from(info.fh);
+  const ByteLock wanted = to_byte_lock(request, info, question);
+  flock answer{.l_type = F_UNLCK};  // a process on another host has the id 0
+  std::optional<LockedRange> conflict;
+  if (auto local = opening.file.locks->conflict_with(wanted)) {
+    conflict = local->lock();
+    answer.l_pid = local->process;
+  } else if (!is_qemus_byte(wanted.range)) {
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    CO_ASSIGN(conflict, co_await locks->find_remote_holder(wanted.lock()));
+  }
   if (conflict) {
     auto [first, last] = conflict->range;
     answer.l_type = conflict->exclusive ? F_WRLCK : F_RDLCK;
     answer.l_start = off_t(first);
     answer.l_len = last == every_byte.last ? 0 : off_t(last - first + 1);
-    answer.l_pid = conflict->process;
   }
-  fuse_reply_lock(raw, &answer);
+  fuse_reply_lock(request.raw, &answer);
+  co_return ok();
 }
 
 Task<Status> set_access(Opening& opening, Access access) {
@@ -59,11 +82,28 @@ Task<Status> give_up_unlocked_leases(OpenFile& file) {
   co_return ok();
 }
 
-Task<Status> unlock(OpenFile& file, LockOwner owner, ByteRange range) {
-  auto permit = co_await file.lock_changes.acquire();
-  file.locks->unlock(owner, range);
+// Makes a change that takes nothing from other hosts, and gives up what it has made needless.
+template <typename Change>
+Task<Status> change_table(Filesystem& filesystem, Opening& opening, Change change) {
+  OpenFile& file = opening.file;
+  const Incarnation life = opening.volume->incarnation();
+  const Holdings before = file.locks->holdings_of(life);
+  change(*file.locks);
+  file.charges.recount(*file.locks);
   file.changed.notify_all();
+  if (file.locks->holdings_of(life) != before) {
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    // The lock is gone all the same, and other hosts will have it once the array answers.
+    Status settled = co_await locks->settle();
+    if (!settled) filesystem.failures.report(settled.error(), opening.handle->id());
+  }
   co_return co_await give_up_unlocked_leases(file);
+}
+
+Task<Status> unlock(Filesystem& filesystem, Opening& opening, LockOwner owner, ByteRange range) {
+  auto permit = co_await opening.file.lock_changes.acquire();
+  co_return co_await change_table(filesystem, opening,
+                                  [=](ByteLocks& locks) { locks.unlock(owner, range); });
 }
 
 // A QEMU that gives an image up may close the descriptor that holds its locks, and then unlock
@@ -83,7 +123,11 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   OpenFile& file = opening.file;
   bool stray = (lock.range == qemu_writes || lock.range == qemu_forbids_writers) &&
                !file.locks->holds_exactly(opening.id(), lock.range);
-  CO_TRY(co_await unlock(file, lock.owner, lock.range));
+  CO_TRY(co_await unlock(request.filesystem, opening, lock.owner, lock.range));
+  if (opening.handle->takes_turns() && opening.volume->is_fenced()) {
+    // The holder of a mere lock file has no other way to learn of it.
+    co_return fail(Code::fenced, "this host was fenced, and its locks ended then");
+  }
   if (stray && guard("stray_unlock_waits_for_release")) {
     co_await wait_for_closed_openings(request.filesystem.host.loop(), file);
   }
@@ -113,65 +157,134 @@ Status check_next_after_source(const Opening& opening) {
   return ok();
 }
 
+// For a lock on one of QEMU's bytes. Code::busy or Code::superseded if it cannot have its lease.
+Task<Status> take_lease(Opening& opening, const ByteLock& lock) {
+  ByteLocks after = *opening.file.locks;
+  after.lock(lock);
+  CO_TRY(co_await set_access(opening, after.access_for(opening.id())));
+  if (lock.range != qemu_writes) co_return ok();
+  Status allowed = check_next_after_source(opening);
+  if (allowed) allowed = check_unwritten_since_unlock(opening);
+  opening.has_been_writer |= allowed.has_value();
+  if (!allowed) CO_TRY(co_await give_up_unlocked_leases(opening.file));
+  co_return allowed;
+}
+
 // False if a local process or another host stands in the way.
-Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock lock) {
+Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock lock,
+                            FileLocks::Waiter* waiter = nullptr) {
   OpenFile& file = opening.file;
   auto permit = co_await file.lock_changes.acquire();
-  if (file.locks->conflict_with(lock)) co_return false;
-
-  ByteLocks after = *file.locks;
-  after.lock(lock);
-  Status leased = co_await set_access(opening, after.access_for(opening.id()));
-  if (leased && lock.range == qemu_writes) {
-    leased = check_next_after_source(opening);
-    if (leased) leased = check_unwritten_since_unlock(opening);
-    opening.has_been_writer |= leased.has_value();
-    if (!leased) CO_TRY(co_await give_up_unlocked_leases(file));
+  if (is_qemus_byte(lock.range)) {
+    if (file.locks->conflict_with(lock)) co_return false;
+    Status leased = co_await take_lease(opening, lock);
+    if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {
+      filesystem.failures.report(leased.error(), opening.handle->id());
+      co_return false;
+    }
+    CO_TRY(leased);
   }
-  if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {
-    filesystem.failures.report(leased.error(), opening.handle->id());
-    co_return false;
+  if (lock.is_qemus()) {
+    CO_TRY(co_await change_table(filesystem, opening, [=](ByteLocks& locks) { locks.lock(lock); }));
+    co_return true;
   }
-  CO_TRY(leased);
-  file.locks->lock(lock);
-  file.changed.notify_all();  // an exclusive lock may have become shared
+  const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+  const Result<bool> granted = co_await locks->try_lock(*opening.handle, lock, waiter);
+  file.charges.recount(*file.locks);
+  if (granted == true) file.changed.notify_all();  // an exclusive lock may have become shared
   CO_TRY(co_await give_up_unlocked_leases(file));
-  co_return true;
+  co_return granted;
+}
+
+// These two return an errno, or 0.
+Task<Result<int>> lock_now(Request request, Opening& opening, ByteLock lock) {
+  for (Duration rest = first_wait_for_close;; rest *= 2) {
+    CO_ASSIGN(bool granted, co_await try_lock(request.filesystem, opening, lock));
+    if (granted) co_return 0;
+    const bool may_be_closed = lock.range == flock_byte && !opening.file.locks->conflict_with(lock);
+    if (!may_be_closed || rest > last_wait_for_close) co_return EAGAIN;
+    co_await request.filesystem.host.loop().sleep(rest);
+  }
+}
+
+Task<Result<int>> wait_for_lock(Request request, Opening& opening, ByteLock lock,
+                                FileLocks& locks) {
+  OpenFile& file = opening.file;
+  auto wake = [](fuse_req_t, void* signal) { static_cast<Signal*>(signal)->notify_all(); };
+  fuse_req_interrupt_func(request.raw, wake, &file.changed);
+  FileLocks::Waiter waiter(locks);
+  while (true) {
+    CO_ASSIGN(bool granted, co_await try_lock(request.filesystem, opening, lock, &waiter));
+    if (granted) co_return 0;
+    if (fuse_req_interrupted(request.raw)) co_return EINTR;
+    if (request.filesystem.stopping) co_return ENOTCONN;
+    const bool polls = !is_qemus_byte(lock.range) && !file.locks->conflict_with(lock);
+    const Duration until_poll = waiter.next_attempt() - request.filesystem.host.loop().now();
+    co_await file.changed.wait_for(polls ? std::max<Duration>(until_poll, 1ms)
+                                         : lease_retry_interval);
+  }
+}
+
+Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool wait) {
+  Filesystem& filesystem = request.filesystem;
+  LockQuota& quota = filesystem.files.lock_quota();
+  if (opening.file.locks->size() >= max_locks_per_file ||
+      ((wait || !lock.is_qemus()) && quota.is_used_up(lock.user))) {
+    co_return request.reply_errno(ENOLCK);
+  }
+  LockQuota::Charges running(quota);
+  running.add(lock.user);
+  Result<int> answer;
+  if (wait) {
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    answer = co_await wait_for_lock(request, opening, lock, *locks);
+    if (!locks->is_settled()) (void)co_await locks->settle();  // gives up its place in line
+  } else {
+    answer = co_await lock_now(request, opening, lock);
+  }
+  if (failed_with(answer, Code::too_large) || failed_with(answer, Code::unsupported)) {
+    filesystem.failures.report({Code::no_space, answer.error().message}, opening.handle->id());
+    answer = ENOLCK;
+  }
+  CO_TRY(answer);
+  co_return request.reply_errno(*answer);
 }
 
 Task<Status> set_lock(Request request, fuse_ino_t, fuse_file_info info, flock wanted, int wait) {
   Opening& opening = Opening::from(info.fh);
-  Signal& changed = opening.file.changed;
-  ByteLock lock = to_byte_lock(wanted, info);
+  const ByteLock lock = to_byte_lock(request, info, wanted);
+  if (wanted.l_type != F_UNLCK) co_return co_await serve_lock(request, opening, lock, wait);
   const ByteLocks& locks = *opening.file.locks;
-  const bool unlocks = wanted.l_type == F_UNLCK;
-  if (locks.size() >= max_locks_per_file && (!unlocks || locks.would_split(lock))) {
+  if (locks.would_split(lock) && (locks.size() >= max_locks_per_file ||
+                                  request.filesystem.files.lock_quota().is_used_up(lock.user))) {
     co_return request.reply_errno(ENOLCK);
   }
-  if (unlocks) co_return co_await serve_unlock(request, opening, lock);
+  co_return co_await serve_unlock(request, opening, lock);
+}
 
-  auto wake = [](fuse_req_t, void* signal) { static_cast<Signal*>(signal)->notify_all(); };
-  if (wait) fuse_req_interrupt_func(request.raw, wake, &changed);
-  while (true) {
-    CO_ASSIGN(bool granted, co_await try_lock(request.filesystem, opening, lock));
-    if (granted) co_return request.reply_done();
-    if (!wait) co_return request.reply_errno(EAGAIN);
-    if (fuse_req_interrupted(request.raw)) co_return request.reply_errno(EINTR);
-    if (request.filesystem.stopping) co_return request.reply_errno(ENOTCONN);
-    co_await changed.wait_for(lease_retry_interval);
+Task<Status> set_flock(Request request, fuse_ino_t, fuse_file_info info, int operation) {
+  Opening& opening = Opening::from(info.fh);
+  const ByteLock lock =
+      to_byte_lock(request, info, LockedRange{flock_byte, bool(operation & LOCK_EX)});
+  if (operation & LOCK_UN) co_return co_await serve_unlock(request, opening, lock);
+  // As in Linux, an upgrade lets go first. Otherwise two readers would wait for each other.
+  if (lock.exclusive && !opening.file.locks->stands_in_the_way(lock.owner, {flock_byte, false})) {
+    CO_TRY(co_await unlock(request.filesystem, opening, lock.owner, flock_byte));
   }
+  co_return co_await serve_lock(request, opening, lock, !(operation & LOCK_NB));
 }
 
 }  // namespace
 
-Task<Status> drop_locks(OpenFile& file, LockOwner owner) {
-  if (!file.locks->holds_any(owner)) co_return ok();
-  co_return co_await unlock(file, owner, every_byte);
+Task<Status> drop_locks(Filesystem& filesystem, Opening& opening, LockOwner owner) {
+  if (!opening.file.locks->holds_any(owner)) co_return ok();
+  co_return co_await unlock(filesystem, opening, owner, every_byte);
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {
-  operations.getlk = test_lock;
+  operations.getlk = route<test_lock>;
   operations.setlk = route<set_lock>;
+  operations.flock = route<set_flock>;
 }
 
 }  // namespace atsfs::fuse

@@ -4,8 +4,12 @@
 
 namespace atsfs::fuse {
 
+std::shared_ptr<FileLocks> Opening::cluster_locks() const {
+  return volume->locks(*handle, file.locks);
+}
+
 Opening& OpenFiles::add(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle) {
-  OpenFile& file = files_.try_emplace(handle->id(), host_, handle->id()).first->second;
+  OpenFile& file = files_.try_emplace(handle->id(), host_, handle->id(), lock_quota_).first->second;
   file.openings.push_back({file, std::move(volume), std::move(handle)});
   return file.openings.back();
 }
@@ -14,11 +18,17 @@ Task<Status> OpenFiles::close(Opening& opening) {
   OpenFile& file = opening.file;
   FileId id = opening.handle->id();
   opening.closing = true;
+  const bool has_locked = opening.handle->takes_turns();
   file.locks->drop_opening(opening.id());
+  file.charges.recount(*file.locks);
   file.changed.notify_all();
   {
     // A change of locks through another opening may be using this one's handle.
     auto permit = co_await file.lock_changes.acquire();
+  }
+  if (has_locked) {
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    (void)co_await locks->settle();  // it is tried again, and nobody is left to tell
   }
   Status status = co_await opening.handle->close();
 

@@ -9,7 +9,8 @@
 #include <memory>
 
 #include "base/semaphore.h"
-#include "serve/byte_locks.h"
+#include "locks/file_locks.h"
+#include "serve/fuse/lock_quota.h"
 #include "serve/host.h"
 
 namespace atsfs::fuse {
@@ -31,6 +32,8 @@ struct Opening {
   bool has_been_writer = false;         // it has locked the byte by which QEMU writes
   std::optional<WriteMark> gave_up_at;  // when it unlocked the byte by which QEMU writes
 
+  std::shared_ptr<FileLocks> cluster_locks() const;
+
   // What the kernel calls a file handle.
   OpeningId id() const { return {reinterpret_cast<uintptr_t>(this)}; }
   static Opening& from(uint64_t file_handle) {
@@ -50,9 +53,10 @@ struct WriteQueue {
 };
 
 struct OpenFile {
-  OpenFile(Host& host, FileId id)
+  OpenFile(Host& host, FileId id, LockQuota& quota)
       : meter(host.activity().meter(id)),
         locks(host.locks(id)),
+        charges(quota),
         lock_changes(host.loop()),
         changed(host.loop()),
         doubtful_writes(host.loop()) {}
@@ -60,6 +64,7 @@ struct OpenFile {
   std::list<Opening> openings;
   std::shared_ptr<Activity::Meter> meter;
   std::shared_ptr<ByteLocks> locks;
+  LockQuota::Charges charges;
   Semaphore lock_changes;  // held while a change of locks waits for its lease
   Signal changed;          // a lock or an opening has gone
   WriteQueue doubtful_writes;
@@ -77,9 +82,11 @@ class OpenFiles {
 
   Opening* find_unnamed(FileId id);
   void wake_lock_waiters();
+  LockQuota& lock_quota() { return lock_quota_; }
 
  private:
   Host& host_;
+  LockQuota lock_quota_;
   std::map<FileId, OpenFile> files_;
 };
 

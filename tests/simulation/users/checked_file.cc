@@ -271,6 +271,11 @@ void CheckedFile::note_handoff() {
   if (access_ != Access::exclusive && hold_ && hold_->writable) end_hold();
 }
 
+void CheckedFile::note_taking_turns() {
+  takes_turns_ = true;
+  end_hold();
+}
+
 // This handle had the lease, and another host has written since: it must have been given up.
 void CheckedFile::check_not_superseded(Interval request) const {
   for (const Edit& edit : history_.content.edits()) {
@@ -284,8 +289,9 @@ void CheckedFile::check_not_superseded(Interval request) const {
 void CheckedFile::note_granted(bool writable, Interval request, Releases before) {
   history_.leases.check_granted(life_.fate, writable, request);
   if (writable) referee_.handoffs().check_granted(id_, life_.machine().name, request);
-  if (writable && !(hold_ && hold_->writable)) check_not_superseded(request);
+  if (writable && !(hold_ && hold_->writable) && !takes_turns_) check_not_superseded(request);
   if (writable) first_held_ = std::min(first_held_, request.ended);
+  if (takes_turns_) return;
   bool raced_a_release = before.running > 0 || releases_->begun != before.begun;
   if (raced_a_release || (hold_ && hold_->writable >= writable)) return;
   end_hold();

@@ -42,6 +42,8 @@ class CheckedFile {
   void note_created(Moment began) { note_granted(true, {began, referee_.now()}, Releases{}); }
   // A handoff is about to take the lease from handles that only wrote.
   void note_handoff();
+  // It asks for a lock. From now on any lock call may end its lease, and it expects other writers.
+  void note_taking_turns();
 
  private:
   Task<Status> apply(Edit& edit, Task<Status> request);
@@ -65,6 +67,7 @@ class CheckedFile {
   Releases* releases_;
 
   Access access_ = Access::none;
+  bool takes_turns_ = false;
   Hold* hold_ = nullptr;
   Moment first_held_;  // the writer lease
   Moment sync_failed_;

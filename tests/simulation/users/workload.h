@@ -5,6 +5,7 @@
 
 #include "tests/simulation/dice.h"
 #include "tests/simulation/users/client.h"
+#include "tests/simulation/users/lock_users.h"
 
 namespace atsfs::sim {
 
@@ -27,7 +28,8 @@ class Workload {
   void begin_on(Life& life);  // it has mounted
   // Users finish their requests and close their files.
   void wind_down();
-  bool is_idle() const { return users_.running() == 0; }
+  bool is_idle() const { return users_.running() == 0 && lock_users_.is_idle(); }
+  LockUsers& lock_users() { return lock_users_; }
 
  private:
   struct OpenFile {
@@ -93,6 +95,7 @@ class Workload {
   bool is_winding_down_ = false;
   Signal wound_down_;
   TaskGroup users_;
+  LockUsers lock_users_;
 };
 
 }  // namespace atsfs::sim

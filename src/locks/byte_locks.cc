@@ -1,4 +1,4 @@
-#include "serve/byte_locks.h"
+#include "locks/byte_locks.h"
 
 #include <algorithm>
 
@@ -6,10 +6,7 @@ namespace atsfs {
 
 std::optional<ByteLock> ByteLocks::conflict_with(const ByteLock& wanted) const {
   for (const ByteLock& held : locks_) {
-    if (held.owner != wanted.owner && held.range.overlaps(wanted.range) &&
-        (held.exclusive || wanted.exclusive)) {
-      return held;
-    }
+    if (held.owner != wanted.owner && held.lock().conflicts_with(wanted.lock())) return held;
   }
   return std::nullopt;
 }
@@ -35,6 +32,24 @@ void ByteLocks::unlock(LockOwner owner, ByteRange range) {
 
 void ByteLocks::drop_opening(OpeningId opening) {
   std::erase_if(locks_, [&](const ByteLock& held) { return held.opening == opening; });
+}
+
+void ByteLocks::drop_life(Incarnation ended) {
+  std::erase_if(locks_, [&](const ByteLock& held) { return held.life == ended; });
+}
+
+Holdings ByteLocks::holdings_of(Incarnation life) const {
+  std::vector<LockedRange> locks;
+  for (const ByteLock& held : locks_) {
+    if (held.life == life) locks.push_back(held.lock());
+  }
+  return Holdings(locks);
+}
+
+bool ByteLocks::stands_in_the_way(LockOwner owner, LockedRange lock) const {
+  return std::ranges::any_of(locks_, [&](const ByteLock& held) {
+    return held.owner == owner && held.lock().conflicts_with(lock);
+  });
 }
 
 bool ByteLocks::would_split(const ByteLock& unlocked) const {

@@ -1,4 +1,5 @@
-// The POSIX and open-file-description locks that processes on this host hold on one file.
+// The POSIX, open-file-description and flock locks that processes on this host hold on one file.
+// It is plain data, and outlasts incarnations.
 //
 // Locks of one owner never overlap. Neighbours are not merged, so a one-byte lock stays
 // recognisable: that is how QEMU says what it needs of an image.
@@ -9,23 +10,24 @@
 #include <vector>
 
 #include "image/handle.h"
+#include "locks/holdings.h"
 
 namespace atsfs {
 
 using LockOwner = Number<struct LockOwnerTag, uint64_t>;  // a process or an open file description
 using OpeningId = Number<struct OpeningTag, uint64_t>;
 
-struct ByteRange {
-  uint64_t first = 0, last = 0;  // inclusive
-
-  bool operator==(const ByteRange&) const = default;
-  bool overlaps(ByteRange other) const { return first <= other.last && other.first <= last; }
-};
-
-inline constexpr ByteRange every_byte{0, INT64_MAX};
 inline constexpr ByteRange qemu_reads{100, 100};
 inline constexpr ByteRange qemu_writes{101, 101};
 inline constexpr ByteRange qemu_forbids_writers{201, 201};
+
+// QEMU takes shared locks of one of these bytes, and probes for exclusive ones. It does so in a
+// migration's downtime, so those stay out of the lock record, and leases stand for them.
+constexpr bool is_qemus_byte(ByteRange range) {
+  constexpr uint64_t permissions = 5;
+  return range.first == range.last &&
+         (range.first - 100 < permissions || range.first - 200 < permissions);
+}
 
 struct ByteLock {
   ByteRange range;
@@ -33,6 +35,11 @@ struct ByteLock {
   LockOwner owner;
   OpeningId opening;
   int process = 0;
+  uint32_t user = 0;
+  Incarnation life;  // which has it in the lock record; none for QEMU's
+
+  LockedRange lock() const { return {range, exclusive}; }
+  bool is_qemus() const { return is_qemus_byte(range) && !exclusive; }
 };
 
 class ByteLocks {
@@ -42,8 +49,13 @@ class ByteLocks {
   void lock(const ByteLock& wanted);
   void unlock(LockOwner owner, ByteRange range);
   void drop_opening(OpeningId opening);
+  void drop_life(Incarnation ended);
 
+  const std::vector<ByteLock>& all() const { return locks_; }
   size_t size() const { return locks_.size(); }
+  Holdings holdings_of(Incarnation life) const;
+  // Whether the owner holds a lock that conflicts with `lock`.
+  bool stands_in_the_way(LockOwner owner, LockedRange lock) const;
   // Whether unlocking that would leave one lock more.
   bool would_split(const ByteLock& unlocked) const;
   bool holds_any(LockOwner owner) const;

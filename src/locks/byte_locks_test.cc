@@ -1,4 +1,4 @@
-#include "serve/byte_locks.h"
+#include "locks/byte_locks.h"
 
 #include <gtest/gtest.h>
 

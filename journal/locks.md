@@ -1,0 +1,102 @@
+# Locks across hosts, and data that follows them
+
+## The problem
+
+`fcntl` and `flock` locks were kept for each host alone, which the documents said and no program could
+know. An outside review ran SQLite on several hosts and lost 9 of 255 commits. OpenStack guards its image
+cache with such locks. Of the first 19 tests in `tests/filesystem/test_locks.py`, 13 failed on that code.
+Two that I expected to fail passed, the shell's lock file and the host that dies in a transaction: there
+the writer lease happened to keep the second host out.
+
+Exclusion is the easy half. SQLite keeps its descriptor open for good, and three rules that protect
+guests then work against it: the writer lease lasts until close, a reader's map may be 1.5 s old, and
+a descriptor is refused once another host has written.
+
+## One record, in a sector that was there
+
+A host enters the *sum* of its processes' locks in one record for each file, by one CAW. The entry names
+its incarnation, so a takeover voids it with no scan, and the record names the file's generation, so a
+deleted file's locks bind nobody. There is one record and no order between records to get wrong, so there
+is no Spin model. These places were considered, and only the last was built:
+
+| Where | Why not |
+|---|---|
+| The leases: exclusive takes the writer's, shared a reader's | No ranges. SQLite's RESERVED is exclusive while others hold SHARED |
+| The rest of the lease record | About 170 bytes are left, and 48 incarnations need 288. Waiters would also race a migration's CAW |
+| A new table | An upgraded volume has no room for one |
+| An xattr sector | `setxattr` could then fail for a lock, and the other way round |
+| **The file's sector in the table of directories** | Only directories used theirs, and the kernel never tells us of a lock on a directory |
+
+It needs no conversion. An older daemon would call the record a damaged bucket, so it is the feature `locks`.
+
+Entries are by range, with a bit for each host, because the case that must fit is many hosts with the same
+range. The price is few different ranges: 17 among 3 hosts, and 6 among 48. SQLite needs 3. A program that locks
+many separate records gets `ENOLCK`, where it used to get 4,096 locks that excluded nobody elsewhere.
+
+An unlock in the middle of a range needs one entry more, and must not fail. So the record may show more than the
+host holds, never less, and the excess is taken out at each heartbeat until that works. The same rule covers a
+CAW whose outcome is unknown. It is also why a lock that both widens and weakens takes two CAWs: if one
+did both and its reply were lost, the process would believe in an exclusive lock that the record no longer showed.
+
+## Data follows the lock
+
+Before anything leaves the record, the host publishes the file and gives up the writer lease. After a
+grant it drops its copy of the map. A descriptor that has asked for a lock is never superseded.
+
+- **Whose changes stop holding the lease?** Only those of descriptors that have asked for a lock. Ending everybody's would be
+  simpler, but libvirt locks byte 1 of a running guest's image, and a guest with `locking=off` has only
+  its changes to hold its lease.
+- **A request for a lock gives the lease up too.** `exec 9>lock; flock 9` truncates first. A waiter that kept
+  the lease for that would give `EBUSY` to every other host's `open`.
+- **A wrong guess:** I thought that dropping the map was what made the next holder's reads right. In the common
+  case it is not needed, since a view is thrown away whenever the lease has changed hands. It matters only if a second
+  descriptor keeps the lease, and that case has a scenario of its own.
+
+Commands, counted at the simulated array with real daemons:
+
+| | 83db35a | Now |
+|---|---:|---:|
+| QEMU takes five bytes, probes five and lets go, on two hosts in turn | 8 | 8 |
+| A lock and an unlock | 0 | 3 |
+| Lock, read, overwrite, unlock, on two hosts in turn | `EBUSY` | 25 |
+| One SQLite commit, on one host | 134 | 193 |
+
+The last row also has whatever else changed between those commits.
+
+## QEMU stays out
+
+Its shared one-byte locks and its probes come in a migration's downtime, and the leases already exclude
+for them. So they stay in the host's table. The cost is one exception: an exclusive lock of a whole image on one host does not meet
+a QEMU on another. Making such a lock take the writer lease would close that, but then no other host could unlink or truncate a
+locked lock file, which programs do.
+
+## Waiting in turn
+
+A waiter polls, and a host that has just unlocked is always first to lock again. So waiters enter
+themselves in the record, whose list of hosts is the line. Turns in 10 s of simulated time, each 20 ms long, with
+and without the guard `lock_waiters_come_first`, which is the whole of the design that lost:
+
+| | Polling alone | With a line |
+|---|---|---|
+| 6 hosts: fewest and most turns, and their sum | 2, 145; 492 | 42, 43; 255 |
+| 48 hosts | 1, 42; 533 | 6, 7; 308 |
+| One writer among five readers: the writer's turns | 1, after the readers had stopped | 102 |
+
+The line halves the rate of a lock that is always wanted, since it lies idle until the next in line looks. We pay that.
+
+The line is only a courtesy, so it can be wrong without harm. A call that cannot wait yields only to a waiter that could have
+its lock at once, as if the unlock had handed it over. A call that can wait yields for 2 s at most, because the holder may be its own parent.
+Nobody yields to a host that has missed two heartbeats.
+
+A thousand waiters on one host sent 21,670 commands in 4 s. All waiters of a host now share one look every 2 ms.
+
+## What the simulation found
+
+Thirteen seeds of the first 1,600 were refused a lock just after a takeover. I had read a *holder's* slot
+again before a refusal, but not that of a host in line, and not for a waiter's first attempt.
+
+## Left open
+
+- The kernel ends a `flock` or an open-file-description lock after `close()` has returned. `LOCK_NB` looks again for
+  a quarter of a second. An `fcntl` call does not, because FUSE does not say which kind it is, and SQLite must be refused quickly.
+- Two hosts that hold different ranges cannot write at the same time (P4). The second waits 2 s, and gets `EBUSY`.

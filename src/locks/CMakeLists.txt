@@ -1,0 +1,1 @@
+atsfs_library(atsfs_locks LINK atsfs_image)

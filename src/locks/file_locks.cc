@@ -1,0 +1,273 @@
+#include "locks/file_locks.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr Duration shortest_rest = 1ms, longest_rest = 50ms;
+// The holder that an earlier waiter waits for may itself be waiting for the later one.
+constexpr Duration longest_courtesy = 2s;
+// A waiter on a host that has been silent for so many heartbeats will not come soon.
+constexpr uint32_t ticks_until_ignored = 2;
+
+std::optional<LockRecord> pack_dropping_waiters_if_need_be(Roster roster, uint32_t generation) {
+  if (auto record = roster.to_record(generation)) return record;
+  roster.drop_waiters();
+  return roster.to_record(generation);
+}
+
+Decision write_if_changed(LockRecord& next, LockRecord wanted) {
+  if (Roster(next) == Roster(wanted) && next.generation == wanted.generation) {
+    return Decision::leave;
+  }
+  next = std::move(wanted);
+  return Decision::write;
+}
+
+}  // namespace
+
+FileLocks::Waiter::Waiter(FileLocks& locks) : locks_(locks) { locks_.waiters_.push_back(this); }
+
+FileLocks::Waiter::~Waiter() {
+  locks_.waiters_.remove(this);
+  locks_.untidy_ |= awaited_.has_value();
+}
+
+void FileLocks::Waiter::note_refusal(bool for_a_holder) {
+  reached("waited_for_lock");
+  Runtime& runtime = locks_.session_.runtime();
+  yields_since_ =
+      for_a_holder ? std::nullopt : std::optional(yields_since_.value_or(runtime.now()));
+  rest_ = std::clamp(2 * rest_, shortest_rest, longest_rest);
+  const Duration half = rest_ / 2;
+  next_attempt_ = locks_.traffic_.book_poll(half + Duration(runtime.random() % half.count()));
+}
+
+bool FileLocks::Waiter::has_yielded_enough() const {
+  return yields_since_ && locks_.session_.runtime().now() > *yields_since_ + longest_courtesy;
+}
+
+FileLocks::FileLocks(std::shared_ptr<Image> image, std::shared_ptr<ByteLocks> table,
+                     LockTraffic& traffic)
+    : image_(std::move(image)),
+      table_(std::move(table)),
+      traffic_(traffic),
+      session_(image_->context().session),
+      registry_(image_->context().registry),
+      record_(session_, session_.geometry().directory(image_->id().index)),
+      changing_(session_.runtime()) {}
+
+Status FileLocks::require_feature() const {
+  if (session_.has(Feature::locks) || !guard("locks_wait_for_their_feature")) return ok();
+  return fail(Code::unsupported,
+              "this volume cannot lock files across hosts yet; run 'atsfs upgrade'");
+}
+
+// A record is handed down with its index, and a lock is void once its host has ended.
+Result<Roster> FileLocks::roster_of(const LockRecord& record) const {
+  const uint32_t generation = image_->id().generation;
+  if (record.generation > generation && guard("deleted_file_takes_no_lock")) {
+    return fail(file_is_gone());
+  }
+  const bool is_inherited = record.generation < generation && guard("old_files_locks_are_void");
+  Roster roster(is_inherited ? LockRecord{} : record);
+  roster.remove_if([&](Incarnation host) {
+    if (!guard("lock_waits_for_takeover") && registry_.peer(host.slot).silent_ticks > 1)
+      return true;
+    return registry_.has_ended(host) && guard("locks_end_with_their_host");
+  });
+  return roster;
+}
+
+// Our copy of the slots may be a heartbeat old, and nobody must be refused for a host that has been
+// taken over. So the slot of each rival is read again, until one is found that has not ended.
+Task<Result<Roster>> FileLocks::confirm_rival(const FindRival& find_rival) {
+  for (;;) {
+    CO_ASSIGN(Roster roster, roster_of(record_.record()));
+    const std::optional<Roster::Obstacle> rival = find_rival(roster);
+    if (!rival || registry_.has_ended(rival->host)) co_return roster;
+    CO_TRY(co_await registry_.refresh(rival->host));
+    if (!registry_.has_ended(rival->host)) co_return roster;
+  }
+}
+
+Task<Result<std::optional<LockedRange>>> FileLocks::find_remote_holder(LockedRange wanted) {
+  CO_TRY(co_await session_.confirmed());
+  auto permit = co_await changing_.acquire();
+  auto admitted = co_await traffic_.admit();
+  CO_TRY(co_await record_.load());
+  const FindRival find_holder = [&](const Roster& roster) {
+    return roster.find_holder(session_.self(), wanted);
+  };
+  CO_ASSIGN(const Roster roster, co_await confirm_rival(find_holder));
+  const auto holder = find_holder(roster);
+  co_return holder ? std::optional(holder->lock) : std::nullopt;
+}
+
+Task<Result<bool>> FileLocks::try_lock(Handle& handle, ByteLock wanted, Waiter* waiter) {
+  ATSFS_ASSERT(&handle.image() == image_.get());
+  CO_TRY(co_await session_.confirmed());
+  CO_TRY(require_feature());
+  // A lock file is often created or truncated first. Its holder may want to write to it meanwhile.
+  handle.user().takes_turns = true;
+  if (handle.user().has_changed) CO_TRY(co_await image_->end_turn());
+
+  auto permit = co_await changing_.acquire();
+  if (table_->conflict_with(wanted)) co_return false;
+  if (waiter && session_.runtime().now() < waiter->next_attempt_) co_return false;
+  const Result<bool> granted = co_await claim(wanted, waiter);
+  if (!granted || !*granted) co_return granted;
+
+  wanted.life = session_.self();
+  claimed_ = claimed_.with(wanted.lock());
+  table_->lock(wanted);
+  if (guard("lock_begins_a_turn")) image_->begin_turn();
+  // It may have replaced an exclusive lock. It stands even if that cannot be given up just now.
+  if (Status settled = co_await settle_locked(); failed_with(settled, Code::fenced)) {
+    co_return fail(settled.error());
+  }
+  co_return true;
+}
+
+std::vector<LockedRange> FileLocks::awaited(const Waiter* except) const {
+  std::vector<LockedRange> locks;
+  for (const Waiter* waiter : waiters_) {
+    if (waiter != except && waiter->awaited_) locks.push_back(*waiter->awaited_);
+  }
+  std::ranges::sort(locks);
+  locks.erase(std::ranges::unique(locks).begin(), locks.end());
+  return locks;
+}
+
+// A request that cannot wait yields only to a waiter that could have its lock now, as if that had
+// been handed over at the unlock. Nobody yields to a waiter that is waiting for them.
+std::optional<Roster::Obstacle> FileLocks::find_earlier_waiter(const Roster& roster,
+                                                               const ByteLock& wanted,
+                                                               const Waiter* waiter) const {
+  if ((waiter && waiter->has_yielded_enough()) || !guard("lock_waiters_come_first")) {
+    return std::nullopt;
+  }
+  for (const Roster::Obstacle& other : roster.waiters_ahead(session_.self(), wanted.lock())) {
+    if (registry_.peer(other.host.slot).silent_ticks >= ticks_until_ignored) continue;
+    if (waiter ? !table_->stands_in_the_way(wanted.owner, other.lock)
+               : roster.is_free(other.lock)) {
+      return other;
+    }
+  }
+  return std::nullopt;
+}
+
+// The one step that adds to the record.
+Task<Result<bool>> FileLocks::claim(const ByteLock& wanted, Waiter* waiter) {
+  auto admitted = co_await traffic_.admit();
+  const LockedRange lock = wanted.lock();
+  const Incarnation self = session_.self();
+  CO_TRY(co_await record_.load());
+  const FindRival find_rival = [&](const Roster& roster) {
+    const auto holder = roster.find_holder(self, lock);
+    return holder ? holder : find_earlier_waiter(roster, wanted, waiter);
+  };
+  // One that polls will hear of a takeover with the next heartbeat.
+  if (!waiter || !waiter->awaited_) CO_TRY(co_await confirm_rival(find_rival));
+
+  bool granted = false, is_held = false, has_written = false;
+  auto decide = [&](LockRecord& next) -> Result<Decision> {
+    ASSIGN(Roster roster, roster_of(next));
+    const Holdings ours = roster.held_by(self);
+    const bool has_won = has_written && ours.with(lock) == ours;
+    is_held = roster.find_holder(self, lock) && guard("locks_exclude_other_hosts");
+    granted = !is_held && (has_won || !find_earlier_waiter(roster, wanted, waiter));
+    if (!granted && !waiter) return Decision::leave;
+    Result<Decision> decision = granted ? admit(next, std::move(roster), lock, waiter)
+                                        : enqueue(next, std::move(roster), lock, *waiter);
+    has_written |= decision == Decision::write;
+    return decision;
+  };
+  const Status status = co_await record_.update(decide);
+  // No failure proves that the write lost.
+  if (!status && has_written && guard("failed_lock_is_undone")) untidy_ = true;
+  CO_TRY(status);
+  if (waiter && granted) waiter->awaited_.reset();
+  if (waiter && !granted) waiter->note_refusal(is_held);
+  co_return granted;
+}
+
+Result<Decision> FileLocks::admit(LockRecord& next, Roster roster, LockedRange wanted,
+                                  const Waiter* waiter) {
+  const Incarnation self = session_.self();
+  // What the record shows of us, and not `claimed_`, in case an unlock has left a range too wide.
+  roster.put({self, roster.held_by(self).with(wanted), awaited(waiter)});
+  roster.note_served(self, wanted);
+  auto packed = pack_dropping_waiters_if_need_be(std::move(roster), image_->id().generation);
+  if (!packed) {
+    return fail(Code::too_large, "this file has as many locked ranges as its record can hold");
+  }
+  // What a failed write has left in the record may not be durable.
+  const Decision decision = write_if_changed(next, *std::move(packed));
+  return untidy_ ? Decision::write : decision;
+}
+
+// With no room for its place, a waiter only polls.
+Decision FileLocks::enqueue(LockRecord& next, Roster roster, LockedRange wanted, Waiter& waiter) {
+  const Incarnation self = session_.self();
+  waiter.awaited_ = wanted;
+  roster.put({self, roster.held_by(self), awaited()});
+  auto packed = roster.to_record(image_->id().generation);
+  return packed ? write_if_changed(next, *std::move(packed)) : Decision::leave;
+}
+
+bool FileLocks::is_settled() const {
+  return !untidy_ && claimed_ == table_->holdings_of(session_.self());
+}
+
+Task<Status> FileLocks::settle() {
+  CO_TRY(session_.alive());
+  auto permit = co_await changing_.acquire();
+  co_return co_await settle_locked();
+}
+
+Task<Status> FileLocks::settle_locked() {
+  Holdings needed = table_->holdings_of(session_.self());
+  if (needed != claimed_) {
+    if (guard("unlock_ends_the_turn")) CO_TRY(co_await image_->end_turn());
+    claimed_ = std::move(needed);
+  } else if (untidy_) {
+    // Our copy may lack a write that won unseen, and no compare would then show that.
+    auto admitted = co_await traffic_.admit();
+    if (Status loaded = co_await record_.load(); !failed_with(loaded, Code::damaged)) {
+      CO_TRY(loaded);
+    }
+  } else {
+    co_return ok();
+  }
+  co_return co_await withdraw();
+}
+
+// The one step that takes away.
+Task<Status> FileLocks::withdraw() {
+  auto admitted = co_await traffic_.admit();
+  const Incarnation self = session_.self();
+  const uint32_t generation = image_->id().generation;
+  auto decide = [&](LockRecord& next) -> Result<Decision> {
+    ASSIGN(Roster roster, roster_of(next));
+    const Holdings shown = roster.held_by(self);
+    roster.put({self, claimed_, awaited()});
+    auto packed = pack_dropping_waiters_if_need_be(roster, generation);
+    untidy_ = !packed;
+    if (!packed) {
+      // A hole in a range takes room. Until there is some, other hosts see the range as it was.
+      reached("unlock_left_a_range_too_wide");
+      roster.put({self, shown.around(claimed_), {}});
+      packed = pack_dropping_waiters_if_need_be(std::move(roster), generation);
+    }
+    return packed ? write_if_changed(next, *std::move(packed)) : Decision::leave;
+  };
+  Status status = co_await record_.update(decide);
+  // Nobody can lock a file that is gone or whose record is damaged.
+  const bool is_moot = failed_with(status, Code::stale) || failed_with(status, Code::damaged);
+  if (!status) untidy_ = !is_moot && guard("failed_unlock_is_retried");
+  co_return is_moot ? ok() : status;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,318 @@
+"""fcntl and flock locks between hosts, as programs use them."""
+
+import contextlib
+import errno
+import fcntl
+import json
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from mounted import (
+    NOBODY, QEMU_WRITES, conflicting_lock, doomed, fails_with, opened, pattern, run, set_lock,
+)
+from processes import ROOT, wait_until
+
+KINDS = {
+    "posix": lambda file, kind: set_lock(file, kind, 0, 0, fcntl.F_SETLK),
+    "description": lambda file, kind: set_lock(file, kind, 0, 0),
+    "flock": lambda file, kind: fcntl.flock(file, fcntl.LOCK_NB | FLOCK_OPERATIONS[kind]),
+}
+FLOCK_OPERATIONS = {
+    fcntl.F_RDLCK: fcntl.LOCK_SH, fcntl.F_WRLCK: fcntl.LOCK_EX, fcntl.F_UNLCK: fcntl.LOCK_UN,
+}
+
+
+@contextlib.contextmanager
+def program(text, *arguments, **options):
+    command = ["/usr/bin/python3", "-u", "-c", text, *map(str, arguments)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+                          **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def lock_record(lab, path):
+    inside = path.relative_to(lab.hosts[0].mount)
+    shown = lab.atsfs("inspect", lab.hosts[0].mount, "locks", inside, "--json").stdout
+    return json.loads(shown)["records"][0]
+
+
+def waiters(lab, path):
+    return [e for e in lock_record(lab, path).get("fields", {}).get("entries", []) if e["waiting"]]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_lock_excludes_another_host(here, there, kind):
+    lock = KINDS[kind]
+    with opened(here / "file") as ours, opened(there / "file") as theirs:
+        lock(ours, fcntl.F_WRLCK)
+        for wanted in (fcntl.F_WRLCK, fcntl.F_RDLCK):
+            with fails_with(errno.EAGAIN):
+                lock(theirs, wanted)
+        lock(ours, fcntl.F_RDLCK)
+        lock(theirs, fcntl.F_RDLCK)
+        with fails_with(errno.EAGAIN):
+            lock(theirs, fcntl.F_WRLCK)
+        lock(ours, fcntl.F_UNLCK)
+        lock(theirs, fcntl.F_WRLCK)
+
+
+def test_flock_and_fcntl_do_not_meet_and_flock_still_excludes_locally(here, there):
+    with opened(here / "f") as first, opened(here / "f") as second, opened(there / "f") as theirs:
+        fcntl.flock(first, fcntl.LOCK_EX)
+        with fails_with(errno.EAGAIN):
+            fcntl.flock(second, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        assert conflicting_lock(second, 0, 0) is None and conflicting_lock(theirs, 0, 0) is None
+        set_lock(theirs, fcntl.F_WRLCK, 0, 0)
+
+
+def test_ranges_mean_what_they_mean_on_one_host(here, there):
+    with opened(here / "file") as ours, opened(there / "file") as theirs:
+        set_lock(ours, fcntl.F_WRLCK, 10, 20)
+        set_lock(ours, fcntl.F_UNLCK, 15, 5)
+        assert conflicting_lock(theirs, 12) == (fcntl.F_WRLCK, 10, 5)
+        assert conflicting_lock(theirs, 15, 0) == (fcntl.F_WRLCK, 20, 10)
+        for start, length in ((0, 10), (15, 5), (30, 0)):
+            set_lock(theirs, fcntl.F_WRLCK, start, length)
+        for byte in (10, 14, 20, 29):
+            with fails_with(errno.EAGAIN):
+                set_lock(theirs, fcntl.F_RDLCK, byte)
+        with fails_with(errno.EAGAIN):
+            set_lock(ours, fcntl.F_WRLCK, 100)  # one of QEMU's bytes, but not its kind of lock
+
+
+def test_a_host_keeps_a_shared_lock_until_its_last_holder_lets_go(here, there):
+    with opened(here / "f") as first, opened(here / "f") as second, opened(there / "f") as theirs:
+        set_lock(first, fcntl.F_RDLCK, 0, 10)
+        set_lock(second, fcntl.F_RDLCK, 5, 10)
+        set_lock(first, fcntl.F_UNLCK, 0, 0)
+        assert conflicting_lock(theirs, 0, 0) == (fcntl.F_RDLCK, 5, 10)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_data_follows_the_lock_between_descriptors_that_stay_open(here, there, kind):
+    with opened(here / "file") as ours, opened(there / "file") as theirs:
+        for turn in range(40):
+            file = (ours, theirs)[turn % 2]
+            KINDS[kind](file, fcntl.F_WRLCK)
+            assert os.fstat(file).st_size == turn * 3000
+            assert os.pread(file, 1 << 20, 0) == pattern(turn, turn * 3000)
+            os.pwrite(file, pattern(turn + 1, (turn + 1) * 3000), 0)
+            KINDS[kind](file, fcntl.F_UNLCK)
+
+
+def test_a_lock_leaves_the_lease_of_a_writer_that_takes_none(here, there):
+    """libvirt locks byte 1 of a running guest's image."""
+    with opened(here / "image") as guest, opened(there / "image") as rival:
+        os.write(guest, b"guest")
+        with opened(here / "image") as libvirt:
+            set_lock(libvirt, fcntl.F_WRLCK, 1)
+            set_lock(libvirt, fcntl.F_UNLCK, 1)
+        with fails_with(errno.EBUSY):
+            os.write(rival, b"rival")
+
+
+def test_qemus_locks_stay_out_of_the_record(pair, here):
+    with opened(here / "image") as image:
+        before = lock_record(pair, here / "image")
+        for byte in (100, QEMU_WRITES, 103, 201, 203):
+            set_lock(image, fcntl.F_RDLCK, byte)
+            assert conflicting_lock(image, 300 + 2 * (byte % 100) - byte) is None
+        set_lock(image, fcntl.F_UNLCK, QEMU_WRITES)
+        assert lock_record(pair, here / "image") == before
+
+
+def test_the_shells_lock_files(here, there):
+    """The file is truncated by each who opens it, while the holder has it open."""
+    script = 'exec 9>"$0/lock"; flock 9; n=$(cat "$0/count"); echo $((n + 1)) >"$0/count"'
+    (here / "count").write_text("0")
+
+    def count(directory):
+        for _ in range(10):
+            run("bash", "-ec", script, directory, timeout=120)
+
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(count, [here, there] * 2))
+    assert (here / "count").read_text() == "40\n"
+    for directory in [here, there] * 5:
+        run("flock", "--nonblock", directory / "lock", "true")
+
+
+@pytest.mark.parametrize("call", ["lockf", "flock"])
+def test_a_waiter_is_served_or_interrupted_and_a_lock_ends_with_its_process(pair, here, there, call):
+    hold = f"import fcntl, sys; f = open(sys.argv[1], 'a'); fcntl.{call}(f, 2); print(); input()"
+    with program(hold, here / "file") as holder:
+        holder.stdout.readline()
+        with program(hold, there / "file") as impatient:
+            wait_until(lambda: waiters(pair, here / "file"), "it waits")
+            impatient.terminate()
+            assert impatient.wait(30) == -signal.SIGTERM
+        assert not waiters(pair, here / "file")
+        with program(hold, there / "file") as patient:
+            wait_until(lambda: waiters(pair, here / "file"), "it waits")
+            holder.kill()
+            assert patient.stdout.readline() == "\n"
+
+
+def test_two_readers_can_both_upgrade_a_flock(here, there):
+    def upgrade(file):
+        fcntl.flock(file, fcntl.LOCK_EX)
+        fcntl.flock(file, fcntl.LOCK_UN)
+
+    with opened(here / "f") as ours, opened(there / "f") as theirs, ThreadPoolExecutor(2) as threads:
+        fcntl.flock(ours, fcntl.LOCK_SH)
+        fcntl.flock(theirs, fcntl.LOCK_SH)
+        assert not wait([threads.submit(upgrade, file) for file in (ours, theirs)], 60).not_done
+
+
+def test_a_full_record_refuses_locks_but_no_unlock(here, there):
+    with opened(here / "file") as ours, opened(there / "file") as theirs:
+        with fails_with(errno.ENOLCK):
+            for start in range(1000, 9000, 10):
+                set_lock(ours, fcntl.F_WRLCK, start, 5)
+        assert start == 1000 + 17 * 10
+        assert conflicting_lock(theirs, start) is None
+        set_lock(ours, fcntl.F_UNLCK, 1002)
+        assert conflicting_lock(theirs, 1002) == (fcntl.F_WRLCK, 1000, 5)
+        set_lock(ours, fcntl.F_UNLCK, 1010, 0)
+        set_lock(theirs, fcntl.F_WRLCK, 1002)
+
+
+def test_a_user_has_a_bounded_share_of_locks(here):
+    take_all = """if True:
+        import fcntl, sys
+        files = [open(name) for name in sys.argv[1:]]
+        try:
+            for count in range(4000):
+                fcntl.lockf(files[count % 4], fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 1000 + count // 4)
+        except OSError as error:
+            print(count, error.errno)
+        else:
+            print("no limit")
+        input()
+    """
+    names = [here / name for name in "abcd"]
+    for name in names:
+        name.touch(0o644)
+    for _ in range(2):
+        with program(take_all, *names, user=NOBODY, cwd="/") as greedy, opened(names[0]) as roots:
+            assert greedy.stdout.readline().split() == ["1024", str(errno.ENOLCK)]
+            set_lock(roots, fcntl.F_RDLCK, 0, 0)
+
+
+TRANSACTIONS = """if True:
+    import sqlite3, sys
+    database = sqlite3.connect(sys.argv[1], timeout=300, isolation_level=None)
+    database.execute("PRAGMA journal_mode = " + sys.argv[2])
+    for _ in range(int(sys.argv[3])):
+        database.execute("BEGIN IMMEDIATE")
+        (count,) = database.execute("SELECT count FROM counter").fetchone()
+        database.execute("UPDATE counter SET count = ?", (count + 1,))
+        database.execute("INSERT INTO log VALUES (?, randomblob(3000))", (count,))
+        database.execute("COMMIT")
+        print(count)
+        assert database.execute("SELECT count = (SELECT count(*) FROM log) FROM counter").fetchone()[0]
+"""
+
+
+def make_database(path):
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript(
+            "CREATE TABLE counter (count); INSERT INTO counter VALUES (0);"
+            "CREATE TABLE log (number UNIQUE, filling);"
+        )
+
+
+def logged_numbers(path):
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        return sorted(number for (number,) in database.execute("SELECT number FROM log"))
+
+
+@pytest.mark.parametrize("journal", ["DELETE", "PERSIST"])
+def test_sqlite_loses_no_commit(make_lab, journal):
+    lab = make_lab(hosts=3)
+    make_database(lab.hosts[0].mount / "db")
+    with contextlib.ExitStack() as running:
+        writers = [
+            running.enter_context(program(TRANSACTIONS, host.mount / "db", journal, 20))
+            for host in lab.hosts * 2
+        ]
+        committed = [int(line) for writer in writers for line in writer.stdout]
+        assert [writer.wait() for writer in writers] == [0] * 6
+    assert sorted(committed) == logged_numbers(lab.hosts[1].mount / "db") == list(range(120))
+    lab.check()
+
+
+def test_sqlite_outlives_a_host_that_dies_in_a_transaction(make_lab):
+    """With a cache of one page, the transaction has reached the database and must be undone."""
+    begin = """if True:
+        import sqlite3, sys
+        database = sqlite3.connect(sys.argv[1], isolation_level=None)
+        database.executescript('''PRAGMA cache_size = 1; BEGIN IMMEDIATE;
+            WITH RECURSIVE n(i) AS (SELECT 100 UNION SELECT i + 1 FROM n WHERE i < 200)
+            INSERT INTO log SELECT i, randomblob(3000) FROM n;''')
+        print()
+        input()
+    """
+    lab = make_lab(hosts=2, stale_window="3s")
+    doomed_path, path = (host.mount / "db" for host in lab.hosts)
+    make_database(path)
+    empty = path.stat().st_size
+    with program(begin, doomed_path) as victim:
+        victim.stdout.readline()
+        assert doomed_path.stat().st_size > empty
+        lab.hosts[0].kill()
+        with program(TRANSACTIONS, path, "DELETE", 3) as survivor:
+            assert survivor.stdout.read().split() == ["0", "1", "2"]
+    assert logged_numbers(path) == [0, 1, 2]
+    lab.check()
+
+
+def test_a_fenced_holder_loses_its_lock_and_learns_of_it(make_lab):
+    lab = make_lab(hosts=2)
+    victim, survivor = lab.hosts
+    with doomed(victim.mount / "file") as held, opened(survivor.mount / "file") as theirs:
+        set_lock(held, fcntl.F_WRLCK, 0, 0)
+        os.write(held, b"before")
+        lab.atsfs("evict", survivor.mount, victim.name)
+        set_lock(theirs, fcntl.F_WRLCK, 0, 10)
+        assert os.pread(theirs, 10, 0) == b"before"
+        victim.wait_for_rejoin()
+        with opened(victim.mount / "file") as again:
+            set_lock(again, fcntl.F_WRLCK, 10, 0)
+        for call in (
+            lambda: os.write(held, b"after"),
+            lambda: set_lock(held, fcntl.F_RDLCK, 20),
+            lambda: conflicting_lock(held, 0),
+            lambda: set_lock(held, fcntl.F_UNLCK, 0, 0),
+        ):
+            with fails_with(errno.EIO):
+                call()
+
+
+def test_a_lock_ends_with_its_daemon(make_lab):
+    lab = make_lab(hosts=2)
+    with doomed(lab.hosts[0].mount / "file") as held, opened(lab.hosts[1].mount / "file") as theirs:
+        fcntl.flock(held, fcntl.LOCK_EX)
+        lab.hosts[0].stop()
+        fcntl.flock(theirs, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_without_the_feature_a_lock_is_refused_and_qemu_still_works(make_lab, monkeypatch):
+    monkeypatch.setenv("ATSFS_LACKS_FEATURES", "locks")
+    lab = make_lab(hosts=1, bin_directory=ROOT / "build-hooks/bin")
+    with opened(lab.hosts[0].mount / "file") as file:
+        for lock in KINDS.values():
+            with fails_with(errno.ENOLCK):
+                lock(file, fcntl.F_WRLCK)
+        set_lock(file, fcntl.F_RDLCK, QEMU_WRITES)
+    assert "atsfs upgrade" in lab.hosts[0].log_tail()
