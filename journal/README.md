@@ -19,6 +19,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## The device
 
+- [UNMAP is advice](unmap-is-advice.md)
+- [ENOSPC from an array that had room again](old-refusals.md)
 - [A key for each path](path-keys.md)
 - [When the array may have lost its cache](lost-cache.md)
 - [Kernel devices: pass-through on each path, and no io_uring](kernel-devices.md)

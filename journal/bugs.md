@@ -124,3 +124,5 @@
 | Two live hosts shared a name, if one mounted while the other stalled for 6 s, or both joined at once (P4) | outside review | A slot asks for its name before it takes it ([host-names.md](host-names.md)) |
 | Two hosts both got an exclusive `fcntl` or `flock` lock, and SQLite lost commits | outside review | [A lock record](locks.md) for each file |
 | For up to a heartbeat after a takeover, a lock was still refused for the dead host's place in line | seeded simulation, 13 seeds in 1,600, before it was released | The slot of whoever stands in the way is read again |
+| An UNMAP that the array ignored left a deleted file's data in new blocks (P6) | outside review | Zeroing is by WRITE SAME or writes |
+| For up to a second after a thin array had room again, overwrites still got ENOSPC (P7) | outside review, seen once | The journal's refusal binds only those who were waiting when it was earned |

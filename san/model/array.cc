@@ -136,6 +136,11 @@ SessionId Array::newest_session() const {
   return engine_->last_session;
 }
 
+void Array::reconfigure(Configuration next) {
+  std::lock_guard lock(engine_->lock);
+  engine_->reconfigure(next);
+}
+
 Status Array::grow(uint64_t bytes) {
   std::lock_guard lock(engine_->lock);
   TRY(check_lun_size(bytes, engine_->options.bytes));

@@ -80,6 +80,7 @@ class Array {
   // Ends every session and command, and forgets registrations that were made without APTPL.
   void power_cut(PowerCut cut = {});
   SessionId newest_session() const;
+  void reconfigure(Configuration next);
   Status grow(uint64_t bytes);
 
   // --- For checkers.

@@ -81,6 +81,8 @@ struct Reply {
   bool delivered = true;
   ScsiStatus status = ScsiStatus::good;
   Sense sense;
+  bool deferred = false, descriptor_sense = false;
+  uint8_t sense_length = UINT8_MAX;  // at most
   uint32_t miscompare_offset = 0;
   Bytes data;                  // data-in, cut to the CDB's allocation length
   bool target_failed = false;  // so says the transport, whatever the status
@@ -89,7 +91,7 @@ struct Reply {
   bool good() const {
     return delivered && status == ScsiStatus::good && !target_failed && unmoved_bytes == 0;
   }
-  Bytes sense_bytes() const;  // fixed format
+  Bytes sense_bytes() const;
 };
 
 enum class Management { abort_task, abort_task_set, clear_task_set, reset };

@@ -16,9 +16,10 @@ Bytes mode_pages(uint8_t wanted, bool changeable, const Options& options) {
   caching.resize(20);
   control.resize(12);
   if (!changeable) {
-    caching[2] = options.volatile_cache ? 0x04 : 0;  // WCE
-    control[3] = 0x10;                               // commands may be reordered freely
-    control[5] = options.silent_aborts ? 0 : 0x40;   // TAS
+    caching[2] = options.volatile_cache ? 0x04 : 0;    // WCE
+    control[2] = options.descriptor_sense ? 0x04 : 0;  // D_SENSE
+    control[3] = 0x10;                                 // commands may be reordered freely
+    control[5] = options.silent_aborts ? 0 : 0x40;     // TAS
   }
   if (options.terse) caching.clear();
   if (wanted == caching_page || wanted == all_pages) append(pages, caching);

@@ -39,6 +39,9 @@ class Engine {
   void release_all(std::optional<FaultId> held_by);
   std::vector<JobHandle> held_jobs() const;
 
+  // odd_answers.cc
+  void reconfigure(Configuration next);
+
   // aborts.cc
   struct Login {
     Nexus nexus;
@@ -100,11 +103,17 @@ class Engine {
   void read(Job& job);
   void write(Job& job);
   void compare_and_write(Job& job);
+  void compare_early(Job& job);
+  std::atomic<uint64_t>& swaps_near(uint64_t sector) { return swaps_[sector % swaps_.size()]; }
   bool unmap(Job& job);
   bool write_same(Job& job);
   bool tear(Job& job, const Treatment& how);
   bool refused_by_medium(Job& job, bool allocates);
   void flip_one_bit(std::span<uint8_t> bytes);
+
+  // odd_answers.cc
+  std::optional<Reply> odd_refusal(Job& job);
+  void bend_reply(Job& job);
 
   // aborts.cc
   void reserve_out(const JobHandle& job);
@@ -118,6 +127,7 @@ class Engine {
   void update_access(Session& session);
   Sense reset_notice() const;
 
+  std::array<std::atomic<uint64_t>, 1021> swaps_{};  // COMPARE AND WRITEs that won, by sector
   Instant powered_at_{};
   std::mutex zeroing_mutex_;
   Instant zeroing_ends_at_{};

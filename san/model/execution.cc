@@ -137,6 +137,17 @@ bool Engine::tear(Job& job, const Treatment& how) {
   return changed;
 }
 
+// The compare of a loose COMPARE AND WRITE. Its match stands unless another one wins meanwhile.
+void Engine::compare_early(Job& job) {
+  SectorRange range = *job.decoded.range;
+  Medium::RangeLock held(medium, range, true);
+  SectorBytes current;
+  if (range.count > 0 && medium.store().read(range.first, current) &&
+      std::ranges::equal(current, std::span(job.request.data).first(sector_bytes))) {
+    job.matched_after_swaps = swaps_near(range.first);
+  }
+}
+
 void Engine::compare_and_write(Job& job) {
   SectorRange range = *job.decoded.range;
   Medium::RangeLock held(medium, range, false);
@@ -146,12 +157,14 @@ void Engine::compare_and_write(Job& job) {
   if (!medium.store().read(range.first, current)) {
     job.reply = refusal(sense::unrecovered_read_error);
   } else if (auto differing = std::ranges::mismatch(current, data).in1;
-             differing != current.end()) {
+             differing != current.end() &&
+             job.matched_after_swaps != swaps_near(range.first).load()) {
     job.reply = refusal(sense::miscompare);
     job.reply.miscompare_offset = uint32_t(differing - current.begin());
   } else {
     auto kind = job.decoded.force_unit_access ? Medium::Write::durable : Medium::Write::atomic;
     job.reply = reply_to_change(medium.write(range.first, data.last(sector_bytes), kind));
+    ++swaps_near(range.first);
   }
   record(EventKind::executed, job, job.reply.good());
 }
@@ -174,6 +187,7 @@ bool Engine::write_same(Job& job) {
   bool rejects = suffers(job, Effect::reject_halfway).has_value();
   if (rejects) range.count /= 2;
   job.reply = reply_to_change(zeros ? medium.zero(range) : medium.fill(range, job.request.data));
+  if (job.decoded.force_unit_access) medium.flush(range);
   if (rejects) job.reply = refusal(sense::invalid_field_in_cdb);
   return true;
 }

@@ -24,7 +24,15 @@ enum class Effect : uint8_t {
   flip_bit,      // one bit of a READ's data, or of what a WRITE stores, is wrong; status is GOOD
   no_space,      // whatever needs space fails, as on a thin array that is full
 
-  reject_halfway,  // a WRITE SAME does half of its sectors, and fails with ILLEGAL REQUEST
+  reject_halfway,   // a WRITE SAME does half of its sectors, and fails with ILLEGAL REQUEST
+  recovered_error,  // it succeeds, with CHECK CONDITION and a sense that is only a remark
+  deferred_error,   // it does not run, and gets the sense of some earlier command's failure
+  cut_sense,   // its sense is cut short; if it succeeded, it gets CHECK CONDITION with no sense
+  abort_late,  // it takes effect, and fails with ABORTED COMMAND
+  fail_late,   // a change takes effect, and fails with HARDWARE ERROR
+  not_ready,   // the medium is NOT READY, for one reason or another
+  allocating,  // a change meets SPACE ALLOCATION IN PROGRESS
+  write_protected,  // a change fails with WRITE PROTECTED
 
   busy,        // status BUSY
   aca_active,  // status ACA ACTIVE, as when another initiator has frozen the task set
@@ -71,6 +79,13 @@ struct Treatment {
   bool garbage = false;
   // For a tear: bit i % 64 says whether sector i lands. Random if empty.
   std::optional<uint64_t> landing_sectors;
+};
+
+// What an administrator can change while hosts are logged in.
+struct Configuration {
+  bool volatile_cache;
+  uint64_t transfer_limit, write_same_limit;
+  bool notice = true;  // a unit attention for each session
 };
 
 struct PowerCut {

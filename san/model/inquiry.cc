@@ -40,6 +40,13 @@ Bytes identification_page(const Options& options, uint16_t portal) {
   put(bytes, 16, 8, options.serial);
   put(bytes, 24, 4, 0x51'94'00'04);  // iSCSI, the relative target port, 4 bytes
   put(bytes, 30, 2, portal);
+  if (options.long_pages) {
+    // iSCSI, the port's name as text. Its length differs from portal to portal.
+    Bytes name{0x53, 0x98, 0, uint8_t(244 - 8 * (portal % 3))};
+    name.resize(name.size() + name.back(), 'p');
+    name.back() = 0;
+    bytes.insert(bytes.begin() + 4, name.begin(), name.end());
+  }
   if (options.shifting_designators) {
     Bytes second(12);
     put(second, 0, 4, 0x01'02'00'08);  // binary, the logical unit's EUI-64 name, 8 bytes

@@ -105,6 +105,11 @@ void Medium::flush() {
   cached_bytes_ = 0;
 }
 
+void Medium::set_volatile_cache(bool is_volatile) {
+  flush();
+  volatile_cache_ = is_volatile;
+}
+
 void Medium::undo(const Change& change, uint64_t sector) {
   SectorRange one{sector, 1};
   Status outcome =

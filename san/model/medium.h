@@ -54,7 +54,9 @@ class Medium {
   Status fill(SectorRange range, std::span<const uint8_t> sector);
 
   void flush();
-  void lose_power(const PowerCut& cut, Runtime& runtime);  // while nothing else runs
+  // These two only while nothing else runs.
+  void lose_power(const PowerCut& cut, Runtime& runtime);
+  void set_volatile_cache(bool is_volatile);
 
  private:
   static constexpr uint64_t stripe_sectors = MiB / sector_bytes;
@@ -75,7 +77,7 @@ class Medium {
   void undo(const Change& change, uint64_t sector);
 
   std::unique_ptr<Store> store_;
-  const bool volatile_cache_;
+  bool volatile_cache_;
   const uint64_t cache_limit_bytes_;
   std::array<std::shared_mutex, stripe_count> stripes_;
 

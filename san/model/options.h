@@ -55,8 +55,12 @@ struct Options {
   bool advisory_unmap = false;  // one UNMAP in three does nothing, whatever LBPRZ says
   WriteSame write_same = WriteSame::unmapping;
   uint64_t write_same_limit = 256 * MiB, transfer_limit = max_transfer_bytes;
-  bool terse = false;          // it has no pages on its limits, its provisioning or its cache
-  Duration zeroing_per_mib{};  // added service time of UNMAP and WRITE SAME
+  bool terse = false;       // it has no pages on its limits, its provisioning or its cache
+  bool long_pages = false;  // the port's name comes before the LUN's, and takes hundreds of bytes
+  bool descriptor_sense = false;  // D_SENSE=1
+  // SBC keeps only other COMPARE AND WRITEs from landing between the compare and the write.
+  bool loose_compare_and_write = false;
+  Duration zeroing_per_mib{};             // added service time of UNMAP and WRITE SAME
   uint64_t zeroing_bytes_per_second = 0;  // for all sessions together; 0 is no limit
   bool force_unit_access = true;  // if false DPOFUA is 0 and the bit is ignored, as on LIO's TCMU
   // As on Linux LIO, though not under its name: PREEMPT AND ABORT aborts nothing.

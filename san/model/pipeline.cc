@@ -98,6 +98,7 @@ std::optional<Reply> Engine::reason_to_refuse(Job& job) {
   }
   if (conflicts) return conflict();
   if (job.decoded.error) return refusal(*job.decoded.error);
+  if (auto refused = always_answered ? std::nullopt : odd_refusal(job)) return refused;
   if (suffers(job, Effect::target_failure)) {
     if (runtime.random() % 2 == 0) return Reply{.target_failed = true};
     job.complete({.target_failed = true});
@@ -122,6 +123,8 @@ void Engine::accept(const JobHandle& job) {
     return send_reply(job);
   }
   job->stage = Job::Stage::inside;
+  if (operation == Operation::compare_and_write && options.loose_compare_and_write)
+    compare_early(*job);
   Duration service = draw(options.service_delay);
   if (operation == Operation::unmap || operation == Operation::write_same) {
     uint64_t sectors = std::min(sectors_of(job->decoded), options.bytes / sector_bytes);
@@ -180,6 +183,7 @@ void Engine::leave_array(const JobHandle& job) {
 void Engine::deliver(const JobHandle& job) {
   Session& session = *job->session;
   if (session.connected && suffers(*job, Effect::lose_reply)) disconnect(session, true);
+  bend_reply(*job);
   if (!job->reply.good()) ++session.counters[size_t(job->decoded.operation)].failed;
   job->complete(std::move(job->reply));
   end(job);

@@ -30,6 +30,7 @@ struct Job {
   Reply reply;
   std::vector<Nexus> victims;
 
+  std::optional<uint64_t> matched_after_swaps;  // see Engine::compare_early()
   Treatment treatment;
   std::optional<Effect> held;
   FaultId held_by;  // 0 for the interceptor

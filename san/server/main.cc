@@ -20,6 +20,15 @@ constexpr auto fault_kinds = R"(Kinds:
   flip-bit      corrupt one bit of a read or write, and report success
   no-space      fail writes as a full thin array does
   reject-halfway  do half of a WRITE SAME, and reject it
+  recovered-error succeed, with CHECK CONDITION and a remark
+  deferred-error  refuse a command with the sense of an earlier one's failure
+  cut-sense     cut the sense short, or fail a command that has succeeded with no sense at all
+  abort-late    execute a command, and fail it with ABORTED COMMAND
+  fail-late     execute a change, and fail it with HARDWARE ERROR
+  not-ready     answer NOT READY
+  allocating    answer changes with SPACE ALLOCATION IN PROGRESS
+  write-protected  refuse changes
+  reconfigure   change --cache or --limit, for all hosts and with a unit attention
   busy          answer BUSY
   aca-active    answer ACA ACTIVE
   notice        answer with a unit attention of any kind
@@ -83,6 +92,11 @@ void add_personality(CLI::App& serve, Options& array) {
              "The longest WRITE SAME (default 256M)");
   add_parsed(serve, "--transfer-limit", array.transfer_limit, parse_size,
              "The longest READ or WRITE (default 32M, which is the most)");
+  serve.add_flag("--long-pages", array.long_pages, "Name the port at length before the LUN");
+  serve.add_flag("--descriptor-sense", array.descriptor_sense,
+                 "D_SENSE=1: sense in descriptor format");
+  serve.add_flag("--loose-compare-and-write", array.loose_compare_and_write,
+                 "Let a plain write land between the compare and the write");
   serve.add_flag("--terse", array.terse, "Have no pages on limits, provisioning or the cache");
   serve.add_flag("!--no-compare-and-write", array.compare_and_write,
                  "Advertise COMPARE AND WRITE but reject it");
@@ -162,6 +176,9 @@ void add_fault_options(CLI::App& fault, Order& order) {
   fault.add_option("--delay", order.delay, "slow-abort: how long an abort takes");
   fault.add_option("--lose", order.loss, "power-cut: random, everything or nothing")
       ->capture_default_str();
+  fault.add_option("--cache", order.cache, "reconfigure: volatile or protected")
+      ->check(CLI::IsMember({"volatile", "protected"}));
+  fault.add_option("--limit", order.size, "reconfigure: the longest READ, WRITE and WRITE SAME");
   fault.add_flag("--garbage", order.garbage,
                  "Tears and power-cut: fill physical sectors with noise");
 }

@@ -12,9 +12,11 @@ using nlohmann::json;
 // In the order of Effect.
 constexpr auto effect_names = std::to_array<std::string_view>({
     "fabric",  //
-    "inside",   "reply",      "lose-reply",     "tear",           "tear-aborted", "medium-error",
-    "flip-bit", "no-space",   "reject-halfway", "busy",           "aca-active",   "notice",
-    "standby",  "short-keys", "target-failure", "short-transfer", "slow-abort",   "cut-off",
+    "inside",         "reply",           "lose-reply", "tear",           "tear-aborted",
+    "medium-error",   "flip-bit",        "no-space",   "reject-halfway", "recovered-error",
+    "deferred-error", "cut-sense",       "abort-late", "fail-late",      "not-ready",
+    "allocating",     "write-protected", "busy",       "aca-active",     "notice",
+    "standby",        "short-keys",      "target-failure", "short-transfer", "slow-abort", "cut-off",
 });
 constexpr std::array<std::string_view, 3> loss_names{"random", "everything", "nothing"};
 static_assert(effect_names.size() == size_t(Effect::cut_off) + 1);
@@ -86,9 +88,24 @@ Result<json> cut_power(const Order& order, Array& array) {
   return {};
 }
 
+Result<json> reconfigure(const Order& order, Array& array) {
+  const Options now = array.options();
+  Configuration next{now.volatile_cache, now.transfer_limit, now.write_same_limit};
+  if (!order.cache.empty()) next.volatile_cache = order.cache == "volatile";
+  if (!order.size.empty()) {
+    ASSIGN(uint64_t limit, parse_size(order.size));
+    if (limit < sector_bytes) return fail(Code::invalid, "a limit is at least one sector");
+    next.transfer_limit = std::min(limit, max_transfer_bytes);
+    next.write_same_limit = limit;
+  }
+  array.reconfigure(next);
+  return {};
+}
+
 Result<json> fault(const Order& order, Array& array) {
   std::optional<uint64_t> id = parse_number(order.subject);
   if (order.kind == "power-cut") return cut_power(order, array);
+  if (order.kind == "reconfigure") return reconfigure(order, array);
   if (order.kind == "drop") {
     ASSIGN(Scope scope, parse_scope(order, array));
     array.drop_connections(scope);

@@ -12,7 +12,7 @@ namespace atsfs::san {
 // The command line as it was typed. The SAN is the one that judges it.
 struct Order {
   std::string command, kind, subject;
-  std::string host, sectors, duration, delay, size;
+  std::string host, sectors, duration, delay, size, cache;
   std::string where = "fabric", loss = "random";
   std::vector<std::string> operations;
   uint16_t portal = 0;
@@ -20,8 +20,9 @@ struct Order {
   bool all = false, existing = false, garbage = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, command, kind, subject, host, sectors,
-                                                duration, delay, size, where, loss, operations,
-                                                portal, count, skip, all, existing, garbage)
+                                                duration, delay, size, cache, where, loss,
+                                                operations, portal, count, skip, all, existing,
+                                                garbage)
 
 struct RunningSan {
   std::filesystem::path directory;

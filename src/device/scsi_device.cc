@@ -41,6 +41,17 @@ ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> path
       caught_up_(runtime),
       tasks_(runtime) {}
 
+Task<Status> ScsiDevice::open() {
+  CO_TRY(co_await paths_.open());
+  tasks_.spawn(watch_for_a_cache());
+  co_return ok();
+}
+
+void ScsiDevice::abandon(std::string reason) {
+  paths_.end(std::move(reason));
+  abandoned_.notify_all();
+}
+
 Task<> ScsiDevice::close() {
   abandon("the device was closed");
   (void)co_await tasks_.join();

@@ -20,7 +20,7 @@ namespace atsfs {
 class ScsiDevice final : public Device {
  public:
   ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, DeviceOptions options);
-  Task<Status> open() { return paths_.open(); }
+  Task<Status> open();
 
   const DeviceInfo& info() const override { return lun_.info(); }
   std::vector<PathState> paths() const override { return paths_.states(); }
@@ -47,7 +47,7 @@ class ScsiDevice final : public Device {
   Task<Status> reset() override { return paths_.resetter().reset(); }
 
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
-  void abandon(std::string reason) override { paths_.end(std::move(reason)); }
+  void abandon(std::string reason) override;
   Task<> close() override;
 
  private:
@@ -67,6 +67,7 @@ class ScsiDevice final : public Device {
 
   // scsi_device_cache.cc
   bool log(Extent extent, Buffers data, Lane lane);  // false if only a flush can keep it
+  Task<> watch_for_a_cache();
   Status judge_flush(const Reply& reply);
   void note_disturbance();
   Task<> resend_unflushed();
@@ -85,7 +86,7 @@ class ScsiDevice final : public Device {
   UnflushedLog unflushed_;
   uint64_t disturbances_ = 0;
   bool resending_ = false, flushing_early_ = false;
-  Signal caught_up_;
+  Signal caught_up_, abandoned_{runtime_};
   TaskGroup tasks_;
 };
 

@@ -1,4 +1,6 @@
 // How a ScsiDevice keeps its acknowledged writes when the array loses its cache.
+#include <spdlog/spdlog.h>
+
 #include "base/hooks.h"
 #include "device/scsi/scsi.h"
 #include "device/scsi_device.h"
@@ -22,6 +24,29 @@ bool ScsiDevice::log(Extent extent, Buffers data, Lane lane) {
   if (!is_kept) reached("no_room_to_save_a_write");
   flush_early_if_due();
   return is_kept || !guard("unsaved_write_is_flushed");
+}
+
+// A write cache can be switched on at any time. Not every array gives notice of that, and on a
+// kernel path the notice may go to another program.
+Task<> ScsiDevice::watch_for_a_cache() {
+  constexpr Duration interval = 1s;
+  bool has_skipped_flushes = false;
+  while (lun_.traits().write_cache != true && paths_.check_not_ended()) {
+    has_skipped_flushes |= !info().volatile_cache;
+    co_await abandoned_.wait_for(interval);
+    if (info().volatile_cache || !guard("cache_mode_is_watched")) continue;
+    const auto command = scsi::read_caching_mode();
+    const Result<Reply> reply = co_await paths_.send(command, Lane::background);
+    if (!reply || reply->outcome != Outcome::good) continue;
+    LunTraits traits = lun_.traits();
+    traits.apply_caching(command.received(*reply));
+    lun_.adopt(traits);
+  }
+  if (!has_skipped_flushes || !paths_.check_not_ended()) co_return;
+  spdlog::warn("the array has switched its write cache on; flushes are sent from now on");
+  if (Status flushed = co_await flush(Lane::metadata); !flushed) {
+    abandon("the array may have lost writes: " + flushed.error().message);
+  }
 }
 
 Status ScsiDevice::judge_flush(const Reply& reply) {

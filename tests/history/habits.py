@@ -12,6 +12,9 @@ HABITS = {
     "transfer_limit": (1 / 4, ["128K", str(513 * 512)]),
     "terse": (1 / 8, [True]),
     "varied_manner": (1 / 2, [True]),
+    "long_pages": (1 / 4, [True]),
+    "descriptor_sense": (1 / 3, [True]),
+    "loose_compare_and_write": (1 / 2, [True]),
     "no_fua": (1 / 8, [True]),
 }
 

@@ -11,7 +11,7 @@ from history.schedule import EVERYONE
 from processes import program, wait_until
 
 CHANGING_COMMANDS = ["write", "compare_and_write"]
-ODD_ANSWERS = ["reject-halfway", "tear"]
+ODD_ANSWERS = ["reject-halfway", "tear", "recovered-error", "deferred-error", "cut-sense", "abort-late"]
 
 
 class Nemesis:
@@ -147,6 +147,24 @@ class ArrayNemesis(Nemesis):
         choices = random.Random(fault.at)
         self._hold(fault, choices.choice(["target-failure", "short-transfer"]), count=3,
                    op=choices.choice([*CHANGING_COMMANDS, "read", "write_same"]))
+
+    def refuse_for_now(self, fault):
+        self._hold(fault, random.Random(f"kind {fault.at}").choice(["not-ready", "allocating"]))
+
+    def fail_commands(self, fault):
+        choices = random.Random(f"kind {fault.at}")
+        kind = choices.choice(["medium-error", "fail-late", "write-protected"])
+        self._hold(fault, kind, count=choices.choice([1, 4, 50]))
+
+    def run_out_of_space(self, fault):
+        """Half of the time the sectors of the claims have their space already."""
+        spares_claims = random.Random(f"kind {fault.at}").random() < 0.5
+        self._hold(fault, "no-space", op="write,write_same" if spares_claims else None)
+
+    def reconfigure(self, fault):
+        choices = random.Random(fault.at)
+        cache = choices.choice(["volatile", "volatile", "protected"])
+        self._order("reconfigure", EVERYONE, cache=cache, limit=choices.choice(["128K", "3M", "256M"]))
 
     def evict(self, fault):
         """It may be refused, since its victim or the array may be down already."""

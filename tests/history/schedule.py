@@ -21,8 +21,12 @@ HOST_FAULTS = {
     "lose_replies": 2,
     "odd_answers": 3,
     "feign_success": 2,
+    "refuse_for_now": 2,
+    "fail_commands": 1,
+    "run_out_of_space": 1,
 }
-ARRAY_FAULTS = {"stall_all": 1, "pause_array": 1, "kill_array": 1, "power_cycle": 2}
+ARRAY_FAULTS = {"stall_all": 1, "pause_array": 1, "kill_array": 1, "power_cycle": 2, "reconfigure": 1}
+BRIEF = {"odd_answers", "fail_commands", "run_out_of_space"}  # too short to excuse a takeover
 DONE_ON_THE_HOST = {"kill", "pause", "restart", "abandon"}
 
 
@@ -45,8 +49,10 @@ def deck(weights, choices):
 
 def duration(kind, window, choices):
     """Well short of the stale window, about as long, or well beyond it."""
-    if kind in ("evict", "drop"):
+    if kind in ("evict", "drop", "reconfigure"):
         return 0
+    if kind in BRIEF:
+        return window * choices.uniform(0.05, 0.4)
     low, high = choices.choice([(0.05, 0.4), (0.8, 1.3), (1.5, 2.5), (1.5, 2.5)])
     return window * choices.uniform(low, high) / (2 if kind in ARRAY_FAULTS else 1)
 

@@ -207,6 +207,22 @@ def enospc_on_a_volume_with_room(story, doctored):
     image.write(offset=2000 * MIB, error="ENOSPC")
 
 
+@STORIES.of("P7", space.check_space)
+def array_has_room_again(story, doctored):
+    story.add("inspector", "capacity", result=1000 * MIB)
+    image = story.holder("h0")
+    story.fault("run_out_of_space", "h0", 2)
+    story.wait(2.1 if doctored else 1.9)
+    image.write(error="ENOSPC")
+
+
+@STORIES.of("P8", progress.check_errors)
+def array_fails_another_hosts_commands(story, doctored):
+    image = story.holder("h0")
+    story.fault("fail_commands", "h1" if doctored else "h0", 1)
+    image.write(error="EIO")
+
+
 @STORIES.of("P7", space.check_final_fill)
 def space_has_leaked(story, doctored):
     story.add("inspector", "capacity", result=1000 * MIB)

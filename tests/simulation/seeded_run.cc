@@ -32,6 +32,9 @@ san::Options draw_array(Dice& dice) {
   if (dice.one_in(4)) array.write_same_limit = dice.pick({256 * KiB, 3 * MiB, 32 * MiB - 512});
   if (dice.one_in(8)) array.transfer_limit = dice.pick({64 * KiB, 256 * KiB + 512});
   array.terse = dice.one_in(16);
+  array.long_pages = dice.one_in(4);
+  array.descriptor_sense = dice.one_in(3);
+  array.loose_compare_and_write = dice.one_in(2);
   return array;
 }
 

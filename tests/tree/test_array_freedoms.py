@@ -23,6 +23,14 @@ QUALIFY = text_of("src/qualify/qualify.cc")
 TESTS = text_of("src/**/*_test.cc", "san/**/*_test.cc", "tests/**/*.cc", "tests/**/test_*.py")
 
 
+# What atsfs-san's command line calls them, where that is more than a change of spelling.
+ON_THE_COMMAND_LINE = {
+    "hold_in_fabric": "stall_fabric",
+    "hold_inside": "stall_array",
+    "force_unit_access": "fua",
+}
+
+
 def has_word(text, name):
     return re.search(rf"\b(no[-_])?{re.escape(name).replace('_', '[-_]')}\b", text)
 
@@ -40,7 +48,7 @@ def complaint(kind, name):
         return None if found else "there is no such test, unit test (Suite.Name) or scenario"
     if not has_word(SAN, name):
         return "the SAN does not have it"
-    if not has_word(HISTORIES_MIX, name):
+    if not has_word(HISTORIES_MIX, ON_THE_COMMAND_LINE.get(name, name)):
         return "it is not in the histories' mix"
     if not kind.startswith("wire") and not has_word(SIMULATED_MIX, name):
         return "it is not in the simulation's mix"

@@ -71,6 +71,8 @@ Task<Reply> Links::execute(Link& link, const Command& command) {
   link.answered_at_tick = tick_;
   link.silent_ticks = 0;
   if (scsi::is_power_on_notice(reply)) suspect_lost_cache();
+  if (scsi::is_low_space_notice(reply))
+    spdlog::warn("the array's thin pool is running low; add space");
   if (scsi::is_reset_notice(reply)) note_reset();
   if (link.resets > 0 && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.

@@ -23,6 +23,14 @@ Task<Result<Bytes>> read_optional(Runtime& runtime, Path& path, const scsi::Owne
   co_return Bytes(data.begin(), data.end());
 }
 
+// Only a page that needs it is asked for at a length that some targets cannot take.
+Task<Result<Bytes>> read_whole_page(Runtime& runtime, Path& path, uint8_t code) {
+  CO_ASSIGN(Bytes page, co_await read_optional(runtime, path, scsi::inquiry_page(code)));
+  const auto length = uint16_t(std::min<uint64_t>(4 + get_number(page, 2, 2), UINT16_MAX));
+  if (page.empty() || page.size() >= length || !guard("long_page_is_read_whole")) co_return page;
+  co_return co_await read_optional(runtime, path, scsi::inquiry_page(code, length));
+}
+
 std::string text_at(std::span<const uint8_t> data, size_t offset, size_t length) {
   std::string text;
   for (size_t i = offset; i < std::min(data.size(), offset + length); ++i) {
@@ -76,15 +84,15 @@ void apply_provisioning(LunTraits& traits, std::span<const uint8_t> capacity,
   }
 }
 
-void apply_caching(LunTraits& traits, std::span<const uint8_t> mode) {
+}  // namespace
+
+void LunTraits::apply_caching(std::span<const uint8_t> mode) {
   size_t page = 8 + get_number(mode, 6, 2);
-  traits.force_unit_access = get_number(mode, 3, 1) & 0x10;
+  force_unit_access = get_number(mode, 3, 1) & 0x10;
   if (mode.size() >= page + 3 && (mode[page] & 0x3F) == 0x08) {
-    traits.write_cache = bool(mode[page + 2] & 0x04);
+    write_cache = bool(mode[page + 2] & 0x04);
   }
 }
-
-}  // namespace
 
 bool LunTraits::lower_after_transfer(uint64_t rejected_sectors) {
   if (rejected_sectors * sector_bytes <= min_transfer_bytes || !guard("rejected_transfer_is_split"))
@@ -124,7 +132,7 @@ Task<Result<LunIdentity>> read_identity(Runtime& runtime, Path& path) {
   }
   CO_ASSIGN(Bytes serial, co_await read_optional(runtime, path, scsi::inquiry_page(serial_page)));
   CO_ASSIGN(Bytes designators,
-            co_await read_optional(runtime, path, scsi::inquiry_page(designators_page)));
+            co_await read_whole_page(runtime, path, designators_page));
   co_return LunIdentity{fmt::format("{} {} {}", text_at(standard, 8, 8), text_at(standard, 16, 16),
                                     text_at(serial, 4, get_number(serial, 2, 2))),
                         unit_designators(designators),
@@ -164,7 +172,7 @@ Task<Result<LunTraits>> read_traits(Runtime& runtime, Path& path) {
   }
   apply_provisioning(traits, capacity, provisioning);
   apply_limits(traits, limits);
-  apply_caching(traits, caching);
+  traits.apply_caching(caching);
   co_return traits;
 }
 

@@ -125,10 +125,10 @@ OwnedCommand compare_and_write(Sector sector, const SectorBytes& expected,
 
 OwnedCommand inquiry() { return asking_for(start(inquiry_6), 36); }
 
-OwnedCommand inquiry_page(uint8_t page) {
+OwnedCommand inquiry_page(uint8_t page, uint16_t bytes) {
   Command command = start(inquiry_6, 1);
   command.cdb[2] = page;
-  return asking_for(command, 252);
+  return asking_for(command, bytes);
 }
 
 OwnedCommand read_capacity() { return asking_for(start(service_action_in_16, 0x10), 32); }

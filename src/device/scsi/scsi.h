@@ -51,7 +51,7 @@ OwnedCommand unmap(std::span<const Extent> extents);
 OwnedCommand compare_and_write(Sector sector, const SectorBytes& expected,
                                const SectorBytes& desired, bool force_unit_access);
 OwnedCommand inquiry();
-OwnedCommand inquiry_page(uint8_t page);
+OwnedCommand inquiry_page(uint8_t page, uint16_t bytes = 252);
 OwnedCommand read_capacity();
 OwnedCommand read_caching_mode();
 OwnedCommand read_keys();
@@ -84,6 +84,8 @@ Remedy remedy_for(const Reply& reply);
 bool is_unit_attention(const Reply& reply);
 bool is_reset_notice(const Reply& reply);
 bool is_power_on_notice(const Reply& reply);
+bool is_allocating(const Reply& reply);  // a thin array will have space shortly
+bool is_low_space_notice(const Reply& reply);
 bool is_miscompare(const Reply& reply);
 bool is_rejected(const Reply& reply);     // ILLEGAL REQUEST
 bool is_unsupported(const Reply& reply);  // rejected for its form, and not for its address

@@ -1,18 +1,22 @@
+#include "base/hooks.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs::scsi {
 namespace {
 
 enum SenseKey : uint8_t {
+  no_sense = 0x0,
   recovered_error = 0x1,
   not_ready = 0x2,
   illegal_request = 0x5,
   unit_attention = 0x6,
+  data_protect = 0x7,
   aborted_command = 0xB,
   miscompare = 0xE,
 };
 
 enum SenseCode : uint16_t {
+  not_given = 0x0000,  // or cut off
   space_allocation_in_progress = 0x0414,
   sector_out_of_range = 0x2100,
   no_such_unit = 0x2500,
@@ -40,10 +44,13 @@ Remedy remedy_for(Sense sense) {
     }
     case not_ready:
       if (sense.code == space_allocation_in_progress) return Remedy::retry;
+      if (sense.code == not_given && guard("not_ready_needs_no_reason")) return Remedy::reconnect;
       // 04h is a port that is starting or on standby. LIO reports failed I/O as not ready too.
       return sense.code >> 8 == 0x04 ? Remedy::reconnect : Remedy::none;
     case illegal_request:
       return sense.code == no_such_unit ? Remedy::reconnect : Remedy::none;
+    case no_sense:  // a remark, such as a warning, that does not say whether the command ran
+      return guard("no_sense_is_no_verdict") ? Remedy::retry : Remedy::none;
     case aborted_command:
       return Remedy::retry;
     default:
@@ -71,6 +78,10 @@ Status sense_to_status(Sense sense, std::string_view action) {
       if (sense.key == illegal_request) {
         return fail(Code::unsupported, "cannot {}: the array rejects the command ({})", action,
                     detail);
+      }
+      if (sense.key == data_protect) {
+        return fail(Code::io, "cannot {}: the LUN is write-protected ({}); lift that on the array",
+                    action, detail);
       }
       return fail(Code::io, "cannot {}: the array reports {}", action, detail);
   }
@@ -114,6 +125,12 @@ Remedy remedy_for(const Reply& reply) {
 }
 
 bool is_unit_attention(const Reply& reply) { return has_sense(reply, unit_attention); }
+bool is_allocating(const Reply& reply) {
+  return has_sense(reply, not_ready) && reply.sense.code == space_allocation_in_progress;
+}
+bool is_low_space_notice(const Reply& reply) {
+  return is_unit_attention(reply) && reply.sense.code == space_running_low;
+}
 bool is_miscompare(const Reply& reply) { return has_sense(reply, miscompare); }
 bool is_rejected(const Reply& reply) { return has_sense(reply, illegal_request); }
 bool is_unsupported(const Reply& reply) {

@@ -14,6 +14,8 @@ CHANGES = {"write", "discard", "zero", "truncate", "reserve"}
 LOCKS = {"lock", "share"}
 REFUSALS = {"EBUSY", "ENOSPC", "EAGAIN"}
 ENDS_THE_DAEMON = {"kill", "restart", "abandon", "machine_down"}
+# A host fences itself if the array fails its flush, or refuses the writes that it sends again.
+FAILS_COMMANDS = {"fail_commands", "run_out_of_space"}
 EMPTIES_THE_CACHE = {"kill_array", "power_cycle"}
 
 

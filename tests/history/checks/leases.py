@@ -2,7 +2,14 @@
 
 import itertools
 
-from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, LOCKS, Violation
+from history.checks.history import (
+    AUDIT_LAG,
+    CHANGES,
+    ENDS_THE_DAEMON,
+    FAILS_COMMANDS,
+    LOCKS,
+    Violation,
+)
 from history.record import NEVER
 
 NEED_THE_LEASE = {"create", "unlink", "publish", "copy"}
@@ -87,7 +94,9 @@ def gone_at(history, host, since):
     ago, if the host has not been mounted since: its slot then still shows the old one."""
     events = [fence for fence in history.fences if fence.target == host]
     events += [
-        fault for fault in history.faults_of(host) if fault.path in ENDS_THE_DAEMON | {"evict"}
+        fault
+        for fault in history.faults_of(host)
+        if fault.path in ENDS_THE_DAEMON | FAILS_COMMANDS | {"evict"}
     ]
     return min(
         (

@@ -54,6 +54,14 @@ def check_space(history):
     return judge_refusals(history, history.entries)
 
 
+def met_a_full_array(history, refusal):
+    """Only while the array was full. A request that begins a moment later must succeed."""
+    return any(
+        fault.path == "run_out_of_space" and fault.start < refusal.end and refusal.start < fault.end
+        for fault in history.faults_of(refusal.host)
+    )
+
+
 def judge_refusals(history, entries):
     refusals = [entry for entry in entries if entry.error == "ENOSPC"]
     if not history.by_kind["capacity"] or not refusals:
@@ -62,6 +70,9 @@ def judge_refusals(history, entries):
     times = [time for time, _ in steps]
     usage = [0, *itertools.accumulate(change for _, change in steps)]
     for refusal in refusals:
+        if met_a_full_array(history, refusal):
+            history.tally["ENOSPC from the array"] += 1
+            continue
         history.tally["ENOSPC"] += 1
         needed = REACHABLE * capacity_at(history, refusal.start) / MIB
         most = max(

@@ -16,7 +16,18 @@ void FenceWatcher::observe(const san::CommandView& command, Fate& sender) {
   SlotWrite& write =
       unflushed_.emplace_back(SlotIndex{uint16_t(first - geometry_.slot_table)}, &sender);
   array_.peek(first, write.bytes);
-  if (!slots_wait_for_flush_) observe_flush();
+  // A slot counts only once it is durable, and then so do the writes that it was built on.
+  if (cache_is_volatile_ && !command.force_unit_access) return;
+  auto is_this_slot = [index = write.index](const SlotWrite& each) { return each.index == index; };
+  for (const SlotWrite& each : unflushed_) {
+    if (is_this_slot(each)) observe_slot(each);
+  }
+  std::erase_if(unflushed_, is_this_slot);
+}
+
+void FenceWatcher::observe_cache(bool is_volatile) {
+  cache_is_volatile_ = is_volatile;
+  if (!is_volatile) observe_flush();
 }
 
 void FenceWatcher::observe_flush() {

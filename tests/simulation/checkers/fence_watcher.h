@@ -12,16 +12,17 @@ namespace atsfs::sim {
 
 class FenceWatcher {
  public:
-  FenceWatcher(const san::Array& array, const san::Options& options, const Geometry& geometry,
+  FenceWatcher(const san::Array& array, const Geometry& geometry,
                Timeline& timeline)
-      : array_(array),
-        slots_wait_for_flush_(options.volatile_cache && !options.force_unit_access),
+      : array_(array), cache_is_volatile_(array.options().volatile_cache),
         geometry_(geometry),
         timeline_(timeline) {}
 
   // For each command that has changed the medium.
   void observe(const san::CommandView& command, Fate& sender);
   void observe_flush();
+  // The audit cannot ask the array. Switching it off flushes it.
+  void observe_cache(bool is_volatile);
   void observe_power_cut();
 
  private:
@@ -35,7 +36,7 @@ class FenceWatcher {
   void observe_name(SlotIndex index, const SlotRecord& slot);
 
   const san::Array& array_;
-  const bool slots_wait_for_flush_;  // a slot counts only once it is durable
+  bool cache_is_volatile_;
   const Geometry& geometry_;
   Timeline& timeline_;
   std::map<Incarnation, Fate*> owners_;

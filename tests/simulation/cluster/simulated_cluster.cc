@@ -107,9 +107,14 @@ Status SimulatedCluster::unmount(size_t host) {
   return status;
 }
 
+void SimulatedCluster::reconfigure(san::Configuration next) {
+  array_.reconfigure(next);
+  fence_watcher_.observe_cache(next.volatile_cache);
+}
+
 void SimulatedCluster::power_cut(san::PowerCut cut) {
   trace("the array loses power");
-  bool loses_writes = options_.array.volatile_cache && cut.loss != san::PowerCut::Loss::nothing;
+  bool loses_writes = array_.options().volatile_cache && cut.loss != san::PowerCut::Loss::nothing;
   for (Life& life : lives_)
     life.fate.saw_power_cut |= loses_writes && !life.fate.recovered.has_come();
   array_.power_cut(cut);

@@ -50,6 +50,7 @@ class SimulatedCluster {
   Status mount_all();
   Status unmount(size_t host);
   void crash(size_t host) { life(host).crash(); }
+  void reconfigure(san::Configuration next);
   void power_cut(san::PowerCut cut = {});
   // For tools: an open Device with no key and a path identity of its own. It lasts until
   // close_device(), or as long as the cluster.
@@ -91,7 +92,7 @@ class SimulatedCluster {
   Timeline timeline_{world_};
   san::Array array_;
   Geometry geometry_;
-  FenceWatcher fence_watcher_{array_, options_.array, geometry_, timeline_};
+  FenceWatcher fence_watcher_{array_, geometry_, timeline_};
   uint64_t fingerprint_ = 0;
 
   std::deque<Machine> machines_;

@@ -110,8 +110,16 @@ void Faults::fail_commands(san::Fault fault) {
   cluster_.array().inject(std::move(fault));
 }
 
+void Faults::reconfigure(san::Configuration next) {
+  trace("the array's cache is now {}, and its limits {} and {}",
+        next.volatile_cache ? "volatile" : "protected", next.transfer_limit, next.write_same_limit);
+  referee_.note_all_stalled(reconnection);
+  if (next.volatile_cache != cluster_.array().options().volatile_cache) unflushed_metadata_.clear();
+  cluster_.reconfigure(next);
+}
+
 void Faults::power_cut(san::PowerCut cut) {
-  bool garbage = std::exchange(cut.garbage, false) && cluster_.options().array.volatile_cache &&
+  bool garbage = std::exchange(cut.garbage, false) && cluster_.array().options().volatile_cache &&
                  cut.loss == san::PowerCut::Loss::random;
   referee_.note_all_stalled(cut.outage + reconnection);
   outage_ends_ = cluster_.world().elapsed() + cut.outage;

@@ -20,6 +20,7 @@ class Faults {
   san::Treatment hold(Life& life, san::CommandId command, san::Effect place, Duration duration);
   void drop_connections(Life& life, std::optional<uint16_t> portal);
   void fail_commands(san::Fault fault);
+  void reconfigure(san::Configuration next);
   // With cut.garbage, the garbage goes into metadata that had not been flushed.
   void power_cut(san::PowerCut cut);
 

@@ -22,6 +22,7 @@ const Nemesis::Kind Nemesis::kinds[] = {
     {2, &Nemesis::unmount},        {1, &Nemesis::grow},
     {4, &Nemesis::answer_oddly},   {3, &Nemesis::upgrade},
     {6, &Nemesis::restart},
+    {2, &Nemesis::refuse_for_now}, {1, &Nemesis::reconfigure},
 };
 
 Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors)
@@ -215,11 +216,33 @@ void Nemesis::spoil_aborts(Life& life) {
 
 // Nothing here is an excuse for an error.
 void Nemesis::answer_oddly(Life& life) {
-  faults_.hinder(life, {dice_.pick({reject_halfway}), {}, 2s, dice_.between(1, 3)});
+  san::Fault fault{
+      dice_.pick({reject_halfway, recovered_error, deferred_error, cut_sense, abort_late}),
+      {},
+      2s,
+      dice_.between(1, 3)};
+  if (dice_.one_in(2)) {
+    using enum san::Operation;
+    fault.scope.operations = {dice_.pick(
+        {read, write, compare_and_write, flush, write_same, reserve_in, reserve_out, other})};
+  }
+  faults_.hinder(life, std::move(fault));
+}
+
+void Nemesis::refuse_for_now(Life& life) {
+  const san::Effect effect = dice_.pick({not_ready, allocating});
+  if (dice_.one_in(4)) return faults_.stall_all(effect, some_delay());
+  faults_.hinder(life, {effect, {.portal = some_portal()}, some_delay()});
+}
+
+void Nemesis::reconfigure(Life&) {
+  faults_.reconfigure({.volatile_cache = !dice_.one_in(3),
+                       .transfer_limit = dice_.pick({64 * KiB, 256 * KiB + 512, 32 * MiB}),
+                       .write_same_limit = dice_.pick({256 * KiB, 3 * MiB, 256 * MiB})});
 }
 
 void Nemesis::fail_commands(Life& life) {
-  san::Fault fault{dice_.pick({medium_error, no_space, flip_bit}),
+  san::Fault fault{dice_.pick({medium_error, no_space, flip_bit, fail_late, write_protected}),
                    {.host = life.machine().name},
                    5s,
                    dice_.spread(1, 4)};

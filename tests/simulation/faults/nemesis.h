@@ -49,6 +49,8 @@ class Nemesis {
   void spoil_commands(Life& life);
   void spoil_aborts(Life& life);
   void answer_oddly(Life& life);
+  void refuse_for_now(Life& life);
+  void reconfigure(Life&);
   void fail_commands(Life& life);
   void prolong(Life& life, san::Fault& fault);
   void power_cut(Life& life);

@@ -1,0 +1,148 @@
+// What SPC and SBC let an array answer, and what it may change under a host.
+#include "device/device_test_fixture.h"
+#include "device/scsi/lun_traits.h"
+
+namespace atsfs {
+namespace {
+
+using san::Effect;
+using san::Operation;
+
+constexpr Key alpha_key = DeviceRig::key_of(1), beta_key = DeviceRig::key_of(2);
+constexpr san::PowerCut lose_everything{.loss = san::PowerCut::Loss::everything};
+
+// A session's whole life. Each step must succeed, and must have happened.
+bool works(DeviceRig& rig) {
+  Device& beta = rig.join("beta", beta_key);
+  auto opened = rig.world.run(san::open_in_process(rig.world, rig.array, "alpha", 1, {}));
+  if (!opened) return false;
+  Device& device = **opened;
+  const Extent zeroed{{6}, 1};
+  const bool all = rig.world.run(device.register_key(alpha_key)) &&
+                   rig.world.run(rig.fill(device, {{5}, 2}, 1)) &&
+                   rig.world.run(device.zero({&zeroed, 1}, Lane::data)) &&
+                   rig.world.run(rig.first_byte(device, 5)) == 1 &&
+                   rig.world.run(rig.swap(device, 9, 0, 2)) &&
+                   rig.world.run(rig.swap(device, 9, 0, 3)) == false &&
+                   rig.world.run(device.preempt(beta_key)) && !rig.write(beta, 5, 4) &&
+                   rig.world.run(device.flush(Lane::data));
+  rig.world.run(device.close());
+  rig.array.power_cut(lose_everything);
+  return all && rig.on_medium(5) == 1 && rig.on_medium(6) == 0 && rig.on_medium(9) == 2;
+}
+
+// With the fault on each of its commands in turn.
+bool works_despite(Effect effect) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    for (uint64_t skip = 0;; ++skip) {
+      DeviceRig rig({.descriptor_sense = seed % 2 == 0}, seed);
+      rig.array.inject({.effect = effect, .scope = {"alpha"}, .count = 1, .skip = skip});
+      if (!works(rig)) {
+        std::printf("it fails in seed %lu, at command %lu\n", seed, skip);
+        return false;
+      }
+      if (rig.array.faults().front().second.count == 1) break;
+    }
+  }
+  return true;
+}
+
+TEST(OddAnswers, ARemarkIsNoFailure) {
+  expect_guarded("no_sense_is_no_verdict", [] { return works_despite(Effect::recovered_error); });
+}
+TEST(OddAnswers, ADeferredErrorIsNoAnswer) { EXPECT_TRUE(works_despite(Effect::deferred_error)); }
+TEST(OddAnswers, ASenseMayBeCutShort) { EXPECT_TRUE(works_despite(Effect::cut_sense)); }
+TEST(OddAnswers, AnAbortedCommandMayHaveRun) { EXPECT_TRUE(works_despite(Effect::abort_late)); }
+TEST(OddAnswers, NotReadyIsWaitedOut) { EXPECT_TRUE(works_despite(Effect::not_ready)); }
+
+TEST(OddAnswers, ADeferredErrorGetsUnflushedWritesSentAgain) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  ASSERT_TRUE(rig.write(device, 5, 1));
+  rig.array.poke({5}, SectorBytes{});
+  rig.array.inject({.effect = Effect::deferred_error, .count = 1});
+  ASSERT_TRUE(rig.world.run(device.flush(Lane::data)));
+  EXPECT_EQ(rig.on_medium(5), 1);
+}
+
+TEST(OddAnswers, NotReadyWithoutItsReasonIsWaitedOut) {
+  expect_guarded("not_ready_needs_no_reason", [] {
+    for (uint64_t seed = 1; seed <= 20; ++seed) {
+      DeviceRig rig({}, seed);
+      Device& device = rig.join("alpha", alpha_key);
+      rig.array.inject({.effect = Effect::not_ready, .count = 1});
+      rig.array.inject({.effect = Effect::cut_sense, .count = 1});
+      if (!rig.write(device, 5, 1)) return false;
+    }
+    return true;
+  });
+}
+
+TEST(OddAnswers, SpaceThatIsBeingAllocatedIsWaitedFor) {
+  expect_guarded("allocation_is_a_stall", [] {
+    DeviceRig rig;
+    Device& device = rig.join("alpha", alpha_key);
+    rig.array.inject({.effect = Effect::allocating, .duration = 90s});
+    return rig.write(device, 5, 1).has_value();
+  });
+}
+
+TEST(OddAnswers, WriteProtectionIsNamed) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  rig.array.inject({.effect = Effect::write_protected, .count = 1});
+  const Status status = rig.write(device, 5, 1);
+  ASSERT_TRUE(failed_with(status, Code::io));
+  EXPECT_THAT(status.error().message, testing::HasSubstr("write-protected"));
+  EXPECT_TRUE(rig.write(device, 5, 1));
+}
+
+TEST(OddAnswers, TheLunsNameMayComeLateInItsPage) {
+  expect_guarded("long_page_is_read_whole", [] {
+    DeviceRig rig({.long_pages = true});
+    auto device = rig.world.run(san::open_in_process(rig.world, rig.array, "alpha", 3, {}));
+    if (device) rig.world.run((*device)->close());
+    return device.has_value();
+  });
+}
+
+san::Configuration cache_on(bool notice) { return {true, MiB, MiB, notice}; }
+
+TEST(Reconfiguring, ACacheThatIsSwitchedOnIsFlushed) {
+  DeviceRig rig({.volatile_cache = false});
+  Device& device = rig.join("alpha", alpha_key, 2);
+  rig.array.reconfigure(cache_on(true));
+  for (uint64_t sector : {5, 6}) ASSERT_TRUE(rig.write(device, sector, 1));
+  ASSERT_TRUE(rig.world.run(device.flush(Lane::data)));
+  rig.array.power_cut(lose_everything);
+  EXPECT_TRUE(rig.on_medium(5) == 1 && rig.on_medium(6) == 1);
+}
+
+TEST(Reconfiguring, ACacheThatIsSwitchedOnInSilenceIsFoundWithinASecond) {
+  expect_guarded("cache_mode_is_watched", [] {
+    DeviceRig rig({.volatile_cache = false});
+    Device& device = rig.join("alpha", alpha_key);
+    rig.array.reconfigure(cache_on(false));
+    EXPECT_TRUE(rig.write(device, 5, 1));
+    EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
+    rig.world.run_for(1010ms);
+    rig.array.power_cut(lose_everything);
+    return rig.on_medium(5) == 1 && device.info().volatile_cache;
+  });
+}
+
+TEST(Reconfiguring, ALowerLimitSplitsNewWritesAndResentOnes) {
+  for (bool notice : {true, false}) {
+    DeviceRig rig;
+    Device& device = rig.join("alpha", alpha_key);
+    ASSERT_TRUE(rig.world.run(rig.fill(device, {{0}, 2048}, 1)));
+    rig.array.reconfigure({true, 64 * KiB, 64 * KiB, notice});
+    ASSERT_TRUE(rig.world.run(rig.fill(device, {{2048}, 2048}, 2)));
+    rig.array.power_cut(lose_everything);
+    ASSERT_TRUE(rig.world.run(device.flush(Lane::data)));
+    EXPECT_TRUE(rig.on_medium(2047) == 1 && rig.on_medium(4095) == 2);
+  }
+}
+
+}  // namespace
+}  // namespace atsfs
