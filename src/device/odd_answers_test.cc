@@ -1,6 +1,7 @@
 // What SPC and SBC let an array answer, and what it may change under a host.
 #include "device/device_test_fixture.h"
-#include "device/scsi/lun_traits.h"
+#include "device/scsi/ending.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 namespace {
@@ -37,10 +38,7 @@ bool works_despite(Effect effect) {
     for (uint64_t skip = 0;; ++skip) {
       DeviceRig rig({.descriptor_sense = seed % 2 == 0}, seed);
       rig.array.inject({.effect = effect, .scope = {"alpha"}, .count = 1, .skip = skip});
-      if (!works(rig)) {
-        std::printf("it fails in seed %lu, at command %lu\n", seed, skip);
-        return false;
-      }
+      if (!works(rig)) return false;
       if (rig.array.faults().front().second.count == 1) break;
     }
   }
@@ -49,6 +47,11 @@ bool works_despite(Effect effect) {
 
 TEST(OddAnswers, ARemarkIsNoFailure) {
   expect_guarded("no_sense_is_no_verdict", [] { return works_despite(Effect::recovered_error); });
+}
+TEST(OddAnswers, APreemptionWithARecoveredErrorHasDrained) {
+  const Bytes sense{0x72, 0x01, 0x17, 0x01};
+  const auto command = scsi::reservation_out(scsi::ReservationAction::preempt_and_abort, 1, 2);
+  EXPECT_EQ(scsi::to_reply(command, {.status = 0x02, .sense = sense}).outcome, Outcome::good);
 }
 TEST(OddAnswers, ADeferredErrorIsNoAnswer) { EXPECT_TRUE(works_despite(Effect::deferred_error)); }
 TEST(OddAnswers, ASenseMayBeCutShort) { EXPECT_TRUE(works_despite(Effect::cut_sense)); }

@@ -18,6 +18,7 @@ Duration backoff(uint32_t attempt) { return 100us * (1 << std::min(attempt, 10u)
 // As opposed to a stall, a notice or a lost connection.
 bool has_failed_in_array(const Reply& reply) {
   if (reply.outcome == Outcome::lost) return reply.sense.key != 0;
+  if (scsi::is_allocating(reply) && guard("allocation_is_a_stall")) return false;
   return reply.outcome == Outcome::check_condition &&
          scsi::remedy_for(reply) == scsi::Remedy::retry;
 }

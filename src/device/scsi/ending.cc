@@ -20,6 +20,8 @@ enum StatusCode : uint8_t {
 
 enum SenseFormat : uint8_t { fixed_format = 0x70, descriptor_format = 0x72 };
 
+constexpr uint8_t recovered_error = 0x1;  // the command has succeeded, after some trouble
+
 // These two stand for failures that come with no sense of their own.
 constexpr Sense internal_target_failure{.key = 0x4, .code = 0x4400};
 constexpr Sense data_phase_error{.key = 0xB, .code = 0x4B00};
@@ -33,8 +35,9 @@ Reply from_sense(std::span<const uint8_t> sense) {
   if ((!is_fixed && format != descriptor_format) || sense.size() <= key_at) {
     return {Outcome::lost, internal_target_failure};
   }
-  return {Outcome::check_condition,
-          {uint8_t(sense[key_at] & 0x0F), uint16_t(get_number(sense, is_fixed ? 12 : 2, 2))}};
+  const uint8_t key = sense[key_at] & 0x0F;
+  if (key == recovered_error) return {};
+  return {Outcome::check_condition, {key, uint16_t(get_number(sense, is_fixed ? 12 : 2, 2))}};
 }
 
 Reply from_status(const Ending& ending) {
@@ -68,7 +71,7 @@ bool is_incomplete(const Command& command, const Ending& ending) {
 
 Reply to_reply(const Command& command, const Ending& ending) {
   Reply reply = from_status(ending);
-  if (is_incomplete(command, ending) && to_status(reply, "move the data")) {
+  if (reply.outcome == Outcome::good && is_incomplete(command, ending)) {
     reached("short_transfer");
     return {Outcome::check_condition, data_phase_error};
   }

@@ -6,7 +6,6 @@ namespace {
 
 enum SenseKey : uint8_t {
   no_sense = 0x0,
-  recovered_error = 0x1,
   not_ready = 0x2,
   illegal_request = 0x5,
   unit_attention = 0x6,
@@ -59,9 +58,11 @@ Remedy remedy_for(Sense sense) {
 }
 
 Status sense_to_status(Sense sense, std::string_view action) {
-  if (sense.key == recovered_error) return ok();
   std::string detail =
       fmt::format("sense {:X}/{:02X}/{:02X}", sense.key, sense.code >> 8, sense.code & 0xFF);
+  if (sense.key == not_ready && remedy_for(sense) != Remedy::none) {
+    return fail(Code::not_ready, "cannot {}: the LUN is not ready ({})", action, detail);
+  }
   switch (sense.code) {
     case space_allocation_failed:
       return fail(Code::no_space, "cannot {}: the array is out of space; give its pool more",
