@@ -126,3 +126,5 @@
 | For up to a heartbeat after a takeover, a lock was still refused for the dead host's place in line | seeded simulation, 13 seeds in 1,600, before it was released | The slot of whoever stands in the way is read again |
 | An UNMAP that the array ignored left a deleted file's data in new blocks (P6) | outside review | Zeroing is by WRITE SAME or writes |
 | For up to a second after a thin array had room again, overwrites still got ENOSPC (P7) | outside review, seen once | The journal's refusal binds only those who were waiting when it was earned |
+| After an iSCSI Target Failure or an underflow, a read returned another file's bytes, a synced write was lost, and two hosts held one lease (P1, P4, P6) | outside review | One judge of a command's end, and [an initiator of our own](own-initiator.md) |
+| A login that was led to another portal group passed for the end of the old session (P1, with timed fencing) | reading RFC 7143 for the row above | The first login's group is binding |

@@ -19,3 +19,5 @@ loser, set `cork` to false in `IscsiConnection::send`.
 
 An initiator of our own could send a batch in one system call. At about 4.7 us of CPU for a write, one thread
 already carries more than the whole cluster's load, so we kept the library.
+
+It has since been [replaced](own-initiator.md), because it hid failed commands.
