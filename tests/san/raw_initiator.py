@@ -48,6 +48,7 @@ class Initiator:
         self.command_number = 1
         self.answers, self.data_in, self.data_out = {}, {}, {}
         keys = {"InitiatorName": f"iqn.2027-01.dev.atsfs:{host}:raw", "ImmediateData": "Yes",
+                "FirstBurstLength": 1 << 20, "MaxBurstLength": 1 << 20,
                 "TargetName": parts.path.split("/")[1], **keys}
         self.immediate_bytes = 1 << 20 if keys["ImmediateData"] == "Yes" else 0
         text = "".join(f"{key}={value}\0" for key, value in keys.items()).encode()

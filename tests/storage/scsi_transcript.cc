@@ -1,5 +1,7 @@
 // Sends a fixed series of commands to an empty LUN, and prints each answer, so that two arrays can
 // be compared line by line. It covers what atsfs depends on, and the corners next to that.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "device/iscsi/iscsi_path.h"
@@ -192,6 +194,7 @@ class Transcript {
 
 int main(int count, char** arguments) {
   using namespace atsfs;
+  spdlog::set_level(spdlog::level::off);  // only the answers are compared
   Result<IscsiLogin> login = parse_iscsi_url(count == 2 ? arguments[1] : "");
   EventLoop loop;
   Status status = login ? loop.run(Transcript(loop, *login).run()) : fail(login.error());

@@ -37,11 +37,11 @@ def run_checked_load(url, page_bytes):
     ]
     done = subprocess.run([program("atsfs-load")], input="\n".join(map(json.dumps, steps)),
                           capture_output=True, text=True, timeout=120, check=True)
+    assert "path" not in done.stdout + done.stderr, "a session was lost on the way"
     opened, ran, verified = map(json.loads, done.stdout.splitlines())
     assert [opened["error"], ran["mix"]["error"], verified["error"]] == ["", "", ""]
     assert sum(count for second in ran["mix"]["seconds"]
                for _, count in second["count_by_nanoseconds"]) == 200
-    assert "path" not in done.stderr, "a session was lost on the way"
 
 
 @pytest.mark.parametrize("terms", TERMS)
