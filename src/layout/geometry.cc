@@ -1,15 +1,6 @@
 #include "layout/geometry.h"
 
 namespace atsfs {
-namespace {
-
-// They may share only the first MiB, whose loss nobody can miss: it holds the superblock.
-bool keeps_journal_copies_apart(const Geometry& geometry) {
-  return geometry.between_journal_copies() >= block_sectors ||
-         geometry.journal_area.value + geometry.sectors_of_one_journal_copy() <= block_sectors;
-}
-
-}  // namespace
 
 bool Shape::is_valid() const {
   bool in_range = host_slots >= 1 && host_slots <= max_host_slots &&
@@ -17,10 +8,9 @@ bool Shape::is_valid() const {
                   journal_capacity <= max_journal_capacity && files >= 2 &&
                   files <= max_file_count && region_blocks >= 1 &&
                   region_blocks <= max_region_blocks && regions >= 1 && regions <= max_regions;
-  if (!in_range || journal_sectors < 2 * sectors_of_one_journal_copy()) return false;
-  const Geometry geometry(0, *this);
-  return keeps_journal_copies_apart(geometry) &&
-         geometry.first_data_block.value + uint64_t(max_regions) * region_blocks <= max_blocks;
+  return in_range && journal_sectors >= Shape(*this).make_room_for_journals().journal_sectors &&
+         Geometry(0, *this).first_data_block.value + uint64_t(max_regions) * region_blocks <=
+             max_blocks;
 }
 
 Shape& Shape::make_room_for_journals() {
@@ -37,6 +27,7 @@ Geometry::Geometry(uint64_t id, Shape shape) : Shape(shape), volume_id(id) {
   };
   slot_table = place(slot_count());
   event_table = place(slot_count() * events_per_slot);
+  next = superblock_copy_address.value + page_sectors;
   journal_area = place(journal_sectors);
   region_table = place(max_regions);
   file_table = place(2 * uint64_t(files));

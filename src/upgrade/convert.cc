@@ -84,7 +84,7 @@ Task<Status> Conversion::go_through_stages() {
     CO_TRY(co_await steps[step].run(session_));
     CO_TRY(co_await session_.flush(Lane::metadata));
   }
-  co_return co_await superblocks_.write(finished, {});
+  co_return co_await superblocks_.finish(session_);
 }
 
 // Slots have kept their first fields from format 1. Journals have not, so none may need a replay.

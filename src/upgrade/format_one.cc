@@ -16,18 +16,28 @@ struct OldSuperblock : Superblock {
           self.label);
   }
   bool is_valid(const Geometry&) const {
-    return old_format == 1 && shape.host_slots <= max_host_slots && old_journal_capacity <= 65536;
+    return old_format == 1 && shape.host_slots >= 1 && shape.host_slots <= max_host_slots &&
+           old_journal_capacity <= 65536;
   }
 };
+
+// How much of the start of the old journals is before the new ones: up to the superblock's copy.
+int64_t sectors_given_up(const Shape& shape) {
+  const Geometry geometry(0, shape);
+  const uint64_t events = round_up(geometry.slot_count() * events_per_slot, 128);
+  return geometry.journal_area - (geometry.event_table + events);
+}
 
 // The tables stay where they are, so the journals get as many pages as their old space allows.
 Superblock with_paged_journals(const OldSuperblock& old) {
   Superblock superblock = old;
   Shape& shape = superblock.shape;
-  shape.journal_sectors = 2 * shape.host_slots * old.old_journal_capacity;
-  shape.journal_capacity = old.old_journal_capacity / page_sectors;
-  while (shape.journal_capacity > min_journal_capacity && !shape.is_valid())
-    --shape.journal_capacity;
+  const int64_t room = std::max<int64_t>(
+      2 * int64_t(shape.host_slots) * old.old_journal_capacity - sectors_given_up(shape),
+      block_sectors);
+  const int64_t for_one_copy = std::min<int64_t>(room / 2, room - block_sectors);
+  shape.journal_sectors = uint32_t(room);
+  shape.journal_capacity = uint32_t(for_one_copy / page_sectors / shape.host_slots);
   return superblock;
 }
 
@@ -52,7 +62,8 @@ std::optional<Result<VolumeDescription>> decode_superblock(std::span<const uint8
 SectorBytes encode_superblock(const VolumeDescription& volume, Sector address, Stamp stamp) {
   SectorBytes bytes;
   OldSuperblock old{volume.superblock};
-  old.old_journal_capacity = old.shape.journal_sectors / 2 / old.shape.host_slots;
+  old.old_journal_capacity =
+      (old.shape.journal_sectors + sectors_given_up(old.shape)) / 2 / old.shape.host_slots;
   encode(old, volume.geometry, address, stamp, bytes);
   return bytes;
 }

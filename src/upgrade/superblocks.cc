@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "upgrade/format_one.h"
+#include "volume/attach.h"
 
 namespace atsfs {
 namespace {
@@ -30,20 +30,18 @@ Task<Result<Superblocks>> Superblocks::read(Device& device) {
     co_return fail(Code::invalid, "this LUN is too small to hold an atsfs volume");
   }
   Superblocks both(device);
-  Status failure;
   for (Copy* copy : {&both.copy_, &both.original_}) {
     CO_TRY(co_await read_sector(device, copy->address, copy->bytes));
     const auto old = format_one::decode_superblock(copy->bytes, copy->address);
     const auto volume = old ? *old : decode_superblock(copy->bytes, copy->address);
     if (failed_with(volume, Code::unsupported)) co_return fail(volume.error());
-    if (!volume) {
-      failure = fail(volume.error());
-      continue;
-    }
+    if (!volume) continue;
     copy->volume = both.volume_ = *volume;
     both.was_format_one_ = old.has_value();
   }
-  if (!both.original_.volume && !both.copy_.volume) CO_TRY(failure);
+  if (!both.original_.volume && !both.copy_.volume) {  // this says what is wrong
+    CO_ASSIGN(both.volume_, co_await read_description(device));
+  }
   co_return both;
 }
 
@@ -55,12 +53,24 @@ Task<Status> Superblocks::write(uint8_t stage, Key converter) {
 
 Task<Status> Superblocks::restore_format_one() { return write_both(format_one::encode_superblock); }
 
+Task<Status> Superblocks::finish(Session& session) {
+  volume_.superblock.conversion_stage = 0;
+  volume_.superblock.converter = 0;
+  Bytes page(page_bytes);
+  std::ranges::copy(encode_format_two(volume_, superblock_copy_address, {1}), page.begin());
+  CO_TRY(co_await session.write(superblock_copy_address, page, Lane::metadata));
+  CO_TRY(co_await session.flush(Lane::metadata));
+  const SectorBytes retired{},
+      finished = encode_format_two(volume_, superblock_address, original_.next_stamp());
+  CO_TRY(co_await replace(copy_, retired));
+  co_return co_await replace(original_, finished);
+}
+
 Task<Status> Superblocks::write_both(Encode encode) {
   std::array order{&copy_, &original_};
   if (!original_.volume) std::ranges::reverse(order);
   for (Copy* copy : order) {
-    const Stamp stamp{open_envelope(copy->bytes).value_or(Envelope()).stamp.version + 1};
-    const SectorBytes desired = encode(volume_, copy->address, stamp);
+    const SectorBytes desired = encode(volume_, copy->address, copy->next_stamp());
     CO_TRY(co_await replace(*copy, desired));
   }
   co_return ok();

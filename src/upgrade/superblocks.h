@@ -1,12 +1,13 @@
-// The superblock and its copy, in either format, as one conversion reads and rewrites them.
+// The superblock and its copy, in either format, as one conversion reads and rewrites them. The
+// copy stays where format 1 has it until the end, since its new place is in an old journal.
 //
 // Invariants:
 // - Each is changed only by compare-and-write, so of two conversions only the later can go on.
 // - The copy is written first, unless the original is damaged. So one of them is always intact.
 #pragma once
 
-#include "device/device.h"
-#include "layout/superblock.h"
+#include "claim/session.h"
+#include "upgrade/format_one.h"
 
 namespace atsfs {
 
@@ -20,12 +21,18 @@ class Superblocks {
 
   Task<Status> write(uint8_t stage, Key converter);
   Task<Status> restore_format_one();
+  // Moves the copy, and then lets hosts mount.
+  Task<Status> finish(Session& session);
 
  private:
   struct Copy {
     Sector address;
     SectorBytes bytes{};
     std::optional<VolumeDescription> volume;
+
+    Stamp next_stamp() const {
+      return {open_envelope(bytes).value_or(Envelope()).stamp.version + 1};
+    }
   };
   using Encode = SectorBytes (*)(const VolumeDescription&, Sector, Stamp);
 
@@ -34,7 +41,7 @@ class Superblocks {
   Task<Status> replace(Copy& copy, const SectorBytes& desired);
 
   Device* device_;
-  Copy original_{superblock_address}, copy_{superblock_copy_address};
+  Copy original_{superblock_address}, copy_{format_one::superblock_copy_address};
   VolumeDescription volume_;
   bool was_format_one_ = false;
 };

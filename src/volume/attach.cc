@@ -21,13 +21,14 @@ Task<Result<VolumeDescription>> read_description(Device& device) {
     co_return fail(Code::invalid, "this LUN is too small to hold an atsfs volume");
   }
   auto volume = co_await read_superblock(device, superblock_address);
-  // A LUN whose first sector is something else entirely has been given to something else.
-  if (failed_with(volume, Code::damaged) || failed_with(volume, Code::io)) {
+  if (failed_with(volume, Code::damaged) || failed_with(volume, Code::io) ||
+      failed_with(volume, Code::invalid)) {
     auto copy = co_await read_superblock(device, superblock_copy_address);
     if (copy) {
-      co_return fail(Code::damaged,
-                     "the superblock is damaged, but its copy is intact; unmount "
-                     "everywhere and run 'atsfs check --repair'");
+      co_return fail(
+          Code::damaged,
+          "the superblock is damaged, but its copy is intact; unless the LUN has been given to "
+          "something else, unmount everywhere and run 'atsfs check --repair'");
     }
   }
   CO_TRY(volume);

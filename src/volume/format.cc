@@ -110,11 +110,12 @@ Task<Status> wipe(Session& session, Extent extent) {
   co_return co_await session.flush(Lane::data);
 }
 
-// The superblock goes first, so that a crash leaves no volume rather than half of one. A host
+// The superblocks go first, so that a crash leaves no volume rather than half of one. A host
 // registers before it reads the superblock, so it either finds none or has a key by then.
 Task<Status> end_old_volume(Session& session, std::optional<Key> key, const OldHosts& hosts) {
   // Also beforehand, or a stalled `grow` could write the superblock back.
   if (key) CO_TRY(co_await preempt_others(session.device(), *key));
+  CO_TRY(co_await wipe(session, {superblock_copy_address, page_sectors}));
   CO_TRY(co_await wipe(session, {superblock_address, any_slot_table}));
   if (key) CO_TRY(co_await preempt_others(session.device(), *key));
   if (hosts.drain == 0s) co_return ok();

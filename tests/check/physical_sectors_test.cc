@@ -74,6 +74,26 @@ TEST(LostMebibyte, OfAPeersJournalHidesNothingFromAReader) {
   }
 }
 
+// It takes the superblock and every slot with it. One host has unmounted, and one died at work.
+TEST(LostMebibyte, TheFirstIsDamageThatARepairMends) {
+  Scene scene;
+  must(scene.unmount(1));
+  const auto image = scene.create(0, root_directory, "growing.raw");
+  scene.write(*image, 300);
+  scene.crash(0);
+  scene.wipe({0}, block_sectors);
+  EXPECT_THAT(scene.mount(1).error().message, testing::HasSubstr("'atsfs check --repair'"));
+  EXPECT_TRUE(failed_with(
+      scene.run(format_volume(scene.world(), scene.open_device("format"), scene.options().format)),
+      Code::exists));
+  must(scene.repair());
+  EXPECT_THAT(scene.problems(), IsEmpty());
+  must(scene.mount_all());
+  for (const char* path : {"/a.raw", "/b.raw", "/dir/c.raw"})
+    EXPECT_TRUE(scene.has_all_data(1, path));
+  EXPECT_TRUE(scene.has_data(1, "/growing.raw", 300));
+}
+
 // The repair has to write one lease, and dies at its first plain write, if it makes one.
 bool a_torn_repair_ruins_the_neighbours() {
   Scene scene;

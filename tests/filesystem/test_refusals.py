@@ -16,7 +16,7 @@ from processes import program
 from san import San
 
 SECTOR = 512
-SUPERBLOCK_SECTORS = (0, 64)
+SUPERBLOCK_SECTORS = (0, 2048)
 MAGIC, ADDRESS, FORMAT_OFFSET = slice(8, 12), slice(20, 28), 42  # docs/format.md
 
 

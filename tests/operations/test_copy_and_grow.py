@@ -219,7 +219,7 @@ def test_the_volume_grows_while_hosts_write(make_lab):
 
 @pytest.mark.parametrize("where", ["fabric", "reply"])
 @pytest.mark.parametrize(
-    "step", [{"skip": 20}, {"sectors": 64}, {"sectors": 0}], ids=["regions", "copy", "superblock"]
+    "step", [{"skip": 20}, {"sectors": 2048}, {"sectors": 0}], ids=["regions", "copy", "superblock"]
 )
 def test_a_crash_at_each_step_of_grow(make_lab, step, where):
     lab = make_lab(

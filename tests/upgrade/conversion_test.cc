@@ -210,39 +210,29 @@ TEST(Conversion, ThatWasOvertakenWritesNoMore) {
   for (Fencing fencing : both_fencings) EXPECT_FALSE(stalled_conversion_writes_again(fencing));
 }
 
-// Few hosts with small journals, where the two copies could come to share a MiB.
 TEST(Conversion, FitsPagedJournalsIntoTheOldSpaceOrRefuses) {
-  uint64_t refused = 0;
   for (uint32_t hosts = 1; hosts <= max_host_slots; ++hosts) {
     for (uint32_t old_capacity : {16, 17, 64, 100, 8192}) {
-      const Shape shape{.host_slots = hosts,
-                        .journal_sectors = 2 * hosts * old_capacity,
-                        .files = 64,
-                        .region_blocks = 4,
-                        .max_regions = 9,
-                        .regions = 9};
-      const VolumeDescription old{{.shape = shape, .stale_window = 3s}, Geometry(7, shape)};
-      const SectorBytes bytes = format_one::encode_superblock(old, {}, {1});
+      SCOPED_TRACE(fmt::format("{} hosts, {} sectors", hosts, old_capacity));
+      SectorBytes bytes = format_one::encode_superblock(OldCluster::saved(), {}, {1});
+      Encoder{std::span(bytes).subspan(envelope_bytes + 4)}(hosts, old_capacity);
+      seal(bytes);
       const auto volume = format_one::decode_superblock(bytes, {}).value();
       if (!volume) {
-        EXPECT_LT(old_capacity, 64u) << "the smallest that format ever chose by itself";
-        ++refused;
+        ASSERT_TRUE(hosts * old_capacity * KiB < 3 * MiB || old_capacity < 32);
         continue;
       }
+      ASSERT_EQ(format_one::encode_superblock(*volume, {}, {1}), bytes);
       const Geometry& geometry = volume->geometry;
-      ASSERT_EQ(geometry.region_table, old.geometry.region_table);
-      for (SlotIndex slot; slot.value < hosts; ++slot) {
-        for (Sequence page : {Sequence{}, Sequence{geometry.journal_capacity - 1}}) {
-          const uint64_t first = geometry.journal(slot, page, 0).value / block_sectors;
-          const Sector second = geometry.journal(slot, page, 1);
-          ASSERT_TRUE(first == 0 || first != second.value / block_sectors);
-          ASSERT_TRUE(second.value % page_sectors == 0 &&
-                      second + page_sectors <= geometry.region_table);
-        }
-      }
+      const uint64_t old_journals = 128 + round_up(hosts + 4, 128) + round_up(4 * (hosts + 4), 128);
+      ASSERT_EQ(geometry.region_table.value,
+                old_journals + round_up(2 * hosts * old_capacity, 128));
+      const Sector last =
+          geometry.journal({uint16_t(hosts - 1)}, {geometry.journal_capacity - 1}, 1);
+      ASSERT_GE(geometry.between_journal_copies(), block_sectors);
+      ASSERT_TRUE(last.value % page_sectors == 0 && last + page_sectors <= geometry.region_table);
     }
   }
-  EXPECT_GT(refused, 0u);
 }
 
 #ifdef ATSFS_TEST_HOOKS

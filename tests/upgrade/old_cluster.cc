@@ -46,19 +46,23 @@ Task<> convert_into(Runtime& runtime, OldCluster::Run& run) {
 
 }  // namespace
 
+VolumeDescription OldCluster::saved() {
+  return must(format_one::decode_superblock(saved_sectors().at(0), superblock_address).value());
+}
+
 // The cluster's own format has made the reservation. Its volume is replaced.
 OldCluster::OldCluster(uint64_t seed, Fencing fencing, bool force_unit_access)
     : SimulatedCluster(options_for(seed, fencing, force_unit_access)) {
   for (const auto& [number, bytes] : snapshot()) array().poke({number}, SectorBytes{});
   for (const auto& [number, bytes] : saved_sectors()) array().poke({number}, bytes);
-  old_ = must(format_one::decode_superblock(saved_sectors().at(0), superblock_address).value());
+  old_ = saved();
   ATSFS_ASSERT(format_one::encode_superblock(old_, superblock_address, {1}) ==
                saved_sectors().at(0));
   if (fencing == Fencing::reservations) {
     old_.superblock.timed_fencing = false;
     old_.superblock.max_io_delay = 0s;
   }
-  for (Sector address : {superblock_address, superblock_copy_address}) {
+  for (Sector address : {superblock_address, format_one::superblock_copy_address}) {
     array().poke(address, format_one::encode_superblock(old_, address, {1}));
   }
   expect_geometry(old_.geometry);
@@ -116,7 +120,7 @@ bool OldCluster::is_format_one() {
 
 bool OldCluster::is_as_it_was() {
   auto without_what_may_change = [](std::map<uint64_t, SectorBytes> sectors) {
-    sectors.erase(superblock_copy_address.value);
+    sectors.erase(format_one::superblock_copy_address.value);
     std::fill_n(sectors[superblock_address.value].begin(), envelope_bytes, 0);  // its version
     return sectors;
   };

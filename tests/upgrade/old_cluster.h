@@ -20,6 +20,7 @@ class OldCluster : public sim::SimulatedCluster {
 
   OldCluster(uint64_t seed, Fencing fencing, bool force_unit_access = true);
   ~OldCluster();
+  static VolumeDescription saved();
 
   Run& begin_conversion(std::string_view machine);
   Result<bool> wait_for(Run& run);

@@ -59,6 +59,7 @@ def save():
     """A line for each sector that is not zeros: its number, and its bytes up to the last such."""
     # With no reservation, anybody can read the LUN.
     options = "--fencing timed --max-io-delay 2s --max-hosts 4 --max-files 64".split()
+    options += ["--journal-size", "1M"]
     with tempfile.TemporaryDirectory() as directory, Lab(
         directory, size="96M", stale_window="3s", region_size="4M", format_options=options,
         bin_directory=built_from(LAST_OF_FORMAT_1),
