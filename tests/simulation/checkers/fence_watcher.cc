@@ -52,6 +52,13 @@ void FenceWatcher::observe_power_cut() {
 void FenceWatcher::observe_name(SlotIndex index, const SlotRecord& slot) {
   live_names_.erase(index);
   if (slot.state != SlotState::live || slot.is_joining) return;
+  // We see only hosts' writes. A slot with no author has since been freed by a repair.
+  std::erase_if(live_names_, [&](const auto& entry) {
+    SectorBytes now;
+    array_.peek(geometry_.slot(entry.first), now);
+    const auto found = decode<SlotRecord>(now, geometry_, geometry_.slot(entry.first));
+    return found && !found->stamp.author && found->record.is_reusable();
+  });
   for (const auto& [other, name] : live_names_) {
     require(name != slot.name, "P4", "slots {} and {} are both live as {}", other, index, name);
   }
