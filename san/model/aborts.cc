@@ -208,7 +208,7 @@ void Engine::hand_over(const SessionHandle& session, Drain drain) {
   once_drained(std::move(drain), [this, session] {
     session->inherited.clear();
     session->handover = done;
-    if (options.key_handover > Duration::zero()) {
+    if (options.key_handover > Duration::zero() && options.login_wait != LoginWait::medium_access) {
       session->handover = key_withheld;
       update_access(*session);
       runtime.schedule(options.key_handover, [this, session] {

@@ -75,7 +75,8 @@ class Array {
   std::vector<HeldCommand> held() const;
   bool release(CommandId command);  // false if it is not held, or no longer exists
   void drop_connections(const Scope& scope);
-  // An initiator that is none of the sessions resets the LUN, or clears its task set.
+  // The faults foreign_reset and foreign_clear: an initiator that is none of the sessions resets
+  // the LUN, or clears its task set.
   void meddle(Management function);
   // Ends every session and command, and forgets registrations that were made without APTPL.
   void power_cut(PowerCut cut = {});

@@ -15,9 +15,8 @@ enum Page : uint8_t {
   provisioning = 0xB2,
 };
 
-Bytes standard_data(const Options& options) {
-  std::string_view names =
-      options.lio_preemption ? "LIO-ORG SIMULATED SAN   0001" : "ATSFS   SIMULATED SAN   0001";
+Bytes standard_data() {
+  std::string_view names = "ATSFS   SIMULATED SAN   0001";
   constexpr uint16_t sam5 = 0x00A0, iscsi = 0x0960, spc4 = 0x0460, sbc3 = 0x04C0;
   Bytes bytes(96);
   bytes[2] = 0x06;  // SPC-4
@@ -111,7 +110,7 @@ Bytes vital_product_page(uint8_t page, const Options& options, uint16_t portal) 
 Reply inquiry(const Request& request, const Options& options, uint16_t portal) {
   bool vital = request.cdb[1] & 0x01;
   uint8_t page = request.cdb[2];
-  Bytes bytes = vital ? vital_product_page(page, options, portal) : standard_data(options);
+  Bytes bytes = vital ? vital_product_page(page, options, portal) : standard_data();
   if (bytes.empty() || (!vital && page != 0)) return refusal(sense::invalid_field_in_cdb);
   if (vital) {
     bytes[1] = page;

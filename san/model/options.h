@@ -71,6 +71,7 @@ struct Options {
   LoginWait login_wait = LoginWait::login;
   Duration old_session_lingers{};  // unless the login waits: how long its commands take to land
   // As on SCST: for this long after that, the path's key is listed but still the old session's.
+  // Not with medium_access, where the key has been of use since the login.
   Duration key_handover{};
   bool vague_resets = false;     // as on SCST: a reset is announced as 29/00, like a power loss
   bool one_notice = false;       // a session keeps only its most urgent unit attention

@@ -21,6 +21,7 @@ Task<Status> Session::reread_superblock() {
   // While the superblock is damaged, the volume keeps the size that we know.
   auto superblock = decode<Superblock>(bytes, geometry(), superblock_address);
   if (!superblock) co_return ok();
+  device_.trust_preemption_on(superblock->record.drains_on);
   if (const Features seen = superblock->record.features; seen - features_) {
     CO_TRY(co_await hear_once_durable(seen));
   }

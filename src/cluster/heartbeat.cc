@@ -53,6 +53,7 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
       next = next_life(next, identity, runtime.wall_time());
       next.is_joining = true;
       next.known_features = session_.known_features();
+      next.paths = session_.device().propose_paths();
       return Decision::write;
     }));
     const SlotRecord& record = slot_->record();
@@ -65,6 +66,7 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
     session_.become({peer.slot, record.number});
     session_.note_heartbeat(sent);
     durable_version_ = slot_->version();
+    session_.device().note_announced(session_.geometry().slot(peer.slot), record.paths);
     draft_ = in_flight_ = record.bulletin;
     inherited_sweep_ = draft_.tidying;
     last_punctual_tick_ = last_good_beat_sent_ = runtime.now();
@@ -85,6 +87,7 @@ Task<Status> Heartbeat::leave() {
   wake_.notify_all();
   while (beating_) CO_TRY(co_await session_.wait(beaten_));
   CO_TRY(co_await rewrite_slot(SlotState::left, false));
+  session_.device().forget_slot();
   co_return ok();
 }
 
@@ -142,6 +145,8 @@ Task<Status> Heartbeat::beat(bool scheduled) {
   Instant sent = session_.runtime().now();
   Status status = co_await rewrite_slot(SlotState::live, scheduled);
   if (status) {
+    session_.device().note_announced(session_.geometry().slot(session_.self().slot),
+                                     (*slot_)->paths);
     last_good_beat_ = number;
     last_good_beat_sent_ = sent;
     session_.note_heartbeat(sent);
@@ -171,6 +176,7 @@ Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
     next.beat_at = session_.runtime().wall_time();
     next.bulletin = in_flight_ = draft_;
     next.features_in_use = session_.features();
+    next.paths = session_.device().propose_paths();
     if (state == SlotState::left) {
       next.sweep_due = draft_.tidying;
       next.bulletin = {.used_at_tail = draft_.used, .used = draft_.used};

@@ -177,7 +177,8 @@ Task<Status> Takeovers::drain(Slot& slot, Incarnation victim) {
     CO_TRY(co_await session_.sleep(session_.confirmation_span() + volume.max_io_delay));
   } else if (guard("device_fence")) {
     Device& device = session_.device();
-    CO_ASSIGN(Preemption outcome, session_.watch(co_await device.preempt(Key{slot->key})));
+    CO_ASSIGN(Preemption outcome,
+              session_.watch(co_await device.preempt(Key{slot->key}, slot->paths)));
     if (outcome == Preemption::key_missing && guard("reset_when_key_missing")) {
       reached("reset_for_missing_key");
       CO_TRY(session_.watch(co_await device.reset()));

@@ -8,8 +8,7 @@
 //   called. Every waiting and later call fails with it, and nothing more is sent.
 // - flush() never vouches for a write that the array's cache may have lost: such writes are sent
 //   again first, and no read overtakes them.
-// - By the time a Device is open, every command of an earlier Device with the same path identity
-//   is dead, on every path that this one will register.
+// - Before a path is used, every command of an earlier Device with the same path identity is dead.
 // - Any other failure (io, no_space) leaves the sectors concerned old, new or torn.
 #pragma once
 
@@ -64,8 +63,12 @@ struct DeviceInfo {
   bool volatile_cache = true;  // true unless the LUN says that it has no write cache to lose
   Zeroing zeroing = Zeroing::write_same;
   bool takes_unmap = false;
-  std::string description;      // vendor, product and serial number, for messages
-  uint64_t resets_noticed = 0;  // by anyone; one reset may count several times
+  std::string description;  // vendor, product and serial number, for messages
+  std::string model;        // vendor, product and firmware revision
+  // Of this very LUN under this firmware. 0 if it has no name, or has been seen under two.
+  uint64_t fingerprint = 0;
+  bool preemption_drains = false;  // see Device::trust_preemption_on()
+  uint64_t resets_noticed = 0;     // by anyone; one reset may count several times
 };
 
 struct PathState {
@@ -73,9 +76,12 @@ struct PathState {
   bool usable = false;
 };
 
+using PathBits = uint16_t;  // a set of one host's paths, by their index
+constexpr PathBits path_bit(size_t index) { return PathBits(1 << index); }
+
 enum class Preemption {
   drained,      // the key is gone, and every command sent under it has ended
-  key_missing,  // someone else removed it, so its commands may still be running
+  key_missing,  // someone else removed it from a path that was used, so commands may be running
 };
 
 class SavedWrites;
@@ -119,11 +125,22 @@ class Device {
   virtual Task<Status> reserve() = 0;
   virtual Task<Status> release() = 0;  // only for a format that changes to timed fencing
 
-  // PREEMPT AND ABORT, on all of the victim's paths. A key that register_key() replaced on all of
-  // its paths counts as drained, because logging in ended its sessions.
-  virtual Task<Result<Preemption>> preempt(Key victim) = 0;
+  // PREEMPT AND ABORT, on all of the victim's paths. `used` are those that its slot names; without
+  // them it is never called drained. A key that register_key() replaced counts as drained, because
+  // that ended its path's sessions.
+  virtual Task<Result<Preemption>> preempt(Key victim, PathBits used = 0) = 0;
+  // Preemption was shown to drain on the LUN with this fingerprint. On any other, and until this is
+  // called, a preemption that has to drain is followed by a reset.
+  virtual void trust_preemption_on(uint64_t fingerprint) = 0;
   // LOGICAL UNIT RESET: when it returns, every command that the array had accepted has ended.
   virtual Task<Status> reset() = 0;
+
+  // A host's slot names the paths that a recoverer must drain. Each write of the slot carries what
+  // propose_paths() has just returned, and is reported once it has won. From the first report until
+  // forget_slot(), a path that has not been named changes no other sector.
+  virtual PathBits propose_paths() = 0;
+  virtual void note_announced(Sector slot, PathBits paths) = 0;
+  virtual void forget_slot() = 0;
 
   // For timed fencing. After `time`, and until a call names a later one, nothing that changes the
   // LUN is sent outside the control lane, for the first time or again.

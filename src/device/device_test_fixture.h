@@ -40,6 +40,7 @@ class DeviceRig {
     Device& device = open(host, paths, std::move(options));
     ATSFS_ASSERT(world.run(device.register_key(key)));
     ATSFS_ASSERT(world.run(device.reserve()));
+    if (!array.options().lio_preemption) device.trust_preemption_on(device.info().fingerprint);
     return device;
   }
 

@@ -99,7 +99,7 @@ TEST(Takeover, KeepsQueuedWritesOutAndFencesTheVictim) {
       rig.array.inject({.effect = place, .scope = {"alpha"}});
       auto late = rig.start(rig.fill(alpha, {{5}, 1}, 1));
       rig.world.run_for(20s);
-      EXPECT_EQ(rig.world.run(beta.preempt(alpha_key)), Preemption::drained);
+      EXPECT_EQ(rig.world.run(beta.preempt(alpha_key, 0b1)), Preemption::drained);
       rig.release_everything();
       EXPECT_EQ(rig.on_medium(5), 0);
       EXPECT_TRUE(failed_with(late->value(), Code::fenced));
@@ -108,15 +108,28 @@ TEST(Takeover, KeepsQueuedWritesOutAndFencesTheVictim) {
   }
 }
 
-TEST(Takeover, DrainsTheVictimOnLioToo) {
-  expect_guarded("lio_preemption_is_followed_by_reset", [] {
+TEST(Takeover, DrainsTheVictimWhereAPreemptionDoesNot) {
+  expect_guarded("unproven_preemption_is_followed_by_reset", [] {
     DeviceRig rig({.lio_preemption = true});
     Device &alpha = rig.join("alpha", alpha_key), &beta = rig.join("beta", beta_key);
     rig.hold_next(Operation::write, Effect::hold_inside, "alpha");
     rig.start(rig.fill(alpha, {{5}, 1}, 1));
-    EXPECT_EQ(rig.world.run(beta.preempt(alpha_key)), Preemption::drained);
+    EXPECT_EQ(rig.world.run(beta.preempt(alpha_key, 0b1)), Preemption::drained);
     rig.release_everything();
     return rig.on_medium(5) == 0;
+  });
+}
+
+TEST(Takeover, WhatWasShownOfOneLunSaysNothingOfAnother) {
+  expect_guarded("draining_is_shown_for_one_lun", [] {
+    DeviceRig original, copy({.serial = 2, .lio_preemption = true});
+    Device &alpha = copy.join("alpha", alpha_key), &beta = copy.join("beta", beta_key);
+    beta.trust_preemption_on(original.open("alpha").info().fingerprint);
+    copy.hold_next(Operation::write, Effect::hold_inside, "alpha");
+    copy.start(copy.fill(alpha, {{5}, 1}, 1));
+    EXPECT_EQ(copy.world.run(beta.preempt(alpha_key, 0b1)), Preemption::drained);
+    copy.release_everything();
+    return copy.on_medium(5) == 0;
   });
 }
 
@@ -126,7 +139,7 @@ TEST(Takeover, AReturningPathDoesNotBringItsKeyBack) {
     Device &alpha = rig.join("alpha", alpha_key), &beta = rig.join("beta", beta_key);
     rig.cut_off("alpha");
     rig.start(rig.fill(alpha, {{5}, 1}, 1));
-    EXPECT_TRUE(rig.world.run(beta.preempt(alpha_key)));
+    EXPECT_TRUE(rig.world.run(beta.preempt(alpha_key, 0b1)));
     rig.release_everything();
     return rig.on_medium(5) == 0;
   });
@@ -138,9 +151,9 @@ TEST(Takeover, AMissingKeyIsToldFromOurOwn) {
   Device& gamma = rig.join("gamma", next_key);
   rig.hold_next(Operation::reserve_out, Effect::hold_in_fabric, "gamma");
   rig.hold_next(Operation::reserve_out, Effect::hold_in_fabric, "alpha");
-  auto second = rig.start(gamma.preempt(alpha_key));
-  auto revenge = rig.start(alpha.preempt(beta_key));
-  EXPECT_EQ(rig.world.run(beta.preempt(alpha_key)), Preemption::drained);
+  auto second = rig.start(gamma.preempt(alpha_key, 0b1));
+  auto revenge = rig.start(alpha.preempt(beta_key, 0b1));
+  EXPECT_EQ(rig.world.run(beta.preempt(alpha_key, 0b1)), Preemption::drained);
   rig.release_everything();
   EXPECT_EQ(second->value(), Preemption::key_missing);
   EXPECT_TRUE(failed_with(revenge->value(), Code::fenced));
@@ -155,7 +168,7 @@ TEST(Rejoin, EndsTheOldIncarnationsCommands) {
     rig.start(rig.fill(old, {{5}, 1}, 1));
     old.abandon("a crash");
     Device& successor = rig.join("alpha", next_key);
-    EXPECT_EQ(rig.world.run(successor.preempt(alpha_key)), Preemption::drained);
+    EXPECT_EQ(rig.world.run(successor.preempt(alpha_key, 0b1)), Preemption::drained);
     EXPECT_EQ(rig.world.run(successor.registered_keys()), std::vector{next_key});
     rig.release_everything();
     EXPECT_EQ(rig.on_medium(5), 0);

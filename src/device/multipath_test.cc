@@ -153,11 +153,58 @@ TEST(Multipath, AHostIsDrainedOnlyIfEveryPathIs) {
     Device &alpha = rig.join("alpha", alpha_key, 2), &beta = rig.join("beta", beta_key);
     Pending<Status> write;
     strand_a_write(rig, alpha, write);  // for all that beta knows, this abort is still running
-    return rig.world.run(beta.preempt(alpha_key)) == Preemption::key_missing;
+    return rig.world.run(beta.preempt(alpha_key, 0b11)) == Preemption::key_missing;
   });
   DeviceRig rig;
   rig.join("alpha", alpha_key, 3);
-  EXPECT_EQ(rig.world.run(rig.join("beta", beta_key).preempt(alpha_key)), Preemption::drained);
+  EXPECT_EQ(rig.world.run(rig.join("beta", beta_key).preempt(alpha_key, 0b111)),
+            Preemption::drained);
+}
+
+// As a heartbeat does, in sector 1.
+PathBits announce(DeviceRig& rig, Device& device) {
+  const PathBits paths = device.propose_paths();
+  EXPECT_EQ(rig.world.run(rig.swap(device, 1, 0, 0)), true);
+  device.note_announced({1}, paths);
+  return paths;
+}
+
+TEST(Multipath, APathChangesNothingUntilTheSlotNamesIt) {
+  expect_guarded("path_is_announced_first", [] {
+    DeviceRig rig;
+    rig.cut_off("alpha", 2);
+    Device& device = rig.join("alpha", alpha_key, 2);
+    EXPECT_EQ(announce(rig, device), 0b01);
+    const PathBits too_early = device.propose_paths();
+    restore_portal(rig, 2);
+    device.note_announced({1}, too_early);
+    rig.cut_off("alpha", 1);
+    rig.world.run_for(2s);
+    auto write = rig.start(rig.fill(device, {{5}, 1}, 1));
+    rig.world.run_for(2s);
+    const bool waited = rig.on_medium(5) == 0;
+    EXPECT_EQ(announce(rig, device), 0b11);
+    rig.world.run_for(10ms);
+    EXPECT_EQ(rig.on_medium(5), 1);
+    return waited;
+  });
+}
+
+TEST(Multipath, APreemptedPathIsNamedUntilItsWritesAreDead) {
+  expect_guarded("path_is_named_until_dead", [] {
+    DeviceRig rig({.lio_preemption = true});
+    Device& device = rig.join("alpha", alpha_key, 2);
+    announce(rig, device);
+    const san::FaultId slow_reset =
+        rig.hold_next(Operation::management, Effect::hold_in_fabric, "alpha");
+    Pending<Status> write;
+    const uint16_t portal = strand_a_write(rig, device, write);
+    const PathBits meanwhile = device.propose_paths();
+    rig.array.clear(slow_reset);
+    rig.world.run_for(2s);
+    EXPECT_EQ(device.propose_paths(), 0b11 ^ path_bit(portal - 1));
+    return meanwhile == 0b11;
+  });
 }
 
 // Each sector has one writer, who counts upward and checks that it never reads an older number.

@@ -11,7 +11,7 @@
 
 namespace atsfs {
 
-inline constexpr size_t max_paths = 16;
+inline constexpr size_t max_paths = 8 * sizeof(PathBits);
 
 struct DeviceOptions {
   // How long a path may hold commands without answering any, while another path could take them.

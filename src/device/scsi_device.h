@@ -41,10 +41,17 @@ class ScsiDevice final : public Device {
   Task<Result<bool>> is_reserved() override { return is_lun_reserved(paths_); }
   Task<Status> reserve() override { return reserve_lun(paths_); }
   Task<Status> release() override { return release_lun(paths_); }
-  Task<Result<Preemption>> preempt(Key victim) override {
-    return preempt_host(runtime_, paths_, victim);
+  Task<Result<Preemption>> preempt(Key victim, PathBits used) override {
+    return preempt_host(runtime_, paths_, victim, used);
   }
+  void trust_preemption_on(uint64_t fingerprint) override { lun_.trust_preemption_on(fingerprint); }
   Task<Status> reset() override { return paths_.resetter().reset(); }
+
+  PathBits propose_paths() override { return paths_.announcement().propose_paths(); }
+  void note_announced(Sector slot, PathBits paths) override {
+    paths_.announcement().note_announced(slot, paths);
+  }
+  void forget_slot() override { paths_.announcement().forget_slot(); }
 
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   void abandon(std::string reason) override;

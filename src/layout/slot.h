@@ -65,6 +65,7 @@ struct SlotRecord {
   bool sweep_due = false;
   std::string name;
   Bulletin bulletin;
+  uint16_t paths = 0;  // a bit for each path that may hold its changes; 0 if that is not known
 
   std::string version;  // of its atsfs
   Features known_features;
@@ -75,7 +76,7 @@ struct SlotRecord {
     codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
           self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
     codec(self.version, self.known_features, self.features_in_use, self.mute);
-    codec(self.is_joining);
+    codec(self.is_joining, self.paths);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

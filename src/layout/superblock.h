@@ -31,12 +31,15 @@ struct Superblock {
   Duration max_io_delay{};
   WallTime created;
   bool under_repair = false;  // 'check --repair' has begun and not finished: nobody may mount
+  // The fingerprint of the LUN on which PREEMPT AND ABORT was shown to drain, or 0. A copy of the
+  // volume on another LUN keeps the number, which then matches nothing.
+  uint64_t drains_on = 0;
   std::string label;
 
   static void fields(auto& codec, auto& self) {
     codec(self.format, self.features, self.proposed, self.conversion_stage, self.converter);
     codec(self.shape, self.stale_window, self.timed_fencing, self.max_io_delay, self.created,
-          self.under_repair, self.label);
+          self.under_repair, self.drains_on, self.label);
   }
   bool is_valid(const Geometry&) const;
 };

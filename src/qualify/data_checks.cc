@@ -109,6 +109,26 @@ Task<Observation> race(Trial& trial, std::vector<Initiator*> racers) {
   co_return fmt::format("{} races between {} commands had one winner each", races, racers.size());
 }
 
+// Every lost race is a failed command, so what the array does after one matters.
+Task<Observation> check_error_handling(Trial& trial) {
+  auto command = scsi::read_control_mode();
+  const Reply reply = co_await trial.judge->send(command);
+  if (scsi::is_rejected(reply))
+    co_return "it has no control page, so the standard's defaults apply";
+  CO_TRY(scsi::to_status(reply, "read the control mode page"));
+  const auto mode = command.received(reply);
+  const size_t page = 8 + scsi::get_number(mode, 6, 2);
+  const char* advice = "give this host the array's profile for Linux";
+  if (scsi::get_number(mode, page + 3, 1) & 0x06) {
+    co_return fail(Code::unsupported, "a failed command aborts others (QERR); {}", advice);
+  }
+  if (scsi::get_number(mode, page + 4, 1) & 0x30) {
+    co_return fail(Code::unsupported, "notices stay until they are fetched (UA_INTLCK_CTRL); {}",
+                   advice);
+  }
+  co_return "a failed command affects no other";
+}
+
 Task<Observation> check_compare_and_write(Trial& trial) {
   CO_TRY(co_await trial.judge->fill({trial.window.first, 1}, 0));
   SectorBytes almost = counter_at(0);

@@ -1,7 +1,6 @@
 #include <algorithm>
 
-#include "base/task_group.h"
-#include "qualify/trial.h"
+#include "qualify/draining.h"
 
 namespace atsfs::qualify {
 namespace {
@@ -9,11 +8,8 @@ namespace {
 using Action = scsi::ReservationAction;
 
 constexpr uint8_t before = 0x11, late = 0x22;
-constexpr uint64_t burst_writes = 32, burst_write_sectors = 64;
 
-Extent target_of(const Trial& trial) {
-  return {trial.window.first, burst_writes * burst_write_sectors};
-}
+Extent target_of(const Trial& trial) { return {trial.window.first, MiB / sector_bytes}; }
 
 Task<Result<bool>> is_untouched(Trial& trial) {
   CO_ASSIGN(Bytes bytes, co_await trial.judge->read(target_of(trial)));
@@ -53,50 +49,48 @@ Task<Status> expect_kept_out(Trial& trial, Initiator& outsider, std::string who)
   co_return ok();
 }
 
-Task<> write_late(Initiator& subject, Sector first) {
-  Bytes bytes(burst_write_sectors * sector_bytes, late);
-  iovec piece = as_iovec(bytes);
-  Reply reply = co_await subject.path().execute(scsi::write(first, {&piece, 1}));
-  // LIO's reset waits until the sender has acknowledged the abort, which any command does.
-  if (reply.outcome == Outcome::aborted) co_await subject.path().execute(scsi::inquiry());
-}
-
-// Runs `barrier` while the subject has writes in flight. None may land once it has returned.
-Task<Status> expect_drained(Trial& trial, Initiator& subject, Task<Status> barrier) {
-  Extent target = target_of(trial);
-  CO_TRY(co_await trial.judge->fill(target, before));
-  TaskGroup burst(trial.runtime);
-  for (uint64_t i = 0; i < burst_writes; ++i) {
-    burst.spawn(write_late(subject, target.first + i * burst_write_sectors));
-  }
-  Status status = co_await barrier;
-  Result<Bytes> at_barrier = co_await trial.judge->read(target);
-
-  // An array need not answer the commands that it aborted.
-  Instant deadline = trial.runtime.now() + 1s;
-  while (burst.running() > 0 && trial.runtime.now() < deadline) co_await trial.runtime.sleep(2ms);
-  if (burst.running() > 0) subject.path().disconnect();
-  CO_TRY(co_await burst.join());
-  CO_TRY(status);
-  if (!at_barrier) co_return fail(at_barrier.error());
-  CO_ASSIGN(Bytes afterwards, co_await trial.judge->read(target));
-  if (afterwards != *at_barrier) {
-    co_return fail(Code::unsupported, "a write that was in flight landed afterwards");
-  }
-  co_return ok();
+Task<Status> enrol(Trial& trial, Initiator& subject) {
+  if (!subject.path().is_connected()) CO_TRY(co_await subject.connect());
+  CO_TRY(co_await subject.register_key(subject_key, trial.persistence));
+  co_return co_await subject.fill({trial.window.first, 1}, before);
 }
 
 Task<Result<Initiator*>> registered_subject(Trial& trial) {
   CO_ASSIGN(Initiator * subject, co_await trial.log_in(1));
-  CO_TRY(co_await subject->register_key(subject_key, trial.persistence));
-  CO_TRY(co_await subject->fill({trial.window.first, 1}, before));
+  CO_TRY(co_await enrol(trial, *subject));
   co_return subject;
 }
 
-Task<Status> preempt_as_a_host_would(Trial& trial) {
-  CO_TRY(co_await trial.judge->preempt(judge_key, subject_key));
-  if (!trial.lun.preemption_needs_reset) co_return ok();
+Task<Status> reset(Trial& trial) {
   co_return scsi::to_status(co_await trial.judge->path().reset_unit(), "reset the LUN");
+}
+
+// An abort that drains would leave the reset nothing to show, so then there is none.
+Task<Status> preempt_and_reset(Trial& trial) {
+  const Action action = trial.preemption_drains ? Action::preempt : Action::preempt_and_abort;
+  Reply reply = co_await trial.judge->send(scsi::reservation_out(action, judge_key, subject_key));
+  CO_TRY(scsi::to_status(reply, "preempt a key"));
+  co_return co_await reset(trial);
+}
+
+Task<Status> log_in_as_a_host_would(Trial& trial, Initiator& session) {
+  CO_TRY(co_await session.connect());
+  CO_TRY(co_await read_identity(trial.runtime, session.path()));
+  CO_ASSIGN(const bool has_key, co_await session.still_has_key(subject_key, trial.persistence));
+  if (!has_key) co_return fail(Code::unsupported, "a path loses its key when it logs in again");
+  co_return co_await outlast_old_sessions(trial.runtime, session.path());
+}
+
+std::string describe_preemption(const DrainTrial& drain) {
+  if (drain.has_shown_draining()) {
+    return fmt::format("it ended writes in flight in {} of {} rounds, and none landed afterwards",
+                       drain.catches(), drain.rounds());
+  }
+  const std::string doubt = drain.saw_late_write()
+                                ? "a write in flight landed afterwards"
+                                : fmt::format("it was seen to end a write in only {} of {} rounds",
+                                              drain.catches(), drain.rounds());
+  return doubt + ", so each takeover will also reset the LUN";
 }
 
 Task<Status> expect_reserved(Trial& trial, std::string after) {
@@ -136,50 +130,67 @@ Task<Observation> check_persistence(Trial& trial) {
 }
 
 Task<Observation> check_preemption(Trial& trial) {
-  uint32_t rounds = trial.options.essentials_only ? 1 : 5;
-  for (uint32_t round = 0; round < rounds; ++round) {
-    CO_ASSIGN(Initiator * victim, co_await registered_subject(trial));
-    CO_TRY(co_await expect_drained(trial, *victim, preempt_as_a_host_would(trial)));
-    if (!victim->path().is_connected()) CO_TRY(co_await victim->connect());
-    CO_TRY(co_await expect_kept_out(trial, *victim, "a preempted initiator"));
-    if (co_await victim->still_has_key(subject_key, trial.persistence)) {
-      co_return fail(Code::unsupported, "REGISTER accepts a key that was preempted");
-    }
+  CO_ASSIGN(Initiator * victim, co_await trial.log_in(1));
+  DrainTrial drain(trial, trial.options.essentials_only ? 12 : 40);
+  while (drain.wants_another_round()) {
+    CO_TRY(co_await enrol(trial, *victim));
+    CO_TRY(co_await drain.race(*victim, trial.judge->preempt(judge_key, subject_key)));
   }
+  if (!victim->path().is_connected()) CO_TRY(co_await victim->connect());
+  CO_TRY(co_await expect_kept_out(trial, *victim, "a preempted initiator"));
+  CO_ASSIGN(const bool has_key, co_await victim->still_has_key(subject_key, trial.persistence));
+  if (has_key) co_return fail(Code::unsupported, "REGISTER accepts a key that was preempted");
   // A recoverer counts on the conflict to learn that somebody else's abort may still be running.
   if (!failed_with(co_await trial.judge->preempt(judge_key, subject_key), Code::denied)) {
     co_return fail(Code::unsupported, "preempting a key that is gone gives no conflict");
   }
   CO_TRY(co_await expect_reserved(trial, "a preemption"));
-  co_return fmt::format(
-      "no write in flight landed afterwards{}; reads and every kind of write are then refused",
-      trial.lun.preemption_needs_reset ? ", given the reset that atsfs adds on LIO" : "");
+  trial.preemption_drains = drain.has_shown_draining();
+  co_return "the victim can neither read nor write; " + describe_preemption(drain);
 }
 
 Task<Observation> check_reset(Trial& trial) {
   CO_ASSIGN(Initiator * subject, co_await registered_subject(trial));
-  CO_TRY(scsi::to_status(co_await trial.judge->path().reset_unit(), "reset the LUN"));
+  CO_TRY(co_await reset(trial));
   if (!subject->path().is_connected()) CO_TRY(co_await subject->connect());
-  if (!co_await subject->still_has_key(subject_key, trial.persistence)) {
-    co_return fail(Code::unsupported, "a key is gone after a reset");
-  }
+  CO_ASSIGN(const bool has_key, co_await subject->still_has_key(subject_key, trial.persistence));
+  if (!has_key) co_return fail(Code::unsupported, "a key is gone after a reset");
   CO_TRY(co_await expect_reserved(trial, "a reset"));
-  co_return "it completes, and the keys and the reservation outlive it";
+
+  DrainTrial drain(trial, trial.options.essentials_only ? 2 : 10);
+  while (drain.wants_another_round()) {
+    CO_TRY(co_await enrol(trial, *subject));
+    CO_TRY(co_await drain.race(*subject, preempt_and_reset(trial)));
+  }
+  if (drain.saw_late_write()) {
+    co_return fail(Code::unsupported, "a write that was in flight landed afterwards");
+  }
+  co_return fmt::format(
+      "no write landed afterwards in {} rounds; the keys and the reservation outlive it",
+      drain.rounds());
 }
 
 Task<Observation> check_rejoin(Trial& trial) {
-  CO_ASSIGN(Initiator * old_session, co_await registered_subject(trial));
-  CO_ASSIGN(auto path, trial.make_path(1));
-  Initiator& new_session =
-      *trial.initiators.emplace_back(std::make_unique<Initiator>(trial.runtime, std::move(path)));
-  CO_TRY(co_await expect_drained(trial, *old_session, new_session.connect()));
-  if (!co_await new_session.still_has_key(subject_key, trial.persistence)) {
-    co_return fail(Code::unsupported, "a path loses its key when it logs in again");
+  CO_ASSIGN(Initiator * session, co_await registered_subject(trial));
+  DrainTrial drain(trial, trial.options.essentials_only ? 2 : 5);
+  while (drain.wants_another_round()) {
+    Initiator& old_session = *session;
+    CO_ASSIGN(auto path, trial.make_path(1));
+    session =
+        trial.initiators.emplace_back(std::make_unique<Initiator>(trial.runtime, std::move(path)))
+            .get();
+    CO_TRY(co_await drain.race(old_session, log_in_as_a_host_would(trial, *session)));
+    if (co_await old_session.fill({trial.window.first, 1}, late)) {
+      co_return fail(Code::unsupported, "the old session can still write after a new login");
+    }
   }
-  if (co_await old_session->fill({trial.window.first, 1}, late)) {
-    co_return fail(Code::unsupported, "the old session can still write after a new login");
+  if (drain.saw_late_write()) {
+    co_return fail(Code::unsupported,
+                   "a write of the old session landed after the new one's first read");
   }
-  co_return "a new login ends the old session and its writes, and keeps the key";
+  co_return fmt::format(
+      "a new login and a read ended the old session's writes in {} rounds; the key stays",
+      drain.rounds());
 }
 
 // The checks before this one have had commands refused, as every takeover does. For each COMPARE

@@ -23,6 +23,7 @@ struct Check {
 };
 
 constexpr Check checks[] = {
+    {"error handling", check_error_handling},
     {"compare and write", check_compare_and_write},
     {"zeroing", check_zeroing},
     {"reservation", check_reservation, true},
@@ -84,6 +85,7 @@ Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   CO_ASSIGN(Occupancy by_keys, co_await occupancy_by_keys(trial));
   CO_ASSIGN(trial.traits, co_await read_traits(trial.runtime, trial.judge->path()));
   report.description = trial.lun.description;
+  report.model = trial.lun.model;
   report.bytes = trial.traits.sectors * sector_bytes;
   if (by_keys != Occupancy::free && guard("qualify_spares_a_lun_in_use")) {
     report.occupancy = by_keys;
@@ -187,6 +189,9 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
     Status restored = co_await within_limit(trial, restore(trial, content));
     if (!restored)
       report.findings.push_back({"cleanup", Verdict::failed, restored.error().message});
+  }
+  if (trial.preemption_drains && report.verdict() == Verdict::passed) {
+    report.drains_on = trial.lun.fingerprint();
   }
   report.findings.push_back({"power loss", Verdict::not_tested,
                              "only cutting the power shows that flushed data and keys survive it"});

@@ -41,11 +41,12 @@ enum class Occupancy { free, holds_data, holds_volume, foreign_keys, abandoned_t
 const char* reason_not_to_test(Occupancy occupancy);  // with the next step; null if free
 
 struct Report {
-  std::string description;
-  uint64_t bytes = 0;  // 0 if a reservation hides it
+  std::string description, model;  // as in DeviceInfo
+  uint64_t bytes = 0;              // 0 if a reservation hides it
   Occupancy occupancy = Occupancy::free;
   std::vector<Finding> findings;
   bool fencing_was_out_of_reach = false;  // it takes two identities
+  uint64_t drains_on = 0;  // the LUN's fingerprint, if a preemption alone was shown to drain
 
   // Failed if any check failed; passed only if the LUN was free to be tested.
   Verdict verdict() const;

@@ -12,7 +12,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// Rewrites a command, or answers it in the array's place.
+// Rewrites a command, or answers it in the array's place. A reset comes as an empty command.
 using Lie = std::function<std::optional<Reply>(Command&)>;
 
 class LyingPath final : public Path {
@@ -24,7 +24,11 @@ class LyingPath final : public Path {
   Task<Status> connect() override { return path_.connect(); }
   void disconnect() override { path_.disconnect(); }
   bool is_connected() const override { return path_.is_connected(); }
-  Task<Reply> reset_unit() override { return path_.reset_unit(); }
+  Task<Reply> reset_unit() override {
+    Command none;
+    if (auto reply = lie_ ? lie_(none) : std::nullopt) co_return *reply;
+    co_return co_await path_.reset_unit();
+  }
   Task<Reply> execute(const Command& command) override {
     Command altered = command;
     if (auto reply = lie_ ? lie_(altered) : std::nullopt) co_return *reply;
@@ -66,6 +70,16 @@ TEST(Qualify, PassesSoundArraysAndLeavesNoTrace) {
     EXPECT_EQ(report.verdict(), Verdict::passed);
     EXPECT_THAT(rig.array.reservations().registrations, IsEmpty());
     EXPECT_EQ(run(rig, {.essentials_only = true}).occupancy, Occupancy::free);
+  }
+}
+
+TEST(Qualify, PassesAnArrayWithTheHabitsOfScst) {
+  for (auto wait : {san::LoginWait::commands, san::LoginWait::medium_access}) {
+    DeviceRig rig({.login_wait = wait,
+                   .old_session_lingers = 300ms,
+                   .key_handover = 35ms,
+                   .vague_resets = true});
+    EXPECT_THAT(failures(run(rig)), IsEmpty());
   }
 }
 
@@ -138,21 +152,83 @@ TEST(Qualify, CatchesAnUnmapBitThatDoesNothingAndPassesAnyReservation) {
               ElementsAre("zeroing", "reservation", "preempt and abort"));
 }
 
-TEST(Qualify, CatchesAPreemptionThatDoesNotAbort) {
-  DeviceRig rig;
-  // The subject's writes linger inside the array, as they would behind a slow disk.
+// The subject's writes linger inside the array, as they would behind a slow disk.
+void slow_down_writes(DeviceRig& rig) {
   rig.array.intercept([&](const san::CommandView& command) {
-    bool late = command.operation == san::Operation::write && command.request.data[0] == 0x22;
+    bool late = command.operation == san::Operation::write &&
+                command.nexus.initiator.ends_with(":1") && command.request.data[0] >= 0x22;
     if (!late) return san::Treatment{};
     rig.world.schedule(100ms, [&, id = command.id] { rig.array.release(id); });
     return san::Treatment{san::Effect::hold_inside};
   });
+}
+
+TEST(Qualify, ShowsThatAPreemptionDrains) {
+  for (bool silent : {false, true}) {
+    DeviceRig rig({.silent_aborts = silent});
+    const uint64_t shown = run(rig, {.essentials_only = true}).drains_on;
+    EXPECT_NE(shown, 0u);
+    EXPECT_EQ(shown, rig.open("alpha").info().fingerprint);
+  }
+}
+
+TEST(Qualify, CatchesAPreemptionThatDoesNotAbort) {
+  DeviceRig rig({.lio_preemption = true});
+  slow_down_writes(rig);
+  const Report report = run(rig);
+  EXPECT_EQ(report.verdict(), Verdict::passed);
+  EXPECT_EQ(report.drains_on, 0u);
+  EXPECT_THAT(std::ranges::find(report.findings, "preempt and abort", &Finding::check)->detail,
+              testing::HasSubstr("landed afterwards, so each takeover will also reset"));
+}
+
+TEST(Qualify, ADiskTooFastToCatchAWriteShowsNothing) {
+  expect_guarded("draining_needs_a_catch", [] {
+    VirtualTime world(1);
+    san::Array array(world, {.fabric_delay = {50us, 50us}, .lio_preemption = true});
+    auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+      return std::make_unique<san::InProcessPath>(world, array,
+                                                  san::Nexus{std::to_string(identity)});
+    };
+    const Report report = world.run(qualify(world, make_path, {.essentials_only = true})).value();
+    EXPECT_EQ(report.verdict(), Verdict::passed);
+    return report.drains_on == 0;
+  });
+}
+
+TEST(Qualify, CatchesAResetThatDoesNotDrain) {
+  for (bool preemption_drains : {false, true}) {
+    DeviceRig rig({.lio_preemption = !preemption_drains});
+    slow_down_writes(rig);
+    Lie lie = [](Command& command) {
+      return command.cdb_bytes == 0 ? std::optional(Reply{}) : std::nullopt;
+    };
+    EXPECT_THAT(failures(run(rig, {}, lie)), ElementsAre("reset"));
+  }
+}
+
+TEST(Qualify, CatchesAReadThatOvertakesTheOldSession) {
+  DeviceRig rig({.login_wait = san::LoginWait::medium_access, .old_session_lingers = 300ms});
+  slow_down_writes(rig);
   Lie lie = [](Command& command) {
-    if (scsi::is_reservation_out(command) && command.cdb[1] == 5) command.cdb[1] = 4;
-    return std::nullopt;
+    const bool is_the_proof = command.cdb[0] == 0x88 && scsi::get_number(command.cdb, 2, 8) == 0 &&
+                              total_bytes(command.data_in) == sector_bytes;
+    return is_the_proof ? std::optional(Reply{}) : std::nullopt;
   };
   EXPECT_THAT(failures(run(rig)), IsEmpty());
-  EXPECT_THAT(failures(run(rig, {}, lie)), ElementsAre("preempt and abort"));
+  EXPECT_THAT(failures(run(rig, {}, lie)), ElementsAre("rejoin"));
+}
+
+TEST(Qualify, RefusesAnArrayWhoseErrorsSpread) {
+  for (auto [offset, bits] : {std::pair(3, 0x02), {3, 0x06}, {4, 0x20}}) {
+    DeviceRig rig;
+    Lie lie = [&](Command& command) -> std::optional<Reply> {
+      if (command.cdb[0] != 0x5A || command.cdb[2] != 0x0A) return {};
+      static_cast<uint8_t*>(command.data_in[0].iov_base)[8 + offset] = uint8_t(bits);
+      return Reply{};
+    };
+    EXPECT_THAT(failures(run(rig, {.essentials_only = true}, lie)), ElementsAre("error handling"));
+  }
 }
 
 TEST(Qualify, CatchesALoginThatLeavesTheOldSession) {

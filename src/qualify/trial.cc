@@ -52,27 +52,22 @@ Task<Result<bool>> Initiator::compare_and_write(Sector sector, SectorBytes expec
 }
 
 Task<Status> Initiator::register_key(uint64_t key, scsi::Persistence persistence) {
-  Reply reply =
-      co_await send(scsi::reservation_out(Action::register_over_any_key, 0, key, persistence));
-  co_return scsi::to_status(reply, "register a key");
-}
-
-Task<bool> Initiator::still_has_key(uint64_t key, scsi::Persistence persistence) {
-  Reply reply = co_await send(scsi::reservation_out(Action::register_key, key, key, persistence));
-  co_return reply.outcome == Outcome::good;
+  for (HandoverWait handover(runtime_);;) {
+    Reply reply =
+        co_await send(scsi::reservation_out(Action::register_over_any_key, 0, key, persistence));
+    CO_TRY(scsi::to_status(reply, "register a key"));
+    if (key == 0) co_return ok();
+    CO_ASSIGN(const bool confirmed, co_await has_key(runtime_, *path_, key, persistence));
+    if (confirmed) co_return ok();
+    const bool may_yet_work = co_await handover.again();
+    if (!may_yet_work) co_return fail(Code::io, "the array accepts a key and does not keep it");
+  }
 }
 
 Task<Status> Initiator::preempt(uint64_t own_key, uint64_t victim_key) {
   Reply reply =
       co_await send(scsi::reservation_out(Action::preempt_and_abort, own_key, victim_key));
   co_return scsi::to_status(reply, "PREEMPT AND ABORT");
-}
-
-Task<Result<std::vector<uint64_t>>> Initiator::keys() {
-  auto command = scsi::read_keys();
-  Reply reply = co_await send(command);
-  CO_TRY(scsi::to_status(reply, "read the reservation keys"));
-  co_return scsi::parse_keys(command.received(reply));
 }
 
 Task<Result<bool>> Initiator::is_reserved() {

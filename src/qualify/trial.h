@@ -2,7 +2,7 @@
 #pragma once
 
 #include "device/scsi/lun_traits.h"
-#include "device/scsi/scsi.h"
+#include "device/scsi/sessions.h"
 #include "qualify/qualify.h"
 
 namespace atsfs::qualify {
@@ -28,9 +28,11 @@ class Initiator {
 
   // Replaces any key; 0 unregisters.
   Task<Status> register_key(uint64_t key, scsi::Persistence persistence);
-  Task<bool> still_has_key(uint64_t key, scsi::Persistence persistence);
+  Task<Result<bool>> still_has_key(uint64_t key, scsi::Persistence persistence) {
+    return has_key(runtime_, *path_, key, persistence);
+  }
   Task<Status> preempt(uint64_t own_key, uint64_t victim_key);
-  Task<Result<std::vector<uint64_t>>> keys();
+  Task<Result<std::vector<uint64_t>>> keys() { return read_keys_on(runtime_, *path_); }
   Task<Result<bool>> is_reserved();
 
  private:
@@ -50,6 +52,7 @@ struct Trial {
   LunTraits traits;
   Extent window;
   scsi::Persistence persistence = scsi::Persistence::through_power_loss;
+  bool preemption_drains = false;  // it has been shown to, with no reset
 
   Initiator* judge = nullptr;  // identity 0
   std::vector<std::unique_ptr<Initiator>> initiators;
@@ -63,6 +66,7 @@ using Observation = Result<std::string>;
 
 // data_checks.cc: before there is a reservation.
 Task<Observation> race(Trial& trial, std::vector<Initiator*> racers);
+Task<Observation> check_error_handling(Trial& trial);
 Task<Observation> check_compare_and_write(Trial& trial);
 Task<Observation> check_zeroing(Trial& trial);
 

@@ -62,6 +62,12 @@ Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_res
   if (volume.superblock.under_repair) {
     co_return fail(Code::busy, "a repair has not finished; run 'atsfs check --repair'");
   }
+  device.trust_preemption_on(volume.superblock.drains_on);
+  if (!volume.superblock.timed_fencing && !device.info().preemption_drains) {
+    spdlog::info(
+        "each takeover will also reset the LUN, as no test has shown that a preemption drains on "
+        "it; see 'atsfs qualify --help'");
+  }
   if (registered || volume.superblock.timed_fencing) co_return volume;
 
   if (!restore_reservation) {

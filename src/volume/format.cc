@@ -97,11 +97,9 @@ Task<Status> take_reservation(Device& device, Key key) {
 // Leaves our key as the only one, so that nothing of an earlier volume's hosts can land.
 Task<Status> preempt_others(Device& device, Key key) {
   CO_ASSIGN(auto keys, co_await device.registered_keys());
-  for (Key other : keys) {
-    if (other == key) continue;
-    CO_ASSIGN(Preemption outcome, co_await device.preempt(other));
-    if (outcome == Preemption::key_missing) CO_TRY(co_await device.reset());
-  }
+  std::erase(keys, key);
+  for (Key other : keys) CO_TRY(co_await device.preempt(other));
+  if (!keys.empty()) CO_TRY(co_await device.reset());  // no slot says which paths they used
   co_return ok();
 }
 
@@ -171,6 +169,11 @@ Task<Status> write_metadata(Session& session) {
 Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions options) {
   const Key key = make_key(KeyKind::host, runtime.random());
   CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
+  if (options.force && options.drains_on == 0) {
+    // A LUN that holds a volume cannot be tested again.
+    const auto old = co_await read_description(device);
+    if (old) options.drains_on = old->superblock.drains_on;
+  }
   // Some arrays tell their size only to a registered host.
   auto volume = plan_volume(runtime, options, device.info().sectors * sector_bytes);
   Session session(runtime, device, volume.value_or(VolumeDescription{}));

@@ -22,6 +22,7 @@ struct FormatOptions {
   uint32_t max_hosts = 0;
   uint32_t max_files = 0;
   Features features = Features::of_this_program();
+  uint64_t drains_on = 0;  // as in the Superblock; 0 keeps what a volume on this LUN has recorded
 };
 
 // `device` is open and has no key yet.

@@ -76,6 +76,7 @@ Result<VolumeDescription> plan_volume(Runtime& runtime, const FormatOptions& opt
                             .timed_fencing = options.timed_fencing,
                             .max_io_delay = options.max_io_delay,
                             .created = runtime.wall_time(),
+                            .drains_on = options.drains_on,
                             .label = options.label},
                            Geometry(runtime.random(), shape)};
   if (!volume.superblock.is_valid(volume.geometry)) {

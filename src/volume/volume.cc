@@ -7,6 +7,7 @@
 #include "locks/locks.h"
 #include "volume/attach.h"
 #include "volume/checkpointer.h"
+#include "volume/drain_verdict.h"
 #include "volume/grow.h"
 #include "volume/replay.h"
 #include "volume/sweeper.h"
@@ -253,6 +254,10 @@ Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
 Task<Status> Volume::evict(std::string host) { return parts_->membership.evict(std::move(host)); }
 
 Task<Result<uint64_t>> Volume::grow() { return grow_volume(parts_->session); }
+
+Task<Status> Volume::record_drain_verdict(std::string model, bool drains) {
+  return atsfs::record_drain_verdict(parts_->session, std::move(model), drains);
+}
 
 Task<Result<Features>> Volume::switch_on(Features wanted) {
   return atsfs::switch_on(parts_->session, parts_->registry, parts_->heartbeat,

@@ -122,6 +122,7 @@ class Volume {
   Task<Status> evict(std::string host);
   // Takes in an enlarged LUN, and returns the bytes gained.
   Task<Result<uint64_t>> grow();
+  Task<Status> record_drain_verdict(std::string model, bool drains);  // see drain_verdict.h
   // Switches on `wanted` and all that this host knows, and returns those that were off. Code::busy
   // while a host lacks one.
   Task<Result<Features>> switch_on(Features wanted);

@@ -25,6 +25,8 @@ class Auditor:
         self.owners = {}  # key: host
         self.fenced_keys, self.fenced_hosts = set(), set()
         self.withdrawn_keys = set()  # a host may preempt a path of its own, and register it again
+        self.undrained = {}  # key: the set that it joins once the preemption or a reset has drained
+        self.resets = {}  # session: the keys that were undrained when its reset began
         self.tally = collections.Counter()
 
     def digest(self, line):
@@ -33,7 +35,11 @@ class Auditor:
             return  # format's test of the LUN, which fences itself before there is a volume
         if line.get("event") in ("login", "disconnect"):
             yield line["event"], {"target": line["host"], "result": line["session"]}
+        elif (line.get("op"), line.get("event")) == ("management", "executed"):
+            self.resets[line["session"]] = set(self.undrained)
         elif (line.get("op"), line.get("event")) == ("management", "drained"):
+            for key in self.resets.pop(line["session"], set()) & self.undrained.keys():
+                self._drained(key)
             yield "reset", {"result": line["host"]}
         elif line.get("op") == "reserve_out":
             yield from self._reservation(line)
@@ -59,13 +65,20 @@ class Auditor:
         if action.startswith("register") and key:
             self.owners[key] = line["host"]
             self.withdrawn_keys.discard(key)
+            if self.undrained.get(key) is self.withdrawn_keys:
+                del self.undrained[key]
         elif action.startswith("preempt") and key in self.owners and key not in self.fenced_keys:
             by_a_peer = self.owners[key] != line["host"]
             if by_a_peer and line["event"] == "executed":
                 yield "fence", {"target": self.owners[key], "result": line["host"]}
-            if line["event"] == "drained" or action == "preempt":
-                (self.fenced_keys if by_a_peer else self.withdrawn_keys).add(key)
-                self.fenced_hosts.add(self.owners[key])
+            if by_a_peer or line["event"] == "executed":
+                self.undrained[key] = self.fenced_keys if by_a_peer else self.withdrawn_keys
+            if key in self.undrained and (line["event"] == "drained" or action == "preempt"):
+                self._drained(key)
+
+    def _drained(self, key):
+        self.undrained.pop(key).add(key)
+        self.fenced_hosts.add(self.owners[key])
 
 
 class AuditFollower(threading.Thread):

@@ -16,6 +16,16 @@ HABITS = {
     "descriptor_sense": (1 / 3, [True]),
     "loose_compare_and_write": (1 / 2, [True]),
     "no_fua": (1 / 8, [True]),
+    "lio_preemption": (1 / 4, [True]),
+    "silent_aborts": (1 / 3, [True]),
+    "login_wait": (1 / 2, ["commands", "medium"]),
+    "old_session_lingers": (1, ["20ms", "200ms"]),
+    "key_handover": (1 / 2, ["35ms"]),
+    "vague_resets": (1 / 3, [True]),
+    "one_notice": (1 / 3, [True]),
+    "eager_conflicts": (1 / 3, [True]),
+    "repeated_keys": (1 / 4, [True]),
+    "shifting_designators": (1 / 2, [True]),
 }
 
 

@@ -166,6 +166,18 @@ class ArrayNemesis(Nemesis):
         cache = choices.choice(["volatile", "volatile", "protected"])
         self._order("reconfigure", EVERYONE, cache=cache, limit=choices.choice(["128K", "3M", "256M"]))
 
+    def odd_news(self, fault):
+        choices = random.Random(fault.at)
+        for kind in ("notice", "aca-active", "short-keys"):
+            self._order(kind, fault.host, seconds=fault.seconds, count=choices.randint(1, 3))
+        time.sleep(fault.seconds)
+
+    def standby(self, fault):
+        self._hold(fault, "standby")
+
+    def meddle(self, fault):
+        self._order(random.Random(fault.at).choice(["foreign-reset", "foreign-clear"]), EVERYONE)
+
     def evict(self, fault):
         """It may be refused, since its victim or the array may be down already."""
         subprocess.run(

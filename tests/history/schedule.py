@@ -24,9 +24,18 @@ HOST_FAULTS = {
     "refuse_for_now": 2,
     "fail_commands": 1,
     "run_out_of_space": 1,
+    "odd_news": 2,
+    "standby": 1,
 }
-ARRAY_FAULTS = {"stall_all": 1, "pause_array": 1, "kill_array": 1, "power_cycle": 2, "reconfigure": 1}
-BRIEF = {"odd_answers", "fail_commands", "run_out_of_space"}  # too short to excuse a takeover
+ARRAY_FAULTS = {
+    "stall_all": 1,
+    "pause_array": 1,
+    "kill_array": 1,
+    "power_cycle": 2,
+    "reconfigure": 1,
+    "meddle": 1,
+}
+BRIEF = {"odd_answers", "odd_news", "fail_commands", "run_out_of_space"}  # too short to excuse a takeover
 DONE_ON_THE_HOST = {"kill", "pause", "restart", "abandon"}
 
 
@@ -49,7 +58,7 @@ def deck(weights, choices):
 
 def duration(kind, window, choices):
     """Well short of the stale window, about as long, or well beyond it."""
-    if kind in ("evict", "drop", "reconfigure"):
+    if kind in ("evict", "drop", "reconfigure", "meddle"):
         return 0
     if kind in BRIEF:
         return window * choices.uniform(0.05, 0.4)

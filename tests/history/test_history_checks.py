@@ -392,3 +392,17 @@ def test_audit_finds_a_write_of_a_fenced_incarnation(sent_key, key, changed, lat
     }
     events = [kind for line in [*TAKEOVER, write] for kind, _ in auditor.digest(line)]
     assert events == ["fence"] + ["late_write"] * late
+
+
+def test_audit_takes_a_reset_for_the_end_of_a_preemption_that_does_not_drain():
+    auditor = Auditor()
+    undrained = TAKEOVER[:3]
+    reset = [
+        {"op": "management", "event": event, "host": "h1", "session": 7}
+        for event in ("executed", "drained")
+    ]
+    key = undrained[-1]["action_key"]
+    write = dict(event="executed", op="write", host="h0", sent_key=key, key=key, changed=True)
+    lines = [*undrained, write, *reset, write]
+    events = [kind for line in lines for kind, _ in auditor.digest(line)]
+    assert events == ["fence", "reset", "late_write"]

@@ -23,7 +23,7 @@ san::Options draw_array(Dice& dice) {
   array.strict_unmap = dice.one_in(2);
   array.zeroing_per_mib = dice.one_in(4) ? dice.spread(1us, 500us) : 0s;
   array.silent_aborts = dice.one_in(3);
-  array.lio_preemption = array.reservations == san::Reservations::by_name && dice.one_in(4);
+  array.lio_preemption = dice.one_in(6);
   array.force_unit_access = !dice.one_in(8);
   array.login_attention = !dice.one_in(5);
   array.advisory_unmap = dice.one_in(2);
@@ -38,6 +38,18 @@ san::Options draw_array(Dice& dice) {
   return array;
 }
 
+void draw_session_habits(Dice& dice, san::Options& array) {
+  using enum san::LoginWait;
+  array.login_wait = dice.pick({login, login, commands, medium_access});
+  array.old_session_lingers = dice.spread(1ms, 100ms);
+  if (dice.one_in(3)) array.key_handover = dice.spread(1ms, 100ms);
+  array.vague_resets = dice.one_in(3);
+  array.one_notice = dice.one_in(3);
+  array.eager_conflicts = dice.one_in(3);
+  array.repeated_keys = dice.one_in(4);
+  array.shifting_designators = dice.one_in(2);
+}
+
 size_t draw_hosts(Dice& dice) {
   if (dice.one_in(100)) return dice.one_in(3) ? 48 : dice.between(13, 48);
   return dice.one_in(12) ? dice.between(5, 12) : dice.between(2, 4);
@@ -47,6 +59,8 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   ClusterOptions options{.seed = seed, .hosts = draw_hosts(dice), .mount_all = false};
   options.paths = dice.pick({1, 1, 2, 2, 3});
   options.array = draw_array(dice);
+  draw_session_habits(dice, options.array);
+  options.qualified = !dice.one_in(10);
   if (outruns_zeroing(seed)) {
     options.array.unmap_zeroes = dice.one_in(4);
     options.array.zeroing_per_mib =

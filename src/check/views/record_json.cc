@@ -78,19 +78,33 @@ struct Render {
   static Json of(const Superblock& record) {
     return {FIELD(format),       FIELD(features), FIELD(proposed),     FIELD(conversion_stage),
             FIELD(converter),    FIELD(shape),    FIELD(stale_window), FIELD(timed_fencing),
-            FIELD(max_io_delay), FIELD(created),  FIELD(under_repair), FIELD(label)};
+            FIELD(max_io_delay), FIELD(created),  FIELD(under_repair), FIELD(drains_on),
+            FIELD(label)};
   }
   static Json of(const Bulletin& record) {
     return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),   FIELD(held_blocks),
             FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted)};
   }
   static Json of(const SlotRecord& record) {
-    return {FIELD(state),           FIELD(number),    FIELD(key),
-            FIELD(machine_id),      FIELD(joined),    FIELD(beat_at),
-            FIELD(beats),           FIELD(recoverer), FIELD(drained),
-            FIELD(reason),          FIELD(sweep_due), FIELD(name),
-            FIELD(bulletin),        FIELD(version),   FIELD(known_features),
-            FIELD(features_in_use), FIELD(mute),      FIELD(is_joining)};
+    return {FIELD(state),
+            FIELD(number),
+            FIELD(key),
+            FIELD(machine_id),
+            FIELD(joined),
+            FIELD(beat_at),
+            FIELD(beats),
+            FIELD(recoverer),
+            FIELD(drained),
+            FIELD(reason),
+            FIELD(sweep_due),
+            FIELD(name),
+            FIELD(bulletin),
+            FIELD(version),
+            FIELD(known_features),
+            FIELD(features_in_use),
+            FIELD(mute),
+            FIELD(is_joining),
+            FIELD(paths)};
   }
   static Json of(const EventRecord& record) {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),

@@ -22,6 +22,7 @@ constexpr std::string_view fencing_untested =
 struct Options {
   std::string url;
   std::string fencing = "reservations";
+  std::string volume_url;
   bool json = false;
   qualify::Options checks;
 };
@@ -110,12 +111,22 @@ void print_text(const Report& report) {
 }
 
 void print_json(const Report& report) {
-  nlohmann::ordered_json json{
-      {"lun", report.description}, {"bytes", report.bytes}, {"verdict", name_of(report.verdict())}};
+  nlohmann::ordered_json json{{"lun", report.description},
+                              {"bytes", report.bytes},
+                              {"verdict", name_of(report.verdict())},
+                              {"preemption_drains", report.drains_on != 0}};
   for (const auto& [check, verdict, detail] : report.findings) {
     json["checks"][check] = {{"verdict", name_of(verdict)}, {"detail", detail}};
   }
   say("{}\n", json.dump(2));
+}
+
+Task<Result<int>> record_verdict(const Report& report, Volume& volume) {
+  const bool drains = report.drains_on != 0;
+  CO_TRY(co_await volume.record_drain_verdict(report.model, drains));
+  say(stderr, "Recorded: a takeover on that volume will {}reset the LUN.\n",
+      drains ? "not normally " : "");
+  co_return 0;
 }
 
 Result<int> run(Options options) {
@@ -123,6 +134,9 @@ Result<int> run(Options options) {
   ASSIGN(Report report, run_checks(options.url, options.checks));
   (options.json ? print_json : print_text)(report);
   Verdict verdict = report.verdict();
+  if (!options.volume_url.empty() && verdict != Verdict::not_tested) {
+    TRY(as_member(options.volume_url, std::bind_front(record_verdict, std::cref(report))));
+  }
   return verdict == Verdict::passed ? 0 : verdict == Verdict::failed ? 1 : 3;
 }
 
@@ -131,8 +145,13 @@ Action define(CLI::App& app) {
   app.add_option("URL", options->url, "The LUN, which should be empty")->required();
   app.add_flag("--force", options->checks.force,
                "Nobody is using the data on the LUN: test in 32 MiB of it, and put that back");
-  app.add_option("--fencing", options->fencing, "With timed, reservations are not tested")
-      ->check(CLI::IsMember({"reservations", "timed"}));
+  auto* fencing =
+      app.add_option("--fencing", options->fencing, "With timed, reservations are not tested")
+          ->check(CLI::IsMember({"reservations", "timed"}));
+  app.add_option("--record-in", options->volume_url,
+                 "The URL of a volume on the same array. If a preemption is shown to drain, that "
+                 "volume's takeovers stop resetting the LUN")
+      ->excludes(fencing);
   app.add_option("--registrations", options->checks.registrations,
                  "How many keys to try to fit: hosts times paths, and some to spare (256)")
       ->check(CLI::Range(4, 8000));
@@ -145,7 +164,7 @@ const Command command("qualify", "Test whether a LUN can keep data safe", define
 
 }  // namespace
 
-Status qualify_for_format(const std::string& url, const FormatOptions& format) {
+Status qualify_for_format(const std::string& url, FormatOptions& format) {
   ASSIGN(Report report, run_checks(url, {.essentials_only = true,
                                          .reservations = !format.timed_fencing,
                                          .force = format.force}));
@@ -155,6 +174,7 @@ Status qualify_for_format(const std::string& url, const FormatOptions& format) {
     return fail(Code::exists, "{}", reason);
   }
   if (report.verdict() == Verdict::not_tested) say(stderr, "{}\n", fencing_untested);
+  format.drains_on = report.drains_on;
   if (report.verdict() != Verdict::failed) return ok();
   std::string reasons;
   for (const auto& [check, verdict, detail] : report.findings) {

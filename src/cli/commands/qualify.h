@@ -9,6 +9,6 @@
 namespace atsfs::cli {
 
 // The essentials of `atsfs qualify`, for a LUN that is about to be formatted.
-Status qualify_for_format(const std::string& url, const FormatOptions& format);
+Status qualify_for_format(const std::string& url, FormatOptions& format);
 
 }  // namespace atsfs::cli

@@ -5,10 +5,24 @@
 namespace atsfs {
 
 Status KnownLun::check_identity(const LunIdentity& identity) {
-  if (!identity_) identity_ = identity;
-  if (identity == *identity_ || !guard("paths_lead_to_one_lun")) return ok();
-  return fail(Code::invalid, "it leads to {}, and not to {}; give only paths to one LUN",
-              identity.description, identity_->description);
+  if (!identity_) {
+    identity_ = identity;
+    info_.model = identity.model;
+    info_.fingerprint = identity.fingerprint();
+  }
+  if (!identity.is_same_lun(*identity_) && guard("paths_lead_to_one_lun")) {
+    return fail(Code::invalid, "it leads to {}, and not to {}; give only paths to one LUN",
+                identity.description, identity_->description);
+  }
+  if (identity.fingerprint() != info_.fingerprint) info_.fingerprint = 0;
+  trust_preemption_on(drains_on_);
+  return ok();
+}
+
+void KnownLun::trust_preemption_on(uint64_t fingerprint) {
+  drains_on_ = fingerprint;
+  info_.preemption_drains = drains_on_ != 0 && (drains_on_ == info_.fingerprint ||
+                                                !guard("draining_is_shown_for_one_lun"));
 }
 
 void KnownLun::adopt(LunTraits traits) {

@@ -10,7 +10,6 @@ class KnownLun {
  public:
   const DeviceInfo& info() const { return info_; }
   const LunTraits& traits() const { return traits_; }
-  bool preemption_needs_reset() const { return identity_->preemption_needs_reset; }
 
   // The first path to log in says which LUN this is, and every later login must agree.
   Status check_identity(const LunIdentity& identity);
@@ -20,12 +19,14 @@ class KnownLun {
   // See LunTraits. What they give up is tried again after the next login.
   bool lower_after_transfer(uint64_t sectors) { return traits_.lower_after_transfer(sectors); }
   bool lower_after_zeroing(Zeroing rejected, uint64_t sectors);
+  void trust_preemption_on(uint64_t fingerprint);
   void note_reset() { ++info_.resets_noticed; }
 
  private:
   std::optional<LunIdentity> identity_;
   LunTraits traits_;
   DeviceInfo info_;
+  uint64_t drains_on_ = 0;
 };
 
 }  // namespace atsfs

@@ -11,23 +11,35 @@ namespace atsfs {
 
 using Session = Number<struct SessionTag, uint64_t>;  // counts a path's logins, from 1
 
+// How far a path has come with its key.
+enum class Standing : uint8_t {
+  keyless,
+  established,  // its key was shown to be rightly registered, and has not been found missing since
+  proposed,     // and a write of this host's slot is about to name the path
+  announced,    // and that write has won
+};
+
 struct Link {
   Link(std::unique_ptr<Path> its_path, size_t its_index)
       : path(std::move(its_path)), index(its_index) {}
+
+  bool is_established() const { return standing != Standing::keyless; }
 
   std::unique_ptr<Path> path;
   size_t index;
 
   Session session;
   Session dead_through;  // no command of this session or an earlier one can land
+  Session changed_in;    // the last session that was given a change to carry
+  Session keyed_in;      // the last session that has looked after its key
   Session burying;       // the last session that a task is making sure of
   bool usable = false;
 
   uint64_t attempts = 0;  // to make it usable, that have ended
   Status last_attempt;
 
-  // Its key was shown to be rightly registered, and has not been found missing since.
-  bool established = false;
+  Standing standing = Standing::keyless;
+  uint64_t replaced_key = 0;  // an earlier Device's, whose commands may not all be dead yet
   // Preemptions of its key by this host that may explain the key's absence.
   uint32_t preemptions_in_doubt = 0;
 
@@ -39,7 +51,7 @@ struct Link {
   // For spreading load and noticing stalls.
   uint32_t outstanding = 0;
   std::map<uint64_t, uint32_t> outstanding_by_tick;
-  uint64_t answered_at_tick = 0;
+  uint64_t answered_at_tick = 0, noticed_at_tick = 0;
   uint32_t silent_ticks = 0;  // in a row, in which it held commands and answered none
 };
 

@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "device/scsi/scsi.h"
+#include "base/hooks.h"
+#include "device/scsi/sessions.h"
 
 namespace atsfs {
 namespace {
@@ -59,7 +60,8 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     Session before = link.session;
     Status status = co_await bring_up(link);
     if (links_.have_ended()) break;
-    if (status && registration_.key() && !link.established) continue;  // the key came meanwhile
+    if (status && registration_.key() && !link.is_established())
+      continue;  // the key came meanwhile
 
     bool news =
         link.last_attempt || status || status.error().code != link.last_attempt.error().code;
@@ -91,12 +93,22 @@ Task<Status> LinkKeeper::bring_up(Link& link) {
         std::min(traits.max_transfer_sectors, other.path->max_transfer_bytes() / sector_bytes);
   }
   lun_.adopt(traits);
+  co_return co_await end_old_sessions(link);
+}
+
+// Last, since only a path that has its key can read, and only sectors of a known size.
+Task<Status> LinkKeeper::end_old_sessions(Link& link) {
+  const Status outlasted = co_await outlast_old_sessions(runtime_, *link.path);
+  // A stranger to the reservation has sent no change that it could be waiting for.
+  if (link.is_established() || !failed_with(outlasted, Code::denied)) CO_TRY(outlasted);
+  link.dead_through = std::max(link.dead_through, Session{link.session.value - 1});
+  registration_.note_old_sessions_dead(link);
   co_return ok();
 }
 
 Task<Status> LinkKeeper::log_in(Link& link) {
   CO_TRY(co_await link.path->connect());
-  link.dead_through = link.session;
+  if (!guard("login_proves_nothing")) link.dead_through = link.session;
   ++link.session;
   links_.changed().notify_all();
 
@@ -114,6 +126,10 @@ Task<Reply> LinkKeeper::hear_notices(Link& link) {
   Reply reply;
   for (int notices = 0; notices < max_notices; ++notices) {
     reply = co_await link.path->execute(scsi::test_unit_ready());
+    // An array may keep its notices behind a conflict, but no reservation refuses this command.
+    if (reply.outcome == Outcome::reservation_conflict) {
+      reply = co_await link.path->execute(scsi::read_reservation());
+    }
     if (scsi::is_power_on_notice(reply)) links_.suspect_lost_cache();
     if (scsi::is_unit_attention(reply)) continue;
     if (scsi::remedy_for(reply) != scsi::Remedy::retry) break;

@@ -1,5 +1,5 @@
 // Brings up every path that is down, for as long as the links last: a login, the notices that wait
-// there, the LUN's identity, this host's key, and the LUN's traits.
+// there, the LUN's identity, this host's key, the LUN's traits, and the end of its old sessions.
 //
 // Invariant: once there is a key, a path is put to use only when it is established.
 #pragma once
@@ -20,6 +20,7 @@ class LinkKeeper {
  private:
   Task<Status> bring_up(Link& link);
   Task<Status> log_in(Link& link);
+  Task<Status> end_old_sessions(Link& link);
   Task<Reply> hear_notices(Link& link);
 
   Runtime& runtime_;

@@ -30,11 +30,12 @@ std::vector<PathState> Links::states() const {
 }
 
 // The least loaded of the paths that answer; equals take turns.
-Link* Links::choose() {
+Link* Links::choose(Standing needed) {
   auto load = [](const Link& link) { return std::pair(link.silent_ticks, link.outstanding); };
   Link* best = nullptr;
   for (size_t i = 0; i < links_.size(); ++i) {
     Link& link = links_[(next_link_ + i) % links_.size()];
+    if (link.is_established() && link.standing < needed) continue;
     if (link.usable && link.holds == 0 && (!best || load(link) < load(*best))) best = &link;
   }
   if (best) next_link_ = best->index + 1;
@@ -73,6 +74,7 @@ Task<Reply> Links::execute(Link& link, const Command& command) {
   if (scsi::is_power_on_notice(reply)) suspect_lost_cache();
   if (scsi::is_low_space_notice(reply))
     spdlog::warn("the array's thin pool is running low; add space");
+  if (scsi::is_unit_attention(reply)) link.noticed_at_tick = tick_;
   if (scsi::is_reset_notice(reply)) note_reset();
   if (link.resets > 0 && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.

@@ -24,7 +24,8 @@ class Links {
   size_t count() const { return links_.size(); }
   std::vector<PathState> states() const;
 
-  Link* choose();
+  // A path that has no key, where there is none to have, is as good as any.
+  Link* choose(Standing needed = Standing::established);
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);

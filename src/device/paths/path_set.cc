@@ -57,14 +57,15 @@ Task<Result<Reply>> PathSet::send(const Command& command, Lane lane) {
   uint32_t failures = 0;
   for (uint32_t attempt = 0;; ++attempt) {
     Link* link = nullptr;
-    while (must_hold(command, lane) || !(link = links_.choose())) {
+    while (must_hold(command, lane) || !(link = links_.choose(announcement_.needed_for(command)))) {
       CO_TRY(links_.check_not_ended());
       co_await links_.changed().wait();
     }
     Session session = link->session;
     bool reservation_out = scsi::is_reservation_out(command);
     if (reservation_out) scsi::set_own_key(command, registration_.key_of(*link));
-    bool had_key = link->established;
+    bool had_key = link->is_established();
+    if (scsi::changes_state(command)) link->changed_in = session;
 
     Reply reply = co_await links_.execute(*link, command);
     CO_TRY(links_.check_not_ended());
@@ -73,14 +74,15 @@ Task<Result<Reply>> PathSet::send(const Command& command, Lane lane) {
       if (link->session == session) registration_.note_key_missing(*link);
       continue;
     }
-    scsi::Remedy remedy = scsi::remedy_for(reply);
+    const bool is_cut_short = scsi::is_cut_short(command, reply);
+    scsi::Remedy remedy = is_cut_short ? scsi::Remedy::retry : scsi::remedy_for(reply);
     if (remedy == scsi::Remedy::none) co_return reply;
     if (reply.outcome == Outcome::lost && scsi::changes_state(command)) {
       reached("command_lost");
       if (guard("resend_waits_for_old_copy")) co_await wait_until_dead(*link, session);
     }
     // A busy array is a stall, but one that keeps failing a command has given its answer.
-    if (has_failed_in_array(reply) && ++failures == max_failed_attempts) {
+    if ((has_failed_in_array(reply) || is_cut_short) && ++failures == max_failed_attempts) {
       CO_TRY(links_.check_not_ended());
       co_return Reply{Outcome::check_condition, reply.sense};
     }
@@ -92,14 +94,14 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
   std::vector<Session> established_in;
   established_in.reserve(links_.count());
   for (const Link& link : links_.all()) {
-    established_in.push_back(link.established ? link.session : Session{});
+    established_in.push_back(link.is_established() ? link.session : Session{});
   }
   auto command = scsi::read_keys();
   CO_ASSIGN(Reply reply, co_await send(command));
   CO_TRY(scsi::to_status(reply, "read the reservation keys"));
   CO_ASSIGN(auto present, scsi::parse_keys(command.received(reply)));
   for (Link& link : links_.all()) {
-    bool expected = link.established && established_in[link.index] == link.session;
+    bool expected = link.is_established() && established_in[link.index] == link.session;
     if (expected && std::ranges::count(present, registration_.key_of(link)) == 0) {
       registration_.note_key_missing(link);
     }
@@ -116,7 +118,7 @@ Task<> PathSet::wait_until_dead(Link& link, Session session) {
   while (!links_.have_ended() && link.dead_through < session) co_await links_.changed().wait();
 }
 
-// Ends a session from another path, unless its own path logs in again first.
+// Ends a session from another path, unless its own path comes up again first.
 Task<> PathSet::bury(Link& link, Session session) {
   auto settled = [&] { return links_.have_ended() || link.dead_through >= session; };
   Instant deadline = runtime_.now() + login_head_start;
@@ -148,9 +150,9 @@ Task<bool> PathSet::preempt_own_path(Link& link, Session session, Link& helper) 
                                     registration_.key_of(helper), key));
   if (reply.outcome == Outcome::good) {
     // If the path has come back meanwhile, it has yet to find out which came first.
-    if (link.session == session) {
+    if (link.keyed_in <= session) {
       --link.preemptions_in_doubt;
-      link.established = false;
+      link.standing = Standing::keyless;
     }
     Status status = co_await resetter_.finish_preemption();
     co_return status.has_value();
@@ -159,7 +161,8 @@ Task<bool> PathSet::preempt_own_path(Link& link, Session session, Link& helper) 
 
   --link.preemptions_in_doubt;
   auto present = co_await read_keys();
-  if (!present || link.session != session || std::ranges::count(*present, key) > 0) co_return false;
+  if (!present || link.dead_through >= session || std::ranges::count(*present, key) > 0)
+    co_return false;
   // An earlier try removed the key and its reply was lost, so its abort may still be running.
   reached("own_path_reset");
   Status status = co_await resetter_.reset();

@@ -3,10 +3,11 @@
 // StallWatch takes down, and of the Registration of this host's key on them.
 //
 // Invariant: a command that changes state is sent again only once its session is dead: its path has
-// logged in again, or another path has preempted that path's key.
+// come up again, or another path has preempted that path's key.
 #pragma once
 
 #include "device/open_paths.h"
+#include "device/paths/announcement.h"
 #include "device/paths/link_keeper.h"
 #include "device/paths/resetter.h"
 #include "device/paths/stall_watch.h"
@@ -26,6 +27,7 @@ class PathSet {
 
   std::vector<PathState> states() const { return links_.states(); }
   Registration& registration() { return registration_; }
+  Announcement& announcement() { return announcement_; }
   Resetter& resetter() { return resetter_; }
 
   // The reply is the command's result: all that can be waited out or retried has been.
@@ -44,6 +46,7 @@ class PathSet {
   Links links_;
   TaskGroup tasks_;
   Registration registration_;
+  Announcement announcement_{links_};
   Resetter resetter_;
   LinkKeeper keeper_;
   StallWatch watch_;

@@ -4,7 +4,7 @@
 
 #include "base/hooks.h"
 #include "device/paths/path_keys.h"
-#include "device/scsi/scsi.h"
+#include "device/scsi/sessions.h"
 
 namespace atsfs {
 namespace {
@@ -26,7 +26,7 @@ bool was_refused(const Link& link) {
 }  // namespace
 
 uint64_t Registration::key_of(const Link& link) const {
-  return key_ ? path_key(*key_, link.index, links_.count()) : 0;
+  return key_ ? path_key(*key_, link.index) : 0;
 }
 
 Task<Status> Registration::register_key(Key key) {
@@ -49,7 +49,7 @@ Task<Status> Registration::register_key(Key key) {
   co_await links_.wait_for_stragglers(attempts);
   CO_TRY(links_.check_not_ended());
   if (auto refuser = std::ranges::find_if(links_.all(), refused);
-      refuser != links_.all().end() && std::ranges::none_of(links_.all(), &Link::established)) {
+      refuser != links_.all().end() && std::ranges::none_of(links_.all(), &Link::is_established)) {
     key_.reset();
     co_return refuser->last_attempt;
   }
@@ -62,7 +62,8 @@ Task<Status> Registration::unregister_key() {
   key_.reset();
   std::vector<Link*> registered;
   for (Link& link : links_.all()) {
-    if (std::exchange(link.established, false) && link.usable) registered.push_back(&link);
+    if (link.is_established() && link.usable) registered.push_back(&link);
+    link.standing = Standing::keyless;
   }
   // A key that stays on a path that is down does no harm, and the hosts will sweep it away.
   for (Link* link : registered) {
@@ -73,25 +74,20 @@ Task<Status> Registration::unregister_key() {
 }
 
 Task<Status> Registration::establish(Link& link) {
-  if (link.established) {
-    // Unlike any other registration, this one cannot bring back a key that was preempted.
-    Action probe =
-        guard("used_path_is_only_probed") ? Action::register_key : Action::register_over_any_key;
-    Reply reply = co_await change_key(runtime_, *link.path, probe, key_of(link), key_of(link));
-    if (reply.outcome == Outcome::reservation_conflict) note_key_missing(link);
-    CO_TRY(scsi::to_status(reply, "confirm this host's key"));
+  link.keyed_in = link.session;
+  if (link.is_established()) {
+    CO_ASSIGN(const bool has_it, co_await has_key(runtime_, *link.path, key_of(link)));
+    if (!has_it) {
+      note_key_missing(link);
+      co_return fail(Code::denied, "its key is gone");
+    }
   } else {
-    // Until register_key() returns, no slot names the key and so nobody can have fenced it. Keys
-    // that were asked for before then need no witness, and may show none.
-    bool needs_witness = registered_;
-    CO_ASSIGN(auto present, co_await read_keys_on(link));
-    if (needs_witness) CO_TRY(check_witness(present));  // spares the array a key of no use
-    CO_TRY(co_await register_path(link, present));
-    needs_witness = registered_;
-    CO_ASSIGN(present, co_await read_keys_on(link));
+    CO_TRY(co_await register_until_confirmed(link));
+    const bool needs_witness = registered_;
+    CO_ASSIGN(auto present, co_await read_keys_on(runtime_, *link.path));
     if (needs_witness && guard("new_path_needs_witness")) CO_TRY(check_witness(present));
     if (registered_) reached("path_registered_again");
-    link.established = key_.has_value();
+    if (key_) link.standing = Standing::established;
   }
   auto command = scsi::read_reservation();
   Reply reply = co_await execute_patiently(runtime_, *link.path, command);
@@ -100,6 +96,29 @@ Task<Status> Registration::establish(Link& link) {
   // To a host that has relied on ours, a reservation of another type is as good as none.
   if (!reservation_seen_ || !failed_with(reserved, Code::unsupported)) CO_TRY(reserved);
   co_return note_reservation(reserved.value_or(false));
+}
+
+Task<Status> Registration::register_until_confirmed(Link& link) {
+  // Until register_key() returns, no slot names the key and so nobody can have fenced it. Keys
+  // that were asked for before then need no witness, and may show none.
+  for (HandoverWait handover(runtime_);;) {
+    const bool needs_witness = registered_;
+    CO_ASSIGN(auto present, co_await read_keys_on(runtime_, *link.path));
+    if (needs_witness) CO_TRY(check_witness(present));  // spares the array a key of no use
+    CO_TRY(co_await register_path(link, present));
+    if (!key_ || !guard("registration_is_confirmed")) co_return ok();
+    CO_ASSIGN(const bool confirmed, co_await has_key(runtime_, *link.path, key_of(link)));
+    if (confirmed) co_return ok();
+    const bool may_yet_work = co_await handover.again();
+    if (!may_yet_work) {
+      co_return fail(Code::unsupported,
+                     "the array accepts a key and does not keep it; run 'atsfs qualify'");
+    }
+  }
+}
+
+void Registration::note_old_sessions_dead(Link& link) {
+  if (link.replaced_key != 0) replaced_keys_.insert(std::exchange(link.replaced_key, 0));
 }
 
 Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>& present) {
@@ -114,23 +133,16 @@ Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>
   for (uint64_t old : candidates) {
     Reply reply = co_await change_key(runtime_, *link.path, Action::register_key, old, key);
     if (reply.outcome == Outcome::reservation_conflict) continue;
-    if (reply.outcome == Outcome::good && old != 0) replaced_keys_.insert(old);
+    if (reply.outcome == Outcome::good && old != 0 && old != key) link.replaced_key = old;
     co_return scsi::to_status(reply, "register a key that persists through power loss");
   }
   Reply reply = co_await change_key(runtime_, *link.path, Action::register_over_any_key, 0, key);
   co_return scsi::to_status(reply, "register a key that persists through power loss");
 }
 
-Task<Result<std::vector<uint64_t>>> Registration::read_keys_on(Link& link) {
-  auto command = scsi::read_keys();
-  Reply reply = co_await execute_patiently(runtime_, *link.path, command);
-  CO_TRY(scsi::to_status(reply, "read the reservation keys"));
-  co_return scsi::parse_keys(command.received(reply));
-}
-
 Status Registration::check_witness(const std::vector<uint64_t>& present) {
   auto witnesses = [&](const Link& link) {
-    return link.established && std::ranges::count(present, key_of(link)) > 0;
+    return link.is_established() && std::ranges::count(present, key_of(link)) > 0;
   };
   if (std::ranges::none_of(links_.all(), witnesses)) links_.end(std::string(preempted));
   return links_.check_not_ended();
@@ -146,8 +158,8 @@ Status Registration::note_reservation(bool reserved) {
 }
 
 void Registration::note_key_missing(Link& link) {
-  if (!std::exchange(link.established, false)) return;
-  if (link.preemptions_in_doubt == 0 || std::ranges::none_of(links_.all(), &Link::established)) {
+  if (std::exchange(link.standing, Standing::keyless) == Standing::keyless) return;
+  if (link.preemptions_in_doubt == 0 || std::ranges::none_of(links_.all(), &Link::is_established)) {
     return links_.end(std::string(preempted));
   }
   links_.drop(link, link.session, "this host preempted it");

@@ -19,14 +19,15 @@ class Registration {
   const std::optional<Key>& key() const { return key_; }
   uint64_t key_of(const Link& link) const;  // 0 if there is no key
   bool is_complete() const { return registered_; }
-  // Earlier keys that our paths carried, and whose sessions our logins have therefore ended.
+  // Earlier keys that our paths carried, and whose commands are dead.
   const std::set<uint64_t>& replaced_keys() const { return replaced_keys_; }
 
   // Takes every path out of use, and returns once the LinkKeeper has established one.
   Task<Status> register_key(Key key);
   Task<Status> unregister_key();
-  // The path has just logged in, so nothing old is on it.
+  // The path has just logged in, so nothing old can pass the reservation under the new key.
   Task<Status> establish(Link& link);
+  void note_old_sessions_dead(Link& link);
   void note_key_missing(Link& link);
 
   bool has_seen_reservation() const { return reservation_seen_; }
@@ -34,8 +35,8 @@ class Registration {
   void forget_reservation() { reservation_seen_ = false; }
 
  private:
+  Task<Status> register_until_confirmed(Link& link);
   Task<Status> register_path(Link& link, const std::vector<uint64_t>& present);
-  Task<Result<std::vector<uint64_t>>> read_keys_on(Link& link);
   Status check_witness(const std::vector<uint64_t>& present);
 
   Runtime& runtime_;

@@ -22,6 +22,14 @@ Task<Status> preempt_path(PathSet& paths, uint64_t key, std::set<uint64_t>& drai
   co_return ok();
 }
 
+PathBits paths_among(const std::set<uint64_t>& keys, Key owner) {
+  PathBits paths = 0;
+  for (size_t index = 0; index < max_paths; ++index) {
+    if (keys.contains(path_key(owner, index))) paths |= path_bit(index);
+  }
+  return paths;
+}
+
 }  // namespace
 
 Task<Result<bool>> is_lun_reserved(PathSet& paths) {
@@ -62,25 +70,25 @@ Task<Status> unregister_unless_last(PathSet& paths) {
   co_return co_await paths.registration().unregister_key();
 }
 
-Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim) {
+Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used) {
   const std::optional<Key>& own_key = paths.registration().key();
   if (!own_key || victim == *own_key || victim.value == 0) {
     co_return fail(Code::invalid, "cannot preempt key {:016x} from this host", victim.value);
   }
   auto is_victims = [&](uint64_t key) { return owner_of(key) == victim; };
   std::set<uint64_t> drained;
-  std::ranges::copy_if(paths.registration().replaced_keys(), std::inserter(drained, drained.end()),
-                       is_victims);
 
   constexpr int max_rounds = 32;
   for (int round = 0; round < max_rounds; ++round) {
     CO_ASSIGN(auto present, co_await paths.read_keys());
     bool once_is_enough = round > 0 && !guard("preempt_reads_keys_again");
     if (std::ranges::none_of(present, is_victims) || once_is_enough) {
-      bool all = !drained.empty() && (drained.size() == paths_of_owner(*drained.begin()) ||
-                                      !guard("preempt_counts_paths"));
-      if (all && round > 0) CO_TRY(co_await paths.resetter().finish_preemption());
-      co_return all ? Preemption::drained : Preemption::key_missing;
+      const PathBits preempted = paths_among(drained, victim);
+      const PathBits ended = preempted | paths_among(paths.registration().replaced_keys(), victim);
+      const bool all = guard("preempt_counts_paths") ? (used & ended) == used : ended != 0;
+      if (used == 0 || !all) co_return Preemption::key_missing;
+      if (used & preempted) CO_TRY(co_await paths.resetter().finish_preemption());
+      co_return Preemption::drained;
     }
     TaskGroup preemptions(runtime);
     for (uint64_t key : std::set(present.begin(), present.end())) {

@@ -10,6 +10,6 @@ Task<Result<bool>> is_lun_reserved(PathSet& paths);
 Task<Status> reserve_lun(PathSet& paths);
 Task<Status> release_lun(PathSet& paths);
 Task<Status> unregister_unless_last(PathSet& paths);
-Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim);
+Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used);
 
 }  // namespace atsfs

@@ -17,7 +17,7 @@ Task<Status> Resetter::reset() {
 }
 
 Task<Status> Resetter::finish_preemption() {
-  if (!lun_.preemption_needs_reset() || !guard("lio_preemption_is_followed_by_reset")) {
+  if (lun_.info().preemption_drains || !guard("unproven_preemption_is_followed_by_reset")) {
     co_return ok();
   }
   co_return co_await reset();

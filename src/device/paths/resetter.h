@@ -14,7 +14,7 @@ class Resetter {
       : links_(links), lun_(lun), resetting_(runtime) {}
 
   Task<Status> reset();
-  // After a PREEMPT AND ABORT: a reset, if this array needs one to end the victim's commands.
+  // After a PREEMPT AND ABORT: a reset, unless that alone was shown to end the victim's commands.
   Task<Status> finish_preemption();
 
  private:

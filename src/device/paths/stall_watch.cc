@@ -53,6 +53,11 @@ void StallWatch::inspect(Link& link) {
     reached("silent_path_dropped");
     return links_.drop(link, link.session, "it does not answer, and another path does");
   }
+  // An array that keeps only one notice may have dropped the one that told of an abort.
+  if (oldest > 1 && link.noticed_at_tick >= links_.tick() - oldest &&
+      guard("notice_may_hide_another")) {
+    return links_.drop(link, link.session, "a command is overdue since the array had news");
+  }
   if (oldest >= patience_ticks_) {
     // It may be a slow command and not a forgotten one, so the next gets longer.
     patience_ticks_ = std::min(2 * patience_ticks_, max_patience_ticks);
@@ -63,6 +68,15 @@ void StallWatch::inspect(Link& link) {
   if (overdue || (quiet && links_.count() > 1)) tasks_.spawn(probe(link));
 }
 
-Task<> StallWatch::probe(Link& link) { co_await links_.execute(link, scsi::test_unit_ready()); }
+Task<> StallWatch::probe(Link& link) {
+  const Session session = link.session;
+  const bool had_key = link.usable && link.is_established();
+  const Reply reply = co_await links_.execute(link, scsi::test_unit_ready());
+  // An array may put the conflict ahead of its news that our commands were aborted.
+  if (had_key && reply.outcome == Outcome::reservation_conflict &&
+      guard("conflict_to_a_probe_counts")) {
+    links_.drop(link, session, "the array refuses its key");
+  }
+}
 
 }  // namespace atsfs

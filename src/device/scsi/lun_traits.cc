@@ -1,7 +1,10 @@
 #include "device/scsi/lun_traits.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include "base/hooks.h"
 #include "device/scsi/scsi.h"
@@ -39,20 +42,17 @@ std::string text_at(std::span<const uint8_t> data, size_t offset, size_t length)
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
-// The page also names the port that was asked, which differs from path to path.
+// The page also names the port that was asked, and each port may list the names in its own order.
 Bytes unit_designators(std::span<const uint8_t> page) {
-  Bytes designators;
+  std::set<Bytes> names;
   for (size_t at = 4; at + 4 <= page.size(); at += 4 + page[at + 3]) {
     bool names_unit = (page[at + 1] & 0x30) == 0;
     auto name = page.subspan(at + 4, std::min<size_t>(page[at + 3], page.size() - at - 4));
-    if (names_unit) designators.insert(designators.end(), name.begin(), name.end());
+    if (names_unit) names.emplace(name.begin(), name.end());
   }
+  Bytes designators;
+  for (const Bytes& name : names) designators.insert(designators.end(), name.begin(), name.end());
   return designators;
-}
-
-// By its vendor name, or by its company id in the NAA name, since either can be changed.
-bool is_linux_lio(std::span<const uint8_t> inquiry, std::span<const uint8_t> designators) {
-  return text_at(inquiry, 8, 8) == "LIO-ORG" || get_number(designators, 0, 4) >> 4 == 0x6001405;
 }
 
 void lower_to(uint64_t& ours, uint64_t theirs) {
@@ -119,7 +119,8 @@ Task<Reply> execute_patiently(Runtime& runtime, Path& path, const Command& comma
   for (int attempt = 1;; ++attempt) {
     Reply reply = co_await path.execute(command);
     bool news = scsi::is_unit_attention(reply);
-    bool again = news || scsi::remedy_for(reply) == scsi::Remedy::retry;
+    bool again = news || scsi::remedy_for(reply) == scsi::Remedy::retry ||
+                 scsi::is_cut_short(command, reply);
     if (!again || attempt == max_attempts) co_return reply;
     if (!news) co_await runtime.sleep(attempt * 2ms);
   }
@@ -127,16 +128,27 @@ Task<Reply> execute_patiently(Runtime& runtime, Path& path, const Command& comma
 
 Task<Result<LunIdentity>> read_identity(Runtime& runtime, Path& path) {
   CO_ASSIGN(Bytes standard, co_await read_optional(runtime, path, scsi::inquiry()));
+  constexpr uint8_t disk_out_of_reach = 0x20;
+  if (!standard.empty() && standard[0] == disk_out_of_reach) {
+    co_return fail(Code::not_ready, "this port of the array cannot reach the LUN at present");
+  }
   if (standard.empty() || standard[0] != 0) {
     co_return fail(Code::unsupported, "that LUN is not a disk; check its number in the URL");
   }
   CO_ASSIGN(Bytes serial, co_await read_optional(runtime, path, scsi::inquiry_page(serial_page)));
-  CO_ASSIGN(Bytes designators,
-            co_await read_whole_page(runtime, path, designators_page));
+  CO_ASSIGN(Bytes designators, co_await read_whole_page(runtime, path, designators_page));
   co_return LunIdentity{fmt::format("{} {} {}", text_at(standard, 8, 8), text_at(standard, 16, 16),
                                     text_at(serial, 4, get_number(serial, 2, 2))),
                         unit_designators(designators),
-                        is_linux_lio(standard, unit_designators(designators))};
+                        fmt::format("{} {} {}", text_at(standard, 8, 8), text_at(standard, 16, 16),
+                                    text_at(standard, 32, 4))};
+}
+
+uint64_t LunIdentity::fingerprint() const {
+  if (designators.empty()) return 0;
+  const std::string names = description + '\n' + model;
+  return XXH3_64bits_withSeed(designators.data(), designators.size(),
+                              XXH3_64bits(names.data(), names.size()));
 }
 
 Result<uint64_t> parse_capacity(std::span<const uint8_t> data) {

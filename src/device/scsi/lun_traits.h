@@ -16,12 +16,12 @@ inline constexpr uint64_t min_transfer_bytes = 32 * KiB;
 struct LunIdentity {
   std::string description;  // vendor, product and serial number
   Bytes designators;        // the same on every path to one LUN
+  std::string model;        // vendor, product and firmware revision, in which paths may differ
 
-  // Linux LIO's PREEMPT AND ABORT returns while the victim's writes are still on their way to its
-  // disk. Its reset does wait for them.
-  bool preemption_needs_reset = false;
-
-  bool operator==(const LunIdentity&) const = default;
+  bool is_same_lun(const LunIdentity& other) const {
+    return description == other.description && designators == other.designators;
+  }
+  uint64_t fingerprint() const;  // see DeviceInfo
 };
 
 // Under a reservation, a path without a key may learn neither the size nor the cache mode.

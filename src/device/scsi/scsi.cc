@@ -139,6 +139,12 @@ OwnedCommand read_caching_mode() {
   return asking_for(command, 64);
 }
 
+OwnedCommand read_control_mode() {
+  Command command = start(mode_sense_10, 0x08);
+  command.cdb[2] = 0x0A;
+  return asking_for(command, 64);
+}
+
 // Room for 8,190 keys: twice what 256 hosts with 16 paths each can register.
 OwnedCommand read_keys() { return asking_for(start(reservation_in_10, 0), 65528); }
 OwnedCommand read_reservation() { return asking_for(start(reservation_in_10, 1), 24); }
@@ -149,7 +155,9 @@ OwnedCommand report_reservation_capabilities() {
 OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_t action_key,
                              Persistence persistence) {
   // Under our type of reservation, that would remove every other host.
-  ATSFS_ASSERT(action != ReservationAction::preempt_and_abort || action_key != 0);
+  ATSFS_ASSERT(
+      (action != ReservationAction::preempt && action != ReservationAction::preempt_and_abort) ||
+      action_key != 0);
   bool registers = action == ReservationAction::register_key ||
                    action == ReservationAction::register_over_any_key;
   Command command = start(reservation_out_10, uint8_t(action));
@@ -162,6 +170,18 @@ OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_
 }
 
 bool is_reservation_out(const Command& command) { return command.cdb[0] == reservation_out_10; }
+
+bool is_swap_of(const Command& command, Sector sector) {
+  return command.cdb[0] == compare_and_write_16 && get_number(command.cdb, 2, 8) == sector.value;
+}
+
+bool is_cut_short(const Command& command, const Reply& reply) {
+  if (command.cdb[0] != reservation_in_10 || reply.outcome != Outcome::good) return false;
+  const size_t room = command.data_in[0].iov_len;
+  const std::span data(static_cast<const uint8_t*>(command.data_in[0].iov_base),
+                       room - std::min<size_t>(reply.missing_bytes, room));
+  return data.size() < std::min<uint64_t>(room, 8 + get_number(data, 4, 4));
+}
 
 void set_own_key(const Command& reservation_out, uint64_t key) {
   put_number({static_cast<uint8_t*>(reservation_out.data_out[0].iov_base), 8}, 0, 8, key);

@@ -38,6 +38,7 @@ enum class ReservationAction : uint8_t {
   reserve = 1,
   release = 2,
   clear = 3,
+  preempt = 4,
   preempt_and_abort = 5,
   register_over_any_key = 6,
 };
@@ -54,6 +55,7 @@ OwnedCommand inquiry();
 OwnedCommand inquiry_page(uint8_t page, uint16_t bytes = 252);
 OwnedCommand read_capacity();
 OwnedCommand read_caching_mode();
+OwnedCommand read_control_mode();
 OwnedCommand read_keys();
 OwnedCommand read_reservation();
 OwnedCommand report_reservation_capabilities();
@@ -63,6 +65,7 @@ OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_
                              Persistence persistence = Persistence::through_power_loss);
 
 bool is_reservation_out(const Command& command);
+bool is_swap_of(const Command& command, Sector sector);  // COMPARE AND WRITE
 void set_own_key(const Command& reservation_out, uint64_t key);
 // Whether a stray copy of the command could do harm.
 bool changes_state(const Command& command);
@@ -71,6 +74,8 @@ bool must_move_all_data(const Command& command);
 // Heartbeats, claims and fencing, which must not wait in a transport behind guests' I/O.
 bool is_urgent(const Command& command);
 
+// PERSISTENT RESERVE IN that sent less than it announced, though there was room: ask again.
+bool is_cut_short(const Command& command, const Reply& reply);
 Result<std::vector<uint64_t>> parse_keys(std::span<const uint8_t> data);
 Result<bool> parse_is_reserved(std::span<const uint8_t> data);
 

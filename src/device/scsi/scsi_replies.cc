@@ -102,9 +102,13 @@ Result<std::vector<uint64_t>> parse_keys(std::span<const uint8_t> data) {
 }
 
 Result<bool> parse_is_reserved(std::span<const uint8_t> data) {
-  if (data.size() < 8) return fail(Code::io, "the array's account of its reservation is cut short");
-  if (get_number(data, 4, 4) == 0) return false;
-  uint64_t type = get_number(data, 21, 1) & 0x0F;
+  constexpr size_t type_offset = 21;
+  const bool is_reserved = get_number(data, 4, 4) != 0;
+  if (data.size() < (is_reserved ? type_offset + 1 : 8)) {
+    return fail(Code::io, "the array's account of its reservation is cut short");
+  }
+  if (!is_reserved) return false;
+  uint64_t type = get_number(data, type_offset, 1) & 0x0F;
   if (type == exclusive_access_all_registrants) return true;
   return fail(Code::unsupported,
               "the LUN has a reservation of type {}, so other software is using it", type);
@@ -140,7 +144,11 @@ bool is_unsupported(const Reply& reply) {
 }
 bool is_reset_notice(const Reply& reply) {
   constexpr uint16_t logical_unit_reset = 0x2903;
-  return is_unit_attention(reply) && reply.sense.code == logical_unit_reset;
+  const uint16_t code = reply.sense.code;
+  // An array may name the wider event, or just say that there was one.
+  const bool is_wider = code >> 8 == power_on_or_reset >> 8 && code != nexus_lost;
+  return is_unit_attention(reply) &&
+         (code == logical_unit_reset || (is_wider && guard("any_reset_notice_counts")));
 }
 bool is_power_on_notice(const Reply& reply) {
   uint16_t code = reply.sense.code;

@@ -30,6 +30,13 @@ void FenceWatcher::observe_cache(bool is_volatile) {
   if (!is_volatile) observe_flush();
 }
 
+// A repair ends the slots of dead hosts, and their names with them.
+void FenceWatcher::observe_tool(const san::CommandView& command) {
+  std::erase_if(live_names_, [&](const auto& entry) {
+    return command.ranges.front().overlaps({geometry_.slot(entry.first).value, 1});
+  });
+}
+
 void FenceWatcher::observe_flush() {
   for (const SlotWrite& write : unflushed_) observe_slot(write);
   unflushed_.clear();

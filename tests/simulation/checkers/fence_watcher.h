@@ -12,14 +12,15 @@ namespace atsfs::sim {
 
 class FenceWatcher {
  public:
-  FenceWatcher(const san::Array& array, const Geometry& geometry,
-               Timeline& timeline)
-      : array_(array), cache_is_volatile_(array.options().volatile_cache),
+  FenceWatcher(const san::Array& array, const Geometry& geometry, Timeline& timeline)
+      : array_(array),
+        cache_is_volatile_(array.options().volatile_cache),
         geometry_(geometry),
         timeline_(timeline) {}
 
   // For each command that has changed the medium.
   void observe(const san::CommandView& command, Fate& sender);
+  void observe_tool(const san::CommandView& command);  // a change that no host made
   void observe_flush();
   // The audit cannot ask the array. Switching it off flushes it.
   void observe_cache(bool is_volatile);

@@ -51,6 +51,9 @@ SimulatedCluster::~SimulatedCluster() {
 
 void SimulatedCluster::format() {
   Device& device = open_device("format");
+  if (options_.qualified && !options_.array.lio_preemption) {
+    options_.format.drains_on = device.info().fingerprint;
+  }
   require_setup(run(format_volume(world_, device, options_.format)), "format");
   close_device(device);
   SectorBytes bytes;
@@ -137,6 +140,7 @@ void SimulatedCluster::observe(const san::AuditEvent& event) {
   bool is_flush = event.kind == san::EventKind::executed && event.reply->good() &&
                   event.command->operation == san::Operation::flush;
   if (is_flush) fence_watcher_.observe_flush();
+  if (!sender && event.changed_medium) fence_watcher_.observe_tool(*event.command);
   if (!sender) return;
   if (event.changed_medium) fence_watcher_.observe(*event.command, sender->fate);
   if (event.changed_medium) check_features(array_, geometry_, *sender, *event.command);

@@ -24,6 +24,7 @@ struct ClusterOptions {
   size_t hosts = 2;
   uint16_t paths = 1;
   bool mount_all = true;
+  bool qualified = true;  // if the array's preemption drains, the volume says so
   san::Options array{.bytes = 4 * GiB,
                      .fabric_delay{10us, 50us},
                      .service_delay{50us, 200us},

@@ -61,7 +61,8 @@ void Faults::pause(Life& life, Duration duration) {
 void Faults::hinder(Life& life, san::Fault fault) {
   trace("{} meets fault {} for {} on portal {}", life.fate.name, int(fault.effect),
         format_duration(fault.duration.value()), fault.scope.portal.value_or(0));
-  bool drops = fault.count || fault.effect == san::Effect::cut_off;
+  bool drops =
+      fault.count || fault.effect == san::Effect::cut_off || fault.effect == san::Effect::standby;
   referee_.note_impaired(life, *fault.duration + fault.delay + (drops ? reconnection : 0s));
   if (fault.delay > 0s) aborts_end_ = std::max(aborts_end_, life.fate.impaired_until);
   fault.scope.host = life.machine().name;
@@ -116,6 +117,12 @@ void Faults::reconfigure(san::Configuration next) {
   referee_.note_all_stalled(reconnection);
   if (next.volatile_cache != cluster_.array().options().volatile_cache) unflushed_metadata_.clear();
   cluster_.reconfigure(next);
+}
+
+void Faults::meddle(san::Management function) {
+  trace("a stranger ends all commands with function {}", int(function));
+  referee_.note_all_stalled(std::max(aborts_end_ - cluster_.world().elapsed(), reconnection));
+  cluster_.array().meddle(function);
 }
 
 void Faults::power_cut(san::PowerCut cut) {

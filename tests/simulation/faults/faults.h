@@ -22,6 +22,7 @@ class Faults {
   void fail_commands(san::Fault fault);
   void reconfigure(san::Configuration next);
   // With cut.garbage, the garbage goes into metadata that had not been flushed.
+  void meddle(san::Management function);
   void power_cut(san::PowerCut cut);
 
   void set_clock_rate(Life& life, double rate);

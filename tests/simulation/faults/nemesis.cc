@@ -21,8 +21,9 @@ const Nemesis::Kind Nemesis::kinds[] = {
     {3, &Nemesis::disturb_clock},  {3, &Nemesis::evict},
     {2, &Nemesis::unmount},        {1, &Nemesis::grow},
     {4, &Nemesis::answer_oddly},   {3, &Nemesis::upgrade},
-    {6, &Nemesis::restart},
-    {2, &Nemesis::refuse_for_now}, {1, &Nemesis::reconfigure},
+    {6, &Nemesis::restart},        {2, &Nemesis::refuse_for_now},
+    {1, &Nemesis::reconfigure},    {3, &Nemesis::give_odd_news},
+    {2, &Nemesis::put_on_standby}, {2, &Nemesis::meddle},
 };
 
 Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors)
@@ -239,6 +240,21 @@ void Nemesis::reconfigure(Life&) {
   faults_.reconfigure({.volatile_cache = !dice_.one_in(3),
                        .transfer_limit = dice_.pick({64 * KiB, 256 * KiB + 512, 32 * MiB}),
                        .write_same_limit = dice_.pick({256 * KiB, 3 * MiB, 256 * MiB})});
+}
+
+void Nemesis::give_odd_news(Life& life) {
+  faults_.hinder(
+      life, {dice_.pick({notice, notice, aca_active, short_keys}), {}, 2s, dice_.between(1, 3)});
+}
+
+void Nemesis::put_on_standby(Life& life) {
+  faults_.hinder(life, {standby, {.portal = some_portal()}, some_delay()});
+}
+
+// The foreign_reset and the foreign_clear, perhaps with some other news waiting before them.
+void Nemesis::meddle(Life& life) {
+  if (dice_.one_in(3)) grow(life);
+  faults_.meddle(dice_.pick({san::Management::reset, san::Management::clear_task_set}));
 }
 
 void Nemesis::fail_commands(Life& life) {

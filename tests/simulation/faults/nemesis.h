@@ -51,6 +51,9 @@ class Nemesis {
   void answer_oddly(Life& life);
   void refuse_for_now(Life& life);
   void reconfigure(Life&);
+  void give_odd_news(Life& life);
+  void put_on_standby(Life& life);
+  void meddle(Life& life);
   void fail_commands(Life& life);
   void prolong(Life& life, san::Fault& fault);
   void power_cut(Life& life);
