@@ -128,3 +128,12 @@
 | For up to a second after a thin array had room again, overwrites still got ENOSPC (P7) | outside review, seen once | The journal's refusal binds only those who were waiting when it was earned |
 | After an iSCSI Target Failure or an underflow, a read returned another file's bytes, a synced write was lost, and two hosts held one lease (P1, P4, P6) | outside review | One judge of a command's end, and [an initiator of our own](own-initiator.md) |
 | A login that was led to another portal group passed for the end of the old session (P1, with timed fencing) | reading RFC 7143 for the row above | The first login's group is binding |
+| On an array that answers a login before the old session has drained, a resent write was undone by its first copy, and a restarted daemon replayed its predecessor too early (P1, P3) | outside trial on SCST | A read is the proof ([proof-of-a-dead-session.md](proof-of-a-dead-session.md)) |
+| A key that was listed but not yet handed to the new session fenced a healthy host, and a registration that changed nothing was believed (P8) | outside trial on SCST | READ KEYS decides, and each registration is confirmed |
+| A path that never had a key made every takeover of its host reset the LUN | outside trial on SCST | The slot names the paths ([named-paths.md](named-paths.md)) |
+| A preemption that does not drain was recognised only by LIO's name (P3) | outside trial | A reset unless draining was shown ([shown-to-drain.md](shown-to-drain.md)) |
+| A slow reset that was announced as 29/00 never ended, and did not count as explaining a peer's silence (P5, P8) | going through SAM | Any 29/xx but a lost nexus is a reset |
+| A harmless notice that displaced the news of a silent abort, or a conflict in its place, left commands waiting for two minutes | going through SAM | Either makes a path with an overdue command log in again |
+| A joiner logged in for ever on an array that reports conflicts ahead of notices | simulation, seed 15 with that habit | Notices are fetched with PERSISTENT RESERVE IN |
+| A reply to READ RESERVATION that was cut short passed for a foreign reservation, and fenced the host (P8) | going through SPC | It is asked for again |
+| Two ports that list a LUN's names in different orders were taken for two LUNs | going through SPC | The names are compared as a set |

@@ -87,7 +87,9 @@ inline destage() {
 #define WRITE(sector, value) SLOW(store(sector, value))
 #define FLUSH QUICK(destage())
 
-/* Steps 1 and 2, on a victim or on a stale recoverer. */
+/* Steps 1 and 2, on a victim or on a stale recoverer. A host's one key stands for those of all the
+ * paths that its slot names, and a preemption includes the reset that an unproven array needs:
+ * paths.pml has both. */
 inline fence(host) {
   if
   :: drained[host]

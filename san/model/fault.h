@@ -3,6 +3,7 @@
 //   sender -> [fabric] -> reservation check -> [inside] -> medium -> [reply] -> sender
 //
 // Only an abort stops a command that is inside. No abort by another session reaches the fabric.
+// A stall holds commands in one of these places, and lets them go on in any order.
 #pragma once
 
 #include <optional>

@@ -23,6 +23,7 @@ enum SenseCode : uint16_t {
   power_on_or_reset = 0x2900,
   power_on = 0x2901,
   internal_reset = 0x2904,
+  nexus_lost = 0x2907,
   access_state_changed = 0x2A06,
   capacity_changed = 0x2A09,
   space_running_low = 0x3807,

@@ -1,0 +1,39 @@
+# A preemption is trusted only where it was shown to drain
+
+## The problem
+
+Linux LIO's PREEMPT AND ABORT returns while the victim's writes are still on their way to its disk, so atsfs
+followed it with a reset, if the vendor was called LIO. TrueNAS can run LIO under other names. It then passed
+`qualify` on a fast disk, where one burst of writes was over before the preemption came, and let writes land
+on a slow one.
+
+## Options
+
+| | |
+|---|---|
+| A longer list of names | It fails open, for every array that we have not met. |
+| Always reset | Simple and safe, but every takeover, and every buried path, makes all hosts log in again. |
+| Test harder, and trust whatever passes | No test is hard enough for a disk that is idle today and slow next year. |
+| **Trust only positive evidence** | Chosen. Whatever goes wrong with the test costs resets, and not data. |
+
+The evidence is the array *ending* a write: TASK ABORTED, or no answer at all. Thirty-two writers keep the LUN
+busy, each write unlike the last, and the preemption strikes at a different moment in each round. Three rounds
+with such a catch, and none in which a write lands late, are a verdict. An array that just waits for the
+victim's writes and answers GOOD may drain perfectly well, but cannot be told from a fast disk, and so gets
+resets.
+
+A late write no longer makes a LUN unfit. It is unfit if a write lands after the *reset*, which is now raced
+in the same way. Where the abort drains, that race uses a plain PREEMPT, or the reset would have nothing to show.
+
+## Where the verdict lives
+
+In the superblock, since a LUN that holds a volume cannot be tested again. A flag would travel with a copy of
+the volume to another array, so the field is a hash of the LUN's names, vendor, product and firmware revision,
+and each host compares it with what every login tells it. The revision is in it because one product can change
+its whole target in an update and keep its LUNs' names. The price is that each update of the firmware brings
+the resets back, until `atsfs qualify --record-in` has been run on an empty LUN.
+
+## What it cannot do
+
+It samples. An array that drains in every round, and not under some other load, is trusted wrongly; so is one
+that changes under the same revision. docs/array-freedoms.md lists that as an assumption.
