@@ -25,13 +25,10 @@ So a host that is alone with a file always obeys the kernel, and the pieces of i
 
 ## What we did not choose
 
-None of these was built.
-
 - **Refuse every write at an outdated size**, and do without `/proc`. But a program that opens an empty file,
   waits for its turn and writes at 0 does just that, and is far more common than `RWF_APPEND`.
-- **Correct the kernel's size.** `FUSE_NOTIFY_STORE` can raise it, but not lower it, comes too late for the
-  write that takes the lease, and locks a page whose reader may be waiting for us. Calling `fstat` on our own
-  mount can leave a killed daemon waiting for itself.
+- **Rely on correcting the kernel's size.** We [raise it for readers](page-cache.md), but cannot lower it, and that
+  comes too late for the write that takes the lease.
 - **Keep one guess at the kernel's size.** The kernel drops an answer to `stat` that races with a write, and
   applies the others a little after we send them. So we keep a few sizes; as a rule there is one.
 

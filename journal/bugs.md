@@ -137,3 +137,4 @@
 | A joiner logged in for ever on an array that reports conflicts ahead of notices | simulation, seed 15 with that habit | Notices are fetched with PERSISTENT RESERVE IN |
 | A reply to READ RESERVATION that was cut short passed for a foreign reservation, and fenced the host (P8) | going through SPC | It is asked for again |
 | Two ports that list a LUN's names in different orders were taken for two LUNs | going through SPC | The names are compared as a set |
+| An asynchronous read never saw what a peer had appended to an open file, even under a lock | attacking the mount | The daemon raises the kernel's size ([page-cache.md](page-cache.md)) |

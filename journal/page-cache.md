@@ -33,8 +33,20 @@ We chose the first. The error is `EINVAL`, which is the one on which callers of 
 `SIGBUS` at its first access, and the daemon logs why. QEMU maps the file behind `-initrd`, which must
 therefore lie elsewhere. Disks, CD images and flash go through its block layer, which reads.
 
+## The size is a cache too
+
+The kernel ends an asynchronous read, a splice and a copy at the size that it remembers, without asking us. A reader
+with io_uring never saw what a peer appended. We had documented that; with locks that cross hosts it would have
+lost data, for a program that locks, reads to the end and writes back.
+
+FUSE has no notice of a new size, and an invalidation only makes the next `stat` ask. But `FUSE_NOTIFY_STORE` raises
+the size to the end of what is stored. Storing the true last byte would make its page valid whenever that byte
+starts the page. So we pass a null pointer: the kernel raises the size first, and then fails to fetch the byte.
+A test on both kernels holds that order. The daemon looks twice a second at each open file that it has no lease on,
+which costs two reads, and once when it grants a lock.
+
 ## What remains
 
-The kernel also remembers a file's size, and ends a splice or an asynchronous read there without asking
-us. The caller sees an early end of file, never wrong bytes. [appends.md](appends.md) says why we cannot
-correct that size.
+- At or past the end of the file, such a read returns 0 even after a fence or a delete.
+- The notice locks a page, so a thread sends it. If the daemon is killed while that thread waits for a page whose
+  read we have yet to refuse, the process cannot end until `umount -f`. We have not seen it happen.

@@ -62,6 +62,8 @@ Handle::~Handle() {
 FileId Handle::id() const { return image_->id(); }
 uint64_t Handle::size() const { return image_->content()->root().size; }
 
+bool Handle::is_leased() const { return image_->try_read().has_value(); }
+
 WriteMark Handle::write_mark() const {
   const RootPage& root = image_->content()->root();
   return {root.write_count, root.last_writer};

@@ -50,6 +50,7 @@ class Handle {
   FileId id() const;
   // As of the last request; exact while this host has a lease.
   uint64_t size() const;
+  bool is_leased() const;
   WriteMark write_mark() const;
   // The tenure of the writer, on any host, that held the file when this was opened; 0 if none did.
   Tenure opened_during() const { return opened_during_; }

@@ -3,13 +3,14 @@
 //
 //   file-call FD read (sendfile|splice|mmap|aio|uring) OFFSET LENGTH [direct] [readahead]
 //   file-call FD write (sync|aio|uring) OFFSET TEXT [append|noappend] [numbered] [unmapped]
-//   file-call FD (truncate|stat) sync SIZE -
+//   file-call FD (truncate|stat|flock) sync SIZE -
 //
 // It prints what it read, or the call's result, or the name of its error. With `numbered`, TEXT is
 // a count of MiB, each filled with its number. With `unmapped`, the buffer's address is bad.
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
@@ -135,6 +136,7 @@ int main(int count, char** words) {
 
   struct stat status;
   const long result = action == "truncate" ? or_errno(ftruncate(transfer.file, transfer.offset))
+                      : action == "flock"  ? or_errno(flock(transfer.file, LOCK_EX))
                       : action == "stat"   ? or_errno(fstat(transfer.file, &status))
                                            : run(route, transfer);
   if (result < 0) {

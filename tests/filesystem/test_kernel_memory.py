@@ -4,12 +4,14 @@ the file. Each test runs under this machine's kernel and under Debian 12's."""
 import contextlib
 import itertools
 import os
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from kernels import OldestKernel, ThisKernel
 
-from mounted import MiB, opened
+from mounted import MiB, opened, succeeds
 from processes import ROOT, wait_until
 
 READER_LAG = 2
@@ -48,6 +50,11 @@ def grow(path):
     overwrite(path, b"BBBBBBBB", 8)
 
 
+def shrink(path):
+    """The daemon soon tells the kernel of growth, but has no way to tell it of this."""
+    os.truncate(path, 4)
+
+
 def numbered(count):
     return b"".join(bytes([number]) * MiB for number in range(count))
 
@@ -67,6 +74,22 @@ def test_no_read_returns_what_a_peer_has_overwritten(kernel, file):
         assert cached_reads(call) <= {"new!", "EINVAL", "SIGBUS"}
         for route in ("sendfile", "splice", "aio", "uring"):
             assert call("read", route, 0, 4, "direct") == "new!"
+
+
+@pytest.mark.parametrize("size", [16, 4097, 8192, 5 * MiB])
+def test_asynchronous_reads_follow_a_peer_past_the_old_end(kernel, file, size):
+    with kernel.open(file.name, "<") as call:
+        overwrite(file, b"end", size - 3)
+        wait_until(lambda: call("read", "aio", size - 3, 9) == "end", "the new size", 30)
+        assert call("read", "uring", size - 3, 9) == "end"
+        assert call("read", "splice", size - 1, 1) in ("d", "EINVAL")  # no page came with it
+
+
+def test_a_lock_brings_the_size_at_once(kernel, file):
+    with kernel.open(file.name, "<") as call:
+        grow(file)
+        assert call("flock", "sync", 0, "-") == "0"
+        assert call("read", "aio", 8, 99) == "BBBBBBBB"
 
 
 def test_no_read_succeeds_after_a_delete(kernel, file):
@@ -133,8 +156,13 @@ def test_a_plain_write_at_the_old_end_is_no_append(kernel, file):
 @pytest.mark.parametrize("route", ["aio", "uring"])
 def test_an_asynchronous_write_that_may_be_an_append_is_refused(kernel, file, route):
     with kernel.open(file.name, "<>") as call:
-        overwrite(file, b"B" * 4 * MiB, 8)
+        shrink(file)
         assert call("write", route, 0, 3, "append", "numbered") == "EBUSY"
+    assert file.read_bytes() == b"AAAA"
+    file.write_bytes(b"AAAAAAAA")
+    with kernel.open(file.name, "<>") as call:
+        overwrite(file, b"B" * 4 * MiB, 8)
+        assert call("write", route, 8, 3, "numbered") == "EBUSY"
         assert call("write", route, 8, "CC") == "EBUSY"
         # As a migration's target does. It may then write at the old size.
         call("stat", "sync", 0, "-")
@@ -157,13 +185,48 @@ def test_rwf_noappend_does_not_append(kernel, file, route, peer_writes):
 
 
 @pytest.mark.parametrize("route", ["aio", "uring"])
-def test_a_failed_write_does_not_cut_off_what_a_peer_wrote(kernel, file, route):
+@pytest.mark.parametrize("change", [grow, shrink])
+def test_a_failed_write_does_not_undo_what_a_peer_did(kernel, file, route, change):
     """The kernel tidies up after it, by truncating the file to the size that it remembers."""
     with kernel.open(file.name, "<>") as call:
-        grow(file)
+        change(file)
+        before = file.read_bytes()
         assert call("write", route, 100, "CC", "unmapped") == "EFAULT"
         assert call("write", route, 1 << 46, "CC") == "EFBIG"
-    assert file.read_bytes() == b"AAAAAAAABBBBBBBB"
+    assert file.read_bytes() == before
+
+
+def test_appenders_on_two_hosts_lose_nothing_while_others_ask_for_the_size(lab, file):
+    """Answers to stat race with the appends, and the kernel takes some of them and drops others."""
+    paths = [host.mount / file.name for host in lab.hosts]
+    done = threading.Event()
+
+    def keep_asking(path):
+        while not done.is_set():
+            path.stat()
+
+    def append(path, writer):
+        flags, call_flags = (os.O_APPEND, 0) if writer % 2 else (0, os.RWF_APPEND)
+        records = [f"{writer}:{number}:{'x' * (number % 7)};".encode() for number in range(60)]
+
+        def attempt(record):
+            with opened(path, os.O_WRONLY | flags) as descriptor:
+                os.pwritev(descriptor, [record], 0, call_flags)
+
+        for record in records:
+            wait_until(lambda: succeeds(lambda: attempt(record)), "the lease")
+            time.sleep(0.01)
+        return records
+
+    with ThreadPoolExecutor(6) as threads:
+        askers = [threads.submit(keep_asking, path) for path in paths]
+        try:
+            written = list(threads.map(append, [paths[0]] * 2 + [paths[1]] * 2, range(4)))
+        finally:
+            done.set()
+    assert [asker.result() for asker in askers] == [None, None]
+    found = [record + b";" for record in file.read_bytes()[8:].split(b";")[:-1]]
+    assert sorted(found) == sorted(itertools.chain(*written))
 
 
 def test_a_program_may_truncate_to_the_old_size(kernel, file):
@@ -199,17 +262,25 @@ def test_without_its_guard_the_page_cache_is_filled(without_guard):
         assert call("read", "mmap", 0, 4) == "AAAA"
 
 
-def test_without_its_guard_an_append_overwrites(without_guard):
+def test_without_its_guard_an_asynchronous_read_ends_early(without_guard):
+    kernel, file = without_guard("kernel_hears_of_a_peers_growth")
+    with kernel.open(file.name, "<") as call:
+        grow(file)
+        time.sleep(READER_LAG)
+        assert call("read", "aio", 8, 8) == ""
+
+
+def test_without_its_guard_an_append_misses_the_end(without_guard):
     kernel, file = without_guard("append_finds_the_true_end")
     with kernel.open(file.name, ">>") as call:
-        grow(file)
+        shrink(file)
         call("write", "sync", 0, "CC")
-    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+    assert file.read_bytes() == b"AAAA" + bytes(4) + b"CC"
 
 
-def test_without_its_guard_the_kernel_cuts_off_a_peers_data(without_guard):
+def test_without_its_guard_the_kernel_restores_the_old_size(without_guard):
     kernel, file = without_guard("kernel_does_not_truncate_a_peers_data")
     with kernel.open(file.name, "<>") as call:
-        grow(file)
+        shrink(file)
         call("write", "aio", 100, "CC", "unmapped")
-    assert file.read_bytes() == b"AAAAAAAA"
+    assert file.read_bytes() == b"AAAA" + bytes(4)

@@ -79,10 +79,12 @@ class FuseService final : public Service {
     descriptor_.assign(fuse_session_fd(session_));
     descriptor_.non_blocking(true);
     reader_.spawn(read_requests());
+    filesystem_.size_refresher.start(descriptor_.native_handle());
     co_return ok();
   }
 
   Task<> stop() override {
+    co_await filesystem_.size_refresher.stop();
     filesystem_.stopping = true;
     descriptor_.cancel();
     (void)co_await reader_.join();

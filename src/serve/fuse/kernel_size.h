@@ -19,53 +19,76 @@ class KernelSize {
  public:
   // An answer with attributes has carried this size.
   void note_answer(uint64_t size) {
-    add(size);
+    for (Guess& guess : guesses_) guess.is_likely = false;
+    add({size, true});
     outdated_ = false;
+    ++answers_;
   }
-  // The kernel takes the outcome of a truncate whatever else is under way.
+  // We are about to raise it. Requests that were placed by the old size may still come.
+  void note_raise(uint64_t size) {
+    add({size, true});
+    raised_to_ = size;
+  }
+  // The kernel takes the outcome of a truncate over any answer. A raise may land after it.
   void note_truncate(uint64_t size) {
-    sizes_.clear();
+    guesses_.clear();
+    if (auto raised = std::exchange(raised_to_, std::nullopt)) add({*raised, false});
     note_answer(size);
-  }
-  // A change that reached this far has succeeded, by the kernel's own reckoning of offsets.
-  void note_growth(uint64_t end) {
-    if (std::ranges::none_of(sizes_, [&](uint64_t size) { return size < end; })) return;
-    for (uint64_t size : std::exchange(sizes_, {})) add(std::max(size, end));
   }
   // The kernel has shown that it has this size, by trying to truncate the file to it.
   void note_refused_truncate(uint64_t size) {
     note_truncate(size);
     outdated_ = true;
   }
-  // A write has come at an earlier size, and was no append. Asking again would slow a guest.
-  void rule_out(uint64_t size) {
-    if (!is_latest(size)) std::erase(sizes_, size);
+  // A change that reached this far has succeeded, by the kernel's own reckoning of offsets.
+  void note_growth(uint64_t end) {
+    if (std::ranges::none_of(guesses_, [&](Guess guess) { return guess.size < end; })) return;
+    for (Guess guess : std::exchange(guesses_, {})) {
+      const uint64_t size = std::max(guess.size, end);
+      add({size, guess.is_likely || is_likely(size)});
+    }
   }
+  // A write has come at an earlier size, and was no append. Asking again would slow a guest.
+  void rule_out(uint64_t size) { std::erase(guesses_, Guess{size, false}); }
 
-  bool may_be(uint64_t size) const { return std::ranges::count(sizes_, size) > 0; }
-  bool is_latest(uint64_t size) const { return !sizes_.empty() && sizes_.back() == size; }
+  bool may_be(uint64_t size) const { return std::ranges::count(guesses_, size, &Guess::size) > 0; }
+  bool is_likely(uint64_t size) const {
+    return std::ranges::count(guesses_, Guess{size, true}) > 0;
+  }
+  uint64_t latest() const { return guesses_.empty() ? 0 : guesses_.back().size; }
+  uint64_t answers() const { return answers_; }
 
   // Only another host can outdate it, and so only between two of this host's tenures. `tenure` is
   // the mark of the present one, and nothing has been changed in it if this is its first call.
   void compare(WriteMark tenure, uint64_t true_size) {
-    if (std::exchange(compared_in_, tenure) != tenure) outdated_ = !is_latest(true_size);
+    if (std::exchange(compared_in_, tenure) == tenure) return;
+    outdated_ = guesses_.empty() || std::ranges::any_of(guesses_, [&](Guess guess) {
+                  return guess.is_likely && guess.size != true_size;
+                });
   }
   bool is_compared_in(WriteMark tenure) const { return compared_in_ == tenure; }
   bool is_outdated() const { return outdated_; }
 
  private:
+  struct Guess {
+    uint64_t size;
+    bool is_likely;  // no answer has replaced it
+    bool operator==(const Guess&) const = default;
+  };
   // The kernel would have to drop so many answers in a row, each with a new size.
-  static constexpr size_t max_sizes = 16;
+  static constexpr size_t max_guesses = 16;
 
-  void add(uint64_t size) {
-    std::erase(sizes_, size);
-    if (sizes_.size() == max_sizes) sizes_.erase(sizes_.begin());
-    sizes_.push_back(size);
+  void add(Guess guess) {
+    std::erase_if(guesses_, [&](Guess other) { return other.size == guess.size; });
+    if (guesses_.size() == max_guesses) guesses_.erase(guesses_.begin());
+    guesses_.push_back(guess);
   }
 
-  std::vector<uint64_t> sizes_;  // the latest is last
+  std::vector<Guess> guesses_;  // the latest is last
+  std::optional<uint64_t> raised_to_;
   std::optional<WriteMark> compared_in_;
   bool outdated_ = false;
+  uint64_t answers_ = 0;
 };
 
 // One for each inode that the kernel has, open or not: an open does not tell it the size again.

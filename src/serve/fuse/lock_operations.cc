@@ -247,6 +247,10 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
     answer = ENOLCK;
   }
   CO_TRY(answer);
+  // What the lock's last holder appended. QEMU asks for the size itself, and its guest is paused.
+  if (*answer == 0 && !lock.is_qemus()) {
+    co_await filesystem.size_refresher.refresh(opening.handle->id());
+  }
   co_return request.reply_errno(*answer);
 }
 

@@ -52,6 +52,17 @@ Task<> OpenFiles::close_all() {
   (void)co_await closes.join();  // nobody is left to tell, and the unmount reports what matters
 }
 
+std::vector<FileId> OpenFiles::ids() const {
+  std::vector<FileId> ids;
+  for (const auto& [id, file] : files_) ids.push_back(id);
+  return ids;
+}
+
+const OpenFile* OpenFiles::find(FileId id) const {
+  auto found = files_.find(id);
+  return found == files_.end() ? nullptr : &found->second;
+}
+
 Opening* OpenFiles::find_unnamed(FileId id) {
   auto found = files_.find(id);
   if (found == files_.end()) return nullptr;

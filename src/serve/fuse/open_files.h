@@ -80,6 +80,8 @@ class OpenFiles {
   // Only when no request is running.
   Task<> close_all();
 
+  std::vector<FileId> ids() const;
+  const OpenFile* find(FileId id) const;
   Opening* find_unnamed(FileId id);
   void wake_lock_waiters();
   LockQuota& lock_quota() { return lock_quota_; }

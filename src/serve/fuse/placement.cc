@@ -43,7 +43,7 @@ Task<Status> prepare(Opening& opening, KernelSize& size) {
 Doubt doubt_on_arrival(const Opening& opening, const KernelSize& size, uint64_t offset) {
   if (!size.may_be(offset) || !guard("append_finds_the_true_end")) return Doubt::none;
   const bool is_current = is_prepared(opening, size) && !size.is_outdated();
-  return size.is_latest(offset) && !is_current ? Doubt::grave : Doubt::slight;
+  return size.is_likely(offset) && !is_current ? Doubt::grave : Doubt::slight;
 }
 
 Place choose_place(Call call, bool descriptor_appends, Doubt doubt) {

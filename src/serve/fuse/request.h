@@ -13,6 +13,7 @@
 #include "serve/fuse/failure_log.h"
 #include "serve/fuse/kernel_size.h"
 #include "serve/fuse/open_files.h"
+#include "serve/fuse/size_refresher.h"
 
 namespace atsfs::fuse {
 
@@ -27,6 +28,7 @@ struct Filesystem {
   fuse_ino_t incoming_inode = 0;
   OpenFiles files;
   KernelSizes sizes;
+  SizeRefresher size_refresher{host, files, sizes};
   FailureLog failures;
   std::map<uint64_t, std::vector<DirectoryEntry>> listings;  // by file handle
   uint64_t last_listing = 0;

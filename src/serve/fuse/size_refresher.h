@@ -1,0 +1,39 @@
+// Tells the kernel when another host has extended a file that is open here.
+//
+// The kernel ends an asynchronous read, a splice or a copy at the size that it remembers, without
+// asking us. Left alone, it would hide a peer's data for as long as the file stayed open.
+#pragma once
+
+#include "serve/fuse/kernel_size.h"
+#include "serve/fuse/open_files.h"
+
+namespace atsfs::fuse {
+
+class SizeRefresher {
+ public:
+  SizeRefresher(Host& host, OpenFiles& files, KernelSizes& sizes);
+
+  // Refreshes every open file in turn, twice a second. `device` is /dev/fuse.
+  void start(int device);
+  // Requests must be served until this has returned.
+  Task<> stop();
+
+  // Costs nothing for a file that this host has a lease on, unless it is news to the kernel.
+  Task<> refresh(FileId file);
+
+ private:
+  Task<> run();
+  Task<std::optional<uint64_t>> find_size(FileId file);
+  Task<> raise(FileId file, uint64_t size);
+
+  Host& host_;
+  OpenFiles& files_;
+  KernelSizes& sizes_;
+  int device_ = -1;
+  bool stopping_ = false;
+  Semaphore raising_;
+  Signal stop_requested_;
+  TaskGroup task_;
+};
+
+}  // namespace atsfs::fuse
