@@ -15,6 +15,7 @@ HABITS = {
     "long_pages": (1 / 4, [True]),
     "descriptor_sense": (1 / 3, [True]),
     "loose_compare_and_write": (1 / 2, [True]),
+    "no_login_attention": (1 / 2, [True]),
     "no_fua": (1 / 8, [True]),
     "lio_preemption": (1 / 4, [True]),
     "silent_aborts": (1 / 3, [True]),

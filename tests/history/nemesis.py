@@ -114,6 +114,9 @@ class ArrayNemesis(Nemesis):
     def stall_writes(self, fault):
         self._hold(fault, "stall", where="fabric", op="write")
 
+    def stall_flushes(self, fault):
+        self._hold(fault, "stall", where="fabric", op="flush")
+
     def stall_old_writes(self, fault):
         self._hold(fault, "stall", where="fabric", op="write", existing=True)
 

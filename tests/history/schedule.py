@@ -35,6 +35,7 @@ ARRAY_FAULTS = {
     "reconfigure": 1,
     "meddle": 1,
 }
+MIXED_FAULTS = {"restart_in_power_cut": 3}
 BRIEF = {"odd_answers", "odd_news", "fail_commands", "run_out_of_space"}  # too short to excuse a takeover
 DONE_ON_THE_HOST = {"kill", "pause", "restart", "abandon"}
 
@@ -66,6 +67,17 @@ def duration(kind, window, choices):
     return window * choices.uniform(low, high) / (2 if kind in ARRAY_FAULTS else 1)
 
 
+def restart_in_power_cut(at, hosts, window):
+    """The array loses its cache while these daemons are down, and they are back before a takeover.
+    Any host's flush empties the cache, so flushes are held up first."""
+    down = 0.1 * window
+    return [
+        Fault(at, "stall_flushes", EVERYONE, 1.5 * down),
+        *(Fault(at + down / 2, "kill", host, down) for host in hosts),
+        Fault(at + down, "power_cycle", EVERYONE, 0),
+    ]
+
+
 def draw(settings):
     """At most a third of the hosts are in trouble at once. The last to die stays dead."""
     if not settings.fault_gap:
@@ -73,7 +85,9 @@ def draw(settings):
     choices = random.Random(settings.seed)
     per_array_fault = max(1, settings.hosts // 8)
     kinds = deck(
-        {kind: weight * per_array_fault for kind, weight in HOST_FAULTS.items()} | ARRAY_FAULTS,
+        {kind: weight * per_array_fault for kind, weight in HOST_FAULTS.items()}
+        | ARRAY_FAULTS
+        | MIXED_FAULTS,
         choices,
     )
     faults, free_at, at = [], dict.fromkeys([*settings.names, EVERYONE], 0), 1.0
@@ -83,6 +97,12 @@ def draw(settings):
         if len(free) <= settings.hosts * 2 / 3 or free_at[EVERYONE] > at:
             continue
         kind = next(kinds)
+        if kind in MIXED_FAULTS:
+            hosts = choices.sample(free, max(1, len(free) - settings.hosts * 2 // 3))
+            for fault in restart_in_power_cut(at, hosts, settings.window):
+                faults.append(fault)
+                free_at[fault.host] = max(free_at[fault.host], fault.at + fault.seconds + 1)
+            continue
         host = EVERYONE if kind in ARRAY_FAULTS else choices.choice(free)
         seconds = min(duration(kind, settings.window, choices), last - at)
         faults.append(Fault(at, kind, host, seconds))

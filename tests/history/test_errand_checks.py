@@ -92,13 +92,11 @@ def not_ready_without_the_wait(guests, errands, doctored):
 
 
 @STORIES.of("restart", checks.check_exports)
-def export_dies_with_nothing_in_the_cache(guests, errands, doctored):
+def export_dies_of_a_lost_cache(guests, errands, doctored):
     disk = guests.holder("h0", "export")
-    if doctored:
-        disk.do("fsync")
     guests.fault("power_cycle", "*")
     guests.fault("kill", "h0")
-    disk.do("read", error="EIO")
+    disk.do("read", error="EIO" if doctored else "")
 
 
 @STORIES.of("restart", checks.check_exports)
@@ -106,31 +104,9 @@ def export_dies_of_a_kill_after_a_lost_connection(guests, errands, doctored):
     disk = guests.holder("h0", "export")
     guests.add("array", "disconnect", target="h0", result=1)
     guests.add("array", "login", target="h0", result=2)
-    guests.wait(0.3 if doctored else 0.2)
     guests.fault("kill", "h0")
     guests.add("array", "disconnect", target="h0", result=2)
-    disk.write(error="EIO")
-
-
-@STORIES.of("restart", checks.check_exports)
-def export_dies_of_a_kill_after_a_reset(guests, errands, doctored):
-    disk = guests.holder("h0", "export")
-    guests.add("array", "reset")
-    guests.fault("pause_array" if doctored else "power_cycle", "*", 3)
-    guests.wait(2.5)
-    guests.fault("kill", "h0")
-    disk.write(error="EIO")
-
-
-@STORIES.of("restart", checks.check_exports)
-def export_dies_of_a_power_cut_that_it_had_got_over(guests, errands, doctored):
-    disk = guests.holder("h0", "export")
-    guests.fault("power_cycle", "*")
-    guests.wait(1)
-    disk.do("fsync" if doctored else "read")
-    disk.write()
-    guests.fault("kill", "h0")
-    disk.write(error="EIO")
+    disk.write(error="EIO" if doctored else "")
 
 
 @STORIES.of("restart", checks.check_exports)
@@ -138,10 +114,10 @@ def export_dies_of_a_daemon_that_was_joining(guests, errands, doctored):
     disk = guests.holder("h0", "export")
     guests.fault("kill", "h0")
     guests.add("array", "login", target="h0", result=2)
-    guests.fault("stall_fabric", "h1" if doctored else "h0", 1)
+    guests.fault("stall_fabric", "h0", 1)
     guests.wait(1)
     guests.add("array", "disconnect", target="h0", result=2)
-    disk.write(error="EIO")
+    disk.write(error="EIO" if doctored else "")
 
 
 @STORIES.of("restart", checks.check_exports)

@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from history import one_machine
-from history.schedule import EVERYONE, Fault
+from history.errands.exports import check_exports
+from history.schedule import EVERYONE, Fault, restart_in_power_cut
 from history.settings import Settings
 from history.users import BURST_WRITES, burst_times
 
@@ -63,6 +64,18 @@ def test_tours_and_growth_under_ordeals(run):
         assert history.tally[what] > 0, what
     assert {read.target for read in history.by_kind["read"]} >= {"pread", "seek", "copy"}
     assert sum(grow.ok for grow in history.by_kind["grow"]) == settings.growth_gib
+
+
+def test_guests_outlive_restarts_in_which_a_silent_array_loses_its_cache(run):
+    settings = Settings(hosts=3, seconds=16, exports=2, habits="all", stale_window=10)
+    faults = [
+        fault
+        for turn in range(4)
+        for fault in restart_in_power_cut(2 + 3 * turn, settings.names, window=5)
+    ]
+    history = passed(run(settings, faults))
+    assert [str(violation) for violation in check_exports(history, None)] == []
+    assert history.tally["restarts that a guest outlived"] > 0
 
 
 def test_random_faults_on_a_volume_that_keeps_running_full(run):

@@ -3,65 +3,21 @@
 from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, FAILS_COMMANDS, Violation
 from history.checks.spans import Spans
 from history.export import SWITCHOVER
-from history.schedule import EVERYONE
 
 HEARTBEAT = 1.0
-NOTED_WITHIN = 0.2  # the audit log's usual lag
-NO_STALL = ENDS_THE_DAEMON | {"stall_writes"}  # to the queries that a session begins with
-GREETING = 0.25  # of working I/O, for a new session's first commands on a loaded machine
-
-
-def sessions(history, kind, host, start, end):
-    return [each for each in history.by_kind[kind] if each.target == host and start < each.end < end]
-
-
-def doubts(history, host, start, end):
-    """When the array lost its cache, when it told a new session so, and when a session ended before
-    it could have been told."""
-    window, faults = history.settings.window, history.faults_of(host, EVERYONE)
-    stalls = [(fault.start, fault.end) for fault in faults if fault.path not in NO_STALL]
-    held_up = Spans([*stalls, *history.overload(host)])
-    yield from (until for _, until in history.cache_losses.touching(start, end))
-    for login in sessions(history, "login", host, start - window, end):
-        if history.cache_losses.touching(login.end - window, login.end):
-            yield login.end
-        ends = sessions(history, "disconnect", host, login.start, end + NOTED_WITHIN)
-        ended = next((each.end for each in ends if each.result == login.result), None)
-        if ended and ended - login.end - held_up.amount_within(login.end, ended) < GREETING:
-            yield ended
-
-
-def cache_was_in_doubt(history, handle, failure):
-    """A flush that began after a doubt, and succeeded, shows that the resending was over."""
-    flushes = (entry.start for entry in handle.requests if entry.kind == "fsync" and entry.ok)
-    settled = max(flushes, default=handle.leased.start)
-    return any(time > settled for time in doubts(history, handle.opened.host, settled, failure.end))
-
-
-def had_unflushed_writes(history, handle, since, restart):
-    return history.settings.cache == "volatile" and any(
-        entry.kind in CHANGES
-        and since < entry.end
-        and entry.start < restart.end
-        and handle.durable_at(entry) > restart.start
-        for entry in handle.requests
-    )
 
 
 def may_cost_the_export(history, handle, restarts, failure):
-    """Only the restarts count that the guest has not been answered since."""
+    """Only if a peer may have come first; a lost cache is no excuse. Only the restarts count that
+    the guest has not been answered since."""
     answered = max(entry.start for entry in handle.requests if entry.ok and entry.kind != "close")
-    since = max((fault.start for fault in restarts if fault.end < answered), default=0)
     fatal = [fault for fault in restarts if fault.end >= answered]
     if not fatal:
         return False
     host = handle.opened.host
     silence = Spans([*((f.start, f.end) for f in history.faults_of(host)), *history.overload(host)])
-    if silence.amount_within(fatal[0].start, failure.end) > history.settings.window - HEARTBEAT:
-        return True  # a takeover may find no key to preempt
-    return had_unflushed_writes(history, handle, since, fatal[0]) and cache_was_in_doubt(
-        history, handle, failure
-    )
+    # Such a takeover may find no key to preempt, and so leave no fence on record.
+    return silence.amount_within(fatal[0].start, failure.end) > history.settings.window - HEARTBEAT
 
 
 def was_written_elsewhere(history, export, start, end):
