@@ -25,7 +25,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A slot names the paths that a recoverer must drain](named-paths.md)
 - [What proves that an old session is dead](proof-of-a-dead-session.md)
 - [A preemption is trusted only where it was shown to drain](shown-to-drain.md)
-- [When the array may have lost its cache](lost-cache.md)
+- [When the array may have lost its cache, or is an older clone](lost-cache.md)
 - [Kernel devices: pass-through on each path, and no io_uring](kernel-devices.md)
 - [Linux LIO: two defects that a first test missed](linux-lio.md)
 

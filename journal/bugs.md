@@ -138,3 +138,7 @@
 | A reply to READ RESERVATION that was cut short passed for a foreign reservation, and fenced the host (P8) | going through SPC | It is asked for again |
 | Two ports that list a LUN's names in different orders were taken for two LUNs | going through SPC | The names are compared as a set |
 | An asynchronous read never saw what a peer had appended to an open file, even under a lock | attacking the mount | The daemon raises the kernel's size ([page-cache.md](page-cache.md)) |
+| An array that gives no notice lost its cache while the daemon was down, and a guest's flush vouched for a lost write (P1) | outside review | The next daemon sends the unflushed writes again ([lost-cache.md](lost-cache.md)) |
+| A restarted export attached itself to an older clone of the LUN, and its guest went on there (P1) | outside review | A slot that has gone back begins a new history |
+| A running host that reconnected to an older clone rewrote its slot there, and went on (P1) | reading for the row above | Each new session and each heartbeat checks the slot's version |
+| Between our own reset of the LUN and its reply, a flush could succeed with nothing sent again | reading for the rows above | A reset's notice counts as a lost cache at once |

@@ -106,37 +106,11 @@ After a restart, a reconnecting guest must be checked and a new one need not be.
 area would mark a guest, but QEMU drops that area at each device reset. We use the peer's process id
 and start time.
 
-## A flush after a restart
+## A restart
 
-The device resends unflushed writes when the array loses its cache, but a new daemon does not have
-them. Its first flush would succeed, and vouch for writes that are gone.
-
-| option | why not |
-|---|---|
-| flush each write | doubles the commands of every guest, for a rare event |
-| die after any crash with unflushed writes | a busy guest always has some, so none would survive a crash |
-| ask the array at the new login | it tells only the first login, which may have been the dead daemon's |
-| **ask the array, and keep a marker file while any login's answer has not been acted on** | chosen |
-
-Whether the guest had unflushed writes is one mapped byte in the run directory, so it costs no system
-call. `test_news_of_a_lost_cache_outlives_the_daemon_that_heard_it` is the case that the third option misses.
-
-## A restart in order
-
-A guest may go on only if no peer took its host over, and the daemon learned that from its last slot. But
-a slot that is left in order is free at once, and a peer that mounts meanwhile erases the evidence. Keeping
-the slot reserved would make a host that never returns cost one. So the export itself records `set_down`.
-
-It is written only after the guest's writes are flushed, on a volume that is not fenced. From then on
-neither a takeover nor a lost cache can change what the guest was told. Only another writer can, and the
-write mark is still checked under the lease. The next claim begins a new tenure, which clears it.
-
-## A daemon that dies while it is joining
-
-It has served no guest, so it changes nothing. But it has a slot, which made it the predecessor, and
-exports of the life before it came back dead. What matters is that no peer took *that* life over. Its slot
-says so, or, once the slot is reused, the event of its takeover; with neither, the export is dead. A peer may
-be finishing the recovery that the dead joiner began, so the export waits for it, and judges the cache only then.
+A new daemon's first flush must not vouch for writes that the array lost. We first asked the array, and kept a
+marker file while its answer had not been acted on; an orderly stop and a daemon that died while joining each had a
+rule of their own. One rule has replaced all three: see [lost-cache.md](lost-cache.md).
 
 ## The cache switch
 

@@ -65,8 +65,8 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
 
     session_.become({peer.slot, record.number});
     session_.note_heartbeat(sent);
-    durable_version_ = slot_->version();
     session_.device().note_announced(session_.geometry().slot(peer.slot), record.paths);
+    note_durable();
     draft_ = in_flight_ = record.bulletin;
     inherited_sweep_ = draft_.tidying;
     last_punctual_tick_ = last_good_beat_sent_ = runtime.now();
@@ -157,11 +157,23 @@ Task<Status> Heartbeat::beat(bool scheduled) {
   co_return status;
 }
 
+void Heartbeat::note_durable() {
+  durable_version_ = slot_->version();
+  if (!guard("new_session_checks_the_slot")) return;
+  const Sector sector = session_.geometry().slot(session_.self().slot);
+  auto has_gone_back = [sector, version = durable_version_,
+                        geometry = session_.geometry()](const SectorBytes& bytes) {
+    const auto slot = decode<SlotRecord>(bytes, geometry, sector);
+    return slot && slot->stamp.version < version;
+  };
+  session_.device().set_landmark({sector, std::move(has_gone_back)});
+}
+
 Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
   const Incarnation self = session_.self();
   auto decide = [&](SlotRecord& next) -> Result<Decision> {
     if (slot_->version() < durable_version_ && guard("slot_that_went_back_fences")) {
-      return session_.fence("the LUN has gone back in time: it is a clone, or was rolled back");
+      return session_.fence(std::string(lun_has_gone_back));
     }
     bool ours = next.number == self.number;
     if (state == SlotState::left && (!ours || next.state == state)) return Decision::leave;
@@ -187,7 +199,7 @@ Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
   using Damage = ClaimedSector::Damage;
   CO_TRY(
       co_await slot_->update(decide, state == SlotState::left ? Damage::fail : Damage::overwrite));
-  durable_version_ = slot_->version();
+  note_durable();
   registry_.note(self.slot, slot_->record(), slot_->version());
   on_rewritten_();
   co_return ok();

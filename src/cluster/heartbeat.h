@@ -47,6 +47,7 @@ class Heartbeat {
  private:
   Task<> run();
   Task<Status> beat(bool scheduled);
+  void note_durable();  // the slot, as this host has it
   Task<Status> rewrite_slot(SlotState state, bool scheduled);
 
   Session& session_;

@@ -12,6 +12,7 @@
 // - Any other failure (io, no_space) leaves the sectors concerned old, new or torn.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -84,6 +85,14 @@ enum class Preemption {
   key_missing,  // someone else removed it from a path that was used, so commands may be running
 };
 
+// A sector that only moves on. A clone of the LUN has its identity and its keys, but not that.
+struct Landmark {
+  Sector sector;
+  std::function<bool(const SectorBytes&)> has_gone_back;
+};
+inline constexpr std::string_view lun_has_gone_back =
+    "the LUN has gone back in time: it is a clone, or was rolled back";
+
 class SavedWrites;
 
 class Device {
@@ -141,6 +150,9 @@ class Device {
   virtual PathBits propose_paths() = 0;
   virtual void note_announced(Sector slot, PathBits paths) = 0;
   virtual void forget_slot() = 0;
+
+  // A path that comes up reads it before it carries anything. If it has gone back, that fences.
+  virtual void set_landmark(Landmark landmark) = 0;
 
   // For timed fencing. After `time`, and until a call names a later one, nothing that changes the
   // LUN is sent outside the control lane, for the first time or again.

@@ -35,7 +35,6 @@ GUEST_TESTS = {
     "paused_source_notes_running_on": "test_target_is_refused_once_the_source and paused-vhost",
     "rejoin_needs_the_same_history": "test_a_running_daemon and unused",
     "reused_slot_needs_a_farewell": "test_a_restart_onto_an_older_clone and stop and reused",
-    "slot_that_went_back_fences": "test_a_running_daemon and unused",
     "target_checks_for_later_writers": "test_target_is_refused_once_another_guest and vhost",
     "target_checks_that_rings_settled": "test_switchover_while_the_daemon_is_down and kill and True",
     "target_checks_that_source_stayed_stopped": "test_target_is_refused_once_the_source and paused-vhost",

@@ -105,7 +105,6 @@ def test_a_clone_with_another_serial_is_refused_however_recent(story):
 def test_a_running_daemon_lets_nothing_go_on_on_an_older_clone(story, use):
     story.take_clone()
     story.write_on()
-    story.machine.run(FLUSH)
     story.host.pause()
     story.put_clone_in_place(use)
     story.host.resume()

@@ -59,6 +59,7 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     }
     Session before = link.session;
     Status status = co_await bring_up(link);
+    if (status) status = co_await check_landmark(link);
     if (links_.have_ended()) break;
     if (status && registration_.key() && !link.is_established())
       continue;  // the key came meanwhile
@@ -119,6 +120,22 @@ Task<Status> LinkKeeper::log_in(Link& link) {
 
   CO_ASSIGN(LunIdentity identity, co_await read_identity(runtime_, *link.path));
   co_return lun_.check_identity(identity);
+}
+
+Task<Status> LinkKeeper::check_landmark(Link& link) {
+  const std::optional<Landmark> landmark = lun_.landmark();  // as it was before the read
+  if (!landmark) co_return ok();
+  SectorBytes bytes{};
+  const iovec into = as_iovec(bytes);
+  const Reply reply =
+      co_await execute_patiently(runtime_, *link.path, scsi::read(landmark->sector, {&into, 1}));
+  if (scsi::remedy_for(reply) != scsi::Remedy::none)
+    co_return scsi::to_status(reply, "use the LUN");
+  // One bad sector must not keep every path down.
+  if (reply.outcome == Outcome::good && landmark->has_gone_back(bytes)) {
+    links_.end(std::string(lun_has_gone_back));
+  }
+  co_return links_.check_not_ended();
 }
 
 Task<Reply> LinkKeeper::hear_notices(Link& link) {

@@ -240,5 +240,31 @@ SCENARIO(an_orderly_restart_outlasts_the_reuse_of_its_slot) {
   read_back_and_finish(stage);
 }
 
+// The LUN is rolled back under a running host, of which the slot is all that it can see. Its
+// sessions end, or they last.
+SCENARIO(a_host_stops_when_the_lun_goes_back_in_time) {
+  for (bool ends_sessions : {true, false}) {
+    Stage stage(silent_cluster(seed, 1));
+    CheckedFile& image = stage.create(0, "image");
+    const Sector slot = stage.cluster.geometry().slot(stage.cluster.volume(0).incarnation().slot);
+    SectorBytes earlier;
+    stage.cluster.array().peek(slot, earlier);
+    stage.populate(image, 0, 1);
+    stage.cluster.run_for(2s + stage.window() / 16);
+    stage.must(image.write(0, KiB));
+
+    stage.referee.note_doomed(stage.life(0));
+    stage.cluster.array().poke(slot, earlier);
+    if (ends_sessions) {
+      stage.faults.drop_connections(stage.life(0), std::nullopt);
+    } else {
+      stage.cluster.run_for(stage.window() / 4);
+    }
+    require(!stage.cluster.run(image.sync()), "P1", "a sync succeeded on a LUN that had gone back");
+    stage.mount(0);
+    stage.finish({});
+  }
+}
+
 }  // namespace
 }  // namespace atsfs::sim
