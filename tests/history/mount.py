@@ -29,8 +29,9 @@ def file_id(path):
 def run_atsfs(*arguments):
     done = subprocess.run([program("atsfs"), *arguments], capture_output=True, text=True)
     if done.returncode != 0:
-        if os.strerror(errno.ENOENT) in done.stderr:
-            raise OSError(errno.ENOENT, done.stderr)
+        for code in (errno.ENOENT, errno.ENOSPC):
+            if os.strerror(code) in done.stderr:
+                raise OSError(code, done.stderr)
         raise OSError(done.stderr.strip() or f"exit code {done.returncode}")
     return done.stdout
 

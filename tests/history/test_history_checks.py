@@ -223,6 +223,15 @@ def array_fails_another_hosts_commands(story, doctored):
     image.write(error="EIO")
 
 
+@STORIES.of("P8", progress.check_errors)
+def full_array_fails_a_host_that_had_nothing_to_resend(story, doctored):
+    image = story.holder("h0")
+    story.fault("run_out_of_space", "h0", 2)
+    if not doctored:
+        story.add("array", "disconnect", target="h0", result=1)
+    image.write(error="EIO")
+
+
 @STORIES.of("P7", space.check_final_fill)
 def space_has_leaked(story, doctored):
     story.add("inspector", "capacity", result=1000 * MIB)

@@ -14,8 +14,6 @@ CHANGES = {"write", "discard", "zero", "truncate", "reserve"}
 LOCKS = {"lock", "share"}
 REFUSALS = {"EBUSY", "ENOSPC", "EAGAIN"}
 ENDS_THE_DAEMON = {"kill", "restart", "abandon", "machine_down"}
-# A host fences itself if the array fails its flush, or refuses the writes that it sends again.
-FAILS_COMMANDS = {"fail_commands", "run_out_of_space"}
 EMPTIES_THE_CACHE = {"kill_array", "power_cycle"}
 
 
@@ -104,6 +102,17 @@ class History:
 
     def _faults_of(self, *targets):
         return [fault for fault in self.faults if fault.target in targets]
+
+    def may_fail_the_host(self, fault):
+        """A host fences itself if the array fails its flush, or refuses the writes that it sends
+        again after losing a session. Otherwise a full array gives nothing but ENOSPC."""
+        return fault.path == "fail_commands" or (
+            fault.path == "run_out_of_space"
+            and any(
+                lost.target == fault.target and fault.start < lost.end < fault.end + AUDIT_LAG
+                for lost in self.by_kind["disconnect"]
+            )
+        )
 
     def _mounted(self, host):
         """The moments at which a client found the host's mount working."""

@@ -2,14 +2,7 @@
 
 import itertools
 
-from history.checks.history import (
-    AUDIT_LAG,
-    CHANGES,
-    ENDS_THE_DAEMON,
-    FAILS_COMMANDS,
-    LOCKS,
-    Violation,
-)
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, LOCKS, Violation
 from history.record import NEVER
 
 NEED_THE_LEASE = {"create", "unlink", "publish", "copy"}
@@ -96,7 +89,7 @@ def gone_at(history, host, since):
     events += [
         fault
         for fault in history.faults_of(host)
-        if fault.path in ENDS_THE_DAEMON | FAILS_COMMANDS | {"evict"}
+        if fault.path in ENDS_THE_DAEMON | {"evict"} or history.may_fail_the_host(fault)
     ]
     return min(
         (

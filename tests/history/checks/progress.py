@@ -4,7 +4,7 @@ system that refused everything would pass."""
 import collections
 import itertools
 
-from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, FAILS_COMMANDS, Violation
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
 from history.checks.spans import Spans
 from history.record import NEVER, NO_ANSWER
 from history.schedule import EVERYONE
@@ -29,7 +29,7 @@ def outages(history, host, its_saves):
     events = [
         (fault.start, fault.end)
         for fault in history.faults_of(host, EVERYONE)
-        if fault.path in ENDS_THE_DAEMON | FAILS_COMMANDS | {"evict"}
+        if fault.path in ENDS_THE_DAEMON | {"evict"} or history.may_fail_the_host(fault)
     ]
     events += [
         (fence.start - AUDIT_LAG, fence.end) for fence in history.fences if fence.target == host

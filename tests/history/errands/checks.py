@@ -6,7 +6,7 @@ import itertools
 import os
 
 from history.checks import space
-from history.checks.history import CHANGES, ENDS_THE_DAEMON, FAILS_COMMANDS, Violation
+from history.checks.history import CHANGES, ENDS_THE_DAEMON, Violation
 from history.checks.leases import handles_of
 from history.checks.spans import Spans
 from history.errands.exports import check_exports
@@ -124,7 +124,7 @@ def has_cause(history, host, start, end):
         return True
     for fault in history.faults_of(host):
         if fault.start < end and since < fault.end:
-            if fault.path in ENDS_THE_DAEMON | FAILS_COMMANDS | {"evict"}:
+            if fault.path in ENDS_THE_DAEMON | {"evict"} or history.may_fail_the_host(fault):
                 return True
             one_path = any(
                 note.target == host and fault.start <= note.start <= fault.end

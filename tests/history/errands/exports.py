@@ -1,6 +1,6 @@
 """A restart alone does not cost a guest its export: docs/guests.md lists what does."""
 
-from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, FAILS_COMMANDS, Violation
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
 from history.checks.spans import Spans
 from history.export import SWITCHOVER
 
@@ -50,7 +50,8 @@ def check_exports(history, _):
         elif failure.error == "ENOTCONN" and not any(fault.path == "abandon" for fault in faults):
             yield Violation("restart", "a guest found no export to go back to", (failure, *faults))
         elif (
-            any(fault.path in {"evict", "abandon"} | FAILS_COMMANDS for fault in faults)
+            any(fault.path in ("evict", "abandon") for fault in faults)
+            or any(map(history.may_fail_the_host, faults))
             or any(f.target == host and start < f.end < end + AUDIT_LAG for f in history.fences)
             or was_written_elsewhere(history, export, start, end)
         ):

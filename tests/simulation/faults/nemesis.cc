@@ -221,7 +221,7 @@ void Nemesis::answer_oddly(Life& life) {
       dice_.pick({reject_halfway, recovered_error, deferred_error, cut_sense, abort_late}),
       {},
       2s,
-      dice_.between(1, 3)};
+      dice_.spread(1, 16)};
   if (dice_.one_in(2)) {
     using enum san::Operation;
     fault.scope.operations = {dice_.pick(
@@ -233,7 +233,10 @@ void Nemesis::answer_oddly(Life& life) {
 void Nemesis::refuse_for_now(Life& life) {
   const san::Effect effect = dice_.pick({not_ready, allocating});
   if (dice_.one_in(4)) return faults_.stall_all(effect, some_delay());
-  faults_.hinder(life, {effect, {.portal = some_portal()}, some_delay()});
+  san::Scope scope{.portal = some_portal()};
+  // Claims have their space already, so the heartbeat may go on.
+  if (effect == allocating && dice_.one_in(2)) scope.operations = {san::Operation::write};
+  faults_.hinder(life, {effect, scope, some_delay()});
 }
 
 void Nemesis::reconfigure(Life&) {
