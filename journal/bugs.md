@@ -142,3 +142,9 @@
 | A restarted export attached itself to an older clone of the LUN, and its guest went on there (P1) | outside review | A slot that has gone back begins a new history |
 | A running host that reconnected to an older clone rewrote its slot there, and went on (P1) | reading for the row above | Each new session and each heartbeat checks the slot's version |
 | Between our own reset of the LUN and its reply, a flush could succeed with nothing sent again | reading for the rows above | A reset's notice counts as a lost cache at once |
+| A write that met SPACE ALLOCATION IN PROGRESS for more than 5 s failed with EIO (P8) | reading SBC | It is a stall |
+| A warning with NO SENSE, or NOT READY without a code, failed its request (P8) | reading SPC | The first is repeated, and the second waited out |
+| A LUN that was not ready at the first login failed the mount at once | a test that puts NOT READY on each command in turn | It gets the ten seconds of any slow path |
+| A transfer limit that was not stated, or that fell while mounted, failed large requests, and a resend fenced the host | reading SBC | A rejected command is halved |
+| A write cache that was switched on without a notice to us was never flushed (P1) | reading SBC | The mode is asked for once a second |
+| Paths to one LUN were refused if its name lay past byte 252 of a page that names the port first | reading SPC | The whole page is read |

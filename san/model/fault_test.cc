@@ -33,6 +33,33 @@ TEST(Faults, StallsAndDelaysGiveEveryOrderAndReplayFromTheSeed) {
   }
 }
 
+TEST(Faults, ALooseCompareAndWriteMissesAPlainWriteButNoOtherOfItsKind) {
+  for (bool loose : {false, true}) {
+    for (bool rival_is_plain : {false, true}) {
+      Bench bench({.loose_compare_and_write = loose});
+      const FaultId hold = bench.inject(Effect::hold_inside, "a");
+      const Pending swap = bench.a.send(compare_and_write(5, 0, 1));
+      EXPECT_TRUE(bench.b.run(rival_is_plain ? write(5, 2) : compare_and_write(5, 0, 2)).good());
+      bench.array.clear(hold);
+      EXPECT_EQ(bench.a.wait(swap).good(), loose && rival_is_plain);
+      EXPECT_EQ(bench.content(5), loose && rival_is_plain ? 1 : 2);
+    }
+  }
+}
+
+TEST(Faults, SomeOddAnswersComeAfterTheWriteAndSomeInItsPlace) {
+  using enum Effect;
+  for (Effect effect : {recovered_error, cut_sense, abort_late, fail_late, deferred_error,
+                        not_ready, allocating, write_protected}) {
+    Bench bench;
+    bench.inject(effect, "a");
+    EXPECT_EQ(bench.a.run(write(5, 1)).status, ScsiStatus::check_condition) << int(effect);
+    const bool lands = effect == recovered_error || effect == cut_sense || effect == abort_late ||
+                       effect == fail_late;
+    EXPECT_EQ(bench.content(5), lands) << int(effect);
+  }
+}
+
 TEST(Faults, AHostIsNamedInAnyCase) {
   const Nexus nexus{.initiator = "iqn.2027-01.dev.atsfs:alpha:1"};
   EXPECT_TRUE(covers(Scope{.host = "Alpha"}, nexus, {}));
