@@ -11,6 +11,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Fencing by the device, or by waiting](timed-fencing.md)
 - [The journal is a prefix](journal-prefix.md)
 - [The file is its own free list](freeing.md)
+- [Zeros are damage](zeros-are-damage.md)
 - [A file's name is in its inode](names.md)
 - [Claims in doubt, and writes that are not over](claims-in-doubt.md)
 - [How a reader with no lease knows that it is not far behind](reader-lag.md)

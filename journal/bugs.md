@@ -148,3 +148,9 @@
 | A transfer limit that was not stated, or that fell while mounted, failed large requests, and a resend fenced the host | reading SBC | A rejected command is halved |
 | A write cache that was switched on without a notice to us was never flushed (P1) | reading SBC | The mode is asked for once a second |
 | Paths to one LUN were refused if its name lay past byte 252 of a page that names the port first | reading SPC | The whole page is read |
+| Zeros over one map block read as up to 125 GiB of holes, and `atsfs cp` made an empty backup | outside review | The copies lie in two blocks, and the root says which leaves exist |
+| A file with a lost root page had size 0 for `stat` and `atsfs ls` | outside review | Both fail; a lookup does not, so it can be deleted |
+| Zeros over the file table, a name bucket or an xattr record made files and attributes vanish with no error, and gave an index to two files | zeroing each MiB in turn | Every place of those tables holds a record |
+| A listing left out a file whose inode was damaged | zeroing each MiB in turn | It fails |
+| `stat` gave an old size for good if the file's writer had died and its slot was damaged | zeroing each MiB in turn | It fails |
+| `check` did not report a root page with one copy wiped, and an interrupted repair could vouch for a root that it had written only once | a test for the first, which showed the second | It is a `degraded_mirror`; the repair writes both |

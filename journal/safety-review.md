@@ -99,13 +99,8 @@ The reader mark left by an unseen release was real, and is fixed ([claims-in-dou
 ## Still open
 
 Each of these needs damage from outside, which no promise covers, and each can give a wrong answer.
+Wiped leaves and leases were on this list until [zeros became damage](zeros-are-damage.md).
 
-- **Zeros over both copies of a leaf page read as 1,000 MiB of holes, with no error.** `atsfs check` reports
-  it (`wrong_counter`, `leak`), and a repair sets the file aside. A running host cannot tell: the root
-  page has room for a bit for only a tenth of a file's leaves, and it is written in the same batch as
-  they are, so after a crash the bit could be there without its leaf.
-- **A wiped root page still passes for an empty file** if its lease is lost too, or if the file has
-  had neither a writer nor a repair since atsfs gained `has_root`.
 - **A repair can still give a file its predecessor's records** if the lease and both copies of the
   predecessor's root page are all lost while the dead host's journal still has them.
 - **`format --force` cannot see the hosts of a timed volume whose slots are wiped** along with both

@@ -28,4 +28,4 @@ the protection.
 which a release holds while it waits for a write, which may be waiting for this very checkpoint.
 
 **Not covered.** A reader with no lease, in the second between a new file's first close and the flag. And
-a wiped *leaf*: see [safety-review.md](safety-review.md).
+a wiped *leaf*, which [came later](zeros-are-damage.md).

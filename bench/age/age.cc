@@ -24,7 +24,8 @@ struct Image {
   uint32_t leaves() const {
     return size_blocks <= direct_entries ? 0 : leaf_of({size_blocks - 1}).value + 1;
   }
-  uint32_t map_blocks() const { return divide_up(leaves(), leaves_per_map_block); }
+  uint32_t stretches() const { return divide_up(leaves(), leaves_per_stretch); }
+  uint32_t map_blocks() const { return 2 * stretches(); }
 };
 
 // Sizes follow a Pareto law, which overcommits the volume by about a half.
@@ -122,17 +123,20 @@ class Ager {
     co_return co_await write(address, bytes);
   }
 
-  Task<Status> write_leaves(FileId file, const Image& image, uint32_t position, Block block) {
-    const LeafIndex first{position * leaves_per_map_block};
-    const uint32_t count = std::min(leaves_per_map_block, image.leaves() - first.value);
+  Task<Status> write_leaves(RootPage& root, const Image& image, uint32_t stretch) {
+    const LeafIndex first = first_leaf(stretch);
+    for (uint32_t copy : {0, 1}) root.map_blocks[map_block_of(first, copy)] = take_block();
+    const uint32_t count = std::min<uint32_t>(
+        leaves_per_stretch, round_up(image.leaves(), leaves_per_group) - first.value);
     Bytes bytes(count * page_bytes);
-    for (uint32_t offset = 0; offset < count; ++offset) {
-      LeafPage leaf{.file = file};
-      fill(leaf.entries, first_logical(first + offset), image);
-      encode(leaf, geometry_, leaf_address(block, first + offset).copies[0], {1},
-             std::span(bytes).subspan(offset * page_bytes, page_bytes));
+    for (LeafIndex index = first; index < first + count; ++index) {
+      LeafPage leaf{.file = root.file};
+      if (index.value < image.leaves()) fill(leaf.entries, first_logical(index), image);
+      root.add_group_of(index);
+      encode(leaf, geometry_, root.leaf_address(index).copies[0], {1},
+             std::span(bytes).subspan((index - first) * page_bytes, page_bytes));
     }
-    for (Sector copy : leaf_address(block, first).copies) CO_TRY(co_await write(copy, bytes));
+    for (Sector copy : root.leaf_address(first).copies) CO_TRY(co_await write(copy, bytes));
     co_return ok();
   }
 
@@ -147,9 +151,8 @@ class Ager {
                   .written_at = now};
     summary_.provisioned_bytes += root.size;
     fill(root.entries, {}, image);
-    for (uint32_t position = 0; position < image.map_blocks(); ++position) {
-      root.map_blocks[position] = take_block();
-      CO_TRY(co_await write_leaves(file, image, position, root.map_blocks[position]));
+    for (uint32_t stretch = 0; stretch < image.stretches(); ++stretch) {
+      CO_TRY(co_await write_leaves(root, image, stretch));
     }
     const PageAddress address = root_address(geometry_, file.index);
     Bytes bytes(page_bytes);

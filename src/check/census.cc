@@ -9,13 +9,14 @@ constexpr size_t max_claimants = 100'000;
 constexpr ptrdiff_t max_bad_pages_of_a_kind = 8;
 
 template <typename Page>
-void note_page(const MapPage<Page>& page, LogicalBlock first, Block map_block, FileCensus& file) {
+void note_page(const MapPage<Page>& page, LogicalBlock first, std::array<Block, 2> map_blocks,
+               FileCensus& file) {
   file.journal_is_ahead |= page.journal_is_ahead;
   if (page.mirror != Mirror::intact &&
       std::ranges::count(file.bad_pages, page.mirror, &FileCensus::BadPage::mirror) <
           max_bad_pages_of_a_kind) {
     file.bad_pages.push_back(
-        {page.address.copies[page.spare_copy], page.mirror, page.version, first, map_block});
+        {page.address.copies[page.spare_copy], page.mirror, page.version, first, map_blocks});
   }
 }
 
@@ -76,14 +77,16 @@ Task<Status> Census::read_map(FileId file, bool has_root, Records records, FileC
   result.recorded = {root.page.live_blocks, root.page.discarded_blocks, root.page.mapped_end};
   count(file.index, root.page.entries, {}, result);
 
-  for (uint32_t position = 0; position < max_map_blocks; ++position) {
-    const Block map_block = root.page.map_blocks[position];
-    if (map_block == Block{}) continue;
-    count(map_block, {file.index}, result);
-    if (!mapped.covers(map_block)) continue;
-    CO_ASSIGN(const auto leaves, co_await read_leaves(reader_, root.page, position, records));
+  for (uint32_t stretch = 0; stretch < max_stretches; ++stretch) {
+    const std::array blocks{root.page.map_blocks[2 * stretch],
+                            root.page.map_blocks[2 * stretch + 1]};
+    for (Block block : blocks) {
+      if (block != Block{}) count(block, {file.index}, result);
+    }
+    if (!mapped.covers(blocks[0]) || !mapped.covers(blocks[1])) continue;
+    CO_ASSIGN(const auto leaves, co_await read_leaves(reader_, root, stretch, records));
     for (const Leaf& leaf : leaves) {
-      note_page(leaf, first_logical(leaf.index), map_block, result);
+      note_page(leaf, first_logical(leaf.index), blocks, result);
       count(file.index, leaf.page.entries, first_logical(leaf.index), result);
     }
   }

@@ -25,7 +25,7 @@ struct FileCensus {
     Mirror mirror;
     uint64_t version = 0;
     LogicalBlock first;  // 0 for the root
-    Block map_block;
+    std::array<Block, 2> map_blocks;
   };
 
   uint64_t root_version = 0;

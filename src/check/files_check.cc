@@ -6,7 +6,7 @@ namespace atsfs::check {
 namespace {
 
 void judge_page(const FileCensus::BadPage& page, const std::string& path, Findings& findings) {
-  const std::string what = page.map_block == Block{}
+  const std::string what = page.map_blocks[0] == Block{}
                                ? fmt::format("the root page of {}", path)
                                : fmt::format("the map page of {} from MiB {}", path, page.first);
   const uint64_t sector = page.address.value;
@@ -17,10 +17,10 @@ void judge_page(const FileCensus::BadPage& page, const std::string& path, Findin
     findings.add({Problem::mirrors_disagree, sector, page.version},
                  "the two copies of {} differ (sector {})", what, sector);
   } else {
-    findings.add(
-        {Problem::degraded_mirror, sector, page.version},
-        "{} has only one intact copy; the one at sector {} is rewritten at its next change", what,
-        sector);
+    findings.add({Problem::degraded_mirror, sector, page.version},
+                 "{} has only one intact copy; the one at sector {} is rewritten at its next "
+                 "change, or by --repair",
+                 what, sector);
   }
 }
 
@@ -59,7 +59,8 @@ void judge_files(const Catalog& catalog, const Census& census, const Journals& j
 
     const std::string path = catalog.path_of(index);
     for (const FileCensus::BadPage& page : file.bad_pages) {
-      if (!unjudged.contains(page.map_block)) judge_page(page, path, look.findings);
+      if (unjudged.contains(page.map_blocks[0]) || unjudged.contains(page.map_blocks[1])) continue;
+      judge_page(page, path, look.findings);
     }
     if (file.block_past_the_end) {
       look.findings.add({Problem::out_of_range, index.value, file.block_past_the_end->value},

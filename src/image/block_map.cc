@@ -5,20 +5,16 @@
 namespace atsfs {
 namespace {
 
-constexpr uint32_t group_leaves = 8;
-constexpr uint64_t min_cache_leaves = 4 * group_leaves;
+constexpr uint32_t run_leaves = 8;  // are read together
+static_assert(leaves_per_group % run_leaves == 0);
+constexpr uint64_t min_cache_leaves = 4 * run_leaves;
+constexpr size_t groups_per_batch = 16;
 constexpr size_t pages_between_yields = 16;
 constexpr std::array<MapEntry, leaf_entries> no_entries{};
 
 uint32_t offset_in_leaf(LogicalBlock logical) { return logical - first_logical(leaf_of(logical)); }
 
-template <typename Page>
-PageWrite page_write(const Session& session, const Page& page, PageAddress address,
-                     uint64_t version, uint8_t spare_copy) {
-  PageWrite write{address, spare_copy, Bytes(page_bytes)};
-  encode(page, session.geometry(), address.copies[0], {version, session.self()}, write.bytes);
-  return write;
-}
+uint32_t offset_in_stretch(LeafIndex leaf) { return leaf.value % leaves_per_stretch; }
 
 }  // namespace
 
@@ -47,20 +43,20 @@ RootPage& BlockMap::amend_root() {
 }
 
 bool BlockMap::has_page(LogicalBlock logical) const {
-  return is_direct(logical) || map_block(leaf_of(logical)) != Block{};
+  return is_direct(logical) || root_.has_blocks_for(leaf_of(logical));
 }
 
 LogicalBlock BlockMap::skip_absent_pages(LogicalBlock first) const {
   while (first < logical_end && !has_page(first)) {
-    first = first_logical({(map_block_of(leaf_of(first)) + 1) * leaves_per_map_block});
+    first = first_logical(first_leaf(stretch_of(leaf_of(first)) + 1));
   }
   return std::min(first, logical_end);
 }
 
 bool BlockMap::is_blank(LeafIndex leaf) const {
-  if (map_block(leaf) == Block{}) return true;
-  auto found = blank_.find(map_block_of(leaf));
-  return found != blank_.end() && found->second[leaf.value % leaves_per_map_block];
+  if (!root_.has_leaf(leaf)) return true;
+  auto found = blank_.find(stretch_of(leaf));
+  return found != blank_.end() && found->second[offset_in_stretch(leaf)];
 }
 
 bool BlockMap::is_loaded(LogicalBlock logical) const {
@@ -84,43 +80,44 @@ std::span<const MapEntry> BlockMap::entries(LogicalBlock first) {
 
 Task<Status> BlockMap::load(LogicalBlock logical, Lane lane) {
   while (!is_loaded(logical)) {
-    // One read of a group at a time, or a slow one could bring back a leaf that has changed since.
-    const LeafIndex group{uint32_t(round_down(leaf_of(logical).value, group_leaves))};
-    if (!groups_loading_.insert(group).second) {
+    // One read of a run at a time, or a slow one could bring back a leaf that has changed since.
+    const LeafIndex run{uint32_t(round_down(leaf_of(logical).value, run_leaves))};
+    if (!runs_loading_.insert(run).second) {
       CO_TRY(co_await session_.wait(loaded_));
       continue;
     }
-    Status status = co_await read_group(group, leaf_of(logical), lane);
+    Status status = co_await read_run(run, leaf_of(logical), lane);
     // Our two reads can each have met one of a peer's two writes.
     if (failed_with(status, Code::damaged)) {
-      status = co_await read_group(group, leaf_of(logical), lane);
+      status = co_await read_run(run, leaf_of(logical), lane);
     }
-    groups_loading_.erase(group);
+    runs_loading_.erase(run);
     loaded_.notify_all();
     CO_TRY(status);
   }
   co_return ok();
 }
 
-Task<Status> BlockMap::read_group(LeafIndex first, LeafIndex wanted, Lane lane) {
+Task<Status> BlockMap::read_run(LeafIndex first, LeafIndex wanted, Lane lane) {
   std::vector<LeafIndex> missing;
-  for (LeafIndex leaf = first; leaf < first + group_leaves; ++leaf) {
+  for (LeafIndex leaf = first; leaf < first + run_leaves; ++leaf) {
     if (!leaves_.contains(leaf) && !is_blank(leaf)) missing.push_back(leaf);
   }
-  const PageAddress address = leaf_address(map_block(first), first);
-  CO_ASSIGN(PageCopies copies, co_await PageCopies::read(session_, address, group_leaves, lane));
+  const PageAddress address = root_.leaf_address(first);
+  CO_ASSIGN(PageCopies copies, co_await PageCopies::read(session_, address, run_leaves, lane));
 
   make_room(missing.size());
   Status status;
   for (LeafIndex index : missing) {
-    if (copies.is_blank(index - first)) {
-      blank_[map_block_of(index)].set(index.value % leaves_per_map_block);
-    } else if (auto page =
-                   copies.choose<LeafPage>(index - first, session_.geometry(), root_.file)) {
+    auto page = copies.choose<LeafPage>(index - first, session_.geometry(), root_.file);
+    if (!page) {
+      if (index == wanted) status = fail(page.error());
+    } else if (page->version == LeafPage::first_version && page->page.entries == no_entries &&
+               copies.are_equal(index - first)) {
+      blank_[stretch_of(index)].set(offset_in_stretch(index));
+    } else {
       ++cache_.leaves_;
       let_evict(index, leaves_[index] = {*page});
-    } else if (index == wanted) {
-      status = fail(page.error());
     }
   }
   co_return status;
@@ -140,19 +137,25 @@ void BlockMap::let_evict(LeafIndex index, Leaf& leaf) {
   leaf.evictable = cache_.evictable_.insert(cache_.evictable_.end(), {this, index});
 }
 
-void BlockMap::note_blank_map_block(LogicalBlock logical) {
-  blank_[map_block_of(leaf_of(logical))].set();
+void BlockMap::add_group_of(LeafIndex leaf) {
+  const LeafIndex first = first_of_group(leaf);
+  root_.add_group_of(first);
+  new_groups_.insert(first);
+  for (LeafIndex member = first; member < first + leaves_per_group; ++member) {
+    blank_[stretch_of(member)].set(offset_in_stretch(member));
+  }
 }
 
 std::span<MapEntry> BlockMap::entries_to_change(LogicalBlock first) {
   ATSFS_ASSERT(has_page(first) && is_loaded(first));
   if (is_direct(first)) return std::span(root_.entries).subspan(first.value);
   const LeafIndex index = leaf_of(first);
+  if (!root_.has_leaf(index)) add_group_of(index);
   if (!leaves_.contains(index)) {
     make_room(1);
     ++cache_.leaves_;
-    leaves_[index].stored.page.file = root_.file;
-    blank_[map_block_of(index)].reset(index.value % leaves_per_map_block);
+    leaves_[index].stored = {.page = {.file = root_.file}, .version = LeafPage::first_version};
+    blank_[stretch_of(index)].reset(offset_in_stretch(index));
   }
   Leaf& leaf = leaves_[index];
   if (leaf.evictable) cache_.evictable_.erase(*std::exchange(leaf.evictable, std::nullopt));
@@ -200,10 +203,10 @@ void BlockMap::apply_to_root(const JournalRecord& record) {
       --root_.discarded_blocks;
       break;
     case Change::add_map_block:
-      root_.map_blocks[map_block_of(leaf_of(record.logical))] = record.block;
+      root_.map_blocks[record.map_block_index()] = record.block;
       break;
     case Change::free_map_block:
-      root_.map_blocks[map_block_of(leaf_of(record.logical))] = {};
+      root_.drop_map_block(record.map_block_index());
       break;
     case Change::resize:
       root_.size = record.value;
@@ -224,17 +227,39 @@ Task<> BlockMap::snapshot(Tenure tenure, std::function<Sequence()> end,
   for (LeafIndex index : being_written_) {
     changed_.erase(index);
     ChosenPage<LeafPage>& leaf = leaves_.at(index).stored;
-    into.push_back(page_write(session_, leaf.page, leaf_address(map_block(index), index),
-                              ++leaf.version, leaf.spare_copy));
+    into.push_back(page_write(session_, leaf.page, root_.leaf_address(index), ++leaf.version,
+                              leaf.spare_copy));
     if (into.size() % pages_between_yields == 0) co_await session_.runtime().yield();
   }
   // A leaf that changed again meanwhile is behind the root. That is no different from a crash in
   // the middle of the writes: its records are in the journal, and it is still marked as changed.
   root_changed_ = false;
+  if (guard("root_names_only_written_leaves")) groups_due_ = new_groups_;
   root_.applied_tenure = tenure;
   root_.applied_sequence = end();
   into.push_back(page_write(session_, root_, root_address(session_.geometry(), root_.file.index),
                             ++root_version_, root_spare_copy_));
+}
+
+Task<Status> BlockMap::write_new_groups(Lane lane) {
+  ATSFS_ASSERT(writing_);
+  const LeafPage empty{.file = root_.file};
+  // In batches: a guest that touches all of 64 TiB in a second makes 260 MiB of these.
+  while (!groups_due_.empty()) {
+    std::vector<LeafIndex> batch;
+    std::vector<PageWrite> pages;
+    while (!groups_due_.empty() && batch.size() < groups_per_batch) {
+      const LeafIndex first = batch.emplace_back(groups_due_.extract(groups_due_.begin()).value());
+      for (LeafIndex leaf = first; leaf < first + leaves_per_group; ++leaf) {
+        pages.push_back(
+            page_write(session_, empty, root_.leaf_address(leaf), LeafPage::first_version));
+      }
+    }
+    PagesWritten progress;
+    CO_TRY(co_await write_pages(session_, pages, lane, progress));
+    for (LeafIndex first : batch) new_groups_.erase(first);
+  }
+  co_return ok();
 }
 
 void BlockMap::finish_checkpoint(PagesWritten progress) {

@@ -3,6 +3,7 @@
 // Invariants:
 // - It changes only by apply(), so a running host and a replay do the same thing.
 // - A leaf that is changed, or being written, stays in memory. Any other can go at the next wait.
+// - A root reaches the disk only after every group of leaves that it names.
 // - One checkpoint at a time, from snapshot() to finish_checkpoint().
 #pragma once
 
@@ -55,7 +56,7 @@ class BlockMap {
   // Loads the page and its neighbours.
   Task<Status> load(LogicalBlock logical, Lane lane = Lane::metadata);
   bool is_loaded(LogicalBlock logical) const;
-  bool has_page(LogicalBlock logical) const;  // else it needs a map block first
+  bool has_page(LogicalBlock logical) const;  // else it needs map blocks first
   // `first`, or the start of the next page that exists, or logical_end.
   LogicalBlock skip_absent_pages(LogicalBlock first) const;
 
@@ -63,12 +64,13 @@ class BlockMap {
   // The file half of a record. Its page must be loaded. `in_root` says that the root's counters
   // reflect it already, as they may in a replay.
   void apply(const JournalRecord& record, bool in_root = false);
-  // After add_map_block on a running host, which knows that the block holds zeros.
-  void note_blank_map_block(LogicalBlock logical);
 
   bool needs_checkpoint() const { return root_changed_ || !changed_.empty() || writing_; }
   // The root reflects `tenure`'s records before `end()`, which is called last.
   Task<> snapshot(Tenure tenure, std::function<Sequence()> end, std::vector<PageWrite>& into);
+  // Writes the groups that the snapshot's root is the first to name, as empty leaves. The journal
+  // must be durable, and the snapshot's pages must wait for this.
+  Task<Status> write_new_groups(Lane lane);
   void finish_checkpoint(PagesWritten progress);
 
  private:
@@ -77,11 +79,11 @@ class BlockMap {
     std::optional<MapCache::Evictable::iterator> evictable;
   };
 
-  Block map_block(LeafIndex leaf) const { return root_.map_blocks[map_block_of(leaf)]; }
   bool is_blank(LeafIndex leaf) const;
-  Task<Status> read_group(LeafIndex first, LeafIndex wanted, Lane lane);
+  Task<Status> read_run(LeafIndex first, LeafIndex wanted, Lane lane);
   void make_room(uint64_t leaves);
   void let_evict(LeafIndex index, Leaf& leaf);
+  void add_group_of(LeafIndex leaf);
   std::span<MapEntry> entries_to_change(LogicalBlock first);
   void apply_to_entries(const JournalRecord& record);
   void apply_to_root(const JournalRecord& record);
@@ -94,8 +96,11 @@ class BlockMap {
   bool root_is_stored_;
   bool root_changed_ = false, writing_ = false;
   std::map<LeafIndex, Leaf> leaves_;
-  std::map<uint32_t, std::bitset<leaves_per_map_block>> blank_;  // empty leaves take no memory
-  std::set<LeafIndex> changed_, being_written_, groups_loading_;
+  // By stretch: leaves that are as their group began. They take no memory.
+  std::map<uint32_t, std::bitset<leaves_per_stretch>> blank_;
+  std::set<LeafIndex> changed_, being_written_, runs_loading_;
+  // By their first leaves: groups that are not yet on the disk, and those of them in the snapshot.
+  std::set<LeafIndex> new_groups_, groups_due_;
   Signal loaded_;
 };
 

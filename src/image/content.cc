@@ -209,8 +209,10 @@ Task<Result<std::optional<Content::Mapped>>> Content::make_live(LogicalBlock log
     if (!region) co_return std::nullopt;
     const Block block = region->first_ready();
     if (!map_->has_page(logical)) {
-      map_->commit({.change = Change::add_map_block, .logical = logical, .block = block}, region);
-      map_->note_blank_map_block(logical);
+      const uint32_t copy = root().map_blocks[map_block_of(leaf_of(logical), 0)] != Block{};
+      map_->commit(
+          {.change = Change::add_map_block, .logical = logical, .count = copy, .block = block},
+          region);
       context_.pool.note_taken();
       continue;
     }

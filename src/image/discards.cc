@@ -91,8 +91,10 @@ Task<Status> Discards::free_map_block(uint32_t index, HeldRegion& region) {
   ATSFS_ASSERT(map_.root().live_blocks == 0 && map_.root().discarded_blocks == 0);
   const Block block = map_.root().map_blocks[index];
   CO_TRY(check_used(region, block));
-  const LogicalBlock logical = first_logical({index * leaves_per_map_block});
-  map_.commit({.change = Change::free_map_block, .logical = logical, .block = block}, &region);
+  const LogicalBlock logical = first_logical(first_leaf(index / 2));
+  map_.commit(
+      {.change = Change::free_map_block, .logical = logical, .count = index % 2, .block = block},
+      &region);
   co_return ok();
 }
 

@@ -10,7 +10,7 @@ constexpr int read_attempts = 3;
 Error file_is_gone() { return {Code::stale, "the file has been deleted"}; }
 
 Error map_is_incomplete() {
-  return {Code::damaged, "this file's map was found damaged in a takeover; run 'atsfs check'"};
+  return {Code::damaged, "this file's map has lost entries; run 'atsfs check'"};
 }
 
 Result<FileRecords> decode_file(std::span<const uint8_t> pair, const Geometry& geometry,

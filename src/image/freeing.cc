@@ -113,8 +113,7 @@ Task<Result<Tidied>> Turn::remove_orphan() {
     co_return fail(Code::damaged, "its map and its count of blocks disagree; run 'atsfs check'");
   }
   // A replay must not write to leaves in a block that has been reused.
-  const bool has_map_blocks = image.content()->root().map_block_count() > 0;
-  if (has_map_blocks && guard("map_blocks_freed_in_new_tenure")) CO_TRY(co_await image.renew());
+  if (image.content()->root().map_block_count() > 0) CO_TRY(co_await image.renew());
 
   const Tenure tenure = image.content()->tenure();
   bool blocked = false;

@@ -56,6 +56,7 @@ Task<Status> Image::renew() {
   auto permit = co_await transition_.acquire();
   CO_TRY(tidy_step(lease_.tenure()));
   CO_TRY(co_await content_->publish());
+  if (!guard("map_blocks_freed_in_new_tenure")) co_return ok();
   CO_TRY(co_await lease_.renew(has_stored_root()));
   co_await load_leased();
   co_return failed_with(health_, Code::stale) ? ok() : health_;

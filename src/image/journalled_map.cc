@@ -80,6 +80,9 @@ Task<Status> JournalledMap::checkpoint(std::vector<std::shared_ptr<JournalledMap
   PagesWritten progress = PagesWritten::neither_copy;
   Status status;
   if (guard("journal_before_map")) status = co_await context.journal.flush(lane);
+  for (JournalledMap* map : changed) {
+    if (status) status = co_await map->write_new_groups(lane);
+  }
   if (status) status = co_await write_pages(context.session, pages, lane, progress);
   for (JournalledMap* map : changed) map->finish_checkpoint(progress);
   co_return status;

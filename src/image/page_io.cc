@@ -58,9 +58,8 @@ std::span<const uint8_t> PageCopies::copy(int which, uint32_t index) const {
   return is_unreadable(bytes) ? std::span<const uint8_t>() : bytes;
 }
 
-bool PageCopies::is_blank(uint32_t index) const {
-  return is_all_zeros(sector_at(bytes_[0], index * page_sectors, page_sectors)) &&
-         is_all_zeros(sector_at(bytes_[1], index * page_sectors, page_sectors));
+bool PageCopies::are_equal(uint32_t index) const {
+  return std::ranges::equal(copy(0, index), copy(1, index));
 }
 
 Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file, bool must_exist) {

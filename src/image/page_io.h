@@ -14,7 +14,7 @@ class PageCopies {
   static Task<Result<PageCopies>> read(Session& session, PageAddress first, uint32_t count,
                                        Lane lane);
 
-  bool is_blank(uint32_t index) const;
+  bool are_equal(uint32_t index) const;
   template <typename Page>
   Result<ChosenPage<Page>> choose(uint32_t index, const Geometry& geometry, FileId file) const {
     PageAddress address{{first_.copies[0] + index * page_sectors}};
@@ -35,6 +35,14 @@ struct PageWrite {
   uint8_t spare_copy = 0;
   Bytes bytes;
 };
+
+template <typename Page>
+PageWrite page_write(const Session& session, const Page& page, PageAddress address,
+                     uint64_t version, uint8_t spare_copy = 0) {
+  PageWrite write{address, spare_copy, Bytes(page_bytes)};
+  encode(page, session.geometry(), address.copies[0], {version, session.self()}, write.bytes);
+  return write;
+}
 
 enum class PagesWritten { neither_copy, spare_copy, both_copies };
 

@@ -36,7 +36,7 @@ struct BucketRecord {
   static constexpr Magic magic{'N', 'A', 'M', 'E'};
   static constexpr Magic alternates_with{'L', 'O', 'C', 'K'};  // see layout/locks.h
   static constexpr const char* title = "name bucket";
-  static constexpr bool may_be_blank = true;
+  static constexpr bool may_be_blank = false;
 
   uint32_t generation = 0;  // of the directory, in its own bucket; 0 in the shared table
   bool overflowed = false;

@@ -33,7 +33,10 @@ Magic magic_of(std::span<const uint8_t> bytes) {
 Result<Stamp> verify_envelope(std::span<const uint8_t> bytes, Magic magic, const char* title,
                               uint64_t volume_id, Sector address) {
   auto envelope = open_envelope(bytes);
-  if (!envelope) return fail(damaged_record(title, address, "has a bad checksum"));
+  if (!envelope) {
+    const char* flaw = is_all_zeros(bytes) ? "has been wiped" : "has a bad checksum";
+    return fail(damaged_record(title, address, flaw));
+  }
   if (envelope->volume_id != volume_id) {
     return fail(damaged_record(title, address, "belongs to another volume"));
   }

@@ -26,7 +26,7 @@ namespace atsfs {
 using Magic = std::array<char, 4>;
 
 struct Stamp {
-  uint64_t version = 0;  // 0 for a blank record
+  uint64_t version = 0;  // 0 for a record that is blank, or unused since the format
   Incarnation author;
 
   bool operator==(const Stamp&) const = default;

@@ -22,7 +22,7 @@ using HostTag = Number<struct HostTagTag, uint32_t>;
 struct LeaseRecord {
   static constexpr Magic magic{'L', 'E', 'A', 'S'};
   static constexpr const char* title = "lease";
-  static constexpr bool may_be_blank = true;
+  static constexpr bool may_be_blank = false;
 
   uint32_t generation = 0;
   bool in_use = false;
@@ -34,7 +34,7 @@ struct LeaseRecord {
   // Raised before a block that a published map once showed is freed. See image/image.h.
   uint32_t reuse_count = 0;
   bool tidy_due = false;  // it was released with blocks still to be given back
-  bool damaged = false;   // a replay could not read its map, so the map is incomplete
+  bool damaged = false;   // a replay or an upgrade could not read its map, so it is incomplete
 
   // While `awaits_release`, and until the successor's slot shows `successor_deadline` beats, only
   // the successor may take the lease, or `last_holder` if it asks outright.
@@ -65,7 +65,7 @@ struct LeaseRecord {
 struct InodeRecord {
   static constexpr Magic magic{'I', 'N', 'O', 'D'};
   static constexpr const char* title = "inode";
-  static constexpr bool may_be_blank = true;
+  static constexpr bool may_be_blank = false;
 
   uint32_t generation = 0;
   FileKind kind = FileKind::regular;
@@ -98,7 +98,7 @@ struct Xattr {
 struct XattrRecord {
   static constexpr Magic magic{'X', 'A', 'T', 'R'};
   static constexpr const char* title = "xattr record";
-  static constexpr bool may_be_blank = true;
+  static constexpr bool may_be_blank = false;
 
   uint32_t generation = 0;
   std::vector<Xattr> xattrs;

@@ -47,7 +47,7 @@ bool JournalRecord::is_valid(const Geometry& geometry) const {
       return geometry.is_data_block(block);
     case Change::add_map_block:
     case Change::free_map_block:
-      return geometry.is_data_block(block) && !is_direct(logical);
+      return geometry.is_data_block(block) && !is_direct(logical) && count < 2;
     case Change::discard:
       return count <= page_end(logical) - logical && value <= count;
     case Change::resize:

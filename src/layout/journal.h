@@ -21,11 +21,11 @@ namespace atsfs {
 // half only while that object's claim still shows the same incarnation and tenure.
 enum class Change : uint8_t {
   map,             // the hole at `logical` becomes `block`, which becomes used
-  add_map_block,   // `block` becomes used, and holds the leaf that covers `logical`
+  add_map_block,   // `block` becomes used, and holds copy `count` of the leaves around `logical`
   revive,          // the discarded `block` at `logical` has been zeroed, and is live again
   discard,         // live entries among `count` from `logical`, `value` of them, become discarded
   free,            // the discarded `block` at `logical` becomes a hole, and free in its region
-  free_map_block,  // the map block `block`, which covers `logical`, becomes free
+  free_map_block,  // that map block becomes free
   resize,          // the size becomes `value`
   touch,           // this tenure's first change, at wall time `value`
 };
@@ -48,6 +48,8 @@ struct JournalRecord {
   bool is_valid(const Geometry& geometry) const;
   // +1 if it takes `block` from its region, -1 if it gives it back, else 0.
   int used_change() const;
+  // For the two changes of a map block: its place in RootPage::map_blocks.
+  uint32_t map_block_index() const { return map_block_of(leaf_of(logical), count); }
 };
 
 inline constexpr size_t records_per_page = 122;

@@ -51,7 +51,7 @@ struct LockRecord {
   static constexpr Magic magic{'L', 'O', 'C', 'K'};
   static constexpr Magic alternates_with{'N', 'A', 'M', 'E'};
   static constexpr const char* title = "lock record";
-  static constexpr bool may_be_blank = true;
+  static constexpr bool may_be_blank = false;
 
   uint32_t generation = 0;
   std::vector<LockEntry> entries;

@@ -21,8 +21,8 @@ Result<Stamped<Page>> decode_copy(std::span<const uint8_t> bytes, const Geometry
   }
   ASSIGN(auto stamped, decode<Page>(bytes, geometry, address));
   if (stamped.stamp.version != 0 && stamped.record.file == file) return stamped;
-  // A root's place is handed down from file to file. A leaf's block was zeroed for this one.
-  if (stamped.stamp.version != 0 && std::is_same_v<Page, LeafPage>) {
+  // A root's place is handed down from file to file. A leaf's is not.
+  if (std::is_same_v<Page, LeafPage>) {
     return fail(damaged_record(Page::title, address, "belongs to another file"));
   }
   return Stamped<Page>{.record = {.file = file}};
@@ -31,6 +31,9 @@ Result<Stamped<Page>> decode_copy(std::span<const uint8_t> bytes, const Geometry
 }  // namespace
 
 bool RootPage::is_valid(const Geometry& geometry) const {
+  for (uint32_t stretch = 0; stretch < max_stretches; ++stretch) {
+    if (leaf_groups[stretch] != 0 && !has_blocks_for(first_leaf(stretch))) return false;
+  }
   return size <= max_file_bytes && mapped_end <= logical_end &&
          entries_are_valid(entries, geometry) && std::ranges::all_of(map_blocks, [&](Block block) {
            return block == Block{} || geometry.is_data_block(block);
@@ -46,9 +49,11 @@ PageAddress root_address(const Geometry& geometry, FileIndex file) {
   return {{first, first + geometry.files * page_sectors}};
 }
 
-PageAddress leaf_address(Block map_block, LeafIndex leaf) {
-  Sector first = first_sector(map_block) + leaf.value % leaves_per_map_block * page_sectors;
-  return {{first, first + block_sectors / 2}};
+PageAddress RootPage::leaf_address(LeafIndex leaf) const {
+  ATSFS_ASSERT(has_blocks_for(leaf));
+  const uint64_t offset = leaf.value % leaves_per_stretch * page_sectors;
+  return {{first_sector(map_blocks[map_block_of(leaf, 0)]) + offset,
+           first_sector(map_blocks[map_block_of(leaf, 1)]) + offset}};
 }
 
 std::optional<RootPage> latest_root(const std::array<std::span<const uint8_t>, 2>& copies,

@@ -1,6 +1,10 @@
 // A file's block map: a root page at a fixed address, and leaves in map blocks that the root names.
-// Map blocks come zeroed from the pool, and a page of zeros is an empty leaf, so a leaf needs no
-// allocation of its own.
+// A *stretch* of 256 leaves has two map blocks, one for each copy, so a leaf needs no allocation of
+// its own and no one block holds both of its copies.
+//
+// Leaves come to exist a *group* at a time, and the root says which groups do. It says so only once
+// all their leaves are durable in both copies. So zeros are never a leaf, and the place of one that
+// does not exist is never read.
 //
 // Every page has two copies with the same bytes, written one after the other with a flush between.
 // A crash can tear only one, and at rest either can stand in for the other.
@@ -30,13 +34,16 @@ struct MapEntry {
 };
 
 using LeafIndex = Number<struct LeafIndexTag, uint32_t>;
+using LeafGroups = uint16_t;  // a bit for each group of a stretch
 
 inline constexpr uint32_t direct_entries = 256;
 inline constexpr uint32_t leaf_entries = 1000;
-inline constexpr uint32_t leaves_per_map_block = block_bytes / page_bytes / 2;
+inline constexpr uint32_t leaves_per_stretch = block_bytes / page_bytes;
+inline constexpr uint32_t leaves_per_group = leaves_per_stretch / (8 * sizeof(LeafGroups));
 inline constexpr LogicalBlock logical_end{max_file_bytes / block_bytes};
-inline constexpr uint32_t max_map_blocks =
-    divide_up(logical_end.value - direct_entries, leaf_entries* leaves_per_map_block);
+inline constexpr uint32_t max_stretches =
+    divide_up(logical_end.value - direct_entries, leaf_entries* leaves_per_stretch);
+inline constexpr uint32_t max_map_blocks = 2 * max_stretches;
 
 constexpr bool is_direct(LogicalBlock logical) { return logical.value < direct_entries; }
 constexpr LeafIndex leaf_of(LogicalBlock logical) {
@@ -45,14 +52,30 @@ constexpr LeafIndex leaf_of(LogicalBlock logical) {
 constexpr LogicalBlock first_logical(LeafIndex leaf) {
   return {direct_entries + leaf.value * leaf_entries};
 }
-constexpr uint32_t map_block_of(LeafIndex leaf) { return leaf.value / leaves_per_map_block; }
+constexpr uint32_t stretch_of(LeafIndex leaf) { return leaf.value / leaves_per_stretch; }
+constexpr LeafIndex first_leaf(uint32_t stretch) { return {stretch * leaves_per_stretch}; }
+constexpr LeafIndex first_of_group(LeafIndex leaf) {
+  return {leaf.value / leaves_per_group * leaves_per_group};
+}
+constexpr LeafGroups group_bit(LeafIndex leaf) {
+  return 1 << leaf.value % leaves_per_stretch / leaves_per_group;
+}
+// Its place in RootPage::map_blocks.
+constexpr uint32_t map_block_of(LeafIndex leaf, uint32_t copy) {
+  return 2 * stretch_of(leaf) + copy;
+}
 // Just past the last entry that shares a page with `logical`.
 constexpr LogicalBlock page_end(LogicalBlock logical) {
   return first_logical(is_direct(logical) ? LeafIndex{0} : leaf_of(logical) + 1);
 }
 
+// Both copies carry the address of copies[0].
+struct PageAddress {
+  std::array<Sector, 2> copies;
+};
+
 struct RootPage {
-  static constexpr Magic magic{'R', 'O', 'O', 'T'};
+  static constexpr Magic magic{'R', 'M', 'A', 'P'};
   static constexpr const char* title = "root page";
   static constexpr bool may_be_blank = true;
 
@@ -72,8 +95,22 @@ struct RootPage {
   Sequence applied_sequence;
   std::array<MapEntry, direct_entries> entries{};
   std::array<Block, max_map_blocks> map_blocks{};
+  std::array<LeafGroups, max_stretches> leaf_groups{};  // those that exist
   Tenure last_writers_tenure;
 
+  // A crash, or a full volume, can leave a stretch with one block. It then has no leaves.
+  bool has_blocks_for(LeafIndex leaf) const {
+    return map_blocks[map_block_of(leaf, 0)] != Block{} &&
+           map_blocks[map_block_of(leaf, 1)] != Block{};
+  }
+  bool has_leaf(LeafIndex leaf) const { return leaf_groups[stretch_of(leaf)] & group_bit(leaf); }
+  void add_group_of(LeafIndex leaf) { leaf_groups[stretch_of(leaf)] |= group_bit(leaf); }
+  PageAddress leaf_address(LeafIndex leaf) const;
+  // With it go the leaves of its stretch.
+  void drop_map_block(uint32_t index) {
+    map_blocks[index] = {};
+    leaf_groups[index / 2] = 0;
+  }
   uint32_t map_block_count() const {
     return max_map_blocks - uint32_t(std::ranges::count(map_blocks, Block{}));
   }
@@ -81,7 +118,8 @@ struct RootPage {
   static void fields(auto& codec, auto& self) {
     codec(self.file, self.size, self.live_blocks, self.discarded_blocks, self.mapped_end,
           self.written_at, self.write_count, self.last_writer, self.unclean, self.applied_tenure,
-          self.applied_sequence, self.entries, self.map_blocks, self.last_writers_tenure);
+          self.applied_sequence, self.entries, self.map_blocks, self.leaf_groups,
+          self.last_writers_tenure);
   }
   bool is_valid(const Geometry& geometry) const;
   LogicalBlock size_in_blocks() const { return {uint32_t(divide_up(size, block_bytes))}; }
@@ -90,7 +128,8 @@ struct RootPage {
 struct LeafPage {
   static constexpr Magic magic{'L', 'E', 'A', 'F'};
   static constexpr const char* title = "map page";
-  static constexpr bool may_be_blank = true;
+  static constexpr bool may_be_blank = false;
+  static constexpr uint64_t first_version = 1;  // of the empty leaves that a group begins with
 
   FileId file;
   std::array<MapEntry, leaf_entries> entries{};
@@ -99,13 +138,7 @@ struct LeafPage {
   bool is_valid(const Geometry& geometry) const;
 };
 
-// Both copies carry the address of copies[0].
-struct PageAddress {
-  std::array<Sector, 2> copies;
-};
-
 PageAddress root_address(const Geometry& geometry, FileIndex file);
-PageAddress leaf_address(Block map_block, LeafIndex leaf);
 
 template <typename Page>
 struct ChosenPage {

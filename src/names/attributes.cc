@@ -24,7 +24,8 @@ Result<Decision> edit_xattrs(std::vector<Xattr>& xattrs, const std::string& name
 FileAttributes::FileAttributes(ImageContext& context, Images& images)
     : context_(context), session_(context.session), images_(images) {}
 
-Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileKind kind) {
+Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileKind kind,
+                                                              bool has_root) {
   if (kind == FileKind::directory) co_return Extents{};
   auto summary = [](const RootPage& root, WallTime written_at) {
     return Extents{root.size, root.live_blocks * block_bytes, written_at};
@@ -34,39 +35,60 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileK
     // Wait out a release, or the disk could be behind what this host has already answered.
     if (image->is_writer()) CO_TRY(co_await image->publish());
   }
-  auto root = co_await read_root(session_, file, false);
-  // A file whose map is damaged can still be listed and deleted. Opening it fails.
-  if (failed_with(root, Code::damaged)) co_return Extents{};
-  CO_TRY(root);
+  CO_ASSIGN(const auto root, co_await read_root(session_, file, has_root));
   // A root that the index's next file has written reads as blank.
-  if (root->page.write_count == 0) CO_TRY(co_await read_file(session_, file));
-  co_return summary(root->page, root->page.written_at);
+  if (root.page.write_count == 0) CO_TRY(co_await read_file(session_, file));
+  co_return summary(root.page, root.page.written_at);
+}
+
+Task<Result<FileAttributes::Extents>> FileAttributes::extents_if_sound(FileId file, FileKind kind) {
+  auto known = co_await extents(file, kind, false);
+  co_return failed_with(known, Code::damaged) ? Extents{} : known;
+}
+
+Attributes FileAttributes::combine(FileId file, const InodeRecord& inode, Extents known) {
+  const bool written_since = known.written_at != inode.modified_basis;
+  return {.id = file,
+          .kind = inode.kind,
+          .linked = inode.linked,
+          .ownership = inode.ownership,
+          .size = known.size,
+          .allocated_bytes = known.allocated_bytes,
+          .accessed = inode.accessed,
+          .modified = written_since ? known.written_at : inode.modified,
+          .changed = std::max(inode.changed, known.written_at)};
 }
 
 Task<Result<Attributes>> FileAttributes::describe(FileId file, InodeRecord inode) {
-  CO_ASSIGN(Extents known, co_await extents(file, inode.kind));
-  const bool written_since = known.written_at != inode.modified_basis;
-  co_return Attributes{.id = file,
-                       .kind = inode.kind,
-                       .linked = inode.linked,
-                       .ownership = inode.ownership,
-                       .size = known.size,
-                       .allocated_bytes = known.allocated_bytes,
-                       .accessed = inode.accessed,
-                       .modified = written_since ? known.written_at : inode.modified,
-                       .changed = std::max(inode.changed, known.written_at)};
+  CO_ASSIGN(const Extents known, co_await extents_if_sound(file, inode.kind));
+  co_return combine(file, inode, known);
+}
+
+// A writer that dies with a damaged slot is never replayed, so its root page stays behind for good.
+Task<Status> FileAttributes::require_sound_slot(Incarnation writer) {
+  const Registry& registry = context_.registry;
+  if (writer == session_.self() || registry.has_ended(writer) ||
+      registry.peer(writer.slot).intact) {
+    co_return ok();
+  }
+  Claim<SlotRecord> slot(session_, context_.geometry().slot(writer.slot));
+  co_return co_await slot.load();
 }
 
 Task<Result<Attributes>> FileAttributes::get(FileId file) {
   CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
-  co_return co_await describe(file, std::move(records.inode));
+  if (records.lease.damaged) co_return fail(map_is_incomplete());
+  CO_TRY(co_await require_sound_slot(records.lease.writer));
+  CO_ASSIGN(const Extents known,
+            co_await extents(file, records.inode.kind, records.lease.has_root));
+  co_return combine(file, records.inode, known);
 }
 
 Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges changes) {
   CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
   Extents known;
   if (changes.modified) {
-    CO_ASSIGN(known, co_await extents(file, records.inode.kind));
+    CO_ASSIGN(known, co_await extents_if_sound(file, records.inode.kind));
   }
   Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index));
   CO_TRY(co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {

@@ -10,8 +10,10 @@ class FileAttributes {
  public:
   FileAttributes(ImageContext& context, Images& images);
 
+  // Code::damaged if the file's size cannot be known.
   Task<Result<Attributes>> get(FileId file);
-  // When the inode has just been read.
+  // When the inode has just been read. This succeeds whatever the state of the map, or a damaged
+  // file could not be looked up to be deleted. So only get() may answer a stat.
   Task<Result<Attributes>> describe(FileId file, InodeRecord inode);
   Task<Result<Attributes>> change(FileId file, AttributeChanges changes);
 
@@ -27,7 +29,10 @@ class FileAttributes {
     WallTime written_at;
   };
 
-  Task<Result<Extents>> extents(FileId file, FileKind kind);
+  Task<Result<Extents>> extents(FileId file, FileKind kind, bool has_root);
+  Task<Result<Extents>> extents_if_sound(FileId file, FileKind kind);
+  Task<Status> require_sound_slot(Incarnation writer);
+  static Attributes combine(FileId file, const InodeRecord& inode, Extents known);
   Task<Result<std::vector<Xattr>>> read_xattrs(FileId file, Sector first, uint32_t sectors);
 
   ImageContext& context_;

@@ -52,8 +52,7 @@ Task<Status> Directories::list_entry(FileId directory, NameEntry entry,
                                      std::vector<DirectoryEntry>& into) {
   auto named = co_await index_.resolve(directory, entry);
   if (named && !*named) named = co_await index_.resolve(Name{directory, entry.hash});
-  // A damaged inode has no name to show, and must not hide its neighbours.
-  if (failed_with(named, Code::damaged)) co_return ok();
+  // A damaged inode has no name to show. To leave it out would tell a backup that it was deleted.
   CO_TRY(named);
   if (*named) into.push_back({(*named)->inode.name, (*named)->id, (*named)->inode.kind});
   co_return ok();

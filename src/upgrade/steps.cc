@@ -3,6 +3,8 @@
 #include "base/hooks.h"
 #include "claim/claim.h"
 #include "layout/region.h"
+#include "layout/unused.h"
+#include "upgrade/maps.h"
 
 namespace atsfs {
 namespace {
@@ -40,9 +42,47 @@ Task<Status> distrust_zeros(Session& session) {
   co_return ok();
 }
 
+// By compare-and-write, because a plain write could tear the records beside it.
+Task<Status> write_unused_record(Session& session, Sector address) {
+  const SectorBytes zeros{};
+  SectorBytes unused;
+  encode_unused(session.geometry(), address, unused);
+  CO_TRY(co_await session.compare_and_write(address, zeros, unused, Lane::metadata));
+  co_return ok();
+}
+
+Task<Status> replace_zeros_in(Session& session, Extent table) {
+  for (uint64_t done = 0; done < table.sectors; done += records_per_read) {
+    const uint64_t count = std::min<uint64_t>(records_per_read, table.sectors - done);
+    Bytes bytes(count * sector_bytes);
+    CO_TRY(co_await session.read(table.first + done, bytes, Lane::metadata));
+    TaskGroup group(session.runtime());
+    for (uint64_t step = 0; step < count; ++step) {
+      // Also a sector whose zeros were read with a flaw. The compare spares a damaged record.
+      if (open_envelope(sector_at(bytes, step))) continue;
+      co_await group.wait_until_fewer_than(parallel_records);
+      group.spawn(write_unused_record(session, table.first + (done + step)));
+    }
+    CO_TRY(co_await group.join());
+  }
+  co_return ok();
+}
+
+// Format 1 left zeros where a table had no record yet.
+Task<Status> write_unused_records(Session& session) {
+  for (Extent table : tables_of_files(session.geometry())) {
+    CO_TRY(co_await replace_zeros_in(session, table));
+  }
+  co_return ok();
+}
+
 // The superblock counts these, so their order is part of the format.
 constexpr ConversionStep steps[] = {
     {"marking free blocks to be zeroed again", distrust_zeros},
+    {"copying the maps", copy_maps, require_room_for_maps},
+    {"giving back the old maps' blocks", exchange_map_blocks},
+    {"replacing the old root pages", replace_old_roots},
+    {"writing a record into every unused place of the tables", write_unused_records},
 };
 
 }  // namespace

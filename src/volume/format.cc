@@ -6,6 +6,7 @@
 #include "layout/file.h"
 #include "layout/region.h"
 #include "layout/slot.h"
+#include "layout/unused.h"
 #include "volume/attach.h"
 #include "volume/plan.h"
 
@@ -133,6 +134,27 @@ Task<Status> write_records(Session& session, Sector first, uint64_t count, R rec
   co_return co_await session.write(first, bytes, Lane::data);
 }
 
+Task<Status> write_unused(Session& session, Sector first, uint64_t count) {
+  Bytes bytes(count * sector_bytes);
+  for (uint64_t step = 0; step < count; ++step) {
+    encode_unused(session.geometry(), first + step,
+                  std::span(bytes).subspan(step * sector_bytes, sector_bytes));
+  }
+  co_return co_await session.write(first, bytes, Lane::data);
+}
+
+Task<Status> write_tables_of_files(Session& session) {
+  TaskGroup group(session.runtime());
+  for (Extent table : tables_of_files(session.geometry())) {
+    for (uint64_t done = 0; done < table.sectors; done += records_per_write) {
+      co_await group.wait_until_fewer_than(8);
+      const uint64_t count = std::min<uint64_t>(records_per_write, table.sectors - done);
+      group.spawn(write_unused(session, table.first + done, count));
+    }
+  }
+  co_return co_await group.join();
+}
+
 Task<Status> write_metadata(Session& session) {
   const Geometry& geometry = session.geometry();
   // Journals are left alone: what they hold carries another volume's id.
@@ -140,6 +162,7 @@ Task<Status> write_metadata(Session& session) {
       {geometry.slot_table, geometry.journal_area - geometry.slot_table},
       {geometry.region_table, first_sector(geometry.first_data_block) - geometry.region_table}};
   CO_TRY(co_await session.zero(tables, Lane::data));
+  CO_TRY(co_await write_tables_of_files(session));
 
   TaskGroup group(session.runtime());
   group.spawn(write_records(session, geometry.slot_table, geometry.slot_count(), SlotRecord{}));

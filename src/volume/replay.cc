@@ -82,6 +82,7 @@ Task<Status> replay_map(Session& session, Incarnation victim, FileIndex index,
   std::function<Sequence()> applied = [end] { return end; };
   std::vector<PageWrite> pages;
   co_await map.snapshot(tenure, std::move(applied), pages);
+  CO_TRY(co_await map.write_new_groups(Lane::recovery));
   PagesWritten progress;
   co_return co_await write_pages(session, pages, Lane::recovery, progress);
 }

@@ -90,6 +90,8 @@ class Volume {
   SpaceUsage space_usage() const;
   VolumeCounters counters() const;
 
+  // A lookup finds a damaged file too, so that it can be deleted. Its size is then 0, and only
+  // attributes() says that it is not known.
   Task<Result<Attributes>> lookup(FileId directory, std::string name);
   Task<Result<Attributes>> attributes(FileId file);
   Task<Result<Attributes>> change_attributes(FileId file, AttributeChanges changes);

@@ -20,8 +20,8 @@ TEST(Check, AccountsForEveryBlock) {
   const Report report = scene.check();
   EXPECT_THAT(report.findings, IsEmpty());
   EXPECT_EQ(report.blocks.in_files, 3 * Scene::written.size());
-  EXPECT_EQ(report.blocks.in_maps, 3 * 2);
-  EXPECT_EQ(report.blocks.free, report.blocks.data - 18);
+  EXPECT_EQ(report.blocks.in_maps, 3 * 4);
+  EXPECT_EQ(report.blocks.free, report.blocks.data - 24);
   EXPECT_EQ(report.files, 33);
   EXPECT_EQ(report.directories, 3);
 }

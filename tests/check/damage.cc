@@ -3,6 +3,7 @@
 #include "layout/bucket.h"
 #include "layout/locks.h"
 #include "layout/slot.h"
+#include "layout/unused.h"
 
 namespace atsfs::check {
 namespace {
@@ -31,6 +32,29 @@ void lock_a(Scene& s, LockRecord locks) {
   s.edit<LockRecord>(s.geometry().directory(s.a.index), [&](LockRecord& old) { old = locks; });
 }
 
+// What an upgrade makes of sectors that were wiped in format 1.
+void make_unused(Scene& s, Sector first, uint64_t sectors = 1) {
+  for (Sector address = first; address < first + sectors; ++address) {
+    SectorBytes bytes;
+    encode_unused(s.geometry(), address, bytes);
+    s.array().poke(address, bytes);
+  }
+}
+
+List records_wiped_before_an_upgrade() {
+  return {
+      {"UnusedLease", [](Scene& s) { make_unused(s, lease_of_a(s)); }, damaged_record},
+      {"UnusedInode", [](Scene& s) { make_unused(s, inode_of_a(s)); }, bad_name, moved},
+      {"UnusedLeaseAndInode", [](Scene& s) { make_unused(s, lease_of_a(s), 2); }, leak, moved},
+      {"UnusedRootDirectory", [](Scene& s) { make_unused(s, s.geometry().file_table, 2); },
+       bad_name},
+      {"UnusedDirectory", [](Scene& s) { make_unused(s, s.geometry().lease(s.dir.index), 2); },
+       bad_name, kept, true},
+      {"UnusedBucket", [](Scene& s) { make_unused(s, s.geometry().directory(s.many.index)); },
+       bad_name},
+  };
+}
+
 List destroyed_records() {
   return {
       {"Superblock", [](Scene& s) { s.garble(superblock_address); }, damaged_record},
@@ -45,23 +69,28 @@ List destroyed_records() {
       {"Lease", [](Scene& s) { s.garble(lease_of_a(s)); }, damaged_record},
       {"WipedLease", [](Scene& s) { s.wipe(lease_of_a(s)); }, damaged_record},
       {"Inode", [](Scene& s) { s.garble(inode_of_a(s)); }, damaged_record, moved},
-      {"WipedInode", [](Scene& s) { s.wipe(inode_of_a(s)); }, bad_name, moved},
+      {"WipedInode", [](Scene& s) { s.wipe(inode_of_a(s)); }, damaged_record, moved},
       {"LeaseAndInode", [](Scene& s) { s.garble(lease_of_a(s), 2); }, damaged_record, moved},
-      {"WipedLeaseAndInode", [](Scene& s) { s.wipe(lease_of_a(s), 2); }, leak, moved},
+      {"WipedLeaseAndInode", [](Scene& s) { s.wipe(lease_of_a(s), 2); }, damaged_record, moved},
       {"RootDirectory", [](Scene& s) { s.garble(s.geometry().file_table, 2); }, damaged_record},
-      {"WipedRootDirectory", [](Scene& s) { s.wipe(s.geometry().file_table, 2); }, bad_name},
+      {"WipedRootDirectory", [](Scene& s) { s.wipe(s.geometry().file_table, 2); }, damaged_record},
       {"Directory", [](Scene& s) { s.garble(s.geometry().inode(s.dir.index)); }, damaged_record,
        kept, true},
-      {"WipedDirectory", [](Scene& s) { s.wipe(s.geometry().lease(s.dir.index), 2); }, bad_name,
-       kept, true},
+      {"WipedDirectory", [](Scene& s) { s.wipe(s.geometry().lease(s.dir.index), 2); },
+       damaged_record, kept, true},
       {"Xattrs", [](Scene& s) { s.garble(s.geometry().xattrs(s.a.index), 4); }, damaged_record},
       {"Bucket", [](Scene& s) { s.garble(root_bucket(s)); }, damaged_record},
-      {"WipedBucket", [](Scene& s) { s.wipe(s.geometry().directory(s.many.index)); }, bad_name},
+      {"WipedBucket", [](Scene& s) { s.wipe(s.geometry().directory(s.many.index)); },
+       damaged_record},
       {"SharedBuckets",
        [](Scene& s) { s.garble(s.geometry().name_table, s.geometry().name_buckets()); },
        damaged_record},
       {"WipedMapBlock", [](Scene& s) { s.wipe(s.first_leaf_of(s.a).copies[0], block_sectors); },
-       wrong_counter, moved_with_holes},
+       degraded_mirror},
+      {"WipedLeafPage", [](Scene& s) { s.wipe(s.first_leaf_of(s.a)); }, damaged_map,
+       moved_with_holes},
+      {"WipedRootCopy", [](Scene& s) { s.wipe(s.root_of(s.a).copies[1], page_sectors); },
+       degraded_mirror},
       {"OneRootCopy", [](Scene& s) { s.garble(s.root_of(s.a).copies[0]); }, degraded_mirror},
       {"OneLeafCopy", [](Scene& s) { s.garble(s.first_leaf_of(s.a).copies[1]); }, degraded_mirror},
       {"RootPage", [](Scene& s) { s.garble(s.root_of(s.a)); }, damaged_map, emptied},
@@ -98,7 +127,7 @@ List wrong_space() {
       {"PastTheEnd", [](Scene& s) { map_in_a(s, last_block(s) + 1); }, out_of_range, moved},
       {"LiveCount", [](Scene& s) { edit_root_of_a(s, [](RootPage& root) { --root.live_blocks; }); },
        wrong_counter},
-      // Nothing tells this from a wiped leaf.
+      // Nothing tells this from a leaf that has gone back in time.
       {"HighLiveCount",
        [](Scene& s) { edit_root_of_a(s, [](RootPage& root) { ++root.live_blocks; }); },
        wrong_counter, moved},
@@ -192,7 +221,8 @@ List wrong_claims_and_names() {
 const List& all_damage() {
   static const List all = [] {
     List list;
-    for (const List& part : {destroyed_records(), wrong_space(), wrong_claims_and_names()}) {
+    for (const List& part : {destroyed_records(), records_wiped_before_an_upgrade(), wrong_space(),
+                             wrong_claims_and_names()}) {
       list.insert(list.end(), part.begin(), part.end());
     }
     return list;

@@ -221,7 +221,7 @@ TEST(Repair, FinishesADeleteThatWasForgotten) {
   EXPECT_THAT(scene.problems(), Contains(Problem::stranded));
   must(scene.repair());
   EXPECT_THAT(scene.check().findings, IsEmpty());
-  EXPECT_EQ(scene.check().blocks.free, free_before + Scene::written.size() + 2);
+  EXPECT_EQ(scene.check().blocks.free, free_before + Scene::written.size() + 4);
 }
 
 TEST(Repair, LeaksNothingOfAnEmptiedFileThatLostItsInode) {

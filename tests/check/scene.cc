@@ -1,22 +1,19 @@
 #include "tests/check/scene.h"
 
 namespace atsfs::check {
-namespace {
 
-Bytes pattern(FileId file, uint32_t mebibyte) {
+Bytes Scene::pattern(FileId file, uint32_t mebibyte) {
   Bytes bytes(sector_bytes, 0xC3);
   Encoder{bytes}(file, mebibyte);
   return bytes;
 }
 
-}  // namespace
-
-Scene::Scene(uint64_t seed, uint64_t journal_bytes)
+Scene::Scene(uint64_t seed, uint64_t journal_bytes, uint32_t files)
     : SimulatedCluster({.seed = seed,
                         .format = {.region_bytes = 16 * MiB,
                                    .journal_bytes = journal_bytes,
                                    .max_hosts = 4,
-                                   .max_files = 64}}) {
+                                   .max_files = files}}) {
   dir = must(run(volume(0).make_directory(root_directory, "dir", {0755}))).id;
   many = must(run(volume(1).make_directory(root_directory, "many", {0755}))).id;
   a = make_image(0, root_directory, "a.raw");
@@ -112,7 +109,7 @@ void Scene::fill(Sector first, uint64_t sectors, uint8_t byte) {
 }
 
 PageAddress Scene::first_leaf_of(FileId file) {
-  return leaf_address(peek<RootPage>(root_of(file).copies[0]).map_blocks[0], {});
+  return peek<RootPage>(root_of(file).copies[0]).leaf_address({});
 }
 
 Block Scene::first_block_of(FileId file) {

@@ -27,16 +27,18 @@ T must(Result<T> result) {
 
 class Scene : public sim::SimulatedCluster {
  public:
-  // The MiB of each image that hold data. The last is in a second map block.
-  static constexpr std::array<uint32_t, 4> written{0, 1, 300, 200'000};
+  // The MiB of each image that hold data. The last is in a second stretch.
+  static constexpr std::array<uint32_t, 4> written{0, 1, 300, 300'000};
 
   // It ends with both hosts mounted, and every file closed.
-  explicit Scene(uint64_t seed = 1, uint64_t journal_bytes = 128 * journal_bytes_per_page);
+  explicit Scene(uint64_t seed = 1, uint64_t journal_bytes = 128 * journal_bytes_per_page,
+                 uint32_t files = 64);
   void unmount_all();
 
   // Through a mounted host.
   std::unique_ptr<Handle> create(size_t host, FileId directory, std::string name);
   void write(Handle& handle, uint32_t mebibyte);
+  static Bytes pattern(FileId file, uint32_t mebibyte);  // what write() puts there
   Result<FileId> find(size_t host, std::string_view path);
   // Whether that MiB has what write() put there, and not zeros. Anything else aborts.
   bool has_data(size_t host, std::string_view path, uint32_t mebibyte);

@@ -53,7 +53,7 @@ void require_right_place(const Geometry& geometry, Extent extent, std::span<cons
 Task<> use_handle(Handle& handle) {
   Bytes data(sector_bytes + 1, 0xF0);
   const iovec buffer = as_iovec(data);
-  for (uint64_t at : {0, 1, 2, 3, 300, 301, 200'000}) {
+  for (uint64_t at : {0, 1, 2, 3, 300, 301, 300'000}) {
     (void)co_await handle.read(at * MiB, {&buffer, 1});
   }
   (void)co_await handle.seek_hole(0);

@@ -5,7 +5,7 @@
 #include "locks/file_locks.h"
 
 #include "check/views/record_json.h"
-#include "layout/pages.h"
+#include "layout/journal.h"
 #include "layout/superblock.h"
 #include "volume/format.h"
 
@@ -37,7 +37,7 @@ Task<Status> fill(Runtime& runtime, Volume& volume, Handles& open) {
   co_await runtime.sleep(3s);
   CO_TRY(co_await volume.unlink(directory.id, "deleted"));
   CO_TRY(co_await open[1]->zero(MiB, MiB, ZeroMode::punch, true));
-  co_return co_await write_at(*open[1], {2, 301, 200'000});
+  co_return co_await write_at(*open[1], {2, 301, 300'000});
 }
 
 Task<Status> make(Runtime& runtime, SampleVolume& sample) {
@@ -57,13 +57,14 @@ Task<Status> make(Runtime& runtime, SampleVolume& sample) {
   co_return filled;
 }
 
-// The sectors at which records start, with a page's second copy left out.
+// The sectors at which records start, less pages' second copies and the unused places.
 std::vector<Sector> records_in(const Lun& lun, const Geometry& geometry) {
   std::vector<Sector> records;
   for (const auto& [sector, bytes] : lun.sectors) {
     Envelope envelope;
     Decoder{bytes}(envelope);
-    if (envelope.volume_id == geometry.volume_id && envelope.address == sector) {
+    if (envelope.volume_id == geometry.volume_id && envelope.address == sector &&
+        (envelope.stamp.version != 0 || envelope.magic == JournalPage::magic)) {
       records.push_back(sector);
     }
   }
@@ -87,11 +88,10 @@ void change_record(FuzzedDataProvider& input, const SampleVolume& sample, Sector
   if (style < 30) seal(bytes);
 
   lun.write(sector, bytes);
-  const uint64_t distance = envelope.magic == RootPage::magic ? sample.geometry.files * page_sectors
-                            : envelope.magic == LeafPage::magic           ? block_sectors / 2
-                            : envelope.magic == Magic{'R', 'E', 'D', 'O'} ? 1
-                                                                          : 0;
-  if (style != 29) lun.write(sector + distance, bytes);
+  if (style == 29) return;
+  for (const auto& [other, content] : sample.lun.sectors) {
+    if (content == sample.lun.sectors.at(sector)) lun.write(other, bytes);  // its second copy
+  }
 }
 
 }  // namespace

@@ -27,6 +27,13 @@ bool is_a_change(const san::CommandView& command) {
   return command.operation != read && command.operation != reserve_in && command.operation != other;
 }
 
+// Hundreds of unused places get their record by the same one command. A few stand for all.
+bool is_a_distinct_change(const san::CommandView& command) {
+  if (command.operation != san::Operation::compare_and_write) return is_a_change(command);
+  const bool fills_a_place = is_all_zeros(std::span(command.request.data).first(sector_bytes));
+  return !fills_a_place || command.ranges.front().first % 61 == 0;
+}
+
 // Begins a conversion, and runs it until it has sent the command that `counts` after `skip` others.
 // Null if it ends first.
 OldCluster::Run* convert_until(OldCluster& cluster, uint64_t skip, san::Treatment treatment,
@@ -59,7 +66,7 @@ bool cut_off_and_resume(Fencing fencing, Cut cut, uint64_t step) {
   SCOPED_TRACE(fmt::format("fencing {} cut {} step {}", int(fencing), int(cut), step));
   OldCluster cluster(step, fencing, step % 2 == int(cut) % 2);
   const san::Treatment treatments[] = {{}, {tear, true}, {hold_in_fabric}, {hold_inside}, {}, {}};
-  OldCluster::Run* first = convert_until(cluster, step, treatments[int(cut)]);
+  OldCluster::Run* first = convert_until(cluster, step, treatments[int(cut)], is_a_distinct_change);
   if (!first) return false;
   first->device->abandon("killed");
   cluster.run_for(1ms);

@@ -12,7 +12,7 @@ const InodeRecord* CatalogEntry::current_inode() const {
 
 bool CatalogEntry::is_damaged() const {
   if (!lease || !inode) return true;
-  // A wiped lease decodes as blank, and only the inode gives it away.
+  // A lease that was wiped before an upgrade looks unused, and only the inode gives it away.
   const InodeRecord& named = inode->record;
   return named.generation > lease->record.generation ||
          (named.generation == lease->record.generation && named.linked && !is_in_use());
@@ -26,12 +26,13 @@ Task<Result<Catalog>> Catalog::read(const Reader& reader) {
   const Geometry& geometry = reader.geometry();
   Catalog catalog;
   Reader::SectorVisitor keep = [&](Sector address, std::span<const uint8_t> bytes) {
-    if (is_all_zeros(bytes)) return;
     const FileIndex index{uint32_t((address - geometry.file_table) / 2)};
     if (address == geometry.lease(index)) {
-      catalog.files_[index].lease = decode<LeaseRecord>(bytes, geometry, address);
+      auto lease = decode<LeaseRecord>(bytes, geometry, address);
+      if (!is_unused(lease)) catalog.files_[index].lease = std::move(lease);
     } else {
-      catalog.files_[index].inode = decode<InodeRecord>(bytes, geometry, address);
+      auto inode = decode<InodeRecord>(bytes, geometry, address);
+      if (!is_unused(inode)) catalog.files_[index].inode = std::move(inode);
     }
   };
   CO_TRY(co_await reader.scan({geometry.file_table, 2 * uint64_t(geometry.files)}, keep));

@@ -31,7 +31,7 @@ class Catalog {
  public:
   static Task<Result<Catalog>> read(const Reader& reader);
 
-  // Those whose records are not both blank.
+  // Those whose records are not both unused.
   const std::map<FileIndex, CatalogEntry>& files() const { return files_; }
   const CatalogEntry& at(FileIndex index) const;
 

@@ -50,6 +50,8 @@ void apply_to_entries(const JournalRecord& record, std::span<MapEntry> page, Log
 void apply_to_root(const JournalRecord& record, RootPage& root) {
   if (changes_entries(record.change) && is_direct(record.logical)) {
     apply_to_entries(record, root.entries, {});
+  } else if (changes_entries(record.change) && root.has_blocks_for(leaf_of(record.logical))) {
+    root.add_group_of(leaf_of(record.logical));
   }
   switch (record.change) {
     case Change::revive:
@@ -67,9 +69,10 @@ void apply_to_root(const JournalRecord& record, RootPage& root) {
       --root.discarded_blocks;
       return;
     case Change::add_map_block:
+      root.map_blocks[record.map_block_index()] = record.block;
+      return;
     case Change::free_map_block:
-      root.map_blocks[map_block_of(leaf_of(record.logical))] =
-          record.change == Change::add_map_block ? record.block : Block{};
+      root.drop_map_block(record.map_block_index());
       return;
     case Change::resize:
       root.size = record.value;
@@ -82,12 +85,29 @@ void apply_to_root(const JournalRecord& record, RootPage& root) {
   }
 }
 
+// Fills in `leaves`, which are neighbours on the disk.
+Task<Status> read_run(const Reader& reader, FileId file, std::span<Leaf> leaves) {
+  Bytes first(leaves.size() * page_bytes), second(first.size());
+  for (int read = 0; read < max_reads; ++read) {
+    CO_TRY(co_await read_sectors(reader.device(), leaves[0].address.copies[0], first));
+    CO_TRY(co_await read_sectors(reader.device(), leaves[0].address.copies[1], second));
+    for (size_t at = 0; Leaf & leaf : leaves) {
+      const Copies copies{std::span(first).subspan(at, page_bytes),
+                          std::span(second).subspan(at, page_bytes)};
+      if (read == 0 || leaf.mirror == Mirror::lost) {
+        choose<LeafPage>(leaf, copies, reader.geometry(), file);
+      }
+      at += page_bytes;
+    }
+    if (std::ranges::count(leaves, Mirror::lost, &Leaf::mirror) == 0) break;
+  }
+  co_return ok();
+}
+
 }  // namespace
 
-Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, bool must_exist,
-                                          Records records) {
-  MapPage<RootPage> root{.address = root_address(reader.geometry(), file.index),
-                         .mirror = Mirror::lost};
+Task<Result<Root>> read_root(const Reader& reader, FileId file, bool must_exist, Records records) {
+  Root root{{.address = root_address(reader.geometry(), file.index), .mirror = Mirror::lost}};
   std::array<uint8_t, page_bytes> first, second;
   for (int read = 0; read < max_reads && root.mirror == Mirror::lost; ++read) {
     CO_TRY(co_await read_sectors(reader.device(), root.address.copies[0], first));
@@ -98,6 +118,10 @@ Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, boo
       root.mirror = Mirror::lost;
     }
   }
+  if (must_exist && root.version != 0 && (is_all_zeros(first) || is_all_zeros(second))) {
+    root.mirror = Mirror::degraded;
+  }
+  root.stored_groups = root.page.leaf_groups;
   for (const auto& [sequence, record] : records) {
     if (record.file_tenure == root.page.applied_tenure && sequence < root.page.applied_sequence) {
       continue;
@@ -116,37 +140,34 @@ Task<Result<std::optional<RootPage>>> read_latest_root(const Reader& reader, Fil
   co_return latest_root({first, second}, reader.geometry(), index);
 }
 
-Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const RootPage& root,
-                                            uint32_t position, Records records) {
-  const Block block = root.map_blocks[position];
-  const LeafIndex first{position * leaves_per_map_block};
-  std::array<std::vector<const JournalRecord*>, leaves_per_map_block> changes;
-  for (const auto& [sequence, record] : records) {
-    if (!changes_entries(record.change) || is_direct(record.logical)) continue;
-    const LeafIndex leaf = leaf_of(record.logical);
-    if (map_block_of(leaf) == position) changes[leaf - first].push_back(&record);
+Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const Root& root,
+                                            uint32_t stretch, Records records) {
+  std::vector<Leaf> leaves;
+  leaves.reserve(std::popcount(root.page.leaf_groups[stretch]) * leaves_per_group);
+  for (LeafIndex index = first_leaf(stretch); index < first_leaf(stretch + 1); ++index) {
+    if (!root.page.has_leaf(index)) continue;
+    Leaf& leaf = leaves.emplace_back();
+    leaf.page.file = root.page.file;
+    leaf.index = index;
+    leaf.address = root.page.leaf_address(index);
+    leaf.journal_is_ahead = leaf.is_new = !(root.stored_groups[stretch] & group_bit(index));
+  }
+  for (auto first = leaves.begin(); first != leaves.end();) {
+    auto end = std::next(first);
+    while (end != leaves.end() && end->is_new == first->is_new &&
+           end->index == first->index + (end - first)) {
+      ++end;
+    }
+    if (!first->is_new) CO_TRY(co_await read_run(reader, root.page.file, {first, end}));
+    first = end;
   }
 
-  const auto memory = std::make_unique_for_overwrite<uint8_t[]>(block_bytes);
-  const std::span<uint8_t> bytes(memory.get(), block_bytes);
-  std::vector<Leaf> leaves;
-  for (int read = 0; read < max_reads; ++read) {
-    CO_TRY(co_await read_sectors(reader.device(), first_sector(block), bytes));
-    leaves.clear();
-    for (uint32_t offset = 0; offset < leaves_per_map_block; ++offset) {
-      const Copies copies{bytes.subspan(offset * page_bytes, page_bytes),
-                          bytes.subspan(block_bytes / 2 + offset * page_bytes, page_bytes)};
-      if (changes[offset].empty() && is_all_zeros(copies[0]) && is_all_zeros(copies[1])) continue;
-      Leaf& leaf = leaves.emplace_back();
-      leaf.index = first + offset;
-      leaf.address = leaf_address(block, leaf.index);
-      choose<LeafPage>(leaf, copies, reader.geometry(), root.file);
-      for (const JournalRecord* record : changes[offset]) {
-        apply_to_entries(*record, leaf.page.entries, first_logical(leaf.index));
-        leaf.journal_is_ahead = true;
-      }
-    }
-    if (std::ranges::count(leaves, Mirror::lost, &Leaf::mirror) == 0) break;
+  for (const auto& [sequence, record] : records) {
+    if (!changes_entries(record.change) || is_direct(record.logical)) continue;
+    auto leaf = std::ranges::lower_bound(leaves, leaf_of(record.logical), {}, &Leaf::index);
+    if (leaf == leaves.end() || leaf->index != leaf_of(record.logical)) continue;
+    apply_to_entries(record, leaf->page.entries, first_logical(leaf->index));
+    leaf->journal_is_ahead = true;
   }
   co_return leaves;
 }

@@ -23,18 +23,23 @@ struct MapPage {
 
 struct Leaf : MapPage<LeafPage> {
   LeafIndex index;
+  bool is_new =
+      false;  // its group exists only by the journal, so what its place holds means nothing
+};
+
+struct Root : MapPage<RootPage> {
+  decltype(RootPage::leaf_groups) stored_groups{};  // before the journal's records
 };
 
 // `must_exist` is the lease's `has_root`, as read beforehand.
-Task<Result<MapPage<RootPage>>> read_root(const Reader& reader, FileId file, bool must_exist,
-                                          Records records);
+Task<Result<Root>> read_root(const Reader& reader, FileId file, bool must_exist, Records records);
 
 // Whatever intact root page the index has, also one that an earlier file has left.
 Task<Result<std::optional<RootPage>>> read_latest_root(const Reader& reader, FileIndex index);
 
-// The leaves in the map block that is root.map_blocks[position], except those that are blank.
-Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const RootPage& root,
-                                            uint32_t position, Records records);
+// The leaves that exist in one stretch.
+Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const Root& root,
+                                            uint32_t stretch, Records records);
 
 // What a root page's counters should say.
 struct EntryCounts {

@@ -6,11 +6,13 @@ Task<Result<NameIndex>> NameIndex::read(const Reader& reader) {
   const Geometry& geometry = reader.geometry();
   NameIndex index;
   Reader::SectorVisitor keep = [&](Sector address, std::span<const uint8_t> bytes) {
-    if (is_all_zeros(bytes)) return;
-    auto& bucket = index.buckets[address] = decode<BucketRecord>(bytes, geometry, address);
+    auto bucket = decode<BucketRecord>(bytes, geometry, address);
     if (bucket && magic_of(bytes) == LockRecord::magic) {
       index.locks.emplace(address, decode<LockRecord>(bytes, geometry, address));
+    } else if (is_unused(bucket)) {
+      return;
     }
+    index.buckets.emplace(address, std::move(bucket));
   };
   CO_TRY(co_await reader.scan({geometry.directory_table, geometry.files}, keep));
   CO_TRY(co_await reader.scan({geometry.name_table, geometry.name_buckets()}, keep));

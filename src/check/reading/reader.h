@@ -16,6 +16,11 @@ namespace atsfs::check {
 template <typename R>
 using Found = Result<Stamped<R>>;
 
+template <typename R>
+bool is_unused(const Found<R>& found) {
+  return found && found->stamp.version == 0;
+}
+
 inline Extent all_regions(const Geometry& geometry) {
   return {geometry.region_table, geometry.regions};
 }

@@ -11,8 +11,9 @@
 namespace atsfs::check {
 
 // In this order, a repair that stops anywhere loses nothing that the next one needs. A file is
-// moved to lost+found before its lost page is healed, and a journal is given up last.
-enum class Stage { outranked, names, spare_copies, other_copies, claims, slots };
+// moved to lost+found before its lost page is healed, a leaf is written before a root names it,
+// and a journal is given up last.
+enum class Stage { outranked, names, new_leaves, spare_copies, other_copies, claims, slots };
 
 class Plan {
  public:
@@ -38,6 +39,13 @@ class Plan {
     encode(page.page, geometry_, page.address.copies[0], {page.version + 1}, bytes);
     stages_[size_t(Stage::spare_copies)][page.address.copies[page.spare_copy]] = bytes;
     stages_[size_t(Stage::other_copies)][page.address.copies[1 - page.spare_copy]] = bytes;
+  }
+
+  void put(const Leaf& leaf) {
+    if (!leaf.is_new) return put<LeafPage>(leaf);
+    Bytes bytes(page_bytes);
+    encode(leaf.page, geometry_, leaf.address.copies[0], {LeafPage::first_version}, bytes);
+    for (Sector copy : leaf.address.copies) stages_[size_t(Stage::new_leaves)][copy] = bytes;
   }
 
   std::vector<std::string> steps() const {

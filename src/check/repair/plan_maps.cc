@@ -83,15 +83,15 @@ class MapPlanner {
     EntryCounts counts;
     bool root_changed = mend(file, root, {}, counts);
     size_t leaves_changed = 0;
-    for (uint32_t position = 0; position < max_map_blocks; ++position) {
-      Block& map_block = root.page.map_blocks[position];
-      if (map_block == Block{}) continue;
-      if (!claim(file, map_block, true)) {
-        map_block = {};
-        root_changed = true;
-        continue;
-      }
-      CO_ASSIGN(auto leaves, co_await read_leaves(wreck_.reader, root.page, position, records));
+    for (uint32_t index = 0; index < max_map_blocks; ++index) {
+      const Block map_block = root.page.map_blocks[index];
+      if (map_block == Block{} || claim(file, map_block, true)) continue;
+      root.page.drop_map_block(index);
+      root_changed = true;
+    }
+    for (uint32_t stretch = 0; stretch < max_stretches; ++stretch) {
+      if (root.page.leaf_groups[stretch] == 0) continue;
+      CO_ASSIGN(auto leaves, co_await read_leaves(wreck_.reader, root, stretch, records));
       for (Leaf& leaf : leaves) {
         if (!mend(file, leaf, first_logical(leaf.index), counts)) continue;
         plan_.put(leaf);
@@ -101,13 +101,14 @@ class MapPlanner {
     if (file.is_deleted) co_return ok();
     file.has_content = root.page.size > 0 || counts.live > 0 || root.mirror == Mirror::lost ||
                        root.page.map_block_count() > 0;
-    // A leaf that was wiped passes for an empty one, and only the root's count gives it away.
+    // An old leaf, such as an array may bring back, is given away only by the root's count.
     file.lost_data |= counts.live < root.page.live_blocks;
     if (root.journal_is_ahead) {  // or a second run would count the records twice
       root.page.applied_tenure = file.tenure;
       root.page.applied_sequence = records.back().sequence + 1;
     }
     root_changed |= recount(root, counts);
+    root_changed |= !had_root && root.version != 0;  // the lease is about to vouch for both copies
     if (root_changed) plan_.put(root);
     file.has_root = root_changed || root.version != 0;
     if (root_changed || leaves_changed > 0) {

@@ -70,14 +70,18 @@ class NamePlanner {
     return nullptr;
   }
 
+  bool is_nothing_left_of(const FileFate& file) const {
+    return !file.inode && !file.has_content && !parents_.contains(file.id.index);
+  }
+
   void find_homeless() {
     for (const auto& [index, file] : fates_) {
       if (file.is_deleted || index == root_directory.index) continue;
       if (const char* reason = reason_to_move(file)) homeless_[index] = reason;
     }
     for (auto& [index, file] : fates_) {
-      if (file.inode || file.has_content || parents_.contains(index)) continue;
-      file.is_deleted = true;  // nothing is left of it, if it ever existed
+      if (!is_nothing_left_of(file)) continue;
+      file.is_deleted = true;  // if it ever existed
       homeless_.erase(index);
     }
     for (const auto& [index, file] : fates_) {
@@ -95,14 +99,16 @@ class NamePlanner {
       if (name.size() == max_name_bytes) return fail(Code::exists, "lost+found is not a directory");
     }
     FileIndex index{1};
-    while (fates_.contains(index)) ++index;
+    while (fates_.contains(index) && !is_nothing_left_of(fates_.at(index))) ++index;
     if (index.value >= geometry_.files) {
       return fail(Code::no_space, "the file table has no room for lost+found; delete a file first");
     }
-    const FileId id{index, wreck_.catalog.id_of(index).generation + 1};
-    const Found<LeaseRecord>& old = wreck_.catalog.at(index).lease;
-    FileFate& shelter =
-        fates_[index] = {.id = id, .path = "/" + name, .tenure = old->record.tenure};
+    const Found<LeaseRecord>& lease = wreck_.catalog.at(index).lease;
+    const FileFate last = fates_.contains(index) ? fates_.at(index)
+                                                 : FileFate{.id = wreck_.catalog.id_of(index),
+                                                            .tenure = lease->record.tenure};
+    const FileId id{index, last.id.generation + 1};
+    FileFate& shelter = fates_[index] = {.id = id, .path = "/" + name, .tenure = last.tenure};
     plan_.say("make the directory {}", shelter.path);
     write_inode(shelter,
                 {.kind = FileKind::directory, .linked = true, .ownership = {0700}, .name = name});

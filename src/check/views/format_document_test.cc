@@ -146,10 +146,15 @@ TEST(FormatDocumentText, FindsNamesAndLeaves) {
             example.name_table + bucket);
 
   const uint32_t mebibyte = 300'000, leaf = (mebibyte - 256) / 1000;
-  EXPECT_EQ(map_block_of(leaf_of({mebibyte})), leaf / 128);
-  EXPECT_THAT(leaf_address({5}, leaf_of({mebibyte})).copies,
-              testing::ElementsAre(Sector{5 * 2048 + leaf % 128 * 8},
-                                   Sector{5 * 2048 + leaf % 128 * 8 + 1024}));
+  RootPage root;
+  root.map_blocks[2 * (leaf / 256)] = {5};
+  root.map_blocks[2 * (leaf / 256) + 1] = {9};
+  EXPECT_FALSE(root.has_leaf(leaf_of({mebibyte})));
+  root.leaf_groups[leaf / 256] = 1 << leaf % 256 / 16;
+  EXPECT_TRUE(root.has_leaf(leaf_of({mebibyte})));
+  EXPECT_THAT(
+      root.leaf_address(leaf_of({mebibyte})).copies,
+      testing::ElementsAre(Sector{5 * 2048 + leaf % 256 * 8}, Sector{9 * 2048 + leaf % 256 * 8}));
 }
 
 }  // namespace

@@ -121,11 +121,10 @@ Task<Result<Places>> places_of_file(const Reader& reader, const std::vector<std:
   if (is_direct(logical)) co_return both_copies(RootPage::magic, root_address(geometry, file));
 
   CO_ASSIGN(const auto root, co_await read_root(reader, catalog.id_of(file), false, {}));
-  const Block map_block = root.page.map_blocks[map_block_of(leaf_of(logical))];
-  if (map_block == Block{}) {
-    co_return fail(Code::not_found, "the root page names no map block for MiB {}", offset);
+  if (!root.page.has_leaf(leaf_of(logical))) {
+    co_return fail(Code::not_found, "the root page names no leaf for MiB {}", offset);
   }
-  co_return both_copies(LeafPage::magic, leaf_address(map_block, leaf_of(logical)));
+  co_return both_copies(LeafPage::magic, root.page.leaf_address(leaf_of(logical)));
 }
 
 // The magic says what it is. A second copy is known by where its envelope says the first is.
@@ -140,7 +139,7 @@ Task<Result<Places>> place_of_sector(const Reader& reader, const std::string& wo
   const bool is_copy =
       (envelope.magic == JournalPage::magic &&
        distance == reader.geometry().between_journal_copies()) ||
-      (envelope.magic == LeafPage::magic && distance == block_sectors / 2) ||
+      (envelope.magic == LeafPage::magic && distance % block_sectors == 0) ||
       (envelope.magic == RootPage::magic && distance == reader.geometry().files * page_sectors);
   co_return Places{{envelope.magic, sector, is_copy ? envelope.address : sector}};
 }

@@ -165,6 +165,7 @@ struct Render {
             FIELD(applied_sequence),
             FIELD(entries),
             FIELD(map_blocks),
+            FIELD(leaf_groups),
             FIELD(last_writers_tenure)};
   }
   static Json of(const LeafPage& record) { return {FIELD(file), FIELD(entries)}; }

@@ -26,11 +26,12 @@ std::string describe_holder(const FileView& file) {
 }
 
 OrderedJson to_json(const FileView& file) {
+  auto known = [&](uint64_t bytes) { return file.is_damaged ? OrderedJson() : OrderedJson(bytes); };
   return {{"path", file.path},
           {"type", file.kind == FileKind::directory ? "directory" : "file"},
           {"number", file.id.index.value},
-          {"size_bytes", file.size},
-          {"allocated_bytes", file.live_blocks * block_bytes},
+          {"size_bytes", known(file.size)},
+          {"allocated_bytes", known(file.live_blocks * block_bytes)},
           {"holder", text_or_null(file.writer)},
           {"readers", file.readers},
           {"successor", text_or_null(file.successor)},
@@ -40,12 +41,16 @@ OrderedJson to_json(const FileView& file) {
 std::vector<std::string> to_row(const FileView& file) {
   const char* note = file.is_damaged ? "  (damaged; run 'atsfs check')" : "";
   if (file.kind == FileKind::directory) return {"", "", "", file.path + "/" + note};
+  if (file.is_damaged) return {"?", "?", describe_holder(file), file.path + note};
   return {format_size(file.size), format_blocks(file.live_blocks), describe_holder(file),
-          file.path + note};
+          file.path};
 }
 
 Task<Result<int>> list_files(const Options& options, const check::Reader& reader) {
-  CO_ASSIGN(const auto files, co_await check::survey_files(reader));
+  CO_ASSIGN(auto files, co_await check::survey_files(reader));
+  if (std::ranges::any_of(files, &FileView::is_damaged)) {  // one bad read is not damage
+    CO_ASSIGN(files, co_await check::survey_files(reader));
+  }
   OrderedJson list = OrderedJson::array();
   Table table{{"SIZE", "ALLOCATED", "HOLDER", "PATH"}};
   for (const FileView& file : files) {
@@ -59,7 +64,7 @@ Task<Result<int>> list_files(const Options& options, const check::Reader& reader
   } else {
     print_table(table);
   }
-  co_return 0;
+  co_return std::ranges::any_of(files, &FileView::is_damaged) ? 1 : 0;
 }
 
 Action define(CLI::App& app) {

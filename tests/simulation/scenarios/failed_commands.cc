@@ -78,7 +78,8 @@ SCENARIO(half_a_replay_does_not_outlive_the_takeover) {
     return command.operation == Operation::write && (!yielder || &life == yielder);
   };
   stage.referee.note_failing_commands();
-  stage.tripwire.arm(is_write, 1, [&](Life& life, const san::CommandView&) {
+  // The two copies of the leaf's new group come first, and are flushed.
+  stage.tripwire.arm(is_write, 2 + 1, [&](Life& life, const san::CommandView&) {
     yielder = &life;
     return san::Treatment{medium_error};
   });

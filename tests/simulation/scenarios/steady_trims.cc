@@ -59,7 +59,7 @@ SCENARIO(steady_trims_do_not_put_off_the_frees) {
 }
 
 SCENARIO(steady_closes_do_not_put_off_the_frees) {
-  for (Duration rest : {0ms, 1ms, 50ms}) grow_a_peer_beside(seed, rest, true);
+  for (Duration rest : {0ms, 1ms, 20ms, 35ms, 50ms, 65ms}) grow_a_peer_beside(seed, rest, true);
 }
 
 // Each turn of the tidier costs a checkpoint and a compare-and-write.

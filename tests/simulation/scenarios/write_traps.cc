@@ -149,7 +149,7 @@ SCENARIO(no_sync_vouches_for_a_lost_cache) {
 
 // Each record of a delete is held in turn, while another file fills whatever it has freed.
 SCENARIO(a_map_block_is_not_reused_before_its_free_is_durable) {
-  for (uint64_t skip = 0; skip < 4; ++skip) {
+  for (uint64_t skip = 0; skip < 5; ++skip) {
     Stage stage(small_cluster(seed, 2));
     CheckedFile &image = stage.create(0, "image"), &other = stage.create(0, "other");
     stage.populate(other, 0, 1);
@@ -160,6 +160,10 @@ SCENARIO(a_map_block_is_not_reused_before_its_free_is_durable) {
     stage.cluster.run_for(stage.window() / 4);
     stage.begin(other.write(block_bytes, 3 * block_bytes));
     stage.cluster.run_for(stage.window() / 4);
+    // The other copy would hide the loss of one from everything else.
+    for (const check::Finding& finding : require_consistent(stage.cluster).findings) {
+      report_broken("P2", "a map block was overwritten while its file had it: " + finding.message);
+    }
     die(stage, 0);
     stage.finish();
   }

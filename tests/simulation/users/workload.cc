@@ -104,9 +104,9 @@ Task<> Workload::make_request(Desk& desk) {
 uint64_t Workload::some_block() {
   uint64_t near = dice_.below(options_.hot_blocks);
   if (!options_.sparse || dice_.one_in(2)) return near;
-  // Either side of the edges between the root, two leaves and two map blocks, and the very end.
+  // Either side of the edges between the root, two leaves, groups and stretches, and the end.
   constexpr uint64_t last = max_file_bytes / block_bytes - 24;
-  return dice_.pick<uint64_t>({254, 254, 1254, 5254, 9254, 128'254, last}) + near % 4;
+  return dice_.pick<uint64_t>({254, 254, 1254, 5254, 9254, 16'254, 256'254, last}) + near % 4;
 }
 
 uint64_t Workload::some_offset(OpenFile& open) {
