@@ -10,6 +10,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The core sees no timeouts, and no task is ever cancelled](no-timeouts.md)
 - [Fencing by the device, or by waiting](timed-fencing.md)
 - [The journal is a prefix](journal-prefix.md)
+- [A journal of whole pages, in two places](journal-pages.md)
+- [Changing the format under running hosts](format-changes.md)
 - [The file is its own free list](freeing.md)
 - [Zeros are damage](zeros-are-damage.md)
 - [A file's name is in its inode](names.md)

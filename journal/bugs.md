@@ -154,3 +154,9 @@
 | A listing left out a file whose inode was damaged | zeroing each MiB in turn | It fails |
 | `stat` gave an old size for good if the file's writer had died and its slot was damaged | zeroing each MiB in turn | It fails |
 | `check` did not report a root page with one copy wiped, and an interrupted repair could vouch for a root that it had written only once | a test for the first, which showed the second | It is a `degraded_mirror`; the repair writes both |
+| Four journal records and all their copies shared a physical sector, so garbage under one write lost synced ones, and a lost MiB passed for the journal's end (P1) | outside review | Whole pages, with copies a MiB apart ([journal-pages.md](journal-pages.md)) |
+| An fsync did not move the journal's durable mark, so synced pages that were lost in both copies passed for its end | the test for the row above | It does |
+| `check` was content with a journal whose end the array could not read, though no takeover could finish | reading, for the same | It is `damaged_journal` |
+| A repair wrote single records by plain writes, and a torn one ruined their neighbours | reading, then a test with wide garbage | It uses compare-and-write |
+| The superblock and its copy shared the first MiB, and a mount advised formatting when that was lost | reading, for the same | The copy is in the second |
+| A daemon or a repair erased fields that it did not know, and took an unknown journal record for the end | outside review | Feature flags, and both are errors ([format-changes.md](format-changes.md)) |

@@ -1,6 +1,8 @@
 """`atsfs upgrade` on real processes: from the last program of format 1, and between versions."""
 
 import contextlib
+import errno
+import fcntl
 import os
 import subprocess
 import threading
@@ -9,7 +11,7 @@ import old_volume
 import pytest
 
 from lab import Host
-from mounted import MiB, doomed, opened
+from mounted import MiB, doomed, fails_with, opened
 from older_programs import built_from
 from processes import ROOT, program, wait_until
 
@@ -210,8 +212,14 @@ def test_hosts_are_upgraded_one_at_a_time_under_load(make_lab, monkeypatch):
 
         assert f"lack it: {dying.name} (atsfs" in refusal(WITH_HOOKS, "upgrade", hosts[0].mount)
         assert take_over(dying) is None, "a new field was written while its feature was off"
+        with opened(hosts[0].mount / "lock") as first, fails_with(errno.ENOLCK):
+            fcntl.flock(first, fcntl.LOCK_EX)
         assert "Switched on: event_versions, locks" in lab.atsfs("upgrade", hosts[1].mount).stdout
         assert listed("features_in_use") == listed("known_features")
+        with opened(hosts[0].mount / "lock") as first, opened(hosts[2].mount / "lock") as second:
+            fcntl.flock(first, fcntl.LOCK_EX)
+            with fails_with(errno.EAGAIN):
+                fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
         assert "features that this atsfs lacks" in refused_mount(lab, WITH_HOOKS, AS_OLDER)
         assert "install a newer atsfs" in refusal(WITH_HOOKS, "check", lab.url, environment=AS_OLDER)
         assert take_over(dying.start()) == listed("version")["h0"]
