@@ -64,10 +64,12 @@ SCENARIO(garbage_under_every_journal_write_costs_nothing_acknowledged) {
 // test.
 SCENARIO(a_lost_mebibyte_of_the_journals_costs_nothing) {
   for (uint64_t journal_bytes : {128 * KiB, 3 * MiB}) {
-    for (uint64_t turn = 0;; ++turn) {
+    uint64_t turn = 0;
+    for (;; ++turn) {
       Stage stage(with_journals_of(journal_bytes, seed));
-      const san::SectorRange lost = journals_of(stage.cluster.geometry())
-                                        .clipped_to({turn / 2 * block_sectors, block_sectors});
+      const san::SectorRange journals = journals_of(stage.cluster.geometry());
+      const uint64_t first = (journals.first / block_sectors + turn / 2) * block_sectors;
+      const san::SectorRange lost = journals.clipped_to({first, block_sectors});
       if (lost.count == 0) break;
       sync_into_the_journal(stage, 5);
       stage.faults.crash(stage.life(0));
@@ -76,6 +78,7 @@ SCENARIO(a_lost_mebibyte_of_the_journals_costs_nothing) {
       stage.wait_for_recovery(stage.life(0));
       stage.finish({});
     }
+    require(turn >= 4, "progress", "the journals did not reach into two MiB");
   }
 }
 
