@@ -160,3 +160,4 @@
 | A repair wrote single records by plain writes, and a torn one ruined their neighbours | reading, then a test with wide garbage | It uses compare-and-write |
 | The superblock and its copy shared the first MiB, and a mount advised formatting when that was lost | reading, for the same | The copy is in the second |
 | A daemon or a repair erased fields that it did not know, and took an unknown journal record for the end | outside review | Feature flags, and both are errors ([format-changes.md](format-changes.md)) |
+| Asking for the cache mode put the LUN's size back to what it was before it grew | review of that change, the same day | The size is kept with the other traits |

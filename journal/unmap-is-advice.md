@@ -47,6 +47,10 @@ WRITE SAME takes one extent, where UNMAP took 255, so the worst case is a comman
 background lane. A command covers up to 256 MiB where the array states such a limit and offers the bit, and 16 MiB otherwise.
 The array's files shrank by the same 128 MiB after the large delete in all three columns.
 
+The worst case is real. Sixteen images grew side by side, in regions of 1 GiB and on an array that takes 1 ms, and then eight
+were deleted: 7,500 blocks took 121 UNMAPs before, and take 7,315 WRITE SAMEs now. Sixteen writers then filled the gaps at
+over 5,000 first writes a second, on a busy machine, and none waited for a zeroed block.
+
 ## Rejections
 
 One rejected WRITE SAME used to mean plain writes until the next mount, while the pool went on zeroing whole regions as if

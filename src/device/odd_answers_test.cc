@@ -134,6 +134,15 @@ TEST(Reconfiguring, ACacheThatIsSwitchedOnInSilenceIsFoundWithinASecond) {
   });
 }
 
+TEST(Reconfiguring, AskingForTheCacheModeKeepsTheNewSize) {
+  DeviceRig rig({.bytes = GiB, .volatile_cache = false});
+  Device& device = rig.join("alpha", alpha_key);
+  ASSERT_TRUE(rig.array.grow(2 * GiB));
+  ASSERT_TRUE(rig.world.run(device.refresh_info()));
+  rig.world.run_for(3s);
+  EXPECT_EQ(device.info().sectors, 2 * GiB / sector_bytes);
+}
+
 TEST(Reconfiguring, ALowerLimitSplitsNewWritesAndResentOnes) {
   for (bool notice : {true, false}) {
     DeviceRig rig;

@@ -16,7 +16,7 @@ class KnownLun {
   Status check_identity(const LunIdentity& identity);
   // Adds what a path has just read to what was known.
   void adopt(LunTraits traits);
-  void set_size(uint64_t sectors) { info_.sectors = sectors; }
+  void set_size(uint64_t sectors) { info_.sectors = traits_.sectors = sectors; }
   // See LunTraits. What they give up is tried again after the next login.
   bool lower_after_transfer(uint64_t sectors) { return traits_.lower_after_transfer(sectors); }
   bool lower_after_zeroing(Zeroing rejected, uint64_t sectors);
