@@ -18,6 +18,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Claims in doubt, and writes that are not over](claims-in-doubt.md)
 - [How a reader with no lease knows that it is not far behind](reader-lag.md)
 - [Locks across hosts, and data that follows them](locks.md)
+- [What a host may answer from memory](memory-and-takeover.md)
+- [A recoverer that is stuck](stuck-recoverer.md)
 - [How a restarted daemon knows that its predecessor is dead](proof-of-a-dead-predecessor.md)
 
 ## The device

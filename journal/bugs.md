@@ -161,3 +161,7 @@
 | The superblock and its copy shared the first MiB, and a mount advised formatting when that was lost | reading, for the same | The copy is in the second |
 | A daemon or a repair erased fields that it did not know, and took an unknown journal record for the end | outside review | Feature flags, and both are errors ([format-changes.md](format-changes.md)) |
 | Asking for the cache mode put the LUN's size back to what it was before it grew | review of that change, the same day | The size is kept with the other traits |
+| An evicted host that was also cut off answered zeros from memory, 6.9 s after a peer had written and closed (P10) | outside review | [Memory is believed for a heartbeat and a half](memory-and-takeover.md), and a takeover outwaits that |
+| One stuck write at a recoverer whose heartbeat was healthy held a takeover for 138 s (P5) | outside review | [It recalls its commands and yields](stuck-recoverer.md), or else is fenced |
+| A LUN reset that was never answered held up every later one of that host, for ever (P5) | seeded simulation, once it left a command stuck: 1 seed in 4,000 | A later reset ends the session of one that has been out for 20 s |
+| Three mutations were red on another promise than their guard's, so nothing showed that P4's checker could catch two writers | naming the promise of each | A scenario for two writers; a close that is lost is reported as P10 |

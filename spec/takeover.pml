@@ -17,6 +17,9 @@
 #ifndef MAX_TAKEOVERS
 #define MAX_TAKEOVERS 3
 #endif
+#ifndef MAX_YIELDS
+#define MAX_YIELDS 1
+#endif
 #ifndef MAX_POWER_LOSSES
 #define MAX_POWER_LOSSES 1
 #endif
@@ -49,7 +52,7 @@ byte unflushed[HOSTS * SECTORS];
 bool cache_was_lost[HOSTS];
 
 /* Bounds, and what the checks need to know. */
-byte changes, takeovers, power_losses, synced;
+byte changes, takeovers, yields, power_losses, synced;
 hidden byte i;
 
 #define CLAIMABLE (owner == NOBODY || state[owner] == RECOVERED || \
@@ -111,17 +114,42 @@ inline fence(host) {
   fi
 }
 
+#define OPEN_THE_JOB recoverer[victim] = (recoverer[victim] == me -> NOBODY : recoverer[victim])
+
+/* A write of the replay is stuck. The recoverer gives the job up, and nobody fences it. */
+inline yield() {
+  d_step { registered[me] -> accepted[me] = true };
+  if
+  :: GUARD(yield_waits_for_its_write) ->
+    if /* It ends the session, which the write may or may not beat. */
+    :: d_step { accepted[me] -> accepted[me] = false; resend_lost_writes(); store(PAGE_A, VALUE_OF(value)) }
+    :: accepted[me] = false
+    fi;
+    if :: GUARD(flush_before_yield) -> FLUSH :: else fi;
+    SLOW(OPEN_THE_JOB);
+    FLUSH /* as it may at any later time */
+  :: else ->
+    QUICK(OPEN_THE_JOB);
+    d_step { accepted[me] -> accepted[me] = false; store(PAGE_A, VALUE_OF(value)) }
+  fi;
+  value = 0
+}
+
 inline replay() {
   if :: GUARD(flush_before_replay) -> FLUSH :: else fi;
   QUICK(value = cache[JOURNAL(victim)]);
   QUICK(won = value != 0 &&
               (owner == victim && tenure == TENURE_OF(value) || !GUARD(replay_checks_tenure)));
   if
-  :: won -> won = false; WRITE(PAGE_A, VALUE_OF(value)); WRITE(PAGE_B, VALUE_OF(value))
-  :: else
-  fi;
-  if :: GUARD(flush_after_replay) -> FLUSH :: else fi;
-  SLOW(state[victim] = (recoverer[victim] == me -> RECOVERED : state[victim]); value = 0)
+  :: d_step { won && yields < MAX_YIELDS -> won = false; yields++ }; yield()
+  :: true ->
+    if
+    :: won -> won = false; WRITE(PAGE_A, VALUE_OF(value)); WRITE(PAGE_B, VALUE_OF(value))
+    :: else
+    fi;
+    if :: GUARD(flush_after_replay) -> FLUSH :: else fi;
+    SLOW(state[victim] = (recoverer[victim] == me -> RECOVERED : state[victim]); value = 0)
+  fi
 }
 
 inline take_over() {
@@ -129,7 +157,7 @@ inline take_over() {
   QUICK(previous = recoverer[victim]);
   if
   :: previous != me ->
-    if :: GUARD(fence_stale_recoverer) -> fence(previous) :: else fi;
+    if :: previous != NOBODY && GUARD(fence_stale_recoverer) -> fence(previous) :: else fi;
     SLOW(won = state[victim] == FENCING && recoverer[victim] == previous;
          recoverer[victim] = (won -> me : recoverer[victim]))
   :: else -> won = state[victim] == FENCING

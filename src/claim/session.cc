@@ -111,9 +111,12 @@ Task<Result<T>> Session::send(Task<Result<T>> command, Lane lane, bool meets_arr
   if (lane == Lane::control) co_return watch(co_await command);
   if (!is_confirmed()) CO_TRY(co_await confirmed());
   if (quiescent_) co_return fail(being_unmounted());
+  if (lane == Lane::recovery && is_recalled_) co_return fail(recalled());
   auto entry = in_flight_.enter();
   const Instant sent = runtime_.now();
-  Result<T> outcome = watch(co_await command);
+  Task<Result<T>> tracked =
+      lane == Lane::recovery ? recovery_steps_.track(std::move(command)) : std::move(command);
+  Result<T> outcome = watch(co_await tracked);
   // The array still knew our key, and a takeover removes that first.
   if (outcome && meets_array && !superblock().timed_fencing)
     claims_held_until_ = std::max(claims_held_until_, sent);
@@ -154,6 +157,7 @@ Task<Status> Session::read(Sector first, std::span<uint8_t> into, Lane lane) {
 }
 
 Task<Status> Session::write(Sector first, Buffers from, Lane lane) {
+  recovery_writes_ += lane == Lane::recovery;
   return within_volume(first, send(device_.write(first, from, lane), lane));
 }
 
@@ -172,9 +176,15 @@ Task<Status> Session::unmap(std::span<const Extent> extents, Lane lane) {
   return send(device_.unmap(extents, lane), lane);
 }
 
+void Session::recall_recovery(Duration age) {
+  is_recalled_ = replays_ > 0;
+  device_.recall(age);
+}
+
 Task<Status> Session::flush(Lane lane) {
   Status flushed = co_await send(device_.flush(lane), lane, device_.info().volatile_cache);
-  if (flushed || flushed.error().code == Code::fenced || !guard("failed_flush_is_final")) {
+  if (flushed || flushed.error().code == Code::fenced || was_recalled(flushed) ||
+      !guard("failed_flush_is_final")) {
     co_return flushed;
   }
   co_return fence("the array failed a flush, so it may have lost writes: " +
@@ -183,6 +193,8 @@ Task<Status> Session::flush(Lane lane) {
 
 Task<Status> Session::barrier(Lane lane) {
   if (!device_.info().volatile_cache) co_return alive();
+  // A replay that has written must flush even to give up, so a recall only has this sent again.
+  if (lane == Lane::recovery) co_return co_await recovery_steps_.track(flush(Lane::metadata));
   co_return co_await flush(lane);
 }
 

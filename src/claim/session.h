@@ -13,6 +13,7 @@
 
 #include "base/gate.h"
 #include "base/task_group.h"
+#include "claim/unanswered.h"
 #include "device/device.h"
 #include "layout/superblock.h"
 
@@ -87,6 +88,20 @@ class Session {
   // Refuses all but the control lane from now on, and waits until what was sent is durable.
   Task<Status> quiesce();
 
+  // Every command in the recovery lane is one of these.
+  Unanswered& recovery_steps() { return recovery_steps_; }
+  // Runs `replay`, which uses that lane. A recall fails all replays that are running, and any that
+  // begin before those have ended.
+  template <typename T>
+  Task<T> recallable(Task<T> replay) {
+    ++replays_;
+    T outcome = co_await replay;
+    if (--replays_ == 0) is_recalled_ = false;
+    co_return outcome;
+  }
+  void recall_recovery(Duration age);
+  uint64_t recovery_writes() const { return recovery_writes_; }
+
   // Passes on the outcome of a Device call, fencing the session if the device is.
   template <typename T>
   Result<T> watch(Result<T> outcome) {
@@ -115,6 +130,10 @@ class Session {
   std::optional<Error> fenced_;
   Instant confirmed_until_ = Instant::max();
   Instant claims_held_until_ = Instant::min();
+  Unanswered recovery_steps_;
+  uint64_t recovery_writes_ = 0;
+  uint32_t replays_ = 0;
+  bool is_recalled_ = false;
   bool quiescent_ = false;
   Gate in_flight_{runtime_};  // outside the control lane
   std::list<Signal*> waits_;

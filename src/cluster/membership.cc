@@ -197,7 +197,8 @@ Task<Status> Membership::evict(std::string name) {
     co_return fail(Code::not_found, "no host named '{}' is mounted; see 'atsfs hosts'", name);
   }
   for (Incarnation victim : victims) {
-    CO_TRY(co_await takeovers_.advance(victim, TakeoverReason::evicted));
+    const Status advanced = co_await takeovers_.advance(victim, TakeoverReason::evicted);
+    if (!was_recalled(advanced)) CO_TRY(advanced);  // another host goes on with it, or a later try
     CO_TRY(co_await wait_until_ended(victim));
   }
   co_return ok();

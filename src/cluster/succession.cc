@@ -95,15 +95,21 @@ Task<Status> Succession::send_saved_writes() {
     group.spawn(send(piece));
   }
   CO_TRY(co_await group.join());
-  if (guard("inherited_writes_are_flushed")) CO_TRY(co_await session_.flush(Lane::metadata));
+  if (guard("inherited_writes_are_flushed")) CO_TRY(co_await session_.barrier(Lane::recovery));
   spdlog::info("sent {} unflushed writes of the last mount again", saved.size());
   co_return ok();
 }
 
+// No other host could do this in our place, so a write that is recalled is tried once more.
 Task<Status> Succession::send(Piece piece) {
-  if (!piece.data) co_return co_await session_.zero({&piece.extent, 1}, Lane::recovery);
-  const std::span data(piece.data, piece.extent.sectors * sector_bytes);
-  co_return co_await session_.write(piece.extent.first, data, Lane::recovery);
+  auto attempt = [&] {
+    if (!piece.data) return session_.zero({&piece.extent, 1}, Lane::recovery);
+    const std::span data(piece.data, piece.extent.sectors * sector_bytes);
+    return session_.write(piece.extent.first, data, Lane::recovery);
+  };
+  const Status sent = co_await attempt();
+  if (!was_recalled(sent)) co_return sent;
+  co_return co_await attempt();
 }
 
 Task<> Succession::begin() {

@@ -16,10 +16,30 @@ bool is_fencing(const SlotRecord& record, Incarnation victim) {
   return record.number == victim.number && record.state == SlotState::fencing;
 }
 
+bool is_job_of(const SlotRecord& record, Incarnation recoverer) {
+  return record.state == SlotState::fencing && record.recoverer == recoverer;
+}
+
+// If it is the sector that is stuck, every host that used force on it would be lost in turn.
+bool may_use_force(const SlotRecord& victim) {
+  return !victim.cost_a_host || !guard("stuck_takeover_costs_one_host");
+}
+
 // The control lane is not held back with an overdue heartbeat, so only a key can stop it (P3).
 Lane lane_for(const Session& session) {
   const bool is_timed = session.superblock().timed_fencing;
   return is_timed && guard("overdue_recoverer_is_held") ? Lane::metadata : Lane::control;
+}
+
+Task<Status> preempt(Session& session, SlotRecord victim) {
+  Device& device = session.device();
+  CO_ASSIGN(Preemption outcome,
+            session.watch(co_await device.preempt(Key{victim.key}, victim.paths)));
+  if (outcome == Preemption::key_missing && guard("reset_when_key_missing")) {
+    reached("reset_for_missing_key");
+    CO_TRY(session.watch(co_await device.reset()));
+  }
+  co_return ok();
 }
 
 }  // namespace
@@ -48,9 +68,14 @@ Task<> Takeovers::stop() {
 Task<> Takeovers::watch() {
   const Incarnation self = session_.self();
   while (co_await heartbeat_.next_tick()) {
-    if (stopping_ || session_.self() != self) break;
+    if (session_.self() != self) break;
+    progress_.review(may_recall());
+    if (stopping_) continue;
     for (const Peer& peer : registry_.peers()) {
-      if (needs_us(peer)) tasks_.spawn(attempt(peer.incarnation()));
+      if (!needs_us(peer)) continue;
+      const bool is_beating = peer.is_live() && !registry_.is_stale(peer);
+      tasks_.spawn(
+          attempt(peer.incarnation(), is_beating ? TakeoverReason::stuck : TakeoverReason::stale));
     }
   }
 }
@@ -79,11 +104,28 @@ bool Takeovers::is_kept_for_its_successor(const SlotRecord& record) const {
          last.silent_ticks < successors_head_start_ticks && guard("successor_has_a_head_start");
 }
 
+bool Takeovers::may_recall() const {
+  return std::ranges::all_of(
+      active_, [&](SlotIndex slot) { return may_use_force(registry_.peer(slot).record); });
+}
+
+bool Takeovers::should_be_deposed(const Peer& peer) const {
+  if (!peer.is_live() || !progress_.is_stuck(peer.record) || progress_.is_overdue()) return false;
+  bool has_a_job = false;
+  for (const Peer& victim : registry_.peers()) {
+    if (!is_job_of(victim.record, peer.incarnation())) continue;
+    if (!may_use_force(victim.record)) return false;
+    has_a_job = true;
+  }
+  return has_a_job && guard("stuck_recoverer_is_fenced");
+}
+
 bool Takeovers::needs_us(const Peer& peer) const {
   if (peer.slot == session_.self().slot || active_.contains(peer.slot)) return false;
   auto rest = rest_until_.find(peer.slot);
   if (rest != rest_until_.end() && heartbeat_.healthy_time() < rest->second) return false;
-  if (peer.record.state != SlotState::fencing) return registry_.is_stale(peer);
+  if (peer.record.state != SlotState::fencing)
+    return registry_.is_stale(peer) || should_be_deposed(peer);
 
   Incarnation recoverer = peer.record.recoverer;
   if (recoverer == session_.self()) return true;
@@ -93,8 +135,8 @@ bool Takeovers::needs_us(const Peer& peer) const {
   return !peer.record.drained && registry_.is_being_fenced(recoverer) && registry_.is_janitor();
 }
 
-Task<> Takeovers::attempt(Incarnation victim) {
-  Status status = co_await advance(victim, TakeoverReason::stale);
+Task<> Takeovers::attempt(Incarnation victim, TakeoverReason reason) {
+  Status status = co_await advance(victim, reason);
   if (status || session_.is_fenced()) co_return;
   spdlog::error("cannot take over from {}: {}", registry_.name_of(victim), status.error().message);
   rest_until_[victim.slot] = heartbeat_.healthy_time() + rest_ticks * session_.beat_interval();
@@ -108,13 +150,13 @@ Task<Status> Takeovers::advance(Incarnation victim, TakeoverReason reason) {
   Slot slot(session_, session_.geometry().slot(victim.slot), lane_for(session_));
   Status status = co_await take_steps(slot, victim, reason);
   if (!status) {
-    // Every command of ours has ended, so a successor need not wait for us to be fenced.
-    (void)co_await slot.update([&](SlotRecord& next) {
+    // Every command of our replay has ended, so a successor need not wait for us to be fenced.
+    (void)co_await tracked(slot.update([&](SlotRecord& next) {
       if (!is_fencing(next, victim) || next.recoverer != session_.self()) return Decision::leave;
       reached("recoverer_yielded");
       next.recoverer = {};
       return Decision::write;
-    });
+    }));
   }
   registry_.note(victim.slot, slot.record(), slot.version());
   active_.erase(victim.slot);
@@ -127,14 +169,16 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
   const Instant began = session_.runtime().now();
   const uint64_t silent_version = registry_.peer(victim.slot).version;
   const bool was_mute = is_mute(registry_.peer(victim.slot));
-  CO_TRY(co_await slot.load_and_update([&](SlotRecord& next) {
+  CO_TRY(co_await tracked(slot.load_and_update([&](SlotRecord& next) {
     if (next.number != victim.number || next.is_reusable()) return Decision::leave;
     if (next.state == SlotState::live) {
       if (reason == TakeoverReason::stale && slot.version() != silent_version) {
         reached("heartbeat_beat_takeover");
         return Decision::leave;
       }
+      if (reason == TakeoverReason::stuck && !progress_.is_stuck(next)) return Decision::leave;
       next.state = SlotState::fencing;
+      next.cost_a_host = next.bulletin.overdue_beats > 0;
       next.mute = was_mute && slot.version() == silent_version;
       next.reason = is_earlier_life(next) ? TakeoverReason::restarted : reason;
     } else {
@@ -152,13 +196,13 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
     }
     next.recoverer = self;
     return Decision::write;
-  }));
+  })));
   if (reason == TakeoverReason::restarted) {
     // We know that it is dead, which spares the wait also if a peer is evicting it.
-    CO_TRY(co_await slot.update([&](SlotRecord& next) {
+    CO_TRY(co_await tracked(slot.update([&](SlotRecord& next) {
       if (!is_fencing(next, victim) || std::exchange(next.mute, true)) return Decision::leave;
       return Decision::write;
-    }));
+    })));
   }
   if (!is_fencing(slot.record(), victim)) co_return ok();
 
@@ -171,24 +215,54 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
 
 Task<Status> Takeovers::drain(Slot& slot, Incarnation victim) {
   spdlog::info("fencing {}", slot->name);
+  if (slot->cost_a_host) co_await charge_its_jobs(victim);
   const Superblock& volume = session_.superblock();
   if (volume.timed_fencing) {
     // It may go on sending for as long as its last heartbeat confirmed it.
     CO_TRY(co_await session_.sleep(session_.confirmation_span() + volume.max_io_delay));
   } else if (guard("device_fence")) {
-    Device& device = session_.device();
-    CO_ASSIGN(Preemption outcome,
-              session_.watch(co_await device.preempt(Key{slot->key}, slot->paths)));
-    if (outcome == Preemption::key_missing && guard("reset_when_key_missing")) {
-      reached("reset_for_missing_key");
-      CO_TRY(session_.watch(co_await device.reset()));
-    }
+    CO_TRY(co_await shut_out_in_time(slot.record()));
   }
-  co_return co_await slot.update([&](SlotRecord& next) {
+  co_return co_await tracked(slot.update([&](SlotRecord& next) {
     if (!is_fencing(next, victim) || next.drained) return Decision::leave;
     next.drained = true;
     return Decision::write;
-  });
+  }));
+}
+
+// Before it is drained, and so before any successor has those jobs.
+Task<> Takeovers::charge_its_jobs(Incarnation recoverer) {
+  for (const Peer& peer : registry_.peers()) {
+    if (!is_job_of(peer.record, recoverer)) continue;
+    Slot job(session_, session_.geometry().slot(peer.slot), lane_for(session_));
+    (void)co_await tracked(job.load_and_update([&](SlotRecord& next) {
+      const bool is_due = is_job_of(next, recoverer) && !std::exchange(next.cost_a_host, true);
+      return is_due ? Decision::write : Decision::leave;
+    }));
+    registry_.note(peer.slot, job.record(), job.version());
+  }
+}
+
+// A preemption may be slow because its abort is, which no force would cure. But one that lands late
+// does no harm, since no key is used twice, so the job can be yielded while it is still out.
+Task<Status> Takeovers::shut_out_in_time(const SlotRecord& victim) {
+  const Duration deadline = heartbeat_.healthy_time() + 2 * progress_.patience();
+  const auto outcome = std::make_shared<std::optional<Status>>();
+  tasks_.spawn(shut_out(victim, outcome));
+  while (!*outcome) {
+    if (heartbeat_.healthy_time() > deadline && guard("slow_preemption_is_yielded")) {
+      reached("preemption_left_running");
+      progress_.lose_patience();
+      co_return fail(recalled());
+    }
+    CO_TRY(co_await session_.wait(finished_, session_.beat_interval()));
+  }
+  co_return **outcome;
+}
+
+Task<> Takeovers::shut_out(SlotRecord victim, std::shared_ptr<std::optional<Status>> outcome) {
+  *outcome = co_await preempt(session_, std::move(victim));
+  finished_.notify_all();
 }
 
 // Its last heartbeat was sent before step 1. In short sleeps, so that a jump of our clock can cut
@@ -198,7 +272,7 @@ Task<Status> Takeovers::wait_until_mute(Slot& slot, Incarnation victim) {
   for (int look = 0; look < looks_while_waiting; ++look) {
     if (!is_fencing(slot.record(), victim) || slot->mute) break;
     CO_TRY(co_await session_.sleep(wait_for_muteness() / looks_while_waiting));
-    CO_TRY(co_await slot.load());
+    CO_TRY(co_await tracked(slot.load()));
   }
   co_return ok();
 }
@@ -212,9 +286,13 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   }
   Replayed replayed;
   if (has_journal) {
-    Result<Replayed> outcome = co_await replay_(victim, slot->bulletin.journal_tail);
+    const uint64_t writes = session_.recovery_writes();
+    Result<Replayed> outcome =
+        co_await session_.recallable(replay_(victim, slot->bulletin.journal_tail));
     // We are about to yield, and a write that is not flushed may be sent again at any time.
-    if (!outcome && guard("yield_is_flushed")) CO_TRY(co_await session_.barrier(Lane::metadata));
+    if (!outcome && session_.recovery_writes() != writes && guard("yield_is_flushed")) {
+      CO_TRY(co_await session_.barrier(Lane::recovery));
+    }
     CO_ASSIGN(replayed, std::move(outcome));
     CO_TRY(co_await wait_until_mute(slot, victim));
   }
@@ -229,16 +307,16 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   if (session_.has(Feature::event_versions) || !guard("new_field_waits_for_its_feature")) {
     event.victim_version = slot->version;
   }
-  co_await record_event(session_, event, lane_for(session_));
+  co_await record_event(session_, event, Lane::recovery);
 
-  CO_TRY(co_await slot.update([&](SlotRecord& next) {
+  CO_TRY(co_await tracked(slot.update([&](SlotRecord& next) {
     if (!is_fencing(next, victim) || next.recoverer != self) return Decision::leave;
     auto used = int64_t(uint64_t(next.bulletin.used_at_tail) + replayed.used_change);
     next.state = SlotState::recovered;
     next.sweep_due = has_journal;
     next.bulletin = {.used_at_tail = used, .used = used};
     return Decision::write;
-  }));
+  })));
   ++completed_;
   spdlog::info("took over from {} in {}, replaying {} records", event.victim_name,
                format_duration(event.took), event.records_replayed);

@@ -3,7 +3,9 @@
 // Invariants:
 // - A journal is replayed only by the recoverer that the slot names, and only once the victim is
 //   drained.
-// - A recoverer is replaced only when it is drained itself, or has yielded with nothing in flight.
+// - A recoverer is replaced only when it is drained itself, or has yielded with nothing of its
+//   replay in flight.
+// - A takeover that is stuck costs at most one more host. After that it uses no force.
 // - A takeover ends only once the victim can answer nothing from memory. That alone rests on
 // clocks.
 // - Draining waits for no other takeover, so hosts that die recovering each other cannot deadlock.
@@ -13,6 +15,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/progress.h"
 #include "cluster/succession.h"
 
 namespace atsfs {
@@ -48,9 +51,17 @@ class Takeovers {
   bool is_earlier_life(const SlotRecord& record) const;
   bool is_kept_for_its_successor(const SlotRecord& record) const;
   bool needs_us(const Peer& peer) const;
-  Task<> attempt(Incarnation victim);
+  bool may_recall() const;
+  bool should_be_deposed(const Peer& peer) const;
+  Task<> attempt(Incarnation victim, TakeoverReason reason);
+  Task<Status> tracked(Task<Status> step) {
+    return session_.recovery_steps().track(std::move(step));
+  }
   Task<Status> take_steps(Slot& slot, Incarnation victim, TakeoverReason reason);
   Task<Status> drain(Slot& slot, Incarnation victim);
+  Task<> charge_its_jobs(Incarnation recoverer);
+  Task<Status> shut_out_in_time(const SlotRecord& victim);
+  Task<> shut_out(SlotRecord victim, std::shared_ptr<std::optional<Status>> outcome);
   Task<Status> wait_until_mute(Slot& slot, Incarnation victim);
   Task<Status> recover(Slot& slot, Incarnation victim, Instant began);
 
@@ -58,6 +69,7 @@ class Takeovers {
   Registry& registry_;
   Heartbeat& heartbeat_;
   Succession& succession_;
+  Progress progress_{session_, registry_, heartbeat_};
   Replay replay_;
   bool stopping_ = false;
   std::set<SlotIndex> active_;

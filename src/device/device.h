@@ -42,7 +42,7 @@ enum class Lane {
   metadata,    // the journal, claims and map pages that a request is waiting for
   data,        // guest I/O
   background,  // zeroing, checkpoints, scans
-  recovery,    // writes for a dead host, which only this incarnation may ever send again
+  recovery,    // for a dead host: only this incarnation may send it again, and see recall()
 };
 
 struct Extent {
@@ -92,6 +92,14 @@ struct Landmark {
 };
 inline constexpr std::string_view lun_has_gone_back =
     "the LUN has gone back in time: it is a clone, or was rolled back";
+
+inline Error recalled() {
+  return {Code::not_ready, "the array did not answer one of its commands"};
+}
+
+inline bool was_recalled(const Status& status) {
+  return !status && status.error().message == recalled().message;
+}
 
 class SavedWrites;
 
@@ -153,6 +161,11 @@ class Device {
 
   // A path that comes up reads it before it carries anything. If it has gone back, that fences.
   virtual void set_landmark(Landmark landmark) = 0;
+
+  // Ends each session that has had a command for `age`, where a session can be ended. Commands are
+  // then sent again as ever, but for those now in the recovery lane: once no copy of them is left,
+  // they fail with Code::not_ready.
+  virtual void recall(Duration age) = 0;
 
   // For timed fencing. After `time`, and until a call names a later one, nothing that changes the
   // LUN is sent outside the control lane, for the first time or again.

@@ -82,10 +82,15 @@ Task<Result<Reply>> ScsiDevice::run(const Command& command, std::optional<Lane> 
   if (!lane) co_return co_await paths_.send(command, Lane::data);
   Budget& budget = budgets_[size_t(lane == Lane::recovery ? Lane::metadata : *lane)];
   uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
+  const uint64_t recalls = paths_.recalls();
   if (!budget.try_take(bytes)) co_await budget.take(bytes);
   for (;;) {
     while (resending_ && order != Order::any) co_await caught_up_.wait();
     uint64_t disturbances = disturbances_;
+    if (paths_.is_recalled(*lane, recalls)) {
+      budget.give_back(bytes);
+      co_return fail(recalled());
+    }
     Result<Reply> reply = co_await paths_.send(command, *lane);
     if (!reply || disturbances == disturbances_ || order == Order::any) {
       budget.give_back(bytes);

@@ -62,11 +62,12 @@ bool PageCopies::are_equal(uint32_t index) const {
   return std::ranges::equal(copy(0, index), copy(1, index));
 }
 
-Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file, bool must_exist) {
+Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file, bool must_exist,
+                                             Lane lane) {
   // Our two reads can each meet one of a peer's two writes.
   for (int attempt = 1;; ++attempt) {
     PageAddress address = root_address(session.geometry(), file.index);
-    CO_ASSIGN(PageCopies copies, co_await PageCopies::read(session, address, 1, Lane::metadata));
+    CO_ASSIGN(PageCopies copies, co_await PageCopies::read(session, address, 1, lane));
     auto root = copies.choose<RootPage>(0, session.geometry(), file);
     if (root && root->version == 0 && must_exist) {
       Status explained =

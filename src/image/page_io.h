@@ -28,7 +28,8 @@ class PageCopies {
 };
 
 // `must_exist` is the lease's `has_root`, as read beforehand.
-Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file, bool must_exist);
+Task<Result<ChosenPage<RootPage>>> read_root(Session& session, FileId file, bool must_exist,
+                                             Lane lane = Lane::metadata);
 
 struct PageWrite {
   PageAddress address;

@@ -18,7 +18,7 @@ inline constexpr size_t max_version_bytes = 23;
 inline constexpr size_t max_wanted_regions = 64;
 
 enum class SlotState : uint8_t { empty, live, fencing, recovered, left };
-enum class TakeoverReason : uint8_t { stale, evicted, restarted };
+enum class TakeoverReason : uint8_t { stale, evicted, restarted, stuck };
 
 // What a host announces with each heartbeat.
 struct Bulletin {
@@ -33,6 +33,8 @@ struct Bulletin {
   bool tidying = false;             // it has space to give back that pending_frees may not count
   bool hungry = false;              // it can find no space: please give back regions that have some
   std::vector<RegionIndex> wanted;  // it has blocks to free in these: please give them back
+  // For how many heartbeats a step of a takeover has waited beyond its patience. Stored apart.
+  uint16_t overdue_beats = 0;
 
   bool operator==(const Bulletin&) const = default;
   static void fields(auto& codec, auto& self) {
@@ -56,8 +58,9 @@ struct SlotRecord {
 
   // While fencing. Only `recoverer` may replay, and none means that the job is open.
   Incarnation recoverer;
-  bool drained = false;  // no command of the victim can land any more
-  bool mute = false;     // nor can it answer from memory
+  bool drained = false;      // no command of the victim can land any more
+  bool mute = false;         // nor can it answer from memory
+  bool cost_a_host = false;  // a recoverer was lost to this takeover, or this is that recoverer
   // `restarted` only while no recoverer has been anything but a later life of the same host.
   TakeoverReason reason = TakeoverReason::stale;
 
@@ -76,11 +79,11 @@ struct SlotRecord {
     codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
           self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
     codec(self.version, self.known_features, self.features_in_use, self.mute);
-    codec(self.is_joining, self.paths);
+    codec(self.is_joining, self.paths, self.cost_a_host, self.bulletin.overdue_beats);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&
-           geometry.has_slot(recoverer) && reason <= TakeoverReason::restarted &&
+           geometry.has_slot(recoverer) && reason <= TakeoverReason::stuck &&
            name.size() <= max_host_name_bytes && version.size() <= max_version_bytes &&
            bulletin.wanted.size() <= max_wanted_regions;
   }
@@ -123,7 +126,7 @@ struct EventRecord {
     codec(self.victim, self.recoverer, self.reason, self.time, self.took, self.records_replayed,
           self.victim_name, self.recoverer_name, self.victim_version);
   }
-  bool is_valid(const Geometry&) const { return reason <= TakeoverReason::restarted; }
+  bool is_valid(const Geometry&) const { return reason <= TakeoverReason::stuck; }
   bool is_farewell() const { return victim == recoverer; }
 };
 

@@ -20,7 +20,7 @@ Task<Result<Records>> read_journal(Session& session, Incarnation victim, Sequenc
   while (const uint32_t pages = scan.pages_wanted()) {
     const PageAddress first{{geometry.journal(victim.slot, scan.next(), 0),
                              geometry.journal(victim.slot, scan.next(), 1)}};
-    CO_ASSIGN(const auto run, co_await PageCopies::read(session, first, pages, Lane::metadata));
+    CO_ASSIGN(const auto run, co_await PageCopies::read(session, first, pages, Lane::recovery));
     for (uint32_t page = 0; page < pages; ++page) {
       CO_TRY(scan.take({run.copy(0, page), run.copy(1, page)}));
     }
@@ -35,7 +35,7 @@ bool still_holds(Incarnation victim, Incarnation owner, Tenure recorded, Tenure 
 
 Task<Status> replay_region(Session& session, Incarnation victim, RegionIndex index,
                            const Records& records) {
-  Claim<RegionRecord> region(session, session.geometry().region(index));
+  Claim<RegionRecord> region(session, session.geometry().region(index), Lane::recovery);
   Status status = co_await region.load_and_update([&](RegionRecord& next) {
     for (const auto& [sequence, record] : records) {
       if (!still_holds(victim, next.owner, record.region_tenure, next.tenure)) {
@@ -53,7 +53,8 @@ Task<Status> replay_region(Session& session, Incarnation victim, RegionIndex ind
 Task<Status> replay_map(Session& session, Incarnation victim, FileIndex index,
                         const LeaseRecord& lease, const Records& records) {
   const Tenure tenure = lease.tenure;
-  CO_ASSIGN(auto root, co_await read_root(session, {index, lease.generation}, lease.has_root));
+  CO_ASSIGN(auto root,
+            co_await read_root(session, {index, lease.generation}, lease.has_root, Lane::recovery));
   MapCache cache(0);
   BlockMap map(session, cache, root);
   for (const auto& [sequence, record] : records) {
@@ -61,7 +62,7 @@ Task<Status> replay_map(Session& session, Incarnation victim, FileIndex index,
       if (!map.has_page(record.logical)) {
         co_return fail(Code::damaged, "the journal names a map page that does not exist");
       }
-      CO_TRY(co_await map.load(record.logical));
+      CO_TRY(co_await map.load(record.logical, Lane::recovery));
     }
     const bool in_root =
         root.page.applied_tenure == tenure && sequence < root.page.applied_sequence;
@@ -88,7 +89,7 @@ Task<Status> replay_map(Session& session, Incarnation victim, FileIndex index,
 }
 
 Task<Status> replay_file(Session& session, Incarnation victim, FileIndex index, Records records) {
-  Claim<LeaseRecord> lease(session, session.geometry().lease(index));
+  Claim<LeaseRecord> lease(session, session.geometry().lease(index), Lane::recovery);
   Status loaded = co_await lease.load();
   if (failed_with(loaded, Code::damaged)) co_return ok();  // nobody can open it
   CO_TRY(loaded);
@@ -120,7 +121,7 @@ Task<Status> replay_file(Session& session, Incarnation victim, FileIndex index, 
 
 Task<Result<Replayed>> replay_journal(Session& session, Incarnation victim, Sequence tail) {
   // What we read must be what a later recoverer would read, even after a power cut.
-  if (guard("flush_before_replay")) CO_TRY(co_await session.flush(Lane::metadata));
+  if (guard("flush_before_replay")) CO_TRY(co_await session.flush(Lane::recovery));
   CO_ASSIGN(Records records, co_await read_journal(session, victim, tail));
 
   Replayed replayed{records.size()};

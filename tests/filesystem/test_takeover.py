@@ -101,6 +101,33 @@ def test_a_stall_of_all_hosts_costs_only_time(make_lab):
         verify(lab.hosts[0].mount / host.name, seed)
 
 
+def test_one_stuck_write_at_the_recoverer_holds_up_no_takeover_and_costs_no_guest(make_lab):
+    lab = make_lab(hosts=3, stale_window=LONG_WINDOW)
+    victim, *survivors = lab.hosts
+    with contextlib.ExitStack() as stack:
+        guests = [stack.enter_context(opened(host.mount / host.name)) for host in survivors]
+        for guest in guests:
+            write_and_sync(guest, "guest")
+        with doomed(victim.mount / "image") as image:
+            write_and_sync(image, "saved", blocks=1)
+            root = lab.json("inspect", lab.url, "root", "image")["records"][0]["sector"]
+            for host in victim, survivors[0]:  # so the victim leaves the root page to a replay
+                stuck = lab.san.fault("stall", host=host.name, op="write", sectors=f"{root}+1")
+                stack.callback(lab.san.clear, stuck)
+            write_and_sync(image, "saved")
+            victim.kill()
+        lab.atsfs("evict", survivors[0].mount, victim.name, timeout=60)
+        (event,) = lab.json("events")["events"]
+        assert event["recoverer"] == survivors[1].name
+
+        with opened(survivors[1].mount / "image") as heir:
+            write_and_sync(heir, "heir", blocks=40)
+        for guest in guests:
+            write_and_sync(guest, "guest")
+    verify(survivors[0].mount / "image", "heir", blocks=40)
+    lab.check()
+
+
 def test_evicting_a_host_that_was_already_taken_over_succeeds(make_lab):
     lab = make_lab(hosts=2, stale_window=LONG_WINDOW)
     dead, survivor = lab.hosts

@@ -55,6 +55,7 @@ class MemoryDevice final : public Device {
   void note_announced(Sector, PathBits) override {}
   void forget_slot() override {}
   Task<Status> reset() override { return reach({}); }
+  void recall(Duration) override {}
   void hold_changes_after(Instant) override {}  // it sends nothing twice
   void abandon(std::string) override { is_abandoned_ = true; }
   Task<> close() override { co_return; }

@@ -82,29 +82,18 @@ struct Render {
             FIELD(label)};
   }
   static Json of(const Bulletin& record) {
-    return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),   FIELD(held_blocks),
-            FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted)};
+    return {FIELD(journal_tail), FIELD(used_at_tail),  FIELD(used),
+            FIELD(held_blocks),  FIELD(pending_frees), FIELD(tidying),
+            FIELD(hungry),       FIELD(wanted),        FIELD(overdue_beats)};
   }
   static Json of(const SlotRecord& record) {
-    return {FIELD(state),
-            FIELD(number),
-            FIELD(key),
-            FIELD(machine_id),
-            FIELD(joined),
-            FIELD(beat_at),
-            FIELD(beats),
-            FIELD(recoverer),
-            FIELD(drained),
-            FIELD(reason),
-            FIELD(sweep_due),
-            FIELD(name),
-            FIELD(bulletin),
-            FIELD(version),
-            FIELD(known_features),
-            FIELD(features_in_use),
-            FIELD(mute),
-            FIELD(is_joining),
-            FIELD(paths)};
+    return {FIELD(state),           FIELD(number),     FIELD(key),
+            FIELD(machine_id),      FIELD(joined),     FIELD(beat_at),
+            FIELD(beats),           FIELD(recoverer),  FIELD(drained),
+            FIELD(reason),          FIELD(sweep_due),  FIELD(name),
+            FIELD(bulletin),        FIELD(version),    FIELD(known_features),
+            FIELD(features_in_use), FIELD(mute),       FIELD(is_joining),
+            FIELD(paths),           FIELD(cost_a_host)};
   }
   static Json of(const EventRecord& record) {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),
@@ -187,7 +176,7 @@ std::string_view name_of(SlotState state) {
 }
 
 std::string_view name_of(TakeoverReason reason) {
-  return pick({"stale", "evicted", "restarted"}, reason);
+  return pick({"stale", "evicted", "restarted", "stuck"}, reason);
 }
 
 std::string format_time(WallTime time) {

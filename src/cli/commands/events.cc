@@ -12,6 +12,8 @@ const char* explain(TakeoverReason reason) {
       return "an operator evicted it";
     case TakeoverReason::restarted:
       return "its daemon restarted";
+    case TakeoverReason::stuck:
+      return "it was stuck in taking another host over";
   }
   std::unreachable();
 }

@@ -31,6 +31,7 @@ class KernelPath final : public Path {
 
   Task<Reply> execute(const Command& command) override;
   Task<Reply> reset_unit() override;
+  bool can_end_commands() const override { return false; }
   bool may_have_missed_a_notice() override;
 
  private:

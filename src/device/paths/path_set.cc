@@ -48,14 +48,26 @@ void PathSet::hold_changes_after(Instant time) {
   links_.changed().notify_all();
 }
 
+void PathSet::recall(Duration age) {
+  ++recalls_;
+  watch_.drop_holders_of_older_than(age);
+}
+
+bool PathSet::is_recalled(Lane lane, uint64_t recalls_before) const {
+  return lane == Lane::recovery && recalls_before != recalls_ &&
+         guard("recalled_command_is_given_up");
+}
+
 bool PathSet::must_hold(const Command& command, Lane lane) const {
   return changes_held_after_ && lane != Lane::control && scsi::changes_state(command) &&
          runtime_.now() > *changes_held_after_;
 }
 
 Task<Result<Reply>> PathSet::send(const Command& command, Lane lane) {
+  const uint64_t recalls = recalls_;
   uint32_t failures = 0;
   for (uint32_t attempt = 0;; ++attempt) {
+    if (is_recalled(lane, recalls)) co_return fail(recalled());
     Link* link = nullptr;
     while (must_hold(command, lane) || !(link = links_.choose(announcement_.needed_for(command)))) {
       CO_TRY(links_.check_not_ended());

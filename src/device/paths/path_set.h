@@ -32,6 +32,9 @@ class PathSet {
 
   // The reply is the command's result: all that can be waited out or retried has been.
   Task<Result<Reply>> send(const Command& command, Lane lane = Lane::control);
+  void recall(Duration age);
+  uint64_t recalls() const { return recalls_; }
+  bool is_recalled(Lane lane, uint64_t recalls_before) const;
   void hold_changes_after(Instant time);
   // Also notices if one of ours is missing.
   Task<Result<std::vector<uint64_t>>> read_keys();
@@ -51,6 +54,7 @@ class PathSet {
   LinkKeeper keeper_;
   StallWatch watch_;
   std::optional<Instant> changes_held_after_;
+  uint64_t recalls_ = 0;
 };
 
 }  // namespace atsfs

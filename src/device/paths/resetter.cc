@@ -8,12 +8,26 @@ namespace atsfs {
 // Each reset disturbs every host, and the takeovers after a crash of all hosts each want one.
 Task<Status> Resetter::reset() {
   const uint64_t needed = resets_begun_ + 1;
+  give_up_on_a_forgotten_reset();
   auto turn = co_await resetting_.acquire();
   if (last_good_reset_ >= needed) co_return links_.check_not_ended();
   const uint64_t number = ++resets_begun_;
   CO_TRY(co_await send_reset());
   last_good_reset_ = number;
   co_return ok();
+}
+
+// It is sent again in a new session. Only a new caller does this, so a slow one is not sent for
+// ever.
+void Resetter::give_up_on_a_forgotten_reset() {
+  constexpr uint64_t patience_ticks = 20;
+  if (links_.tick() - sent_at_tick_ < patience_ticks || !guard("forgotten_reset_is_sent_again"))
+    return;
+  for (Link& link : links_.all()) {
+    if (link.resets > 0 && link.path->can_end_commands()) {
+      links_.drop(link, link.session, "the array has forgotten a reset");
+    }
+  }
 }
 
 Task<Status> Resetter::finish_preemption() {
@@ -28,6 +42,7 @@ Task<Status> Resetter::send_reset() {
     CO_ASSIGN(Link * link, co_await links_.wait_for_usable());
     Session session = link->session;
     ++link->resets;
+    sent_at_tick_ = links_.tick();
     co_await let_commands_end(*link);
     Reply reply = co_await link->path->reset_unit();
     CO_TRY(links_.check_not_ended());

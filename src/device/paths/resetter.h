@@ -18,12 +18,13 @@ class Resetter {
   Task<Status> finish_preemption();
 
  private:
+  void give_up_on_a_forgotten_reset();
   Task<Status> send_reset();
   Task<> let_commands_end(Link& link);
 
   Links& links_;
   KnownLun& lun_;
-  uint64_t resets_begun_ = 0, last_good_reset_ = 0;
+  uint64_t resets_begun_ = 0, last_good_reset_ = 0, sent_at_tick_ = 0;
   Semaphore resetting_;
 };
 

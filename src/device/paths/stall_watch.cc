@@ -37,12 +37,23 @@ Task<> StallWatch::run() {
   }
 }
 
+uint64_t StallWatch::age_of_oldest_command(Link& link) const {
+  std::erase_if(link.outstanding_by_tick, [](const auto& entry) { return entry.second == 0; });
+  return link.outstanding == 0 ? 0 : links_.tick() - link.outstanding_by_tick.begin()->first;
+}
+
+void StallWatch::drop_holders_of_older_than(Duration age) {
+  for (Link& link : links_.all()) {
+    if (link.usable && link.path->can_end_commands() && age_of_oldest_command(link) * 1s >= age) {
+      links_.drop(link, link.session, "a takeover is waiting for a command that does not end");
+    }
+  }
+}
+
 void StallWatch::inspect(Link& link) {
   if (!link.path->is_connected()) return links_.drop(link, link.session, "the connection was lost");
 
-  std::erase_if(link.outstanding_by_tick, [](const auto& entry) { return entry.second == 0; });
-  uint64_t oldest =
-      link.outstanding == 0 ? 0 : links_.tick() - link.outstanding_by_tick.begin()->first;
+  const uint64_t oldest = age_of_oldest_command(link);
   bool quiet = link.answered_at_tick != links_.tick();
   if (oldest > 0 && quiet) ++link.silent_ticks;
 

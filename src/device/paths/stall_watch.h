@@ -16,8 +16,10 @@ class StallWatch {
         failover_ticks_(uint32_t(std::max<int64_t>(failover_after / 1s, 1))) {}
 
   Task<> run();  // until the links have ended
+  void drop_holders_of_older_than(Duration age);
 
  private:
+  uint64_t age_of_oldest_command(Link& link) const;  // in ticks
   void inspect(Link& link);
   Task<> probe(Link& link);
 

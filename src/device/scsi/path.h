@@ -69,6 +69,8 @@ class Path {
   // commands return too, as aborted or lost, even if the array drops them in silence.
   virtual Task<Reply> reset_unit() = 0;
 
+  // False if the session is the kernel's, so that disconnect() and connect() end no command.
+  virtual bool can_end_commands() const { return true; }
   // For a path whose session others use too: since the last call or connect(), somebody else may
   // have been told that the array lost its cache.
   virtual bool may_have_missed_a_notice() { return false; }

@@ -18,6 +18,7 @@ Faults::Faults(Referee& referee) : referee_(referee), cluster_(referee.cluster()
 
 Faults::~Faults() {
   cluster_.audit = nullptr;
+  cluster_.world().cancel(stuck_timer_);
   cancel_timers();
 }
 
@@ -89,6 +90,38 @@ san::Treatment Faults::hold(Life& life, san::CommandId command, san::Effect plac
   return {.effect = place};
 }
 
+san::Treatment Faults::stick(Life& life, san::CommandId command, san::Effect place) {
+  trace("{} has a command stuck at {}", life.fate.name, int(place));
+  ATSFS_ASSERT(!stuck_);
+  stuck_ = command;
+  referee_.note_impaired(life, reconnection);
+  stuck_timer_ =
+      cluster_.world().schedule(1s, [=, this, &life] { tend_stuck_command(life, place); });
+  return {.effect = place};
+}
+
+// It may hold up that host's own requests, but is no excuse for fencing it.
+void Faults::tend_stuck_command(Life& life, san::Effect place) {
+  life.fate.impaired_until = std::max(life.fate.impaired_until, cluster_.world().elapsed() + 1s);
+  auto is_pending = [](Life& any) { return any.fate.deposed.has_come() && any.fate.has_slot; };
+  if (std::ranges::any_of(cluster_.lives(), is_pending)) {
+    stuck_timer_ =
+        cluster_.world().schedule(1s, [=, this, &life] { tend_stuck_command(life, place); });
+    return;
+  }
+  holds_.emplace_back(*stuck_, place);
+  release(*std::exchange(stuck_, std::nullopt), place, 10ms);
+}
+
+void Faults::clear_array() {
+  san::Array& array = cluster_.array();
+  if (!stuck_) return array.clear_faults();
+  for (const auto& [id, fault] : array.faults()) array.clear(id);
+  for (const san::HeldCommand& held : array.held()) {
+    if (held.id != stuck_) array.release(held.id);
+  }
+}
+
 // It may not have reached the place yet, or may be gone.
 void Faults::release(san::CommandId command, san::Effect place, Duration retry) {
   for (const san::HeldCommand& held : cluster_.array().held()) {
@@ -155,13 +188,13 @@ void Faults::jump_clock(Life& life, Duration forward, Duration wall_shift) {
 void Faults::heal() {
   trace("all faults end");
   cancel_timers();
-  cluster_.array().clear_faults();
+  clear_array();
   for (size_t host = 0; host < cluster_.hosts(); ++host) cluster_.machine(host).runtime.resume();
   // A command that was let go, or whose abort has ended, may yet reach the place where it is held.
   Duration end = std::max({outage_ends_, aborts_end_, cluster_.world().elapsed()});
   while (cluster_.world().elapsed() <= end) {
     cluster_.run_for(50ms);
-    cluster_.array().clear_faults();
+    clear_array();
   }
   // A slow zeroing can take longer than that to get there.
   for (auto [command, place] : std::exchange(holds_, {})) release(command, place, 10ms);

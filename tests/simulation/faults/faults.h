@@ -18,6 +18,9 @@ class Faults {
   void stall_all(san::Effect place, Duration duration);
   // Keeps a command where it is, for `duration`. For use inside a Tripwire's action.
   san::Treatment hold(Life& life, san::CommandId command, san::Effect place, Duration duration);
+  // Likewise, but until no takeover is pending, even beyond heal(). So it extends no deadline of
+  // P5.
+  san::Treatment stick(Life& life, san::CommandId command, san::Effect place);
   void drop_connections(Life& life, std::optional<uint16_t> portal);
   void fail_commands(san::Fault fault);
   void reconfigure(san::Configuration next);
@@ -37,6 +40,8 @@ class Faults {
 
  private:
   void release(san::CommandId command, san::Effect place, Duration retry);
+  void tend_stuck_command(Life& life, san::Effect place);
+  void clear_array();
   void cancel_timers();
   void observe(Life& life, const san::AuditEvent& event);
 
@@ -44,6 +49,8 @@ class Faults {
   SimulatedCluster& cluster_;
   std::vector<TimerId> timers_;
   std::vector<std::pair<san::CommandId, san::Effect>> holds_;
+  std::optional<san::CommandId> stuck_;
+  TimerId stuck_timer_;
   Duration outage_ends_{}, aborts_end_{};
   std::vector<san::SectorRange> unflushed_metadata_;
 };

@@ -12,18 +12,19 @@ constexpr uint32_t long_errors_weight = 30;
 }  // namespace
 
 const Nemesis::Kind Nemesis::kinds[] = {
-    {8, &Nemesis::crash},          {4, &Nemesis::crash_with_queue},
-    {1, &Nemesis::crash_all},      {6, &Nemesis::pause},
-    {8, &Nemesis::stall},          {2, &Nemesis::stall_all},
-    {3, &Nemesis::cut_off},        {3, &Nemesis::drop_connections},
-    {4, &Nemesis::spoil_commands}, {3, &Nemesis::spoil_aborts},
-    {1, &Nemesis::fail_commands},  {5, &Nemesis::power_cut},
-    {3, &Nemesis::disturb_clock},  {3, &Nemesis::evict},
-    {2, &Nemesis::unmount},        {1, &Nemesis::grow},
-    {4, &Nemesis::answer_oddly},   {3, &Nemesis::upgrade},
-    {6, &Nemesis::restart},        {2, &Nemesis::refuse_for_now},
-    {1, &Nemesis::reconfigure},    {3, &Nemesis::give_odd_news},
-    {2, &Nemesis::put_on_standby}, {2, &Nemesis::meddle},
+    {8, &Nemesis::crash},           {4, &Nemesis::crash_with_queue},
+    {1, &Nemesis::crash_all},       {6, &Nemesis::pause},
+    {8, &Nemesis::stall},           {2, &Nemesis::stall_all},
+    {3, &Nemesis::cut_off},         {3, &Nemesis::drop_connections},
+    {4, &Nemesis::spoil_commands},  {3, &Nemesis::spoil_aborts},
+    {1, &Nemesis::fail_commands},   {5, &Nemesis::power_cut},
+    {3, &Nemesis::disturb_clock},   {3, &Nemesis::evict},
+    {2, &Nemesis::unmount},         {1, &Nemesis::grow},
+    {4, &Nemesis::answer_oddly},    {3, &Nemesis::upgrade},
+    {6, &Nemesis::restart},         {2, &Nemesis::refuse_for_now},
+    {1, &Nemesis::reconfigure},     {3, &Nemesis::give_odd_news},
+    {2, &Nemesis::put_on_standby},  {2, &Nemesis::meddle},
+    {6, &Nemesis::stick_a_command},
 };
 
 Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dice, Errors errors)
@@ -80,6 +81,17 @@ void Nemesis::tend_hosts() {
     state = {};
     start_some_version(host);
   }
+}
+
+// Once in a run, a takeover meets a command that the array never answers.
+void Nemesis::stick_a_command(Life& victim) {
+  if (cluster_.options().format.timed_fencing || has_stuck_a_command_) return;
+  tripwire_.arm_for_takeover(dice_.below(24), [this](Life& life, const san::CommandView& command) {
+    has_stuck_a_command_ = true;
+    return faults_.stick(life, command.id, some_place());
+  });
+  faults_.crash(victim);
+  if (dice_.one_in(2)) evict(victim);
 }
 
 void Nemesis::plan_fault() {

@@ -58,6 +58,7 @@ class Nemesis {
   void prolong(Life& life, san::Fault& fault);
   void power_cut(Life& life);
   void disturb_clock(Life& life);
+  void stick_a_command(Life& victim);
   void evict(Life& life);
   void unmount(Life& life);
   void grow(Life& life);
@@ -89,6 +90,7 @@ class Nemesis {
   std::vector<uint32_t> weights_;
   std::vector<HostState> hosts_;
   Duration delays_began_{}, delays_end_{};  // of the latest run of delays that overlap
+  bool has_stuck_a_command_ = false;
   TaskGroup errands_;
 };
 

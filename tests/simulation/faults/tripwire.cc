@@ -18,6 +18,20 @@ std::optional<std::pair<SlotRecord, SlotRecord>> slot_change(const san::CommandV
   return std::pair(before->record, after->record);
 }
 
+bool may_hold_up_heartbeat(Life& life, const san::CommandView& command,
+                           const SimulatedCluster& cluster) {
+  using enum san::Operation;
+  if (command.operation == flush) return !cluster.options().array.force_unit_access;
+  if (command.operation == other) return true;
+  if (command.ranges.empty()) return false;
+  const san::SectorRange range = command.ranges.front();
+  const Geometry& geometry = cluster.geometry();
+  const bool is_slot =
+      range.first >= geometry.slot_table.value && range.first < geometry.event_table.value;
+  return is_slot &&
+         (range.count > 1 || range.first == geometry.slot(life.volume().incarnation().slot).value);
+}
+
 }  // namespace
 
 bool is_step(const san::CommandView& command, const Geometry& geometry) {
@@ -60,6 +74,16 @@ void Tripwire::arm_for_step(Life& life, uint64_t skip, Action action) {
     return &sender == &life && is_step(command, cluster_.geometry());
   };
   arm(is_its_step, skip, std::move(action));
+}
+
+void Tripwire::arm_for_takeover(uint64_t skip, Action action) {
+  auto is_its_command = [this, recoverer = (Life*)nullptr](
+                            Life& life, const san::CommandView& command) mutable {
+    if (!recoverer && life.is_serving() && fences_a_peer(command, cluster_.geometry()))
+      recoverer = &life;
+    return &life == recoverer && !may_hold_up_heartbeat(life, command, cluster_);
+  };
+  arm(is_its_command, skip, std::move(action));
 }
 
 }  // namespace atsfs::sim

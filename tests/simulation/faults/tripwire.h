@@ -27,6 +27,9 @@ class Tripwire {
   // again but must not call the array.
   void arm(Filter filter, uint64_t skip, Action action);
   void arm_for_step(Life& life, uint64_t skip, Action action);
+  // For the next host to begin a takeover: any of its commands from step 1 on, reads too, that its
+  // heartbeat does not wait for.
+  void arm_for_takeover(uint64_t skip, Action action);
   void disarm() { action_ = nullptr; }
   bool is_armed() const { return action_ != nullptr; }
 

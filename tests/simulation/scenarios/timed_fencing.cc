@@ -188,6 +188,28 @@ SCENARIO(timed_fencing_holds_back_a_deposed_recoverer) {
   stage.finish();
 }
 
+// Likewise, but what it has left to write is the victim's slot.
+SCENARIO(timed_fencing_keeps_a_deposed_recoverer_from_the_slot) {
+  Stage stage(fenced_by(seed, declared_delay));
+  const Geometry& geometry = stage.cluster.geometry();
+  auto refuse = [&](Life& life, Life& owner, Duration duration) {
+    const Sector slot = geometry.slot(owner.volume().incarnation().slot);
+    stage.faults.hinder(
+        life, {san::Effect::busy,
+               {.operations = {san::Operation::compare_and_write}, .sectors = {{slot.value, 1}}},
+               duration});
+  };
+  Life &victim = stage.life(0), &recoverer = stage.life(1);
+  stage.faults.crash(victim);
+  refuse(stage.life(2), victim, 4 * declared_delay);
+  stage.wait_until([&] { return victim.fate.deposed.has_come(); }, "the takeover begins");
+  refuse(recoverer, victim, 5 * declared_delay / 2);
+  refuse(recoverer, recoverer, 3 * declared_delay);
+  stage.cluster.run_for(8 * declared_delay);
+  require(recoverer.fate.recovered.has_come(), "progress", "nobody was deposed");
+  stage.finish();
+}
+
 // From a host's death until a peer has written to its image.
 SCENARIO(failover_times) {
   for (Duration max_io_delay : {0s, 5s, 30s, 90s}) {

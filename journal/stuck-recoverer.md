@@ -1,0 +1,49 @@
+# A recoverer that is stuck
+
+## The problem
+
+Only a silent recoverer was ever replaced. One whose heartbeat was healthy, but whose replay had a write that the array never
+answered, kept the job until the device gave up on the command after 120 s: 138 s in all, where P5 allows 75.
+Nobody else may simply replay, because that write could land later, over a newer map.
+
+## Options
+
+1. **Peers fence a recoverer that makes no progress.** Always safe, and it needs nothing of the recoverer. But its guests
+   die for one lost command, and if it is the sector that is stuck, so do the next host's, and the next.
+2. **Lower the device's 120 s for all commands.** It cures a single stuck write. But it kills every host's slow zeroing and
+   slow flushes, and a host whose writes to that place always stick keeps the job for ever.
+3. **The recoverer ends the session that holds the command, fails the replay, and yields.** Its guests see one login. It needs
+   a session that can be ended, which a kernel device does not give us, and a flush that returns.
+
+We do 3, and 1 when 3 has not happened 25 s later. Each can be seen alone by removing the other's guard. With only 1, a sole survivor misses
+P5, and a recoverer whose writes all stick is fenced. With only 3, a recoverer whose flushes stick misses P5.
+Option 2 was not built.
+
+**Progress is the age of the oldest unanswered command,** and not a count of answers. A count lets one takeover that fails and
+retries hide another that is stuck. The recoverer publishes it in its own slot, in heartbeats beyond its patience. So a peer needs no
+history and no clock to judge it, a stall counts for nothing, and a heartbeat on another thread can carry it as it is.
+
+**Even option 3 can lose a host.** A login waits until the old session's commands are aborted, and a target whose backing store hangs cannot
+abort them. The recoverer then falls silent and is taken over, and its successor does the same. So a host says that it is overdue
+*before* it recalls, and whoever fences such a host marks its jobs `cost_a_host`. A marked takeover uses no more force. With
+a sector that nobody can write for 115 s and five survivors, no host is lost if aborts work, and one if they take 15 s. Without the mark the
+second scenario loses more.
+
+**A preemption gets no force at all.** It is slow exactly when the victim has I/O stuck in the array, which is a common reason for
+its death. Since it does no harm by landing late, the job is given up with the preemption still out. The price is that the next
+recoverer finds the key gone and resets the LUN, 30 s into a slow abort.
+
+## What failed
+
+- **Recalling at every heartbeat while overdue.** A flush that took 20 s was killed every 8 s, never ended, and got its host fenced.
+  It is now once for each command.
+- **Then the same host was fenced again.** A flush that straddles a lost session is sent twice more, so 18 + 20 + 20 s passed the limit. The
+  first flush of a replay can now be given up, as nothing has been written yet, and the next try has twice the patience.
+- **I had forgotten resets.** The first 4,000 seeds with a stuck command found one in which it was the reply to a LUN reset. Resets queue behind
+  one another, and nothing ever timed one out.
+
+## What is left
+
+A flush in the *middle* of a replay that takes over about 17 s, twice running, costs the recoverer its place, once for each takeover.
+The device's own rule, which ends a session after 120 s without an answer, knows nothing of the mark. On a target that cannot abort
+for that long, it can still silence one host after another, as it could before.

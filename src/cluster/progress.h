@@ -1,0 +1,43 @@
+// A recoverer's account of its own progress, which its heartbeat carries.
+//
+// A step of a takeover that the array has not answered within this host's patience is overdue. The
+// host says so in its slot, and then recalls its commands, so that it can finish the job or yield
+// it. If it is overdue for long all the same, it is stuck, and a peer fences it.
+//
+// Invariants:
+// - Time is counted in this host's own good heartbeats, so a stall uses none of it (P8).
+// - A recall can cost this host its heartbeat, if the array cannot abort the command. So it comes
+//   only after the slot says "overdue", and peers can tell that the takeover was the cause.
+#pragma once
+
+#include "cluster/heartbeat.h"
+
+namespace atsfs {
+
+class Progress {
+ public:
+  Progress(Session& session, Registry& registry, Heartbeat& heartbeat)
+      : session_(session), registry_(registry), heartbeat_(heartbeat) {}
+
+  // After each tick.
+  void review(bool may_recall);
+  bool is_overdue() const { return heartbeat_.bulletin().overdue_beats > 0; }
+  bool is_stuck(const SlotRecord& recoverer) const;
+
+  // Doubles each time that it runs out, so that an array which is only slow gets there in the end.
+  Duration patience() const { return patience_; }
+  void lose_patience();
+
+ private:
+  static constexpr Duration first_patience = 15s;
+
+  Session& session_;
+  Registry& registry_;
+  Heartbeat& heartbeat_;
+  Duration patience_ = first_patience;
+  std::optional<uint64_t> oldest_step_;
+  uint64_t oldest_since_beat_ = 0;
+  bool has_recalled_ = false;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,224 @@
+// A recoverer whose heartbeat is healthy, and whose takeover gets nowhere (P5). No host that is
+// well may be lost to that if it can be helped (P8), and what was stuck must do no harm (P3).
+#include "layout/pages.h"
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+using enum san::Operation;
+
+// h0 has died with changes that only its journal knows. Every other host has a guest.
+struct Outage {
+  Outage(uint64_t seed, size_t hosts, uint16_t paths = 1) : stage(options_for(seed, hosts, paths)) {
+    for (size_t host = 1; host < hosts; ++host) {
+      guests.push_back(&stage.create(host, fmt::format("guest{}", host)));
+      stage.populate(*guests.back(), 0, 1);
+    }
+    stage.cluster.run_for(stage.window());
+    CheckedFile& image = stage.create(0, "image");
+    root = root_address(stage.cluster.geometry(), image.id().index).copies[0];
+    stage.populate(image, 0, 2);
+    stage.faults.crash(victim);
+  }
+
+  static ClusterOptions options_for(uint64_t seed, size_t hosts, uint16_t paths) {
+    ClusterOptions options = small_cluster(seed, hosts);
+    options.paths = paths;
+    options.format.stale_window = 8s;
+    fit_array(options, 24);
+    return options;
+  }
+
+  // Calls `action` just after step 1.
+  void on_first_step(std::function<void(Life& recoverer)> action) {
+    stage.wait_until([&] { return victim.fate.deposed.has_come(); }, "the takeover begins");
+    SectorBytes bytes;
+    const Geometry& geometry = stage.cluster.geometry();
+    const Sector slot = geometry.slot(victim.volume().incarnation().slot);
+    stage.cluster.array().peek(slot, bytes);
+    const Incarnation named = decode<SlotRecord>(bytes, geometry, slot).value().record.recoverer;
+    for (Life& life : stage.cluster.lives()) {
+      if (life.volume().incarnation() == named) first_recoverer = &life;
+    }
+    action(*first_recoverer);
+  }
+
+  void require_recovery_in_time() {
+    const Duration deadline =
+        victim.fate.ended.time + reclaim_limit(stage.cluster.options().format);
+    require(stage.cluster.world().run_until([&] { return victim.fate.recovered.has_come(); },
+                                            deadline - stage.cluster.world().elapsed()),
+            "P5", "the dead host was not recovered in time");
+  }
+
+  void require_losses_of_at_most(ptrdiff_t hosts) {
+    const auto lost = std::ranges::count_if(stage.cluster.lives(), [&](Life& life) {
+      return &life != &victim && (life.fate.deposed.has_come() || !life.is_serving());
+    });
+    require(lost <= hosts, "P8", "one takeover has cost {} more hosts", lost);
+  }
+
+  // The heir changes the map that the replay wrote, so a late write of that would show.
+  void go_on_and_finish() {
+    size_t heir = 1;
+    auto is_unfit = [&](Life& life) {
+      return &life == first_recoverer || life.fate.deposed.has_come();
+    };
+    while (heir + 1 < stage.cluster.hosts() && is_unfit(stage.life(heir))) ++heir;
+    CheckedFile& image = stage.open(heir, "image");
+    stage.populate(image, 2, 2);
+    stage.close(image);
+    stage.populate(*guests[heir - 1], 0, 2);
+    stage.finish({});
+  }
+
+  Stage stage;
+  Life& victim = stage.life(0);
+  std::vector<CheckedFile*> guests;
+  Sector root;
+  Life* first_recoverer = nullptr;
+};
+
+// False once the takeover has fewer commands than that.
+bool stick_one_command(uint64_t seed, size_t hosts, uint64_t skip, san::Effect place) {
+  Outage outage(seed, hosts, 1 + skip % 2);
+  Stage& stage = outage.stage;
+  stage.tripwire.arm_for_takeover(skip, [&](Life& life, const san::CommandView& command) {
+    return stage.faults.hold(life, command.id, place, 1h);
+  });
+  outage.require_recovery_in_time();
+  const bool was_stuck = !stage.tripwire.is_armed();
+  stage.tripwire.disarm();
+  // A command that the takeover did not wait for is not this scenario's concern.
+  if (stage.cluster.world().elapsed() < outage.victim.fate.deposed.time + 5s) stage.faults.heal();
+  stage.cluster.run_for(5s);
+  outage.require_losses_of_at_most(0);
+  outage.go_on_and_finish();
+  return was_stuck;
+}
+
+SCENARIO(any_one_command_of_a_takeover_may_be_stuck) {
+  for (size_t hosts : {2, 3}) {
+    for (san::Effect place : {hold_in_fabric, hold_inside, hold_reply}) {
+      uint64_t skip = 0;
+      while (stick_one_command(seed, hosts, skip, place)) ++skip;
+      require(skip >= 12, "progress", "a takeover had only {} commands", skip);
+    }
+  }
+}
+
+SCENARIO(the_only_survivor_gets_past_a_stuck_write) {
+  Outage outage(seed, 2);
+  outage.on_first_step([&](Life& recoverer) {
+    outage.stage.faults.hinder(
+        recoverer,
+        {hold_in_fabric, {.operations = {write}, .sectors = {{outage.root.value, 1}}}, 1h, 1});
+  });
+  outage.require_recovery_in_time();
+  outage.require_losses_of_at_most(0);
+  outage.go_on_and_finish();
+}
+
+SCENARIO(a_recoverer_whose_writes_all_stick_yields_and_lives) {
+  Outage outage(seed, 3);
+  outage.on_first_step([&](Life& recoverer) {
+    outage.stage.faults.hinder(
+        recoverer,
+        {hold_in_fabric, {.operations = {write}, .sectors = {{outage.root.value, 1}}}, 1h});
+  });
+  outage.require_recovery_in_time();
+  outage.require_losses_of_at_most(0);
+  outage.go_on_and_finish();
+}
+
+// Having written, it may not yield before it has flushed, and only its first flush ends.
+SCENARIO(a_recoverer_that_cannot_yield_is_fenced) {
+  Outage outage(seed, 3);
+  outage.on_first_step([&](Life& recoverer) {
+    outage.stage.faults.hinder(recoverer, {hold_in_fabric, {.operations = {flush}}, 1h, {}, 1});
+  });
+  outage.require_recovery_in_time();
+  outage.require_losses_of_at_most(1);
+  outage.go_on_and_finish();
+}
+
+// Nobody can write the root page. With `abort_time`, a host that tries to end its write falls
+// silent.
+void stick_a_sector(uint64_t seed, Duration abort_time, ptrdiff_t losses) {
+  constexpr Duration duration = 115s;
+  Outage outage(seed, 6);
+  Stage& stage = outage.stage;
+  for (size_t host = 1; host < stage.cluster.hosts(); ++host) {
+    stage.faults.hinder(
+        stage.life(host),
+        {hold_inside, {.operations = {write}, .sectors = {{outage.root.value, 1}}}, duration});
+    if (abort_time == 0s) continue;
+    stage.faults.hinder(stage.life(host),
+                        {.effect = slow_abort, .duration = duration, .delay = abort_time});
+  }
+  stage.cluster.run_for(duration - 1s);
+  require(!outage.victim.fate.recovered.has_come(), "progress", "the sector was not needed");
+  outage.require_losses_of_at_most(losses);
+  stage.wait_for_recovery(outage.victim);
+  stage.cluster.run_for(abort_time);
+  outage.go_on_and_finish();
+}
+
+SCENARIO(a_stuck_sector_costs_no_host) { stick_a_sector(seed, 0s, 0); }
+SCENARIO(a_stuck_sector_that_resists_aborts_costs_one_host) { stick_a_sector(seed, 15s, 1); }
+
+// Every command of the replay takes `delay`, while heartbeats are prompt. Returns how often
+// the root page was sent.
+uint64_t replay_slowly(uint64_t seed, Duration delay) {
+  Outage outage(seed, 3);
+  Stage& stage = outage.stage;
+  uint64_t root_writes = 0;
+  stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    const bool is_slow = command.operation == write || command.operation == flush;
+    if (!is_slow || !outage.victim.fate.deposed.has_come()) return san::Treatment{};
+    root_writes += command.operation == write && command.ranges.front().first == outage.root.value;
+    return stage.faults.hold(life, command.id, hold_in_fabric, delay);
+  };
+  stage.wait_until([&] { return outage.victim.fate.recovered.has_come(); }, "the replay has ended");
+  stage.cluster.intercept = nullptr;
+  outage.require_losses_of_at_most(0);
+  stage.faults.heal();
+  outage.go_on_and_finish();
+  return root_writes;
+}
+
+SCENARIO(a_slow_recoverer_is_left_to_finish) {
+  require(replay_slowly(seed, 13s) == 1, "P8", "a recoverer that was getting on was interrupted");
+}
+
+SCENARIO(a_recoverer_that_is_slower_than_its_patience_gets_there) { replay_slowly(seed, 20s); }
+
+SCENARIO(a_stuck_preemption_holds_up_no_takeover) {
+  Outage outage(seed, 3);
+  Stage& stage = outage.stage;
+  stage.tripwire.arm([](Life&, auto& command) { return command.operation == reserve_out; }, 0,
+                     [&](Life& life, const san::CommandView& command) {
+                       return stage.faults.hold(life, command.id, hold_reply, 1h);
+                     });
+  outage.require_recovery_in_time();
+  outage.require_losses_of_at_most(0);
+  outage.go_on_and_finish();
+}
+
+SCENARIO(the_only_survivor_gets_past_a_stuck_reset) {
+  Outage outage(seed, 2);
+  outage.on_first_step([&](Life& recoverer) {
+    // With the reply to its preemption lost, it finds the key missing.
+    outage.stage.faults.hinder(recoverer, {lose_reply, {.operations = {reserve_out}}, 1s, 1});
+    outage.stage.faults.hinder(recoverer, {hold_reply, {.operations = {management}}, 1h, 1});
+  });
+  outage.require_recovery_in_time();
+  outage.require_losses_of_at_most(0);
+  outage.go_on_and_finish();
+}
+
+}  // namespace
+}  // namespace atsfs::sim
