@@ -63,6 +63,9 @@ Commands, counted at the simulated array with real daemons:
 
 The last row also has whatever else changed between those commits.
 
+Once, by hand, 48 daemons on an array of 200 us all held one shared `flock`. Then a SQLite writer on each made five
+commits to one database. None was lost and none timed out. It took 27 s, on a machine with five times as much work as cores.
+
 ## QEMU stays out
 
 Its shared one-byte locks and its probes come in a migration's downtime, and the leases already exclude

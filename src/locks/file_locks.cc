@@ -235,9 +235,7 @@ Task<Status> FileLocks::settle_locked() {
   } else if (untidy_) {
     // Our copy may lack a write that won unseen, and no compare would then show that.
     auto admitted = co_await traffic_.admit();
-    if (Status loaded = co_await record_.load(); !failed_with(loaded, Code::damaged)) {
-      CO_TRY(loaded);
-    }
+    CO_TRY(co_await record_.load());
   } else {
     co_return ok();
   }
@@ -264,8 +262,7 @@ Task<Status> FileLocks::withdraw() {
     return packed ? write_if_changed(next, *std::move(packed)) : Decision::leave;
   };
   Status status = co_await record_.update(decide);
-  // Nobody can lock a file that is gone or whose record is damaged.
-  const bool is_moot = failed_with(status, Code::stale) || failed_with(status, Code::damaged);
+  const bool is_moot = failed_with(status, Code::stale);  // its index has a later file
   if (!status) untidy_ = !is_moot && guard("failed_unlock_is_retried");
   co_return is_moot ? ok() : status;
 }

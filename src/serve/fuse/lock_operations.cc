@@ -47,6 +47,10 @@ Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock q
     conflict = local->lock();
     answer.l_pid = local->process;
   } else if (!is_qemus_byte(wanted.range)) {
+    LockQuota& quota = request.filesystem.files.lock_quota();
+    if (quota.is_used_up(wanted.user)) co_return request.reply_errno(ENOLCK);
+    LockQuota::Charges running(quota);
+    running.add(wanted.user);
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
     CO_ASSIGN(conflict, co_await locks->find_remote_holder(wanted.lock()));
   }
