@@ -23,6 +23,11 @@ is refused until `fstat` has corrected the kernel.
 
 So a host that is alone with a file always obeys the kernel, and the pieces of its appends run in parallel.
 
+A guest's overwrite pays for a hash lookup and a few comparisons, and for no command or system call. With fio at
+depth 32, medians of seven runs of 1 s, it took 7.3 us of the daemon's time (5.9-8.0) against 6.4 (5.6-7.9) with
+the rule taken out. Reads, whose code was the same in both, took 8.7 against 8.1. The machine's load average was
+190, so this shows only that there is no large cost.
+
 ## What we did not choose
 
 - **Refuse every write at an outdated size**, and do without `/proc`. But a program that opens an empty file,
@@ -40,6 +45,14 @@ So a host that is alone with a file always obeys the kernel, and the pieces of i
 - The first design queued every write behind any that was queued. The queue moves one place for each turn of
   the event loop, which reads up to 64 requests, so a busy guest might never have left it. Now writes queue
   only while one is in doubt.
+
+## What can still go wrong
+
+Both need another host to have changed the size while the file was open here, and AIO or io_uring.
+
+- `RWF_NOAPPEND` at exactly the old size is taken for an append.
+- `RWF_APPEND` is taken for a plain write if it races with a `stat` on this host. To refuse it we would have to
+  refuse a migrated guest's write at its image's old size.
 
 ## Durability
 

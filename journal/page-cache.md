@@ -22,9 +22,10 @@ whether a mapping or a splice is behind it, and pages that one brought in serve 
 ## The options
 
 1. **Refuse every read into the cache.** Nothing can then be stale, whatever the daemon does next.
-2. **Serve it, and have the kernel drop the pages a moment later.** Every program goes on working. But
-   the dropping needs a daemon that runs. One that is stopped or dead with pages out leaves them for good,
-   and that is just the host that gets taken over.
+2. **Serve it, and have the kernel drop the pages 100 ms later** ([patch](page-cache-drop-later.patch) against
+   0ff1a4b). Every program goes on working, and while the daemon ran, `sendfile` followed a peer's write. Then we
+   paused the daemon just after a read. Eight seconds later, with a stale window of three, `sendfile` still returned
+   the old bytes, and it did so again after the daemon was killed. That is just the host that gets taken over.
 
 We chose the first. The error is `EINVAL`, which is the one on which callers of `sendfile` fall back to
 `read`; a test shows BusyBox doing so. The mount is `noexec`, so that exec fails in a way that people know.
