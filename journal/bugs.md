@@ -151,7 +151,7 @@
 | Zeros over one map block read as up to 125 GiB of holes, and `atsfs cp` made an empty backup | outside review | The copies lie in two blocks, and the root says which leaves exist |
 | A file with a lost root page had size 0 for `stat` and `atsfs ls` | outside review | Both fail; a lookup does not, so it can be deleted |
 | Zeros over the file table, a name bucket or an xattr record made files and attributes vanish with no error, and gave an index to two files | zeroing each MiB in turn | Every place of those tables holds a record |
-| A listing left out a file whose inode was damaged | zeroing each MiB in turn | It fails |
+| A listing left out a file whose inode was damaged | zeroing each MiB in turn | It is listed under a name whose `stat` fails |
 | `stat` gave an old size for good if the file's writer had died and its slot was damaged | zeroing each MiB in turn | It fails |
 | `check` did not report a root page with one copy wiped, and an interrupted repair could vouch for a root that it had written only once | a test for the first, which showed the second | It is a `degraded_mirror`; the repair writes both |
 | Four journal records and all their copies shared a physical sector, so garbage under one write lost synced ones, and a lost MiB passed for the journal's end (P1) | outside review | Whole pages, with copies a MiB apart ([journal-pages.md](journal-pages.md)) |

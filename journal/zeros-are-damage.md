@@ -60,7 +60,8 @@ with no root page must succeed, with a size that means nothing. But the mount le
 attributes, so every `stat` asks again, and that request fails.
 
 A listing used to leave out a file whose inode was damaged, so as not to hide its neighbours. To `rsync
---delete` that is a deleted file. Now the listing fails.
+--delete` that is a deleted file. Our first cure was to fail the listing, and an old test rightly objected:
+damage must fail only the file that it concerns. Now the file is listed under a stand-in name, whose `stat` fails.
 
 ## The conversion
 

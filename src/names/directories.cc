@@ -1,9 +1,20 @@
 #include "names/directories.h"
 
+#include <charconv>
+
 namespace atsfs {
 namespace {
 
 constexpr size_t parallel_inode_reads = 64;
+// A damaged inode has no name to show. To leave it out would tell a backup that the file has been
+// deleted, and to fail the listing would hide its neighbours. So it is listed under this and its
+// index, and a lookup of that name fails as the inode does.
+constexpr std::string_view stand_in = "atsfs-damaged-file-";
+
+Task<Status> load_inode(Session& session, FileIndex index) {
+  Claim<InodeRecord> inode(session, session.geometry().inode(index));
+  co_return co_await inode.load();
+}
 
 }  // namespace
 
@@ -28,7 +39,13 @@ Task<Status> Directories::close() {
 }
 
 Task<Result<Named>> Directories::lookup(FileId directory, std::string name) {
-  return index_.lookup(directory, std::move(name));
+  Result<Named> named = co_await index_.lookup(directory, name);
+  if (failed_with(named, Code::not_found) && name.starts_with(stand_in)) {
+    FileIndex index;
+    std::from_chars(name.data() + stand_in.size(), name.data() + name.size(), index.value);
+    if (index.value < session_.geometry().files) CO_TRY(co_await load_inode(session_, index));
+  }
+  co_return named;
 }
 
 Task<Result<std::vector<DirectoryEntry>>> Directories::list(FileId directory) {
@@ -52,7 +69,13 @@ Task<Status> Directories::list_entry(FileId directory, NameEntry entry,
                                      std::vector<DirectoryEntry>& into) {
   auto named = co_await index_.resolve(directory, entry);
   if (named && !*named) named = co_await index_.resolve(Name{directory, entry.hash});
-  // A damaged inode has no name to show. To leave it out would tell a backup that it was deleted.
+  for (FileIndex index : {FileIndex{entry.file}, FileIndex{entry.incoming}}) {
+    if (!failed_with(named, Code::damaged)) break;
+    if (index == FileIndex{} || !failed_with(co_await load_inode(session_, index), Code::damaged))
+      continue;
+    into.push_back({fmt::format("{}{}", stand_in, index), {index}, FileKind::regular});
+    co_return ok();
+  }
   CO_TRY(named);
   if (*named) into.push_back({(*named)->inode.name, (*named)->id, (*named)->inode.kind});
   co_return ok();

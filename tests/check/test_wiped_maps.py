@@ -1,4 +1,4 @@
-"""Zeros over a file's map, as the tools on a real mount see them."""
+"""Zeros over a file's map or inode, as the tools on a real mount see them."""
 
 import errno
 import json
@@ -22,8 +22,8 @@ OFFSETS = [1 * GiB, 30 * GiB, 60 * GiB]
 def wipe(lab, sector, size):
     stranger = Initiator(lab.url, "stranger")
     stranger.reserve_out(REGISTER, action_key=1)
-    for page in range(size // 4096):
-        stranger.write(sector + 8 * page, bytes(4096), fua=True)
+    for done in range(0, size, 4096):
+        stranger.write(sector + done // 512, bytes(min(4096, size)), fua=True)
     stranger.reserve_out(REGISTER, key=1)
     stranger.close()
 
@@ -111,3 +111,14 @@ def assert_deleted_and_freed(lab):
     lab.atsfs("check", lab.url, "--repair", "--yes")
     report = lab.json("check")
     assert (report["problems"], report["blocks"]["free"]) == ([], report["blocks"]["data"])
+
+
+def test_a_file_with_a_wiped_inode_is_an_error_to_a_backup(lab):
+    mount = lab.hosts[0].mount
+    (mount / "sound").write_bytes(b"sound")
+    [sector] = copies_of(lab, "inode", "a.raw")
+    wipe(lab, sector, 512)
+    assert_eio(os.stat, mount / "a.raw")
+    [damaged] = set(os.listdir(mount)) - {"sound"}
+    assert_eio(os.stat, mount / damaged)
+    assert (mount / "sound").read_bytes() == b"sound"

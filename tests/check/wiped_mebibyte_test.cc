@@ -53,6 +53,9 @@ class Trial : public Scene {
     for (auto [directory, names] : {std::pair(root_directory, 4), {dir, 1}, {many, 30}}) {
       if (auto listing = accept(run(volume(host).list(directory)))) {
         EXPECT_EQ(listing->size(), names);
+        for (const DirectoryEntry& entry : *listing) {
+          std::ignore = accept(run(volume(host).lookup(directory, entry.name)));
+        }
       }
     }
     for (const Image& image : images_) {
@@ -164,7 +167,6 @@ class WipedMebibyte : public testing::TestWithParam<Moment> {
     if (costs_nothing) EXPECT_EQ(errors, 0);
     trial.make_more_files(1);
     trial.interrogate(1);
-    if (first == superblock_address) return;  // and its copy, without which there is no repair
 
     trial.stop_all();
     must(trial.repair());
@@ -194,6 +196,19 @@ TEST_P(WipedMebibyte, OfTheTablesGivesNoWrongAnswer) {
 TEST_P(WipedMebibyte, OfAMapCostsNothing) {
   for (Sector first : unharmed_.map_blocks()) try_wiping(first, true);
   EXPECT_EQ(wiped_, 4);
+}
+
+// Every index then looks as if it might have a file, and lost+found needs one of them.
+TEST(WipedFileTable, CostsTheNamesAndNoData) {
+  Scene scene;
+  scene.unmount_all();
+  scene.wipe(scene.geometry().file_table, 2 * scene.geometry().files);
+  must(scene.repair());
+  EXPECT_THAT(scene.check().findings, testing::IsEmpty());
+  must(scene.mount(0));
+  for (FileId file : {scene.a, scene.b, scene.c}) {
+    EXPECT_TRUE(scene.has_all_data(0, fmt::format("/lost+found/{}-unnamed", file.index)));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(At, WipedMebibyte,

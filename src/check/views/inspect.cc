@@ -180,10 +180,12 @@ OrderedJson describe(const Place& place, std::span<const uint8_t> bytes, const G
     json["state"] = "not a record";
   } else {
     const Status status = verify_record(place.magic, bytes, geometry, place.address);
-    json["state"] = status ? "intact" : "damaged";
-    if (!status) json["flaw"] = flaw_in(status.error());
     Envelope envelope;
     Decoder{bytes}(envelope);
+    // A journal page's version is its sequence, which begins at 0.
+    const bool is_unused = envelope.stamp.version == 0 && place.magic != JournalPage::magic;
+    json["state"] = !status ? "damaged" : is_unused ? "unused" : "intact";
+    if (!status) json["flaw"] = flaw_in(status.error());
     json["envelope"] = envelope_json(envelope);
     json["fields"] = fields_json(status ? envelope.magic : place.magic, bytes);
   }
