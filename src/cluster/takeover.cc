@@ -248,7 +248,7 @@ Task<> Takeovers::charge_its_jobs(Incarnation recoverer) {
 Task<Status> Takeovers::shut_out_in_time(const SlotRecord& victim) {
   const Duration deadline = heartbeat_.healthy_time() + 2 * progress_.patience();
   const auto outcome = std::make_shared<std::optional<Status>>();
-  tasks_.spawn(shut_out(victim, outcome));
+  session_.background().spawn(shut_out(victim, outcome));  // which an unmount does not wait for
   while (!*outcome) {
     if (heartbeat_.healthy_time() > deadline && guard("slow_preemption_is_yielded")) {
       reached("preemption_left_running");

@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import sys
 
@@ -10,17 +11,19 @@ from processes import ROOT
 
 HOOKS = ROOT / "build-hooks"
 
+# The test, and the expectation in it that must fail. Two are assertions of the test's own disk, and
+# for one the crash is what the guard prevents.
 UNIT_TESTS = {
-    "guest_requests_are_bounded": "*BoundsWhatOneGuestHasRunning",
-    "guest_writes_are_logged": "*LogsEveryPageThatItWrites",
-    "half_answered_request_is_not_repeated": "InflightTable.*",
-    "inflight_requests_are_recovered": "*NextSessionRepeats*",
-    "paused_guest_keeps_lease": "*OnlyAStopWithTheDirtyLogOn*",
-    "request_is_within_disk": "*RefusesRequestsOutsideTheDisk",
-    "shrunk_memory_is_replaced": "*SurvivesMemoryThatShrinks*",
-    "unanswered_request_unsettles_ring": "*RingsAreSettledOnly*",
-    "unsealed_memory_is_copied": "*NeverSeesMemoryThatCanVanish",
-    "write_through_is_synced": "*SyncsEachWrite*",
+    "guest_requests_are_bounded": ("*BoundsWhatOneGuestHasRunning", "disk_.running"),
+    "guest_writes_are_logged": ("*LogsEveryPageThatItWrites", "client.is_logged(place)"),
+    "half_answered_request_is_not_repeated": ("InflightTable.*", "table->recover(shown, 8)"),
+    "inflight_requests_are_recovered": ("*NextSessionRepeats*", "wait_for_successes(3)"),
+    "paused_guest_keeps_lease": ("*OnlyAStopWithTheDirtyLogOn*", "disk_.claimed"),
+    "request_is_within_disk": ("*RefusesRequestsOutsideTheDisk", "offset <= size()"),
+    "shrunk_memory_is_replaced": ("*SurvivesMemoryThatShrinks*", "SIGBUS"),
+    "unanswered_request_unsettles_ring": ("*RingsAreSettledOnly*", "state_at_claim()"),
+    "unsealed_memory_is_copied": ("*NeverSeesMemoryThatCanVanish", "copied == ssize_t(piece.iov_len)"),
+    "write_through_is_synced": ("*SyncsEachWrite*", "syncs()"),
 }
 
 GUEST_TESTS = {
@@ -52,9 +55,12 @@ def run_without(guard, command):
 
 @pytest.mark.parametrize("guard", UNIT_TESTS)
 def test_unit_test_needs(guard):
-    command = [HOOKS / "tests/atsfs_vhost_test", f"--gtest_filter={UNIT_TESTS[guard]}"]
+    test, failure = UNIT_TESTS[guard]
+    command = [HOOKS / "tests/atsfs_vhost_test", f"--gtest_filter={test}"]
     assert "[  PASSED  ] 1 test." in run_without("", command).stdout
-    assert run_without(guard, command).returncode != 0
+    done = run_without(guard, command)
+    ending = signal.Signals(-done.returncode).name if done.returncode < 0 else ""
+    assert done.returncode != 0 and failure in done.stdout + done.stderr + ending
 
 
 @pytest.mark.parametrize("guard", GUEST_TESTS)

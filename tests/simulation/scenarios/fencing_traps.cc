@@ -63,6 +63,19 @@ SCENARIO(claims_that_win_unseen_are_recognised) {
   stage.finish();
 }
 
+SCENARIO(one_lost_reply_to_a_claim_fails_no_request) {
+  Stage stage(small_cluster(seed, 2));
+  const FileId file = stage.create(0, "image").id();
+  const Sector inode = stage.cluster.geometry().inode(file.index);
+  stage.faults.hinder(stage.life(0), {lose_reply,
+                                      {.operations = {san::Operation::compare_and_write},
+                                       .sectors = {{inode.value, 1}}},
+                                      1s,
+                                      1});
+  stage.must(stage.client(0).change_owner(file), "P8");
+  stage.finish();
+}
+
 // Trap 4: a path comes back after the key was preempted, with a write still in its fabric.
 SCENARIO(a_restored_path_does_not_register_again) {
   ClusterOptions options = small_cluster(seed, 2);

@@ -208,6 +208,20 @@ SCENARIO(a_stuck_preemption_holds_up_no_takeover) {
   outage.go_on_and_finish();
 }
 
+SCENARIO(a_stuck_preemption_holds_up_no_unmount) {
+  Outage outage(seed, 2);
+  Stage& stage = outage.stage;
+  outage.on_first_step([&](Life& recoverer) {
+    stage.faults.hinder(recoverer, {hold_reply, {.operations = {reserve_out}}, 1h, 1});
+  });
+  stage.close(*outage.guests[0]);
+  const std::optional<Status>& unmounted = stage.begin(stage.life(1).unmount());
+  stage.cluster.run_for(40s);
+  require(unmounted.has_value(), "progress",
+          "an unmount waited for a preemption that was given up");
+  stage.finish({});
+}
+
 SCENARIO(the_only_survivor_gets_past_a_stuck_reset) {
   Outage outage(seed, 2);
   outage.on_first_step([&](Life& recoverer) {
