@@ -11,9 +11,12 @@ namespace {
 constexpr size_t parallel_writes = 128;
 
 uint64_t place_of(const Session& session, const HostIdentity& identity) {
-  const std::string text =
-      fmt::format("{} {} {} {}", identity.machine_id, identity.name, session.geometry().volume_id,
-                  guard("will_names_its_lun") ? session.device().info().description : "");
+  std::string text =
+      fmt::format("{} {} {} ", identity.machine_id, identity.name, session.geometry().volume_id);
+  if (guard("will_names_its_lun")) {
+    const DeviceInfo& lun = session.device().info();
+    text.append(lun.description).append(lun.designators.begin(), lun.designators.end());
+  }
   return XXH3_64bits(text.data(), text.size());
 }
 

@@ -65,6 +65,7 @@ struct DeviceInfo {
   Zeroing zeroing = Zeroing::write_same;
   bool takes_unmap = false;
   std::string description;  // vendor, product and serial number, for messages
+  Bytes designators;        // with the description, they tell this LUN from any other
   std::string model;        // vendor, product and firmware revision
   // Of this very LUN under this firmware. 0 if it has no name, or has been seen under two.
   uint64_t fingerprint = 0;

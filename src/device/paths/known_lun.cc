@@ -7,6 +7,7 @@ namespace atsfs {
 Status KnownLun::check_identity(const LunIdentity& identity) {
   if (!identity_) {
     identity_ = identity;
+    info_.designators = identity.designators;
     info_.model = identity.model;
     info_.fingerprint = identity.fingerprint();
   }
