@@ -166,3 +166,4 @@
 | A LUN reset that was never answered held up every later one of that host, for ever (P5) | seeded simulation, once it left a command stuck: 1 seed in 4,000 | A later reset ends the session of one that has been out for 20 s |
 | Three mutations were red on another promise than their guard's, so nothing showed that P4's checker could catch two writers | naming the promise of each | A scenario for two writers; a close that is lost is reported as P10 |
 | An unmount waited for a preemption that its host had already given up on, and the only host then recovered nobody (P5) | seeded simulation, 1 seed in 6,500, before it was released | Only the end of the session waits for it |
+| A successor whose resend half failed, and whose replay was then recalled, yielded with unflushed writes that it could send again over a new owner's (P2) | reading the two new mechanisms together | What was sent is flushed after a failure too |

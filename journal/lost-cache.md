@@ -64,6 +64,10 @@ belongs to the dead incarnation until its slot says `recovered`, and it could ha
   Our scenario that kills the successor at every step found a hole at once: between a rescue slot and a host slot.
 - **Several threads** can each have a ring, if all writes to one sector go through one of them between two flushes.
 
+A loaded guest on a silent array then outlived 200 kills, each with a power cut, and 50 more kills of the
+starting daemon. Writes were sent again 189 times, every block was right, and its longest request took 1.03 s
+(one run, on a busy machine; nearly all of that is QEMU's wait before it reconnects).
+
 ### What a write costs
 
 CPU time to log and later forget one write, in ns, best of seven, on a machine with a load of 90:

@@ -97,8 +97,12 @@ Task<Status> Succession::send_saved_writes() {
     co_await group.wait_until_fewer_than(parallel_writes);
     group.spawn(send(piece));
   }
-  CO_TRY(co_await group.join());
-  if (guard("inherited_writes_are_flushed")) CO_TRY(co_await session_.barrier(Lane::recovery));
+  const Status sent = co_await group.join();
+  // After a failure too: this host may yet yield the job, and could then still send the rest again.
+  if (sent ? guard("inherited_writes_are_flushed") : guard("half_an_inheritance_is_flushed")) {
+    CO_TRY(co_await session_.barrier(Lane::recovery));
+  }
+  CO_TRY(sent);
   spdlog::info("sent {} unflushed writes of the last mount again", saved.size());
   co_return ok();
 }

@@ -223,6 +223,33 @@ SCENARIO(a_host_mounts_although_the_array_refuses_its_last_writes) {
   read_back_and_finish(stage);
 }
 
+// One write is refused, and then a flush is stuck until it is recalled.
+SCENARIO(half_an_inheritance_does_not_outlive_the_takeover) {
+  Stage stage(silent_cluster(seed, 2));
+  kill_with_unflushed_writes(stage);
+  const Sector slot = stage.cluster.geometry().slot(stage.cluster.volume(0).incarnation().slot);
+  stage.faults.fail_commands(
+      {.effect = no_space, .scope = {"h0", {}, {Operation::write}}, .count = 1});
+  auto is_flush = [](const san::CommandView& command) {
+    return command.operation == Operation::flush;
+  };
+  Life& successor = stage.cluster.start(0);
+  hold_next(stage, successor, 1h, is_flush);
+  stage.tripwire.arm(
+      [&](Life& life, const san::CommandView& command) {
+        const bool changes_slot = command.operation == Operation::compare_and_write &&
+                                  command.ranges.front().first == slot.value;
+        return &life == &successor && (changes_slot || is_flush(command));
+      },
+      0,
+      [&](Life&, const san::CommandView& command) {
+        require(is_flush(command), "P2", "a successor yielded with writes that it may send again");
+        return san::Treatment{};
+      });
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the flush is recalled");
+  stage.finish({});
+}
+
 SCENARIO(an_orderly_restart_outlasts_the_reuse_of_its_slot) {
   ClusterOptions options = silent_cluster(seed, 2);
   options.mount_all = false;
