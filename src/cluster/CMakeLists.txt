@@ -1,1 +1,1 @@
-atsfs_library(atsfs_cluster LINK atsfs_claim)
+atsfs_library(atsfs_cluster LINK atsfs_device atsfs_claim)
