@@ -91,8 +91,9 @@ bool is_skipped(ptrdiff_t offset, uint8_t value) {
   if (scene.peek<SlotRecord>(geometry.slot(slot)).state == SlotState::recovered) return true;
 
   must(scene.unmount(1));
-  const auto report = scene.run(check_volume(scene.world(), scene.observer()));
-  EXPECT_THAT(report ? "" : report.error().message, HasSubstr("install a newer atsfs"));
+  EXPECT_THAT(
+      scene.check().findings,
+      testing::Contains(testing::Field(&Finding::message, HasSubstr("this atsfs does not know"))));
   EXPECT_TRUE(failed_with(scene.repair(), Code::unsupported));
   return false;
 }

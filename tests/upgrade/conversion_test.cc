@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "base/hooks.h"
 #include "tests/upgrade/old_cluster.h"
@@ -37,7 +38,7 @@ bool is_a_distinct_change(const san::CommandView& command) {
 // Begins a conversion, and runs it until it has sent the command that `counts` after `skip` others.
 // Null if it ends first.
 OldCluster::Run* convert_until(OldCluster& cluster, uint64_t skip, san::Treatment treatment,
-                               bool (*counts)(const san::CommandView&) = is_a_change) {
+                               std::function<bool(const san::CommandView&)> counts = is_a_change) {
   uint64_t seen = 0;
   OldCluster::Run& run = cluster.begin_conversion("first");
   cluster.array().intercept([&](const san::CommandView& command) {
@@ -96,16 +97,19 @@ bool cut_off_and_resume(Fencing fencing, Cut cut, uint64_t step) {
   return true;
 }
 
-class ConversionCutOff : public testing::TestWithParam<Fencing> {};
-INSTANTIATE_TEST_SUITE_P(, ConversionCutOff, testing::ValuesIn(both_fencings));
+class ConversionCutOff : public testing::TestWithParam<std::tuple<Fencing, int>> {};
+INSTANTIATE_TEST_SUITE_P(, ConversionCutOff,
+                         testing::Combine(testing::ValuesIn(both_fencings),
+                                          testing::Range(0, int(Cut::cache_emptied) + 1)));
 
 TEST_P(ConversionCutOff, AnywhereIsResumed) {
-  for (int cut = 0; cut <= int(Cut::cache_emptied); ++cut) {
-    uint64_t step = 0;
-    while (!HasFailure() && cut_off_and_resume(GetParam(), Cut(cut), step)) ++step;
-    EXPECT_GE(step, 8u);
-    RecordProperty(fmt::format("steps_{}", cut), step);
-  }
+  // Or most of the time goes into faulting in each trial's memory afresh.
+  mallopt(M_MMAP_THRESHOLD, 16 * MiB);
+  mallopt(M_TRIM_THRESHOLD, GiB);
+  const auto [fencing, cut] = GetParam();
+  uint64_t step = 0;
+  while (!HasFailure() && cut_off_and_resume(fencing, Cut(cut), step)) ++step;
+  EXPECT_GE(step, 40u);
 }
 
 // An old daemon that has registered and read the superblock, and has yet to take a slot.
@@ -193,12 +197,16 @@ TEST(Conversion, WithTimedFencingWaitsForAnOldJoiner) {
 // It wakes up, in its first step, when another has finished and hosts are at work.
 bool stalled_conversion_writes_again(Fencing fencing) {
   OldCluster cluster(1, fencing);
-  static const Sector regions = cluster.geometry().region_table;
-  OldCluster::Run* stalled =
-      convert_until(cluster, 0, {hold_reply}, [](const san::CommandView& command) {
-        return !command.ranges.empty() && command.ranges.front().first == regions.value &&
-               command.operation == san::Operation::read;
-      });
+  const Sector regions = cluster.geometry().region_table;
+  auto is_first_steps_read = [&](const san::CommandView& command) {
+    SectorBytes bytes;
+    cluster.array().peek(superblock_address, bytes);
+    const auto volume = decode_superblock(bytes, superblock_address);
+    return volume && volume->superblock.conversion_stage == 2 &&
+           command.operation == san::Operation::read &&
+           command.ranges.front().first == regions.value;
+  };
+  OldCluster::Run* stalled = convert_until(cluster, 0, {hold_reply}, is_first_steps_read);
   EXPECT_TRUE(must(cluster.convert("second")));
   EXPECT_TRUE(cluster.has_all_data());
   bool has_written = false;

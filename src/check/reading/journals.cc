@@ -177,7 +177,6 @@ Task<Result<std::optional<Error>>> Journals::find_damage(Incarnation host) const
     co_return std::nullopt;
   }
   if (!again || again->message != flaw->message) co_return std::nullopt;
-  if (flaw->code == Code::unsupported) co_return fail(*flaw);
   co_return flaw;
 }
 
