@@ -63,16 +63,22 @@ SCENARIO(claims_that_win_unseen_are_recognised) {
   stage.finish();
 }
 
-SCENARIO(one_lost_reply_to_a_claim_fails_no_request) {
+// Only the claims on the file table. A host that believed each miscompare would use it all up.
+SCENARIO(a_file_that_is_claimed_unseen_takes_one_record) {
   Stage stage(small_cluster(seed, 2));
-  const FileId file = stage.create(0, "image").id();
-  const Sector inode = stage.cluster.geometry().inode(file.index);
-  stage.faults.hinder(stage.life(0), {lose_reply,
-                                      {.operations = {san::Operation::compare_and_write},
-                                       .sectors = {{inode.value, 1}}},
-                                      1s,
-                                      1});
-  stage.must(stage.client(0).change_owner(file), "P8");
+  stage.referee.note_doomed(stage.life(0));
+  const Geometry& geometry = stage.cluster.geometry();
+  const san::SectorRange table{geometry.lease({}).value, 2 * geometry.files};
+  std::set<Bytes> seen;
+  stage.cluster.intercept = [&](Life&, const san::CommandView& command) {
+    const bool is_claim = command.operation == san::Operation::compare_and_write &&
+                          command.ranges.front().overlaps(table);
+    return is_claim && seen.insert(command.request.data).second ? san::Treatment{lose_reply}
+                                                                : san::Treatment{};
+  };
+  const SharedFile file = stage.must(stage.client(0).create_unnamed(), "P7");
+  stage.cluster.intercept = nullptr;
+  stage.must(file->close());
   stage.finish();
 }
 
