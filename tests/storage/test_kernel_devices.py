@@ -299,6 +299,9 @@ def test_a_killed_daemons_writes_do_not_land_after_a_restart(mounted, without_gu
     lab, host = mounted(without_guard)
     queue_writes(lab, host, queue_depth=32)
     start, old_keys = end_of_audit(lab), keys_so_far(lab)
+    # The next daemon sends these again if they were not flushed. None of them is a held write.
+    acknowledged = [event["ranges"] for event in landed(events_since(lab, 0))]
+    assert len(acknowledged) == len(IMAGES)
     host.run("killed=$daemon; kill -KILL $killed")
 
     # Another run directory, or its lock would turn the new daemon away before the paths' locks do.
@@ -316,6 +319,7 @@ def test_a_killed_daemons_writes_do_not_land_after_a_restart(mounted, without_gu
         host.stop()
         lab.check()
     late = landed(after_registration(events_since(lab, start), old_keys))
+    late = [event for event in late if event["ranges"] not in acknowledged]
     assert bool(late) == bool(without_guard), late
 
 
