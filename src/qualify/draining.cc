@@ -31,8 +31,9 @@ DrainTrial::DrainTrial(Trial& trial, uint32_t most_rounds)
 
 bool DrainTrial::wants_another_round() const {
   if (rounds_ == 0) return true;
+  const uint32_t enough_catches = trial_.options.essentials_only ? 4 : 12;
   return !saw_late_write_ && rounds_ < most_rounds_ && trial_.runtime.now() < deadline_ &&
-         catches_ < std::max(most_rounds_ / 3, fewest_catches);
+         catches_ < enough_catches;
 }
 
 bool DrainTrial::has_shown_draining() const {

@@ -10,7 +10,7 @@ namespace atsfs::qualify {
 
 class DrainTrial {
  public:
-  // It wants up to `most_rounds`, and fewer once a third as many have caught a write.
+  // It wants up to `most_rounds`, and fewer once enough of them have caught a write.
   DrainTrial(Trial& trial, uint32_t most_rounds);
 
   bool wants_another_round() const;

@@ -131,7 +131,7 @@ Task<Observation> check_persistence(Trial& trial) {
 
 Task<Observation> check_preemption(Trial& trial) {
   CO_ASSIGN(Initiator * victim, co_await trial.log_in(1));
-  DrainTrial drain(trial, trial.options.essentials_only ? 12 : 40);
+  DrainTrial drain(trial, trial.options.essentials_only ? 24 : 60);
   while (drain.wants_another_round()) {
     CO_TRY(co_await enrol(trial, *victim));
     CO_TRY(co_await drain.race(*victim, trial.judge->preempt(judge_key, subject_key)));
