@@ -25,6 +25,25 @@ resets.
 A late write no longer makes a LUN unfit. It is unfit if a write lands after the *reset*, which is now raced
 in the same way. Where the abort drains, that race uses a plain PREEMPT, or the reset would have nothing to show.
 
+One run of `atsfs qualify` for each row, on the simulated array, which has one name in all of them. The
+times are from a busy machine.
+
+| Its preemption | Service time | Rounds that caught a write | Verdict | All of `format` |
+|---|---|---|---|---:|
+| drains | none | 0 of 60 | resets | 0.5 s |
+| drains | 200 us | 12 of 18 | no resets | 1.1 s |
+| drains | 1 to 2 ms | 12 of 12 | no resets | 4.1 s |
+| drains, and aborts in silence | 200 us | 12 of 12 | no resets | 6.9 s |
+| aborts nothing | none | 0 of 60 | resets | 0.6 s |
+| aborts nothing | 200 us | 0 of 60 | resets | 1.0 s |
+| aborts nothing | 1 to 2 ms | a write landed late | resets | 2.9 s |
+
+The sixth row is the reason for the design: sixty rounds under load saw nothing wrong with an array that never
+drains, and an earlier run of the same row did see a late write. Repeating the test would not have been enough.
+
+`format` first tried 12 rounds. One run at 200 us caught a write in only 13 of 30, at which rate about one
+format in twenty would have missed its three, so it now tries up to 24.
+
 ## Where the verdict lives
 
 In the superblock, since a LUN that holds a volume cannot be tested again. A flag would travel with a copy of
