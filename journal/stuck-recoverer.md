@@ -17,7 +17,8 @@ Nobody else may simply replay, because that write could land later, over a newer
 
 We do 3, and 1 when 3 has not happened 25 s later. Each can be seen alone by removing the other's guard. With only 1, a sole survivor misses
 P5, and a recoverer whose writes all stick is fenced. With only 3, a recoverer whose flushes stick misses P5.
-Option 2 was not built.
+Option 2 was not built. With a stuck command in the random mix, about 2 seeds in 100 need a recall, and with only 1, 9 seeds
+in 1,000 were red. On real processes the whole test, from the lab's start to its check, takes 23 s on a busy machine.
 
 **Progress is the age of the oldest unanswered command,** and not a count of answers. A count lets one takeover that fails and
 retries hide another that is stuck. The recoverer publishes it in its own slot, in heartbeats beyond its patience. So a peer needs no
@@ -41,9 +42,11 @@ recoverer finds the key gone and resets the LUN, 30 s into a slow abort.
   first flush of a replay can now be given up, as nothing has been written yet, and the next try has twice the patience.
 - **I had forgotten resets.** The first 4,000 seeds with a stuck command found one in which it was the reply to a LUN reset. Resets queue behind
   one another, and nothing ever timed one out.
+- **An unmount waited for a preemption that had been given up.** One seed in 6,500 unmounted the only survivor just then.
 
 ## What is left
 
+Nothing has run this on a kernel device, where only the kernel's own timeout or a peer can end the command.
 A flush in the *middle* of a replay that takes over about 17 s, twice running, costs the recoverer its place, once for each takeover.
 The device's own rule, which ends a session after 120 s without an answer, knows nothing of the mark. On a target that cannot abort
 for that long, it can still silence one host after another, as it could before.
