@@ -167,3 +167,4 @@
 | Three mutations were red on another promise than their guard's, so nothing showed that P4's checker could catch two writers | naming the promise of each | A scenario for two writers; a close that is lost is reported as P10 |
 | An unmount waited for a preemption that its host had already given up on, and the only host then recovered nobody (P5) | seeded simulation, 1 seed in 6,500, before it was released | Only the end of the session waits for it |
 | A successor whose resend half failed, and whose replay was then recalled, yielded with unflushed writes that it could send again over a new owner's (P2) | reading the two new mechanisms together | What was sent is flushed after a failure too |
+| A path whose key was confirmed and whose first read was refused all the same, as LIO can do, logged in for ever | `test_a_lun_that_shuts_us_out_is_not_called_blank`, after that read was added | The registration fails, and says why |

@@ -40,13 +40,13 @@ land late.
 
 ## The key
 
-The rule is now that a conflict is a question, and READ KEYS is the answer. While the key is listed the path
-probes again, on the same session, since a new login would start a new handover. After 3 s it gives up and
+The rule is now that READ KEYS says whether a key is gone. While the key is listed the path probes
+it again and again, on the same session, since a new login would start a new handover. After 3 s it gives up and
 counts the key as gone. A new registration is probed in the same way, and made again if the key is not listed.
 
 ## What it costs
 
-One READ for each login, and one REGISTER for each new registration. A lost write on the only path waits for
+One READ and one READ KEYS for each login, and one REGISTER more for each new registration. A lost write on the only path waits for
 that READ. With timed fencing, a write that was lost on a port which then stays on standby waits for that
 port, where a login used to be enough.
 

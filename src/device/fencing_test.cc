@@ -141,6 +141,16 @@ TEST(Takeover, AReturningPathDoesNotBringItsKeyBack) {
     rig.start(rig.fill(alpha, {{5}, 1}, 1));
     EXPECT_TRUE(rig.world.run(beta.preempt(alpha_key, 0b1)));
     rig.release_everything();
+    EXPECT_EQ(rig.on_medium(5), 0);
+
+    // Nor when it has just seen its key in the list.
+    Device& gamma = rig.join("gamma", next_key);
+    rig.hold_next(Operation::reserve_out, Effect::hold_in_fabric, "gamma");
+    rig.array.drop_connections({"gamma"});
+    rig.start(rig.fill(gamma, {{5}, 1}, 1));
+    EXPECT_EQ(rig.array.held().size(), 1u);
+    EXPECT_TRUE(rig.world.run(beta.preempt(next_key, 0b1)));
+    rig.release_everything();
     return rig.on_medium(5) == 0;
   });
 }

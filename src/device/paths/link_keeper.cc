@@ -100,8 +100,9 @@ Task<Status> LinkKeeper::bring_up(Link& link) {
 // Last, since only a path that has its key can read, and only sectors of a known size.
 Task<Status> LinkKeeper::end_old_sessions(Link& link) {
   const Status outlasted = co_await outlast_old_sessions(runtime_, *link.path);
+  if (!failed_with(outlasted, Code::denied)) CO_TRY(outlasted);
   // A stranger to the reservation has sent no change that it could be waiting for.
-  if (link.is_established() || !failed_with(outlasted, Code::denied)) CO_TRY(outlasted);
+  if (!outlasted && link.is_established()) co_return registration_.note_key_useless(link);
   link.dead_through = std::max(link.dead_through, Session{link.session.value - 1});
   registration_.note_old_sessions_dead(link);
   co_return ok();

@@ -157,6 +157,14 @@ Status Registration::note_reservation(bool reserved) {
   return links_.check_not_ended();
 }
 
+Status Registration::note_key_useless(Link& link) {
+  if (registered_) note_key_missing(link);
+  link.standing = Standing::keyless;
+  return fail(Code::denied,
+              "the array keeps this initiator out of the LUN; if another atsfs command ran "
+              "under the same --initiator-name just now, try again in two stale windows");
+}
+
 void Registration::note_key_missing(Link& link) {
   if (std::exchange(link.standing, Standing::keyless) == Standing::keyless) return;
   if (link.preemptions_in_doubt == 0 || std::ranges::none_of(links_.all(), &Link::is_established)) {

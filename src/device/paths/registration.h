@@ -29,6 +29,8 @@ class Registration {
   Task<Status> establish(Link& link);
   void note_old_sessions_dead(Link& link);
   void note_key_missing(Link& link);
+  // The array has just confirmed the key, and yet refuses the path. Always an error.
+  Status note_key_useless(Link& link);
 
   bool has_seen_reservation() const { return reservation_seen_; }
   Status note_reservation(bool reserved);

@@ -28,14 +28,14 @@ Task<Result<bool>> has_key(Runtime& runtime, Path& path, uint64_t key,
       guard("used_path_is_only_probed") ? register_key : register_over_any_key, key, key,
       persistence);
   for (HandoverWait handover(runtime);;) {
+    CO_ASSIGN(auto present, co_await read_keys_on(runtime, path));
+    if (std::ranges::count(present, key) == 0) co_return false;
     Reply reply = co_await execute_patiently(runtime, path, probe);
     if (reply.outcome != Outcome::reservation_conflict) {
       CO_TRY(scsi::to_status(reply, "confirm a key"));
       co_return true;
     }
-    CO_ASSIGN(auto present, co_await read_keys_on(runtime, path));
-    if (std::ranges::count(present, key) == 0 || !guard("listed_key_is_waited_for"))
-      co_return false;
+    if (!guard("listed_key_is_waited_for")) co_return false;
     const bool may_yet_come = co_await handover.again();
     if (!may_yet_come) co_return false;
   }
