@@ -43,6 +43,8 @@ recoverer finds the key gone and resets the LUN, 30 s into a slow abort.
 - **I had forgotten resets.** The first 4,000 seeds with a stuck command found one in which it was the reply to a LUN reset. Resets queue behind
   one another, and nothing ever timed one out.
 - **An unmount waited for a preemption that had been given up.** One seed in 6,500 unmounted the only survivor just then.
+- **The new fault was aimed wrongly.** It gives no excuse for fencing the recoverer, so it must spare what the heartbeat waits for. Seed 21924 had it stick a
+  command of the login on a host's only path, and that host was rightly taken over. It now spares sessions that are still coming up.
 
 ## What is left
 

@@ -1,6 +1,7 @@
 #include "tests/simulation/faults/tripwire.h"
 
 #include <algorithm>
+#include <set>
 
 namespace atsfs::sim {
 namespace {
@@ -77,11 +78,18 @@ void Tripwire::arm_for_step(Life& life, uint64_t skip, Action action) {
 }
 
 void Tripwire::arm_for_takeover(uint64_t skip, Action action) {
-  auto is_its_command = [this, recoverer = (Life*)nullptr](
-                            Life& life, const san::CommandView& command) mutable {
-    if (!recoverer && life.is_serving() && fences_a_peer(command, cluster_.geometry()))
-      recoverer = &life;
-    return &life == recoverer && !may_hold_up_heartbeat(life, command, cluster_);
+  struct Seen {
+    Life* recoverer = nullptr;
+    std::set<san::SessionId> in_use;  // a heartbeat may be waiting for any other to come up
+  };
+  auto is_its_command = [this, seen = Seen{}](Life& life, const san::CommandView& command) mutable {
+    if (command.operation == san::Operation::compare_and_write ||
+        command.operation == san::Operation::write)
+      seen.in_use.insert(command.session);
+    if (!seen.recoverer && life.is_serving() && fences_a_peer(command, cluster_.geometry()))
+      seen.recoverer = &life;
+    return &life == seen.recoverer && seen.in_use.contains(command.session) &&
+           !may_hold_up_heartbeat(life, command, cluster_);
   };
   arm(is_its_command, skip, std::move(action));
 }
