@@ -21,6 +21,7 @@ class Membership {
   Task<Status> evict(std::string name);
 
   Lineage lineage() const { return succession_.lineage(); }
+  const Losses& losses() const { return succession_.losses(); }
   Task<Status> wait_until_ended(Incarnation victim);
 
  private:

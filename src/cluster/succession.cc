@@ -159,7 +159,9 @@ void Succession::break_lineage(std::string_view why) {
   reached("lineage_broken");
   spdlog::info("the last mount's guests cannot go on, as its unflushed writes may be lost: {}",
                why);
-  store({.place = will_.place, .lineage = {will_.lineage.history, will_.lineage.breaks + 1}});
+  Will will{will_.place, {will_.lineage.history, will_.lineage.breaks + 1}, will_.losses};
+  will.losses.add_everything(will.lineage);
+  store(will);
   owes_writes_ = false;
 }
 
@@ -172,6 +174,7 @@ void Succession::name_self() {
   const Peer& own = registry_.peer(session_.self().slot);
   store({.place = will_.place,
          .lineage = will_.lineage,
+         .losses = will_.losses,
          .key = identity_.key.value,
          .slot = own.slot.value,
          .number = session_.self().number,

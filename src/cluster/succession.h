@@ -37,11 +37,13 @@ class Succession {
   Task<> say_farewell();
 
   Lineage lineage() const { return will_.lineage; }
+  const Losses& losses() const { return will_.losses; }
 
  private:
   struct Will {
     uint64_t place = 0;  // a hash of the machine, the host's name, the LUN and the volume
     Lineage lineage;
+    Losses losses;
     // With no key it names no life, and there is nothing to inherit.
     uint64_t key = 0, slot = 0, number = 0;
     uint64_t version = 0, beats = 0;  // of that slot

@@ -26,7 +26,7 @@ class SavedWrites {
  public:
   using Position = Number<struct SavedPositionTag, uint64_t>;  // counts bytes, and never wraps
 
-  static constexpr uint64_t bytes_left_to_owner = 1024;  // at the start of the memory
+  static constexpr uint64_t bytes_left_to_owner = 3584;  // at the start of the memory
 
   explicit SavedWrites(LastingMemory& memory);
 

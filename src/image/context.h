@@ -1,9 +1,11 @@
 // What every image on a host shares.
 #pragma once
 
+#include "cluster/lineage.h"
 #include "image/block_map.h"
 #include "image/fair_share.h"
 #include "image/tidy_queue.h"
+#include "layout/file.h"
 #include "space/pool.h"
 
 namespace atsfs {
@@ -18,6 +20,8 @@ struct ImageContext {
   TidyQueue tidy_queue{session, heartbeat};
   Neighbours neighbours{session.runtime(), session.device().paths().size()};
   Semaphore reading_ahead{session.runtime()};
+  HostTag host;  // these two are known once it has joined
+  Lineage lineage;
   bool closing = false;  // no lease may be taken
   uint64_t first_writes = 0, blocks_freed = 0;
 

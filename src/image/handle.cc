@@ -12,9 +12,15 @@ Error view_keeps_changing() {
   return {Code::not_ready, "another host keeps changing this file; try again"};
 }
 
+Error suspended() {
+  return {Code::fenced, "this host was fenced while the file was open; try 'atsfs resume'"};
+}
+
 // Runs `ask(content, is_leased)` until its answer is known to be true.
 template <typename Ask>
-Task<Result<uint64_t>> answer(Image& image, Ask ask) {
+Task<Result<uint64_t>> answer(Handle& handle, Ask ask) {
+  if (handle.user().is_suspended) co_return fail(suspended());
+  Image& image = handle.image();
   Session& session = image.context().session;
   const Instant asked = session.runtime().now();
   for (int attempt = 0; attempt < max_view_attempts; ++attempt) {
@@ -35,7 +41,10 @@ Task<Result<uint64_t>> answer(Image& image, Ask ask) {
 
 // Runs `apply(content)` under the writer lease.
 template <typename T, typename Apply>
-Task<Result<T>> change(Image& image, User& user, Apply apply) {
+Task<Result<T>> change(Handle& handle, Apply apply) {
+  Image& image = handle.image();
+  User& user = handle.user();
+  if (user.is_suspended) co_return fail(suspended());
   Session& session = image.context().session;
   const Instant asked = session.runtime().now();
   std::optional<Image::Pass> pass = image.try_change(user);
@@ -43,6 +52,7 @@ Task<Result<T>> change(Image& image, User& user, Apply apply) {
     CO_ASSIGN(Image::Pass granted, co_await image.begin_change(user));
     pass.emplace(std::move(granted));
   }
+  if (user.has_changed && !user.token.has_changed) handle.note_lease();
   Result<T> result = co_await apply(**pass);
   if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
   co_return result;
@@ -53,24 +63,95 @@ Task<Result<T>> change(Image& image, User& user, Apply apply) {
 Handle::Handle(std::shared_ptr<Image> image)
     : image_(std::move(image)),
       user_(&image_->add_user()),
-      opened_during_(image_->writers_tenure()) {}
+      waking_(image_->context().session.runtime()) {
+  user_->token = {.file = image_->id(), .lineage = image_->context().lineage};
+}
+
+Handle::Handle(std::shared_ptr<Image> image, const Token& token) : Handle(std::move(image)) {
+  user_->is_suspended = true;
+  user_->token = token;
+}
 
 Handle::~Handle() {
   if (user_) image_->remove_user(*user_);
 }
 
-FileId Handle::id() const { return image_->id(); }
-uint64_t Handle::size() const { return image_->content()->root().size; }
+std::shared_ptr<Image> Handle::move_to(std::shared_ptr<Image> image) {
+  ATSFS_ASSERT(is_suspended() && image->id() == id());
+  if (image == image_) return image;
+  User& next = image->add_user();
+  next = {.is_suspended = true, .token = token(), .keep_token = std::move(user_->keep_token)};
+  user_->keep_token = nullptr;
+  user_ = &next;
+  return std::exchange(image_, std::move(image));
+}
 
-bool Handle::is_leased() const { return image_->try_read().has_value(); }
+FileId Handle::id() const { return image_->id(); }
+uint64_t Handle::size() const { return image_->content() ? image_->content()->root().size : 0; }
+
+bool Handle::is_leased() const { return !is_suspended() && image_->try_read().has_value(); }
 
 WriteMark Handle::write_mark() const {
+  if (!image_->content()) return {};
   const RootPage& root = image_->content()->root();
   return {root.write_count, root.last_writer};
 }
 
-bool Handle::is_written_after(Tenure tenure) const {
-  return tenure != Tenure{} && image_->content()->root().last_writers_tenure > tenure;
+const Token& Handle::token() const { return user_->token; }
+
+void Handle::keep_token(std::function<void(const Token&)> keep) {
+  user_->keep_token = std::move(keep);
+  if (user_->keep_token) user_->keep_token(token());
+}
+
+void Handle::set_process(int32_t process) {
+  user_->amend([&](Token& next) { next.process = process; });
+}
+
+bool Handle::is_suspended() const {
+  return (user_ && user_->is_suspended) || image_->context().session.is_fenced();
+}
+
+Status Handle::check_awake() const { return user_->is_suspended ? fail(suspended()) : ok(); }
+
+void Handle::note_fence() {
+  user_->amend([](Token& next) { next.was_fenced = true; });
+}
+
+void Handle::note_opened() {
+  user_->token.opened_during = image_->writers_tenure();
+  note_lease();
+}
+
+void Handle::note_lease() {
+  user_->amend([&](Token& next) {
+    next = having_seen(next, image_->finding());
+    next.has_changed = user_->has_changed;
+  });
+}
+
+void Handle::note_unlocked() {
+  if (!is_suspended()) user_->amend([](Token& next) { next.has_lock = false; });
+}
+
+Status Handle::begin_run(const Migration& migration) {
+  TRY(check_awake());
+  Finding disk = image_->finding();
+  disk.migration = migration;
+  const Verdict verdict = judge(token(), disk, Occasion::run);
+  if (verdict != Verdict::go_on) return fail(explain(verdict));
+  user_->amend([](Token& next) {
+    next.has_run = true;
+    next.has_handed_over = false;
+  });
+  return ok();
+}
+
+void Handle::hand_over() {
+  user_->amend([&](Token& next) {
+    if (std::exchange(next.has_handed_over, true)) return;
+    next.seen_at_hand_over = user_->is_suspended ? next.seen : image_->finding().last_written_in;
+  });
 }
 
 Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {
@@ -82,29 +163,31 @@ Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {
     bounce = as_iovec(unchecked);
     return content.read(offset, is_leased ? into : Buffers(&bounce, 1));
   };
-  CO_ASSIGN(uint64_t length, co_await answer(*image_, ask));
+  CO_ASSIGN(uint64_t length, co_await answer(*this, ask));
   if (!unchecked.empty()) scatter(std::span(unchecked).first(length), slice(into, 0, length));
   co_return length;
 }
 
 Task<Status> Handle::prepare_change() {
+  CO_TRY(check_awake());
   if (!can_change_at_once()) CO_TRY(co_await image_->begin_change(*user_));
+  note_lease();
   co_return ok();
 }
 
 bool Handle::can_change_at_once() const { return image_->try_change(*user_).has_value(); }
 
 Task<Status> Handle::write(uint64_t offset, Buffers from) {
-  return change<void>(*image_, *user_,
-                      [=](Content& content) { return content.write(offset, from); });
+  return change<void>(*this, [=](Content& content) { return content.write(offset, from); });
 }
 
 Task<Result<uint64_t>> Handle::append(Buffers from) {
-  return change<uint64_t>(*image_, *user_, [=](Content& content) { return content.append(from); });
+  return change<uint64_t>(*this, [=](Content& content) { return content.append(from); });
 }
 
 // Whatever has been acknowledged is on the device already, mapping and all.
 Task<Status> Handle::sync() {
+  CO_TRY(check_awake());
   if (!guard("sync_flushes")) co_return ok();
   Session& session = image_->context().session;
   const Instant asked = session.runtime().now();
@@ -115,36 +198,56 @@ Task<Status> Handle::sync() {
 }
 
 Task<Status> Handle::truncate(uint64_t size) {
-  return change<void>(*image_, *user_, [=](Content& content) { return content.truncate(size); });
+  return change<void>(*this, [=](Content& content) { return content.truncate(size); });
 }
 
 Task<Status> Handle::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
-  return change<void>(*image_, *user_, [=](Content& content) {
-    return content.zero(offset, length, mode, keep_size);
-  });
+  return change<void>(
+      *this, [=](Content& content) { return content.zero(offset, length, mode, keep_size); });
 }
 
 Task<Status> Handle::reserve(uint64_t offset, uint64_t length, bool keep_size) {
-  return change<void>(*image_, *user_,
+  return change<void>(*this,
                       [=](Content& content) { return content.reserve(offset, length, keep_size); });
 }
 
 Task<Result<uint64_t>> Handle::seek_data(uint64_t offset) {
-  return answer(*image_, [=](Content& content, bool) { return content.seek(offset, true); });
+  return answer(*this, [=](Content& content, bool) { return content.seek(offset, true); });
 }
 
 Task<Result<uint64_t>> Handle::seek_hole(uint64_t offset) {
-  return answer(*image_, [=](Content& content, bool) { return content.seek(offset, false); });
+  return answer(*this, [=](Content& content, bool) { return content.seek(offset, false); });
 }
 
-Task<Status> Handle::set_access(Access access) { return image_->set_access(*user_, access); }
+Task<Status> Handle::set_access(Access access) {
+  auto permit = co_await waking_.acquire();
+  if (access < token().access) {
+    user_->amend([&](Token& next) {
+      next.access = access;
+      next.has_changed = false;
+    });
+  }
+  CO_TRY(check_awake());
+  const Status status = co_await image_->set_access(*user_, access);
+  if (!status && is_suspended()) co_return status;
+  user_->amend([&](Token& next) {
+    if (status) next.access = access;
+    next.has_changed = user_->has_changed;
+  });
+  if (status && access != Access::none) note_lease();
+  co_return status;
+}
 
-bool Handle::takes_turns() const { return user_->takes_turns; }
-
-Task<Status> Handle::publish() { return image_->publish(); }
+Task<Status> Handle::publish() {
+  CO_TRY(check_awake());
+  co_return co_await image_->publish();
+}
 
 Task<Status> Handle::close() {
   if (!user_) co_return ok();
+  {
+    auto permit = co_await waking_.acquire();
+  }
   image_->remove_user(*std::exchange(user_, nullptr));
   CO_TRY(co_await image_->settle());
   // Another handle may keep the lease, and this one may have written before it lowered its access.

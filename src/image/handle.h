@@ -6,26 +6,25 @@
 //
 // A handle that was open when this host gave the lease up is refused changes and exclusive access,
 // with Code::superseded, once another host has written, unless it has asked for a lock (src/locks).
+//
+// A handle outlives its incarnation, and as a Token even its process. From a fence until it has
+// been woken in a later incarnation (waking.h) it is suspended: requests fail with Code::fenced.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/buffers.h"
 #include "base/files.h"
 #include "base/result.h"
+#include "base/semaphore.h"
 #include "base/task.h"
-#include "layout/geometry.h"
+#include "image/token.h"
 
 namespace atsfs {
 
 class Image;
 struct User;
-
-enum class Access {
-  none,       // reads may lag another host's writes by 2 s
-  shared,     // a reader lease: no host can write
-  exclusive,  // the writer lease
-};
 
 enum class ZeroMode {
   punch,    // whole blocks are given back
@@ -43,6 +42,7 @@ struct WriteMark {
 class Handle {
  public:
   explicit Handle(std::shared_ptr<Image> image);
+  Handle(std::shared_ptr<Image> image, const Token& token);  // suspended
   Handle(const Handle&) = delete;
   // Without close(), only after the volume has been fenced or unmounted.
   ~Handle();
@@ -52,10 +52,6 @@ class Handle {
   uint64_t size() const;
   bool is_leased() const;
   WriteMark write_mark() const;
-  // The tenure of the writer, on any host, that held the file when this was opened; 0 if none did.
-  Tenure opened_during() const { return opened_during_; }
-  // Whether a later tenure than that has changed the file; never for 0. Exact under a lease.
-  bool is_written_after(Tenure tenure) const;
 
   // Takes the writer lease as a change would, and changes nothing. Then size() is exact, and
   // write_mark() is this tenure's.
@@ -82,7 +78,23 @@ class Handle {
   Task<Status> set_access(Access access);
 
   // It has asked for a lock that other hosts see, and so expects them to write between its turns.
-  bool takes_turns() const;
+  bool takes_turns() const { return token().takes_turns; }
+  // It has no such lock any more. One that ended with a fence is never forgotten.
+  void note_unlocked();
+
+  // As a guest's disk. The guest has the lease and is about to run, if the verdict lets it.
+  Status begin_run(const Migration& migration);
+  // The guest has stopped, and may go on elsewhere, or in another process of this host.
+  void hand_over();
+
+  const Token& token() const;
+  // `keep` is called at once, and at each change before anything depends on it. No read, and no
+  // write but the first under a lease, changes a token.
+  void keep_token(std::function<void(const Token&)> keep);
+  void set_process(int32_t process);
+  bool is_suspended() const;
+  // For a daemon that has seen the fence, so that no mere restart wakes this handle.
+  void note_fence();
 
   // Lets every host see the data and the size. For close(2), which may come many times.
   Task<Status> publish();
@@ -92,11 +104,17 @@ class Handle {
   // For the layers of the core.
   Image& image() { return *image_; }
   User& user() { return *user_; }
+  Semaphore& waking() { return waking_; }
+  Status check_awake() const;
+  void note_opened();
+  void note_lease();  // its user has been given one
+  // Suspends it in a later incarnation. The Image that it leaves must outlive its last requests.
+  std::shared_ptr<Image> move_to(std::shared_ptr<Image> image);
 
  private:
   std::shared_ptr<Image> image_;
   User* user_;  // null once closed
-  Tenure opened_during_;
+  Semaphore waking_;
 };
 
 struct OpenedFile {

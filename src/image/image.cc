@@ -8,11 +8,7 @@ namespace {
 // Long enough for the kernel to tell the last holder's daemon of a close that has returned.
 constexpr Duration lease_wait = 2s;
 
-Error superseded() {
-  return {Code::superseded,
-          "another host has written to this file since this handle gave it up; "
-          "open it again"};
-}
+Error superseded() { return explain(Verdict::written); }
 
 }  // namespace
 

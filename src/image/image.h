@@ -86,6 +86,8 @@ class Image {
   Task<Status> refresh();
   // Just after a refresh: the tenure of the writer that is using the file, or 0.
   Tenure writers_tenure() const;
+  // Under a lease, or just after a refresh.
+  Finding finding() const;
 
   // image_tidying.cc: for the tidier. A spell ends early if a user's lease is released in the
   // middle of it.

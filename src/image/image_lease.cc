@@ -73,7 +73,7 @@ Task<Status> Image::take_lease(Purpose purpose, Duration deadline) {
     co_await load_leased();
   }
   if (purpose == Purpose::tidy || !health_) co_return ok();
-  users_.note_lease_is_back(content_->root().write_count);
+  users_.note_lease_is_back(finding());
   if (needs_tidying(content_->root())) context_.tidy_queue.add(id_);
   co_return ok();
 }
@@ -159,7 +159,7 @@ Task<Status> Image::release() {
       co_return finished;
     }
     content_->map()->retire();
-    if (lease_.is_foreground_writer() && health_) users_.note_release(content_->root().write_count);
+    if (lease_.is_foreground_writer() && health_) users_.note_release(finding());
   }
   phase_ = Phase::lease_unknown;
   view_expires_ = {};

@@ -34,6 +34,17 @@ Tenure Image::writers_tenure() const {
   return view_basis_.writer && !view_basis_.background ? view_basis_.tenure : Tenure{};
 }
 
+Finding Image::finding() const {
+  const LeaseRecord& lease = lease_.is_held() ? lease_.record() : view_basis_;
+  return {.lineage = context_.lineage,
+          .life = session_.self(),
+          .is_leased = is_protected() && (lease_.is_reader() || lease_.is_foreground_writer()),
+          .is_writer = lease_.is_foreground_writer(),
+          .last_written_in = content_->root().last_writers_tenure,
+          .last_writer = content_->root().last_writer,
+          .rival = lease.last_hold_by_other_than(context_.host)};
+}
+
 void Image::begin_turn() {
   ++turns_;
   view_expires_ = {};

@@ -31,7 +31,9 @@ Task<Result<std::unique_ptr<Handle>>> Images::open(FileId file) {
   if (file.index.value >= context_.geometry().files) co_return fail(file_is_gone());
   std::shared_ptr<Image> image = get(file);
   CO_TRY(co_await image->refresh());
-  co_return std::make_unique<Handle>(image);
+  auto handle = std::make_unique<Handle>(image);
+  handle->note_opened();
+  co_return handle;
 }
 
 Task<Result<std::unique_ptr<Handle>>> Images::create() {
@@ -82,7 +84,9 @@ Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, uint
     auto handle = std::make_unique<Handle>(get(file));
     CO_ASSIGN(bool won,
               co_await handle->image().create(handle->user(), sector_at(table, 2 * step)));
-    if (won) co_return handle;
+    if (!won) continue;
+    handle->note_opened();
+    co_return handle;
   }
   co_return nullptr;
 }

@@ -1,7 +1,6 @@
 #include "image/lease.h"
 
 #include "base/hooks.h"
-#include "layout/bucket.h"
 
 namespace atsfs {
 namespace {
@@ -22,19 +21,22 @@ bool Lease::is_ours(const LeaseRecord& lease) const {
   return is_generation(lease, file_) && lease.writer == session_.self();
 }
 
-HostTag Lease::host_tag() const {
-  const std::string& name = context_.registry.peer(session_.self().slot).record.name;
-  return {uint32_t(hash_name(context_.geometry(), {}, name).value)};
+void Lease::note_hold(LeaseRecord& lease) const {
+  if (session_.has(Feature::resume)) {
+    lease.earlier_hold = lease.last_hold_by_other_than(host_tag());
+    lease.last_held_in = lease.tenure;
+  }
+  lease.last_holder = host_tag();
 }
 
 Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
   CO_TRY(claim_.adopt(bytes));
   ATSFS_ASSERT(!claim_->in_use && claim_->generation + 1 == file_.generation);
-  const LeaseRecord fresh{.generation = file_.generation,
-                          .in_use = true,
-                          .writer = session_.self(),
-                          .tenure = claim_->tenure + 1,
-                          .last_holder = host_tag()};
+  LeaseRecord fresh{.generation = file_.generation,
+                    .in_use = true,
+                    .writer = session_.self(),
+                    .tenure = claim_->tenure + 1};
+  note_hold(fresh);
   Result<bool> won = co_await claim_.try_write(fresh);
   in_doubt_ |= !won;
   CO_TRY(won);
@@ -105,7 +107,7 @@ Task<Status> Lease::acquire(Purpose purpose, Duration deadline) {
     next.writer = self;
     next.background = purpose == Purpose::tidy;
     if (next.background) return;
-    next.last_holder = host_tag();
+    note_hold(next);
     // A source that takes its image back may only have been restarted, and still be migrating.
     next.taken_back = next.successor != self && has_successor(next, context_.registry) &&
                       guard("name_outlives_a_resumption");

@@ -59,7 +59,8 @@ class Lease {
   template <typename Amend>
   Task<Status> amend(Amend change);
   bool is_ours(const LeaseRecord& lease) const;
-  HostTag host_tag() const;
+  HostTag host_tag() const { return context_.host; }
+  void note_hold(LeaseRecord& lease) const;
   void keep_for_successor(LeaseRecord& lease, Duration wait) const;
   bool note_writers_end(LeaseRecord& lease) const;
 

@@ -1,6 +1,7 @@
 #include "image/lease_rules.h"
 
 #include "base/hooks.h"
+#include "layout/bucket.h"
 
 namespace atsfs {
 namespace {
@@ -12,6 +13,10 @@ bool is_kept_for_successor(const LeaseRecord& lease, Purpose purpose, const Regi
 }
 
 }  // namespace
+
+HostTag tag_of_host(const Geometry& geometry, std::string_view name) {
+  return {uint32_t(hash_name(geometry, {}, name).value)};
+}
 
 bool has_successor(const LeaseRecord& lease, const Registry& registry) {
   if (registry.has_ended(lease.successor)) return false;

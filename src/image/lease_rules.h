@@ -23,6 +23,8 @@ struct Obstacle {
   const char* doing;  // for a message
 };
 
+HostTag tag_of_host(const Geometry& geometry, std::string_view name);
+
 // A handoff has named one, and the name has not lapsed.
 bool has_successor(const LeaseRecord& lease, const Registry& registry);
 std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,

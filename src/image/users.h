@@ -1,30 +1,40 @@
 // Those on this host who have one file open, and which lease they need between them. No I/O.
-//
-// A user that was here when the lease was given up is superseded once another host has written:
-// letting it write again would put a migrated guest's old memory over a newer disk. But one that
-// takes turns with other hosts, by locks, has said that it expects their writes.
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <list>
-#include <optional>
 
 #include "base/hooks.h"
-#include "image/handle.h"
+#include "image/token.h"
 
 namespace atsfs {
 
 // A Handle, or an operation on the file's name.
 struct User {
+  // What it holds in this incarnation. Its token says what it would take back in the next.
   Access access = Access::none;
-  bool has_changed = false;  // which holds the writer lease
-  // The file's write count when this host last gave the lease up while this user was open.
-  std::optional<uint32_t> released_at;
-  bool written_since_release = false;
-  bool takes_turns = false;
+  bool has_changed = false;   // which holds the writer lease
+  bool is_suspended = false;  // it is from an earlier one, and witnesses nothing until its verdict
 
+  Token token;  // changed only by amend()
+  std::function<void(const Token&)> keep_token;
+
+  // Letting it write again would put a migrated guest's old memory over a newer disk.
   bool is_superseded() const {
-    return written_since_release && !(takes_turns && guard("lock_holder_is_not_superseded"));
+    return token.stage == Stage::superseded &&
+           !(token.takes_turns && guard("lock_holder_is_not_superseded"));
+  }
+
+  void amend(auto change) {
+    const Token before = token;
+    change(token);
+    if (keep_token && token != before) keep_token(token);
+  }
+  void forget_changes() {
+    if (is_suspended) return;
+    has_changed = false;
+    amend([](Token& next) { next.has_changed = false; });
   }
 };
 
@@ -43,26 +53,24 @@ class Users {
     return any_has(Access::exclusive) || std::ranges::any_of(users_, &User::has_changed);
   }
   void forget_changes() {
-    for (User& user : users_) user.has_changed = false;
+    for (User& user : users_) user.forget_changes();
   }
   void end_turns() {
-    for (User& user : users_) user.has_changed &= !user.takes_turns;
-  }
-
-  void note_release(uint32_t write_count) {
-    for (User& user : users_) user.released_at = write_count;
-  }
-  void note_lease_is_back(uint32_t write_count) {
     for (User& user : users_) {
-      auto released_at = std::exchange(user.released_at, std::nullopt);
-      if (released_at && *released_at != write_count && guard("old_handle_is_superseded")) {
-        reached("handle_superseded");
-        user.written_since_release = true;
-      }
+      if (user.token.takes_turns) user.forget_changes();
     }
   }
 
+  void note_release(const Finding& disk) { witness(having_left, disk); }
+  void note_lease_is_back(const Finding& disk) { witness(having_seen, disk); }
+
  private:
+  void witness(Token (*after)(Token, const Finding&), const Finding& disk) {
+    for (User& user : users_) {
+      if (!user.is_suspended) user.amend([&](Token& next) { next = after(next, disk); });
+    }
+  }
+
   std::list<User> users_;
 };
 

@@ -18,8 +18,9 @@ namespace atsfs {
 enum class Feature : uint8_t {
   event_versions,  // a takeover's event says which version of atsfs its victim ran
   locks,           // file locks exclude across hosts
+  resume,          // a lease says when each of its last two hosts held it
 };
-inline constexpr std::array<std::string_view, 2> feature_names{"event_versions", "locks"};
+inline constexpr std::array<std::string_view, 3> feature_names{"event_versions", "locks", "resume"};
 
 struct Features {
   uint32_t bits = 0;

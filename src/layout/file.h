@@ -19,6 +19,14 @@ constexpr uint8_t reader_mark(uint32_t number) { return uint8_t(number % 255 + 1
 // A hash of a host's name, which outlasts its incarnations and their slots.
 using HostTag = Number<struct HostTagTag, uint32_t>;
 
+// The latest tenure in which one host had a writer lease, other than for tidying.
+struct Hold {
+  HostTag host;
+  Tenure tenure;
+
+  bool operator==(const Hold&) const = default;
+};
+
 struct LeaseRecord {
   static constexpr Magic magic{'L', 'E', 'A', 'S'};
   static constexpr const char* title = "lease";
@@ -50,10 +58,20 @@ struct LeaseRecord {
   // set before any journal record of the file is given up, and until then a replay needs no root.
   bool has_root = false;
 
+  // With Feature::resume.
+  Tenure last_held_in;  // by `last_holder`
+  Hold earlier_hold;    // by the host before it
+
+  // No host's own use of the lease changes what this says to it.
+  Hold last_hold_by_other_than(HostTag host) const {
+    return last_holder == host ? earlier_hold : Hold{last_holder, last_held_in};
+  }
+
   static void fields(auto& codec, auto& self) {
     codec(self.generation, self.in_use, self.writer, self.tenure, self.background, self.reuse_count,
           self.tidy_due, self.damaged, self.successor, self.successor_deadline, self.last_holder,
           self.awaits_release, self.taken_back, self.readers, self.has_root);
+    codec(self.last_held_in, self.earlier_hold);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

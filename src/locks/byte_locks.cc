@@ -59,6 +59,11 @@ bool ByteLocks::would_split(const ByteLock& unlocked) const {
   });
 }
 
+bool ByteLocks::has_recorded_lock(OpeningId opening) const {
+  return std::ranges::any_of(
+      locks_, [&](const ByteLock& held) { return held.opening == opening && !held.is_qemus(); });
+}
+
 bool ByteLocks::holds_any(LockOwner owner) const {
   return std::ranges::any_of(locks_, [&](const ByteLock& held) { return held.owner == owner; });
 }

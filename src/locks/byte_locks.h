@@ -58,6 +58,7 @@ class ByteLocks {
   bool stands_in_the_way(LockOwner owner, LockedRange lock) const;
   // Whether unlocking that would leave one lock more.
   bool would_split(const ByteLock& unlocked) const;
+  bool has_recorded_lock(OpeningId opening) const;  // one that is not QEMU's
   bool holds_any(LockOwner owner) const;
   bool holds_exactly(OpeningId opening, ByteRange range) const;
   // The lease that QEMU's locks through this opening ask for.

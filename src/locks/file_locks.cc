@@ -107,10 +107,11 @@ Task<Result<std::optional<LockedRange>>> FileLocks::find_remote_holder(LockedRan
 
 Task<Result<bool>> FileLocks::try_lock(Handle& handle, ByteLock wanted, Waiter* waiter) {
   ATSFS_ASSERT(&handle.image() == image_.get());
+  CO_TRY(handle.check_awake());
   CO_TRY(co_await session_.confirmed());
   CO_TRY(require_feature());
   // A lock file is often created or truncated first. Its holder may want to write to it meanwhile.
-  handle.user().takes_turns = true;
+  handle.user().amend([](Token& token) { token.takes_turns = true; });
   if (handle.user().has_changed) CO_TRY(co_await image_->end_turn());
 
   auto permit = co_await changing_.acquire();
@@ -119,6 +120,7 @@ Task<Result<bool>> FileLocks::try_lock(Handle& handle, ByteLock wanted, Waiter* 
   const Result<bool> granted = co_await claim(wanted, waiter);
   if (!granted || !*granted) co_return granted;
 
+  handle.user().amend([](Token& token) { token.has_lock = true; });
   wanted.life = session_.self();
   claimed_ = claimed_.with(wanted.lock());
   table_->lock(wanted);

@@ -4,6 +4,7 @@
 #include "cluster/feature_switch.h"
 #include "cluster/membership.h"
 #include "image/tidier.h"
+#include "image/waking.h"
 #include "locks/locks.h"
 #include "volume/attach.h"
 #include "volume/checkpointer.h"
@@ -31,6 +32,7 @@ struct Volume::Parts {
         pool(session, registry, heartbeat, regions, options.pool_blocks),
         context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)} {}
 
+  std::shared_ptr<Image> image_for(const Token& token);
   Task<> watch_superblock();
   Task<Status> give_everything_back();
 
@@ -51,6 +53,12 @@ struct Volume::Parts {
   Checkpointer checkpointer{context, images, regions};
   Signal never{session.runtime()};
 };
+
+// A token of another history may name any file. It is never woken, so its Image is never used.
+std::shared_ptr<Image> Volume::Parts::image_for(const Token& token) {
+  const bool is_in_range = token.file.index.value < session.geometry().files;
+  return images.get(is_in_range ? token.file : FileId{});
+}
 
 Task<> Volume::Parts::watch_superblock() {
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
@@ -92,6 +100,8 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
     co_await volume->stop(joined.error().message);
     co_return fail(joined.error());
   }
+  parts.context.host = tag_of_host(parts.session.geometry(), options.host_name);
+  parts.context.lineage = parts.membership.lineage();
   parts.journal.start();
   parts.pool.start();
   parts.sweeper.start();
@@ -124,11 +134,6 @@ Incarnation Volume::incarnation() const { return parts_->session.self(); }
 uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
 
 Lineage Volume::lineage() const { return parts_->membership.lineage(); }
-
-Task<Status> Volume::wait_until_ended(Incarnation life) {
-  if (!parts_->session.geometry().has_slot(life)) co_return ok();
-  co_return co_await parts_->membership.wait_until_ended(life);
-}
 
 SpaceUsage Volume::space_usage() const {
   const Geometry& geometry = parts_->session.geometry();
@@ -181,6 +186,15 @@ Task<Result<FileId>> Volume::parent(FileId file) {
 
 Task<Result<std::unique_ptr<Handle>>> Volume::open(FileId file) {
   return parts_->images.open(file);
+}
+
+std::unique_ptr<Handle> Volume::restore(const Token& token) {
+  return std::make_unique<Handle>(parts_->image_for(token), token);
+}
+
+Task<Status> Volume::carry_on(Handle& handle) {
+  const auto refusal = co_await wake(parts_->membership, {&handle}, Occasion::restart);
+  co_return refusal ? fail(refusal->error) : ok();
 }
 
 Task<Result<OpenedFile>> Volume::create(FileId directory, std::string name, Ownership ownership) {

@@ -1,8 +1,8 @@
 // One incarnation of one host on one volume: everything that a front end can ask for.
 //
-// Once fenced, a Volume and its handles fail every request with Code::fenced, for good. To rejoin,
-// stop() it, close its Device, open a new one with the same path identity, and mount again. File
-// ids stay valid across that.
+// Once fenced, a Volume fails every request with Code::fenced, for good, and its handles are
+// suspended. To rejoin, stop() it, close its Device, open a new one with the same path identity,
+// and mount again. File ids stay valid across that.
 //
 // Nothing about names or attributes is cached: every answer is current. Permissions are stored
 // here and enforced by the front end.
@@ -84,8 +84,6 @@ class Volume {
 
   Incarnation incarnation() const;
   Lineage lineage() const;
-  // Until the claims of `life`, an earlier incarnation in this history, are void.
-  Task<Status> wait_until_ended(Incarnation life);
   uint64_t volume_id() const;
   SpaceUsage space_usage() const;
   VolumeCounters counters() const;
@@ -99,6 +97,10 @@ class Volume {
   Task<Result<FileId>> parent(FileId file);
 
   Task<Result<std::unique_ptr<Handle>>> open(FileId file);
+  // A suspended handle, from the token of an earlier incarnation of this host. No I/O.
+  std::unique_ptr<Handle> restore(const Token& token);
+  // Wakes such a handle after a restart, with its lease. If that fails, it stays suspended.
+  Task<Status> carry_on(Handle& handle);
   // Code::exists if the name is taken. The new handle holds the writer lease, as if it had written.
   Task<Result<OpenedFile>> create(FileId directory, std::string name, Ownership ownership);
   // A file with no name, which is freed at its last close or after a crash unless link() names it.

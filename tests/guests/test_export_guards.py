@@ -28,8 +28,6 @@ UNIT_TESTS = {
 
 GUEST_TESTS = {
     "export_checks_history": "test_an_idle_export_does_not_attach",
-    "export_checks_lineage": "test_export_stays_dead_after_a_takeover",
-    "export_checks_write_mark": "test_export_stays_dead_if_another_host_wrote",
     "hand_over_excuses_only_its_own_target": "has_handed_over_to_a_second and vhost",
     "local_source_is_superseded": "test_source_is_refused and same and blockdev",
     "late_target_is_superseded": "test_target_is_refused_once_the_source and running-drive and another",
@@ -37,8 +35,9 @@ GUEST_TESTS = {
     "older_clone_is_another_history": "test_a_restart_onto_an_older_clone and kill and unused",
     "paused_source_notes_running_on": "test_target_is_refused_once_the_source and paused-vhost",
     "rejoin_needs_the_same_history": "test_a_running_daemon and unused",
+    "restart_checks_lineage": "test_export_stays_dead_after_a_takeover",
+    "restart_checks_writes": "test_export_stays_dead_if_another_host_wrote",
     "reused_slot_needs_a_farewell": "test_a_restart_onto_an_older_clone and stop and reused",
-    "target_checks_for_later_writers": "test_target_is_refused_once_another_guest and vhost",
     "target_checks_that_rings_settled": "test_switchover_while_the_daemon_is_down and kill and True",
     "target_checks_that_source_stayed_stopped": "test_target_is_refused_once_the_source and paused-vhost",
     "target_without_rings_is_checked": "has_no_rings_yet and source and writes",

@@ -16,7 +16,7 @@ from older_programs import built_from
 from processes import ROOT, program, wait_until
 
 WITH_HOOKS = ROOT / "build-hooks/bin"
-AS_OLDER = {"ATSFS_LACKS_FEATURES": "event_versions,locks"}
+AS_OLDER = {"ATSFS_LACKS_FEATURES": "event_versions,locks,resume"}
 SLOT_TABLE = "128+260"  # docs/format.md
 
 
@@ -214,7 +214,7 @@ def test_hosts_are_upgraded_one_at_a_time_under_load(make_lab, monkeypatch):
         assert take_over(dying) is None, "a new field was written while its feature was off"
         with opened(hosts[0].mount / "lock") as first, fails_with(errno.ENOLCK):
             fcntl.flock(first, fcntl.LOCK_EX)
-        assert "Switched on: event_versions, locks" in lab.atsfs("upgrade", hosts[1].mount).stdout
+        assert "Switched on: event_versions, locks, resume" in lab.atsfs("upgrade", hosts[1].mount).stdout
         assert listed("features_in_use") == listed("known_features")
         with opened(hosts[0].mount / "lock") as first, opened(hosts[2].mount / "lock") as second:
             fcntl.flock(first, fcntl.LOCK_EX)

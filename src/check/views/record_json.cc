@@ -108,6 +108,7 @@ struct Render {
   static Json of(const RegionRecord& record) {
     return {FIELD(owner), FIELD(tenure), FIELD(zeroed), FIELD(used)};
   }
+  static Json of(const Hold& record) { return {FIELD(host), FIELD(tenure)}; }
   static Json of(const LeaseRecord& record) {
     return {FIELD(generation),  FIELD(in_use),
             FIELD(writer),      FIELD(tenure),
@@ -116,7 +117,8 @@ struct Render {
             FIELD(successor),   FIELD(successor_deadline),
             FIELD(last_holder), FIELD(awaits_release),
             FIELD(taken_back),  FIELD(readers),
-            FIELD(has_root)};
+            FIELD(has_root),    FIELD(last_held_in),
+            FIELD(earlier_hold)};
   }
   static Json of(const InodeRecord& record) {
     return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),

@@ -5,8 +5,6 @@
 
 #include <fstream>
 
-#include "base/hooks.h"
-
 namespace atsfs::vhost {
 namespace {
 
@@ -27,9 +25,6 @@ uint64_t start_time(pid_t process) {
   return state == "Z" ? 0 : ticks;
 }
 
-Json to_json(Incarnation host) { return {host.slot.value, host.number}; }
-Incarnation parse_incarnation(const Json& json) { return {{json.at(0)}, json.at(1)}; }
-
 }  // namespace
 
 Process Process::peer_of(const Descriptor& socket) {
@@ -41,12 +36,6 @@ Process Process::peer_of(const Descriptor& socket) {
 
 // One that we could never see, in another PID namespace, may be.
 bool Process::is_alive() const { return start_time(id) == started; }
-
-bool Tenure::explains(WriteMark now) const {
-  // The mark moves at the guest's own first write, which the record does not wait for.
-  return now == mark || (!ended && now == WriteMark{mark.count + 1, host}) ||
-         !guard("export_checks_write_mark");
-}
 
 Json to_json(const ExportOptions& options) {
   Json json = {{"inode", options.file.inode_number()},
@@ -94,12 +83,10 @@ Result<ExportRecord> RecordFile::load() const try {
       .refusal = json.at("refusal"),
       .dead = json.at("dead")};
   ASSIGN(record.options, parse_options(json));
-  if (json.contains("tenure")) {
-    const Json& tenure = json["tenure"];
-    record.tenure = {parse_incarnation(tenure.at("host")),
-                     {record.history, tenure.value("breaks", uint64_t(0))},
-                     {tenure.at("mark"), parse_incarnation(tenure.at("writer"))},
-                     tenure.at("ended")};
+  if (json.contains("token")) record.token = load_token(json["token"]);
+  if (!record.token && (json.contains("token") || json.contains("tenure"))) {
+    record.dead = true;
+    record.refusal = "its guest ran under a version of atsfs whose record this one cannot read";
   }
   return record;
 } catch (const Json::exception& error) {
@@ -116,13 +103,7 @@ Status RecordFile::save(const ExportRecord& record) const {
                {"holder_at_arrival", record.arrival.holder.value},
                {"refusal", record.refusal},
                {"dead", record.dead}});
-  if (const auto& tenure = record.tenure) {
-    json["tenure"] = {{"host", to_json(tenure->host)},
-                      {"mark", tenure->mark.count},
-                      {"writer", to_json(tenure->mark.writer)},
-                      {"ended", tenure->ended},
-                      {"breaks", tenure->lineage.breaks}};
-  }
+  if (record.token) json["token"] = atsfs::save(*record.token);
   std::error_code ignored;
   fs::create_directory(path_.parent_path(), ignored);
   fs::path draft = fs::path(path_).replace_extension("draft");

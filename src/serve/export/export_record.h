@@ -1,7 +1,4 @@
-// What an export leaves in the run directory for the next daemon, and what that daemon concludes.
-//
-// A guest that has run here may go on only if its disk is exactly as it believes: the Lineage is
-// the same, so no write that it was told of is lost, and nobody else has written.
+// What an export leaves in the run directory for the next daemon.
 #pragma once
 
 #include <filesystem>
@@ -34,17 +31,6 @@ struct Process {
   bool is_alive() const;
 };
 
-// One guest's latest hold on the image.
-struct Tenure {
-  Incarnation host;
-  Lineage lineage;
-  WriteMark mark;  // when the hold began or, once it has, when it ended
-  bool ended = false;
-
-  // Whether `now` shows no write but this guest's own.
-  bool explains(WriteMark now) const;
-};
-
 struct ExportRecord {
   ExportOptions options;
   uint64_t history = 0;  // in which its file id means this image; see Lineage
@@ -52,11 +38,11 @@ struct ExportRecord {
   Process guest;
   bool connected = false;
   Arrival arrival;
-  std::optional<Tenure> tenure;
-  std::string refusal;  // why every request of this guest fails
-  bool dead = false;    // and of any other, until the image is exported anew
+  std::optional<Token> token;  // once its guest has run
+  std::string refusal;         // why every request of this guest fails
+  bool dead = false;           // and of any other, until the image is exported anew
 
-  bool is_holding() const { return tenure && !tenure->ended; }
+  bool is_holding() const { return token && !token->has_handed_over; }
 };
 
 Json to_json(const ExportOptions& options);

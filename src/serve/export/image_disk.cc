@@ -14,7 +14,7 @@ std::string_view state_of(const ExportRecord& record) {
   if (!record.connected) return "idle";
   if (!record.refusal.empty()) return "refused";
   if (record.is_holding()) return "serving";
-  return record.tenure ? "released" : "connected";
+  return record.token ? "released" : "connected";
 }
 
 }  // namespace
@@ -58,31 +58,17 @@ Task<> ImageDisk::restore() {
   if (!record_.is_holding() || !record_.refusal.empty()) co_return;
 
   // At once, and not when the rings start: the guest may be paused.
-  Status status = check_continuity(*volume);
-  // A peer may be finishing the replay that a killed successor of that life began.
-  if (status) status = co_await volume->wait_until_ended(record_.tenure->host);
-  if (status) status = co_await claim({RingState::running});
+  const Status status = co_await claim({RingState::running});
   if (status) co_return;
   die(status.error());
   co_await close();
-}
-
-// The write mark is checked later, under the lease.
-Status ImageDisk::check_continuity(const Volume& volume) const {
-  if (!record_.tenure || record_.tenure->lineage == volume.lineage() ||
-      !guard("export_checks_lineage")) {
-    return ok();
-  }
-  return fail(Code::superseded,
-              "a peer took this host over, or the last mount's unflushed writes could not be sent "
-              "again");
 }
 
 Task<> ImageDisk::connect(Process guest) {
   bool is_new = guest != record_.guest;
   if (is_new) {
     record_.guest = guest;
-    record_.tenure.reset();
+    record_.token.reset();
     has_run_on_ = write_through_ = false;
     flushed_changes_ = changes_;
     if (!record_.dead) record_.refusal.clear();
@@ -90,15 +76,14 @@ Task<> ImageDisk::connect(Process guest) {
   record_.connected = true;
   // For the size and the notes. A failure is no matter: a claim has read them, or will.
   if (Status opened = co_await open()) (void)co_await learn_notes();
-  if (is_new)
-    record_.arrival = {ran_on_, hold_ ? hold_->handle().opened_during() : atsfs::Tenure{}};
+  if (is_new) record_.arrival = {ran_on_, hold_ ? hold_->handle().token().opened_during : Tenure{}};
   save();
 }
 
 Task<> ImageDisk::disconnect() {
   if (hold_ && record_.is_holding()) (void)co_await end_tenure();
   co_await close();
-  if (record_.tenure) record_.tenure->ended = true;
+  if (record_.token) record_.token->has_handed_over = true;
   record_.connected = false;
   save();
 }
@@ -124,10 +109,30 @@ void ImageDisk::look_around() {
 // A guest that holds nothing loses nothing by a fence, and goes on with the next incarnation.
 Task<Status> ImageDisk::open() {
   if (hold_ && hold_->volume().is_fenced() && !record_.is_holding()) co_await close();
-  if (!hold_) {
+  if (hold_) co_return ok();
+  if (!record_.token || !record_.refusal.empty()) {
     CO_ASSIGN(hold_, co_await ImageHold::open(host_, record_.options.file));
+    co_return ok();
   }
-  co_return ok();
+  std::unique_ptr<ImageHold> restored = restore_hold();
+  const Status woken = co_await restored->volume().carry_on(restored->handle());
+  if (woken) {
+    hold_ = std::move(restored);
+  } else {
+    co_await restored->close();
+  }
+  co_return woken;
+}
+
+// The record is saved before a release, so its token may still show the lease.
+std::unique_ptr<ImageHold> ImageDisk::restore_hold() const {
+  Token token = *record_.token;
+  if (token.has_handed_over) {
+    token.access = Access::none;
+    token.has_changed = false;
+  }
+  const std::shared_ptr<Volume> volume = host_.volume();
+  return std::make_unique<ImageHold>(volume, volume->restore(token), host_.locks(token.file));
 }
 
 void ImageDisk::refuse(const Error& reason) {

@@ -50,9 +50,9 @@ class ImageDisk final : public Disk {
   Task<Status> sync() override;
 
  private:
-  Status check_continuity(const Volume& volume) const;
   bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
   Task<Status> open();
+  std::unique_ptr<ImageHold> restore_hold() const;
   Task<Status> claim(RingMark rings);
   Task<Status> begin_tenure(RingMark rings);
   Task<Status> learn_notes();

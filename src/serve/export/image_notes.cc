@@ -17,24 +17,15 @@ Task<Status> read_note(Volume& volume, FileId file, const char* name, std::strin
 
 std::string handed_over_at(WriteMark mark) { return fmt::format("handed over at {}", mark.count); }
 
-Status check_memory_is_current(const Arrival& arrival, RingMark rings, const std::string& ran_on,
-                               const Handle& image) {
+Migration migration_of(const Arrival& arrival, RingMark rings, const std::string& ran_on,
+                       WriteMark mark) {
   // A guest that boots has new rings, but so has a target between two drivers.
-  if (rings.state == RingState::unused && !guard("target_without_rings_is_checked")) return ok();
-
-  const WriteMark mark = image.write_mark();
-  const bool left_at_another_stop = rings.stamp != RingStamp::none &&
-                                    rings.stamp != stamp_of_hand_over(mark.count) &&
-                                    guard("hand_over_excuses_only_its_own_target");
-  if (ran_on == handed_over_at(mark) && !left_at_another_stop) return ok();
-  if (image.is_written_after(arrival.holder) && guard("target_checks_for_later_writers")) {
-    return fail(Code::superseded, "another guest has written the image since this QEMU started");
-  }
-  if (ran_on != arrival.ran_on && guard("target_checks_that_source_stayed_stopped")) {
-    return fail(Code::superseded,
-                "another guest, perhaps this one's source, was resumed since this QEMU started");
-  }
-  return ok();
+  if (rings.state == RingState::unused && !guard("target_without_rings_is_checked")) return {};
+  return {.source = arrival.holder,
+          .has_run_on = ran_on != arrival.ran_on,
+          .is_handed_over = ran_on == handed_over_at(mark),
+          .is_another_stop =
+              rings.stamp != RingStamp::none && rings.stamp != stamp_of_hand_over(mark.count)};
 }
 
 Task<Result<ImageNotes>> read_notes(Runtime& runtime, Volume& volume, FileId file) {

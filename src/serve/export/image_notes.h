@@ -21,13 +21,12 @@ struct ImageNotes {
 // What a guest found when its QEMU connected. A migration's target connects while its source runs.
 struct Arrival {
   std::string ran_on;
-  atsfs::Tenure holder;  // see Handle::opened_during()
+  Tenure holder;  // see Token::opened_during
 };
 
 std::string handed_over_at(WriteMark mark);
-// For a guest that has not yet run on this export. `image` holds a lease.
-Status check_memory_is_current(const Arrival& arrival, RingMark rings, const std::string& ran_on,
-                               const Handle& image);
+Migration migration_of(const Arrival& arrival, RingMark rings, const std::string& ran_on,
+                       WriteMark mark);
 
 Task<Result<ImageNotes>> read_notes(Runtime& runtime, Volume& volume, FileId file);
 Task<Status> write_note(Volume& volume, FileId file, const char* name, std::string value);

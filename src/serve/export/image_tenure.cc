@@ -13,7 +13,7 @@ constexpr Duration note_patience = 2s;
 }  // namespace
 
 Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
-  const bool has_run_here = record_.tenure.has_value();
+  const bool has_run_here = record_.token.has_value();
   if (!has_run_here && rings.state == RingState::running &&
       guard("target_checks_that_rings_settled")) {
     refuse({Code::superseded, "this guest left its last export while that was down or failing"});
@@ -51,7 +51,6 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
 
 Task<Status> ImageDisk::claim(RingMark rings) {
   CO_TRY(co_await open());
-  CO_TRY(check_continuity(hold_->volume()));
   CO_TRY(
       co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
   Status status = co_await begin_tenure(rings);
@@ -60,17 +59,12 @@ Task<Status> ImageDisk::claim(RingMark rings) {
 }
 
 Task<Status> ImageDisk::begin_tenure(RingMark rings) {
-  WriteMark mark = hold_->handle().write_mark();
+  Handle& image = hold_->handle();
   // A guest that runs on has no more use for them, and they may be what is failing.
   if (!has_run_on_) CO_TRY(co_await learn_notes());
-  const std::optional<Tenure> last = record_.tenure;
-  if (last && !last->explains(mark)) {
-    co_return fail(Code::superseded, "the image has been written since this guest last held it");
-  }
-  if (!last) CO_TRY(check_memory_is_current(record_.arrival, rings, ran_on_, hold_->handle()));
+  CO_TRY(image.begin_run(migration_of(record_.arrival, rings, ran_on_, image.write_mark())));
   ExportRecord holding = record_;
-  holding.tenure = {
-      .host = hold_->volume().incarnation(), .lineage = hold_->volume().lineage(), .mark = mark};
+  holding.token = image.token();
   CO_TRY(file_.save(holding));
   record_ = std::move(holding);
   co_return ok();
@@ -115,7 +109,8 @@ Task<Disk::Stop> ImageDisk::hand_over() {
   if (!record_.is_holding() || !record_.refusal.empty()) co_return std::nullopt;
   Instant started = host_.loop().now();
   Status status = co_await end_tenure();
-  if (status && has_run_on_) (void)co_await leave_note(handed_over_at(record_.tenure->mark));
+  const WriteMark mark = hold_->handle().write_mark();
+  if (status && has_run_on_) (void)co_await leave_note(handed_over_at(mark));
   if (status) status = co_await hold_->release();
   if (!status) {
     die(status.error());
@@ -123,14 +118,14 @@ Task<Disk::Stop> ImageDisk::hand_over() {
   }
   last_hand_over_ = host_.loop().now() - started;
   spdlog::info("{}: handed over in {}", name(), format_duration(last_hand_over_));
-  co_return stamp_of_hand_over(record_.tenure->mark.count);
+  co_return stamp_of_hand_over(mark.count);
 }
 
 // QEMU sends no flush at a switchover, and the next host could not vouch for our writes.
 Task<Status> ImageDisk::end_tenure() {
   if (has_unflushed_writes()) CO_TRY(co_await sync());
-  record_.tenure->mark = hold_->handle().write_mark();
-  record_.tenure->ended = true;
+  hold_->handle().hand_over();
+  record_.token = hold_->handle().token();
   save();
   co_return ok();
 }

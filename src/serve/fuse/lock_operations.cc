@@ -65,11 +65,8 @@ Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock q
 }
 
 Task<Status> set_access(Opening& opening, Access access) {
-  if (access == opening.access) co_return ok();
-  opening.access = std::min(opening.access, access);  // even if it fails
-  CO_TRY(co_await opening.handle->set_access(access));
-  opening.access = access;
-  co_return ok();
+  if (access == opening.access()) co_return opening.handle->check_awake();
+  co_return co_await opening.handle->set_access(access);
 }
 
 // A process's POSIX locks may have been taken through any of its openings.
@@ -80,6 +77,7 @@ Task<Status> give_up_unlocked_leases(OpenFile& file) {
   }
   for (Opening* opening : openings) {
     if (opening->closing) continue;
+    if (!file.locks->has_recorded_lock(opening->id())) opening->handle->note_unlocked();
     Status status = co_await set_access(*opening, file.locks->access_for(opening->id()));
     if (!failed_with(status, Code::fenced)) CO_TRY(status);  // a fence has ended every lease
   }
@@ -114,7 +112,8 @@ Task<Status> unlock(Filesystem& filesystem, Opening& opening, LockOwner owner, B
 // through another that never held them. The kernel sends that close's RELEASE when it likes.
 Task<> wait_for_closed_openings(Runtime& runtime, OpenFile& file) {
   auto is_leaving = [](const Opening& opening) {
-    return opening.access != Access::none && (opening.flushed || opening.closing);
+    return opening.closing ? opening.closes_a_lease
+                           : opening.flushed && opening.access() != Access::none;
   };
   Instant deadline = runtime.now() + longest_wait_for_release;
   while (std::ranges::any_of(file.openings, is_leaving) && runtime.now() < deadline) {
@@ -128,37 +127,22 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   bool stray = (lock.range == qemu_writes || lock.range == qemu_forbids_writers) &&
                !file.locks->holds_exactly(opening.id(), lock.range);
   CO_TRY(co_await unlock(request.filesystem, opening, lock.owner, lock.range));
-  if (opening.handle->takes_turns() && opening.volume->is_fenced()) {
+  if (opening.handle->takes_turns() && opening.handle->is_suspended()) {
     // The holder of a mere lock file has no other way to learn of it.
     co_return fail(Code::fenced, "this host was fenced, and its locks ended then");
   }
   if (stray && guard("stray_unlock_waits_for_release")) {
     co_await wait_for_closed_openings(request.filesystem.host.loop(), file);
   }
-  if (lock.range == qemu_writes) opening.gave_up_at = opening.handle->write_mark();
+  if (lock.range == qemu_writes) opening.handle->hand_over();
   co_return request.reply_done();
 }
 
-// A Handle notices only writes of other hosts, but a guest may also migrate within this one.
-Status check_unwritten_since_unlock(Opening& opening) {
-  if (opening.gave_up_at && *opening.gave_up_at != opening.handle->write_mark() &&
-      guard("local_source_is_superseded")) {
-    return fail(Code::superseded, "the image has been written since this QEMU gave it up");
-  }
-  opening.gave_up_at.reset();
-  return ok();
-}
-
-// A migration's target opens the image while its source holds it. Whoever has taken it since, the
-// source again or another guest, has made the target's memory old by writing. Only QEMU locks the
-// byte for reading too; other programs may wait their turn through any number of writers.
-Status check_next_after_source(const Opening& opening) {
-  const Handle& image = *opening.handle;
-  if (!opening.has_been_writer && opening.file.locks->holds_exactly(opening.id(), qemu_reads) &&
-      image.is_written_after(image.opened_during()) && guard("late_target_is_superseded")) {
-    return fail(Code::superseded, "the image has been written since this QEMU's migration");
-  }
-  return ok();
+// A migration's target opens the image while its source holds it. Only QEMU locks the byte for
+// reading too; other programs may wait their turn through any number of writers.
+Migration migration_of(const Opening& opening) {
+  if (!opening.file.locks->holds_exactly(opening.id(), qemu_reads)) return {};
+  return {.source = opening.handle->token().opened_during};
 }
 
 // For a lock on one of QEMU's bytes. Code::busy or Code::superseded if it cannot have its lease.
@@ -167,9 +151,7 @@ Task<Status> take_lease(Opening& opening, const ByteLock& lock) {
   after.lock(lock);
   CO_TRY(co_await set_access(opening, after.access_for(opening.id())));
   if (lock.range != qemu_writes) co_return ok();
-  Status allowed = check_next_after_source(opening);
-  if (allowed) allowed = check_unwritten_since_unlock(opening);
-  opening.has_been_writer |= allowed.has_value();
+  const Status allowed = opening.handle->begin_run(migration_of(opening));
   if (!allowed) CO_TRY(co_await give_up_unlocked_leases(opening.file));
   co_return allowed;
 }

@@ -18,6 +18,7 @@ Task<Status> OpenFiles::close(Opening& opening) {
   OpenFile& file = opening.file;
   FileId id = opening.handle->id();
   opening.closing = true;
+  opening.closes_a_lease = opening.access() != Access::none;
   const bool has_locked = opening.handle->takes_turns();
   file.locks->drop_opening(opening.id());
   file.charges.recount(*file.locks);

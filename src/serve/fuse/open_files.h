@@ -1,7 +1,7 @@
 // The files that this host's kernel has open.
 //
-// An Opening belongs for good to the incarnation that opened it: after a fence it keeps the dead
-// Volume alive, and so fails every request, while new openings go to the new one.
+// After a fence an Opening keeps the dead Volume alive, and fails every request until it is
+// resumed. New openings go to the new one.
 #pragma once
 
 #include <list>
@@ -24,14 +24,13 @@ struct Opening {
   std::unique_ptr<Handle> handle;
   uint64_t changes = 0;  // counts those that have ended, well or not
   uint64_t published_changes = 0;
-  bool is_synchronous = false;   // opened with O_SYNC or O_DSYNC, which fcntl cannot change
-  bool unnamed = false;          // made by O_TMPFILE, and not linked yet
-  Access access = Access::none;  // what its locks have obtained
-  bool flushed = false;          // a descriptor of it was closed, so its RELEASE may be on the way
+  bool is_synchronous = false;  // opened with O_SYNC or O_DSYNC, which fcntl cannot change
+  bool unnamed = false;         // made by O_TMPFILE, and not linked yet
+  bool flushed = false;         // a descriptor of it was closed, so its RELEASE may be on the way
   bool closing = false;
-  bool has_been_writer = false;         // it has locked the byte by which QEMU writes
-  std::optional<WriteMark> gave_up_at;  // when it unlocked the byte by which QEMU writes
+  bool closes_a_lease = false;
 
+  Access access() const { return handle->token().access; }  // what its locks have obtained
   std::shared_ptr<FileLocks> cluster_locks() const;
 
   // What the kernel calls a file handle.

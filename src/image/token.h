@@ -1,0 +1,126 @@
+// "Has the disk changed since this guest last saw it?" A Token is what one Handle remembers, a
+// Finding is what the disk shows, and judge() is the only answer. No I/O. spec/resume.pml models
+// it.
+//
+// Invariants:
+// - Tenures only rise, and a tenure is named in the root page before its first change. So "written
+//   since" is one comparison, and no later event undoes it.
+// - Nothing that this host does with a lease changes a Finding, short of writing. So a verdict can
+//   be asked for under the lease, where it stays true.
+// - A Token is plain data. Any process of the same host can make a Handle from it.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "base/result.h"
+#include "cluster/lineage.h"
+#include "layout/file.h"
+
+namespace atsfs {
+
+enum class Access : uint8_t {
+  none,       // reads may lag another host's writes by 2 s
+  shared,     // a reader lease: no host can write
+  exclusive,  // the writer lease
+};
+
+// What a handle has witnessed of its host's writer lease, whichever handle needed that.
+enum class Stage : uint8_t {
+  fresh,       // nothing, so it may queue behind any number of writers
+  present,     // the host held it, in `life`
+  left,        // the host gave it up
+  superseded,  // and another has written since. For good.
+};
+
+struct Token {
+  FileId file;
+  int32_t process =
+      0;  // that opened it, if the front end knows. Its handles are one guest's disks.
+  Lineage lineage;
+  Tenure opened_during;  // of the writer, on any host, that held the file then; 0 if none did
+
+  // What it has seen.
+  Stage stage = Stage::fresh;
+  Incarnation life;
+  Tenure seen;  // the last to have written
+  Hold rival;   // the last by another host
+
+  // What it holds.
+  Access access = Access::none;
+  bool has_changed = false;  // which holds the writer lease too
+  bool takes_turns = false;  // it has asked for a lock, and so expects other hosts' writes
+  bool has_lock = false;     // other than QEMU's bytes
+  bool was_fenced = false;   // its user may have had errors, so only a resume wakes it
+
+  // As the disk of a guest, which may also migrate within this host.
+  bool has_run = false;
+  bool has_handed_over = false;
+  Tenure seen_at_hand_over;
+
+  bool operator==(const Token&) const = default;
+  bool needs_writer() const { return access == Access::exclusive || has_changed; }
+  bool needs_lease() const { return access != Access::none || has_changed; }
+
+  static void fields(auto& codec, auto& self) {
+    codec(self.file, self.process, self.lineage, self.opened_during, self.stage, self.life,
+          self.seen, self.rival, self.access, self.has_changed, self.takes_turns, self.has_lock,
+          self.was_fenced, self.has_run, self.has_handed_over, self.seen_at_hand_over);
+  }
+};
+
+// For another process, perhaps of a later version. New fields go at the end.
+using SavedToken = std::array<uint64_t, 16>;
+SavedToken save(const Token& token);
+std::optional<Token> load_token(const SavedToken& saved);
+
+// What a guest that has yet to run here knows of its source. Only an export can learn the last
+// three; see serve/export/image_notes.h.
+struct Migration {
+  Tenure source;                 // that held the image when the guest's QEMU started; 0 if none did
+  bool has_run_on = false;       // some guest has been resumed since then
+  bool is_handed_over = false;   // one that had been has stopped again, after the last write
+  bool is_another_stop = false;  // but this guest's memory is from a different stop
+};
+
+struct Finding {
+  Lineage lineage;
+  Incarnation life;        // this host's present one
+  bool is_leased = false;  // else the rest may be out of date
+  bool is_writer = false;  // in the foreground
+  Tenure last_written_in;
+  Incarnation last_writer;
+  Hold rival;
+  bool may_have_lost_writes = false;  // to this file, in a takeover since the token's lineage
+  Migration migration;
+};
+
+enum class Occasion {
+  lease,    // this host has taken a lease on the file
+  run,      // the handle has its lease, and its guest is about to run
+  restart,  // the handle's daemon has been replaced
+  resume,   // the operator asks for it, after a fence
+};
+
+enum class Verdict {
+  go_on,
+  written,
+  written_since_hand_over,
+  written_since_arrival,
+  source_ran_on,
+  taken_over,
+  lock_ended,
+  held_by_rival,
+  writes_lost,
+};
+
+Verdict judge(const Token& token, const Finding& disk, Occasion occasion);
+// Code::superseded. `rival` is the name of the host in the Finding.
+Error explain(Verdict verdict, std::string_view rival = "another host");
+
+// The token after its handle has seen `disk`, and after its host has given up the writer lease.
+Token having_seen(Token token, const Finding& disk);
+Token having_left(Token token, const Finding& disk);
+
+}  // namespace atsfs

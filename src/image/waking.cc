@@ -1,0 +1,89 @@
+#include "image/waking.h"
+
+#include "cluster/membership.h"
+#include "image/image.h"
+
+namespace atsfs {
+namespace {
+
+std::string name_of(ImageContext& context, HostTag host) {
+  for (const Peer& peer : context.registry.peers()) {
+    if (tag_of_host(context.geometry(), peer.record.name) == host) return peer.record.name;
+  }
+  return "a host that is no longer mounted";
+}
+
+Status ask_verdict(Membership& membership, Handle& handle, Occasion occasion) {
+  const Token& token = handle.token();
+  Finding disk = handle.image().finding();
+  disk.may_have_lost_writes = membership.losses().may_touch(token.file.index, token.lineage);
+  const Verdict verdict = judge(token, disk, occasion);
+  if (verdict == Verdict::go_on) return ok();
+  return fail(explain(verdict, name_of(handle.image().context(), disk.rival.host)));
+}
+
+Task<Status> look_first(Membership& membership, Handle& handle, Occasion occasion) {
+  const Token& token = handle.token();
+  Image& image = handle.image();
+  if (token.file.index.value >= image.context().geometry().files) co_return fail(file_is_gone());
+  const Finding nothing_written{.lineage = image.context().lineage};
+  if (occasion == Occasion::restart) {
+    const Verdict verdict = judge(token, nothing_written, occasion);
+    if (verdict != Verdict::go_on) co_return fail(explain(verdict));
+  } else if (token.lineage.history != nothing_written.lineage.history) {
+    co_return fail(explain(Verdict::writes_lost));
+  }
+  // A peer may still be replaying what that life wrote.
+  if (image.context().geometry().has_slot(token.life)) {
+    CO_TRY(co_await membership.wait_until_ended(token.life));
+  }
+  if (occasion == Occasion::restart && token.needs_lease()) co_return ok();
+  CO_TRY(co_await image.refresh());
+  co_return ask_verdict(membership, handle, occasion);
+}
+
+Task<Status> take_back(Membership& membership, Handle& handle, Occasion occasion) {
+  const Token& token = handle.token();
+  if (!token.needs_lease()) co_return ok();
+  const Access access = token.needs_writer() ? Access::exclusive : Access::shared;
+  CO_TRY(co_await handle.image().set_access(handle.user(), access));
+  if (!guard("verdict_is_asked_under_the_lease")) co_return ok();
+  co_return ask_verdict(membership, handle, occasion);
+}
+
+void finish(Handle& handle) {
+  User& user = handle.user();
+  user.is_suspended = false;
+  user.access = user.token.access;
+  user.has_changed = user.token.has_changed;
+  user.amend([&](Token& next) {
+    next = having_seen(next, handle.image().finding());
+    next.was_fenced = false;
+  });
+}
+
+}  // namespace
+
+Task<std::optional<Refusal>> wake(Membership& membership, std::vector<Handle*> handles,
+                                  Occasion occasion) {
+  std::vector<Semaphore::Permit> permits;
+  for (Handle* handle : handles) {
+    ATSFS_ASSERT(handle->user().is_suspended && handle->waking().is_free());
+    permits.push_back(co_await handle->waking().acquire());
+  }
+  for (auto step : {look_first, take_back}) {
+    for (Handle* handle : handles) {
+      const Status status = co_await step(membership, *handle, occasion);
+      if (status) continue;
+      for (Handle* other : handles) {
+        if (other->user().access == Access::none) continue;
+        (void)co_await other->image().set_access(other->user(), Access::none);
+      }
+      co_return Refusal{handle->id(), status.error()};
+    }
+  }
+  for (Handle* handle : handles) finish(*handle);
+  co_return std::nullopt;
+}
+
+}  // namespace atsfs
