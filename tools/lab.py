@@ -33,7 +33,7 @@ class Lab:
     def __init__(
         self, directory, hosts=2, size="1T", stale_window=None, region_size=None, latency=None,
         cache="volatile", format_options=(), mount_options=(), san_options=None,
-        bin_directory=None, before_mount=None,
+        bin_directory=None, before_mount=None, grace=None,
     ):
         self.directory = Path(directory).resolve()
         self.hosts = []
@@ -46,6 +46,8 @@ class Lab:
         self._format_options = list(format_options)
         if stale_window:
             self._format_options += ["--stale-window", stale_window]
+        if grace:
+            self._format_options += ["--grace", grace]
         if region_size:
             self._format_options += ["--region-size", region_size]
         self._mount_options = list(mount_options)

@@ -25,6 +25,10 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "A path to the LUN does not work. See: An array outage"}
+      - alert: AtsfsHostIsSilent
+        expr: atsfs_silent_hosts > 0
+        labels: {severity: warning}
+        annotations: {summary: "Another host has no heartbeat, and will be taken over. See: A dead host"}
       - alert: AtsfsTookOverAHost
         expr: increase(atsfs_takeovers_total[15m]) > 0
         labels: {severity: warning}

@@ -22,6 +22,10 @@ Task<Status> Session::reread_superblock() {
   auto superblock = decode<Superblock>(bytes, geometry(), superblock_address);
   if (!superblock) co_return ok();
   device_.trust_preemption_on(superblock->record.drains_on);
+  if (!volume_.superblock.has_the_pace_of(superblock->record.deadlines())) {
+    co_return fence("the volume's grace has changed under this host");
+  }
+  volume_.superblock.set_deadlines(superblock->record.deadlines());
   if (const Features seen = superblock->record.features; seen - features_) {
     CO_TRY(co_await hear_once_durable(seen));
   }
@@ -51,10 +55,6 @@ Task<Status> Session::require_same_volume() {
     if (decode<Superblock>(bytes, geometry(), address)) co_return ok();
   }
   co_return fence("the volume's superblock is gone; the LUN has been formatted or overwritten");
-}
-
-Duration Session::beat_interval() const {
-  return std::min<Duration>(1s, superblock().stale_window / 8);
 }
 
 std::unexpected<Error> Session::fence(std::string reason) {

@@ -42,14 +42,18 @@ class Session {
   Incarnation self() const { return self_; }
   void become(Incarnation self) { self_ = self; }
 
-  Duration beat_interval() const;
+  Duration beat_interval() const { return superblock().deadlines().beat_interval(); }
   // How long after it was sent a heartbeat lets this host go on.
-  Duration confirmation_span() const { return superblock().stale_window / 2; }
+  Duration confirmation_span() const { return superblock().grace() / 2; }
   // How long after it was sent a heartbeat lets this host answer from memory without asking the
   // array. No takeover ends until twice as long has passed on the recoverer's clock.
   Duration memory_span() const { return beat_interval() * 3 / 2; }
-  // How long to wait for something that may take a takeover.
-  Duration patience() const { return superblock().stale_window + superblock().max_io_delay + 60s; }
+  // How long to wait for something that may take a takeover: see Registry::need().
+  Duration patience() const { return superblock().grace() + superblock().max_io_delay + 60s; }
+  // Likewise for a wait that is no need, and so may last until the stale window has passed.
+  Duration patience_without_need() const {
+    return patience() + superblock().stale_window - superblock().grace();
+  }
 
   bool is_fenced() const { return fenced_.has_value(); }
   Status alive() const { return fenced_ ? Status(fail(*fenced_)) : ok(); }

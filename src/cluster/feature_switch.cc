@@ -53,7 +53,8 @@ Task<Status> wait_until_all_have_heard(Session& session, Registry& registry, Hea
                                        Features wanted) {
   const Duration deadline = heartbeat.healthy_time() + session.patience();
   auto has_not_heard = [&](const Peer& peer) {
-    return peer.is_live() && bool(wanted - peer.record.features_in_use);
+    return peer.is_live() && !registry.is_past_its_grace(peer) &&
+           bool(wanted - peer.record.features_in_use);
   };
   heartbeat.announce_soon();
   for (;;) {
@@ -67,14 +68,72 @@ Task<Status> wait_until_all_have_heard(Session& session, Registry& registry, Hea
   }
 }
 
+Task<Status> require_no_hosts(Session& session) {
+  CO_ASSIGN(const Bytes table,
+            co_await session.read_table({any_slot_table}, most_slots, Lane::metadata));
+  const std::vector<std::string> hosts = mounted_hosts(table);
+  if (hosts.empty() || !guard("pace_changes_only_when_idle")) co_return ok();
+  co_return fail(Code::busy,
+                 "this grace would change the heartbeat or the timed fencing, which cannot be done "
+                 "under {}; unmount or evict every host, and give the LUN's URL",
+                 fmt::join(hosts, ", "));
+}
+
+// False if somebody else has written to the superblock meanwhile.
+Task<Result<bool>> try_deadlines(Session& session, Claim<Superblock>& superblock,
+                                 Deadlines wanted) {
+  Superblock next = superblock.record();
+  if (!next.has_the_pace_of(wanted)) {
+    CO_TRY(co_await require_no_hosts(session));  // so that a refusal writes nothing
+    next.is_retiming = true;
+    CO_ASSIGN(const bool is_proposed, co_await superblock.try_write(next));
+    if (!is_proposed) co_return false;
+    if (guard("retimer_looks_after_proposing")) CO_TRY(co_await require_no_hosts(session));
+  }
+  next.is_retiming = false;
+  next.set_deadlines(wanted);
+  co_return co_await superblock.try_write(next);
+}
+
 }  // namespace
+
+Task<Result<Deadlines>> change_deadlines(Session& session, Deadlines asked) {
+  Claim<Superblock> superblock(session, superblock_address), copy(session, superblock_copy_address);
+  CO_TRY(co_await superblock.load());
+  if (!superblock->features.has(Feature::two_deadlines)) {
+    co_return fail(Code::unsupported, "this volume has only one deadline yet; run 'atsfs upgrade'");
+  }
+  Deadlines wanted = asked;
+  if (asked.stale_window == 0s) wanted.stale_window = superblock->stale_window;
+  if (asked.grace == 0s) wanted.grace = std::min(superblock->grace(), wanted.stale_window);
+  CO_TRY(wanted.check());
+
+  for (int attempt = 0; superblock->deadlines() != wanted; ++attempt) {
+    if (attempt == max_proposals) {
+      co_return fail(Code::not_ready, "the superblock keeps changing; try again");
+    }
+    CO_TRY(co_await try_deadlines(session, superblock, wanted));
+  }
+  CO_TRY(co_await copy.load_and_update([&](Superblock& next) {
+    next.set_deadlines(wanted);
+    return Decision::write;
+  }));
+  co_return wanted;
+}
 
 Task<Status> confirm_features(Session& session) {
   const Features known = session.known_features();
   Claim<Superblock> superblock(session, superblock_address, Lane::control);
   CO_TRY(co_await superblock.load_and_update([&](Superblock& next) -> Result<Decision> {
     if (guard("joiner_looks_after_joining")) TRY(require_features(next.features, known));
-    if (!(next.proposed - known) || !guard("joiner_strikes_out_a_proposal")) return Decision::leave;
+    if (!session.superblock().has_the_pace_of(next.deadlines()) &&
+        guard("joiner_checks_its_pace")) {
+      return fail(Code::not_ready, "the volume's grace has just changed; try again");
+    }
+    const bool objects = std::exchange(next.is_retiming, false) && guard("joiner_stops_a_retiming");
+    if (!(next.proposed - known) || !guard("joiner_strikes_out_a_proposal")) {
+      return objects ? Decision::write : Decision::leave;
+    }
     reached("joiner_struck_out_a_proposal");
     next.proposed = {};
     return Decision::write;

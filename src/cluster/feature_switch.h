@@ -1,12 +1,14 @@
-// Switching features on while hosts run and join.
+// Switching features on, and changing the deadlines, while hosts run and join.
 //
 //   the switcher:  propose in the superblock, read every slot, commit if the proposal is untouched
 //   a joiner:      take a slot, read the superblock, strike out a proposal that it lacks
 //
 // Each writes before it reads, so at least one of them sees the other. A switcher that dies leaves
-// only a proposal, which holds nobody up.
+// only a proposal, which holds nobody up. Deadlines that change the pace are proposed in the same
+// way, and every host objects to those.
 //
-// Invariant: a host that lacks a feature that is on writes nothing but slots and their events.
+// Invariant: a host that lacks a feature that is on, or has another pace than the superblock,
+// writes nothing but slots and their events.
 #pragma once
 
 #include "cluster/heartbeat.h"
@@ -20,6 +22,10 @@ Task<Status> confirm_features(Session& session);
 // on, if some host that is mounted or not yet recovered lacks one of `wanted`.
 Task<Result<Features>> switch_on(Session& session, Registry& registry, Heartbeat& heartbeat,
                                  Features wanted);
+
+// A zero keeps that deadline, though a grace shrinks to fit the window. Hosts hear within four
+// heartbeats. Code::busy if the pace would change while any host has a slot. The caller needs none.
+Task<Result<Deadlines>> change_deadlines(Session& session, Deadlines asked);
 
 // Whether some peer uses a feature that this host has not heard of yet.
 bool is_behind_on_features(const Session& session, const Registry& registry);

@@ -21,8 +21,8 @@ SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallT
           .version = identity.version};
 }
 
-Punctuality judge(bool succeeded, Duration lateness, Duration interval, Duration stale_window) {
-  if (lateness > stale_window / 3) return Punctuality::stalled;
+Punctuality judge(bool succeeded, Duration lateness, Duration interval, Duration grace) {
+  if (lateness > grace / 3) return Punctuality::stalled;
   return succeeded && lateness <= interval ? Punctuality::punctual : Punctuality::late;
 }
 
@@ -123,7 +123,7 @@ Task<> Heartbeat::run() {
     if (status) status = co_await registry_.refresh();
 
     Instant now = runtime.now();
-    auto punctuality = judge(bool(status), now - due, interval, session_.superblock().stale_window);
+    auto punctuality = judge(bool(status), now - due, interval, session_.superblock().grace());
     registry_.tick(punctuality);
     if (punctuality == Punctuality::punctual) {
       healthy_time_ += interval;

@@ -104,6 +104,10 @@ Task<Status> Membership::take_name() {
       spdlog::info("waiting until a silent host that is also named {} has been taken over",
                    identity_.name);
     }
+    for (const Peer& peer : registry_.peers()) {
+      if (is_namesake(peer) && guard("joiner_needs_its_namesake"))
+        registry_.need(peer.incarnation());
+    }
     CO_TRY(co_await heartbeat_.next_tick());
   }
   co_return co_await heartbeat_.take_name();
@@ -142,12 +146,15 @@ Task<Status> Membership::wait_for_host_slot() {
   const Duration deadline = heartbeat_.healthy_time() + session_.patience();
   while (heartbeat_.healthy_time() < deadline) {
     bool all_beating = true;
+    Incarnation silent;  // one slot is enough
     for (const Peer& peer : std::span(registry_.peers()).first(session_.geometry().host_slots)) {
       if (!peer.intact) continue;
       if (peer.record.is_reusable()) co_return ok();
       all_beating &= peer.is_live() && peer.version != at_first[peer.slot.value].version;
+      if (registry_.is_past_its_grace(peer)) silent = peer.incarnation();
     }
     if (all_beating) break;
+    if (guard("joiner_needs_a_slot")) registry_.need(silent);
     CO_TRY(co_await heartbeat_.next_tick());
   }
   co_return fail(registry_full());
@@ -158,7 +165,7 @@ Task<Status> Membership::free_a_rescue_slot() {
   const std::vector<Peer> at_first = registry_.peers();
   // With no heartbeat of our own, punctual reads are what shows that the array was working (P8).
   const Duration interval = session_.beat_interval();
-  for (Duration watched{}; watched <= session_.superblock().stale_window;) {
+  for (Duration watched{}; watched <= session_.superblock().grace();) {
     const Instant began = session_.runtime().now();
     CO_TRY(co_await session_.sleep(interval));
     CO_TRY(co_await registry_.refresh());

@@ -11,6 +11,8 @@ constexpr uint64_t full_read_period = 16;
 constexpr uint32_t janitor_silence_ticks = 3;
 // An array may end commands in silence, and a host takes this long to find out.
 constexpr Duration cost_of_a_reset = 2s;
+// Enough for a takeover that goes well, also when many hosts have failed together.
+constexpr Duration wait_for_takeover = 5s;
 
 }  // namespace
 
@@ -50,11 +52,54 @@ bool Registry::is_drained(Incarnation incarnation) const {
          (is_being_fenced(incarnation) && peer(incarnation.slot).record.drained);
 }
 
+bool Registry::is_past_its_grace(const Peer& peer) const {
+  const Duration interval = session_.beat_interval(), grace = session_.superblock().grace();
+  // The first tick may have been late, so ticks alone can fall short of the time.
+  const bool has_passed =
+      peer.silent_ticks * interval >= grace && session_.runtime().now() - peer.changed_at >= grace;
+  // One reset postpones no takeover, unless the grace is short. A storm of them does (P8).
+  return peer.is_live() && peer.incarnation() != session_.self() && has_passed &&
+         peer.unexplained_ticks * interval > grace / 2;
+}
+
 bool Registry::is_stale(const Peer& peer) const {
-  const Duration interval = session_.beat_interval(), window = session_.superblock().stale_window;
-  // One reset postpones no takeover, unless the window is short. A storm of them does (P8).
-  return peer.is_live() && peer.incarnation() != session_.self() &&
-         peer.silent_ticks * interval > window && peer.unexplained_ticks * interval > window / 2;
+  const bool is_past_the_window =
+      peer.silent_ticks * session_.beat_interval() > session_.superblock().stale_window;
+  return is_past_its_grace(peer) &&
+         (peer.is_needed || is_past_the_window || !guard("takeover_waits_for_a_need"));
+}
+
+void Registry::need(Incarnation host) {
+  Peer& peer = peers_[host.slot.value];
+  if (peer.incarnation() != host || peer.is_needed) return;
+  if (!is_past_its_grace(peer) && guard("early_need_is_forgotten")) return;
+  if (!guard("need_ends_the_wait")) return;
+  reached("silent_host_needed");
+  peer.is_needed = true;
+  if (on_need_) on_need_();
+}
+
+void Registry::need_everyone() {
+  for (const Peer& peer : peers_) need(peer.incarnation());
+}
+
+bool Registry::is_going_for_silence(Incarnation host) const {
+  const Peer& known = peer(host.slot);
+  if (!is_being_fenced(host)) return known.incarnation() == host && is_stale(known);
+  return known.record.reason == TakeoverReason::stale &&
+         session_.runtime().now() - known.changed_at < wait_for_takeover;
+}
+
+Task<Result<bool>> Registry::need_and_await(Incarnation host) {
+  need(host);
+  const Instant deadline = session_.runtime().now() + wait_for_takeover;
+  Backoff backoff(session_, 2ms, 50ms);
+  while (is_going_for_silence(host) && session_.runtime().now() < deadline &&
+         guard("need_awaits_its_takeover")) {
+    CO_TRY(co_await backoff.pause());
+    CO_TRY(co_await refresh(host));
+  }
+  co_return has_ended(host);
 }
 
 bool Registry::has_free_slot() const {
@@ -102,7 +147,9 @@ Task<Status> Registry::read_slots(uint32_t first, uint32_t count) {
 
 void Registry::note(SlotIndex slot, const SlotRecord& record, uint64_t version) {
   Peer& peer = peers_[slot.value];
-  if (version > peer.version) peer = {slot, record, version, true};
+  if (version <= peer.version) return;
+  peer = {slot, record, version, true};
+  peer.changed_at = session_.runtime().now();
 }
 
 bool Registry::follows_a_reset() {
@@ -116,9 +163,10 @@ void Registry::tick(Punctuality punctuality) {
   const bool is_explained = follows_a_reset() && guard("resets_explain_silence");
   if (!guard("silence_counts_only_when_punctual")) punctuality = Punctuality::punctual;
   for (Peer& peer : peers_) {
-    // After a stall of our own the peer may be in the same one, and gets a whole new window (P8).
+    // After a stall of our own the peer may be in the same one, and gets a whole new grace (P8).
     if (std::exchange(peer.changed_since_tick, false) || punctuality == Punctuality::stalled) {
       peer.silent_ticks = peer.unexplained_ticks = 0;
+      peer.is_needed = false;
     } else if (punctuality == Punctuality::punctual && peer.intact) {
       ++peer.silent_ticks;
       peer.unexplained_ticks += !is_explained;

@@ -8,7 +8,7 @@ namespace atsfs {
 namespace {
 
 constexpr uint64_t ticks_between_looks = 4;
-constexpr Duration observer_grace = 1h;  // an observer has no slot, and `check` may run for long
+constexpr Duration observer_key_life = 1h;  // an observer has no slot, and `check` may run for long
 
 bool is_named(const Registry& registry, Key key) {
   return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
@@ -26,9 +26,9 @@ Task<Status> sweep_keys(Session& session, Registry& registry, Duration now,
   for (Key key : keys) {
     bool is_host = is_kind(key, KeyKind::host);
     if (!(is_host || is_kind(key, KeyKind::observer)) || is_named(registry, key)) continue;
-    // A joiner registers before it has a slot, and may wait a whole window for one.
-    Duration grace = is_host ? 2 * session.superblock().stale_window : observer_grace;
-    if (now - unnamed_since.try_emplace(key, now).first->second <= grace) continue;
+    // A joiner registers before it has a slot, and may wait a whole grace for one.
+    Duration life = is_host ? 2 * session.superblock().grace() : observer_key_life;
+    if (now - unnamed_since.try_emplace(key, now).first->second <= life) continue;
     CO_TRY(co_await registry.refresh());  // it may have just found one
     if (is_named(registry, key)) continue;
     reached("leftover_key_swept");
@@ -42,7 +42,7 @@ Task<Status> sweep_keys(Session& session, Registry& registry, Duration now,
 Task<> watch_reservation(Session& session, Registry& registry, Heartbeat& heartbeat) {
   std::map<Key, Duration> unnamed_since;
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
-    // A joiner that finds every slot taken has to wait, so its grace begins again.
+    // A joiner that finds every slot taken has to wait, so its time begins again.
     if (!registry.has_free_slot() && guard("full_table_spares_keys")) unnamed_since.clear();
     if (tick % ticks_between_looks != 0) continue;
     Result<bool> reserved = session.watch(co_await session.device().is_reserved());

@@ -52,7 +52,9 @@ Takeovers::Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat,
       succession_(succession),
       replay_(std::move(replay)),
       finished_(session.runtime()),
-      tasks_(session.runtime()) {}
+      tasks_(session.runtime()) {
+  registry_.on_need([this] { begin_what_is_due(); });
+}
 
 void Takeovers::start() {
   stopping_ = false;
@@ -70,13 +72,21 @@ Task<> Takeovers::watch() {
   while (co_await heartbeat_.next_tick()) {
     if (session_.self() != self) break;
     progress_.review(may_recall());
-    if (stopping_) continue;
-    for (const Peer& peer : registry_.peers()) {
-      if (!needs_us(peer)) continue;
-      const bool is_beating = peer.is_live() && !registry_.is_stale(peer);
-      tasks_.spawn(
-          attempt(peer.incarnation(), is_beating ? TakeoverReason::stuck : TakeoverReason::stale));
+    for (const Peer& victim : registry_.peers()) {
+      if (victim.record.state == SlotState::fencing && guard("takeover_needs_its_recoverer")) {
+        registry_.need(victim.record.recoverer);
+      }
     }
+    begin_what_is_due();
+  }
+}
+
+void Takeovers::begin_what_is_due() {
+  for (const Peer& peer : registry_.peers()) {
+    if (stopping_ || !needs_us(peer)) continue;
+    const bool is_beating = peer.is_live() && !registry_.is_stale(peer);
+    tasks_.spawn(
+        attempt(peer.incarnation(), is_beating ? TakeoverReason::stuck : TakeoverReason::stale));
   }
 }
 

@@ -31,7 +31,7 @@ class Takeovers {
   Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat, Succession& succession,
             Replay replay);
 
-  // Looks at the slots after every tick, until stop().
+  // Looks at the slots after every tick and every need, until stop().
   void start();
   Task<> stop();
 
@@ -45,6 +45,7 @@ class Takeovers {
   using Slot = Claim<SlotRecord>;
 
   Task<> watch();
+  void begin_what_is_due();
   bool is_replaceable(Incarnation recoverer) const;
   Duration wait_for_muteness() const { return 2 * session_.memory_span(); }
   bool is_mute(const Peer& peer) const;

@@ -79,7 +79,7 @@ Task<Status> Image::wait_until_published() {
   const Incarnation writer = first.lease.writer;
   CO_ASSIGN(Sequence end, co_await find_end_of_changes(session_, registry, writer, id_.index));
 
-  const Duration deadline = context_.deadline(session_.patience());
+  const Duration deadline = context_.deadline(session_.patience_without_need());
   Backoff backoff(session_, 2ms, 50ms);
   while (!registry.has_ended(writer) &&
          registry.peer(writer.slot).record.bulletin.journal_tail < end) {

@@ -57,6 +57,9 @@ Task<Result<std::unique_ptr<Handle>>> Images::create() {
     if (context_.has_passed(deadline)) {
       co_return fail(Code::not_ready, "the file table is full, and files are still being deleted");
     }
+    for (const Peer& peer : context_.registry.peers()) {
+      if (peer.record.bulletin.tidying) context_.registry.need(peer.incarnation());
+    }
     CO_TRY(co_await session.sleep(session.beat_interval() / 8));
     CO_TRY(co_await context_.registry.refresh());
     more_to_come =

@@ -84,6 +84,10 @@ Task<Status> Lease::contend(Purpose purpose, Duration deadline, Take take) {
       co_return ok();
     }
 
+    if (found && purpose != Purpose::tidy && guard("lease_is_a_need")) {
+      CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(found->host));
+      if (has_ended && !context_.has_passed(tidier_deadline)) continue;
+    }
     const bool brief = !found || (claim_->background && found->host == claim_->writer);
     if (found &&
         (brief && purpose != Purpose::tidy ? context_.has_passed(tidier_deadline) : last_look)) {

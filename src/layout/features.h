@@ -19,8 +19,10 @@ enum class Feature : uint8_t {
   event_versions,  // a takeover's event says which version of atsfs its victim ran
   locks,           // file locks exclude across hosts
   resume,          // a lease says when each of its last two hosts held it
+  two_deadlines,   // the grace can be shorter than the stale window, and both can be changed
 };
-inline constexpr std::array<std::string_view, 3> feature_names{"event_versions", "locks", "resume"};
+inline constexpr std::array<std::string_view, 4> feature_names{"event_versions", "locks", "resume",
+                                                               "two_deadlines"};
 
 struct Features {
   uint32_t bits = 0;

@@ -13,10 +13,28 @@ Status require_format(uint32_t format, Features features, Features known) {
 
 }  // namespace
 
+Status Deadlines::check() const {
+  if (grace >= min_grace && grace <= stale_window && stale_window <= max_stale_window) return ok();
+  return fail(Code::invalid,
+              "the grace ({}) and the stale window ({}) must each be {} to {}, and the grace no "
+              "longer than the window; see --grace and --stale-window",
+              format_duration(grace), format_duration(stale_window), format_duration(min_grace),
+              format_duration(max_stale_window));
+}
+
+void Superblock::set_deadlines(Deadlines next) {
+  stale_window = next.stale_window;
+  shorter_grace = next.grace == next.stale_window ? 0s : next.grace;
+}
+
+bool Superblock::has_the_pace_of(Deadlines other) const {
+  return timed_fencing ? other.grace == grace()
+                       : other.beat_interval() == deadlines().beat_interval();
+}
+
 bool Superblock::is_valid(const Geometry&) const {
-  return format == current_format && shape.is_valid() && stale_window >= min_stale_window &&
-         stale_window <= max_stale_window && max_io_delay >= 0s && max_io_delay <= 24h &&
-         label.size() <= max_label_bytes;
+  return format == current_format && shape.is_valid() && deadlines().check() &&
+         max_io_delay >= 0s && max_io_delay <= 24h && label.size() <= max_label_bytes;
 }
 
 Status require_features(Features used, Features known) {

@@ -1,6 +1,7 @@
 // What a volume is: its shape, and the settings that every host must agree on.
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "layout/envelope.h"
@@ -10,8 +11,18 @@ namespace atsfs {
 
 inline constexpr uint32_t current_format = 2;
 inline constexpr size_t max_label_bytes = 63;
-inline constexpr Duration min_stale_window = 500ms;
-inline constexpr Duration max_stale_window = 1h;
+inline constexpr Duration min_grace = 500ms, default_grace = 15s;
+inline constexpr Duration default_stale_window = 120s, max_stale_window = 1h;
+
+// A silent host is taken over after the grace if somebody needs it, and after the stale window in
+// any case. Whatever must happen before a peer can act is timed from the grace.
+struct Deadlines {
+  Duration grace{}, stale_window{};
+
+  bool operator==(const Deadlines&) const = default;
+  Duration beat_interval() const { return std::min<Duration>(1s, grace / 8); }
+  Status check() const;
+};
 
 struct Superblock {
   static constexpr Magic magic{'A', 'T', 'S', 'F'};
@@ -35,13 +46,24 @@ struct Superblock {
   // volume on another LUN keeps the number, which then matches nothing.
   uint64_t drains_on = 0;
   std::string label;
+  // With Feature::two_deadlines.
+  Duration shorter_grace{};  // 0 if the grace is the stale window
+  bool is_retiming = false;  // the pace is about to change, unless a joiner objects
 
   static void fields(auto& codec, auto& self) {
     codec(self.format, self.features, self.proposed, self.conversion_stage, self.converter);
     codec(self.shape, self.stale_window, self.timed_fencing, self.max_io_delay, self.created,
           self.under_repair, self.drains_on, self.label);
+    codec(self.shorter_grace, self.is_retiming);
   }
   bool is_valid(const Geometry&) const;
+
+  Duration grace() const { return shorter_grace == 0s ? stale_window : shorter_grace; }
+  Deadlines deadlines() const { return {grace(), stale_window}; }
+  void set_deadlines(Deadlines next);
+  // Whether hosts that go by `other` can run beside hosts that go by this. They must agree on how
+  // long a heartbeat vouches for its sender, since a takeover waits that out.
+  bool has_the_pace_of(Deadlines other) const;
 };
 
 struct VolumeDescription {

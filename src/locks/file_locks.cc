@@ -106,6 +106,21 @@ Task<Result<std::optional<LockedRange>>> FileLocks::find_remote_holder(LockedRan
 }
 
 Task<Result<bool>> FileLocks::try_lock(Handle& handle, ByteLock wanted, Waiter* waiter) {
+  for (size_t holders = 0; holders <= max_locking_hosts; ++holders) {
+    CO_ASSIGN(const bool granted, co_await try_once(handle, wanted, waiter));
+    if (granted || table_->conflict_with(wanted)) co_return granted;
+    CO_ASSIGN(const Roster roster, roster_of(record_.record()));
+    const auto holder = roster.find_holder(session_.self(), wanted.lock());
+    if (!holder || !guard("lock_is_a_need")) break;
+    registry_.need(holder->host);
+    if (waiter) break;  // it polls
+    CO_ASSIGN(const bool has_ended, co_await registry_.need_and_await(holder->host));
+    if (!has_ended) break;
+  }
+  co_return false;
+}
+
+Task<Result<bool>> FileLocks::try_once(Handle& handle, ByteLock wanted, Waiter* waiter) {
   ATSFS_ASSERT(&handle.image() == image_.get());
   CO_TRY(handle.check_awake());
   CO_TRY(co_await session_.confirmed());

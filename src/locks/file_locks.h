@@ -88,6 +88,7 @@ class FileLocks {
   std::vector<LockedRange> awaited(const Waiter* except = nullptr) const;
   std::optional<Roster::Obstacle> find_earlier_waiter(const Roster& roster, const ByteLock& wanted,
                                                       const Waiter* waiter) const;
+  Task<Result<bool>> try_once(Handle& handle, ByteLock wanted, Waiter* waiter);
   Task<Result<bool>> claim(const ByteLock& wanted, Waiter* waiter);
   Result<Decision> admit(LockRecord& next, Roster roster, LockedRange wanted, const Waiter* waiter);
   Decision enqueue(LockRecord& next, Roster roster, LockedRange wanted, Waiter& waiter);

@@ -147,7 +147,7 @@ Task<Status> Directories::remove(FileId directory, std::string name, FileKind ki
 }
 
 Task<Status> Directories::settle(FileId directory, std::string name) {
-  return locks_.settle(index_.name_of(directory, name));
+  return locks_.settle(index_.name_of(directory, name), NameLocks::For::background);
 }
 
 }  // namespace atsfs

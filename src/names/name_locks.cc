@@ -11,15 +11,15 @@ NameLocks::NameLocks(ImageContext& context, NameIndex& index)
       doubts_(session_, [this](Name name) { return unlock_if_left_locked(name); }),
       unlocked_(session_.runtime()) {}
 
-Task<Result<NameEntry>> NameLocks::lock(Name name, FileIndex incoming) {
+Task<Result<NameEntry>> NameLocks::lock(Name name, FileIndex incoming, For purpose) {
   while (locked_here_.contains(name)) CO_TRY(co_await session_.wait(unlocked_));
   locked_here_.insert(name);
-  Result<NameEntry> entry = co_await lock_on_disk(name, incoming);
+  Result<NameEntry> entry = co_await lock_on_disk(name, incoming, purpose);
   if (!entry) end_lock(name, fail(entry.error()));
   co_return entry;
 }
 
-Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming) {
+Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, For purpose) {
   const Incarnation self = session_.self();
   const Duration deadline = context_.deadline(session_.patience());
   Backoff backoff(session_, 200us, 50ms);
@@ -49,9 +49,12 @@ Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming) {
     if (won) {
       reached("abandoned_name_lock_settled");
       CO_TRY(co_await unlock_on_disk(name));
-    } else {
-      CO_TRY(co_await backoff.pause());
+      continue;
     }
+    Registry& registry = context_.registry;
+    if (purpose == For::request && guard("name_is_a_need")) registry.need(holder);
+    if (purpose == For::background && registry.is_past_its_grace(registry.peer(holder.slot))) break;
+    CO_TRY(co_await backoff.pause());
   }
   co_return fail(name_is_contended());
 }
@@ -63,8 +66,8 @@ Task<Status> NameLocks::unlock(Name name) {
   co_return status;
 }
 
-Task<Status> NameLocks::settle(Name name) {
-  CO_TRY(co_await lock(name));
+Task<Status> NameLocks::settle(Name name, For purpose) {
+  CO_TRY(co_await lock(name, {}, purpose));
   co_return co_await unlock(name);
 }
 

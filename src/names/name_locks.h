@@ -18,15 +18,18 @@ class NameLocks {
  public:
   NameLocks(ImageContext& context, NameIndex& index);
 
+  // Background work does not need a silent holder. It gives up, since a request may be behind it.
+  enum class For { request, background };
+
   // Returns the entry. Every successful lock must be followed by an unlock.
-  Task<Result<NameEntry>> lock(Name name, FileIndex incoming = {});
+  Task<Result<NameEntry>> lock(Name name, FileIndex incoming = {}, For purpose = For::request);
   // After a failure it is tried again in the background.
   Task<Status> unlock(Name name);
   // Finishes what a dead host left half done to this name.
-  Task<Status> settle(Name name);
+  Task<Status> settle(Name name, For purpose);
 
  private:
-  Task<Result<NameEntry>> lock_on_disk(Name name, FileIndex incoming);
+  Task<Result<NameEntry>> lock_on_disk(Name name, FileIndex incoming, For purpose);
   Task<Status> unlock_on_disk(Name name);
   Task<Status> unlock_if_left_locked(Name name);
   void end_lock(Name name, const Status& outcome);

@@ -11,10 +11,14 @@ Task<Status> TreeRules::check_empty(FileId directory) {
     CO_TRY(co_await context_.registry.refresh(entry.holder));
     const bool in_progress = !context_.registry.has_ended(entry.holder);
     CO_ASSIGN(auto named, co_await index_.resolve(name));
+    if (in_progress && !named) {
+      CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(entry.holder));
+      if (has_ended) co_return co_await check_empty(directory);
+    }
     if (named || (in_progress && guard("rmdir_sees_locked_names"))) {
       co_return fail(Code::not_empty, "the directory is not empty");
     }
-    if (entry.holder && !in_progress) CO_TRY(co_await locks_.settle(name));
+    if (entry.holder && !in_progress) CO_TRY(co_await locks_.settle(name, NameLocks::For::request));
   }
   co_return ok();
 }
@@ -40,6 +44,7 @@ Task<Status> TreeRules::wait_for_remover(FileId directory) {
       co_return ok();
     }
     if (context_.has_passed(deadline)) co_return fail(name_is_contended());
+    context_.registry.need(lease->writer);
     CO_TRY(co_await backoff.pause());
     // Its remover may keep the lease for as long as it likes, once the name is gone.
     CO_TRY(co_await read_linked_inode(directory));

@@ -54,6 +54,14 @@ Task<Result<Json>> upgrade(Daemon* daemon, Json request) {
   co_return Json{{"switched_on", switched_on.bits}};
 }
 
+Task<Result<Json>> deadlines(Daemon* daemon, Json request) {
+  CO_ASSIGN(uint64_t grace, field<uint64_t>(request, "grace"));
+  CO_ASSIGN(uint64_t window, field<uint64_t>(request, "stale_window"));
+  std::shared_ptr<Volume> volume = daemon->volume();
+  CO_ASSIGN(Deadlines now, co_await volume->change_deadlines({Duration(grace), Duration(window)}));
+  co_return Json{{"grace", now.grace.count()}, {"stale_window", now.stale_window.count()}};
+}
+
 }  // namespace
 
 void add_volume_commands(Daemon& daemon) {
@@ -63,6 +71,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("evict", std::bind_front(evict, &daemon));
   daemon.add_command("grow", std::bind_front(grow, &daemon));
   daemon.add_command("upgrade", std::bind_front(upgrade, &daemon));
+  daemon.add_command("deadlines", std::bind_front(deadlines, &daemon));
 }
 
 }  // namespace atsfs

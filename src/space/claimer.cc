@@ -88,6 +88,7 @@ Task<Status> Claimer::search_and_judge() {
   if (!judging) co_return ok();
   if (more_to_come || findings.free_elsewhere) {
     set_hungry(true);
+    if (waiters_.count > 0 && guard("hunger_is_a_need")) registry_.need_everyone();
     co_return ok();
   }
   reached("volume_full");

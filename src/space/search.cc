@@ -7,10 +7,12 @@ constexpr uint32_t first_read_regions = 16;
 constexpr uint32_t max_read_regions = 1024;
 constexpr size_t max_candidates = 16;
 
+// A host that is past its grace would not take what it asked for, and may be there for long.
 template <typename Predicate>
-bool any_live_peer(const Registry& registry, Incarnation self, Predicate says) {
+bool any_peer_asks(const Registry& registry, Incarnation self, Predicate asks) {
   return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
-    return peer.is_live() && peer.slot != self.slot && says(peer.record.bulletin);
+    return peer.is_live() && peer.slot != self.slot && asks(peer.record.bulletin) &&
+           !registry.is_past_its_grace(peer);
   });
 }
 
@@ -53,20 +55,20 @@ Task<Result<Findings>> search_regions(Session& session, const Registry& registry
 }
 
 bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index) {
-  return any_live_peer(registry, self, [&](const Bulletin& bulletin) {
+  return any_peer_asks(registry, self, [&](const Bulletin& bulletin) {
     return std::ranges::count(bulletin.wanted, index) > 0;
   });
 }
 
 bool is_any_peer_hungry(const Registry& registry, Incarnation self) {
-  return any_live_peer(registry, self, [](const Bulletin& bulletin) { return bulletin.hungry; });
+  return any_peer_asks(registry, self, [](const Bulletin& bulletin) { return bulletin.hungry; });
 }
 
 bool may_space_return(const Registry& registry, Incarnation self) {
-  return any_live_peer(registry, self, [](const Bulletin& bulletin) { return bulletin.tidying; }) ||
-         std::ranges::any_of(registry.peers(), [](const Peer& peer) {
-           return peer.record.state == SlotState::fencing || peer.record.sweep_due;
-         });
+  return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
+    return (peer.is_live() && peer.slot != self.slot && peer.record.bulletin.tidying) ||
+           peer.record.state == SlotState::fencing || peer.record.sweep_due;
+  });
 }
 
 uint64_t used_blocks(const Registry& registry, Incarnation self, const Bulletin& own) {

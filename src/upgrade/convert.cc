@@ -126,7 +126,7 @@ Task<Status> Conversion::withdraw_unless(Task<Status> condition) {
 Task<Status> Conversion::fence_others() {
   const Superblock& superblock = session_.superblock();
   if (superblock.timed_fencing) {
-    const Duration wait = superblock.stale_window + superblock.max_io_delay;
+    const Duration wait = superblock.grace() + superblock.max_io_delay;
     progress_(fmt::format("waiting {} for other hosts' last writes", format_duration(wait)));
     CO_TRY(co_await session_.sleep(wait));
   } else {

@@ -55,11 +55,11 @@ Task<Status> refuse_data(Session& session) {
   co_return ok();
 }
 
-// With no superblock, the usual window and the new volume's delay stand in for the old ones.
+// With no superblock, the usual grace and the new volume's delay stand in for the old ones.
 OldHosts judge_old_hosts(const Result<VolumeDescription>& old, const Superblock& next,
                          bool has_mounts, bool is_reserved) {
-  const Duration wait = old ? old->superblock.stale_window + old->superblock.max_io_delay
-                            : FormatOptions{}.stale_window + next.max_io_delay;
+  const Duration wait = old ? old->superblock.grace() + old->superblock.max_io_delay
+                            : default_grace + next.max_io_delay;
   const bool is_timed = old ? old->superblock.timed_fencing : has_mounts && !is_reserved;
   const Duration least = !old && is_reserved ? time_to_show_itself : 0s;
   return {.watch = has_mounts ? wait : least, .drain = is_timed ? wait : 0s};

@@ -5,7 +5,7 @@
 
 #include "base/runtime.h"
 #include "device/device.h"
-#include "layout/features.h"
+#include "layout/superblock.h"
 
 namespace atsfs {
 
@@ -13,7 +13,8 @@ namespace atsfs {
 struct FormatOptions {
   std::string label;
   bool force = false;  // overwrite data; never a volume that is in use
-  Duration stale_window = 15s;
+  Duration stale_window = default_stale_window;
+  Duration grace = 0s;  // zero: the default, or the window if that is shorter
   bool timed_fencing = false;
   Duration max_io_delay = 0s;  // timed fencing only
   uint64_t region_bytes = 0;
@@ -23,6 +24,11 @@ struct FormatOptions {
   uint32_t max_files = 0;
   Features features = Features::of_this_program();
   uint64_t drains_on = 0;  // as in the Superblock; 0 keeps what a volume on this LUN has recorded
+
+  Deadlines deadlines() const {
+    if (!features.has(Feature::two_deadlines)) return {stale_window, stale_window};
+    return {grace == 0s ? std::min(default_grace, stale_window) : grace, stale_window};
+  }
 };
 
 // `device` is open and has no key yet.

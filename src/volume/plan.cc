@@ -69,21 +69,20 @@ Result<VolumeDescription> plan_volume(Runtime& runtime, const FormatOptions& opt
   if (options.timed_fencing != (options.max_io_delay > 0s)) {
     return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
   }
+  TRY(options.deadlines().check());
   ASSIGN(Shape shape, choose_shape(options, lun_bytes));
   VolumeDescription volume{{.features = options.features,
                             .shape = shape,
-                            .stale_window = options.stale_window,
                             .timed_fencing = options.timed_fencing,
                             .max_io_delay = options.max_io_delay,
                             .created = runtime.wall_time(),
                             .drains_on = options.drains_on,
                             .label = options.label},
                            Geometry(runtime.random(), shape)};
+  volume.superblock.set_deadlines(options.deadlines());
   if (!volume.superblock.is_valid(volume.geometry)) {
     return fail(Code::invalid,
-                "the stale window must be {} to {}, the I/O delay at most a day, and the label at "
-                "most {} bytes",
-                format_duration(min_stale_window), format_duration(max_stale_window),
+                "the I/O delay must be at most a day, and the label at most {} bytes",
                 max_label_bytes);
   }
   return volume;

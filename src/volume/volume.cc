@@ -145,6 +145,14 @@ SpaceUsage Volume::space_usage() const {
 VolumeCounters Volume::counters() const {
   Parts& parts = *parts_;
   const PoolCounters pool = parts.pool.counters();
+  uint64_t silent_hosts = 0;
+  Duration longest_silence{};
+  for (const Peer& peer : parts.registry.peers()) {
+    if (!parts.registry.is_past_its_grace(peer)) continue;
+    ++silent_hosts;
+    longest_silence = std::max(longest_silence, peer.silent_ticks * parts.session.beat_interval());
+  }
+  const Duration window = parts.session.superblock().stale_window;
   return {.first_writes = parts.context.first_writes,
           .pool_waits = pool.waits,
           .blocks_zeroed = pool.blocks_zeroed,
@@ -155,6 +163,8 @@ VolumeCounters Volume::counters() const {
           .checkpoints = parts.checkpointer.completed(),
           .takeovers = parts.membership.takeovers().completed(),
           .heartbeat_age = parts.heartbeat.age(),
+          .silent_hosts = silent_hosts,
+          .until_takeover = silent_hosts ? window - std::min(window, longest_silence) : 0s,
           .pool_blocks = parts.pool.ready_blocks(),
           .owned_regions = parts.regions.all().size(),
           .blocks_waiting_to_be_freed = parts.heartbeat.bulletin().pending_frees,
@@ -276,6 +286,12 @@ Task<Status> Volume::record_drain_verdict(std::string model, bool drains) {
 Task<Result<Features>> Volume::switch_on(Features wanted) {
   return atsfs::switch_on(parts_->session, parts_->registry, parts_->heartbeat,
                           wanted | parts_->session.known_features());
+}
+
+Task<Result<Deadlines>> Volume::change_deadlines(Deadlines asked) {
+  CO_ASSIGN(const Deadlines deadlines, co_await atsfs::change_deadlines(parts_->session, asked));
+  CO_TRY(co_await parts_->session.reread_superblock());
+  co_return deadlines;
 }
 
 Features Volume::features() const { return parts_->session.features(); }

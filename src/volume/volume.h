@@ -17,7 +17,7 @@
 #include "cluster/lineage.h"
 #include "device/device.h"
 #include "image/handle.h"
-#include "layout/features.h"
+#include "layout/superblock.h"
 
 namespace atsfs {
 
@@ -54,6 +54,8 @@ struct VolumeCounters {
   uint64_t journal_writes = 0, checkpoints = 0, takeovers = 0;
 
   Duration heartbeat_age{};
+  uint64_t silent_hosts = 0;  // past their grace
+  Duration until_takeover{};  // of the first of those, if nobody needs it
   uint64_t pool_blocks = 0, owned_regions = 0, blocks_waiting_to_be_freed = 0;
   uint64_t journal_used_bytes = 0, journal_bytes = 0, map_cache_bytes = 0, open_images = 0;
 };
@@ -130,6 +132,7 @@ class Volume {
   // Switches on `wanted` and all that this host knows, and returns those that were off. Code::busy
   // while a host lacks one.
   Task<Result<Features>> switch_on(Features wanted);
+  Task<Result<Deadlines>> change_deadlines(Deadlines asked);  // see cluster/feature_switch.h
   Features features() const;  // those that this host has heard to be on
 
  private:

@@ -10,7 +10,8 @@ Bytes Scene::pattern(FileId file, uint32_t mebibyte) {
 
 Scene::Scene(uint64_t seed, uint64_t journal_bytes, uint32_t files)
     : SimulatedCluster({.seed = seed,
-                        .format = {.region_bytes = 16 * MiB,
+                        .format = {.stale_window = 15s,
+                                   .region_bytes = 16 * MiB,
                                    .journal_bytes = journal_bytes,
                                    .max_hosts = 4,
                                    .max_files = files}}) {

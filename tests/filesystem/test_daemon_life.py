@@ -18,7 +18,7 @@ from processes import wait_until
 
 @pytest.mark.parametrize("how", ["umount", "SIGTERM with a file open"])
 def test_an_unmount_gives_everything_back(make_lab, how):
-    lab = make_lab(stale_window="10m")
+    lab = make_lab(grace="10m", stale_window="10m")
     leaver, stayer = lab.hosts
     with doomed(leaver.mount / "image") as image:
         os.write(image, pattern("data", 3 * MiB))
@@ -79,7 +79,7 @@ def test_a_second_daemon_with_the_same_name_is_refused(make_lab, tmp_path, where
 
 
 def test_a_name_is_not_taken_from_a_host_that_only_stalls(make_lab, tmp_path):
-    lab = make_lab(hosts=1, stale_window="60s")
+    lab = make_lab(hosts=1, grace="60s", stale_window="60s")
     first = lab.hosts[0]
     second = Host(first.name, lab.url, tmp_path, ["--initiator-name", "iqn.2027-01.dev.atsfs:twin"])
     first.pause()

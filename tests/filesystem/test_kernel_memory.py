@@ -21,7 +21,7 @@ _numbers = itertools.count()
 
 @pytest.fixture(scope="module")
 def lab(make_shared_lab):
-    return make_shared_lab(hosts=2, size="16G", stale_window="60s", latency="200us")
+    return make_shared_lab(hosts=2, size="16G", grace="60s", stale_window="60s", latency="200us")
 
 
 @pytest.fixture(scope="module", params=["this", "oldest"])

@@ -102,7 +102,7 @@ def test_a_stall_of_all_hosts_costs_only_time(make_lab):
 
 
 def test_one_stuck_write_at_the_recoverer_holds_up_no_takeover_and_costs_no_guest(make_lab):
-    lab = make_lab(hosts=3, stale_window=LONG_WINDOW)
+    lab = make_lab(hosts=3, grace=LONG_WINDOW, stale_window=LONG_WINDOW)
     victim, *survivors = lab.hosts
     with contextlib.ExitStack() as stack:
         guests = [stack.enter_context(opened(host.mount / host.name)) for host in survivors]
@@ -129,7 +129,7 @@ def test_one_stuck_write_at_the_recoverer_holds_up_no_takeover_and_costs_no_gues
 
 
 def test_evicting_a_host_that_was_already_taken_over_succeeds(make_lab):
-    lab = make_lab(hosts=2, stale_window=LONG_WINDOW)
+    lab = make_lab(hosts=2, grace=LONG_WINDOW, stale_window=LONG_WINDOW)
     dead, survivor = lab.hosts
     dead.kill()
     lab.atsfs("evict", survivor.mount, dead.name)
@@ -138,7 +138,7 @@ def test_evicting_a_host_that_was_already_taken_over_succeeds(make_lab):
 
 
 def test_an_evicted_host_that_is_cut_off_reads_no_hole_that_a_peer_has_filled(make_lab):
-    lab = make_lab(hosts=2, stale_window=LONG_WINDOW, cache="protected")
+    lab = make_lab(hosts=2, grace=LONG_WINDOW, stale_window=LONG_WINDOW, cache="protected")
     victim, survivor = lab.hosts
     with doomed(victim.mount / "image") as old, ThreadPoolExecutor(2) as threads:
         os.ftruncate(old, 60 * MiB)
@@ -157,7 +157,7 @@ def test_an_evicted_host_that_is_cut_off_reads_no_hole_that_a_peer_has_filled(ma
 
 
 def test_evict_does_not_wait_for_the_window(make_lab):
-    lab = make_lab(hosts=3, stale_window=LONG_WINDOW)
+    lab = make_lab(hosts=3, grace=LONG_WINDOW, stale_window=LONG_WINDOW)
     dead, running, survivor = lab.hosts
     with doomed(dead.mount / "a") as first, doomed(running.mount / "b") as second:
         write_and_sync(first, "a")
@@ -176,7 +176,7 @@ def test_evict_does_not_wait_for_the_window(make_lab):
 
 
 def test_a_fenced_host_rejoins_in_a_short_spell_between_outages(make_lab):
-    lab = make_lab(stale_window=LONG_WINDOW)
+    lab = make_lab(grace=LONG_WINDOW, stale_window=LONG_WINDOW)
     fenced, peer = lab.hosts
     outage = lab.san.fault("medium-error", host=fenced.name, op="read")
     lab.atsfs("evict", peer.mount, fenced.name)
@@ -191,7 +191,7 @@ def test_a_fenced_host_rejoins_in_a_short_spell_between_outages(make_lab):
 
 
 def test_a_restarted_daemon_recovers_itself_without_waiting(make_lab):
-    lab = make_lab(hosts=1, stale_window=LONG_WINDOW)
+    lab = make_lab(hosts=1, grace=LONG_WINDOW, stale_window=LONG_WINDOW)
     host = lab.hosts[0]
     for life in range(5):
         with doomed(host.mount / "image") as image:

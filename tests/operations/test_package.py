@@ -45,7 +45,7 @@ def inside(root, script):
 
 
 def check_fstab(clean_root, make_lab):
-    lab = make_lab(hosts=1, stale_window="10m")
+    lab = make_lab(hosts=1, grace="10m", stale_window="10m")
     (clean_root / "etc/fstab").write_text(
         f"{lab.url} /mnt atsfs _netdev,nofail,host=packaged,metrics=off 0 0\n"
     )

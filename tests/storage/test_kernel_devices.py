@@ -42,7 +42,7 @@ def boot(tmp_path):
 def mounted(make_lab, boot):
     """A lab with no hosts yet, and the guest, which has the volume mounted."""
     def make(without_guard="", stale_window="60s", **san_options):
-        lab = make_lab(hosts=0, size="16G", stale_window=stale_window,
+        lab = make_lab(hosts=0, size="16G", grace=stale_window, stale_window=stale_window,
                        san_options={"portals": 2, **san_options})
         host = boot(lab.san.urls, HOOKS if without_guard else None)
         assert host.start(without_guard=without_guard)

@@ -214,7 +214,8 @@ def test_hosts_are_upgraded_one_at_a_time_under_load(make_lab, monkeypatch):
         assert take_over(dying) is None, "a new field was written while its feature was off"
         with opened(hosts[0].mount / "lock") as first, fails_with(errno.ENOLCK):
             fcntl.flock(first, fcntl.LOCK_EX)
-        assert "Switched on: event_versions, locks, resume" in lab.atsfs("upgrade", hosts[1].mount).stdout
+        upgraded = lab.atsfs("upgrade", hosts[1].mount).stdout
+        assert "Switched on: event_versions, locks, resume, two_deadlines" in upgraded
         assert listed("features_in_use") == listed("known_features")
         with opened(hosts[0].mount / "lock") as first, opened(hosts[2].mount / "lock") as second:
             fcntl.flock(first, fcntl.LOCK_EX)

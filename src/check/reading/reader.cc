@@ -67,9 +67,10 @@ Task<Status> for_each_index(Runtime& runtime, uint64_t count, IndexedWork work) 
 
 Task<Result<Reader>> Reader::open(Runtime& runtime, Device& device) {
   if (device.info().sectors == 0) {  // unreadable is not the same as blank
-    co_return fail(Code::denied,
-                   "the array keeps this initiator out of the LUN; if another atsfs command ran "
-                   "under the same --initiator-name just now, try again in two stale windows");
+    co_return fail(
+        Code::denied,
+        "the array keeps this initiator out of the LUN; if another atsfs command ran "
+        "under the same --initiator-name just now, try again after twice the volume's grace");
   }
   SectorBytes bytes;
   CO_TRY(co_await read_sectors(device, superblock_address, bytes));

@@ -58,7 +58,7 @@ Task<Result<Registry>> require_silence(const Reader& reader) {
   const bool is_plain = std::ranges::all_of(registry.slots, [](const Found<SlotRecord>& slot) {
     return slot && slot->record.is_reusable();
   });
-  const Instant end = runtime.now() + (is_plain ? 0s : reader.superblock().stale_window);
+  const Instant end = runtime.now() + (is_plain ? 0s : reader.superblock().grace());
   while (runtime.now() < end) {
     co_await runtime.sleep(watch_interval);
     CO_TRY(co_await require_no_change(reader, registry));
@@ -142,7 +142,7 @@ Task<Status> write_superblocks(const Reader& reader, bool under_repair) {
 Task<Status> fence_all_hosts(const Reader& reader, Key own_key) {
   const Superblock& superblock = reader.superblock();
   if (superblock.timed_fencing) {
-    co_await reader.runtime().sleep(superblock.stale_window + superblock.max_io_delay);
+    co_await reader.runtime().sleep(superblock.grace() + superblock.max_io_delay);
     co_return ok();
   }
   CO_ASSIGN(const auto keys, co_await reader.device().registered_keys());

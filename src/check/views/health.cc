@@ -10,16 +10,28 @@ using Warnings = std::vector<Warning>;
 constexpr uint64_t warning_percent = 90, critical_percent = 99;
 constexpr Duration missed_for = 24h;  // after that, a host that never came back is taken as retired
 
+std::string when_taken_over(Deadlines left) {
+  auto in = [](Duration time) {
+    return fmt::format("in {} s", std::chrono::ceil<std::chrono::seconds>(time).count());
+  };
+  if (left.stale_window == 0s)
+    return "once a peer has watched it for the stale window, or for the grace and needs something "
+           "of it";
+  if (left.grace == left.stale_window) return in(left.stale_window);
+  return fmt::format("{}, or {} a peer needs something of it", in(left.stale_window),
+                     left.grace == 0s ? "as soon as" : in(left.grace) + " if");
+}
+
 void warn_of_host(const HostView& host, const Reader& reader, bool anyone_beats, Warnings& out) {
   const std::string& name = host.slot.name;
   const std::string age = format_duration(host.heartbeat_age.value_or(0s));
   const char* mount_one = "mount the volume on any host; it will recover the others";
   if (host.is_silent && anyone_beats) {
-    out.push_back({Health::warning, "host_silent",
-                   fmt::format("{} has had no heartbeat for {}", name, age),
-                   fmt::format("a peer takes it over after {}; if you know that it is dead, "
-                               "'atsfs evict' does so now",
-                               format_duration(reader.superblock().stale_window))});
+    out.push_back(
+        {Health::warning, "host_silent", fmt::format("{} has had no heartbeat for {}", name, age),
+         fmt::format(
+             "it will be taken over {}; if you know that it is dead, 'atsfs evict' does so now",
+             when_taken_over(*host.time_left))});
   } else if (host.is_silent) {
     out.push_back({Health::critical, "host_silent",
                    fmt::format("{} has had no heartbeat for {}, and no host is there to take over",

@@ -13,7 +13,7 @@ constexpr Duration watch_interval = 50ms;
 
 // Long enough for two heartbeats.
 Duration patience(const Superblock& superblock) {
-  return std::min<Duration>(superblock.stale_window / 2, 2500ms);
+  return std::min<Duration>(superblock.grace() / 2, 2500ms);
 }
 
 // Clamped first, because the disk can say anything.
@@ -132,8 +132,12 @@ Task<Result<HostSurvey>> survey_hosts(const Reader& reader) {
       survey.held_blocks += slot->bulletin.held_blocks;
       survey.pending_frees += slot->bulletin.pending_frees;
     }
-    survey.hosts.push_back(
+    HostView& host = survey.hosts.emplace_back(
         view_of(index, registry, silent.contains(index), runtime.wall_time(), limit));
+    if (!host.is_silent) continue;
+    auto left_of = [&](Duration whole) { return whole - std::min(whole, *host.heartbeat_age); };
+    host.time_left = {left_of(reader.superblock().grace()),
+                      left_of(reader.superblock().stale_window)};
   }
   // Each host's count is a heartbeat old, so for a moment the sum can be out of range.
   survey.used_blocks = std::clamp<int64_t>(survey.used_blocks, 0, reader.geometry().data_blocks());

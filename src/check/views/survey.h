@@ -16,6 +16,9 @@ struct HostView {
   std::optional<Duration> heartbeat_age;  // while it is live or being taken over
   bool is_silent = false;                 // live, and not seen to beat
   std::string recoverer;
+  // While it is silent, the time left of each deadline. Peers that saw less of the silence are
+  // later.
+  std::optional<Deadlines> time_left;
 };
 
 struct HostSurvey {

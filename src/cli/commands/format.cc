@@ -16,8 +16,9 @@ struct Options {
 
 Task<Result<int>> format_device(const FormatOptions& options, Runtime& runtime, Device& device) {
   CO_TRY(co_await format_volume(runtime, device, options));
-  say("Formatted {} ({}), with a stale window of {}.\n", device.info().description,
-      format_size(device.info().sectors * sector_bytes), format_duration(options.stale_window));
+  say("Formatted {} ({}), with a grace of {} and a stale window of {}.\n",
+      device.info().description, format_size(device.info().sectors * sector_bytes),
+      format_duration(options.deadlines().grace), format_duration(options.stale_window));
   co_return 0;
 }
 
@@ -26,6 +27,7 @@ Result<int> run(Options options) {
   if (options.format.timed_fencing != (options.format.max_io_delay > 0s)) {
     return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
   }
+  TRY(options.format.deadlines().check());
   if (!options.skip_qualify) TRY(qualify_for_format(options.url, options.format));
   return with_device(options.url, std::bind_front(format_device, std::cref(options.format)));
 }
@@ -38,8 +40,11 @@ Action define(CLI::App& app) {
   app.add_flag("--force", format.force, "Overwrite a LUN that holds data, unless it is in use");
   app.add_flag("--skip-qualify", options->skip_qualify,
                "Do not test the LUN first. On one that is not fit, data can be corrupted");
+  add_duration_option(app, "--grace", format.grace,
+                      "How long a host may be silent before a peer that needs something of it "
+                      "takes it over (15s, or the stale window if that is shorter)");
   add_duration_option(app, "--stale-window", format.stale_window,
-                      "How long a host may be silent before it is taken over (15s)");
+                      "How long a host may be silent before it is taken over in any case (120s)");
   app.add_option("--fencing", options->fencing,
                  "How a dead host's writes are kept out. timed is safe only while no delay or "
                  "pause exceeds --max-io-delay (reservations)")
@@ -53,7 +58,7 @@ Action define(CLI::App& app) {
   app.add_option("--max-hosts", format.max_hosts, "How many hosts can mount at once (likewise)");
   app.add_option("--max-files", format.max_files, "How many files and directories (likewise)");
   add_examples(app, {"atsfs format iscsi://san/iqn.2027-01.com.example:vms/0 --label vms",
-                     "atsfs format iscsi://san/iqn.2027-01.com.example:vms/0 --stale-window 2m"});
+                     "atsfs format iscsi://san/iqn.2027-01.com.example:vms/0 --grace 30s"});
   return [options] { return run(*options); };
 }
 

@@ -35,6 +35,10 @@ Bulletin bulletin_of(const check::HostView& host) {
   return host.slot.is_reusable() ? Bulletin() : host.slot.bulletin;
 }
 
+OrderedJson time_left(const check::HostView& host, Duration Deadlines::* deadline) {
+  return host.time_left ? OrderedJson(in_seconds(*host.time_left.*deadline)) : nullptr;
+}
+
 }  // namespace
 
 std::string state_of(const check::HostView& host) {
@@ -51,6 +55,8 @@ OrderedJson hosts_json(const std::vector<check::HostView>& hosts) {
                     {"silent", host.is_silent},
                     {"heartbeat_age_seconds",
                      host.heartbeat_age ? OrderedJson(in_seconds(*host.heartbeat_age)) : nullptr},
+                    {"grace_left_seconds", time_left(host, &Deadlines::grace)},
+                    {"takeover_in_seconds", time_left(host, &Deadlines::stale_window)},
                     {"joined", check::format_time(host.slot.joined)},
                     {"version", text_or_null(host.slot.version)},
                     {"known_features", host.slot.known_features.names()},

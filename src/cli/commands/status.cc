@@ -68,6 +68,7 @@ OrderedJson to_json(const VolumeStatus& status, const check::Reader& reader, con
                     {"format", superblock.format},
                     {"features", superblock.features.names()},
                     {"fencing", superblock.timed_fencing ? "timed" : "reservations"},
+                    {"grace_seconds", in_seconds(superblock.grace())},
                     {"stale_window_seconds", in_seconds(superblock.stale_window)},
                     {"region_bytes", geometry.region_blocks * block_bytes},
                     {"max_hosts", geometry.host_slots},
@@ -114,9 +115,9 @@ void print(const VolumeStatus& status, const check::Reader& reader) {
   const Superblock& superblock = reader.superblock();
   const uint64_t total = reader.geometry().data_blocks(), used = status.hosts.used_blocks;
   print_health(status.warnings);
-  say("volume:  {}{}{:016x}, fenced by {}, stale after {}\n", printable(superblock.label),
+  say("volume:  {}{}{:016x}, fenced by {}, grace {}, stale after {}\n", printable(superblock.label),
       superblock.label.empty() ? "" : ", ", reader.geometry().volume_id,
-      superblock.timed_fencing ? "timer" : "reservations",
+      superblock.timed_fencing ? "timer" : "reservations", format_duration(superblock.grace()),
       format_duration(superblock.stale_window));
   const Features off = Features::of_this_program() - superblock.features;
   say("format:  {}, with features: {}{}\n", superblock.format, to_string(superblock.features),

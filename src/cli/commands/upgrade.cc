@@ -1,7 +1,8 @@
 #include "cli/command.h"
 #include "cli/target.h"
-#include "layout/superblock.h"
+#include "cluster/feature_switch.h"
 #include "upgrade/convert.h"
+#include "volume/attach.h"
 
 namespace atsfs::cli {
 namespace {
@@ -28,7 +29,7 @@ Task<Result<int>> switch_on(Volume& volume) {
   co_return report(switched_on);
 }
 
-Result<int> run(const std::string& target) {
+Result<int> upgrade(const std::string& target) {
   if (is_device_url(target)) {
     TRY(with_device(target, convert));
     return as_member(target, switch_on);
@@ -46,20 +47,72 @@ Result<int> run(const std::string& target) {
     return fail(answer.error());
   }
   ASSIGN(const uint64_t bits, field<uint64_t>(*answer, "switched_on"));
-  return report({uint32_t(bits)});
+  return report(Features{uint32_t(bits)});
+}
+
+int report(Deadlines deadlines) {
+  say("The grace is now {}, and the stale window {}.\n", format_duration(deadlines.grace),
+      format_duration(deadlines.stale_window));
+  return 0;
+}
+
+// With no slot, since a host that has one stands in the way of some changes.
+Task<Result<int>> set_on_lun(Deadlines asked, Runtime& runtime, Device& device) {
+  const Key key = make_key(KeyKind::observer, runtime.random());
+  CO_ASSIGN(const bool is_registered, co_await register_if_reserved(device, key));
+  Result<VolumeDescription> volume = co_await read_description(device);
+  Result<Deadlines> deadlines;
+  if (volume) {
+    Session session(runtime, device, *volume);
+    deadlines = co_await change_deadlines(session, asked);
+  }
+  if (is_registered) (void)co_await device.unregister_key();
+  CO_TRY(volume);
+  CO_TRY(deadlines);
+  co_return report(*deadlines);
+}
+
+Result<int> set_deadlines(const std::string& target, Deadlines asked) {
+  if (is_device_url(target)) return with_device(target, std::bind_front(set_on_lun, asked));
+  ASSIGN(const Json answer, call_daemon(target, {{"command", "deadlines"},
+                                                 {"grace", asked.grace.count()},
+                                                 {"stale_window", asked.stale_window.count()}}));
+  ASSIGN(const uint64_t grace, field<uint64_t>(answer, "grace"));
+  ASSIGN(const uint64_t window, field<uint64_t>(answer, "stale_window"));
+  return report(Deadlines{Duration(grace), Duration(window)});
+}
+
+struct Options {
+  std::string target;
+  Deadlines deadlines;  // a zero keeps that one
+};
+
+Result<int> run(const Options& options) {
+  const Deadlines& asked = options.deadlines;
+  if (asked.grace != 0s && asked.stale_window != 0s) TRY(asked.check());
+  TRY(upgrade(options.target));
+  return asked == Deadlines{} ? 0 : set_deadlines(options.target, asked);
 }
 
 Action define(CLI::App& app) {
-  auto target = std::make_shared<std::string>();
-  app.add_option("TARGET", *target, "A mountpoint, or the LUN's URL")->required();
-  add_examples(
-      app, {"atsfs upgrade /srv/vms", "atsfs upgrade iscsi://san/iqn.2027-01.com.example:vms/0"});
+  auto options = std::make_shared<Options>();
+  app.add_option("TARGET", options->target, "A mountpoint, or the LUN's URL")->required();
+  add_duration_option(app, "--grace", options->deadlines.grace,
+                      "How long a host may be silent before a peer that needs something of it "
+                      "takes it over (as it is)");
+  add_duration_option(
+      app, "--stale-window", options->deadlines.stale_window,
+      "How long a host may be silent before it is taken over in any case (as it is)");
+  add_examples(app,
+               {"atsfs upgrade /srv/vms", "atsfs upgrade /srv/vms --grace 15s --stale-window 120s",
+                "atsfs upgrade iscsi://san/iqn.2027-01.com.example:vms/0"});
   app.footer(
       "Run it once every host has the new atsfs. It refuses until then, and cannot be undone.\n"
       "A volume made by atsfs 0.1 must first be unmounted everywhere, and be given by its URL.\n"
+      "So must one whose grace changes from or to less than 8s, or at all under timed fencing.\n"
       "If it is interrupted, run it again.\n\n" +
       app.get_footer());
-  return [target] { return run(*target); };
+  return [options] { return run(*options); };
 }
 
 const Command command("upgrade", "Switch on the features of this version of atsfs", define);

@@ -29,7 +29,7 @@ struct ClusterOptions {
                      .fabric_delay{10us, 50us},
                      .service_delay{50us, 200us},
                      .reply_delay{10us, 50us}};
-  FormatOptions format{.max_hosts = 8, .max_files = 256};
+  FormatOptions format{.stale_window = 15s, .max_hosts = 8, .max_files = 256};
   DeviceOptions device;
   MountOptions mount;  // the name (h0, h1, ...) and the machine id are filled in
 };

@@ -80,7 +80,7 @@ Task<Status> close_all(std::vector<SharedFile>& images) {
 void measure(uint64_t seed, size_t hosts) {
   ClusterOptions options{.seed = seed, .hosts = hosts, .mount_all = false};
   options.array.bytes = PiB;
-  options.format = {.max_hosts = max_host_slots, .max_files = max_file_count};
+  options.format = {.stale_window = 15s, .max_hosts = max_host_slots, .max_files = max_file_count};
   Stage stage(options);
   std::vector<std::vector<SharedFile>> images(hosts);
   nlohmann::json line{{"hosts", hosts}, {"images", hosts * images_per_host}};
