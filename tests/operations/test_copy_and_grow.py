@@ -223,7 +223,8 @@ def test_the_volume_grows_while_hosts_write(make_lab):
 )
 def test_a_crash_at_each_step_of_grow(make_lab, step, where):
     lab = make_lab(
-        size="1G", grace="10m", stale_window="10m", region_size="16M", format_options=["--max-size", "16G"]
+        size="1G", grace="10m", stale_window="10m", region_size="16M",
+        format_options=["--max-size", "16G"],
     )
     grower, other = lab.hosts
     (other.mount / "image").write_bytes(pattern("image", 5 * MiB))

@@ -55,7 +55,7 @@ bool CalmPhase::is_settled() {
 // Dead hosts stay dead, unless there would be no survivor.
 void CalmPhase::await_recovery(Duration deadline) {
   // A verdict of "stale" may be on its way.
-  Duration earliest = cluster_.world().elapsed() + cluster_.options().format.stale_window / 5;
+  Duration earliest = cluster_.world().elapsed() + cluster_.options().format.deadlines().grace / 5;
   for (;; cluster_.run_for(100ms)) {
     if (std::ranges::all_of(cluster_.lives(), &Life::is_over)) cluster_.start(0);
     if (cluster_.world().elapsed() >= earliest && is_settled()) return;
@@ -161,7 +161,7 @@ void CalmPhase::remove(const std::vector<Found>& files) {
 }
 
 void CalmPhase::await_frees(Duration deadline, bool is_empty) {
-  for (Duration rest = cluster_.options().format.stale_window / 5;; rest *= 2) {
+  for (Duration rest = cluster_.options().format.deadlines().grace / 5;; rest *= 2) {
     cluster_.run_for(
         std::min<Duration>(rest, std::max<Duration>(deadline - cluster_.world().elapsed(), 0s)));
     check::Report report = require_consistent(cluster_);
@@ -191,7 +191,7 @@ void CalmPhase::unmount_all() {
 
 Duration reclaim_limit(const FormatOptions& format) {
   const Duration fencing =
-      format.timed_fencing ? format.stale_window / 2 + format.max_io_delay : 0s;
+      format.timed_fencing ? format.deadlines().grace / 2 + format.max_io_delay : 0s;
   return format.stale_window + 1min + fencing;
 }
 

@@ -52,6 +52,8 @@ void Referee::check_outcome(Life& life, const Error* error, bool makes_a_file) {
   switch (error->code) {
     case Code::fenced:
       return check_survival(life);
+    case Code::busy:
+      return check_need_was_heard(life, *error);
     case Code::no_space:
       return require(!has_room || commands_may_fail_, "P7",
                      "{} was told that a volume with room is full: {}", name, error->message);
@@ -65,6 +67,26 @@ void Referee::check_outcome(Life& life, const Error* error, bool makes_a_file) {
     default:
       return;
   }
+}
+
+// A refusal names who holds the lease. That cannot be a host which this one has long seen silent.
+void Referee::check_need_was_heard(Life& life, const Error& refusal) {
+  Duration watching =
+      std::max({life.fate.watching_since, life.fate.impaired_until, all_stalled_until_});
+  const Fate* blamed = nullptr;
+  for (Life& other : cluster_.lives()) {
+    if (!refusal.message.starts_with(other.machine().mount.host_name + " is ")) continue;
+    // Only the name is known, so the blame may be on any of its lives that had a slot meanwhile.
+    if (other.fate.deposed.has_come())
+      watching = std::max(watching,
+                          other.fate.recovered.has_come() ? other.fate.recovered.time : now().time);
+    watching = std::max(watching, other.fate.last_beat);
+    if (other.fate.has_slot) blamed = &other.fate;
+  }
+  // The clock may be slow, and a takeover of a third host may have reset the LUN.
+  if (!blamed || commands_may_fail_ || now().time <= watching + grace() * 3 / 2 + 3s) return;
+  report_broken("P5", fmt::format("{} needed {} long after its grace, and was refused",
+                                  life.fate.name, blamed->name));
 }
 
 // The array's refusal must be news: on its way to the host when the request began, or later still.
@@ -81,10 +103,10 @@ void Referee::check_no_space(Life& life, Interval request) {
 void Referee::check_prompt(Life& life, Interval request, bool may_need_space) {
   if ((may_need_space && !is_roomy_) || commands_may_fail_ || life.fate.deposed.has_come()) return;
   Duration last_fault = std::max(life.fate.impaired_until, all_stalled_until_);
-  if (last_fault > 0s && request.began.time < last_fault + window()) return;
-  // Waiting for a dead peer takes a whole window.
+  if (last_fault > 0s && request.began.time < last_fault + grace()) return;
+  // Waiting for a dead peer takes a whole grace.
   Duration took = request.ended.time - request.began.time;
-  require(took < window() * 2 / 3, "P9", "{} was well, yet waited {} for its own image",
+  require(took < grace() * 2 / 3, "P9", "{} was well, yet waited {} for its own image",
           life.fate.name, format_duration(took));
 }
 
@@ -93,7 +115,7 @@ void Referee::check_survival(Life& life) {
   bool fenced_alive = life.has_mounted() && life.volume().is_fenced() && !fate.ended.has_come();
   if (fate.deposed > fate.ended || (!fate.deposed.has_come() && !fenced_alive)) return;
   if (life.machine().evictions_running > 0) return;
-  require(fate.impaired >= window() / 3 || commands_may_fail_, "P8",
+  require(fate.impaired >= grace() / 3 || commands_may_fail_, "P8",
           "{} was fenced, though held up alone for only {}: {}", fate.name,
           format_duration(fate.impaired), life.error() ? life.error()->message : "by a peer");
 }

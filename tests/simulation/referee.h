@@ -44,6 +44,8 @@ class Referee {
 
   // --- Excuses.
 
+  // For a request that may need a silent host, and so have it taken over after the grace.
+  Asking asking(Life& life) { return {life.fate, cluster_.timeline()}; }
   void note_impaired(Life& life, Duration duration);  // a fault aimed at this host alone
   void note_doomed(Life& life);                       // it may be fenced, however well it is
   void note_all_stalled(Duration duration);           // excuses delays, and nothing else (P8)
@@ -53,6 +55,7 @@ class Referee {
   void note_scarcity() { is_roomy_ = false; }  // the volume may fill up
   void note_new_file() { ++new_files_; }       // or its file table
 
+  bool is_roomy() const { return is_roomy_; }
   bool is_disturbed() const { return is_disturbed_; }
 
   // --- Verdicts.
@@ -69,7 +72,8 @@ class Referee {
   Reader reader(Life& life, Interval when, Moment opened, bool leased) const;
 
  private:
-  Duration window() const { return cluster_.options().format.stale_window; }
+  Duration grace() const { return cluster_.options().format.deadlines().grace; }
+  void check_need_was_heard(Life& life, const Error& refusal);
 
   SimulatedCluster& cluster_;
   std::map<FileId, FileHistory> files_;

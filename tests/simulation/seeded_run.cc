@@ -73,7 +73,8 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   uint64_t region_blocks = is_tight ? dice.spread(1, 8) : dice.pick({16, 16, 64, 1024});
   uint64_t regions = is_tight ? dice.spread(4, 24) : 4096 / region_blocks + 8 * options.hosts;
   FormatOptions& format = options.format;
-  format.stale_window = dice.pick<Duration>({3s, 6s, 15s, 15s});
+  format.grace = dice.pick<Duration>({3s, 6s, 15s, 15s});
+  format.stale_window = format.grace * Dice(seed).pick({1, 1, 2, 3, 8});
   format.region_bytes = region_blocks * block_bytes;
   format.journal_bytes =
       dice.pick<uint64_t>({min_journal_capacity, 16, 64, 256}) * journal_bytes_per_page;
@@ -81,7 +82,7 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   format.max_files = is_tight ? dice.pick({16, 64}) : 256 + 8 * options.hosts;
   if (seed >= first_timed_seed) {
     format.timed_fencing = true;
-    format.max_io_delay = Nemesis::unforced_delay + dice.spread(1s, 2 * format.stale_window);
+    format.max_io_delay = Nemesis::unforced_delay + dice.spread(1s, 2 * format.grace);
     options.array.reservations = san::Reservations::none;
     options.array.lio_preemption = false;
   }
@@ -125,7 +126,7 @@ Duration further_fencing(SimulatedCluster& cluster) {
     recoverers.erase(life.volume().incarnation());
     has_survivor = true;
   }
-  return (recoverers.size() + !has_survivor) * (format.stale_window / 2 + format.max_io_delay);
+  return (recoverers.size() + !has_survivor) * (format.grace / 2 + format.max_io_delay);
 }
 
 }  // namespace
@@ -137,14 +138,15 @@ RunSummary run_seed(uint64_t seed, bool check_in_use) {
   Referee referee(cluster);
   if (is_tight) referee.note_scarcity();
 
-  Duration window = cluster.options().format.stale_window;
-  Duration duration = dice.spread(window, 6 * window) + 3 * cluster.options().format.max_io_delay;
+  const auto [grace, window] = cluster.options().format.deadlines();
+  Duration duration = dice.spread(grace, 6 * grace) + 3 * cluster.options().format.max_io_delay;
   std::optional<Duration> fault_gap;
   if (!dice.one_in(12)) fault_gap = duration / dice.spread(2, 24);
-  trace("{} hosts, {} paths, {} regions of {}, journals of {}, a window of {}, {} cache",
+  trace("{} hosts, {} paths, {} regions of {}, journals of {}, deadlines of {} and {}, {} cache",
         cluster.hosts(), cluster.options().paths, cluster.geometry().regions,
         cluster.geometry().region_blocks, cluster.geometry().journal_capacity,
-        format_duration(window), cluster.options().array.volatile_cache ? "volatile" : "protected");
+        format_duration(grace), format_duration(window),
+        cluster.options().array.volatile_cache ? "volatile" : "protected");
 
   Faults faults(referee);
   WorkloadOptions load = draw_workload(dice, cluster.hosts(), duration);

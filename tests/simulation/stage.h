@@ -20,7 +20,8 @@ class Stage {
 
   Life& life(size_t host) { return cluster.life(host); }
   Client& client(size_t host);  // of its latest life
-  Duration window() const { return cluster.options().format.stale_window; }
+  // The grace, which is also the stale window unless the story gives it a longer one.
+  Duration window() const { return cluster.options().format.deadlines().grace; }
 
   template <typename T>
   T must(Task<Result<T>> request, std::string_view promise = "progress") {

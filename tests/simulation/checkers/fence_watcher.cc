@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "layout/superblock.h"
 #include "tests/simulation/checkers/trace.h"
 
 namespace atsfs::sim {
@@ -16,6 +17,10 @@ void FenceWatcher::observe(const san::CommandView& command, Fate& sender) {
   SlotWrite& write =
       unflushed_.emplace_back(SlotIndex{uint16_t(first - geometry_.slot_table)}, &sender);
   array_.peek(first, write.bytes);
+  if (const auto slot = decode<SlotRecord>(write.bytes, geometry_, first);
+      slot && slot->record.state == SlotState::live) {
+    sender.last_beat = timeline_.now().time;
+  }
   // A slot counts only once it is durable, and then so do the writes that it was built on.
   if (cache_is_volatile_ && !command.force_unit_access) return;
   auto is_this_slot = [index = write.index](const SlotWrite& each) { return each.index == index; };
@@ -72,6 +77,26 @@ void FenceWatcher::observe_name(SlotIndex index, const SlotRecord& slot) {
   live_names_[index] = slot.name;
 }
 
+void FenceWatcher::require_a_need(Incarnation victim, const Fate& recoverer) const {
+  SectorBytes bytes;
+  array_.peek(superblock_address, bytes);
+  const auto volume = decode_superblock(bytes, superblock_address);
+  if (!volume) return;
+  const auto [grace, window] = volume->superblock.deadlines();
+  const Fate& silent = *owners_.at(victim);
+  // The recoverer's clock may be fast, and may jump.
+  auto has_lasted = [&](Duration until, Duration span) {
+    return until - silent.last_beat >= span * 2 / 3;
+  };
+  const Duration now = timeline_.now().time;
+  if (grace == window || has_lasted(now, window)) return;
+  const bool has_a_job =
+      std::ranges::any_of(recoverers_, [&](const auto& job) { return job.second == victim; });
+  require(has_a_job || recoverer.asking > 0 || has_lasted(recoverer.last_asked, grace), "P8",
+          "{} took {} over after {}, and needed nothing", recoverer.name, silent.name,
+          format_duration(now - silent.last_beat));
+}
+
 void FenceWatcher::observe_slot(const SlotWrite& write) {
   const auto& [index, sender, bytes] = write;
   Fate& writer = *sender;
@@ -100,6 +125,10 @@ void FenceWatcher::observe_slot(const SlotWrite& write) {
     moment = timeline_.now();
     trace("{} is {} by {}", owner.name, what, writer.name);
   };
+  if (!owner.deposed.has_come() && slot.reason == TakeoverReason::stale) {
+    require_a_need(entry->first, writer);
+  }
+  recoverers_[index] = slot.state == SlotState::fencing ? slot.recoverer : Incarnation{};
   reach(owner.deposed, "deposed");
   if (slot.drained || slot.state == SlotState::recovered) reach(owner.shut_out, "shut out");
   if (slot.state == SlotState::recovered) {

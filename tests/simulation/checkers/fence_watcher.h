@@ -1,5 +1,6 @@
 // Holds the array's audit against P3: once a life's slot says that it has drained, no command that
 // it sent changes the medium. It learns who is who from the slots that it sees written.
+// It also holds each takeover before the stale window to having a need (P8).
 #pragma once
 
 #include <map>
@@ -34,6 +35,7 @@ class FenceWatcher {
   };
 
   void observe_slot(const SlotWrite& write);
+  void require_a_need(Incarnation victim, const Fate& recoverer) const;
   void observe_name(SlotIndex index, const SlotRecord& slot);
 
   const san::Array& array_;
@@ -42,6 +44,7 @@ class FenceWatcher {
   Timeline& timeline_;
   std::map<Incarnation, Fate*> owners_;
   std::map<SlotIndex, std::string> live_names_;
+  std::map<SlotIndex, Incarnation> recoverers_;  // of the takeovers that are under way
   std::vector<SlotWrite> unflushed_;
 };
 

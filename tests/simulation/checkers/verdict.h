@@ -50,6 +50,25 @@ struct Fate {
   bool is_leaving = false;  // it has begun to unmount
   bool saw_power_cut = false;
   std::optional<Duration> met_full_array;  // when a command was last refused for want of space
+  Duration last_beat{};                    // when it last wrote its own slot
+  Duration watching_since{};               // its mount, or the last jump of its clock
+  int asking = 0;                          // requests under way that may need a silent host
+  Duration last_asked{};                   // when one of those last ended
+};
+
+// Marks such a request, for as long as it lives.
+class Asking {
+ public:
+  Asking(Fate& fate, Timeline& timeline) : fate_(fate), timeline_(timeline) { ++fate_.asking; }
+  Asking(const Asking&) = delete;
+  ~Asking() {
+    --fate_.asking;
+    fate_.last_asked = timeline_.now().time;
+  }
+
+ private:
+  Fate& fate_;
+  Timeline& timeline_;
 };
 
 // Names the present run in the report of a broken promise, a broken invariant or a crash.

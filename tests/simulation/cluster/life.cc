@@ -57,7 +57,9 @@ Task<Status> Life::mount(san::Array& array) {
   if (has_crashed_) device_->abandon("crashed");
   MountOptions options = machine_.mount;
   options.known_features = known_features;
+  const Asking for_a_slot_and_a_name(fate, timeline_);
   CO_ASSIGN(volume_, co_await Volume::mount(runtime(), *device_, options));
+  fate.watching_since = timeline_.now().time;
   co_return ok();
 }
 

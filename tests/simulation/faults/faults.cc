@@ -181,6 +181,7 @@ void Faults::set_clock_rate(Life& life, double rate) {
 void Faults::jump_clock(Life& life, Duration forward, Duration wall_shift) {
   trace("the clock of {} jumps {}", life.fate.name, format_duration(forward));
   referee_.note_disturbance();
+  life.fate.watching_since = referee_.now().time;
   life.runtime().jump_forward(forward);
   life.runtime().shift_wall_time(wall_shift);
 }

@@ -125,12 +125,13 @@ san::Treatment Nemesis::strike_at(Life& life, const san::CommandView& command) {
 
 void Nemesis::strike(Life& life) { (this->*kinds[dice_.weighted(weights_)].strike)(life); }
 
-// Short, near the stale window, or long.
+// Short, near one of the deadlines, or long.
 Duration Nemesis::some_duration() {
-  Duration window = cluster_.options().format.stale_window;
+  const auto [grace, stale_window] = cluster_.options().format.deadlines();
+  const Duration window = grace < stale_window && dice_.one_in(5) ? stale_window : grace;
   if (dice_.one_in(3)) return dice_.spread(1ms, window);
   return dice_.one_in(2) ? dice_.spread(window * 4 / 5, window * 3 / 2)
-                         : dice_.spread(window, window * 6);
+                         : dice_.spread(window, std::max(grace * 6, window * 3 / 2));
 }
 
 // One command can meet every delay of a run, so the limit is on the whole run.

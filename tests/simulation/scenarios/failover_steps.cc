@@ -19,7 +19,7 @@ class Outage {
       : stage_({.seed = seed,
                 .hosts = hosts,
                 .array = {.bytes = TiB, .service_delay{200us, 250us}},
-                .format = {.stale_window = 5s, .max_hosts = 64, .max_files = 8192}}),
+                .format = {.grace = 5s, .max_hosts = 64, .max_files = 8192}}),
         victims_(victims),
         images_(hosts) {}
 
@@ -44,10 +44,10 @@ class Outage {
       }
       return (latest - window_ends) / 1ms;
     };
-    line["ms_after_window"] = {{"1_judged", last(&Fate::deposed)},
-                               {"2_drained", last(&Fate::shut_out)},
-                               {"3_recovered", last(&Fate::recovered)},
-                               {"4_all_written", (world().elapsed() - window_ends) / 1ms}};
+    line["ms_after_grace"] = {{"1_judged", last(&Fate::deposed)},
+                              {"2_drained", last(&Fate::shut_out)},
+                              {"3_recovered", last(&Fate::recovered)},
+                              {"4_all_written", (world().elapsed() - window_ends) / 1ms}};
     stage_.cluster.run_for(1s);  // the sweep
     line["takeover_us"] = take_percentiles();
     is_over_ = true;

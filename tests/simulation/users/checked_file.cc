@@ -127,6 +127,8 @@ Task<Status> CheckedFile::apply(Edit& edit, Task<Status> request) {
   trace("{} file {}.{}: {} ...", life_.fate.name, id_.index, id_.generation, what);
   Releases before = *releases_;
   Hold* held = hold_ && hold_->writable ? hold_ : nullptr;
+  std::optional<Asking> asking;
+  if (!held || !referee_.is_roomy()) asking.emplace(life_.fate, referee_.cluster().timeline());
   Status status = co_await referee_.attempt(life_, id_, std::move(request));
   edit.when.ended = referee_.now();
   edit.succeeded = accept(error_of(status), what);
@@ -225,6 +227,7 @@ Task<Status> CheckedFile::set_access(Access access) {
     ++releases_->begun, ++releases_->running;
   }
   Releases before = *releases_;
+  const Asking asking = referee_.asking(life_);
   Task<Status> request = handle_->set_access(access);
   Status status = co_await (may_release ? std::move(request)
                                         : referee_.attempt(life_, id_, std::move(request)));

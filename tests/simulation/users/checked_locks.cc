@@ -39,6 +39,7 @@ Task<Status> CheckedLocks::lock(LockedRange wanted, std::function<bool()> keep_w
   const Moment began = referee_.now();
   auto& interest = history_.locks.begin_lock(owner_, request, began);
   file_.note_taking_turns();
+  const Asking asking = referee_.asking(life_);
   const Result<bool> granted = co_await (keep_waiting ? wait_for(lock, keep_waiting)
                                                       : locks_->try_lock(file_.handle(), lock));
   if (!accept(error_of(granted), granted == false ? "is refused" : "locks", wanted)) {

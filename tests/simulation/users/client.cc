@@ -41,6 +41,7 @@ bool Client::conclude(Assignment& assignment, const Place& place, const Error* e
 
 Task<Status> Client::assign(Place place, Assignment assignment, Task<Status> request,
                             const char* what) {
+  const Asking asking = referee_.asking(life_);
   Assignment& recorded = begin(place, std::move(assignment));
   Status status = co_await (recorded.removes ? referee_.attempt(life_, {}, std::move(request))
                                              : std::move(request));
@@ -59,6 +60,7 @@ SharedFile Client::adopt(std::unique_ptr<Handle> handle, Moment opened) {
 Task<Result<SharedFile>> Client::create(Place place) {
   Assignment& assignment = begin(place, {.value = some_new_file});
   Attempt& attempt = referee_.handoffs().begin(Attempt{life_.machine().name, {}, assignment.when});
+  const Asking asking = referee_.asking(life_);
   auto created = co_await volume().create(place.owner, place.name, by_root);
   if (created) assignment.value = created->attributes.id.inode_number();
   if (created) attempt.file = created->attributes.id;
@@ -76,6 +78,7 @@ Task<Result<SharedFile>> Client::create(Place place) {
 
 Task<Result<SharedFile>> Client::create_unnamed() {
   Moment began = referee_.now();
+  const Asking asking = referee_.asking(life_);
   auto created = co_await volume().create_unnamed(by_root);
   accept(error_of(created), "create unnamed", {}, /*makes_a_file=*/true);
   if (!created) co_return fail(created.error());
@@ -105,6 +108,7 @@ Task<Status> Client::link(CheckedFile& unnamed, Place place, RenameMode mode) {
 
 Task<Result<FileId>> Client::make_directory(Place place) {
   Assignment& assignment = begin(place, {.value = some_new_file});
+  const Asking asking = referee_.asking(life_);
   auto made = co_await volume().make_directory(place.owner, place.name, by_root);
   if (made) assignment.value = made->id.inode_number();
   if (conclude(assignment, place, error_of(made), "mkdir")) {
@@ -125,6 +129,7 @@ Task<Status> Client::remove_directory(Place place) {
 }
 
 Task<Status> Client::rename(Place from, Place to, RenameMode mode) {
+  const Asking asking = referee_.asking(life_);
   Assignment& source = begin(from, {});
   Assignment& target = begin(to, {.moved_from = from, .removes = mode == RenameMode::replace});
   Status status = co_await referee_.attempt(
