@@ -147,6 +147,7 @@ bool Takeovers::needs_us(const Peer& peer) const {
 
 Task<> Takeovers::attempt(Incarnation victim, TakeoverReason reason) {
   Status status = co_await advance(victim, reason);
+  if (status && registry_.has_ended(victim)) begin_what_is_due();  // it may have been a recoverer
   if (status || session_.is_fenced()) co_return;
   spdlog::error("cannot take over from {}: {}", registry_.name_of(victim), status.error().message);
   rest_until_[victim.slot] = heartbeat_.healthy_time() + rest_ticks * session_.beat_interval();
