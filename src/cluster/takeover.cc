@@ -299,7 +299,7 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   if (has_journal) {
     const uint64_t writes = session_.recovery_writes();
     Result<Replayed> outcome =
-        co_await session_.recallable(replay_(victim, slot->bulletin.journal_tail));
+        co_await session_.recallable(replay_(victim, slot->bulletin.journal_tail, slot->reason));
     // We are about to yield, and a write that is not flushed may be sent again at any time.
     if (!outcome && session_.recovery_writes() != writes && guard("yield_is_flushed")) {
       CO_TRY(co_await session_.barrier(Lane::recovery));

@@ -24,7 +24,8 @@ struct Replayed {
   uint64_t records = 0;
   int64_t used_change = 0;
 };
-using Replay = std::function<Task<Result<Replayed>>(Incarnation victim, Sequence tail)>;
+using Replay =
+    std::function<Task<Result<Replayed>>(Incarnation victim, Sequence tail, TakeoverReason)>;
 
 class Takeovers {
  public:

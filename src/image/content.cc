@@ -40,20 +40,28 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
       ranges_(session_.runtime()),
       touching_(session_.runtime()),
       appending_(session_.runtime()),
+      is_marked_as_changed_(root.page.unclean && root.page.last_writers_tenure == tenure &&
+                            guard("adopted_tenure_counts_once")),
       scrub_due_(root.page.unclean && guard("scrub_after_crash")) {}
 
 Task<Status> Content::touch() {
   auto permit = co_await touching_.acquire();
   if (touched_) co_return ok();
   CO_TRY(co_await scrub());
+  // Else the tenure has been adopted, and its predecessor's record is durable.
+  if (!is_marked_as_changed_) CO_TRY(co_await mark_as_changed());
+  map_->read_ahead_after_a_miss();
+  touched_ = true;
+  co_return ok();
+}
+
+Task<Status> Content::mark_as_changed() {
   CO_TRY(co_await map_->prepare_step());
   auto now = session_.runtime().wall_time().time_since_epoch();
   map_->commit({.change = Change::touch, .value = uint64_t(now.count())});
   map_->amend_root().last_writer = session_.self();
   map_->amend_root().last_writers_tenure = tenure();
   if (guard("touch_before_first_change")) CO_TRY(co_await context_.journal.flush(Lane::metadata));
-  map_->read_ahead_after_a_miss();
-  touched_ = true;
   co_return ok();
 }
 
@@ -255,7 +263,7 @@ Task<Status> Content::publish() {
 
 Task<Status> Content::finish() {
   if (root().unclean && !scrub_due_) map_->amend_root().unclean = false;
-  touched_ = false;
+  touched_ = is_marked_as_changed_ = false;
   return publish();
 }
 

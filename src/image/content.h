@@ -50,6 +50,7 @@ class Content {
   Task<Status> discard_everything();
 
  private:
+  Task<Status> mark_as_changed();
   struct Mapped {
     Block block;
     bool is_new = false;
@@ -87,7 +88,7 @@ class Content {
   RangeLock ranges_;
   Semaphore touching_, appending_;
   WallTime written_at_;
-  bool touched_ = false, scrub_due_;
+  bool touched_ = false, is_marked_as_changed_, scrub_due_;
 };
 
 inline LogicalBlock block_at(uint64_t offset) { return {uint32_t(offset / block_bytes)}; }

@@ -45,6 +45,7 @@ class Image {
   // Null until something has been loaded.
   const std::shared_ptr<Content>& content() const { return content_; }
   bool is_writer() const { return lease_.is_writer() && phase_ != Phase::lease_unknown; }
+  bool is_reader() const { return lease_.is_reader() && phase_ != Phase::lease_unknown; }
   bool holds_nothing() const { return !lease_.is_held() && !lease_.is_in_doubt(); }
   // It holds a lease that nobody needs, and is not already giving it up.
   bool is_unsettled() const;
@@ -70,6 +71,10 @@ class Image {
   // them.
   Task<Status> end_turn();
   void begin_turn();
+
+  // Takes up the lease that an earlier life has passed to this one, if any, and holds it for
+  // `user`.
+  Task<Status> adopt(User& user);
 
   // For operations on names.
   Task<Result<bool>> create(User& user, std::span<const uint8_t> lease_bytes);
@@ -117,7 +122,7 @@ class Image {
   bool needs_writer() const;
   bool needs_reader() const;
   Task<Status> take_lease(Purpose purpose, Duration deadline);
-  Task<> load_leased();
+  Task<> load_leased(bool may_be_unlinked = false);
   Task<Status> check_health();
   void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
   Task<> await_changes();

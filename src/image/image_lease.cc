@@ -78,8 +78,21 @@ Task<Status> Image::take_lease(Purpose purpose, Duration deadline) {
   co_return ok();
 }
 
+Task<Status> Image::adopt(User& user) {
+  auto permit = co_await transition_.acquire();
+  CO_TRY(co_await lease_.adopt());
+  if (!lease_.is_held()) co_return ok();
+  reached("lease_adopted");
+  co_await load_leased(lease_.is_writer() && guard("open_orphan_is_adopted"));
+  user.has_changed = lease_.is_writer();
+  if (lease_.is_reader()) user.access = Access::shared;
+  if (health_ && lease_.is_writer() && needs_tidying(content_->root()))
+    context_.tidy_queue.add(id_);
+  co_return health_;
+}
+
 // Follows the taking of a lease with no wait between. A failure is kept in `health_`.
-Task<> Image::load_leased() {
+Task<> Image::load_leased(bool may_be_unlinked) {
   const auto closure = closures_.enter();
   co_await drain();
   FileRecords records;
@@ -91,7 +104,8 @@ Task<> Image::load_leased() {
   is_directory_ |= records.inode.kind == FileKind::directory;
   if (health_ && !root) health_ = fail(root.error());
   if (health_ && records.lease.damaged) health_ = fail(map_is_incomplete());
-  if (health_ && !records.is_linked()) {
+  orphan_ |= may_be_unlinked && records.inode.generation == id_.generation && !records.is_linked();
+  if (health_ && !records.is_linked() && !orphan_) {
     // An inode is written before any data, so this one was lost, and the data must stay.
     bool lost = records.inode.generation != id_.generation && root->page.write_count > 0;
     health_ = fail(lost ? damaged_record("inode", context_.geometry().inode(id_.index), "is lost")

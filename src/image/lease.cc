@@ -45,6 +45,18 @@ Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
   co_return standing_.writer;
 }
 
+Task<Status> Lease::adopt() {
+  ATSFS_ASSERT(!is_held());
+  const Status loaded = co_await claim_.load();
+  in_doubt_ |= !loaded;
+  if (!loaded || !is_generation(record(), file_)) co_return loaded;
+  const Incarnation self = session_.self();
+  standing_ = {.writer = is_ours(record()),
+               .reader = claim_->readers[self.slot.value] == reader_mark(self.number)};
+  tenure_ = claim_->tenure;
+  co_return ok();
+}
+
 // Whether a reader's mark is current can be told only from slots read after the mark was.
 Task<Status> Lease::load_with_its_hosts(Purpose purpose) {
   CO_TRY(co_await claim_.load());
@@ -272,7 +284,11 @@ Task<Result<bool>> Lease::has_other_readers() {
   if (is_all_zeros(claim_->readers)) co_return false;
   CO_TRY(co_await claim_.load());
   CO_TRY(co_await context_.registry.refresh());
-  co_return find_other_reader(record(), context_.registry, session_.self()).has_value();
+  if (find_other_reader(record(), context_.registry, session_.self())) co_return true;
+  // A reader that has ended may have passed its mark on since the record was read.
+  const auto judged = claim_->readers;
+  CO_TRY(co_await claim_.load());
+  co_return claim_->readers != judged;
 }
 
 }  // namespace atsfs

@@ -24,6 +24,9 @@ class Lease {
 
   // Takes an unused index, whose lease was read as `bytes`, as its next generation.
   Task<Result<bool>> create(std::span<const uint8_t> bytes);
+  // Counts as its own whatever the record shows of this life, which an earlier one has passed to
+  // it.
+  Task<Status> adopt();
   // These wait for other hosts until `deadline`, and for longer if one is only tidying. A
   // background writer that acquires again comes to the foreground in the same tenure.
   Task<Status> acquire(Purpose purpose, Duration deadline);

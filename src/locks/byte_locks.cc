@@ -38,6 +38,13 @@ void ByteLocks::drop_life(Incarnation ended) {
   std::erase_if(locks_, [&](const ByteLock& held) { return held.life == ended; });
 }
 
+void ByteLocks::pass_to(Incarnation heir) {
+  std::erase_if(locks_, [&](const ByteLock& lock) { return lock.life && !heir; });
+  for (ByteLock& lock : locks_) {
+    if (lock.life) lock.life = heir;
+  }
+}
+
 Holdings ByteLocks::holdings_of(Incarnation life) const {
   std::vector<LockedRange> locks;
   for (const ByteLock& held : locks_) {

@@ -50,6 +50,8 @@ class ByteLocks {
   void unlock(LockOwner owner, ByteRange range);
   void drop_opening(OpeningId opening);
   void drop_life(Incarnation ended);
+  // Gives every lock that belongs to a life to `heir`, or with none drops them.
+  void pass_to(Incarnation heir);
 
   const std::vector<ByteLock>& all() const { return locks_; }
   size_t size() const { return locks_.size(); }

@@ -96,13 +96,36 @@ Task<Result<std::optional<LockedRange>>> FileLocks::find_remote_holder(LockedRan
   CO_TRY(co_await session_.confirmed());
   auto permit = co_await changing_.acquire();
   auto admitted = co_await traffic_.admit();
-  CO_TRY(co_await record_.load());
   const FindRival find_holder = [&](const Roster& roster) {
     return roster.find_holder(session_.self(), wanted);
   };
-  CO_ASSIGN(const Roster roster, co_await confirm_rival(find_holder));
-  const auto holder = find_holder(roster);
-  co_return holder ? std::optional(holder->lock) : std::nullopt;
+  // A holder that has ended may have passed its locks on since the record was read.
+  for (std::optional<uint64_t> judged;;) {
+    CO_TRY(co_await record_.load());
+    CO_ASSIGN(const Roster roster, co_await confirm_rival(find_holder));
+    if (const auto holder = find_holder(roster)) co_return holder->lock;
+    const auto shown = find_holder(Roster(record_.record()));
+    if (!shown || judged == record_.version() || !guard("ended_locker_may_have_an_heir")) {
+      co_return std::nullopt;
+    }
+    judged = record_.version();
+  }
+}
+
+Task<bool> FileLocks::adopt() {
+  auto permit = co_await changing_.acquire();
+  const Incarnation self = session_.self();
+  const Status loaded = co_await record_.load();
+  const Result<Roster> roster = loaded ? roster_of(record_.record()) : fail(loaded.error());
+  if (roster) claimed_ = roster->held_by(self);
+  untidy_ = true;  // it may also show the waiters of that life
+  const bool shows_all = std::ranges::all_of(table_->all(), [&](const ByteLock& lock) {
+    return !lock.life || claimed_.with(lock.lock()) == claimed_;
+  });
+  if (shows_all || !guard("adopted_locks_are_in_the_record")) co_return true;
+  reached("locks_were_not_adopted");
+  table_->pass_to({});
+  co_return false;
 }
 
 Task<Result<bool>> FileLocks::try_lock(Handle& handle, ByteLock wanted, Waiter* waiter) {

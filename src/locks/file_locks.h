@@ -67,6 +67,9 @@ class FileLocks {
 
   FileLocks(std::shared_ptr<Image> image, std::shared_ptr<ByteLocks> table, LockTraffic& traffic);
 
+  // For a table that comes from an earlier life, before anything else. Unless the record shows all
+  // of its locks as this life's, they are dropped.
+  Task<bool> adopt();
   // False if a process here or another host stands in the way. Code::too_large if the record is
   // full, and Code::unsupported if the volume has no such records yet.
   Task<Result<bool>> try_lock(Handle& handle, ByteLock wanted, Waiter* waiter = nullptr);

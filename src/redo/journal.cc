@@ -25,7 +25,12 @@ Journal::Journal(Session& session, Heartbeat& heartbeat)
       checkpoint_due_(session.runtime()),
       checkpointed_(session.runtime()) {}
 
-void Journal::start() { session_.background().spawn(send_batches()); }
+Task<Status> Journal::start(Sequence first) {
+  heartbeat_.bulletin().journal_tail = durable_end_ = written_end_ = sent_end_ = first;
+  if (heartbeat_.announced().journal_tail != first) CO_TRY(co_await heartbeat_.announce());
+  session_.background().spawn(send_batches());
+  co_return session_.alive();
+}
 
 bool Journal::has_room() const { return used_pages() < session_.geometry().journal_capacity; }
 

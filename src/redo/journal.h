@@ -25,7 +25,7 @@ class Journal {
   };
 
   Journal(Session& session, Heartbeat& heartbeat);
-  void start();
+  Task<Status> start(Sequence first);
 
   // Room for one step of up to records_per_page records.
   bool has_room() const;

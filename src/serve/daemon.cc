@@ -26,11 +26,16 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options)
 
 Task<Status> Daemon::run() {
   watch_signals();
-  CO_TRY(co_await rejoiner_.join());
+  std::vector<Bequest> estate;
+  for (const auto& service : services_) service->list_estate(estate);
+  CO_TRY(co_await rejoiner_.join(std::move(estate)));
+  std::shared_ptr<Volume> heir = volume();
   TaskGroup rejoining(loop_);
   rejoining.spawn(stay_joined());
 
   Status started = co_await start();
+  co_await heir->end_adoption();
+  heir.reset();
   if (started) {
     spdlog::info("{} is mounted on {}", options_.device.url, options_.mountpoint.string());
     options_.on_ready();

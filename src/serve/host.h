@@ -35,6 +35,9 @@ class Service {
  public:
   virtual ~Service() = default;
 
+  // Before the mount, when Host::volume() is not yet to be had: the files that the last daemon had
+  // open. What it held of them is kept until every service has started.
+  virtual void list_estate(std::vector<Bequest>&) {}
   // After the mount, before the daemon says that it is ready. A failure ends the daemon.
   virtual Task<Status> start() = 0;
   // Takes no more requests, waits for those that are running, and drops its Handles. Called once

@@ -52,8 +52,11 @@ Task<Status> Rejoiner::end_life(std::shared_ptr<Life> life, bool give_back) {
   co_return status;
 }
 
-Task<Status> Rejoiner::join() {
-  CO_ASSIGN(life_, co_await begin_life());
+Task<Status> Rejoiner::join(std::vector<Bequest> estate) {
+  mount_options_.estate = std::move(estate);
+  auto life = co_await begin_life();
+  mount_options_.estate.clear();
+  CO_ASSIGN(life_, std::move(life));
   // The operator vouched for the outage that is over, not for the next.
   mount_options_.restore_reservation = false;
   co_return ok();

@@ -17,7 +17,7 @@ class Rejoiner {
  public:
   Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role = KeyKind::host);
 
-  Task<Status> join();
+  Task<Status> join(std::vector<Bequest> estate = {});
   // Rejoins after every fence. Returns after stop_rejoining(), or fails if it never can rejoin.
   Task<Status> stay_joined(std::function<void(Incarnation)> on_fence);
   // Also gives up a join that is under way.

@@ -6,6 +6,7 @@
 #include "image/tidier.h"
 #include "image/waking.h"
 #include "locks/locks.h"
+#include "volume/adoption.h"
 #include "volume/attach.h"
 #include "volume/checkpointer.h"
 #include "volume/drain_verdict.h"
@@ -26,13 +27,16 @@ struct Volume::Parts {
   Parts(Runtime& runtime, Device& device, VolumeDescription volume, const MountOptions& options)
       : session(runtime, device, std::move(volume), options.known_features),
         membership(session, options.memory,
-                   [this](Incarnation victim, Sequence tail) {
-                     return replay_journal(session, victim, tail);
+                   [this](Incarnation victim, Sequence tail, TakeoverReason reason) {
+                     return recover(victim, tail, reason);
                    }),
         pool(session, registry, heartbeat, regions, options.pool_blocks),
-        context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)} {}
+        context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)},
+        adoption(context, images, locks, options.estate) {}
 
   std::shared_ptr<Image> image_for(const Token& token);
+  Task<Result<Replayed>> recover(Incarnation victim, Sequence tail, TakeoverReason reason);
+  Task<Status> join(HostIdentity identity);
   Task<> watch_superblock();
   Task<Status> give_everything_back();
 
@@ -47,6 +51,7 @@ struct Volume::Parts {
   Images images{context};
   Tidier tidier{context, images, regions};
   Locks locks{context, images};
+  Adoption adoption;
   FileAttributes attributes{context, images};
   Directories directories{context, images, attributes};
   Sweeper sweeper{context, directories};
@@ -58,6 +63,24 @@ struct Volume::Parts {
 std::shared_ptr<Image> Volume::Parts::image_for(const Token& token) {
   const bool is_in_range = token.file.index.value < session.geometry().files;
   return images.get(is_in_range ? token.file : FileId{});
+}
+
+Task<Result<Replayed>> Volume::Parts::recover(Incarnation victim, Sequence tail,
+                                              TakeoverReason reason) {
+  const bool is_restart = reason == TakeoverReason::restarted;
+  if (is_restart && !guard("claims_pass_after_the_replay"))
+    co_await adoption.pass_claims_of(victim);
+  CO_ASSIGN(const Replayed replayed, co_await replay_journal(session, victim, tail));
+  if (is_restart) co_await adoption.pass_claims_of(victim);
+  co_return replayed;
+}
+
+Task<Status> Volume::Parts::join(HostIdentity identity) {
+  CO_TRY(co_await membership.join(identity));
+  context.host = tag_of_host(session.geometry(), identity.name);
+  context.lineage = membership.lineage();
+  const Sequence first = co_await adoption.take_up();
+  co_return co_await journal.start(first);
 }
 
 Task<> Volume::Parts::watch_superblock() {
@@ -96,13 +119,10 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   std::unique_ptr<Volume> volume(
       new Volume(std::make_unique<Parts>(runtime, device, std::move(description), options)));
   Parts& parts = *volume->parts_;
-  if (Status joined = co_await parts.membership.join(identity); !joined) {
+  if (Status joined = co_await parts.join(identity); !joined) {
     co_await volume->stop(joined.error().message);
     co_return fail(joined.error());
   }
-  parts.context.host = tag_of_host(parts.session.geometry(), options.host_name);
-  parts.context.lineage = parts.membership.lineage();
-  parts.journal.start();
   parts.pool.start();
   parts.sweeper.start();
   parts.tidier.start();
@@ -134,6 +154,9 @@ Incarnation Volume::incarnation() const { return parts_->session.self(); }
 uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
 
 Lineage Volume::lineage() const { return parts_->membership.lineage(); }
+
+Adopted Volume::adopted(FileId file) const { return parts_->adoption.find(file); }
+Task<> Volume::end_adoption() { return parts_->adoption.end(); }
 
 SpaceUsage Volume::space_usage() const {
   const Geometry& geometry = parts_->session.geometry();

@@ -18,11 +18,11 @@
 #include "device/device.h"
 #include "image/handle.h"
 #include "layout/superblock.h"
+#include "volume/estate.h"
 
 namespace atsfs {
 
 class LastingMemory;
-class ByteLocks;
 class FileLocks;
 
 struct MountOptions {
@@ -39,6 +39,8 @@ struct MountOptions {
   Features known_features = Features::of_this_program();
   // What this host's incarnations leave to each other. It outlives the Volume.
   LastingMemory* memory = nullptr;
+  // The files that a killed daemon had open. What it held of them is adopted: see adoption.h.
+  std::vector<Bequest> estate;
 };
 
 struct SpaceUsage {
@@ -86,6 +88,9 @@ class Volume {
 
   Incarnation incarnation() const;
   Lineage lineage() const;
+  // Of a file in the estate, until end_adoption(), which gives back what no handle needs.
+  Adopted adopted(FileId file) const;
+  Task<> end_adoption();
   uint64_t volume_id() const;
   SpaceUsage space_usage() const;
   VolumeCounters counters() const;

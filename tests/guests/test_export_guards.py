@@ -28,6 +28,7 @@ UNIT_TESTS = {
 
 GUEST_TESTS = {
     "export_checks_history": "test_an_idle_export_does_not_attach",
+    "exports_are_adopted": "test_a_peer_that_keeps_asking",
     "hand_over_excuses_only_its_own_target": "has_handed_over_to_a_second and vhost",
     "local_source_is_superseded": "test_source_is_refused and same and blockdev",
     "late_target_is_superseded": "test_target_is_refused_once_the_source and running-drive and another",

@@ -1,8 +1,10 @@
 """An export outlives its daemon if its unflushed writes were sent again, and nobody else wrote."""
 
+import contextlib
 import json
 import os
 import stat
+import threading
 
 import pytest
 from machines import IO_ERROR, MOUNT, VHOST
@@ -110,6 +112,32 @@ def test_paused_guest_has_its_lease_back_after_a_restart(make_fleet):
         os.truncate(fleet.lab.hosts[1].mount / "disk", 0)
     machine.qmp("cont")
     machine.wait_for_progress().finish_load()
+
+
+def test_a_peer_that_keeps_asking_never_gets_the_image_of_a_restarting_host(make_fleet):
+    # On so slow an array, a lease that was free for a few round trips would be taken.
+    fleet = make_fleet(latency="20ms", stale_window="15s")
+    machine = exported_guest(fleet)
+    machine.run(WRITE)
+    image = fleet.lab.hosts[1].mount / "disk"
+    size, taken, done = image.stat().st_size, [], threading.Event()
+
+    def keep_asking():
+        while not done.is_set():
+            with contextlib.suppress(OSError):
+                taken.append(os.truncate(image, size))
+
+    asking = threading.Thread(target=keep_asking)
+    asking.start()
+    try:
+        for _ in range(3):
+            machine.host.kill()
+            machine.host.start()
+    finally:
+        done.set()
+        asking.join()
+    assert not taken
+    assert_goes_on(machine)
 
 
 def test_lease_is_free_if_the_guest_ended_while_the_daemon_was_down(make_fleet):

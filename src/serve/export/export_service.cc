@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/hooks.h"
 #include "base/semaphore.h"
 #include "serve/export/export.h"
 
@@ -17,6 +18,18 @@ constexpr size_t max_exports = 4096;
 class ExportService final : public Service {
  public:
   explicit ExportService(Host& host) : host_(host) {}
+
+  // A guest that holds nothing may be a migration's target, and named as the successor.
+  void list_estate(std::vector<Bequest>& estate) override {
+    for (const fs::path& path : RecordFile::list(directory())) {
+      const Result<ExportRecord> record = RecordFile(path).load();
+      if (!record || !record->connected || !record->refusal.empty() || !record->guest.is_alive() ||
+          !guard("exports_are_adopted")) {
+        continue;
+      }
+      estate.push_back({record->options.file, record->token ? record->token->lineage : Lineage{}});
+    }
+  }
 
   Task<Status> start() override {
     TaskGroup restoring(host_.loop());

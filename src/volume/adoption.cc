@@ -1,0 +1,153 @@
+#include "volume/adoption.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr size_t parallel_claims = 256;
+
+// A successor's time is counted in its own heartbeats.
+uint64_t carried_deadline(uint64_t deadline, const SlotRecord& from, const SlotRecord& to) {
+  return to.beats + (deadline - std::min(deadline, from.beats));
+}
+
+// A background lease is left to lapse: the sweep finds its work.
+Task<Status> pass_lease(ImageContext& context, FileId file, Incarnation from) {
+  const Incarnation self = context.session.self();
+  Claim<LeaseRecord> lease(context.session, context.geometry().lease(file.index), Lane::recovery);
+  co_return co_await lease.load_and_update([&](LeaseRecord& next) {
+    if (!is_generation(next, file)) return Decision::leave;
+    const bool writes = next.writer == from && !next.background && guard("writer_is_adopted");
+    const bool reads =
+        next.readers[from.slot.value] == reader_mark(from.number) && guard("reader_is_adopted");
+    const bool is_named = next.successor == from && guard("handoff_name_is_adopted");
+    if (writes) next.writer = self;
+    if (reads) {
+      next.readers[from.slot.value] = 0;
+      next.readers[self.slot.value] = reader_mark(self.number);
+    }
+    if (is_named) {
+      next.successor = self;
+      next.successor_deadline =
+          carried_deadline(next.successor_deadline, context.registry.peer(from.slot).record,
+                           context.registry.peer(self.slot).record);
+    }
+    return writes || reads || is_named ? Decision::write : Decision::leave;
+  });
+}
+
+Task<Status> pass_locks(Session& session, FileId file, Incarnation from) {
+  const Incarnation self = session.self();
+  Claim<LockRecord> record(session, session.geometry().directory(file.index), Lane::recovery);
+  co_return co_await record.load_and_update([&](LockRecord& next) {
+    const auto place = std::ranges::find(next.hosts, from);
+    if (next.generation != file.generation || place == next.hosts.end() ||
+        std::ranges::count(next.hosts, self) > 0 || !guard("locks_are_adopted")) {
+      return Decision::leave;
+    }
+    *place = self;
+    return Decision::write;
+  });
+}
+
+bool has_recorded_locks(const ByteLocks& table) {
+  return std::ranges::any_of(table.all(), [](const ByteLock& lock) { return bool(lock.life); });
+}
+
+Task<> close(std::unique_ptr<Handle> keeper) {
+  (void)co_await keeper->close();  // a release that fails is finished in the background
+}
+
+}  // namespace
+
+Adoption::Adoption(ImageContext& context, Images& images, Locks& locks,
+                   std::span<const Bequest> estate)
+    : context_(context),
+      session_(context.session),
+      images_(images),
+      locks_(locks),
+      passing_(session_.runtime()) {
+  for (const Bequest& bequest : estate) {
+    const bool has_locks = bequest.locks && has_recorded_locks(*bequest.locks);
+    if (bequest.file.index.value >= context.geometry().files) {
+      if (has_locks) bequest.locks->pass_to({});
+      continue;
+    }
+    Heirloom& heirloom = heirlooms_[bequest.file];
+    heirloom.lineages.push_back(bequest.lineage);
+    if (has_locks) heirloom.locks = bequest.locks;
+  }
+}
+
+Task<> Adoption::pass_claims_of(Incarnation predecessor) {
+  // A rescue slot can hold no claim.
+  if (has_joined_ || session_.self().slot.value >= context_.geometry().host_slots) co_return;
+  const auto entry = passing_.enter();
+  TaskGroup group(session_.runtime());
+  for (const auto& [file, heirloom] : heirlooms_) {
+    co_await group.wait_until_fewer_than(parallel_claims);
+    group.spawn(pass_lease(context_, file, predecessor));
+    if (heirloom.locks) group.spawn(pass_locks(session_, file, predecessor));
+  }
+  if (const Status passed = co_await group.join(); !passed) {
+    spdlog::warn("cannot adopt all that the last mount held: {}", passed.error().message);
+  }
+}
+
+Task<Sequence> Adoption::take_up() {
+  has_joined_ = true;
+  while (!passing_.is_empty()) co_await passing_.emptied().wait();
+  TaskGroup group(session_.runtime());
+  for (auto& [file, heirloom] : heirlooms_) {
+    const bool keep = std::ranges::count(heirloom.lineages, context_.lineage) > 0 ||
+                      !guard("adoption_needs_the_lineage");
+    co_await group.wait_until_fewer_than(parallel_claims);
+    group.spawn(take_up_lease(file, heirloom, keep));
+    if (heirloom.locks) group.spawn(take_up_locks(file, heirloom, keep));
+  }
+  co_await group.wait_until_fewer_than(1);
+
+  // A root says how far its tenure's records have been applied, and the tenure goes on with ours.
+  Sequence first;
+  for (const auto& [file, heirloom] : heirlooms_) {
+    if (!heirloom.adopted.writer || !guard("journal_goes_on_with_the_tenure")) continue;
+    first = std::max(first, heirloom.keeper->image().content()->root().applied_sequence);
+  }
+  co_return first;
+}
+
+Task<> Adoption::take_up_lease(FileId file, Heirloom& heirloom, bool keep) {
+  auto keeper = std::make_unique<Handle>(images_.get(file));
+  const Status adopted = co_await keeper->image().adopt(keeper->user());
+  if (!adopted || !keep) co_return co_await close(std::move(keeper));
+  heirloom.adopted.writer = keeper->image().is_writer();
+  heirloom.adopted.reader = keeper->image().is_reader();
+  heirloom.keeper = std::move(keeper);
+}
+
+Task<> Adoption::take_up_locks(FileId file, Heirloom& heirloom, bool keep) {
+  heirloom.locks->pass_to(keep ? session_.self() : Incarnation{});
+  const std::shared_ptr<FileLocks> locks = locks_.of(file, heirloom.locks);
+  const bool are_recorded = co_await locks->adopt();
+  heirloom.adopted.locks = keep && are_recorded;
+}
+
+Adopted Adoption::find(FileId file) const {
+  const auto found = heirlooms_.find(file);
+  return found == heirlooms_.end() ? Adopted{} : found->second.adopted;
+}
+
+Task<> Adoption::end() {
+  auto heirlooms = std::exchange(heirlooms_, {});
+  TaskGroup group(session_.runtime());
+  for (auto& [file, heirloom] : heirlooms) {
+    co_await group.wait_until_fewer_than(parallel_claims);
+    if (heirloom.keeper) group.spawn(close(std::move(heirloom.keeper)));
+  }
+  co_await group.wait_until_fewer_than(1);
+}
+
+}  // namespace atsfs

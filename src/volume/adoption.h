@@ -1,0 +1,51 @@
+// A restarted daemon takes over the claims of its dead self on the files that are still open, with
+// no moment at which a peer could have them. journal/adoption.md says why it is done this way.
+//
+// Invariants:
+// - A claim passes by one compare-and-write, from the recoverer that the dead life's slot names,
+//   after the replay and before the slot says `recovered`. So it is never void, and no later replay
+//   touches it.
+// - What was adopted is judged from the records, not from the outcome of those writes. So it does
+//   not matter through how many killed successors a claim has come.
+// - A writer's tenure goes on, so nobody else can tell that there was a restart.
+// - Nothing is kept unless the Lineage is the one under which the file was used.
+#pragma once
+
+#include "locks/locks.h"
+#include "volume/estate.h"
+
+namespace atsfs {
+
+class Adoption {
+ public:
+  Adoption(ImageContext& context, Images& images, Locks& locks, std::span<const Bequest> estate);
+
+  // While joining, after the replay of an earlier life. A claim that cannot be passed lapses.
+  Task<> pass_claims_of(Incarnation predecessor);
+  // After joining, and before the journal starts. Returns the sequence at which it must.
+  Task<Sequence> take_up();
+  Adopted find(FileId file) const;
+  // Gives back what no handle needs.
+  Task<> end();
+
+ private:
+  struct Heirloom {
+    std::vector<Lineage> lineages;
+    std::shared_ptr<ByteLocks> locks;  // only if it has any that belong in the record
+    std::unique_ptr<Handle> keeper;    // which needs the lease, until the file's own handles do
+    Adopted adopted;
+  };
+
+  Task<> take_up_lease(FileId file, Heirloom& heirloom, bool keep);
+  Task<> take_up_locks(FileId file, Heirloom& heirloom, bool keep);
+
+  ImageContext& context_;
+  Session& session_;
+  Images& images_;
+  Locks& locks_;
+  std::map<FileId, Heirloom> heirlooms_;
+  bool has_joined_ = false;
+  Gate passing_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,336 @@
+// A daemon is killed while it holds leases and locks, and a peer asks for them all the while.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+#include "tests/simulation/users/checked_locks.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+using san::Operation;
+
+constexpr size_t home = 0, peer = 1, third = 2;
+constexpr LockedRange alone{every_byte, true};
+
+// Enough slots for lives that are killed while they start.
+ClusterOptions roomy_cluster(uint64_t seed, size_t hosts) {
+  ClusterOptions options = small_cluster(seed, hosts);
+  options.format.max_hosts = 8;
+  options.array.login_attention = false;
+  fit_array(options, 16);
+  return options;
+}
+
+// Host 0 has one file of each kind, with writes that no flush has covered.
+class Household : public Stage {
+ public:
+  explicit Household(uint64_t seed, size_t hosts = 2) : Stage(roomy_cluster(seed, hosts)) {
+    CheckedFile& image = create(home, "image");
+    must(image.set_access(Access::exclusive));
+    populate(image, 0, 2);
+    close(create(home, "base"));
+    must(open(home, "base").set_access(Access::shared));
+    CheckedFile& unlinked = create(home, "unlinked");
+    populate(unlinked, 0, 1);
+    must(client(home).unlink(in_root("unlinked")));
+    CheckedFile& locker = create(home, "locked");
+    must(lock(home, locker.handle(), table));
+    cluster.run_for(2s);
+    must(image.write(5 * block_bytes, 2 * KiB));
+    must(unlinked.write(block_bytes, KiB));
+
+    written = image.id();
+    read = must(cluster.volume(home).lookup(root_directory, "base")).id;
+    orphan = unlinked.id();
+    locked = locker.id();
+    mark = image.handle().write_mark();
+    for (FileId file : {written, read, orphan, locked}) {
+      cluster.machine(home).mount.estate.push_back(
+          {file, cluster.volume(home).lineage(), file == locked ? table : nullptr});
+    }
+  }
+
+  Task<Result<bool>> lock(size_t host, Handle& file, std::shared_ptr<ByteLocks> locks) {
+    const auto kept = cluster.volume(host).locks(file, std::move(locks));
+    co_return co_await kept->try_lock(file, {alone.range, true, {1}, {1}});
+  }
+
+  // The peer's copy of the slots is as fresh as it can be at each request.
+  void begin_asking() {
+    begin(ask_for_lease(written));
+    begin(ask_for_lease(read));
+    begin(ask_for_lock());
+  }
+  void stop_asking() {
+    is_asking_ = false;
+    wait_until([&] { return askers_ == 0; }, "the peer has stopped asking");
+  }
+
+  void kill() {
+    faults.crash(life(home));
+    faults.power_cut({san::PowerCut::Loss::everything});
+  }
+
+  // As a front end does. Whatever was acknowledged must be there.
+  void carry_on() {
+    Volume& volume = cluster.volume(home);
+    require(volume.adopted(written).writer && volume.adopted(read).reader &&
+                volume.adopted(locked).locks && table->size() == 1,
+            "P4", "a restart alone let go of a lease or a lock");
+    require(volume.adopted(orphan).writer, "P1", "a restart lost a file that was open");
+    const SharedFile image = must(client(home).open(written));
+    const SharedFile base = must(client(home).open(read));
+    const SharedFile unlinked = must(client(home).open(orphan), "P1");
+    must(image->set_access(Access::exclusive));
+    must(base->set_access(Access::shared));
+    cluster.run(volume.end_adoption());
+    for (const SharedFile& file : {image, unlinked}) {
+      must(file->verify(), "P1");
+      must(file->write(7 * block_bytes, KiB));
+    }
+    require(image->handle().write_mark() == mark, "P4",
+            "a migration's target would take a restart for another writer");
+    cluster.run_for(window() / 4);
+    stop_asking();
+    for (const SharedFile& file : {image, base, unlinked}) must(file->close());
+  }
+
+  void end() {
+    stop_asking();
+    cluster.machine(home).mount.estate.clear();
+    if (life(home).is_serving()) cluster.run(cluster.volume(home).end_adoption());
+    table->pass_to({});
+    finish({});
+  }
+
+  FileId written, read, orphan, locked;
+  WriteMark mark;
+  const std::shared_ptr<ByteLocks> table = std::make_shared<ByteLocks>();
+
+ private:
+  Task<Status> ask_for_lease(FileId file) {
+    ++askers_;
+    CO_ASSIGN(const auto handle, co_await cluster.volume(peer).open(file));
+    while (is_asking_) {
+      const Status taken = co_await handle->set_access(Access::exclusive);
+      require(!taken || !is_asking_, "P4", "a peer took a lease in the middle of a restart");
+    }
+    --askers_;
+    co_return co_await handle->close();
+  }
+
+  Task<Status> ask_for_lock() {
+    ++askers_;
+    CO_ASSIGN(const auto handle, co_await cluster.volume(peer).open(locked));
+    const auto own_table = std::make_shared<ByteLocks>();
+    while (is_asking_) {
+      CO_ASSIGN(const bool granted, co_await lock(peer, *handle, own_table));
+      require(!granted, "exclusion", "a peer took a lock in the middle of a restart");
+      co_await cluster.world().sleep(2ms);
+    }
+    --askers_;
+    co_return co_await handle->close();
+  }
+
+  bool is_asking_ = true;
+  int askers_ = 0;
+};
+
+// Starts host 0, and kills it as it sends a step. False if it has mounted before that step.
+bool kill_at_step(Household& stage, uint64_t step, bool lands) {
+  Life& life = stage.cluster.start(home);
+  stage.tripwire.arm_for_step(life, step, [&](Life&, const san::CommandView& command) {
+    return stage.faults.hold(life, command.id, lands ? hold_reply : hold_in_fabric, 1h);
+  });
+  stage.wait_until([&] { return !stage.tripwire.is_armed() || !life.is_mounting(); }, "the step");
+  const bool was_mounting = !stage.tripwire.is_armed();
+  stage.tripwire.disarm();
+  stage.cluster.run_for(1ms);
+  stage.kill();
+  return was_mounting;
+}
+
+// Holds back the next command of `life` of that kind to that sector.
+void hold_next(Stage& stage, Life& life, Operation operation, Sector sector, san::Effect effect,
+               Duration duration) {
+  stage.tripwire.arm(
+      [&](Life& sender, const san::CommandView& command) {
+        return &sender == &life && command.operation == operation &&
+               command.ranges.front().first == sector.value;
+      },
+      0,
+      [&](Life&, const san::CommandView& command) {
+        return stage.faults.hold(life, command.id, effect, duration);
+      });
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the command is held");
+}
+
+SCENARIO(a_restart_keeps_its_leases_and_locks) {
+  Household stage(seed);
+  stage.begin_asking();
+  stage.kill();
+  stage.mount(home);
+  stage.cluster.run_for(stage.window() / 4);  // the front end is slow
+  stage.carry_on();
+  stage.end();
+}
+
+// The successor is killed at each of its steps, and its own successor at every ninth.
+SCENARIO(an_adoption_may_be_killed_at_any_step) {
+  bool was_mounting = true;
+  for (uint64_t step = 0; was_mounting; ++step) {
+    for (uint64_t second = (step + seed) % 9; second < 54; second += 9) {
+      Household stage(seed);
+      stage.begin_asking();
+      stage.kill();
+      was_mounting = kill_at_step(stage, step, second % 2 == 0);
+      kill_at_step(stage, second, step % 2 == 0);
+      stage.mount(home);
+      stage.carry_on();
+      stage.end();
+    }
+  }
+}
+
+// The root says how far the first life's journal was applied, which is no measure for the second's.
+SCENARIO(an_adopted_tenure_is_replayed_from_both_journals) {
+  Household stage(seed);
+  stage.kill();
+  stage.mount(home);
+  const SharedFile image = stage.must(stage.client(home).open(stage.written));
+  stage.populate(*image, 8, 1);
+  stage.kill();
+  stage.wait_for_recovery(stage.life(home));
+  const auto recovered = stage.must(stage.cluster.volume(peer).open(stage.written));
+  require(recovered->size() > 8 * block_bytes, "P1", "a write that was synced is lost");
+  stage.must(recovered->close());
+  stage.end();
+}
+
+SCENARIO(what_nobody_reopens_is_given_back) {
+  Household stage(seed);
+  stage.kill();
+  stage.table->drop_opening({1});
+  stage.mount(home);
+  stage.cluster.run(stage.cluster.volume(home).end_adoption());
+  for (const char* name : {"image", "base"}) stage.must(stage.open(peer, name).write(0, KiB), "P5");
+  require(stage.must(
+              stage.lock(peer, stage.open(peer, "locked").handle(), std::make_shared<ByteLocks>())),
+          "lock release", "a lock that nobody holds outlived a restart");
+  stage.end();
+}
+
+SCENARIO(nothing_is_adopted_once_a_write_may_be_lost) {
+  Household stage(seed);
+  stage.kill();
+  stage.cluster.machine(home).memory->bytes()[LastingMemory::always_backed_bytes + 100] ^= 0x80;
+  stage.mount(home);
+  Volume& volume = stage.cluster.volume(home);
+  require(!volume.adopted(stage.written).writer && !volume.adopted(stage.locked).locks &&
+              stage.table->size() == 0,
+          "P1", "a guest was to go on although its writes may be lost");
+  stage.must(stage.open(peer, "image").write(0, KiB), "P5");
+  stage.end();
+}
+
+// The array refuses the write that would pass the lock, so the lock lapses and the peer takes it.
+SCENARIO(a_lock_that_could_not_be_passed_is_dropped) {
+  Household stage(seed);
+  stage.kill();
+  const Sector record = stage.cluster.geometry().directory(stage.locked.index);
+  stage.faults.fail_commands(
+      {.effect = no_space,
+       .scope = {"h0", {}, {Operation::compare_and_write}, {{record.value, 1}}},
+       .count = 1});
+  stage.mount(home);
+  const bool is_granted = stage.must(
+      stage.lock(peer, stage.open(peer, "locked").handle(), std::make_shared<ByteLocks>()));
+  require(is_granted, "lock release", "a lock outlived its host");
+  require(stage.table->size() == 0 && !stage.cluster.volume(home).adopted(stage.locked).locks,
+          "exclusion", "two hosts hold one lock");
+  stage.end();
+}
+
+SCENARIO(a_lock_is_not_reported_free_during_a_restart) {
+  Household stage(seed);
+  const auto locks = stage.cluster.volume(peer).locks(stage.open(peer, "locked").handle(),
+                                                      std::make_shared<ByteLocks>());
+  auto look = [&]() -> Task<Status> {
+    co_await stage.cluster.world().sleep(1ms);
+    CO_ASSIGN(const auto holder, co_await locks->find_remote_holder(alone));
+    require(holder.has_value(), "exclusion", "a lock that was held was reported free");
+    co_return ok();
+  };
+  const auto& looked = stage.begin(look());
+  hold_next(stage, stage.life(peer), Operation::read,
+            stage.cluster.geometry().directory(stage.locked.index), hold_reply, 200ms);
+  stage.faults.crash(stage.life(home));
+  stage.mount(home);
+  stage.wait_until([&] { return looked.has_value(); }, "the peer has its answer");
+  stage.end();
+}
+
+SCENARIO(a_migrations_target_stays_named_across_its_restart) {
+  Household stage(seed, 3);
+  CheckedFile& image = stage.create(peer, "migrating");
+  stage.must(image.set_access(Access::exclusive));
+  stage.must(stage.client(home).handoff(image.id(), "h0", HandoffMode::name_only));
+  stage.cluster.machine(home).mount.estate.push_back({image.id()});
+  stage.must(image.set_access(Access::none));
+  stage.cluster.run_for(30s);
+  stage.kill();
+  stage.mount(home);
+  stage.cluster.run_for(15s);
+  CheckedFile& intruder = stage.open(third, "migrating");
+  require(failed_with(stage.cluster.run(intruder.set_access(Access::exclusive)), Code::busy), "P4",
+          "a third host took an image that was handed off");
+  stage.cluster.run_for(20s);
+  stage.must(intruder.set_access(Access::exclusive), "P5");
+  stage.end();
+}
+
+// Each round trip takes a millisecond. The guests have all made first writes since the checkpoint.
+SCENARIO(a_restart_with_125_images_takes_few_round_trips) {
+  for (bool resets : {false, true}) {
+    ClusterOptions options{.seed = seed, .qualified = !resets};
+    options.array.bytes = 64 * GiB;
+    options.array.fabric_delay = options.array.reply_delay = {};
+    options.array.service_delay = {1ms, 1ms};
+    Stage stage(options);
+    std::vector<CheckedFile*> images;
+    for (int index = 0; index < 125; ++index) {
+      CheckedFile& image = *images.emplace_back(&stage.create(home, fmt::format("{}", index)));
+      stage.populate(image, 0, 1);
+      stage.cluster.machine(home).mount.estate.push_back(
+          {image.id(), stage.cluster.volume(home).lineage()});
+    }
+    stage.cluster.run_for(2s);
+    for (CheckedFile* image : images) stage.begin(image->write(block_bytes, 4 * KiB));
+    stage.cluster.run_for(100ms);
+    stage.faults.crash(stage.life(home));
+
+    const Duration killed = stage.cluster.world().elapsed();
+    stage.mount(home);
+    const Duration mounted = stage.cluster.world().elapsed();
+    int running = images.size();
+    auto reopen = [&](FileId file) -> Task<Status> {
+      CO_ASSIGN(const SharedFile image, co_await stage.client(home).open(file));
+      CO_TRY(co_await image->set_access(Access::exclusive));
+      CO_TRY(co_await image->write(0, 4 * KiB));
+      --running;
+      co_return co_await image->close();
+    };
+    for (CheckedFile* image : images) stage.begin(reopen(image->id()));
+    stage.wait_until([&] { return running == 0; }, "every guest has written");
+    const Duration pause = stage.cluster.world().elapsed() - killed;
+    trace("mounted after {}, and written after {}", format_duration(mounted - killed),
+          format_duration(pause));
+    require(pause < 150ms, "cost", "a restart took {}", format_duration(pause));
+    stage.cluster.run(stage.cluster.volume(home).end_adoption());
+    stage.cluster.machine(home).mount.estate.clear();
+    stage.finish({});
+  }
+}
+
+}  // namespace
+}  // namespace atsfs::sim
