@@ -168,3 +168,8 @@
 | An unmount waited for a preemption that its host had already given up on, and the only host then recovered nobody (P5) | seeded simulation, 1 seed in 6,500, before it was released | Only the end of the session waits for it |
 | A successor whose resend half failed, and whose replay was then recalled, yielded with unflushed writes that it could send again over a new owner's (P2) | reading the two new mechanisms together | What was sent is flushed after a failure too |
 | A path whose key was confirmed and whose first read was refused all the same, as LIO can do, logged in for ever | `test_a_lun_that_shuts_us_out_is_not_called_blank`, after that read was added | The registration fails, and says why |
+| A `stat` beside a failed asynchronous write let the kernel cut off what a peer had written and closed (P10) | review | A truncate is judged as it arrives ([appends.md](appends.md)) |
+| A large asynchronous append overwrote its own first piece, if its second began at an old size of the file | review | The true end counts writes that are under way |
+| `RWF_NOAPPEND` by AIO or io_uring at the old size appended, and a 32-bit program's write there was refused | review | AIO's flags and 32-bit calls are read; io_uring is refused |
+| A daemon that was killed during a notice of a new size could not end | review | A child process sends the notice ([page-cache.md](page-cache.md)) |
+| An asynchronous read at the end of a file returned 0 after a fence or a delete | review | The kernel's size is raised, so that the read reaches the daemon |
