@@ -1,7 +1,9 @@
 """One `atsfs mount` process, and the ways to hurt it."""
 
+import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -36,7 +38,8 @@ class Host:
         if not device_number(self.mount):
             self.mount.mkdir(exist_ok=True)
         command = [self.program, "mount", self.url, self.mount, "--host", self.name]
-        command += ["--run-directory", self.run_directory, *self.options]
+        command += ["--run-directory", self.run_directory] if self.run_directory else []
+        command += self.options
         if "--metrics" not in self.options:
             command += ["--metrics", "off"]
         with self.log.open("a") as log:
@@ -100,9 +103,18 @@ class Host:
     def counters(self):
         return self.state()["counters"]
 
+    def log_text(self):
+        """With every line that it has logged by now, which a thread of its own writes."""
+        def is_writing():
+            with contextlib.suppress(OSError):
+                threads = Path(f"/proc/{self.pid}/task").glob("*/stat")
+                return any(re.search(r"\(log\) [RD]", thread.read_text()) for thread in threads)
+
+        wait_until(lambda: not is_writing(), "the log to be written")
+        return self.log.read_text(errors="replace") if self.log.exists() else ""
+
     def log_tail(self, lines=40):
-        text = self.log.read_text(errors="replace") if self.log.exists() else ""
-        return "\n".join(text.splitlines()[-lines:])
+        return "\n".join(self.log_text().splitlines()[-lines:])
 
     def signal(self, number):
         if self.is_running():

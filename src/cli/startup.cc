@@ -1,7 +1,6 @@
 #include "cli/startup.h"
 
 #include <fcntl.h>
-#include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
@@ -26,10 +25,10 @@ Result<std::optional<int>> Startup::go_into_background() {
   return read(ends[0], &ready, 1) == 1 ? 0 : 1;  // a child that failed has said why
 }
 
-void Startup::announce_ready() {
+void Startup::announce_ready(DaemonLog& log) {
   sd_notify(0, "READY=1");
   if (pipe_to_parent_ < 0) return;
-  spdlog::set_default_logger(spdlog::syslog_logger_mt("syslog", "atsfs", LOG_PID, LOG_DAEMON));
+  log.switch_to_syslog();
   spdlog::set_level(spdlog::level::info);
   int nowhere = open("/dev/null", O_RDWR | O_CLOEXEC);
   for (int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(nowhere, standard);

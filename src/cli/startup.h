@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "cli/daemon_log.h"
 
 namespace atsfs::cli {
 
@@ -13,7 +14,7 @@ class Startup {
   // the exit code to leave with. Call it before there are threads.
   Result<std::optional<int>> go_into_background();
   // Tells the parent and systemd. In the background, the log goes to syslog from here on.
-  void announce_ready();
+  void announce_ready(DaemonLog& log);
 
  private:
   int pipe_to_parent_ = -1;

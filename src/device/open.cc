@@ -9,6 +9,7 @@
 #include "base/hooks.h"
 #include "device/iscsi/iscsi_path.h"
 #include "device/kernel/kernel_path.h"
+#include "device/scsi/lun_traits.h"
 
 namespace atsfs {
 namespace {
@@ -101,7 +102,51 @@ Result<std::vector<std::unique_ptr<Path>>> make_kernel_paths(EventLoop& loop,
   return paths;
 }
 
+using Paths = std::vector<std::unique_ptr<Path>>;
+
+void disconnect_all(const Paths& paths) {
+  for (const auto& path : paths) path->disconnect();
+}
+
+// Only INQUIRY is sent, which uses up none of the array's notices.
+Task<Status> ask_identity(EventLoop& loop, Path& path, const Paths& all,
+                          std::optional<LunIdentity>& answer) {
+  Status status = co_await path.connect();
+  if (status) {
+    Result<LunIdentity> identity = co_await read_identity(loop, path);
+    status = identity ? ok() : fail(identity.error());
+    if (identity) answer = *identity;
+  }
+  if (!status) co_return fail(status.error().code, "{}: {}", path.name(), status.error().message);
+  disconnect_all(all);
+  co_return ok();
+}
+
 }  // namespace
+
+Task<Result<std::string>> identify_lun(EventLoop& loop, OpenOptions options) {
+  constexpr Duration patience = 10s;
+  if (is_kernel_device(options.url)) {
+    CO_ASSIGN(const auto disks, find_kernel_disks(options.url));
+    co_return disks.at(0).wwid.empty() ? disks[0].address : disks[0].wwid;
+  }
+  // The daemon's own initiator name, which the array must admit, with an ISID that is not its own.
+  options.role = KeyKind::host;
+  options.machine_id = loop.random();
+  if (!options.initiator_name.empty()) options.host_name = std::to_string(loop.random());
+  CO_ASSIGN(const Paths paths, make_paths(loop, options));
+
+  std::optional<LunIdentity> answer;
+  const TimerId timer = loop.schedule(patience, [&] { disconnect_all(paths); });
+  TaskGroup asking(loop);
+  for (const auto& path : paths) asking.spawn(ask_identity(loop, *path, paths, answer));
+  const Status status = co_await asking.join();
+  loop.cancel(timer);
+  if (!answer)
+    co_return status ? fail(Code::invalid, "give a path to the LUN") : fail(status.error());
+  co_return answer->description +
+      std::string(answer->designators.begin(), answer->designators.end());
+}
 
 bool is_device_url(std::string_view text) { return text.contains("://") || is_kernel_device(text); }
 

@@ -40,6 +40,10 @@ bool is_kernel_device(std::string_view text);
 // Fails within seconds if no path can log in. Once open, a Device waits out any outage.
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options);
 
+// A name for the LUN that is the same however it is reached. Asking disturbs no session or key of a
+// daemon with these options, and needs no reservation.
+Task<Result<std::string>> identify_lun(EventLoop& loop, OpenOptions options);
+
 // The same iSCSI paths, not yet connected, for tools that send their own commands.
 Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options);
 

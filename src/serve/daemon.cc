@@ -74,6 +74,7 @@ Task<Status> Daemon::start() {
     CO_TRY(co_await service->start());
     ++started_services_;
   }
+  mount_pins_.note_mounted(options_.mountpoint);
   CO_ASSIGN(MountEntry mount, find_mount(options_.mountpoint));
   CO_TRY(make_own_directory(runtime_root(mount.owner)));
   CO_TRY(make_own_directory(mount.control_socket().parent_path()));

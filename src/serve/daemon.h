@@ -38,6 +38,7 @@ class Daemon final : public Host {
   std::shared_ptr<Volume> volume() override { return rejoiner_.volume(); }
   const std::filesystem::path& run_directory() const override { return options_.run_directory; }
   Activity& activity() override { return activity_; }
+  MountPins& mount_pins() override { return mount_pins_; }
   std::shared_ptr<ByteLocks> locks(FileId file) override;
   void add_command(std::string name, ControlCommand command) override {
     control_.add_command(std::move(name), std::move(command));
@@ -53,6 +54,7 @@ class Daemon final : public Host {
   DaemonOptions options_;
   Rejoiner rejoiner_;
   Activity activity_;
+  MountPins mount_pins_;
   std::map<FileId, std::weak_ptr<ByteLocks>> locks_;
   ControlServer control_;
   std::vector<std::unique_ptr<Service>> services_;

@@ -10,6 +10,7 @@
 #include "locks/byte_locks.h"
 #include "serve/activity.h"
 #include "serve/control.h"
+#include "serve/mount_pin.h"
 #include "volume/volume.h"
 
 namespace atsfs {
@@ -25,6 +26,7 @@ class Host {
   // Private to this host name and volume on this machine. It outlasts the daemon, not a reboot.
   virtual const std::filesystem::path& run_directory() const = 0;
   virtual Activity& activity() = 0;
+  virtual MountPins& mount_pins() = 0;
   // Front ends share a host's leases, so they keep each other off an image through these locks.
   // A file's locks last for as long as anyone holds the pointer.
   virtual std::shared_ptr<ByteLocks> locks(FileId file) = 0;

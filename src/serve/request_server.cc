@@ -36,6 +36,10 @@ Task<> RequestServer::stop() {
 
 Task<> RequestServer::accept_clients() {
   while (acceptor_.is_open()) {
+    if (disposal_->is_full()) {
+      co_await loop_.sleep(100ms);
+      continue;
+    }
     Transport::socket socket(loop_.context());
     auto error = co_await completion([&](auto done) { acceptor_.async_accept(socket, done); });
     if (!acceptor_.is_open()) break;
@@ -44,13 +48,15 @@ Task<> RequestServer::accept_clients() {
     } else if (protocol_.admits(socket.native_handle())) {
       tasks_.spawn(serve(std::move(socket)));
       co_await tasks_.wait_until_fewer_than(max_clients);
+    } else {
+      hang_up(socket);
     }
   }
 }
 
 Task<> RequestServer::serve(Transport::socket socket) {
   clients_.insert(&socket);
-  auto give_up = [&] { socket.close(); };
+  auto give_up = [&] { hang_up(socket); };
   std::string text;
   TimerId timer = loop_.schedule(longest_transfer, give_up);
   auto error = co_await completion([&](auto done) {
@@ -66,6 +72,15 @@ Task<> RequestServer::serve(Transport::socket socket) {
     loop_.cancel(timer);
   }
   clients_.erase(&socket);
+  hang_up(socket);
+}
+
+// On Linux 6.1, whoever closes a Unix socket also closes those that any user has left in a cycle.
+void RequestServer::hang_up(Transport::socket& socket) {
+  if (!socket.is_open()) return;
+  std::error_code ignored;
+  std::ignore = socket.shutdown(socket.shutdown_both, ignored);
+  disposal_->close(socket.release());
 }
 
 }  // namespace atsfs

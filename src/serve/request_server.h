@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/event_loop.h"
+#include "serve/disposal.h"
 
 namespace atsfs {
 
@@ -32,12 +33,14 @@ class RequestServer {
 
  private:
   Task<> accept_clients();
+  void hang_up(Transport::socket& socket);
   Task<> serve(Transport::socket socket);
 
   EventLoop& loop_;
   Protocol protocol_;
   asio::basic_socket_acceptor<Transport> acceptor_;
   std::set<Transport::socket*> clients_;
+  std::shared_ptr<Disposal> disposal_ = std::make_shared<Disposal>();
   TaskGroup tasks_;
 };
 

@@ -32,7 +32,7 @@ class ThisKernel:
         return (result.stdout + result.stderr).strip()
 
     def log(self):
-        return self.host.log.read_text()
+        return self.host.log_text()
 
 
 class OldestKernel:

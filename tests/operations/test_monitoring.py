@@ -28,7 +28,7 @@ def tool(name):
 
 
 def metrics_address(host):
-    return re.search(r"metrics are at http://(\S+)/metrics", host.log.read_text())[1]
+    return re.search(r"metrics are at http://(\S+)/metrics", host.log_text())[1]
 
 
 @pytest.fixture

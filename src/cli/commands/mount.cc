@@ -5,6 +5,7 @@
 #include <asio/ip/host_name.hpp>
 
 #include "base/file_descriptor.h"
+#include "base/hooks.h"
 #include "cli/command.h"
 #include "cli/startup.h"
 #include "cli/target.h"
@@ -15,6 +16,7 @@
 #include "serve/mapped_memory.h"
 #include "serve/metrics.h"
 #include "serve/mount_table.h"
+#include "serve/residence.h"
 
 namespace atsfs::cli {
 namespace {
@@ -43,11 +45,17 @@ Result<std::string> choose_host_name(std::string name) {
   return name;
 }
 
-Result<fs::path> choose_run_directory(const Options& options) {
+// By what the LUN is, and not by how it is reached. The volume's own id cannot serve: reading that
+// takes a key, and a second daemon's key is what fences the first.
+Result<fs::path> choose_run_directory(const Options& options, OpenOptions device) {
   if (!options.run_directory.empty()) return fs::absolute(options.run_directory);
   TRY(make_own_directory(runtime_root(geteuid())));
-  return runtime_root(geteuid()) / fmt::format("{}-{:08x}", options.mount.host_name,
-                                               XXH32(options.url.data(), options.url.size(), 0));
+  device.host_name = options.mount.host_name;
+  EventLoop loop;
+  ASSIGN(std::string lun, loop.run(identify_lun(loop, device)));
+  if (!guard("run_directory_follows_the_lun")) lun = options.url;
+  return runtime_root(geteuid()) /
+         fmt::format("{}-{:016x}", options.mount.host_name, XXH3_64bits(lun.data(), lun.size()));
 }
 
 Status serve(const Options& options, DaemonOptions daemon_options) {
@@ -67,6 +75,23 @@ Status serve(const Options& options, DaemonOptions daemon_options) {
   return loop.run(daemon.run());
 }
 
+Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
+  raise_descriptor_limit();  // each exported image takes several
+
+  ASSIGN(options.mount.host_name, choose_host_name(options.mount.host_name));
+  DaemonOptions daemon{.device = login_options(), .on_ready = [&] { startup.announce_ready(log); }};
+  daemon.device.url = options.url;
+  std::string& secret_file = daemon.device.chap_secret_file;
+  if (!secret_file.empty()) secret_file = fs::absolute(secret_file);
+  ASSIGN(daemon.run_directory, choose_run_directory(options, daemon.device));
+  // Before any login, which would end the sessions of a daemon that is still running.
+  ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(daemon.run_directory));
+  ASSIGN(daemon.mountpoint, prepare_mountpoint(options.mountpoint));
+  daemon.mount = options.mount;
+  daemon.mount.machine_id = lock->machine_id();
+  return serve(options, daemon);
+}
+
 Result<int> run(Options options) {
   // Not required of the command line, because a configuration file may give them.
   if (options.url.empty() || options.mountpoint.empty()) {
@@ -78,20 +103,14 @@ Result<int> run(Options options) {
     ASSIGN(std::optional<int> parents_exit_code, startup.go_into_background());
     if (parents_exit_code) return *parents_exit_code;
   }
-  raise_descriptor_limit();  // each exported image takes several
-
-  ASSIGN(options.mount.host_name, choose_host_name(options.mount.host_name));
-  DaemonOptions daemon{.device = login_options(), .on_ready = [&] { startup.announce_ready(); }};
-  daemon.device.url = options.url;
-  std::string& secret_file = daemon.device.chap_secret_file;
-  if (!secret_file.empty()) secret_file = fs::absolute(secret_file);
-  ASSIGN(daemon.run_directory, choose_run_directory(options));
-  // Before any login, which would end the sessions of a daemon that is still running.
-  ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(daemon.run_directory));
-  ASSIGN(daemon.mountpoint, prepare_mountpoint(options.mountpoint));
-  daemon.mount = options.mount;
-  daemon.mount.machine_id = lock->machine_id();
-  TRY(serve(options, daemon));
+  for (const Status& kept : {lock_memory(), avoid_oom_killer()}) {
+    if (!kept)
+      spdlog::info("a shortage of memory could stop this daemon: {}", kept.error().message);
+  }
+  DaemonLog log;
+  const Status status = run_daemon(std::move(options), startup, log);
+  if (!log.finish()) _exit(status ? 0 : 1);
+  TRY(status);
   return 0;
 }
 

@@ -75,7 +75,7 @@ Status check_told_apart(const std::vector<KernelDisk>& disks, const fs::path& ro
   std::set<std::string> seen;
   for (const KernelDisk& disk : disks) {
     bool is_lio = first_line(disk.directory / "vendor").starts_with("LIO-ORG") ||
-                  first_line(disk.directory / "wwid").starts_with("naa.6001405");
+                  disk.wwid.starts_with("naa.6001405");
     fs::path session = root / "sys/class/iscsi_session" / disk.nexus;
     if (!is_lio || !is_there(session / "targetname")) continue;
     std::string ends =
@@ -117,6 +117,7 @@ Result<KernelDisk> disk_at(const std::string& address, const fs::path& root) {
   if (names.empty()) return fail(Code::not_ready, "the kernel has removed SCSI disk {}", address);
   disk.name = *names.begin();
   disk.state = first_line(disk.directory / "state");
+  disk.wwid = first_line(disk.directory / "wwid");
 
   fs::path target = disk.directory.parent_path();
   std::string parent = target.parent_path().filename();

@@ -18,6 +18,7 @@ struct KernelDisk {
   std::filesystem::path directory;        // of the SCSI device
   std::filesystem::path local_port_file;  // of its iSCSI connection; empty if there is none
   std::string state;                      // running, blocked, offline and so on
+  std::string wwid;                       // of the LUN; empty if it has none
   uint64_t max_transfer_bytes = 0;
   uint32_t timeout_seconds = 0;  // after which the kernel aborts a command
 };

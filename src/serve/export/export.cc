@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hooks.h"
+
 namespace atsfs::vhost {
 namespace {
 
@@ -11,7 +13,9 @@ constexpr Duration pause_after_turning_away = 100ms;
 }  // namespace
 
 Export::Export(Host& host, RecordFile file, ExportRecord record)
-    : loop_(host.loop()), disk_(host, std::move(file), std::move(record)) {}
+    : pins_(host.mount_pins()),
+      loop_(host.loop()),
+      disk_(host, std::move(file), std::move(record)) {}
 
 Task<Status> Export::start(Origin origin) {
   const ExportOptions& options = disk_.record().options;
@@ -51,7 +55,7 @@ Task<> Export::accept_guests() {
     bool returning = is_awaiting_guest() && guest == disk_.record().guest;
     if (has_guest() && !returning) {
       spdlog::debug("{}: turned process {} away, as it has a guest", disk_.name(), guest.id);
-      socket = {};
+      hang_up(std::move(socket));
       co_await loop_.sleep(pause_after_turning_away);
       continue;
     }
@@ -63,15 +67,23 @@ Task<> Export::accept_guests() {
 
 Task<> Export::serve(Descriptor socket, Process guest) {
   session_.emplace(loop_, disk_, std::move(socket));
+  pin_mount_for_guest();
   co_await disk_.connect(guest);
   co_await session_->run();
   session_.reset();
   if (!stopping_) co_await disk_.disconnect();
+  pin_mount_for_guest();
+}
+
+void Export::pin_mount_for_guest() {
+  const bool is_needed = session_ || disk_.record().connected;
+  pin_ = is_needed && guard("guest_pins_the_mount") ? pins_.take() : nullptr;
 }
 
 Task<> Export::watch() {
   while (!stopping_) {
     disk_.look_around();
+    pin_mount_for_guest();
     if (session_) session_->announce_size();
     if (is_awaiting_guest() && !has_guest()) visit_.spawn(disk_.disconnect());
     // On a tick that all exports share, so that an idle host wakes once for them all.

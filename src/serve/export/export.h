@@ -23,8 +23,11 @@ class Export {
   Task<> accept_guests();
   Task<> serve(Descriptor socket, Process guest);
   Task<> watch();
+  void pin_mount_for_guest();
   bool is_awaiting_guest() const;
 
+  MountPins& pins_;
+  MountPins::Pin pin_;
   EventLoop& loop_;
   ImageDisk disk_;
   Listener listener_{loop_};

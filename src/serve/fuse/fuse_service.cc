@@ -30,6 +30,13 @@ void negotiate(void*, fuse_conn_info* connection) {
   connection->time_gran = 1;
 }
 
+// libfuse would write to stderr itself, and that can block.
+void log_for_libfuse(fuse_log_level, const char* format, va_list arguments) {
+  std::array<char, 512> line{};
+  vsnprintf(line.data(), line.size(), format, arguments);
+  spdlog::warn("{}", std::string_view(line.data(), strcspn(line.data(), "\n")));
+}
+
 fuse_lowlevel_ops all_operations() {
   fuse_lowlevel_ops operations{.init = negotiate};
   add_attribute_operations(operations);
@@ -64,6 +71,7 @@ class FuseService final : public Service {
   }
 
   Task<Status> start() override {
+    fuse_set_log_func(log_for_libfuse);
     std::string program = "atsfs", options = mount_options(options_);
     char* words[] = {program.data(), options.data(), nullptr};
     fuse_args arguments = FUSE_ARGS_INIT(2, words);

@@ -57,11 +57,10 @@ class WriteWatchdog {
 
 Descriptor::~Descriptor() {
   if (number_ < 0) return;
-  if (is_memory() || is_event() || is_socket()) {
-    close(number_);
+  if (disposal_) {
+    disposal_->close(number_);
   } else {
-    // Closing a file on our own mount waits for the event loop.
-    std::thread(close, number_).detach();
+    close(number_);
   }
 }
 
@@ -99,5 +98,7 @@ Status adopt(asio::posix::stream_descriptor& stream, Descriptor descriptor) {
   descriptor.release();
   return ok();
 }
+
+void hang_up(Descriptor socket) { shutdown(socket.number(), SHUT_RDWR); }
 
 }  // namespace atsfs::vhost

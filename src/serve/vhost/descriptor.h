@@ -1,5 +1,5 @@
 // File descriptors that came from a front end. It shares their state with us, O_NONBLOCK included,
-// so nothing here trusts one not to block.
+// so nothing here trusts one not to block, not even in close().
 #pragma once
 
 #include <asio/posix/stream_descriptor.hpp>
@@ -7,16 +7,20 @@
 
 #include "base/result.h"
 #include "serve/completion.h"
+#include "serve/disposal.h"
 
 namespace atsfs::vhost {
 
 class Descriptor {
  public:
   Descriptor() = default;
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(other.release()) {}
+  // With no `disposal` it is our own, and is closed at once.
+  explicit Descriptor(int number, std::shared_ptr<Disposal> disposal = {})
+      : number_(number), disposal_(std::move(disposal)) {}
+  Descriptor(Descriptor&& other) noexcept : Descriptor(other.release(), other.disposal_) {}
   Descriptor& operator=(Descriptor other) noexcept {
     std::swap(number_, other.number_);
+    std::swap(disposal_, other.disposal_);
     return *this;
   }
   ~Descriptor();
@@ -24,6 +28,7 @@ class Descriptor {
   explicit operator bool() const { return number_ >= 0; }
   int number() const { return number_; }
   int release() { return std::exchange(number_, -1); }
+  const std::shared_ptr<Disposal>& disposal() const { return disposal_; }
 
   bool is_event() const;
   bool is_socket() const;
@@ -35,6 +40,7 @@ class Descriptor {
 
  private:
   int number_ = -1;
+  std::shared_ptr<Disposal> disposal_;
 };
 
 void clear_event(int descriptor);
@@ -46,5 +52,7 @@ inline auto readable(asio::posix::stream_descriptor& stream) {
 
 // Hands `descriptor` to the event loop, closing what `stream` had before.
 Status adopt(asio::posix::stream_descriptor& stream, Descriptor descriptor);
+// The peer sees the end at once. Closing comes later, since it drops whatever the peer has queued.
+void hang_up(Descriptor socket);
 
 }  // namespace atsfs::vhost

@@ -9,7 +9,7 @@ namespace atsfs::vhost {
 namespace {
 
 constexpr int backlog = 8;
-constexpr Duration pause_after_failure = 100ms;  // such as running out of descriptors
+constexpr Duration pause_after_failure = 100ms;  // such as being short of descriptors
 
 Descriptor make_socket() {
   return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
@@ -54,15 +54,23 @@ Task<Descriptor> Listener::accept() {
   while (socket_.is_open()) {
     std::error_code cancelled = co_await readable(socket_);
     if (cancelled || !socket_.is_open()) break;
-    Descriptor connection(accept4(socket_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC));
-    if (connection) co_return connection;
+    Descriptor connection(disposal_->is_full()
+                              ? -1
+                              : accept4(socket_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC),
+                          disposal_);
+    // Otherwise recvmsg() would skip urgent data, and close the descriptors that came with it.
+    const int on = 1;
+    if (connection &&
+        setsockopt(connection.number(), SOL_SOCKET, SO_OOBINLINE, &on, sizeof on) == 0) {
+      co_return connection;
+    }
     co_await loop_.sleep(pause_after_failure);
   }
   co_return Descriptor();
 }
 
 void Listener::close() {
-  socket_.close();
+  if (socket_.is_open()) hang_up(Descriptor(socket_.release(), disposal_));
   if (!path_.empty()) unlink(std::exchange(path_, {}).c_str());
 }
 

@@ -31,6 +31,8 @@ class Listener {
   EventLoop& loop_;
   asio::posix::stream_descriptor socket_;
   std::filesystem::path path_;
+  std::shared_ptr<Disposal> disposal_ =
+      std::make_shared<Disposal>();  // for all that its callers bring
 };
 
 }  // namespace atsfs::vhost

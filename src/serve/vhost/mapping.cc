@@ -41,17 +41,25 @@ Result<std::unique_ptr<Mapping>> Mapping::map(const Descriptor& file, FileWindow
     return fail(Code::invalid, "a shared region lies outside its file");
   }
 
+  Descriptor kept(fcntl(file.number(), F_DUPFD_CLOEXEC, 0), file.disposal());
+  if (!kept) return fail_with_errno(Code::io, "cannot keep a memory file");
   uint64_t length = round_up(window.offset + window.bytes, status.st_blksize);
   void* start =
       mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, file.number(), 0);
   if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot map a memory file");
   madvise(start, length, MADV_DONTDUMP);
-  return std::unique_ptr<Mapping>(
-      new Mapping({static_cast<uint8_t*>(start), length}, window, stable));
+  munlock(start, length);  // only our own memory must stay in RAM
+  return std::unique_ptr<Mapping>(new Mapping(
+      std::move(kept), {static_cast<uint8_t*>(start), length}, status.st_blksize, window, stable));
 }
 
-Mapping::Mapping(std::span<uint8_t> whole, FileWindow window, bool stable)
-    : whole_(whole), window_(window), stable_(stable) {
+Mapping::Mapping(Descriptor file, std::span<uint8_t> whole, size_t page_bytes, FileWindow window,
+                 bool stable)
+    : file_(std::move(file)),
+      page_bytes_(page_bytes),
+      whole_(whole),
+      window_(window),
+      stable_(stable) {
   static std::once_flag installed;
   std::call_once(installed, [] {
     struct sigaction action = {};
@@ -64,7 +72,11 @@ Mapping::Mapping(std::span<uint8_t> whole, FileWindow window, bool stable)
 
 Mapping::~Mapping() {
   std::erase(mappings, this);
-  munmap(whole_.data(), whole_.size());
+  if (file_.disposal()) {
+    file_.disposal()->unmap(whole_.data(), whole_.size(), page_bytes_);
+  } else {
+    munmap(whole_.data(), whole_.size());
+  }
 }
 
 void Mapping::on_bus_error(int signal, siginfo_t* information, void*) {

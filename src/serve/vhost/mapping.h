@@ -4,7 +4,7 @@
 // Then the whole window turns into private zeros, and the access goes on. A system call would fail
 // with EFAULT instead, so only a stable window may be handed to the device.
 //
-// A Mapping is made, used and destroyed on one thread.
+// A Mapping is made, used and destroyed on one thread. Its file's Disposal does the unmapping.
 #pragma once
 
 #include <csignal>
@@ -27,9 +27,12 @@ class Mapping {
   bool is_lost() const { return lost_; }
 
  private:
-  Mapping(std::span<uint8_t> whole, FileWindow window, bool stable);
+  Mapping(Descriptor file, std::span<uint8_t> whole, size_t page_bytes, FileWindow window,
+          bool stable);
   static void on_bus_error(int signal, siginfo_t* information, void* context);
 
+  Descriptor file_;  // so that replacing a lost window does not free the rest of the file
+  size_t page_bytes_;
   std::span<uint8_t> whole_;  // from the start of the file, since an offset need not be aligned
   FileWindow window_;
   bool stable_;

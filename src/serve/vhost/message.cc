@@ -7,8 +7,11 @@
 namespace atsfs::vhost {
 namespace {
 
+// As many as Linux lets anyone send. Those that found no room would be closed inside recvmsg().
+constexpr size_t max_descriptors = 253;
+
 struct alignas(cmsghdr) Rights {
-  char bytes[CMSG_SPACE(max_regions * sizeof(int))] = {};
+  char bytes[CMSG_SPACE(max_descriptors * sizeof(int))] = {};
 };
 
 }  // namespace
@@ -70,7 +73,7 @@ Result<size_t> MessageReader::read_piece(int socket, iovec into) {
     if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
     std::span numbers(reinterpret_cast<int*>(CMSG_DATA(part)),
                       (part->cmsg_len - CMSG_LEN(0)) / sizeof(int));
-    for (int number : numbers) message_.descriptors.emplace_back(number);
+    for (int number : numbers) message_.descriptors.emplace_back(number, disposal_);
   }
   if (envelope.msg_flags & MSG_CTRUNC || message_.descriptors.size() > max_regions) {
     return fail(Code::invalid, "a message came with too many descriptors");

@@ -41,12 +41,17 @@ Status send_message(int socket, const Message& message);
 // Puts a message together from whatever pieces the socket gives.
 class MessageReader {
  public:
+  // For the descriptors that come with the messages.
+  explicit MessageReader(std::shared_ptr<Disposal> disposal = {})
+      : disposal_(std::move(disposal)) {}
+
   // None if the rest has yet to arrive. Code::not_found once the peer has hung up.
   Result<std::optional<Message>> read(int socket);
 
  private:
   Result<size_t> read_piece(int socket, iovec into);
 
+  std::shared_ptr<Disposal> disposal_;
   Message message_;
   size_t received_ = 0;
 };

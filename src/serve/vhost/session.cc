@@ -11,6 +11,7 @@ constexpr uint64_t offered_protocol_features = protocol_many_queues | protocol_s
                                                protocol_acknowledge | protocol_back_channel |
                                                protocol_config | protocol_inflight;
 constexpr Duration claim_retry_interval = 20ms;
+constexpr Duration disposal_interval = 5ms;
 constexpr Duration penalty_for_jamming = 2s;
 
 Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_kind)() const) {
@@ -23,7 +24,8 @@ Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_ki
 
 }  // namespace
 
-Session::Session(EventLoop& loop, Disk& disk, Descriptor socket) : device_(loop, disk) {
+Session::Session(EventLoop& loop, Disk& disk, Descriptor socket)
+    : device_(loop, disk), disposal_(socket.disposal()) {
   std::ignore = adopt(socket_, std::move(socket));  // a failure looks like a hang-up
 }
 
@@ -37,9 +39,13 @@ Task<> Session::run() {
   co_await claiming_.wait_until_fewer_than(1);
   // Its switchover may come before the next daemon does.
   if (device_.phase() == BlockDevice::Phase::leaving) co_await settle(/*migrating=*/false);
-  socket_.close();
+  close_socket();
   // Or it could come straight back, and hold the event loop again.
   if (device_.jammed) co_await device_.loop.sleep(penalty_for_jamming);
+}
+
+void Session::close_socket() {
+  if (socket_.is_open()) hang_up(Descriptor(socket_.release(), disposal_));
 }
 
 bool Session::is_connected() {
@@ -58,8 +64,14 @@ void Session::announce_size() {
 }
 
 Task<Status> Session::converse() {
-  MessageReader reader;
+  MessageReader reader(disposal_);
   while (device_.phase() != BlockDevice::Phase::leaving) {
+    if (disposal_ && disposal_->is_full()) {
+      // Or a front end that has gone would keep its image.
+      if (!is_connected()) break;
+      co_await device_.loop.sleep(disposal_interval);
+      continue;
+    }
     CO_ASSIGN(std::optional<Message> message, reader.read(socket_.native_handle()));
     if (!message) {
       co_await readable(socket_);

@@ -13,6 +13,7 @@ namespace atsfs::vhost {
 class Session {
  public:
   Session(EventLoop& loop, Disk& disk, Descriptor socket);
+  ~Session() { close_socket(); }
 
   // Returns when the connection has ended and no request is running.
   Task<> run();
@@ -25,6 +26,7 @@ class Session {
  private:
   using Reply = std::optional<Message>;
 
+  void close_socket();
   Task<Status> converse();
   Task<Result<Reply>> handle(Message& message);
   Result<Reply> handle_at_once(Message& message);
@@ -46,6 +48,7 @@ class Session {
   Status set_inflight_area(Message& message);
 
   BlockDevice device_;
+  const std::shared_ptr<Disposal> disposal_;
   asio::posix::stream_descriptor socket_{device_.loop.context()};
   Descriptor back_channel_;
   std::map<uint32_t, Queue> queues_;

@@ -1,0 +1,302 @@
+"""P12: nothing that a guest, an unprivileged user or a log does takes its host down.
+
+A test shows that the daemon goes on while the trouble still lasts, and so needs no time limit.
+"""
+
+import contextlib
+import fcntl
+import os
+import re
+import shutil
+import socket
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from storage.kernel_host import KernelHost
+
+from lab import Host
+from processes import ROOT, program, wait_until
+
+HOOKS = ROOT / "build-hooks" / "bin"
+GET_FEATURES, SET_MEMORY_TABLE, SET_BACK_CHANNEL = 1, 5, 21
+
+
+def add_host(lab, without_guard=""):
+    host = Host("h0", lab.url, lab.directory / "h0", bin_directory=HOOKS)
+    host.environment = {"ATSFS_REMOVE_GUARD": without_guard}
+    lab.hosts.append(host)
+    return host.start()
+
+
+def export(lab, mount, name="image"):
+    with open(mount / name, "wb") as image:
+        image.truncate(1 << 30)
+    lab.atsfs("export", mount / name, "--socket", lab.directory / f"{name}.sock")
+    return lab.directory / f"{name}.sock"
+
+
+def message(verb, payload=b""):
+    return struct.pack("III", verb, 1, len(payload)) + payload
+
+
+def connect(path):
+    """Returns once the daemon has answered."""
+    connection = socket.socket(socket.AF_UNIX)
+    connection.settimeout(60)
+    connection.connect(str(path))
+    connection.sendall(message(GET_FEATURES))
+    assert len(connection.recv(20)) == 20
+    return connection
+
+
+def threads_closing(pid):
+    """The names of its threads that are waiting for a socket to linger."""
+    names = []
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            if re.search("sk_stream_wait_close|wait_woken", (thread / "wchan").read_text()):
+                names.append((thread / "comm").read_text().strip())
+    return names
+
+
+@contextlib.contextmanager
+def lingering_socket():
+    """Yields one whose last close() blocks until the block is left."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        sender = socket.create_connection(server.getsockname())
+        with server.accept()[0]:
+            sender.setblocking(False)
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    sender.send(bytes(65536))
+            sender.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 600))
+            yield sender
+
+
+def inside_a_back_channel(connection, path, bomb):
+    near, far = socket.socketpair()
+    with near, far:
+        socket.send_fds(near, [b"."], [bomb.fileno()])
+        socket.send_fds(connection, [message(SET_BACK_CHANNEL)], [far.fileno()])
+
+
+def behind_a_bad_message(connection, path, bomb):
+    connection.sendall(bytes(12))
+    socket.send_fds(connection, [b"."], [bomb.fileno()])
+
+
+def among_too_many(connection, path, bomb):
+    with open(os.devnull) as filler:
+        socket.send_fds(connection, [message(GET_FEATURES)], [filler.fileno()] * 252 + [bomb.fileno()])
+
+
+def as_urgent_data(connection, path, bomb):
+    rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", bomb.fileno()))]
+    connection.sendmsg([b"."], rights, socket.MSG_OOB)
+    connection.sendall(bytes(12))
+
+
+def on_a_connection_that_is_turned_away(connection, path, bomb):
+    with socket.socket(socket.AF_UNIX) as second:
+        second.connect(str(path))
+        socket.send_fds(second, [b"."], [bomb.fileno()])
+    return "keep the first"
+
+
+@pytest.mark.parametrize("without_guard, deliver", [
+    ("", inside_a_back_channel),
+    ("", behind_a_bad_message),
+    ("", among_too_many),
+    ("", as_urgent_data),
+    ("", on_a_connection_that_is_turned_away),
+    ("strangers_things_go_on_a_thread", inside_a_back_channel),
+])
+def test_a_close_that_blocks_holds_up_nobody_else(make_lab, without_guard, deliver):
+    lab = make_lab(hosts=0)
+    host = add_host(lab, without_guard)
+    hostile, neighbours = export(lab, host.mount), export(lab, host.mount, "neighbour")
+    with connect(hostile) as connection, lingering_socket() as bomb:
+        host.pause()  # so that the last reference is the daemon's
+        wait_until(lambda: ") T" in Path(f"/proc/{host.pid}/stat").read_text(), "it to stop")
+        keeps_connection = deliver(connection, hostile, bomb)
+        bomb.close()
+        if not keeps_connection:
+            connection.close()
+        host.resume()
+
+        blocked = wait_until(lambda: threads_closing(host.pid), "the daemon to close it")
+        assert blocked == (["atsfs"] if without_guard else ["disposal"])
+        if not without_guard:
+            connect(neighbours).close()
+            (host.mount / "file").write_text("written meanwhile")
+            assert threads_closing(host.pid) == blocked
+
+
+@pytest.mark.parametrize("without_guard", ["", "full_disposal_takes_no_more"])
+def test_what_waits_to_be_closed_is_bounded(make_lab, without_guard):
+    lab = make_lab(hosts=0)
+    host = add_host(lab, without_guard)
+    path = export(lab, host.mount)
+    descriptors = lambda: len(os.listdir(f"/proc/{host.pid}/fd"))
+    with connect(path) as connection, lingering_socket() as bomb, open(os.devnull) as filler:
+        before = descriptors()
+        host.pause()
+        wait_until(lambda: ") T" in Path(f"/proc/{host.pid}/stat").read_text(), "it to stop")
+        socket.send_fds(connection, [message(GET_FEATURES)], [bomb.fileno()])
+        bomb.close()
+        for _ in range(40):
+            socket.send_fds(connection, [message(GET_FEATURES)], [filler.fileno()] * 8)
+        host.resume()
+        wait_until(lambda: descriptors() >= before + (320 if without_guard else 60), "them to pile up")
+        for _ in range(100):  # each takes the daemon a turn of its loop, as a message does
+            host.state()
+        assert (descriptors() < before + 100) == (not without_guard)
+
+
+@pytest.mark.parametrize("without_guard", ["", "strangers_things_go_on_a_thread"])
+def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, without_guard):
+    lab = make_lab(hosts=0)
+    host = add_host(lab, without_guard)
+    size, memory = 1 << 30, os.memfd_create("guest-ram", os.MFD_ALLOW_SEALING)
+    os.posix_fallocate(memory, 0, size)
+    fcntl.fcntl(memory, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+    cpu = lambda: int(Path(f"/proc/{host.pid}/task/{host.pid}/schedstat").read_text().split()[0])
+    all_cpu = lambda: time.clock_gettime_ns(~host.pid << 3 | 2)  # as clock_getcpuclockid() gives
+    with connect(export(lab, host.mount)) as connection:
+        table = struct.pack("IIQQQQ", 1, 0, 0, size, 0, 0)
+        socket.send_fds(connection, [message(SET_MEMORY_TABLE, table)], [memory])
+        os.close(memory)
+        connection.sendall(message(GET_FEATURES))
+        connection.recv(20)
+        flags = re.search(r"guest-ram.*?VmFlags:(.*?)\n", Path(f"/proc/{host.pid}/smaps").read_text(), re.S)
+        assert "lo" not in flags[1].split(), "the guest's memory must stay free to be swapped"
+        own, whole = cpu(), all_cpu()
+    wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the guest to be missed")
+    wait_until(lambda: "disposal" not in [(thread / "comm").read_text().strip() for thread in
+                                          Path(f"/proc/{host.pid}/task").iterdir()], "the freeing")
+    own, whole = cpu() - own, all_cpu() - whole
+    assert (own < whole / 2) == (not without_guard), (own, whole)
+
+
+@pytest.mark.parametrize("without_guard", ["", "log_never_blocks"])
+def test_a_full_pipe_on_stderr_costs_only_lines(make_lab, without_guard):
+    lab = make_lab(hosts=0)
+    mount = lab.directory / "mnt"
+    mount.mkdir()
+    reader, writer = os.pipe()
+    fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 4096)
+    host = Host("h0", lab.url, lab.directory)
+    host.process = subprocess.Popen(
+        [program("atsfs", HOOKS), "mount", lab.url, mount, "--host", "h0", "--metrics", "off",
+         "--run-directory", host.run_directory], stderr=writer, start_new_session=True,
+        env=os.environ | {"ATSFS_REMOVE_GUARD": without_guard})
+    host.pid = host.process.pid
+    lab.hosts.append(host)
+    host.wait_until_mounted()
+    os.set_blocking(reader, False)
+    wait_until(lambda: b"is mounted" in drain(reader), "its first lines")
+    os.write(writer, bytes(4096))
+
+    def is_blocked(thread):
+        return "pipe_write" in (thread / "wchan").read_text()
+
+    def drop_its_connection():
+        logins = sum(event["event"] == "login" for event in lab.san.audit())
+        lab.san.fault("drop", host="h0")
+        return lambda: sum(event["event"] == "login" for event in lab.san.audit()) > logins
+
+    has_logged_in = drop_its_connection()
+    threads = list(Path(f"/proc/{host.pid}/task").iterdir())
+    blocked = wait_until(lambda: list(filter(is_blocked, threads)), "a line to be logged")
+    assert (blocked[0].name == str(host.pid)) == bool(without_guard)
+    if not without_guard:
+        wait_until(has_logged_in, "a new login")
+        (mount / "file").write_text("written meanwhile")
+        assert is_blocked(blocked[0])
+        host.process.terminate()
+        assert host.process.wait(60) == 0  # with the pipe still full
+    os.close(reader), os.close(writer)
+
+
+def drain(pipe):
+    with contextlib.suppress(BlockingIOError):
+        return os.read(pipe, 1 << 16)
+    return b""
+
+
+@pytest.mark.parametrize("without_guard", ["", "guest_pins_the_mount"])
+def test_umount_is_refused_under_an_exports_guest(make_lab, without_guard):
+    lab = make_lab(hosts=0)
+    host = add_host(lab, without_guard)
+    umount = lambda: subprocess.run(["umount", host.mount], capture_output=True, text=True).stderr
+    with connect(export(lab, host.mount)):
+        assert ("busy" in umount()) == (not without_guard)
+    if not without_guard:
+        wait_until(lambda: umount() == "", "the mount to be free")
+    assert host.wait_for_exit() == 0
+
+
+@contextlib.contextmanager
+def default_run_directories(lab, without_guard=""):
+    """Yields mount(url, directory), for daemons of one machine with no --run-directory."""
+    name = f"local-{os.getpid()}"
+
+    def mount(url, directory):
+        host = Host(name, url, lab.directory / directory, ["--initiator-name", f"iqn.test:{name}"], HOOKS)
+        host.run_directory, host.environment = None, {"ATSFS_REMOVE_GUARD": without_guard}
+        lab.hosts.append(host)
+        return host.start(wait=False)
+
+    try:
+        yield mount
+    finally:
+        for host in lab.hosts:
+            host.remove()
+        for directory in Path("/run/atsfs").glob(f"{name}-*"):
+            shutil.rmtree(directory)
+
+
+@pytest.mark.parametrize("without_guard", ["", "run_directory_follows_the_lun"])
+def test_a_second_mount_under_another_spelling_is_refused_and_does_no_harm(make_lab, without_guard):
+    lab = make_lab(hosts=0)
+    with default_run_directories(lab, without_guard) as mount:
+        first = mount(lab.url, "first")
+        first.wait_until_mounted()
+        second = mount(lab.url.replace("127.0.0.1", "localhost"), "second")
+        if without_guard:
+            wait_until(lambda: "is down" in first.log_text(), "the first to lose its session")
+            return
+        assert second.wait_for_exit() == 1 and "another daemon on this machine" in second.log_text()
+        (first.mount / "file").write_text("unharmed")
+        assert "is down" not in first.log_text() and first.state()["rejoins"] == 0
+
+
+def test_an_export_and_its_guest_outlive_a_change_of_paths(make_lab):
+    lab = make_lab(hosts=0, san_options={"portals": 2})
+    one, two = lab.san.urls
+    with default_run_directories(lab) as mount:
+        host = mount(one, "h")
+        host.wait_until_mounted()
+        path = export(lab, host.mount)
+        for url in f"{two},{one}", f"{one},{two}":
+            with connect(path):
+                host.kill()
+                host = mount(url, "h")
+                host.wait_until_mounted()
+                assert [entry["state"] for entry in host.call("exports")] == ["connected"]
+    lab.check()
+
+
+def test_the_daemon_stays_in_memory(make_lab, tmp_path):
+    """In a machine of its own, where root has every capability."""
+    lab, host = make_lab(hosts=0), KernelHost(tmp_path)
+    with host.guest:
+        host.guest.wait_until_ready()
+        assert host.start(lab.url.replace("127.0.0.1", "10.0.2.2")), host.log()
+        host.run("dd if=/dev/zero of=/mnt/file bs=1M count=4 conv=fsync")
+        assert host.run("cat /proc/$daemon/oom_score_adj") == "-1000"
+        unlocked = host.run("grep '^VmFlags:.* wr ' /proc/$daemon/smaps | grep -vc ' lo ' || true")
+        assert unlocked == "0"
