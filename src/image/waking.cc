@@ -34,7 +34,8 @@ Task<Status> look_first(Membership& membership, Handle& handle, Occasion occasio
     co_return fail(explain(Verdict::writes_lost));
   }
   // A peer may still be replaying what that life wrote.
-  if (image.context().geometry().has_slot(token.life)) {
+  if (image.context().geometry().has_slot(token.life) &&
+      token.life != image.context().session.self()) {
     CO_TRY(co_await membership.wait_until_ended(token.life));
   }
   if (occasion == Occasion::restart && token.needs_lease()) co_return ok();
