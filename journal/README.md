@@ -39,6 +39,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 - [The FUSE front end: one thread, no kernel cache, and batches](fuse-front-end.md)
 - [The kernel's page cache stays empty](page-cache.md)
+- [Nothing local takes a host down](local-trouble.md)
 - [Where an append goes](appends.md)
 - [A copy is consistent, or fails](consistent-copies.md)
 - [One name, one live host](host-names.md)

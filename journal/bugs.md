@@ -173,3 +173,5 @@
 | `RWF_NOAPPEND` by AIO or io_uring at the old size appended, and a 32-bit program's write there was refused | review | AIO's flags and 32-bit calls are read; io_uring is refused |
 | A daemon that was killed during a notice of a new size could not end | review | A child process sends the notice ([page-cache.md](page-cache.md)) |
 | An asynchronous read at the end of a file returned 0 after a fence or a delete | review | The kernel's size is raised, so that the read reaches the daemon |
+| A lingering socket, a killed QEMU's memory or a full pipe on stderr stopped the heartbeat (P12) | outside review | They go to threads that nobody waits for ([local-trouble.md](local-trouble.md)) |
+| A second mount under another spelling of the URL fenced the first, and a new list of paths lost every export | outside review | The run directory is named after the LUN's identity |
