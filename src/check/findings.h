@@ -20,7 +20,7 @@ enum class Problem {
   stranded,           // there is work to do, and no record tells any host to do it
   damaged_record,     // a record fails its checks, or cannot be read
   damaged_map,        // a map page is lost in both copies
-  damaged_journal,    // a durable journal sector is lost in both copies
+  damaged_journal,    // a durable journal page is lost in both copies
   mirrors_disagree,   // two intact copies have one version and different bytes
   wrong_counter,      // a count or a bound does not match what it sums up
   bad_claim,          // a claim by an incarnation that never was, or a writer beside readers

@@ -1,5 +1,4 @@
-// One look at everything but space: superblocks, slots, events, leases, inodes, names, locks,
-// xattrs.
+// One look at everything but space: superblocks, slots, events, and the records of files and names.
 //
 // Each finding's evidence is the versions of the records that it rests on. Versions only rise, so
 // if two looks give the same evidence, those records all held together between the two.

@@ -86,8 +86,8 @@ void encode(const R& record, const Geometry& geometry, Sector address, Stamp sta
   seal(bytes);
 }
 
-// Code::unsupported for a record with more in it than this program knows, which must be left as it
-// is.
+// Code::unsupported for a record with more in it than this program knows. A newer atsfs wrote that,
+// and it must be left as it is.
 template <typename R>
 Result<Stamped<R>> decode(std::span<const uint8_t> bytes, const Geometry& geometry,
                           Sector address) {

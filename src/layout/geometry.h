@@ -39,8 +39,8 @@ inline constexpr Sector superblock_copy_address{block_sectors};  // not in the f
 struct Shape {
   uint32_t host_slots = 0;
   uint32_t journal_capacity = 0;  // pages for each host
-  uint32_t journal_sectors =
-      0;  // all first copies are at the start of these, the second at the end
+  // All first copies are at the start of these, and all second copies at the end.
+  uint32_t journal_sectors = 0;
   uint32_t files = 0;
   uint32_t region_blocks = 0;
   uint32_t max_regions = 0;

@@ -2,12 +2,12 @@
 // incarnation, so older laps and older lives never match.
 //
 // - A page is a whole physical sector, so a write that is cut off can ruin only itself.
-// - Each page is stored twice, a MiB or more apart, and nothing is acknowledged until both copies
-// of
-//   it and of every page before it have been written.
-// - So the journal is the unbroken run of pages from the slot's tail, and a gap hides nothing that
-// a
-//   flush vouched for.
+// - Each page is stored twice, a MiB or more apart.
+// - Nothing is acknowledged until both copies of its page, and of every page before that one, have
+//   been written.
+//
+// So the journal is the unbroken run of pages from the slot's tail, and a gap hides nothing that a
+// flush vouched for.
 #pragma once
 
 #include <vector>

@@ -23,8 +23,8 @@ struct MapPage {
 
 struct Leaf : MapPage<LeafPage> {
   LeafIndex index;
-  bool is_new =
-      false;  // its group exists only by the journal, so what its place holds means nothing
+  // Its group exists only by the journal, so what its place holds means nothing.
+  bool is_new = false;
 };
 
 struct Root : MapPage<RootPage> {

@@ -21,7 +21,7 @@ struct NameIndex {
   };
   Search search(const Geometry& geometry, FileId directory, NameHash hash) const;
 
-  std::map<Sector, Found<BucketRecord>> buckets;  // those that are not blank
+  std::map<Sector, Found<BucketRecord>> buckets;  // those that are not unused
   std::map<Sector, Found<LockRecord>> locks;      // those of them that only count as empty buckets
 };
 

@@ -26,11 +26,11 @@ Action define(CLI::App& app) {
 
 const Command command("hosts", "List the hosts of a volume and their heartbeats", define);
 
-// An ended host's bulletin is its last word, and no longer true.
 std::string_view state_of_slot(const SlotRecord& slot) {
   return slot.state == SlotState::live && slot.is_joining ? "joining" : check::name_of(slot.state);
 }
 
+// An ended host's bulletin is its last word, and no longer true.
 Bulletin bulletin_of(const check::HostView& host) {
   return host.slot.is_reusable() ? Bulletin() : host.slot.bulletin;
 }

@@ -2,8 +2,7 @@
 // buffer. The data of a large one can be diverted, and then goes straight to its reader's memory.
 //
 // Invariants:
-// - No header is shown to the caller, and no data with a digest, before its digest has been
-// checked.
+// - A header or data that has a digest is shown to the caller only once that has been checked.
 // - The caller takes every whole PDU before it asks for room again.
 #pragma once
 

@@ -17,8 +17,8 @@ Task<Status> Resetter::reset() {
   co_return ok();
 }
 
-// It is sent again in a new session. Only a new caller does this, so a slow one is not sent for
-// ever.
+// Ends the session of a reset that has had no answer, so that it is sent again in a new one. Only a
+// new caller does this, or a reset that is merely slow would be sent for ever.
 void Resetter::give_up_on_a_forgotten_reset() {
   constexpr uint64_t patience_ticks = 20;
   if (links_.tick() - sent_at_tick_ < patience_ticks || !guard("forgotten_reset_is_sent_again"))

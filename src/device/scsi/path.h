@@ -5,9 +5,9 @@
 // - A reply other than Outcome::lost means that the command has ended in the array.
 // - After Outcome::lost the path is disconnected, and the command may still land. Its buffers are
 //   no longer touched.
-// - When connect() succeeds, every command sent earlier under this identity, by any process, is
-// dead
-//   or inside the array. sessions.h waits for those inside.
+// - When connect() succeeds, every command that any process sent earlier under this identity is
+//   either dead or inside the array. Those inside may land until outlast_old_sessions() has
+//   succeeded: see sessions.h.
 #pragma once
 
 #include <array>
