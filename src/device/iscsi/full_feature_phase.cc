@@ -1,6 +1,7 @@
 #include "device/iscsi/full_feature_phase.h"
 
 #include "base/hooks.h"
+#include "device/scsi/codes.h"
 #include "device/scsi/ending.h"
 #include "device/scsi/scsi.h"
 
@@ -206,7 +207,7 @@ Status FullFeaturePhase::on_request_for_data(const Header& header) {
 }
 
 Status FullFeaturePhase::on_reset_response(const Header& header) {
-  constexpr Sense invalid_command{.key = 0x5, .code = 0x2000};
+  constexpr Sense invalid_command{scsi::illegal_request, scsi::invalid_operation};
   ASSIGN(Call * call, call_for(header));
   if (call->command) return broken("answered a command as if it were a reset");
   call->reply = header.bytes[2] == 0 ? Reply{} : Reply{Outcome::check_condition, invalid_command};

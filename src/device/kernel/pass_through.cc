@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/assert.h"
+#include "device/scsi/codes.h"
 #include "device/scsi/ending.h"
 #include "device/scsi/scsi.h"
 
@@ -19,8 +20,6 @@ constexpr int do_not_escalate = 0x100;
 constexpr unsigned first_verdict_of_array = 0x10, last_verdict_of_array = 0x13;
 
 constexpr uint64_t page_bytes = 4 * KiB;
-
-constexpr uint8_t good = 0x00, reservation_conflict = 0x18;
 
 }  // namespace
 
@@ -56,10 +55,10 @@ void PassThrough::copy_data_to(Buffers data_in) const {
 }
 
 Reply decode_reply(const Command& command, const sg_io_hdr& header) {
-  bool is_verdict = header.status != good && header.host_status >= first_verdict_of_array &&
+  bool is_verdict = header.status != scsi::good && header.host_status >= first_verdict_of_array &&
                     header.host_status <= last_verdict_of_array;
   // Some Fibre Channel drivers add a complaint of their own to a conflict.
-  if (header.status == reservation_conflict) return {Outcome::reservation_conflict};
+  if (header.status == scsi::reservation_conflict) return {Outcome::reservation_conflict};
   if (header.host_status != 0 && !is_verdict) return {Outcome::lost};
   return scsi::to_reply(command, {.status = header.status,
                                   .sense = {header.sbp, header.sb_len_wr},

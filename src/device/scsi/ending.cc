@@ -3,28 +3,17 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "device/scsi/codes.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs::scsi {
 namespace {
 
-enum StatusCode : uint8_t {
-  good = 0x00,
-  check_condition = 0x02,
-  busy = 0x08,
-  reservation_conflict = 0x18,
-  task_set_full = 0x28,
-  aca_active = 0x30,
-  task_aborted = 0x40,
-};
-
 enum SenseFormat : uint8_t { fixed_format = 0x70, descriptor_format = 0x72 };
 
-constexpr uint8_t recovered_error = 0x1;  // the command has succeeded, after some trouble
-
 // These two stand for failures that come with no sense of their own.
-constexpr Sense internal_target_failure{.key = 0x4, .code = 0x4400};
-constexpr Sense data_phase_error{.key = 0xB, .code = 0x4B00};
+constexpr Sense internal_target_failure{hardware_error, internal_failure};
+constexpr Sense short_transfer{aborted_command, data_phase_error};
 
 Reply from_sense(std::span<const uint8_t> sense) {
   const uint64_t format = get_number(sense, 0, 1) & 0x7F;
@@ -73,7 +62,7 @@ Reply to_reply(const Command& command, const Ending& ending) {
   Reply reply = from_status(ending);
   if (reply.outcome == Outcome::good && is_incomplete(command, ending)) {
     reached("short_transfer");
-    return {Outcome::check_condition, data_phase_error};
+    return {Outcome::check_condition, short_transfer};
   }
   if (ending.missing_bytes > 0) {
     reply.missing_bytes = uint32_t(std::min(ending.missing_bytes, total_bytes(command.data_in)));

@@ -1,35 +1,9 @@
 #include "base/hooks.h"
+#include "device/scsi/codes.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs::scsi {
 namespace {
-
-enum SenseKey : uint8_t {
-  no_sense = 0x0,
-  not_ready = 0x2,
-  illegal_request = 0x5,
-  unit_attention = 0x6,
-  data_protect = 0x7,
-  aborted_command = 0xB,
-  miscompare = 0xE,
-};
-
-enum SenseCode : uint16_t {
-  not_given = 0x0000,  // or cut off
-  space_allocation_in_progress = 0x0414,
-  sector_out_of_range = 0x2100,
-  no_such_unit = 0x2500,
-  space_allocation_failed = 0x2707,
-  power_on_or_reset = 0x2900,
-  power_on = 0x2901,
-  internal_reset = 0x2904,
-  nexus_lost = 0x2907,
-  access_state_changed = 0x2A06,
-  capacity_changed = 0x2A09,
-  space_running_low = 0x3807,
-  list_of_units_changed = 0x3F0E,
-  no_room_for_registration = 0x5504,
-};
 
 bool has_sense(const Reply& reply, SenseKey key) {
   return reply.outcome == Outcome::check_condition && reply.sense.key == key;
@@ -144,7 +118,6 @@ bool is_unsupported(const Reply& reply) {
          reply.sense.code != no_such_unit;
 }
 bool is_reset_notice(const Reply& reply) {
-  constexpr uint16_t logical_unit_reset = 0x2903;
   const uint16_t code = reply.sense.code;
   // An array may name the wider event, or just say that there was one.
   const bool is_wider = code >> 8 == power_on_or_reset >> 8 && code != nexus_lost;
