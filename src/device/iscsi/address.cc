@@ -2,8 +2,8 @@
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
-#include <charconv>
-#include <optional>
+
+#include "device/iscsi/digits.h"
 
 namespace atsfs {
 namespace {
@@ -21,13 +21,6 @@ Result<std::string> resolve_portal(std::string_view portal) {
   asio::ip::address address = found.begin()->endpoint().address();
   if (address.is_v6()) return fmt::format("[{}]:{}", address.to_string(), port);
   return fmt::format("{}:{}", address.to_string(), port);
-}
-
-template <typename T>
-std::optional<T> parse_digits(std::string_view text, int base) {
-  T value{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
-  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
 }
 
 // Other programs write the colons of a target's name as %3A.

@@ -5,7 +5,8 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
-#include <charconv>
+
+#include "device/iscsi/digits.h"
 
 namespace atsfs::iscsi {
 namespace {
@@ -91,12 +92,8 @@ std::string_view value_of(const Keys& keys, std::string_view key) {
 }
 
 std::optional<uint32_t> parse_number(std::string_view value) {
-  const bool hexadecimal = has_prefix(value, 'x');
-  if (hexadecimal) value.remove_prefix(2);
-  uint32_t number = 0;
-  const auto [end, error] =
-      std::from_chars(value.begin(), value.end(), number, hexadecimal ? 16 : 10);
-  return error == std::errc() && end == value.end() ? std::optional(number) : std::nullopt;
+  if (has_prefix(value, 'x')) return parse_digits<uint32_t>(value.substr(2), 16);
+  return parse_digits<uint32_t>(value, 10);
 }
 
 const Keys& our_offers() {
