@@ -11,9 +11,8 @@ Outbox::Position Outbox::push(Header header, Buffers data, uint32_t offset, uint
     gather(slice(data, offset, length), copy);
     add_own_data(frame, std::move(copy));
   } else {
-    pieces_.add(data, offset, length);
-    pieces_.add(std::span(padding).first(-length % 4));
-    pushed_ += round_up(length, 4);
+    for_each_piece(data, offset, length, [this](std::span<uint8_t> piece) { add(piece); });
+    add(std::span(padding).first(-length % 4));
   }
   return frame.end = pushed_;
 }
@@ -29,8 +28,7 @@ Outbox::Frame& Outbox::begin_frame(Header header, uint32_t length) {
   Frame& frame = frames_.emplace_back();
   auto* end = std::ranges::copy(header.bytes, frame.head.data()).out;
   if (digests_.header) end = std::ranges::copy(digest_of(header.bytes), end).out;
-  pieces_.add({frame.head.data(), end});
-  pushed_ += end - frame.head.data();
+  add({frame.head.data(), end});
   return frame;
 }
 
@@ -41,8 +39,12 @@ void Outbox::add_own_data(Frame& frame, Bytes data) {
     data.insert(data.end(), digest.begin(), digest.end());
   }
   frame.own_data = std::move(data);
-  pieces_.add(frame.own_data);
-  pushed_ += frame.own_data.size();
+  add(frame.own_data);
+}
+
+void Outbox::add(std::span<const uint8_t> piece) {
+  pieces_.add(piece);
+  pushed_ += piece.size();
 }
 
 void Outbox::note_sent(size_t bytes) {

@@ -35,6 +35,7 @@ class Outbox {
 
   Frame& begin_frame(Header header, uint32_t length);
   void add_own_data(Frame& frame, Bytes data);
+  void add(std::span<const uint8_t> piece);
 
   Digests digests_;
   std::deque<Frame> frames_;  // `pieces_` points into them, and a deque moves none
