@@ -78,8 +78,8 @@ Task<Status> Census::read_map(FileId file, bool has_root, Records records, FileC
   count(file.index, root.page.entries, {}, result);
 
   for (uint32_t stretch = 0; stretch < max_stretches; ++stretch) {
-    const std::array blocks{root.page.map_blocks[2 * stretch],
-                            root.page.map_blocks[2 * stretch + 1]};
+    const std::array blocks{root.page.map_blocks[map_block_of(first_leaf(stretch), 0)],
+                            root.page.map_blocks[map_block_of(first_leaf(stretch), 1)]};
     for (Block block : blocks) {
       if (block != Block{}) count(block, {file.index}, result);
     }
