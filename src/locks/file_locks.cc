@@ -219,7 +219,7 @@ Task<Result<bool>> FileLocks::claim(const ByteLock& wanted, Waiter* waiter) {
     is_held = roster.find_holder(self, lock) && guard("locks_exclude_other_hosts");
     granted = !is_held && (has_won || !find_earlier_waiter(roster, wanted, waiter));
     if (!granted && !waiter) return Decision::leave;
-    Result<Decision> decision = granted ? admit(next, std::move(roster), lock, waiter)
+    Result<Decision> decision = granted ? grant(next, std::move(roster), lock, waiter)
                                         : enqueue(next, std::move(roster), lock, *waiter);
     has_written |= decision == Decision::write;
     return decision;
@@ -233,7 +233,7 @@ Task<Result<bool>> FileLocks::claim(const ByteLock& wanted, Waiter* waiter) {
   co_return granted;
 }
 
-Result<Decision> FileLocks::admit(LockRecord& next, Roster roster, LockedRange wanted,
+Result<Decision> FileLocks::grant(LockRecord& next, Roster roster, LockedRange wanted,
                                   const Waiter* waiter) {
   const Incarnation self = session_.self();
   // What the record shows of us, and not `claimed_`, in case an unlock has left a range too wide.

@@ -93,7 +93,7 @@ class FileLocks {
                                                       const Waiter* waiter) const;
   Task<Result<bool>> try_once(Handle& handle, ByteLock wanted, Waiter* waiter);
   Task<Result<bool>> claim(const ByteLock& wanted, Waiter* waiter);
-  Result<Decision> admit(LockRecord& next, Roster roster, LockedRange wanted, const Waiter* waiter);
+  Result<Decision> grant(LockRecord& next, Roster roster, LockedRange wanted, const Waiter* waiter);
   Decision enqueue(LockRecord& next, Roster roster, LockedRange wanted, Waiter& waiter);
   Task<Status> settle_locked();
   Task<Status> withdraw();
