@@ -9,15 +9,16 @@ namespace {
 
 using nlohmann::json;
 
-// In the order of Effect.
+// In the order of Effect. The first three are the places of a stall.
+// clang-format off
 constexpr auto effect_names = std::to_array<std::string_view>({
-    "fabric",  //
-    "inside",         "reply",           "lose-reply", "tear",           "tear-aborted",
-    "medium-error",   "flip-bit",        "no-space",   "reject-halfway", "recovered-error",
-    "deferred-error", "cut-sense",       "abort-late", "fail-late",      "not-ready",
-    "allocating",     "write-protected", "busy",       "aca-active",     "notice",
-    "standby",        "short-keys",      "target-failure", "short-transfer", "slow-abort", "cut-off",
+    "fabric", "inside", "reply",
+    "lose-reply", "tear", "tear-aborted", "medium-error", "flip-bit", "no-space",
+    "reject-halfway", "recovered-error", "deferred-error", "cut-sense", "abort-late",
+    "fail-late", "not-ready", "allocating", "write-protected", "busy", "aca-active", "notice",
+    "standby", "short-keys", "target-failure", "short-transfer", "slow-abort", "cut-off",
 });
+// clang-format on
 constexpr std::array<std::string_view, 3> loss_names{"random", "everything", "nothing"};
 static_assert(effect_names.size() == size_t(Effect::cut_off) + 1);
 
