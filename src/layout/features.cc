@@ -19,7 +19,7 @@ Features Features::of_this_program() {
 
 std::vector<std::string> Features::names() const {
   std::vector<std::string> names;
-  for (uint8_t bit = 0; bit < 8 * sizeof bits; ++bit) {
+  for (size_t bit = 0; bit < 8 * sizeof bits; ++bit) {
     if (!has(Feature(bit))) continue;
     names.push_back(bit < feature_names.size() ? std::string(feature_names[bit])
                                                : fmt::format("feature_{}", bit));

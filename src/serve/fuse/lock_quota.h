@@ -33,7 +33,8 @@ class LockQuota {
    private:
     void clear() {
       for (auto [user, count] : std::exchange(counts_, {})) {
-        if ((quota_.totals_.at(user) -= count) == 0) quota_.totals_.erase(user);
+        quota_.totals_.at(user) -= count;
+        if (quota_.totals_.at(user) == 0) quota_.totals_.erase(user);
       }
     }
 
