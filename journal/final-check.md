@@ -53,7 +53,7 @@ python3 tests/history/errands run DIR --hosts 48 --exports 1 --tours 6 --trades 
 
 *Full* is `--fill 0.9 --region-size 16M`, and *reordering* is `--latency 100us-2ms`. *Like LIO* is an array with
 `--reservations name --lio-preemption --no-fua --no-unmap-zeroes --silent-aborts`. The first two each had an
-8-core machine. The lead started the third, with the same checker, on ten cores of a shared machine.
+8-core machine. The third was run with the same checker, on ten cores of a shared machine.
 
 **The code changed three times after the first two began:** a818961 (timed fencing only), 234d2d7 (a read no longer
 queues behind a write that waits for a lease) and 5f51686 (one constant). The checker did not change.
@@ -65,10 +65,10 @@ for 3 s; then all hosts were stalled for 18 s. h24 was by then trying to rejoin 
 its mount each waited 10 s and failed with EIO, and five began more than two windows after its own fault (P8).
 
 The tester blamed the check, which allows for a restarted host that an outage keeps out but not for a fenced one.
-The lead blamed the system, since the runbook says that a fenced host rejoins once it can reach the array. So the
+We blamed the system, since the runbook says that a fenced host rejoins once it can reach the array. So the
 system was fixed, and tries every second. With no gap between the outages, the check would blame a host that could do nothing.
 
-**The same seed on 5f51686**, started by the lead on twelve cores of a shared machine: the incident came again, and h24
+**The same seed on 5f51686**, on twelve cores of a shared machine: the incident came again, and h24
 joined 0.8 s into the gap. None of the 34 checks, run side by side on the whole hour's record, has a report:
 997,077 reads and 315,954 fsyncs under 2,869 faults, 1,643 late writes stopped, 982 handoffs and 106 ENOSPC.
 
