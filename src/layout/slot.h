@@ -44,7 +44,7 @@ struct Bulletin {
 };
 
 struct SlotRecord {
-  static constexpr Magic magic{'S', 'L', 'O', 'T'};
+  static constexpr Magic magic{'H', 'O', 'S', 'T'}, format_one_magic{'S', 'L', 'O', 'T'};
   static constexpr const char* title = "host slot";
   static constexpr bool may_be_blank = false;
 
@@ -100,7 +100,8 @@ inline std::vector<std::string> mounted_hosts(std::span<const uint8_t> table) {
   for (uint64_t index = 0; index < most_slots; ++index) {
     const auto bytes = table.subspan(index * sector_bytes, sector_bytes);
     const auto envelope = open_envelope(bytes);
-    if (!envelope || envelope->magic != SlotRecord::magic) continue;
+    const Magic magic = envelope ? envelope->magic : Magic{};
+    if (magic != SlotRecord::magic && magic != SlotRecord::format_one_magic) continue;
     SlotRecord slot;
     Decoder{bytes.subspan(envelope_bytes)}(slot);
     if (!slot.is_reusable()) names.push_back(slot.name);

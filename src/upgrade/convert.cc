@@ -1,7 +1,7 @@
 #include "upgrade/convert.h"
 
 #include "base/hooks.h"
-#include "layout/slot.h"
+#include "upgrade/old_slots.h"
 #include "upgrade/steps.h"
 #include "upgrade/superblocks.h"
 #include "volume/attach.h"
@@ -26,7 +26,6 @@ class Conversion {
 
  private:
   Task<Status> go_through_stages();
-  Task<Status> require_idle_slots();
   Task<Status> require_steps_can_run();
   Task<Status> withdraw_unless(Task<Status> condition);
   Task<Status> fence_others();
@@ -52,7 +51,7 @@ Task<Status> Conversion::check(bool is_reserved) {
                    "the LUN has lost its reservation, so hosts cannot be fenced; with the old "
                    "atsfs, mount once with --restore-reservation, and unmount");
   }
-  co_return co_await require_idle_slots();
+  co_return co_await format_one::require_idle_slots(session_);
 }
 
 Task<Status> Conversion::run() {
@@ -69,13 +68,15 @@ Task<Status> Conversion::go_through_stages() {
     session_.confirm_until(Instant::min());
     session_.background().spawn(stay_confirmed());
   }
-  // The first look spares the guests of a host that has just mounted. The second one decides.
-  if (found == announced) CO_TRY(co_await withdraw_unless(require_idle_slots()));
-  if (guard("conversion_fences_hosts")) CO_TRY(co_await fence_others());
-  if (found == announced && guard("conversion_looks_again")) {
-    CO_TRY(co_await withdraw_unless(require_idle_slots()));
+  // This look spares the guests of a host that has just mounted. Closing the slots decides.
+  if (found == announced) {
+    CO_TRY(co_await withdraw_unless(format_one::require_idle_slots(session_)));
   }
-  if (found == announced) CO_TRY(co_await withdraw_unless(require_steps_can_run()));
+  if (guard("conversion_fences_hosts")) CO_TRY(co_await fence_others());
+  if (found == announced) {
+    CO_TRY(co_await withdraw_unless(format_one::close_slots(session_)));
+    CO_TRY(co_await withdraw_unless(require_steps_can_run()));
+  }
 
   const auto steps = conversion_steps();
   for (size_t step = std::max(found, first_step) - first_step; step < steps.size(); ++step) {
@@ -87,28 +88,6 @@ Task<Status> Conversion::go_through_stages() {
   co_return co_await superblocks_.finish(session_);
 }
 
-// Slots have kept their first fields from format 1. Journals have not, so none may need a replay.
-Task<Status> Conversion::require_idle_slots() {
-  const Geometry& geometry = session_.geometry();
-  CO_ASSIGN(const Bytes table, co_await session_.read_table(geometry.slot_table,
-                                                            geometry.slot_count(), Lane::control));
-  std::vector<std::string> hosts;
-  for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
-    const auto slot =
-        decode<SlotRecord>(sector_at(table, index.value), geometry, geometry.slot(index));
-    if (!slot) {
-      co_return fail(Code::damaged, "host slot {} is damaged; run the old 'atsfs check --repair'",
-                     index);
-    }
-    if (!slot->record.is_reusable()) hosts.push_back(slot->record.name);
-  }
-  if (hosts.empty()) co_return ok();
-  co_return fail(Code::busy,
-                 "the volume is still mounted by {}; unmount it there. If a host has crashed, "
-                 "replay its journal with the old atsfs: 'atsfs evict URL {}'",
-                 fmt::join(hosts, ", "), hosts.front());
-}
-
 Task<Status> Conversion::require_steps_can_run() {
   for (const ConversionStep& step : conversion_steps()) {
     if (step.check) CO_TRY(co_await step.check(session_));
@@ -118,7 +97,9 @@ Task<Status> Conversion::require_steps_can_run() {
 
 Task<Status> Conversion::withdraw_unless(Task<Status> condition) {
   const Status holds = co_await condition;
-  if (!holds && !session_.is_fenced()) CO_TRY(co_await superblocks_.restore_format_one());
+  if (holds || session_.is_fenced()) co_return holds;
+  CO_TRY(co_await format_one::reopen_slots(session_));
+  CO_TRY(co_await superblocks_.restore_format_one());
   co_return holds;
 }
 

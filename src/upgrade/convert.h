@@ -6,7 +6,7 @@
 // Invariants:
 // - From `announced` on, the old atsfs refuses the volume, and until the end so does this one.
 // - No step runs before every older host and every other conversion is fenced, and all slots have
-//   then been seen idle.
+//   then been closed to the old atsfs while they were idle.
 // - It may be cut off anywhere, and the next run goes on from the stage that it finds.
 #pragma once
 

@@ -7,6 +7,7 @@
 #include "layout/region.h"
 #include "layout/slot.h"
 #include "upgrade/old_maps.h"
+#include "upgrade/sure_reads.h"
 
 namespace atsfs {
 namespace {
@@ -30,10 +31,12 @@ Task<Result<Space>> read_space(Session& session) {
     CO_ASSIGN(const Bytes table,
               co_await session.read_table(geometry.region(first), count, Lane::metadata));
     for (uint32_t step = 0; step < count; ++step) {
-      Claim<RegionRecord> region(session, geometry.region(first + step));
-      Status found = region.adopt(sector_at(table, step));
-      if (!found) found = co_await region.load();
-      if (!failed_with(found, Code::damaged)) CO_TRY(found);
+      const Sector address = geometry.region(first + step);
+      Claim<RegionRecord> region(session, address);
+      bool found = region.adopt(sector_at(table, step)).has_value();
+      if (!found) {
+        CO_ASSIGN(found, co_await load_surely(session, region, address));
+      }
       for (uint32_t offset = 0; offset < geometry.region_blocks; ++offset) {
         space.used.push_back(!found || region->used.test(offset));
       }
@@ -112,11 +115,13 @@ struct Copier {
   }
 
   Task<Status> mark_as_damaged(FileId file) {
-    Claim<LeaseRecord> lease(session, session.geometry().lease(file.index));
-    const Status status = co_await lease.load_and_update([](LeaseRecord& next) {
+    const Sector address = session.geometry().lease(file.index);
+    Claim<LeaseRecord> lease(session, address);
+    CO_ASSIGN(const bool is_intact, co_await load_surely(session, lease, address));
+    if (!is_intact) co_return ok();
+    co_return co_await lease.update([](LeaseRecord& next) {
       return std::exchange(next.damaged, true) ? Decision::leave : Decision::write;
     });
-    co_return failed_with(status, Code::damaged) ? ok() : status;
   }
 
   Task<Status> visit(const Roots& roots) {
@@ -212,12 +217,13 @@ Task<Status> exchange_map_blocks(Session& session) {
       session, [&](const Roots& roots) { return collect_marks(geometry, roots, marks); }));
   for (const auto& [index, its_marks] : marks) {
     Claim<RegionRecord> region(session, geometry.region(index));
-    const Status status = co_await region.load_and_update([&](RegionRecord& next) {
+    CO_ASSIGN(const bool is_intact, co_await load_surely(session, region, geometry.region(index)));
+    if (!is_intact) continue;
+    CO_TRY(co_await region.update([&](RegionRecord& next) {
       for (auto [block, used] : its_marks) next.used.set(geometry.offset_in_region(block), used);
       next.zeroed = false;
       return next.used == region->used ? Decision::leave : Decision::write;
-    });
-    if (!failed_with(status, Code::damaged)) CO_TRY(status);
+    }));
   }
   co_return co_await correct_used_count(session);
 }

@@ -1,24 +1,12 @@
 #include "upgrade/old_maps.h"
 
 #include "layout/file.h"
+#include "upgrade/sure_reads.h"
 
 namespace atsfs::format_one {
 namespace {
 
 constexpr uint32_t files_per_read = 256;
-constexpr int read_attempts = 3;
-
-// The conversion's verdict on a page is final, so it must not rest on a passing fault.
-Task<Result<Bytes>> read_surely(Session& session, Sector first, uint64_t sectors) {
-  std::optional<Bytes> last;
-  for (int attempt = 0; attempt < read_attempts; ++attempt) {
-    Bytes bytes(sectors * sector_bytes);
-    CO_TRY(co_await session.read(first, bytes, Lane::metadata));
-    if (bytes == last || is_all_zeros(bytes)) co_return bytes;
-    last = std::move(bytes);
-  }
-  co_return fail(Code::io, "sector {} and on read differently each time; try again", first);
-}
 
 // True if it replaced `best`.
 template <typename Page>

@@ -1,10 +1,14 @@
 #include "upgrade/steps.h"
 
+#include <set>
+
 #include "base/hooks.h"
 #include "claim/claim.h"
 #include "layout/region.h"
 #include "layout/unused.h"
 #include "upgrade/maps.h"
+#include "upgrade/old_maps.h"
+#include "upgrade/sure_reads.h"
 
 namespace atsfs {
 namespace {
@@ -22,10 +26,18 @@ Task<Status> distrust_zeros_among(Session& session, RegionIndex first, uint32_t 
   const Geometry& geometry = session.geometry();
   CO_ASSIGN(const Bytes table,
             co_await session.read_table(geometry.region(first), count, Lane::metadata));
-  TaskGroup group(session.runtime());
+  std::vector<Claim<RegionRecord>> zeroed;
   for (uint32_t step = 0; step < count; ++step) {
-    Claim<RegionRecord> region(session, geometry.region(first + step));
-    if (!region.adopt(sector_at(table, step)) || !region->zeroed) continue;
+    const Sector address = geometry.region(first + step);
+    Claim<RegionRecord> region(session, address);
+    if (!region.adopt(sector_at(table, step))) {
+      CO_ASSIGN(const bool is_intact, co_await load_surely(session, region, address));
+      if (!is_intact) continue;
+    }
+    if (region->zeroed) zeroed.push_back(std::move(region));
+  }
+  TaskGroup group(session.runtime());
+  for (Claim<RegionRecord>& region : zeroed) {
     co_await group.wait_until_fewer_than(parallel_records);
     group.spawn(clear_zeroed(std::move(region)));
   }
@@ -43,35 +55,51 @@ Task<Status> distrust_zeros(Session& session) {
 }
 
 // By compare-and-write, because a plain write could tear the records beside it.
-Task<Status> write_unused_record(Session& session, Sector address) {
+Task<Status> write_unused_record(Session& session, Sector address, bool was_unreadable) {
   const SectorBytes zeros{};
   SectorBytes unused;
   encode_unused(session.geometry(), address, unused);
-  CO_TRY(co_await session.compare_and_write(address, zeros, unused, Lane::metadata));
+  const auto won = co_await session.compare_and_write(address, zeros, unused, Lane::metadata);
+  // No repair can run until the conversion has finished, so it must get past a bad sector.
+  if (!(was_unreadable && failed_with(won, Code::io))) CO_TRY(won);
   co_return ok();
 }
 
-Task<Status> replace_zeros_in(Session& session, Extent table) {
+Task<Status> replace_zeros_in(Session& session, Extent table, const std::set<Sector>& written) {
   for (uint64_t done = 0; done < table.sectors; done += records_per_read) {
     const uint64_t count = std::min<uint64_t>(records_per_read, table.sectors - done);
-    Bytes bytes(count * sector_bytes);
-    CO_TRY(co_await session.read(table.first + done, bytes, Lane::metadata));
+    CO_ASSIGN(const Bytes bytes,
+              co_await session.read_table(table.first + done, count, Lane::metadata));
     TaskGroup group(session.runtime());
     for (uint64_t step = 0; step < count; ++step) {
       // Also a sector whose zeros were read with a flaw. The compare spares a damaged record.
-      if (open_envelope(sector_at(bytes, step))) continue;
+      const Sector address = table.first + (done + step);
+      if (open_envelope(sector_at(bytes, step)) || written.contains(address)) continue;
       co_await group.wait_until_fewer_than(parallel_records);
-      group.spawn(write_unused_record(session, table.first + (done + step)));
+      group.spawn(write_unused_record(session, address, is_unreadable(sector_at(bytes, step))));
     }
     CO_TRY(co_await group.join());
   }
   co_return ok();
 }
 
+// A lease and an inode come before any data, so zeros there are damage and must stay so.
+Task<Status> note_written_records(const Geometry& geometry, const format_one::Roots& roots,
+                                  std::set<Sector>& written) {
+  if (!roots.converted || roots.converted->record.write_count == 0) co_return ok();
+  const FileIndex index = roots.converted->record.file.index;
+  written.insert({geometry.lease(index), geometry.inode(index)});
+  co_return ok();
+}
+
 // Format 1 left zeros where a table had no record yet.
 Task<Status> write_unused_records(Session& session) {
+  std::set<Sector> written;
+  CO_TRY(co_await format_one::for_each_file(session, [&](const format_one::Roots& roots) {
+    return note_written_records(session.geometry(), roots, written);
+  }));
   for (Extent table : tables_of_files(session.geometry())) {
-    CO_TRY(co_await replace_zeros_in(session, table));
+    CO_TRY(co_await replace_zeros_in(session, table, written));
   }
   co_return ok();
 }

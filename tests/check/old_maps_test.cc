@@ -198,6 +198,35 @@ TEST(OldMaps, AWipedOneBecomesAnError) {
   EXPECT_THAT(scene.plan, Contains(HasSubstr("move /a.raw to /lost+found")));
 }
 
+// Or the next new file would get its index and generation, and with them its root page.
+TEST(OldTables, TheWipedRecordsOfAFileWithDataStayDamage) {
+  OldScene scene;
+  scene.wipe(scene.geometry().lease(scene.a.index), 2);
+  must(scene.upgrade());
+  must(scene.mount(0));
+  EXPECT_TRUE(failed_with(scene.find(0, "/a.raw"), Code::damaged));
+  std::vector<std::unique_ptr<Handle>> kept;
+  while (auto made = scene.run(scene.volume(0).create_unnamed({0644}))) {
+    EXPECT_NE(made->handle->id().index, scene.a.index);
+    kept.push_back(std::move(made->handle));
+  }
+  for (const auto& handle : std::exchange(kept, {})) must(scene.run(handle->close()));
+  must(scene.unmount(0));
+  must(scene.repair());
+  must(scene.mount(0));
+  EXPECT_TRUE(scene.has_all_data(0, fmt::format("/lost+found/{}-unnamed", scene.a.index)));
+}
+
+// Neither program repairs a volume that is half converted.
+TEST(OldTables, AnUnreadableSectorDoesNotStrandTheConversion) {
+  OldScene scene;
+  const san::SectorRange sector{scene.geometry().xattrs({60}).value, 1};
+  const auto reads = {san::Operation::read, san::Operation::compare_and_write};
+  scene.array().inject({san::Effect::medium_error, {.operations = reads, .sectors = sector}});
+  ASSERT_TRUE(scene.upgrade());
+  scene.expect_all_data();
+}
+
 #ifdef ATSFS_TEST_HOOKS
 TEST(OldMaps, AWipedOneWouldElseBecomeHoles) {
   OldScene scene;

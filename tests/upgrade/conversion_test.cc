@@ -112,6 +112,34 @@ TEST_P(ConversionCutOff, AnywhereIsResumed) {
   EXPECT_GE(step, 40u);
 }
 
+// A run of bad reads, from each read of the region table on. Such a region used to pass for
+// damaged, and kept its `zeroed`, or had its new map blocks marked free.
+TEST(Conversion, TakesNoMisreadRegionForDamaged) {
+  for (san::Effect fault : {flip_bit, medium_error}) {
+    for (uint64_t skip = 0, hits = 1; hits > 0 && !HasFailure(); ++skip) {
+      SCOPED_TRACE(fmt::format("fault {} after {} reads", int(fault), skip));
+      OldCluster cluster(skip, Fencing::reservations);
+      const Geometry& geometry = cluster.geometry();
+      const san::SectorRange regions{geometry.region_table.value, geometry.regions};
+      uint64_t seen = hits = 0;
+      cluster.array().intercept([&](const san::CommandView& command) {
+        const bool strikes = command.operation == san::Operation::read &&
+                             command.ranges.front().overlaps(regions) && seen++ >= skip &&
+                             hits < 12;
+        hits += strikes;
+        return strikes ? san::Treatment{fault} : san::Treatment{};
+      });
+      // It may refuse, and is then run again.
+      for (int run = 0; !cluster.convert(fmt::format("run{}", run)); ++run) ASSERT_LT(run, 12);
+      cluster.array().intercept(nullptr);
+      for (RegionIndex index; index.value < geometry.regions; ++index) {
+        EXPECT_FALSE(cluster.region(index).zeroed);
+      }
+      EXPECT_THAT(cluster.findings(), IsEmpty());
+    }
+  }
+}
+
 // An old daemon that has registered and read the superblock, and has yet to take a slot.
 class OldJoiner {
  public:
@@ -125,7 +153,8 @@ class OldJoiner {
     const Sector address = cluster_.geometry().slot({3});
     SectorBytes live;
     cluster_.array().peek(address, before_);
-    encode(SlotRecord{.state = SlotState::live, .number = 1, .name = "old"}, cluster_.geometry(),
+    if (!decode<OldSlot>(before_, cluster_.geometry(), address)) return false;
+    encode(OldSlot{{.state = SlotState::live, .number = 1, .name = "old"}}, cluster_.geometry(),
            address, {2}, live);
     return cluster_.run(device_.compare_and_write(address, before_, live, Lane::control))
         .value_or(false);
@@ -133,6 +162,10 @@ class OldJoiner {
   void vanish() { cluster_.array().poke(cluster_.geometry().slot({3}), before_); }
 
  private:
+  struct OldSlot : SlotRecord {
+    static constexpr Magic magic{'S', 'L', 'O', 'T'};
+  };
+
   OldCluster& cluster_;
   Device& device_;
   SectorBytes before_{};
@@ -156,10 +189,10 @@ struct Race {
 };
 
 // The joiner takes its slot before each command of the conversion in turn.
-Race race_an_old_joiner() {
+Race race_an_old_joiner(Fencing fencing) {
   Race race;
   for (uint64_t step = 0; race.conversions + race.both < 8; ++step) {
-    OldCluster cluster(step, Fencing::reservations);
+    OldCluster cluster(step, fencing);
     OldJoiner host(cluster);
     OldCluster::Run* run = convert_until(cluster, step, {hold_in_fabric},
                                          [](const san::CommandView&) { return true; });
@@ -176,10 +209,20 @@ Race race_an_old_joiner() {
 }
 
 TEST(Conversion, AndAnOldJoinerNeverBothWin) {
-  const Race race = race_an_old_joiner();
-  EXPECT_EQ(race.both, 0u);
-  EXPECT_GT(race.joins, 5u);
-  EXPECT_GT(race.conversions, 5u);
+  for (Fencing fencing : both_fencings) {
+    const Race race = race_an_old_joiner(fencing);
+    EXPECT_EQ(race.both, 0u);
+    EXPECT_GT(race.joins, 5u);
+    EXPECT_GT(race.conversions, 5u);
+  }
+}
+
+// No pause is needed for this: its paths may have been down since it read the superblock.
+TEST(Conversion, LeavesNoSlotForAnOldJoinerThatComesAfterwards) {
+  OldCluster cluster(1, Fencing::timed);
+  OldJoiner host(cluster);
+  must(cluster.convert());
+  EXPECT_FALSE(host.join());
 }
 
 TEST(Conversion, WithTimedFencingWaitsForAnOldJoiner) {
@@ -252,10 +295,10 @@ TEST(Conversion, FitsPagedJournalsIntoTheOldSpaceOrRefuses) {
 
 #ifdef ATSFS_TEST_HOOKS
 TEST(Conversion, NeedsEachOfItsGuards) {
-  for (const char* name : {"conversion_fences_hosts", "conversion_looks_again"}) {
-    remove_guard(name);
-    EXPECT_GT(race_an_old_joiner().both, 0u) << name;
-  }
+  remove_guard("conversion_looks_again");
+  for (Fencing fencing : both_fencings) EXPECT_GT(race_an_old_joiner(fencing).both, 0u);
+  remove_guard("conversion_fences_hosts");
+  EXPECT_TRUE(stalled_conversion_writes_again(Fencing::reservations));
   remove_guard("overtaken_conversion_stops");
   EXPECT_TRUE(stalled_conversion_writes_again(Fencing::timed));
   remove_guard("conversion_distrusts_zeros");

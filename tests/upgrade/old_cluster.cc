@@ -112,6 +112,12 @@ std::map<uint64_t, SectorBytes> OldCluster::snapshot() {
   return sectors;
 }
 
+RegionRecord OldCluster::region(RegionIndex index) {
+  SectorBytes bytes;
+  array().peek(geometry().region(index), bytes);
+  return must(decode<RegionRecord>(bytes, geometry(), geometry().region(index))).record;
+}
+
 bool OldCluster::is_format_one() {
   SectorBytes bytes;
   array().peek(superblock_address, bytes);

@@ -33,6 +33,7 @@ class OldCluster : public sim::SimulatedCluster {
   // Whether every sector but the copy of the superblock says what it said at first.
   bool is_as_it_was();
   const VolumeDescription& old() const { return old_; }
+  RegionRecord region(RegionIndex index);
 
   // These mount host 0 if need be.
   bool has_all_data();
