@@ -92,7 +92,9 @@ Task<Status> Image::publish() {
   // A lease that is being loaded has nothing to publish, and one being released only the same.
   std::shared_ptr<Content> content = content_;
   if (!content || !guard("close_publishes")) co_return ok();
-  co_return co_await content->publish();
+  CO_TRY(co_await content->publish());
+  // Peers now go by the root page, so they must know that a blank one is damage.
+  co_return is_root_unrecorded() ? co_await record_root() : ok();
 }
 
 Task<Status> Image::settle() {

@@ -33,6 +33,16 @@ TEST(WipedRoot, IsRefusedAfterAClose) {
   must(scene.run(scene.volume(1).unlink(root_directory, "new.raw")));
 }
 
+// On a mount close() only publishes, and the release comes when the kernel gets round to it.
+TEST(WipedRoot, IsRefusedAfterACloseThatKeepsTheLease) {
+  Scene scene;
+  auto handle = new_image(scene);
+  must(scene.run(handle->publish()));
+  scene.wipe(scene.root_of(handle->id()));
+  EXPECT_TRUE(failed_with(scene.run(scene.volume(1).attributes(handle->id())), Code::damaged));
+  expect_refusal(scene, 1, handle->id());
+}
+
 TEST(WipedRoot, IsRefusedToAHandleThatWasOpen) {
   Scene scene;
   auto handle = must(scene.run(scene.volume(1).open(scene.a)));
