@@ -103,8 +103,7 @@ TEST(Repair, SetsAsideTheFilesOfABrokenJournal) {
 }
 
 // The dead host's journal has records for the index, but they are of the file that had it before.
-TEST(Repair, GivesAFileWithNoLeaseNothingOfItsPredecessor) {
-  Scene scene;
+FileId crash_with_a_predecessors_records(Scene& scene) {
   must(scene.unmount(1));
   Volume& volume = scene.volume(0);
   for (int number = 30; number < 57; ++number) {  // leaves one index
@@ -117,15 +116,33 @@ TEST(Repair, GivesAFileWithNoLeaseNothingOfItsPredecessor) {
   must(scene.run(volume.unlink(root_directory, "old.raw")));
   must(scene.run(old->close()));
   auto fresh = scene.create(0, root_directory, "new.raw");
-  ASSERT_EQ(fresh->id().index, old->id().index);
+  EXPECT_EQ(fresh->id().index, old->id().index);
   scene.crash(0);
   scene.edit<SlotRecord>(slot, [&](SlotRecord& record) { record.bulletin.journal_tail = tail; });
   scene.garble(scene.geometry().lease(fresh->id().index));
+  return fresh->id();
+}
 
+TEST(Repair, GivesAFileWithNoLeaseNothingOfItsPredecessor) {
+  Scene scene;
+  const FileId fresh = crash_with_a_predecessors_records(scene);
   must(scene.repair());
   expect_fate(scene, {});
-  EXPECT_EQ(path_of(scene, fresh->id()), "/new.raw");
+  EXPECT_EQ(path_of(scene, fresh), "/new.raw");
   EXPECT_EQ(must(scene.run(scene.volume(0).lookup(root_directory, "new.raw"))).size, 0);
+}
+
+TEST(Repair, SetsAFileAsideIfNothingSaysWhoseRecordsItGets) {
+  Scene scene;
+  const FileId fresh = crash_with_a_predecessors_records(scene);
+  scene.wipe(scene.root_of(fresh));
+  for (FileIndex index; index.value < scene.geometry().files; ++index) {  // for lost+found
+    if (scene.peek<InodeRecord>(scene.geometry().inode(index)).name != "f56") continue;
+    scene.wipe(scene.geometry().lease(index), 2);
+  }
+  must(scene.repair());
+  expect_fate(scene, {});
+  EXPECT_THAT(path_of(scene, fresh), testing::StartsWith("/lost+found/"));
 }
 
 TEST(Repair, GivesAFileWithNoLeaseAndNoRootItsOwnRecords) {

@@ -33,9 +33,11 @@ class MapPlanner {
   Task<Result<Records>> records_for(FileFate& file) {
     const Found<LeaseRecord>& lease = wreck_.catalog.at(file.id.index).lease;
     const bool has_lease = lease && lease->stamp.version != 0;
+    bool may_be_a_predecessors = false;
     if (!has_lease) {
       CO_ASSIGN(const auto root, co_await read_latest_root(wreck_.reader, file.id.index));
       if (root) file.tenure = root->applied_tenure + (root->file != file.id);
+      may_be_a_predecessors = !root && file.id.generation > 1;
     }
     Records result;
     for (const auto& [slot, journal] : wreck_.journals) {
@@ -48,6 +50,7 @@ class MapPlanner {
         result = next->second;
       }
     }
+    file.lost_data |= may_be_a_predecessors && !result.empty();
     co_return result;
   }
 
