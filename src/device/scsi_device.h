@@ -80,6 +80,7 @@ class ScsiDevice final : public Device {
   Status judge_flush(const Reply& reply);
   void note_disturbance();
   Task<> resend_unflushed();
+  Task<Status> resend_all();
   Task<Status> resend(Piece piece);
   bool log_is_full() const { return unflushed_.memory_bytes() >= options_.unflushed_limit_bytes; }
   Task<Status> make_room_in_log(Lane lane);

@@ -64,28 +64,24 @@ void ScsiDevice::note_disturbance() {
 }
 
 Task<> ScsiDevice::resend_unflushed() {
-  constexpr size_t max_commands = 32;
+  constexpr Duration pause_for_room = 100ms;
   reached("unflushed_writes_resent");
   co_await runtime_.yield();  // the PathSet is in the middle of a change
 
   Status status;
-  uint64_t disturbances = 0;
-  do {
-    disturbances = disturbances_;
-    TaskGroup resends(runtime_);
-    std::vector<Extent> zeroed;
-    for (Piece piece : unflushed_.newest_content()) {
-      co_await resends.wait_until_fewer_than(max_commands);
-      if (disturbances != disturbances_) break;
-      if (piece.data) {
-        resends.spawn(resend(piece));
-      } else {
-        zeroed.push_back(piece.extent);
+  for (bool has_warned = false;;) {
+    const uint64_t disturbances = disturbances_;
+    status = co_await resend_all();
+    // A thin array that is full takes them once it is given room, so that is an outage.
+    if (failed_with(status, Code::no_space) && guard("resend_waits_for_room")) {
+      if (!std::exchange(has_warned, true)) {
+        spdlog::warn("the array has no space for writes that it may have lost; all I/O waits");
       }
+      co_await abandoned_.wait_for(pause_for_room);
+    } else if (!status || disturbances == disturbances_) {
+      break;
     }
-    resends.spawn(zero_extents(zeroed, std::nullopt));
-    status = co_await resends.join();
-  } while (status && disturbances != disturbances_);
+  }
 
   if (!status) {
     abandon(fmt::format("the array may have lost writes, and refuses to take them again: {}",
@@ -93,6 +89,25 @@ Task<> ScsiDevice::resend_unflushed() {
   }
   resending_ = false;
   caught_up_.notify_all();
+}
+
+// It stops early if the array is disturbed again.
+Task<Status> ScsiDevice::resend_all() {
+  constexpr size_t max_commands = 32;
+  const uint64_t disturbances = disturbances_;
+  TaskGroup resends(runtime_);
+  std::vector<Extent> zeroed;
+  for (Piece piece : unflushed_.newest_content()) {
+    co_await resends.wait_until_fewer_than(max_commands);
+    if (disturbances != disturbances_) break;
+    if (piece.data) {
+      resends.spawn(resend(piece));
+    } else {
+      zeroed.push_back(piece.extent);
+    }
+  }
+  resends.spawn(zero_extents(zeroed, std::nullopt));
+  co_return co_await resends.join();
 }
 
 Task<Status> ScsiDevice::resend(Piece piece) {

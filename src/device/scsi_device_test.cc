@@ -286,8 +286,28 @@ TEST(Cache, WritesThatCannotBeResentFence) {
   Device& device = rig.join("alpha", alpha_key);
   ASSERT_TRUE(rig.write(device, 5, 1));
   rig.array.power_cut(lose_everything);
-  rig.array.inject({.effect = Effect::no_space});
+  rig.array.inject({.effect = Effect::medium_error, .scope = {.operations = {Operation::write}}});
   EXPECT_TRUE(failed_with(rig.world.run(device.flush(Lane::data)), Code::fenced));
+}
+
+TEST(Cache, AResendWaitsUntilAThinArrayHasRoom) {
+  expect_guarded("resend_waits_for_room", [] {
+    DeviceRig rig;
+    Device& device = rig.join("alpha", alpha_key);
+    EXPECT_TRUE(rig.write(device, 5, 1));
+    rig.array.power_cut(lose_everything);
+    rig.array.inject({.effect = Effect::no_space, .scope = {.operations = {Operation::write}}});
+    auto flush = rig.start(device.flush(Lane::data));
+    rig.world.run_for(10min);
+    if (*flush) {
+      EXPECT_FALSE(**flush) << "a flush vouched for a lost write";
+      return false;
+    }
+    EXPECT_EQ(rig.world.run(rig.swap(device, 1, 0, 1), 10ms), true) << "a heartbeat goes on";
+    rig.array.clear_faults();
+    rig.world.run_for(1s);
+    return *flush && **flush && rig.on_medium(5) == 1;
+  });
 }
 
 TEST(Cache, TheCopyIsBounded) {
