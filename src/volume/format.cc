@@ -57,15 +57,19 @@ Task<Status> refuse_data(Session& session) {
 
 // With no superblock, the usual grace and the new volume's delay stand in for the old ones.
 OldHosts judge_old_hosts(const Result<VolumeDescription>& old, const Superblock& next,
-                         bool has_mounts, bool is_reserved) {
+                         bool has_mounts, bool is_reserved, bool is_new) {
   const Duration wait = old ? old->superblock.grace() + old->superblock.max_io_delay
                             : default_grace + next.max_io_delay;
-  const bool is_timed = old ? old->superblock.timed_fencing : has_mounts && !is_reserved;
+  // A volume whose start has been wiped looks blank. A new reservation keeps its hosts out.
+  const bool may_have_hosts = has_mounts || (next.timed_fencing && !is_new);
+  const bool is_timed = old ? old->superblock.timed_fencing : may_have_hosts && !is_reserved;
   const Duration least = !old && is_reserved ? time_to_show_itself : 0s;
   return {.watch = has_mounts ? wait : least, .drain = is_timed ? wait : 0s};
 }
 
-Task<Result<OldHosts>> check_overwrite(Session& session, bool force, bool is_reserved) {
+Task<Result<OldHosts>> check_overwrite(Session& session, const FormatOptions& options,
+                                       bool is_reserved) {
+  const bool force = options.force;
   auto old = co_await read_description(session.device());
   if (failed_with(old, Code::fenced) || failed_with(old, Code::denied)) co_return fail(old.error());
   if (failed_with(old, Code::unsupported)) co_return fail(old.error());  // it may be in use
@@ -79,8 +83,8 @@ Task<Result<OldHosts>> check_overwrite(Session& session, bool force, bool is_res
   if (!force) CO_TRY(co_await refuse_data(session));
 
   CO_ASSIGN(const Bytes slots, co_await read_slots(session));
-  const OldHosts hosts =
-      judge_old_hosts(old, session.superblock(), !mounted_hosts(slots).empty(), is_reserved);
+  const OldHosts hosts = judge_old_hosts(old, session.superblock(), !mounted_hosts(slots).empty(),
+                                         is_reserved, options.new_lun);
   CO_TRY(co_await refuse_if_in_use(session, slots, hosts.watch));
   co_return hosts;
 }
@@ -120,7 +124,7 @@ Task<Status> end_old_volume(Session& session, std::optional<Key> key, const OldH
   if (hosts.drain == 0s) co_return ok();
   // With no slot a host cannot join, and one that has joined ends at its next heartbeat.
   CO_TRY(co_await wipe(session, {{any_slot_table}, most_slots}));
-  spdlog::info("waiting {} for the old volume's last writes", format_duration(hosts.drain));
+  spdlog::info("waiting {} for any earlier volume's last writes", format_duration(hosts.drain));
   co_return co_await session.sleep(hosts.drain);
 }
 
@@ -202,7 +206,7 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   Session session(runtime, device, volume.value_or(VolumeDescription{}));
   Result<OldHosts> allowed = OldHosts{};
   if (!volume) allowed = fail(volume.error());
-  if (allowed) allowed = co_await check_overwrite(session, options.force, registered);
+  if (allowed) allowed = co_await check_overwrite(session, options, registered);
   if (!allowed && registered) (void)co_await device.unregister_key();
   CO_TRY(allowed);
   const bool has_key = registered || !options.timed_fencing;

@@ -12,7 +12,8 @@ namespace atsfs {
 // A zero means "choose from the size of the LUN".
 struct FormatOptions {
   std::string label;
-  bool force = false;  // overwrite data; never a volume that is in use
+  bool force = false;    // overwrite data; never a volume that is in use
+  bool new_lun = false;  // no host has ever written to it
   Duration stale_window = default_stale_window;
   Duration grace = 0s;  // zero: the default, or the window if that is shorter
   bool timed_fencing = false;

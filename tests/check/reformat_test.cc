@@ -81,6 +81,30 @@ TEST_P(Reformat, RefusesLiveHostsThoughTheSuperblockIsZeros) {
   }
 }
 
+// The LUN then looks blank, and a write of the old volume may still be on its way.
+TEST_P(Reformat, OutlastsTheWritesOfHostsWhoseSlotsAreZerosToo) {
+  for (bool force : {true, false}) {
+    sim::SimulatedCluster cluster(options_for(GetParam(), true));
+    const auto image = must(cluster.run(cluster.volume(0).create_unnamed({}))).handle;
+    const Bytes data(sector_bytes, 1);
+    const iovec buffer = as_iovec(data);
+    must(cluster.run(image->write(0, {&buffer, 1})));
+    const san::Scope writes{.host = "h0", .operations = {san::Operation::write}};
+    cluster.array().inject({san::Effect::hold_in_fabric, writes, 4s});
+    TaskGroup writing(cluster.world());
+    writing.spawn(image->write(0, {&buffer, 1}));
+    cluster.run_for(1ms);
+    cluster.crash(0);
+    cluster.array().poke(superblock_address, Bytes(2 * MiB));
+
+    FormatOptions options = cluster.options().format;
+    options.force = force;
+    must(cluster.run(format_volume(cluster.world(), cluster.open_device("reformat"), options)));
+    expect_host_shut_out(cluster);
+    std::ignore = cluster.run(writing.join());
+  }
+}
+
 TEST_P(Reformat, GoesOnOverDeadHostsThoughTheSuperblockIsZeros) {
   sim::SimulatedCluster cluster(options_for(GetParam(), true));
   cluster.crash(0);

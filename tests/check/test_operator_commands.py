@@ -161,7 +161,7 @@ def test_status_does_not_wait_for_a_stalled_array(make_lab):
 
 @pytest.mark.parametrize("fencing", ["reservations", "timed"])
 def test_repair_shows_its_plan_and_then_repairs(make_lab, fencing):
-    timed = {"format_options": ["--fencing", "timed", "--max-io-delay", "1s"],
+    timed = {"format_options": ["--fencing", "timed", "--max-io-delay", "1s", "--new-lun"],
              "san_options": {"reservations": "none"}}
     lab = make_lab(hosts=1, stale_window="5s", **(timed if fencing == "timed" else {}))
     host = lab.hosts[0]

@@ -141,7 +141,7 @@ def test_a_full_registry(make_lab, tmp_path):
 def test_a_lun_that_cannot_fence_needs_timed_fencing(tmp_path):
     with San(tmp_path / "san", size="8G", reservations="none") as san:
         assert "--fencing timed" in refusal("format", san.url)
-        run(program("atsfs"), "format", san.url, "--fencing", "timed", "--max-io-delay", "2s")
+        run(program("atsfs"), "format", san.url, "--fencing", "timed", "--max-io-delay", "2s", "--new-lun")
         host = Host("h0", san.url, tmp_path / "host")
         try:
             (host.start().mount / "file").write_text("text")

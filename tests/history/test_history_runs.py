@@ -182,7 +182,7 @@ def test_timed_fencing_is_caught_when_a_stall_outlasts_its_declared_delay(run):
             tenants=1,
             seconds=28,
             stale_window=3,
-            format_arguments="--fencing timed --max-io-delay 2s",
+            format_arguments="--fencing timed --max-io-delay 2s --new-lun",
         ),
         faults,
     )

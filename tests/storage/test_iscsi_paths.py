@@ -168,7 +168,7 @@ def test_a_login_at_another_portal_group_proves_no_old_write_dead(make_lab, remo
     """The address moves to the array's other port, as one may at a failover. With timed fencing
     there is no key whose absence would give that away."""
     lab = make_lab(hosts=0, san_options={"portals": 2}, cache="protected", grace="60s", stale_window="60s",
-                   format_options=["--fencing", "timed", "--max-io-delay", "60s"],
+                   format_options=["--fencing", "timed", "--max-io-delay", "60s", "--new-lun"],
                    bin_directory=Path(__file__).parents[2] / "build-hooks" / "bin")
     first, second = (urlsplit(url).port for url in lab.san.urls)
     with contextlib.closing(Relay(first)) as relay, ThreadPoolExecutor() as writer:

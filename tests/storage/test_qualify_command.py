@@ -35,7 +35,7 @@ def test_tgt_is_refused_with_the_reasons(tgt_url):
 def test_a_lun_without_reservations_is_formatted_only_for_timed_fencing(tmp_path):
     with San(tmp_path, size="1T", reservations="none") as san:
         assert "reservation" in atsfs("format", san.url).stderr
-        succeed("format", san.url, "--fencing", "timed", "--max-io-delay", "1m")
+        succeed("format", san.url, "--fencing", "timed", "--max-io-delay", "1m", "--new-lun")
         assert qualify(san.url, "--force", "--fencing", "timed") == (3, {})
 
 

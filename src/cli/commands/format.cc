@@ -38,6 +38,8 @@ Action define(CLI::App& app) {
   app.add_option("URL", options->url, "The LUN")->required();
   app.add_option("--label", format.label, "A name for the volume");
   app.add_flag("--force", format.force, "Overwrite a LUN that holds data, unless it is in use");
+  app.add_flag("--new-lun", format.new_lun,
+               "No host has ever used the LUN, so timed fencing need not wait for old writes");
   app.add_flag("--skip-qualify", options->skip_qualify,
                "Do not test the LUN first. On one that is not fit, data can be corrupted");
   add_duration_option(app, "--grace", format.grace,

@@ -54,7 +54,9 @@ void SimulatedCluster::format() {
   if (options_.qualified && !options_.array.lio_preemption) {
     options_.format.drains_on = device.info().fingerprint;
   }
-  require_setup(run(format_volume(world_, device, options_.format)), "format");
+  FormatOptions first_format = options_.format;
+  first_format.new_lun = true;
+  require_setup(run(format_volume(world_, device, first_format)), "format");
   close_device(device);
   SectorBytes bytes;
   array_.peek(superblock_address, bytes);
