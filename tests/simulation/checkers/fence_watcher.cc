@@ -38,7 +38,12 @@ void FenceWatcher::observe_cache(bool is_volatile) {
 // A repair ends the slots of dead hosts, and their names with them.
 void FenceWatcher::observe_tool(const san::CommandView& command) {
   std::erase_if(live_names_, [&](const auto& entry) {
-    return command.ranges.front().overlaps({geometry_.slot(entry.first).value, 1});
+    const Sector address = geometry_.slot(entry.first);
+    if (!command.ranges.front().overlaps({address.value, 1})) return false;
+    SectorBytes now;
+    array_.peek(address, now);
+    const auto found = decode<SlotRecord>(now, geometry_, address);
+    return !found || found->record.state != SlotState::live;
   });
 }
 
@@ -64,13 +69,6 @@ void FenceWatcher::observe_power_cut() {
 void FenceWatcher::observe_name(SlotIndex index, const SlotRecord& slot) {
   live_names_.erase(index);
   if (slot.state != SlotState::live || slot.is_joining) return;
-  // We see only hosts' writes. A slot with no author has since been freed by a repair.
-  std::erase_if(live_names_, [&](const auto& entry) {
-    SectorBytes now;
-    array_.peek(geometry_.slot(entry.first), now);
-    const auto found = decode<SlotRecord>(now, geometry_, geometry_.slot(entry.first));
-    return found && !found->stamp.author && found->record.is_reusable();
-  });
   for (const auto& [other, name] : live_names_) {
     require(name != slot.name, "P4", "slots {} and {} are both live as {}", other, index, name);
   }

@@ -160,6 +160,7 @@ SCENARIO(a_map_block_is_not_reused_before_its_free_is_durable) {
     stage.cluster.run_for(stage.window() / 4);
     stage.begin(other.write(block_bytes, 3 * block_bytes));
     stage.cluster.run_for(stage.window() / 4);
+    require(!stage.tripwire.is_armed(), "progress", "record {} was not held in both copies", skip);
     // The other copy would hide the loss of one from everything else.
     for (const check::Finding& finding : require_consistent(stage.cluster).findings) {
       report_broken("P2", "a map block was overwritten while its file had it: " + finding.message);
