@@ -175,3 +175,11 @@
 | An asynchronous read at the end of a file returned 0 after a fence or a delete | review | The kernel's size is raised, so that the read reaches the daemon |
 | A lingering socket, a killed QEMU's memory or a full pipe on stderr stopped the heartbeat (P12) | outside review | They go to threads that nobody waits for ([local-trouble.md](local-trouble.md)) |
 | A second mount under another spelling of the URL fenced the first, and a new list of paths lost every export | outside review | The run directory is named after the LUN's identity |
+| With timed fencing, an old daemon that had read the superblock before an upgrade mounted the converted volume | review; shown with the real old program | The conversion gives the slots a new magic |
+| One bad read of a region during an upgrade left its free blocks trusted to be zeros (P6); a run of them left new map blocks marked free (P2) | review | A record is damaged only if it reads the same twice |
+| One unreadable sector left a volume half converted, which neither program could repair | review | The last step passes over it |
+| An upgrade made an unused place of a wiped lease and inode, and the next new file took it | review | They stay damage if the root page shows data |
+| A wiped root page gave size 0 between a new file's first close and its release | review | The close records that there is a root page |
+| A repair gave a file with no lease and no root page its predecessor's records, under its own name | review | Such a file is set aside |
+| A format for timed fencing did not wait for the writes of a volume whose superblocks and slots were wiped | review | It always waits, unless given `--new-lun` |
+| A resend that a full thin array refused fenced the host | review | It waits for room |

@@ -45,9 +45,8 @@ before it reads the superblock. So the conversion writes the number first, then 
 and only then trusts that the slots are idle. If a host got in after all, it puts the old superblock
 back. It also looks once before it fences, so as not to stop guests that have just started.
 
-With timed fencing there are no keys, and it waits instead. An old daemon that is paused for longer
-than that, between reading the superblock and taking a slot, would join the converted volume. That is
-the assumption of timed fencing, and no weaker than a repair's.
+With timed fencing there are no keys, and it waits instead. That did not keep out an old daemon whose paths were
+down for longer, so the conversion [now closes the slots](reviews-of-the-disk.md) to it as well.
 
 **A crashed host's journal is refused, not replayed.** Replay would need the old journal and the old
 maps, a second copy of the most delicate code, to be run once. Translating the journal in place cannot

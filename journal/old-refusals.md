@@ -10,7 +10,7 @@ the array's last refusal until a write succeeded, and gave it to every caller me
 own, but waits for its file's latest, and that was the record of the first write which had just been refused.
 
 The stall, the volatile cache and the two paths of the report are not needed. We suspected the resending of unflushed
-writes, but a refused resend fences the host, and these were healthy. `an_array_with_room_again_refuses_nothing` shows the
+writes, but a refused resend then fenced the host, and these were healthy. `an_array_with_room_again_refuses_nothing` shows the
 fault at the first try. We have no record of the original run, so that it is the same fault rests on the symptoms.
 
 Nothing had caught it because the simulation excused any ENOSPC once any command had failed, and the histories never had a

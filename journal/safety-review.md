@@ -96,15 +96,10 @@ The reader mark left by an unseen release was real, and is fixed ([claims-in-dou
 | It did not look for live hosts if the superblock was zeros, and nor did `qualify --force` | `Reformat.RefusesLiveHosts...`, `Qualify.OnlyReadsAMountedVolume...` |
 | With timed fencing, a host that was cut off during a format wrote its slot again and went on | `Reformat.ShutsOutAHostThatWasCutOffThroughout` |
 
-## Still open
+## Left open then
 
-Each of these needs damage from outside, which no promise covers, and each can give a wrong answer.
-Wiped leaves and leases were on this list until [zeros became damage](zeros-are-damage.md).
-
-- **A repair can still give a file its predecessor's records** if the lease and both copies of the
-  predecessor's root page are all lost while the dead host's journal still has them.
-- **`format --force` cannot see the hosts of a timed volume whose slots are wiped** along with both
-  superblocks. They end at their next heartbeat, but it does not wait for their last writes.
+Wiped leaves and leases went when [zeros became damage](zeros-are-damage.md). A repair's use of a
+predecessor's records, and a format over a timed volume with no slots, went in [a later review](reviews-of-the-disk.md).
 
 ## Tests that were changed after they were first committed
 

@@ -27,5 +27,5 @@ the protection.
 **A wrong guess.** That the checkpoint could use the lease's own claim. That needs the image's lock,
 which a release holds while it waits for a write, which may be waiting for this very checkpoint.
 
-**Not covered.** A reader with no lease, in the second between a new file's first close and the flag. And
+**Added later.** A close [now sets the flag too](reviews-of-the-disk.md), since a peer's `stat` may follow at once. And
 a wiped *leaf*, which [came later](zeros-are-damage.md).

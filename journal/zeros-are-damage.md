@@ -80,9 +80,6 @@ conversion would turn wiped leaves into sound holes.
 
 ## What zeros can still do
 
-- Both copies of a root page, wiped before the lease has `has_root`: for a second after a new file's first
-  close, a reader with no lease sees an empty file. It takes two separate MiB, unless the volume has fewer
-  than 256 files.
 - A line of `atsfs events` vanishes without a word.
-- What was wiped in format 1's tables becomes an unused record in the upgrade. `check` finds it as before.
+- A bucket or an xattr record that was wiped in format 1 becomes an unused one in the upgrade. `check` finds a lost name as before.
 - Image data has no checksums.

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "base/hooks.h"
+#include "layout/slot.h"
 #include "layout/unused.h"
 #include "tests/check/scene.h"
 #include "upgrade/convert.h"
@@ -120,6 +121,12 @@ class OldScene : public Scene {
   }
 
   void turn_back_tables() {
+    for (SlotIndex index; index.value < geometry().slot_count(); ++index) {
+      Bytes bytes = bytes_at(geometry().slot(index), 1);
+      Encoder{std::span(bytes).subspan(sizeof(Envelope::checksum))}(SlotRecord::format_one_magic);
+      seal(bytes);
+      array().poke(geometry().slot(index), bytes);
+    }
     for (Extent table : tables_of_files(geometry())) {
       for (Sector sector = table.first; sector < table.first + table.sectors; ++sector) {
         if (open_envelope(bytes_at(sector, 1))->stamp.version == 0) wipe(sector);
