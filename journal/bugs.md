@@ -183,3 +183,4 @@
 | A repair gave a file with no lease and no root page its predecessor's records, under its own name | review | Such a file is set aside |
 | A format for timed fencing did not wait for the writes of a volume whose superblocks and slots were wiped | review | It always waits, unless given `--new-lun` |
 | A resend that a full thin array refused fenced the host | review | It waits for room |
+| An exclusive lock of a whole image was granted while a guest ran on another host, and the other way round | review | Each reads the other's record ([locks.md](locks.md)) |

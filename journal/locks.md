@@ -69,9 +69,14 @@ commits to one database. None was lost and none timed out. It took 27 s, on a ma
 ## QEMU stays out
 
 Its shared one-byte locks and its probes come in a migration's downtime, and the leases already exclude
-for them. So they stay in the host's table. The cost is one exception: an exclusive lock of a whole image on one host does not meet
-a QEMU on another. Making such a lock take the writer lease would close that, but then no other host could unlink or truncate a
-locked lock file, which programs do.
+for them. So they stay in the host's table. At first an exclusive lock of a whole image on one host did not meet
+a QEMU on another, and a review had both granted. Now each writes its own record and then reads the other's: the guest takes its lease and reads the
+lock record, and the locker enters that record and reads the lease. That adds one read to each lease that QEMU takes, and two to an exclusive lock
+that covers byte 101 or 201. Not built:
+
+- *Such a lock takes the writer lease.* Then no other host could unlink or truncate a locked lock file, which programs do.
+- *Every writer counts as holding byte 101.* It needs no flag in the lease, but whoever had created a lock file and kept it open would shut every other host out.
+- *QEMU's bytes enter the record.* That is two more compare-and-writes on each side of a migration, and only 64 hosts could share a backing file.
 
 ## Waiting in turn
 

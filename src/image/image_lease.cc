@@ -63,6 +63,7 @@ Task<Status> Image::take_lease(Purpose purpose, Duration deadline) {
   }
 
   if (lease_.is_foreground_writer() || (was_writer && purpose == Purpose::tidy)) {
+    if (purpose == Purpose::lock) CO_TRY(co_await lease_.note_lock());
     co_return session_.alive();
   }
   if (was_writer && failed_with(health_, Code::stale)) co_return health_;

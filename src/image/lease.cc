@@ -122,6 +122,7 @@ Task<Status> Lease::acquire(Purpose purpose, Duration deadline) {
     if (!standing_.writer) ++next.tenure;
     next.writer = self;
     next.background = purpose == Purpose::tidy;
+    next.is_locked = purpose == Purpose::lock && session_.has(Feature::locks);
     if (next.background) return;
     note_hold(next);
     // A source that takes its image back may only have been restarted, and still be migrating.
@@ -228,6 +229,11 @@ Task<Status> Lease::amend(Amend change) {
     return Decision::write;
   };
   co_return co_await claim_.update(decide);
+}
+
+Task<Status> Lease::note_lock() {
+  if (claim_->is_locked || !session_.has(Feature::locks)) co_return ok();
+  co_return co_await amend([](LeaseRecord& next) { next.is_locked = true; });
 }
 
 Task<Status> Lease::raise_reuse_count() {

@@ -39,6 +39,8 @@ class Lease {
   Task<Status> end_doubt();
   Task<Status> destroy();
 
+  // For a writer that already had the lease when it was asked for outright.
+  Task<Status> note_lock();
   Task<Status> raise_reuse_count();
   // Makes every record journalled so far void for this file.
   Task<Status> renew(bool has_root);

@@ -62,6 +62,10 @@ struct LeaseRecord {
   Tenure last_held_in;  // by `last_holder`
   Hold earlier_hold;    // by the host before it
 
+  // With Feature::locks. The writer asked for it outright, as a guest does by QEMU's lock, and has
+  // not merely changed the file.
+  bool is_locked = false;
+
   // No host's own use of the lease changes what this says to it.
   Hold last_hold_by_other_than(HostTag host) const {
     return last_holder == host ? earlier_hold : Hold{last_holder, last_held_in};
@@ -71,7 +75,7 @@ struct LeaseRecord {
     codec(self.generation, self.in_use, self.writer, self.tenure, self.background, self.reuse_count,
           self.tidy_due, self.damaged, self.successor, self.successor_deadline, self.last_holder,
           self.awaits_release, self.taken_back, self.readers, self.has_root);
-    codec(self.last_held_in, self.earlier_hold);
+    codec(self.last_held_in, self.earlier_hold, self.is_locked);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

@@ -1,6 +1,7 @@
 #include "locks/file_locks.h"
 
 #include "base/hooks.h"
+#include "locks/remote_guests.h"
 
 namespace atsfs {
 namespace {
@@ -155,7 +156,7 @@ Task<Result<bool>> FileLocks::try_once(Handle& handle, ByteLock wanted, Waiter* 
   auto permit = co_await changing_.acquire();
   if (table_->conflict_with(wanted)) co_return false;
   if (waiter && session_.runtime().now() < waiter->next_attempt_) co_return false;
-  const Result<bool> granted = co_await claim(wanted, waiter);
+  const Result<bool> granted = co_await claim_unless_a_guest_has_it(wanted, waiter);
   if (!granted || !*granted) co_return granted;
 
   handle.user().amend([](Token& token) { token.has_lock = true; });
@@ -196,6 +197,40 @@ std::optional<Roster::Obstacle> FileLocks::find_earlier_waiter(const Roster& ros
     }
   }
   return std::nullopt;
+}
+
+Task<Result<std::optional<LockedRange>>> FileLocks::find_guest(LockedRange wanted) {
+  auto admitted = co_await traffic_.admit();
+  co_return co_await find_remote_guest(image_->context(), image_->id(), wanted);
+}
+
+Task<Status> FileLocks::check_guest_is_welcome(ByteRange byte) {
+  const auto holder = co_await find_remote_holder({byte});
+  // Nobody can have a lock from a damaged record.
+  if (!failed_with(holder, Code::damaged)) CO_TRY(holder);
+  if (!holder || !*holder || !guard("guest_meets_a_remote_lock")) co_return ok();
+  co_return fail(Code::busy, "another host has locked this image; see 'atsfs inspect locks'");
+}
+
+// The second look decides. The first keeps a waiter's attempts out of the record, where a
+// migration's target would meet them.
+Task<Result<bool>> FileLocks::claim_unless_a_guest_has_it(const ByteLock& wanted, Waiter* waiter) {
+  CO_ASSIGN(const std::optional<LockedRange> guest, co_await find_guest(wanted.lock()));
+  if (!guest) {
+    CO_ASSIGN(const bool granted, co_await claim(wanted, waiter));
+    if (!granted) co_return false;
+    const auto found = co_await find_guest(wanted.lock());
+    if (found && !*found) co_return true;
+    untidy_ = true;
+    CO_TRY(found);
+  }
+  if (waiter) {
+    // Others would yield to its place in line, though it cannot have the lock.
+    untidy_ |= std::exchange(waiter->awaited_, std::nullopt).has_value();
+    waiter->note_refusal(true);
+  }
+  CO_TRY(co_await settle_locked());
+  co_return false;
 }
 
 // The one step that adds to the record.

@@ -73,8 +73,12 @@ class FileLocks {
   // False if a process here or another host stands in the way. Code::too_large if the record is
   // full, and Code::unsupported if the volume has no such records yet.
   Task<Result<bool>> try_lock(Handle& handle, ByteLock wanted, Waiter* waiter = nullptr);
-  // A lock of another host that conflicts with `wanted`.
+  // A lock of another host that conflicts with `wanted`, other than QEMU's.
   Task<Result<std::optional<LockedRange>>> find_remote_holder(LockedRange wanted);
+  // A lock of QEMU's on another host that does. See remote_guests.h.
+  Task<Result<std::optional<LockedRange>>> find_guest(LockedRange wanted);
+  // For a guest that has just taken its lease. Code::busy if another host has locked `byte`.
+  Task<Status> check_guest_is_welcome(ByteRange byte);
   // After locks have left the table: lets other hosts have them. If it fails, it is tried again.
   Task<Status> settle();
 
@@ -92,6 +96,7 @@ class FileLocks {
   std::optional<Roster::Obstacle> find_earlier_waiter(const Roster& roster, const ByteLock& wanted,
                                                       const Waiter* waiter) const;
   Task<Result<bool>> try_once(Handle& handle, ByteLock wanted, Waiter* waiter);
+  Task<Result<bool>> claim_unless_a_guest_has_it(const ByteLock& wanted, Waiter* waiter);
   Task<Result<bool>> claim(const ByteLock& wanted, Waiter* waiter);
   Result<Decision> grant(LockRecord& next, Roster roster, LockedRange wanted, const Waiter* waiter);
   Decision enqueue(LockRecord& next, Roster roster, LockedRange wanted, Waiter& waiter);

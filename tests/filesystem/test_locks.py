@@ -14,7 +14,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from mounted import (
-    NOBODY, QEMU_WRITES, conflicting_lock, doomed, fails_with, opened, pattern, run, set_lock,
+    NOBODY, QEMU_FORBIDS_WRITERS, QEMU_WRITES, conflicting_lock, doomed, fails_with, opened, pattern,
+    run, set_lock, succeeds,
 )
 from processes import ROOT, wait_until
 
@@ -128,6 +129,62 @@ def test_qemus_locks_stay_out_of_the_record(pair, here):
             assert conflicting_lock(image, 300 + 2 * (byte % 100) - byte) is None
         set_lock(image, fcntl.F_UNLCK, QEMU_WRITES)
         assert lock_record(pair, here / "image") == before
+
+
+@pytest.mark.parametrize("byte", [QEMU_WRITES, QEMU_FORBIDS_WRITERS])
+@pytest.mark.parametrize("has_written", [False, True])
+def test_a_lock_of_a_whole_image_meets_a_guest_on_another_host(here, there, byte, has_written):
+    (here / "image").touch()
+    with opened(here / "image") as guest, opened(there / "image") as tool:
+        set_lock(tool, fcntl.F_WRLCK, 0, 0)
+        with fails_with(errno.EAGAIN):
+            set_lock(guest, fcntl.F_RDLCK, byte)
+        os.write(tool, b"the refused guest has kept no lease")
+        set_lock(tool, fcntl.F_UNLCK, 0, 0)
+    with opened(here / "image") as guest, opened(there / "image") as tool:
+        if has_written and byte == QEMU_WRITES:
+            os.write(guest, b"a change alone is no lock")
+            set_lock(tool, fcntl.F_WRLCK, 0, 0)
+            set_lock(tool, fcntl.F_UNLCK, 0, 0)
+        set_lock(guest, fcntl.F_RDLCK, byte)
+        assert conflicting_lock(tool, 0, 0) == (fcntl.F_RDLCK, byte, 1)
+        with fails_with(errno.EAGAIN):
+            set_lock(tool, fcntl.F_WRLCK, 0, 0)
+        set_lock(tool, fcntl.F_WRLCK, 0, 100)
+        set_lock(tool, fcntl.F_RDLCK, 0, 0)
+        with ThreadPoolExecutor(1) as thread:
+            waiting = thread.submit(set_lock, tool, fcntl.F_WRLCK, 0, 0, fcntl.F_OFD_SETLKW)
+            is_granted_early = bool(wait([waiting], 0.3).done)
+            set_lock(guest, fcntl.F_UNLCK, byte)
+            waiting.result()
+        assert not is_granted_early
+
+
+@pytest.mark.parametrize("guard, locks", [
+    ("lock_meets_a_remote_guest", [(fcntl.F_RDLCK, QEMU_WRITES, 1), (fcntl.F_WRLCK, 0, 0)]),
+    ("guest_meets_a_remote_lock", [(fcntl.F_WRLCK, 0, 0), (fcntl.F_RDLCK, QEMU_WRITES, 1)]),
+])
+def test_without_its_guard_a_guest_and_a_tool_both_have_the_image(make_lab, monkeypatch, guard, locks):
+    monkeypatch.setenv("ATSFS_REMOVE_GUARD", guard)
+    first, second = (host.mount / "image" for host in make_lab(bin_directory=ROOT / "build-hooks/bin").hosts)
+    first.touch()
+    with opened(first) as ours, opened(second) as theirs:
+        set_lock(ours, *locks[0])
+        set_lock(theirs, *locks[1])
+
+
+def test_a_guest_and_a_tool_that_race_never_both_win(here, there):
+    def attempt(file, *lock):
+        return succeeds(lambda: set_lock(file, *lock))
+
+    (here / "image").touch()
+    with opened(here / "image") as guest, opened(there / "image") as tool, ThreadPoolExecutor(2) as threads:
+        for _ in range(200):
+            guests = threads.submit(attempt, guest, fcntl.F_RDLCK, QEMU_WRITES)
+            tools = threads.submit(attempt, tool, fcntl.F_WRLCK, 0, 0)
+            assert [guests.result(), tools.result()] != [True, True]
+            for file in (guest, tool):
+                set_lock(file, fcntl.F_UNLCK, 0, 0)
 
 
 def test_the_shells_lock_files(here, there):

@@ -1,5 +1,6 @@
 """Stock QEMU hands an image from host to host, and never has two writers on it."""
 
+import fcntl
 import itertools
 
 import pytest
@@ -163,6 +164,19 @@ def test_second_guest_is_refused_on_any_host_even_while_the_first_is_paused(make
         assert_second_guest_is_refused(fleet, host, second)
     machine.qmp("cont")
     machine.wait_for_progress().finish_load()
+
+
+@both_paths
+def test_a_guest_and_a_lock_of_its_whole_image_on_another_host_exclude_each_other(make_fleet, disk):
+    fleet = make_fleet()
+    machine = running_guest(fleet, disk)
+    with open(fleet.lab.hosts[1].mount / "disk", "r+b") as image:
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(image, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        machine.wait_for_progress().finish_load()
+        machine.kill()
+        fcntl.lockf(image, fcntl.LOCK_EX)
+        assert_second_guest_is_refused(fleet, fleet.lab.hosts[0], disk)
 
 
 def test_without_locks_there_is_still_one_writing_host(make_fleet):

@@ -1,6 +1,7 @@
 #include "serve/export/image_hold.h"
 
 #include "base/hooks.h"
+#include "locks/file_locks.h"
 
 namespace atsfs::vhost {
 
@@ -30,6 +31,11 @@ Task<Status> ImageHold::take(Access access, pid_t guest) {
   if (writing) locks_->lock(lock_on(qemu_writes, false, guest));
   locks_->lock(lock_on(qemu_forbids_writers, false, guest));
   Status status = co_await handle_->set_access(access);
+  if (status) {
+    const std::shared_ptr<FileLocks> locks = volume_->locks(*handle_, locks_);
+    status = co_await locks->check_guest_is_welcome(writing ? qemu_writes : qemu_forbids_writers);
+    if (!status) (void)co_await handle_->set_access(Access::none);  // which is tried again
+  }
   if (!status) unlock();
   co_return status;
 }

@@ -53,6 +53,9 @@ Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock q
     running.add(wanted.user);
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
     CO_ASSIGN(conflict, co_await locks->find_remote_holder(wanted.lock()));
+    if (!conflict) {
+      CO_ASSIGN(conflict, co_await locks->find_guest(wanted.lock()));
+    }
   }
   if (conflict) {
     auto [first, last] = conflict->range;
@@ -149,9 +152,16 @@ Migration migration_of(const Opening& opening) {
 Task<Status> take_lease(Opening& opening, const ByteLock& lock) {
   ByteLocks after = *opening.file.locks;
   after.lock(lock);
+  const Access before = opening.access();
   CO_TRY(co_await set_access(opening, after.access_for(opening.id())));
-  if (lock.range != qemu_writes) co_return ok();
-  const Status allowed = opening.handle->begin_run(migration_of(opening));
+  Status allowed;
+  if (opening.access() > before) {
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    allowed = co_await locks->check_guest_is_welcome(lock.range);
+  }
+  if (allowed && lock.range == qemu_writes) {
+    allowed = opening.handle->begin_run(migration_of(opening));
+  }
   if (!allowed) CO_TRY(co_await give_up_unlocked_leases(opening.file));
   co_return allowed;
 }

@@ -1,0 +1,47 @@
+#include "locks/remote_guests.h"
+
+#include "base/hooks.h"
+#include "image/file_records.h"
+#include "image/lease_rules.h"
+#include "locks/byte_locks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr LockedRange writers_lock{qemu_writes}, readers_lock{qemu_forbids_writers};
+constexpr int max_attempts = 8;
+
+}  // namespace
+
+Task<Result<std::optional<LockedRange>>> find_remote_guest(ImageContext& context, FileId file,
+                                                           LockedRange wanted) {
+  const bool meets_writer = wanted.conflicts_with(writers_lock);
+  const bool meets_readers = wanted.conflicts_with(readers_lock);
+  if (!(meets_writer || meets_readers) || !guard("lock_meets_a_remote_guest")) {
+    co_return std::nullopt;
+  }
+  const Incarnation self = context.session.self();
+  // Those that have ended. A restarted daemon may have taken their place since the lease was read.
+  Incarnation ended_writer;
+  decltype(LeaseRecord::readers) ended_readers{};
+  for (int attempt = 0; attempt < max_attempts; ++attempt) {
+    const Result<FileRecords> records = co_await read_file(context.session, file);
+    if (failed_with(records, Code::stale)) co_return std::nullopt;
+    CO_TRY(records);
+    LeaseRecord lease = records->lease;
+    if (!meets_writer || !lease.is_locked || lease.writer == self) lease.writer = {};
+    if (!meets_readers) lease.readers = {};
+    lease.readers[self.slot.value] = 0;
+    if (lease.writer == ended_writer && lease.readers == ended_readers) co_return std::nullopt;
+
+    CO_TRY(co_await context.registry.refresh(lease.writer));
+    if (!context.registry.has_ended(lease.writer)) co_return writers_lock;
+    if (!is_all_zeros(lease.readers)) CO_TRY(co_await context.registry.refresh());
+    if (find_other_reader(lease, context.registry, self)) co_return readers_lock;
+    ended_writer = lease.writer;
+    ended_readers = lease.readers;
+  }
+  co_return fail(Code::not_ready, "the file's lease keeps changing; try again");
+}
+
+}  // namespace atsfs

@@ -1,0 +1,20 @@
+// QEMU's locks on other hosts, as their leases show them: a writer that asked outright holds byte
+// 101, and a reader byte 201.
+//
+// A guest takes its lease and then reads the lock record. Any other locker enters that record and
+// then calls this. So at least one of them sees the other.
+#pragma once
+
+#include <optional>
+
+#include "image/context.h"
+#include "layout/locks.h"
+
+namespace atsfs {
+
+// One that conflicts with `wanted`. It costs nothing unless that is exclusive and covers such a
+// byte.
+Task<Result<std::optional<LockedRange>>> find_remote_guest(ImageContext& context, FileId file,
+                                                           LockedRange wanted);
+
+}  // namespace atsfs
