@@ -38,6 +38,7 @@ SCENARIOS = {
     "fleet": (scenarios_fleet.calm_fleet, FRONT_ENDS, LATENCIES),
     "failures": (scenarios_fleet.failures, FRONT_ENDS, LATENCIES),
     "handoff": (scenarios_fleet.handoff, FRONT_ENDS, ["200us"]),
+    "restart": (scenarios_fleet.restart, ["fuse"], LATENCIES),
     "mount": (scenarios_fleet.mount_and_check, ["fuse"], LATENCIES),
     "neighbour": (scenarios_tails.neighbour, FRONT_ENDS, LATENCIES),
     "slow-fsync": (scenarios_tails.slow_fsync, FRONT_ENDS, LATENCIES),

@@ -172,6 +172,22 @@ def handoff(contest):
             contest.record(subject, **figures)
 
 
+def restart(contest):
+    """The daemon of one of the fleet's hosts is killed under load, and started again at once."""
+    fleet = Fleet(contest, 2)
+    setting = fleet.setting | {"hosts": 1}
+
+    def kill_and_start(host):
+        time.sleep(0.5)
+        host.kill_daemon().start()
+
+    with contest.subjects(["atsfs"], **setting) as subjects:
+        for subject in contest.turns(subjects):
+            again = partial(kill_and_start, subject.lab.hosts[0])
+            measured = contest.measure(subject, {0: fleet.streams[0]}, 2, again)
+            contest.record(subject, pause_ms=measured.traffic["fleet"].latencies().percentile(100))
+
+
 def mount_and_check(contest):
     """One mount, 48 at once, and a full check."""
 

@@ -75,6 +75,7 @@ TARGETS = [
     cost("handoff", "Handoff of 4 TiB, p99 ms", "p99_ms_4t", bound=20),
     cost("handoff", "Drain of 125 images, one at a time, s", "drain_s_1", bound=2),
     cost("handoff", "Drain of 125 images, four at a time, s", "drain_s_4", bound=2),
+    cost("restart", "Longest wait of a request, with 125 images open, ms", "pause_ms", bound=500),
     cost("mount", "Mount alone, s", "mount_s", bound=2),
     cost("mount", "48 mounts at once, s", "mount_all_s", bound=2),
     cost("mount", "Full check, s", "check_s", bound=60),

@@ -184,3 +184,5 @@
 | A format for timed fencing did not wait for the writes of a volume whose superblocks and slots were wiped | review | It always waits, unless given `--new-lun` |
 | A resend that a full thin array refused fenced the host | review | It waits for room |
 | An exclusive lock of a whole image was granted while a guest ran on another host, and the other way round | review | Each reads the other's record ([locks.md](locks.md)) |
+| A crash, restart or upgrade of the daemon ended every guest on the mount | the review of platforms | A keeper holds the mount, and the next daemon goes on from a shared table |
+| A file that was open while another was renamed onto its name was freed under its reader, if the daemon died between the rename's commit and its unlock | `test_a_change_is_made_once_wherever_its_daemon_dies`, before it was released | Adoption finishes the rename first |

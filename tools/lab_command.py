@@ -6,6 +6,7 @@ out of date once a host has been started by hand.
 
 import argparse
 import contextlib
+import fcntl
 import json
 import os
 import shutil
@@ -15,17 +16,20 @@ import sys
 from pathlib import Path
 
 from lab import Lab
-from lab_host import device_number
+from lab_host import RESTART, Host, device_number
 from processes import is_running, wait_until
 from san import San, SanError
 
+PROGRAMS = ("atsfs", "atsfs-keeper", "atsfs-san")
+MOUNT_OPTIONS = ["--metrics", "127.0.0.1:0"]
 
-def servers():
-    """Yields the pid and the arguments of each daemon and SAN, relative paths made absolute."""
+
+def servers(commands):
+    """Yields the pid and the arguments of each daemon, keeper and SAN, with absolute paths."""
     for process in Path("/proc").glob("[0-9]*"):
         try:
             words = (process / "cmdline").read_text(errors="replace").split("\0")
-            if Path(words[0]).name in ("atsfs", "atsfs-san") and words[1] in ("mount", "serve"):
+            if Path(words[0]).name in PROGRAMS and words[1] in commands:
                 start = (process / "cwd").readlink()
                 paths = [os.path.normpath(start / word) for word in words[2:] if word]
                 yield int(process.name), {*words, *paths}
@@ -33,8 +37,8 @@ def servers():
             continue
 
 
-def processes_using(*names):
-    return [pid for pid, arguments in servers() if arguments & set(map(str, names))]
+def processes_using(*names, commands=("mount", "keep", "serve")):
+    return [pid for pid, arguments in servers(commands) if arguments & set(map(str, names))]
 
 
 def mountpoints_in(directory):
@@ -71,6 +75,7 @@ def wake(directory):
 def end_lab(directory):
     urls, mounts = wake(directory / "san"), mountpoints_in(directory)
     end_processes(processes_using(*urls, *mounts), patience=15 if urls else 0)
+    end_processes(processes_using(*mounts))  # keepers that have just been replaced
     for mount in filter(device_number, mounts):
         subprocess.run(["fusermount3", "-uz", mount], check=True)
     end_processes(processes_using(directory / "san"))
@@ -80,7 +85,7 @@ def end_lab(directory):
 def up(options):
     directory = options.directory.resolve()
     san, description = directory / "san", directory / "lab.json"
-    if processes_using(san, *mountpoints_in(directory)):
+    if processes_using(san, *mountpoints_in(directory), commands=("mount", "serve")):
         sys.exit(f"there is a lab in {directory}. End it with: ./dev lab down {directory}")
     if (san / "lun").is_dir():  # of a lab that has ended, or was killed
         end_lab(directory)
@@ -91,11 +96,30 @@ def up(options):
     size = options.size or ("2T" if options.region_size else "200T")
     lab = Lab(
         directory, options.hosts, size, options.stale_window, options.region_size,
-        options.latency, options.cache, mount_options=["--metrics", "127.0.0.1:0"],
+        options.latency, options.cache, mount_options=MOUNT_OPTIONS,
         grace=options.grace,
     ).start()
     description.write_text(json.dumps(lab.describe(), indent=2) + "\n")
     print(f"{lab.url} is mounted on {directory}/h*/mnt. See {description}.")
+
+
+def restart(options):
+    description = options.directory.resolve() / "lab.json"
+    lab = json.loads(description.read_text())
+    entry = next((host for host in lab["hosts"] if host["name"] == options.host), None)
+    if not entry:
+        sys.exit(f"{description} has no host {options.host}")
+    host = Host(options.host, lab["device"], Path(entry["mount"]).parent, MOUNT_OPTIONS)
+    for host.pid in processes_using(host.mount, commands=["mount"]):
+        host.kill_daemon(signal.SIGKILL if options.kill else RESTART)
+    host.start()
+    with description.open("r+") as file:  # other hosts may be restarting too
+        fcntl.flock(file, fcntl.LOCK_EX)
+        lab = json.load(file)
+        next(each for each in lab["hosts"] if each["name"] == host.name)["pid"] = host.pid
+        file.seek(0)
+        file.write(json.dumps(lab, indent=2) + "\n")
+        file.truncate()
 
 
 def down(options):
@@ -120,6 +144,11 @@ def main():
     start.add_argument("--latency", metavar="TIME", help="that the array adds to each command")
     start.add_argument("--cache", choices=["volatile", "protected"], default="volatile")
     start.set_defaults(run=up)
+    again = commands.add_parser("restart", help="restart a daemon as its service manager would")
+    again.add_argument("directory", metavar="DIR", type=Path)
+    again.add_argument("host", metavar="HOST")
+    again.add_argument("--kill", action="store_true", help="with SIGKILL, as after a crash")
+    again.set_defaults(run=restart)
     end = commands.add_parser("down", help="unmount a lab's hosts, and end its SAN")
     end.add_argument("directory", metavar="DIR", type=Path)
     end.set_defaults(run=down)

@@ -8,8 +8,12 @@ import signal
 import socket
 import subprocess
 from pathlib import Path
+from signal import SIGKILL
 
 from processes import is_running, program, wait_until
+
+RESTART = signal.SIGUSR2  # what a service manager sends
+SENT_BY_TESTS = (signal.SIGKILL, signal.SIGTERM, RESTART)
 
 
 def device_number(mountpoint):
@@ -60,7 +64,7 @@ class Host:
     def crashed(self):
         """Whether its latest process died of a signal that no test sends."""
         code = self.process.poll() if self.process else None
-        return code is not None and code < 0 and -code not in (signal.SIGKILL, signal.SIGTERM)
+        return code is not None and code < 0 and -code not in SENT_BY_TESTS
 
     def is_mounted(self):
         """Whether the daemon serves its mountpoint now, and is not fenced."""
@@ -120,6 +124,14 @@ class Host:
         if self.is_running():
             os.kill(self.pid, number)
 
+    def keepers(self):
+        """The processes that hold its mount while it has no daemon. There is one, or none."""
+        def is_keeper(process):
+            with contextlib.suppress(OSError):
+                return (process / "comm").read_text() in ("exe\n", "atsfs-keeper\n") and (
+                    process / "cmdline").read_bytes().split(b"\0")[1:3] == [b"keep", bytes(self.mount)]
+        return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_keeper(process)]
+
     def pause(self):
         self.signal(signal.SIGSTOP)
 
@@ -131,10 +143,22 @@ class Host:
         wait_until(lambda: not self.is_running(), f"{self.name} to exit", seconds)
         return self.process.returncode if self.process else None
 
-    def kill(self):
-        """As in a crash: the dead mount stays until start() or remove()."""
-        self.signal(signal.SIGKILL)
+    def kill_daemon(self, number=SIGKILL):
+        """The keeper lives on, so open files wait for start()."""
+        self.signal(number)
+        self.resume()
         self.wait_for_exit()
+        return self
+
+    def kill(self):
+        """The keeper too, so open files fail. The dead mount stays until start() or remove()."""
+        with contextlib.suppress(ProcessLookupError):
+            if self.is_running():
+                os.killpg(self.pid, signal.SIGKILL)
+        self.wait_for_exit()
+        for keeper in self.keepers():  # of an earlier daemon
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(keeper, signal.SIGKILL)
 
     def stop(self):
         """An orderly unmount. Raises unless the daemon gave everything back."""
@@ -144,7 +168,7 @@ class Host:
             raise RuntimeError(f"{self.name} exited with {code}:\n{self.log_tail()}")
 
     def restart(self):
-        """A crash, unless it has already stopped, and a new daemon."""
+        """A kill(), unless it has already stopped, and a new daemon."""
         self.kill()
         return self.start()
 

@@ -12,11 +12,21 @@ std::optional<ByteLock> ByteLocks::conflict_with(const ByteLock& wanted) const {
 }
 
 void ByteLocks::lock(const ByteLock& wanted) {
-  unlock(wanted.owner, wanted.range);
+  cut_out(wanted.owner, wanted.range);
   locks_.push_back(wanted);
+  tell_watcher();
 }
 
 void ByteLocks::unlock(LockOwner owner, ByteRange range) {
+  cut_out(owner, range);
+  tell_watcher();
+}
+
+void ByteLocks::tell_watcher() const {
+  if (on_change_) on_change_();
+}
+
+void ByteLocks::cut_out(LockOwner owner, ByteRange range) {
   std::vector<ByteLock> kept;
   for (const ByteLock& held : locks_) {
     auto keep = [&](ByteRange part) { kept.emplace_back(held).range = part; };
@@ -32,10 +42,12 @@ void ByteLocks::unlock(LockOwner owner, ByteRange range) {
 
 void ByteLocks::drop_opening(OpeningId opening) {
   std::erase_if(locks_, [&](const ByteLock& held) { return held.opening == opening; });
+  tell_watcher();
 }
 
 void ByteLocks::drop_life(Incarnation ended) {
   std::erase_if(locks_, [&](const ByteLock& held) { return held.life == ended; });
+  tell_watcher();
 }
 
 void ByteLocks::pass_to(Incarnation heir) {

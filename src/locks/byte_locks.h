@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -44,6 +45,12 @@ struct ByteLock {
 
 class ByteLocks {
  public:
+  ByteLocks() = default;
+  ByteLocks(const ByteLocks& other) : locks_(other.locks_) {}  // nobody watches a copy
+
+  // Called after each change, before anything can come of it.
+  void watch(std::function<void()> on_change) { on_change_ = std::move(on_change); }
+
   std::optional<ByteLock> conflict_with(const ByteLock& wanted) const;
   // Replaces whatever the owner held in that range.
   void lock(const ByteLock& wanted);
@@ -67,7 +74,11 @@ class ByteLocks {
   Access access_for(OpeningId opening) const;
 
  private:
+  void cut_out(LockOwner owner, ByteRange range);
+  void tell_watcher() const;
+
   std::vector<ByteLock> locks_;
+  std::function<void()> on_change_;
 };
 
 }  // namespace atsfs

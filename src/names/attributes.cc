@@ -141,19 +141,24 @@ Task<Result<std::vector<std::string>>> FileAttributes::list_xattrs(FileId file) 
 }
 
 Task<Status> FileAttributes::set_xattr(FileId file, std::string name,
-                                       std::optional<std::string> value, XattrMode mode) {
+                                       std::optional<std::string> value, XattrMode mode,
+                                       CommitNote* note) {
   if (name.empty()) co_return fail(Code::invalid, "an attribute needs a name");
   CO_TRY(co_await read_file(session_, file));
-  Claim<XattrRecord> claim(session_, xattr_address(context_.geometry(), file.index, name));
+  const Sector address = xattr_address(context_.geometry(), file.index, name);
+  Claim<XattrRecord> claim(session_, address);
   bool retrying = false;
-  co_return co_await claim.load_and_update([&](XattrRecord& next) -> Result<Decision> {
+  Status status = co_await claim.load_and_update([&](XattrRecord& next) -> Result<Decision> {
     if (next.generation > file.generation) return fail(file_is_gone());
     if (next.generation < file.generation) next = {file.generation};
     ASSIGN(Decision decision,
            edit_xattrs(next.xattrs, name, value, mode, std::exchange(retrying, true)));
+    note_attempt(note, {file, address.value, claim.version(), session_.self()});
     if (fits_in_sector(next)) return decision;
     return fail(Code::no_space, "no room for this attribute; a name and value can take 450 bytes");
   });
+  if (status) note_win(note);
+  co_return status;
 }
 
 }  // namespace atsfs

@@ -2,6 +2,7 @@
 // changes them from the host that does not hold the image.
 #pragma once
 
+#include "claim/commit_note.h"
 #include "image/images.h"
 
 namespace atsfs {
@@ -21,7 +22,7 @@ class FileAttributes {
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);
   // No value removes it.
   Task<Status> set_xattr(FileId file, std::string name, std::optional<std::string> value,
-                         XattrMode mode);
+                         XattrMode mode, CommitNote* note);
 
  private:
   struct Extents {

@@ -82,7 +82,7 @@ Task<Status> Directories::list_entry(FileId directory, NameEntry entry,
 }
 
 Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name, FileKind kind,
-                                             Ownership ownership) {
+                                             Ownership ownership, CommitNote* note) {
   CO_ASSIGN(auto running, begin_change());
   Result<Named> existing = co_await lookup(directory, name);
   if (existing) co_return fail(name_is_taken());
@@ -91,8 +91,12 @@ Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name,
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await images_.create());
   const FileId file = handle->id();
   if (kind == FileKind::directory) handle->image().mark_as_directory();
-  Move first_name{
-      .file = file, .kind = kind, .directory = directory, .name = name, .ownership = ownership};
+  Move first_name{.file = file,
+                  .kind = kind,
+                  .directory = directory,
+                  .name = name,
+                  .ownership = ownership,
+                  .note = note};
   Status status = co_await changes_.give_first_name(std::move(first_name));
   Result<Attributes> attributes = fail(no_such_name());
   if (status) attributes = co_await attributes_.get(file);
@@ -118,8 +122,8 @@ Task<Result<OpenedFile>> Directories::create_unnamed(Ownership ownership) {
   co_return OpenedFile{*attributes, std::move(handle)};
 }
 
-Task<Status> Directories::link(Handle& unnamed, FileId directory, std::string name,
-                               RenameMode mode) {
+Task<Status> Directories::link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,
+                               CommitNote* note) {
   CO_ASSIGN(auto running, begin_change());
   CO_TRY(check_name(name));
   CO_ASSIGN(FileRecords records, co_await read_file(session_, unnamed.id()));
@@ -129,21 +133,23 @@ Task<Status> Directories::link(Handle& unnamed, FileId directory, std::string na
   // The name must never lead to less than the whole file.
   CO_TRY(co_await unnamed.publish());
   CO_TRY(co_await unnamed.sync());
-  Move first_name{.file = unnamed.id(), .directory = directory, .name = name, .mode = mode};
+  Move first_name{
+      .file = unnamed.id(), .directory = directory, .name = name, .mode = mode, .note = note};
   co_return co_await changes_.give_first_name(std::move(first_name));
 }
 
 Task<Status> Directories::rename(FileId from_directory, std::string from_name, FileId to_directory,
-                                 std::string to_name, RenameMode mode) {
+                                 std::string to_name, RenameMode mode, CommitNote* note) {
   CO_ASSIGN(auto running, begin_change());
   CO_TRY(check_name(to_name));
-  Move move{.directory = to_directory, .name = std::move(to_name), .mode = mode};
+  Move move{.directory = to_directory, .name = std::move(to_name), .mode = mode, .note = note};
   co_return co_await changes_.rename(from_directory, std::move(from_name), std::move(move));
 }
 
-Task<Status> Directories::remove(FileId directory, std::string name, FileKind kind) {
+Task<Status> Directories::remove(FileId directory, std::string name, FileKind kind,
+                                 CommitNote* note) {
   CO_ASSIGN(auto running, begin_change());
-  co_return co_await changes_.remove(directory, std::move(name), kind);
+  co_return co_await changes_.remove(directory, std::move(name), kind, note);
 }
 
 Task<Status> Directories::settle(FileId directory, std::string name) {

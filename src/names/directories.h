@@ -15,12 +15,13 @@ class Directories {
   Task<Result<std::vector<DirectoryEntry>>> list(FileId directory);
 
   Task<Result<OpenedFile>> create(FileId directory, std::string name, FileKind kind,
-                                  Ownership ownership);
+                                  Ownership ownership, CommitNote* note);
   Task<Result<OpenedFile>> create_unnamed(Ownership ownership);
-  Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode);
-  Task<Status> remove(FileId directory, std::string name, FileKind kind);
+  Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,
+                    CommitNote* note);
+  Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note);
   Task<Status> rename(FileId from_directory, std::string from_name, FileId to_directory,
-                      std::string to_name, RenameMode mode);
+                      std::string to_name, RenameMode mode, CommitNote* note);
 
   // Finishes what a dead host left half done to this name.
   Task<Status> settle(FileId directory, std::string name);

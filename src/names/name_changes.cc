@@ -52,8 +52,11 @@ Task<Status> NameChanges::rename(FileId from_directory, std::string from_name, M
   co_return co_await repeat(try_once);
 }
 
-Task<Status> NameChanges::remove(FileId directory, std::string name, FileKind kind) {
-  auto try_once = [&](Attempt& attempt) { return try_remove(attempt, directory, name, kind); };
+Task<Status> NameChanges::remove(FileId directory, std::string name, FileKind kind,
+                                 CommitNote* note) {
+  auto try_once = [&](Attempt& attempt) {
+    return try_remove(attempt, directory, name, kind, note);
+  };
   co_return co_await repeat(try_once);
 }
 
@@ -104,6 +107,7 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
   }
   CO_TRY(co_await rules_.check_open_for_names(move.directory));
   CO_TRY(co_await commit(move));
+  note_win(move.note);
   // While the name is still locked, or an unlink on this host could come first.
   if (!move.from) images_.get(move.file)->set_linked(true);
   if (victim) victim->image().set_linked(false);
@@ -112,7 +116,7 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
 }
 
 NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory, std::string name,
-                                             FileKind kind) {
+                                             FileKind kind, CommitNote* note) {
   CO_ASSIGN(Named seen, co_await index_.lookup(directory, name));
   CO_ASSIGN(bool held, co_await hold_victim(attempt, seen, kind));
   if (!held) co_return false;
@@ -124,10 +128,12 @@ NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory,
   Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
     next.linked = false;
     next.changed = session_.runtime().wall_time();
+    note_attempt(note, {.file = seen.id, .version = inode.version(), .author = session_.self()});
     return Decision::write;
   });
   if (!unlinked) context_.tidy_queue.add(seen.id);  // it may have won, and the tidier will look
   CO_TRY(unlinked);
+  note_win(note);
   attempt.victim->image().set_linked(false);
   attempt.changed_directories.push_back(directory);
   co_return true;
@@ -165,6 +171,8 @@ Task<Status> NameChanges::commit(const Move& move) {
     next.parent = move.directory;
     next.name = move.name;
     next.changed = now;
+    note_attempt(move.note,
+                 {.file = move.file, .version = inode.version(), .author = session_.self()});
     return Decision::write;
   });
 }

@@ -7,6 +7,7 @@
 // - It gives all of that back, however it ends.
 #pragma once
 
+#include "claim/commit_note.h"
 #include "image/images.h"
 #include "names/tree_rules.h"
 
@@ -21,6 +22,7 @@ struct Move {
   RenameMode mode = RenameMode::no_replace;
   std::optional<Name> from;            // the name that it has
   std::optional<Ownership> ownership;  // if it has no inode yet
+  CommitNote* note = nullptr;
 };
 
 InodeRecord new_inode(FileId file, FileKind kind, Ownership ownership, WallTime now);
@@ -33,7 +35,7 @@ class NameChanges {
   Task<Status> give_first_name(Move move);
   // `move` says where to.
   Task<Status> rename(FileId from_directory, std::string from_name, Move move);
-  Task<Status> remove(FileId directory, std::string name, FileKind kind);
+  Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note);
 
  private:
   struct Attempt {
@@ -48,7 +50,8 @@ class NameChanges {
   Task<Status> repeat(Try try_once);
   Outcome try_rename(Attempt& attempt, FileId from_directory, std::string from_name, Move move);
   Outcome try_move(Attempt& attempt, const Move& move);
-  Outcome try_remove(Attempt& attempt, FileId directory, std::string name, FileKind kind);
+  Outcome try_remove(Attempt& attempt, FileId directory, std::string name, FileKind kind,
+                     CommitNote* note);
 
   Task<Result<NameEntry>> lock(Attempt& attempt, Name name, FileIndex incoming = {});
   Outcome hold_victim(Attempt& attempt, const Named& named, FileKind kind);

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "serve/mount_table.h"
 #include "serve/readings.h"
 
@@ -11,6 +13,12 @@ namespace {
 
 // Longer than the stalls that arrays are expected to have.
 constexpr Duration longest_shutdown = 100s;
+constexpr Duration longest_preparation = 2s;
+
+void die_for_restart() {
+  std::signal(SIGUSR2, SIG_DFL);
+  std::raise(SIGUSR2);
+}
 
 }  // namespace
 
@@ -19,7 +27,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options)
       options_(std::move(options)),
       rejoiner_(loop, options_.device, options_.mount),
       control_(loop),
-      signals_(loop.context(), SIGTERM, SIGINT),
+      signals_(loop.context(), SIGTERM, SIGINT, SIGUSR2),
       stop_requested_(loop) {
   add_volume_commands(*this);
 }
@@ -63,10 +71,21 @@ void Daemon::request_stop(std::string_view why) {
 void Daemon::watch_signals() {
   signals_.async_wait([this](std::error_code cancelled, int number) {
     if (cancelled) return;
+    watch_signals();
+    if (number == SIGUSR2) return making_way_.spawn(make_way());
     request_stop(strsignal(number));
     if (++signals_seen_ > 1) rejoiner_.abandon("the daemon was told twice to stop");
-    watch_signals();
   });
+}
+
+Task<> Daemon::make_way() {
+  if (stopping_) co_return;
+  spdlog::info("making way for the next daemon");
+  loop_.schedule(longest_preparation, die_for_restart);
+  for (size_t index = 0; index < started_services_; ++index) {
+    co_await services_[index]->prepare_for_restart();
+  }
+  die_for_restart();
 }
 
 Task<Status> Daemon::start() {

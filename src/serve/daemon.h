@@ -1,7 +1,8 @@
 // One host's daemon for one volume. A single thread runs the core, the device and every front end.
 //
 // It comes up in the order: lock, volume, services, control socket. It goes down in reverse, and
-// gives everything back unless the array is out of reach.
+// gives everything back unless the array is out of reach. A restart gives nothing back: on SIGUSR2
+// the daemon kills itself, and its successor does what it would do after any crash.
 #pragma once
 
 #include <asio/signal_set.hpp>
@@ -29,6 +30,7 @@ class Daemon final : public Host {
   // Until SIGTERM, SIGINT or request_stop().
   Task<Status> run();
   void request_stop(std::string_view why);
+  bool is_stopping() const { return stopping_; }
 
   const Rejoiner& rejoiner() const { return rejoiner_; }
   // What the "state" command answers.
@@ -46,6 +48,7 @@ class Daemon final : public Host {
 
  private:
   void watch_signals();
+  Task<> make_way();
   Task<Status> start();
   Task<Status> stay_joined();
   Task<Status> shut_down();
@@ -63,6 +66,7 @@ class Daemon final : public Host {
   int signals_seen_ = 0;
   bool stopping_ = false;
   Signal stop_requested_;
+  TaskGroup making_way_{loop_};
 };
 
 // state, activity, handoff, evict and grow.

@@ -46,6 +46,9 @@ class Service {
   // if start() succeeded, before the volume is unmounted. If it takes too long, the daemon fences
   // the volume, which ends every request.
   virtual Task<> stop() = 0;
+  // The daemon is about to kill itself for a restart. It waits a few seconds for this at most, and
+  // a real kill gives no warning, so nothing but comfort may depend on it.
+  virtual Task<> prepare_for_restart() { co_return; }
 };
 
 }  // namespace atsfs

@@ -76,6 +76,8 @@ Result<fs::path> resolve(const fs::path& path) {
   return resolved;
 }
 
+}  // namespace
+
 bool detach(const fs::path& mountpoint) {
   if (geteuid() == 0) return umount2(mountpoint.c_str(), MNT_DETACH) == 0;
   const char* words[] = {"fusermount3", "-uz", "--", mountpoint.c_str(), nullptr};
@@ -86,7 +88,15 @@ bool detach(const fs::path& mountpoint) {
          waitpid(child, &status, 0) == child && status == 0;
 }
 
-}  // namespace
+fs::path MountEntry::keeper_socket() const {
+  return runtime_root(owner) / "keeper" / device_number;
+}
+
+bool MountEntry::is_in_place() const {
+  const TableRow row = row_holding(mountpoint);
+  return row.is_atsfs && row.entry.mountpoint == mountpoint &&
+         row.entry.device_number == device_number;
+}
 
 fs::path MountEntry::control_socket() const {
   return runtime_root(owner) / "control" / device_number;
@@ -101,12 +111,19 @@ Result<MountEntry> find_mount(const fs::path& path) {
   return row.entry;
 }
 
+std::optional<MountEntry> mount_on(const fs::path& mountpoint) {
+  const Result<fs::path> path = resolve(mountpoint);
+  if (!path) return std::nullopt;
+  const TableRow row = row_holding(*path);
+  return row.is_atsfs && row.entry.mountpoint == *path ? std::optional(row.entry) : std::nullopt;
+}
+
 Result<fs::path> prepare_mountpoint(const fs::path& mountpoint) {
   ASSIGN(fs::path path, resolve(mountpoint));
-  if (TableRow row = row_holding(path); row.is_atsfs && row.entry.mountpoint == path) {
+  if (std::optional<MountEntry> mount = mount_on(path)) {
     struct statvfs unused;
     if (statvfs(path.c_str(), &unused) == 0 || (errno != ENOTCONN && errno != ECONNABORTED)) {
-      return fail(Code::busy, "{} is already mounted on {}", row.entry.source, path.string());
+      return fail(Code::busy, "{} is already mounted on {}", mount->source, path.string());
     }
     if (!detach(path)) {
       return fail(Code::denied, "cannot detach the dead mount on {0}. Run `umount -l {0}` as root",

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -18,10 +19,17 @@ struct MountEntry {
   uid_t owner = 0;
 
   std::filesystem::path control_socket() const;
+  std::filesystem::path keeper_socket() const;
+  // Whether it is still what is mounted there.
+  bool is_in_place() const;
 };
 
 // The atsfs mount that holds `path`.
 Result<MountEntry> find_mount(const std::filesystem::path& path);
+// The one that is mounted on `mountpoint` itself.
+std::optional<MountEntry> mount_on(const std::filesystem::path& mountpoint);
+// Unmounts, even if files are open.
+bool detach(const std::filesystem::path& mountpoint);
 
 // Checks that `mountpoint` is a free directory, after detaching what a dead daemon left there.
 // Returns its canonical path.

@@ -63,12 +63,13 @@ Task<> close(std::unique_ptr<Handle> keeper) {
 
 }  // namespace
 
-Adoption::Adoption(ImageContext& context, Images& images, Locks& locks,
+Adoption::Adoption(ImageContext& context, Images& images, Locks& locks, Directories& directories,
                    std::span<const Bequest> estate)
     : context_(context),
       session_(context.session),
       images_(images),
       locks_(locks),
+      directories_(directories),
       passing_(session_.runtime()) {
   for (const Bequest& bequest : estate) {
     const bool has_locks = bequest.locks && has_recorded_locks(*bequest.locks);
@@ -123,9 +124,25 @@ Task<> Adoption::take_up_lease(FileId file, Heirloom& heirloom, bool keep) {
   auto keeper = std::make_unique<Handle>(images_.get(file));
   const Status adopted = co_await keeper->image().adopt(keeper->user());
   if (!adopted || !keep) co_return co_await close(std::move(keeper));
+  if (keeper->image().is_writer()) (void)co_await finish_replacement(keeper->image());
   heirloom.adopted.writer = keeper->image().is_writer();
   heirloom.adopted.reader = keeper->image().is_reader();
   heirloom.keeper = std::move(keeper);
+}
+
+// A rename onto a file's name commits before that file's inode says that it has none. Left to the
+// tidier, the file would be freed while it is open.
+Task<Status> Adoption::finish_replacement(Image& image) {
+  CO_ASSIGN(const FileRecords before, co_await read_file(session_, image.id()));
+  if (before.inode.linked) {
+    CO_ASSIGN(const Named bearer,
+              co_await directories_.lookup(before.inode.parent, before.inode.name));
+    if (bearer.id == image.id()) co_return ok();
+    CO_TRY(co_await directories_.settle(before.inode.parent, before.inode.name));
+  }
+  CO_ASSIGN(const FileRecords after, co_await read_file(session_, image.id()));
+  image.set_linked(after.inode.linked);
+  co_return ok();
 }
 
 Task<> Adoption::take_up_locks(FileId file, Heirloom& heirloom, bool keep) {

@@ -12,13 +12,15 @@
 #pragma once
 
 #include "locks/locks.h"
+#include "names/directories.h"
 #include "volume/estate.h"
 
 namespace atsfs {
 
 class Adoption {
  public:
-  Adoption(ImageContext& context, Images& images, Locks& locks, std::span<const Bequest> estate);
+  Adoption(ImageContext& context, Images& images, Locks& locks, Directories& directories,
+           std::span<const Bequest> estate);
 
   // While joining, after the replay of an earlier life. A claim that cannot be passed lapses.
   Task<> pass_claims_of(Incarnation predecessor);
@@ -37,12 +39,14 @@ class Adoption {
   };
 
   Task<> take_up_lease(FileId file, Heirloom& heirloom, bool keep);
+  Task<Status> finish_replacement(Image& image);
   Task<> take_up_locks(FileId file, Heirloom& heirloom, bool keep);
 
   ImageContext& context_;
   Session& session_;
   Images& images_;
   Locks& locks_;
+  Directories& directories_;
   std::map<FileId, Heirloom> heirlooms_;
   bool has_joined_ = false;
   Gate passing_;

@@ -6,6 +6,7 @@
 #include "image/tidier.h"
 #include "image/waking.h"
 #include "locks/locks.h"
+#include "names/commits.h"
 #include "volume/adoption.h"
 #include "volume/attach.h"
 #include "volume/checkpointer.h"
@@ -32,7 +33,7 @@ struct Volume::Parts {
                    }),
         pool(session, registry, heartbeat, regions, options.pool_blocks),
         context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)},
-        adoption(context, images, locks, options.estate) {}
+        adoption(context, images, locks, directories, options.estate) {}
 
   std::shared_ptr<Image> image_for(const Token& token);
   Task<Result<Replayed>> recover(Incarnation victim, Sequence tail, TakeoverReason reason);
@@ -51,9 +52,9 @@ struct Volume::Parts {
   Images images{context};
   Tidier tidier{context, images, regions};
   Locks locks{context, images};
-  Adoption adoption;
   FileAttributes attributes{context, images};
   Directories directories{context, images, attributes};
+  Adoption adoption;
   Sweeper sweeper{context, directories};
   Checkpointer checkpointer{context, images, regions};
   Signal never{session.runtime()};
@@ -230,37 +231,39 @@ Task<Status> Volume::carry_on(Handle& handle) {
   co_return refusal ? fail(refusal->error) : ok();
 }
 
-Task<Result<OpenedFile>> Volume::create(FileId directory, std::string name, Ownership ownership) {
-  return parts_->directories.create(directory, std::move(name), FileKind::regular, ownership);
+Task<Result<OpenedFile>> Volume::create(FileId directory, std::string name, Ownership ownership,
+                                        CommitNote* note) {
+  return parts_->directories.create(directory, std::move(name), FileKind::regular, ownership, note);
 }
 
 Task<Result<OpenedFile>> Volume::create_unnamed(Ownership ownership) {
   return parts_->directories.create_unnamed(ownership);
 }
 
-Task<Status> Volume::link(Handle& unnamed, FileId directory, std::string name, RenameMode mode) {
-  return parts_->directories.link(unnamed, directory, std::move(name), mode);
+Task<Status> Volume::link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,
+                          CommitNote* note) {
+  return parts_->directories.link(unnamed, directory, std::move(name), mode, note);
 }
 
 Task<Result<Attributes>> Volume::make_directory(FileId directory, std::string name,
-                                                Ownership ownership) {
-  CO_ASSIGN(OpenedFile made, co_await parts_->directories.create(directory, std::move(name),
-                                                                 FileKind::directory, ownership));
+                                                Ownership ownership, CommitNote* note) {
+  CO_ASSIGN(OpenedFile made, co_await parts_->directories.create(
+                                 directory, std::move(name), FileKind::directory, ownership, note));
   co_return made.attributes;
 }
 
-Task<Status> Volume::unlink(FileId directory, std::string name) {
-  return parts_->directories.remove(directory, std::move(name), FileKind::regular);
+Task<Status> Volume::unlink(FileId directory, std::string name, CommitNote* note) {
+  return parts_->directories.remove(directory, std::move(name), FileKind::regular, note);
 }
 
-Task<Status> Volume::remove_directory(FileId directory, std::string name) {
-  return parts_->directories.remove(directory, std::move(name), FileKind::directory);
+Task<Status> Volume::remove_directory(FileId directory, std::string name, CommitNote* note) {
+  return parts_->directories.remove(directory, std::move(name), FileKind::directory, note);
 }
 
 Task<Status> Volume::rename(FileId from_directory, std::string from_name, FileId to_directory,
-                            std::string to_name, RenameMode mode) {
+                            std::string to_name, RenameMode mode, CommitNote* note) {
   return parts_->directories.rename(from_directory, std::move(from_name), to_directory,
-                                    std::move(to_name), mode);
+                                    std::move(to_name), mode, note);
 }
 
 std::shared_ptr<FileLocks> Volume::locks(const Handle& file, std::shared_ptr<ByteLocks> table) {
@@ -275,12 +278,17 @@ Task<Result<std::vector<std::string>>> Volume::list_xattrs(FileId file) {
   return parts_->attributes.list_xattrs(file);
 }
 
-Task<Status> Volume::set_xattr(FileId file, std::string name, std::string value, XattrMode mode) {
-  return parts_->attributes.set_xattr(file, std::move(name), std::move(value), mode);
+Task<Status> Volume::set_xattr(FileId file, std::string name, std::string value, XattrMode mode,
+                               CommitNote* note) {
+  return parts_->attributes.set_xattr(file, std::move(name), std::move(value), mode, note);
 }
 
-Task<Status> Volume::remove_xattr(FileId file, std::string name) {
-  return parts_->attributes.set_xattr(file, std::move(name), std::nullopt, XattrMode::any);
+Task<Status> Volume::remove_xattr(FileId file, std::string name, CommitNote* note) {
+  return parts_->attributes.set_xattr(file, std::move(name), std::nullopt, XattrMode::any, note);
+}
+
+Task<Result<bool>> Volume::was_committed(const CommitNote& note) {
+  return atsfs::was_committed(parts_->session, note);
 }
 
 Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {

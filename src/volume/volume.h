@@ -23,6 +23,7 @@
 namespace atsfs {
 
 class LastingMemory;
+struct CommitNote;
 class FileLocks;
 
 struct MountOptions {
@@ -109,23 +110,30 @@ class Volume {
   // Wakes such a handle after a restart, with its lease. If that fails, it stays suspended.
   Task<Status> carry_on(Handle& handle);
   // Code::exists if the name is taken. The new handle holds the writer lease, as if it had written.
-  Task<Result<OpenedFile>> create(FileId directory, std::string name, Ownership ownership);
+  Task<Result<OpenedFile>> create(FileId directory, std::string name, Ownership ownership,
+                                  CommitNote* note = nullptr);
   // A file with no name, which is freed at its last close or after a crash unless link() names it.
   Task<Result<OpenedFile>> create_unnamed(Ownership ownership);
-  Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode);
-  Task<Result<Attributes>> make_directory(FileId directory, std::string name, Ownership ownership);
-  Task<Status> unlink(FileId directory, std::string name);
-  Task<Status> remove_directory(FileId directory, std::string name);
+  Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,
+                    CommitNote* note = nullptr);
+  Task<Result<Attributes>> make_directory(FileId directory, std::string name, Ownership ownership,
+                                          CommitNote* note = nullptr);
+  Task<Status> unlink(FileId directory, std::string name, CommitNote* note = nullptr);
+  Task<Status> remove_directory(FileId directory, std::string name, CommitNote* note = nullptr);
   Task<Status> rename(FileId from_directory, std::string from_name, FileId to_directory,
-                      std::string to_name, RenameMode mode);
+                      std::string to_name, RenameMode mode, CommitNote* note = nullptr);
 
   // The locks of an open file. `table` is this host's, the same for as long as anybody keeps it.
   std::shared_ptr<FileLocks> locks(const Handle& file, std::shared_ptr<ByteLocks> table);
 
   Task<Result<std::string>> get_xattr(FileId file, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);
-  Task<Status> set_xattr(FileId file, std::string name, std::string value, XattrMode mode);
-  Task<Status> remove_xattr(FileId file, std::string name);
+  Task<Status> set_xattr(FileId file, std::string name, std::string value, XattrMode mode,
+                         CommitNote* note = nullptr);
+  Task<Status> remove_xattr(FileId file, std::string name, CommitNote* note = nullptr);
+
+  // Of a change that an earlier incarnation was given `note` for. See names/commits.h.
+  Task<Result<bool>> was_committed(const CommitNote& note);
 
   // Keeps the image for `host` for a minute after its next release. An empty name cancels that.
   Task<Status> handoff(FileId file, std::string host, HandoffMode mode);

@@ -66,3 +66,19 @@ def test_up_where_a_lab_was_killed(directory):
     lab = up(directory)
     (Path(lab["hosts"][0]["mount"]) / "hello").write_text("hello")
     down(directory, lab)
+
+
+@pytest.mark.parametrize("how", [[], ["--kill"]])
+def test_restart_keeps_open_files_and_updates_the_description(directory, how):
+    before = up(directory)
+    name, mount = (before["hosts"][1][key] for key in ("name", "mount"))
+    with subprocess.Popen(["sh", "-c", "exec 7>file; echo open; read go; echo later >&7"], cwd=mount,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        run(ROOT / "dev", "lab", "restart", directory, name, *how)
+        holder.communicate(b"go\n")
+    assert holder.returncode == 0 and Path(mount, "file").read_text() == "later\n"
+    lab = json.loads((directory / "lab.json").read_text())
+    assert pids_of(lab)[:2] == pids_of(before)[:2] and not is_running(pids_of(before)[2])
+    assert is_running(pids_of(lab)[2])
+    down(directory, lab)

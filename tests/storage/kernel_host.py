@@ -12,6 +12,7 @@ from guest import Guest, build_initramfs
 from processes import program, wait_until
 
 NAME = "linux"
+DAEMON = "$(grep -lsx atsfs /proc/[0-9]*/comm | cut -d/ -f3)"  # pidof would name its keeper too
 MAP = "/dev/mapper/vms"
 MODULES = ["crc32c_generic", "crct10dif_generic", "crc64_rocksoft_generic", "virtio_pci",
            "virtio_net", "sd_mod", "iscsi_tcp", "dm_multipath", "dm_service_time", "fuse"]
@@ -67,7 +68,7 @@ class KernelHost:
         self.run("kill $daemon; wait $daemon")
 
     def kill(self):
-        self.run("kill -KILL $daemon; wait $daemon; umount -l /mnt")
+        self.run("kill -KILL $daemon; wait $daemon; kill -KILL $(pidof atsfs-keeper); umount -l /mnt")
 
     def log(self):
         return self.run("cat /tmp/log")

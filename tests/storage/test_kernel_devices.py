@@ -302,7 +302,7 @@ def test_a_killed_daemons_writes_do_not_land_after_a_restart(mounted, without_gu
     # The next daemon sends these again if they were not flushed. None of them is a held write.
     acknowledged = [event["ranges"] for event in landed(events_since(lab, 0))]
     assert len(acknowledged) == len(IMAGES)
-    host.run("killed=$daemon; kill -KILL $killed")
+    host.run("killed=$daemon; kill -KILL $killed $(pidof atsfs-keeper)")
 
     # Another run directory, or its lock would turn the new daemon away before the paths' locks do.
     started = host.start(mountpoint="/other", options="--run-directory /tmp/run",

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <asio/ip/host_name.hpp>
+#include <fstream>
 
 #include "base/file_descriptor.h"
 #include "base/hooks.h"
@@ -29,6 +30,7 @@ struct Options {
   std::string subtype = "atsfs";
   bool background = false, verbose = false;
   MountOptions mount;
+  fuse::KeeperOptions keeper;
 };
 
 Result<std::string> choose_host_name(std::string name) {
@@ -58,7 +60,19 @@ Result<fs::path> choose_run_directory(const Options& options, OpenOptions device
          fmt::format("{}-{:016x}", options.mount.host_name, XXH3_64bits(lun.data(), lun.size()));
 }
 
-Status serve(const Options& options, DaemonOptions daemon_options) {
+// No service manager watches a daemon in the background, so its keeper starts the next one.
+void restart_as_started(fuse::KeeperOptions& keeper) {
+  std::ifstream words("/proc/self/cmdline");
+  for (std::string word; std::getline(words, word, '\0');) {
+    // The operator vouched for the outage that is over, not for the next.
+    if (word != "--restore-reservation") keeper.restart_command.push_back(word);
+  }
+  std::error_code ignored;
+  keeper.restart_command.at(0) = fs::read_symlink("/proc/self/exe", ignored);
+  keeper.restart_directory = fs::current_path(ignored);
+}
+
+Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMount& mount) {
   ASSIGN(std::unique_ptr<MappedMemory> memory,
          MappedMemory::open(daemon_options.run_directory / "unflushed",
                             daemon_options.device.device.unflushed_limit_bytes));
@@ -68,11 +82,13 @@ Status serve(const Options& options, DaemonOptions daemon_options) {
   daemon.add_service(vhost::make_export_service(daemon));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(
-      daemon, {.mountpoint = daemon_options.mountpoint,
-               .source = options.url,
-               .subtype = options.subtype,
-               .on_unmounted = [&] { daemon.request_stop("the directory was unmounted"); }}));
-  return loop.run(daemon.run());
+      daemon, mount, {.source = options.url, .subtype = options.subtype, .on_unmounted = [&] {
+                        daemon.request_stop("the directory was unmounted");
+                      }}));
+  Status served = loop.run(daemon.run());
+  // Any other failure to start leaves an inherited mount to its keeper, for the next attempt.
+  if (daemon.is_stopping()) mount.end();
+  return served;
 }
 
 Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
@@ -83,13 +99,17 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   daemon.device.url = options.url;
   std::string& secret_file = daemon.device.chap_secret_file;
   if (!secret_file.empty()) secret_file = fs::absolute(secret_file);
+  // Before the array is asked anything, so that a keeper knows that somebody is trying.
+  options.keeper.mountpoint = options.mountpoint;
+  ASSIGN(std::unique_ptr<fuse::KeptMount> mount, fuse::KeptMount::inherit(options.keeper));
   ASSIGN(daemon.run_directory, choose_run_directory(options, daemon.device));
   // Before any login, which would end the sessions of a daemon that is still running.
   ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(daemon.run_directory));
-  ASSIGN(daemon.mountpoint, prepare_mountpoint(options.mountpoint));
+  if (!mount->is_mounted()) TRY(mount->prepare());
+  daemon.mountpoint = mount->mountpoint();
   daemon.mount = options.mount;
   daemon.mount.machine_id = lock->machine_id();
-  return serve(options, daemon);
+  return serve(options, daemon, *mount);
 }
 
 Result<int> run(Options options) {
@@ -102,6 +122,7 @@ Result<int> run(Options options) {
   if (options.background) {
     ASSIGN(std::optional<int> parents_exit_code, startup.go_into_background());
     if (parents_exit_code) return *parents_exit_code;
+    restart_as_started(options.keeper);
   }
   for (const Status& kept : {lock_memory(), avoid_oom_killer()}) {
     if (!kept)
@@ -137,6 +158,9 @@ Action define(CLI::App& app) {
          "--run-directory", options->run_directory,
          "For this host's lock, exports and unflushed writes; in RAM (one under /run/atsfs)")
       ->type_name("DIRECTORY");
+  add_duration_option(
+      app, "--restart-wait", options->keeper.patience,
+      "How long open files wait for a daemon that has died to be started again (20s)");
   app.add_flag("--restore-reservation", options->mount.restore_reservation,
                "The array lost its reservation, and you have made sure that no host is running");
   add_examples(app, {"atsfs mount iscsi://san/iqn.2027-01.com.example:vms/0 /srv/vms",

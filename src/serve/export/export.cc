@@ -31,6 +31,17 @@ Task<Status> Export::start(Origin origin) {
 }
 
 Task<> Export::stop() {
+  co_await stop_serving();
+  co_await disk_.close();
+}
+
+// A migration may switch over before QEMU has reconnected. Its target needs settled rings.
+Task<> Export::prepare_for_restart() {
+  co_await stop_serving();
+  (void)co_await disk_.pause();
+}
+
+Task<> Export::stop_serving() {
   stopping_ = true;
   stop_requested_.notify_all();
   disk_.begin_leaving();
@@ -38,7 +49,6 @@ Task<> Export::stop() {
   if (session_) session_->leave();
   co_await tasks_.wait_until_fewer_than(1);
   co_await visit_.wait_until_fewer_than(1);
-  co_await disk_.close();
 }
 
 // The last daemon's guest has yet to reconnect.

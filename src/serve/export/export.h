@@ -18,8 +18,11 @@ class Export {
   Task<Status> start(Origin origin);
   // Leaves the record for the next daemon.
   Task<> stop();
+  // Likewise, but the image stays held, for the next daemon to adopt.
+  Task<> prepare_for_restart();
 
  private:
+  Task<> stop_serving();
   Task<> accept_guests();
   Task<> serve(Descriptor socket, Process guest);
   Task<> watch();

@@ -52,6 +52,13 @@ class ExportService final : public Service {
     exports_.clear();
   }
 
+  Task<> prepare_for_restart() override {
+    auto permit = co_await changing_.acquire();
+    TaskGroup settling(host_.loop());
+    for (auto& [socket, served] : exports_) settling.spawn(served->prepare_for_restart());
+    co_await settling.wait_until_fewer_than(1);
+  }
+
  private:
   fs::path directory() const { return host_.run_directory() / "exports"; }
 

@@ -11,7 +11,6 @@ namespace atsfs::fuse {
 namespace {
 
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info) {
-  co_await request.filesystem.size_refresher.wait_for_notice(file_id(inode));
   auto volume = co_await request.volume();
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(file_id(inode)));
   co_return request.reply_attributes(attributes);
@@ -37,7 +36,7 @@ AttributeChanges to_changes(const struct stat& values, int which, WallTime now) 
 
 Task<Status> truncate(Request request, FileId file, uint64_t size, uint64_t file_handle) {
   if (file_handle) {
-    Opening& opening = Opening::from(file_handle);
+    Opening& opening = request.opening(file_handle);
     CO_TRY(co_await check_truncate_is_meant(request, opening, size));
     Status truncated = co_await opening.handle->truncate(size);
     co_return co_await end_change(opening, truncated);
@@ -119,13 +118,16 @@ Task<Status> set_xattr(Request request, fuse_ino_t inode, std::string name, std:
   if (flags & XATTR_CREATE) mode = XattrMode::create;
   if (flags & XATTR_REPLACE) mode = XattrMode::replace;
   auto volume = co_await request.volume();
-  CO_TRY(co_await volume->set_xattr(file_id(inode), name, value, mode));
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (!is_done)
+    CO_TRY(co_await volume->set_xattr(file_id(inode), name, value, mode, &request.note.commit));
   co_return request.reply_done();
 }
 
 Task<Status> remove_xattr(Request request, fuse_ino_t inode, std::string name) {
   auto volume = co_await request.volume();
-  CO_TRY(co_await volume->remove_xattr(file_id(inode), name));
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (!is_done) CO_TRY(co_await volume->remove_xattr(file_id(inode), name, &request.note.commit));
   co_return request.reply_done();
 }
 

@@ -8,7 +8,7 @@ namespace atsfs::fuse {
 
 BufferPool::~BufferPool() {
   for (Shelf* shelf : {&small_, &large_}) {
-    for (uint8_t* data : shelf->idle) munmap(data - headroom, shelf->mapped_bytes);
+    for (uint8_t* data : shelf->idle) munmap(data, shelf->mapped_bytes);
   }
 }
 
@@ -24,14 +24,14 @@ BufferPool::Buffer BufferPool::take(uint64_t bytes) {
       mmap(nullptr, shelf.mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   ATSFS_ASSERT(memory != MAP_FAILED);
   madvise(memory, shelf.mapped_bytes, MADV_NOHUGEPAGE);
-  return Buffer(static_cast<uint8_t*>(memory) + headroom, {&shelf});
+  return Buffer(static_cast<uint8_t*>(memory), {&shelf});
 }
 
 void BufferPool::Return::operator()(uint8_t* data) const {
   if (shelf->idle.size() < shelf->max_idle) {
     shelf->idle.push_back(data);
   } else {
-    munmap(data - headroom, shelf->mapped_bytes);
+    munmap(data, shelf->mapped_bytes);
   }
 }
 

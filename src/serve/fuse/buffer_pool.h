@@ -1,5 +1,4 @@
-// Memory for requests. A large write is served from the very buffer that the kernel filled, and a
-// read is answered from the one that the device filled.
+// Memory for what is read. A read is answered from the very buffer that the device filled.
 //
 // Small requests have buffers of their own. Otherwise they would push out the large ones whose
 // pages are present, and faults treble the cost of a copy from the kernel. See journal/floods.md.
@@ -27,9 +26,8 @@ class BufferPool {
   };
 
  public:
-  // Points at page-aligned memory, with `headroom` more on either side.
+  // Points at page-aligned memory.
   using Buffer = std::unique_ptr<uint8_t, Return>;
-  static constexpr size_t headroom = 4 * KiB;
 
   BufferPool() = default;
   BufferPool(const BufferPool&) = delete;
@@ -38,8 +36,8 @@ class BufferPool {
   Buffer take(uint64_t bytes = max_request_bytes);
 
  private:
-  Shelf small_{.mapped_bytes = max_small_request_bytes + 2 * headroom, .max_idle = 512};
-  Shelf large_{.mapped_bytes = max_request_bytes + 2 * headroom, .max_idle = 128};
+  Shelf small_{.mapped_bytes = max_small_request_bytes, .max_idle = 512};
+  Shelf large_{.mapped_bytes = max_request_bytes, .max_idle = 128};
 };
 
 }  // namespace atsfs::fuse

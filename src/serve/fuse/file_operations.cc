@@ -1,8 +1,6 @@
 // Opening files, and their data. Reads, writes and syncs are the guests' path.
 #include <fcntl.h>
 
-#include <cstring>
-
 #include "base/hooks.h"
 #include "serve/fuse/copy_range.h"
 #include "serve/fuse/placement.h"
@@ -28,6 +26,9 @@ class Stopwatch {
 };
 
 Task<Status> open(Request request, fuse_ino_t inode, fuse_file_info info) {
+  if (Opening* inherited = request.filesystem.files.find_opening({request.id})) {
+    co_return co_await request.reply_opened(*inherited);
+  }
   auto volume = co_await request.volume();
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file_id(inode)));
   if (info.flags & O_TRUNC) {
@@ -37,17 +38,16 @@ Task<Status> open(Request request, fuse_ino_t inode, fuse_file_info info) {
       (void)co_await handle->close();
       co_return truncated;
     }
-  }
-  Opening& opening = request.filesystem.files.add(volume, std::move(handle));
-  opening.is_synchronous = info.flags & O_DSYNC;
-  if (info.flags & O_TRUNC) {
-    ++opening.changes;
     request.filesystem.sizes.of(inode).note_truncate(0);
   }
+  Opening& opening = request.filesystem.files.add({request.id}, volume, std::move(handle),
+                                                  {.is_synchronous = bool(info.flags & O_DSYNC)});
+  if (info.flags & O_TRUNC) ++opening.changes;
   co_return co_await request.reply_opened(opening);
 }
 
-Task<> read(Request request, Opening& opening, uint64_t offset, size_t size) {
+Task<> read(Request request, Opening& opening, uint64_t offset, size_t size,
+            [[maybe_unused]] KeptRequests::Kept kept) {
   Stopwatch stopwatch(request, opening);
   BufferPool::Buffer buffer = request.filesystem.buffers.take(size);
   iovec memory{buffer.get(), size};
@@ -57,12 +57,11 @@ Task<> read(Request request, Opening& opening, uint64_t offset, size_t size) {
   fuse_reply_buf(request.raw, reinterpret_cast<const char*>(buffer.get()), *length);
 }
 
-// `memory` lies in `buffer`.
+// `memory` lies in `kept`.
 Task<> write(Request request, Opening& opening, uint64_t offset, iovec memory, int flags,
-             [[maybe_unused]] BufferPool::Buffer buffer) {
+             [[maybe_unused]] KeptRequests::Kept kept) {
   Stopwatch stopwatch(request, opening);
   Status status = co_await write_in_place(request, opening, offset, {&memory, 1}, flags);
-  opening.file.doubtful_writes.note_end(offset + memory.iov_len);
   ++opening.changes;
   // With direct_io, the kernel leaves O_DSYNC to us. It sets it for O_SYNC and RWF_DSYNC too.
   if (status && (flags & O_DSYNC)) status = co_await opening.handle->sync();
@@ -72,7 +71,7 @@ Task<> write(Request request, Opening& opening, uint64_t offset, iovec memory, i
   fuse_reply_write(request.raw, memory.iov_len);
 }
 
-Task<> sync(Request request, Opening& opening) {
+Task<> sync(Request request, Opening& opening, [[maybe_unused]] KeptRequests::Kept kept) {
   Stopwatch stopwatch(request, opening);
   Status status = co_await opening.handle->sync();
   stopwatch.stop(Operation::sync, 0, status.has_value());
@@ -91,8 +90,9 @@ Task<Status> publish(Opening& opening) {
 // close(2) waits for this, but not for the release that follows it. So does every exec by a child
 // that inherited the descriptor, which is why it must not touch a stalled array without need.
 Task<Status> flush(Request request, fuse_ino_t, fuse_file_info info) {
-  Opening& opening = Opening::from(info.fh);
-  opening.flushed = true;
+  Opening& opening = request.opening(info.fh);
+  opening.marks.flushed = true;
+  request.filesystem.files.keep(opening);
   Status published = co_await publish(opening);
   CO_TRY(co_await drop_locks(request.filesystem, opening, {info.lock_owner}));
   CO_TRY(published);
@@ -100,13 +100,15 @@ Task<Status> flush(Request request, fuse_ino_t, fuse_file_info info) {
 }
 
 Task<Status> release(Request request, fuse_ino_t, fuse_file_info info) {
-  CO_TRY(co_await request.filesystem.files.close(Opening::from(info.fh)));
+  OpenFiles& files = request.filesystem.files;
+  // Unless an earlier daemon has begun that.
+  if (Opening* opening = files.find_opening({info.fh})) CO_TRY(co_await files.close(*opening));
   co_return request.reply_done();
 }
 
 Task<Status> allocate(Request request, fuse_ino_t inode, int mode, off_t offset, off_t length,
                       fuse_file_info info) {
-  Opening& opening = Opening::from(info.fh);
+  Opening& opening = request.opening(info.fh);
   bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
   int action = mode & ~FALLOC_FL_KEEP_SIZE;
   Status status;
@@ -128,7 +130,7 @@ Task<Status> allocate(Request request, fuse_ino_t inode, int mode, off_t offset,
 // The kernel handles every other kind of seek.
 Task<Status> seek(Request request, fuse_ino_t, off_t offset, int whence, fuse_file_info info) {
   if (offset < 0) co_return request.reply_errno(ENXIO);
-  Handle& handle = *Opening::from(info.fh).handle;
+  Handle& handle = *request.opening(info.fh).handle;
   Task<Result<uint64_t>> search =
       whence == SEEK_DATA ? handle.seek_data(offset) : handle.seek_hole(offset);
   CO_ASSIGN(uint64_t found, co_await search);
@@ -139,11 +141,11 @@ Task<Status> seek(Request request, fuse_ino_t, off_t offset, int whence, fuse_fi
 Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info from,
                   fuse_ino_t to_inode, off_t to_offset, fuse_file_info to, size_t length, int) {
   Filesystem& filesystem = request.filesystem;
-  RangeCopy range{*Opening::from(from.fh).handle, uint64_t(from_offset),
-                  *Opening::from(to.fh).handle, uint64_t(to_offset)};
+  RangeCopy range{*request.opening(from.fh).handle, uint64_t(from_offset),
+                  *request.opening(to.fh).handle, uint64_t(to_offset)};
   auto copied = co_await copy_range(filesystem.host.loop(), filesystem.buffers, range, length);
   const Status outcome = copied ? ok() : fail(copied.error());
-  CO_TRY(co_await end_change(Opening::from(to.fh), outcome));
+  CO_TRY(co_await end_change(request.opening(to.fh), outcome));
   if (*copied > 0) filesystem.sizes.of(to_inode).note_growth(to_offset + *copied);
   fuse_reply_write(request.raw, *copied);
   co_return ok();
@@ -164,34 +166,30 @@ void start_read(fuse_req_t raw, fuse_ino_t, size_t size, off_t offset, fuse_file
                                 "a read through the page cache was refused; use read() in place of "
                                 "mmap, or O_DIRECT with sendfile and splice"});
   }
-  request.filesystem.requests.spawn(read(request, Opening::from(info->fh), offset, size));
+  request.filesystem.requests.spawn(read(request, request.opening(info->fh), offset, size,
+                                         std::move(request.filesystem.incoming)));
 }
 
 void start_write(fuse_req_t raw, fuse_ino_t, const char* data, size_t size, off_t offset,
                  fuse_file_info* info) {
   Request request(raw);
   Filesystem& filesystem = request.filesystem;
-  BufferPool::Buffer buffer = filesystem.buffers.take(size);
-  iovec memory{const_cast<char*>(data), size};
-  if (size <= max_small_request_bytes) {
-    memory.iov_base = std::memcpy(buffer.get(), data, size);
-  } else {
-    std::swap(buffer, filesystem.incoming);
-  }
-  filesystem.requests.spawn(
-      write(request, Opening::from(info->fh), offset, memory, info->flags, std::move(buffer)));
+  const iovec memory{const_cast<char*>(data), size};
+  filesystem.requests.spawn(write(request, request.opening(info->fh), offset, memory, info->flags,
+                                  std::move(filesystem.incoming)));
 }
 
 void start_sync(fuse_req_t raw, fuse_ino_t, int, fuse_file_info* info) {
   Request request(raw);
-  request.filesystem.requests.spawn(sync(request, Opening::from(info->fh)));
+  request.filesystem.requests.spawn(
+      sync(request, request.opening(info->fh), std::move(request.filesystem.incoming)));
 }
 
 }  // namespace
 
 Task<Status> end_change(Opening& opening, Status outcome) {
   ++opening.changes;
-  if (!outcome || !opening.is_synchronous) co_return outcome;
+  if (!outcome || !opening.marks.is_synchronous) co_return outcome;
   co_return co_await opening.handle->sync();
 }
 

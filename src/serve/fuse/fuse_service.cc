@@ -1,5 +1,6 @@
 #include "serve/fuse/fuse_service.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -17,8 +18,9 @@ namespace {
 constexpr unsigned max_background_requests = 4096;
 // Then the device and the heartbeat get their turn.
 constexpr int max_requests_per_turn = 64;
-// Requests are read this far ahead of a page, which is where a write's data then starts.
-constexpr size_t write_header_bytes = sizeof(fuse_in_header) + sizeof(fuse_write_in);
+// A request that kills every daemon must not hold up the rest for ever.
+constexpr uint64_t max_inheritances = 16;
+constexpr Duration gap_between_keepers = 200ms;
 
 void negotiate(void*, fuse_conn_info* connection) {
   connection->want =
@@ -56,93 +58,188 @@ std::string mount_options(const FuseOptions& options) {
 
 class FuseService final : public Service {
  public:
-  FuseService(Host& host, FuseOptions options)
-      : options_(std::move(options)),
-        filesystem_(host),
+  FuseService(Host& host, KeptMount& mount, FuseOptions options)
+      : host_(host),
+        mount_(mount),
+        options_(std::move(options)),
+        filesystem_(std::in_place, host, mount.records()),
         descriptor_(host.loop().context()),
-        reader_(host.loop()) {}
+        keeper_(host.loop().context()),
+        tasks_(host.loop()) {}
 
   ~FuseService() override {
-    if (descriptor_.is_open()) {
-      descriptor_.release();
-      fuse_session_unmount(session_);
-    }
-    if (session_) fuse_session_destroy(session_);
+    if (!session_) return;
+    descriptor_.release();
+    mount_.let_go();
+    fuse_session_unmount(session_);  // does nothing for a mount that libfuse did not make
+    fuse_session_destroy(session_);
+    mount_.end();
+  }
+
+  void list_estate(std::vector<Bequest>& estate) override {
+    filesystem_->files.list_estate(estate);
   }
 
   Task<Status> start() override {
     fuse_set_log_func(log_for_libfuse);
-    std::string program = "atsfs", options = mount_options(options_);
-    char* words[] = {program.data(), options.data(), nullptr};
-    fuse_args arguments = FUSE_ARGS_INIT(2, words);
-    fuse_lowlevel_ops operations = all_operations();
-    session_ = fuse_session_new(&arguments, &operations, sizeof operations, &filesystem_);
-    fuse_opt_free_args(&arguments);
-    if (!session_ || fuse_session_mount(session_, options_.mountpoint.c_str()) != 0) {
-      co_return fail(Code::denied,
-                     "cannot mount on {}. It takes /dev/fuse, and root or else user_allow_other in "
-                     "/etc/fuse.conf",
-                     options_.mountpoint.string());
+    const uint64_t history = host_.volume()->lineage().history;
+    if (mount_.is_mounted() &&
+        mount_.records().all<uint64_t>(Shelf::history).at(0).second != history) {
+      CO_TRY(give_up_inherited_mount());
     }
-    descriptor_.assign(fuse_session_fd(session_));
-    descriptor_.non_blocking(true);
-    reader_.spawn(read_requests());
-    filesystem_.size_refresher.start(descriptor_.native_handle());
+    mount_.records().put(Shelf::history, 0, history);
+    CO_TRY(begin_session());
+    co_await filesystem_->files.carry_on();
+    serve_inherited_requests();
+    // Only now, or the keeper's patience would never run out with daemons that die before this.
+    (void)read_some_requests();
+    tasks_.spawn(keep_a_keeper());
+    tasks_.spawn(read_requests());
+    filesystem_->size_refresher.start(mount_.device());
     co_return ok();
   }
 
   Task<> stop() override {
-    co_await filesystem_.size_refresher.stop();
-    filesystem_.stopping = true;
+    co_await filesystem_->size_refresher.stop();
+    filesystem_->stopping = true;
     descriptor_.cancel();
-    (void)co_await reader_.join();
-    filesystem_.files.wake_lock_waiters();
-    (void)co_await filesystem_.requests.join();
-    co_await filesystem_.files.close_all();
+    if (keeper_.is_open()) keeper_.cancel();
+    (void)co_await tasks_.join();
+    mount_.dismiss_keeper();
+    filesystem_->files.wake_lock_waiters();
+    (void)co_await filesystem_->requests.join();
+    co_await filesystem_->files.close_all();
   }
 
  private:
-  Task<> read_requests() {
-    while (true) {
-      co_await completion([&](auto done) { descriptor_.async_wait(descriptor_.wait_read, done); });
-      if (filesystem_.stopping) co_return;
-      int error = 0;
-      for (int count = 0; count < max_requests_per_turn && error == 0; ++count) {
-        error = read_request();
+  // The kernel knows files by their ids on the old volume.
+  Status give_up_inherited_mount() {
+    spdlog::error(
+        "the files that are open in {} now fail: the LUN holds another volume or an older copy, or "
+        "this daemon has another name or run directory than the last",
+        mount_.mountpoint().string());
+    filesystem_.reset();
+    mount_.end();
+    TRY(mount_.prepare());
+    filesystem_.emplace(host_, mount_.records());
+    return ok();
+  }
+
+  Status begin_session() {
+    std::string program = "atsfs", options = mount_options(options_);
+    char* words[] = {program.data(), options.data(), nullptr};
+    fuse_args arguments = FUSE_ARGS_INIT(2, words);
+    fuse_lowlevel_ops operations = all_operations();
+    session_ = fuse_session_new(&arguments, &operations, sizeof operations, &*filesystem_);
+    fuse_opt_free_args(&arguments);
+    ATSFS_ASSERT(session_);
+    const std::string where =
+        mount_.is_mounted() ? fmt::format("/dev/fd/{}", fcntl(mount_.device(), F_DUPFD_CLOEXEC, 0))
+                            : mount_.mountpoint().string();
+    if (fuse_session_mount(session_, where.c_str()) != 0) {
+      return fail(Code::denied,
+                  "cannot mount on {}. It takes /dev/fuse, and root or else user_allow_other in "
+                  "/etc/fuse.conf",
+                  mount_.mountpoint().string());
+    }
+    if (!mount_.is_mounted()) TRY(mount_.begin(fuse_session_fd(session_)));
+    descriptor_.assign(mount_.device());
+    descriptor_.non_blocking(true);
+    return ok();
+  }
+
+  void serve_inherited_requests() {
+    // libfuse refuses everything until it has seen this. The kernel drops a second answer.
+    std::vector<uint8_t> greeting;
+    for (auto [id, byte] : mount_.records().all<uint8_t>(Shelf::greeting)) greeting.push_back(byte);
+    if (!greeting.empty()) process(greeting.data(), greeting.size());
+
+    std::vector<KeptRequests::Kept> requests = mount_.requests().inherit(mount_.device());
+    if (!greeting.empty())
+      spdlog::info("going on with {} open files and {} requests", filesystem_->files.ids().size(),
+                   requests.size());
+    for (KeptRequests::Kept& request : requests) {
+      if (++request->note.inheritances <= max_inheritances) {
+        dispatch(std::move(request));
+        continue;
       }
+      spdlog::error("{} daemons have died over a request of type {}, so it fails", max_inheritances,
+                    request->header.opcode);
+      const fuse_out_header failure{sizeof failure, -EIO, request->header.unique};
+      std::ignore = ::write(mount_.device(), &failure, sizeof failure);
+    }
+  }
+
+  Task<> keep_a_keeper() {
+    while (!filesystem_->stopping) {
+      const Result<int> connection = mount_.start_keeper();
+      if (connection) {
+        keeper_.assign(*connection);
+        co_await completion([&](auto done) { keeper_.async_wait(keeper_.wait_read, done); });
+        keeper_.release();
+      }
+      if (filesystem_->stopping) break;
+      spdlog::warn("{}; trying again",
+                   connection ? "the mount's keeper has died" : connection.error().message);
+      co_await host_.loop().sleep(gap_between_keepers);
+    }
+  }
+
+  Task<> read_requests() {
+    while (!filesystem_->stopping) {
+      co_await completion([&](auto done) { descriptor_.async_wait(descriptor_.wait_read, done); });
+      if (filesystem_->stopping) co_return;
+      const int error = read_some_requests();
+      if (error == ENOBUFS) co_await host_.loop().sleep(1ms);
       // ENOENT is a request that was interrupted before we had it.
-      if (error == 0 || error == EAGAIN || error == EINTR || error == ENOENT) continue;
+      if (error == 0 || error == EAGAIN || error == EINTR || error == ENOENT || error == ENOBUFS)
+        continue;
       if (error != ENODEV) spdlog::error("cannot read /dev/fuse: {}", std::strerror(error));
       co_return options_.on_unmounted();
     }
   }
 
   // Returns an errno, or 0.
-  int read_request() {
-    uint8_t* start = filesystem_.incoming.get() - write_header_bytes;
-    ssize_t size =
-        ::read(descriptor_.native_handle(), start, max_request_bytes + BufferPool::headroom);
-    if (size < 0) return errno;
-    // libfuse 3.14 does not know O_TMPFILE. It is laid out as a create whose name is "/".
-    auto* header = reinterpret_cast<fuse_in_header*>(start);
-    if (header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
-    filesystem_.incoming_inode = header->nodeid;
-    fuse_buf request{.size = size_t(size), .mem = start};
-    fuse_session_process_buf(session_, &request);
+  int read_some_requests() {
+    for (int count = 0; count < max_requests_per_turn; ++count) {
+      if (!mount_.requests().has_room()) return ENOBUFS;
+      KeptRequests::Kept request = mount_.requests().read(mount_.device());
+      if (!request) return errno;
+      dispatch(std::move(request));
+    }
     return 0;
   }
 
+  void dispatch(KeptRequests::Kept request) {
+    fuse_in_header& header = request->header;
+    auto* bytes = reinterpret_cast<uint8_t*>(&header);
+    // libfuse 3.14 does not know O_TMPFILE. It is laid out as a create whose name is "/".
+    if (header.opcode == FUSE_TMPFILE) header.opcode = FUSE_CREATE;
+    if (header.opcode == FUSE_INIT)
+      mount_.records().put_all<uint8_t>(Shelf::greeting, 0, {bytes, header.len});
+    filesystem_->incoming = std::move(request);
+    process(bytes, header.len);
+    filesystem_->incoming.reset();
+  }
+
+  void process(uint8_t* bytes, size_t size) {
+    const fuse_buf request{.size = size, .mem = bytes};
+    fuse_session_process_buf(session_, &request);
+  }
+
+  Host& host_;
+  KeptMount& mount_;
   FuseOptions options_;
-  Filesystem filesystem_;
+  std::optional<Filesystem> filesystem_;
   fuse_session* session_ = nullptr;
-  asio::posix::stream_descriptor descriptor_;
-  TaskGroup reader_;
+  asio::posix::stream_descriptor descriptor_, keeper_;  // both are the KeptMount's
+  TaskGroup tasks_;
 };
 
 }  // namespace
 
-std::unique_ptr<Service> make_fuse_service(Host& host, FuseOptions options) {
-  return std::make_unique<FuseService>(host, std::move(options));
+std::unique_ptr<Service> make_fuse_service(Host& host, KeptMount& mount, FuseOptions options) {
+  return std::make_unique<FuseService>(host, mount, std::move(options));
 }
 
 }  // namespace atsfs::fuse

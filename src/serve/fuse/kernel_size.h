@@ -1,4 +1,5 @@
-// What this host's kernel takes for the size of a file. No I/O.
+// What this host's kernel takes for the size of a file. No I/O, but each change is kept for the
+// next daemon.
 //
 // The kernel turns an append into a write at the size that it last heard of, and asks nobody first.
 // We cannot know that size for sure, because the kernel drops or delays an answer that races with
@@ -7,27 +8,65 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <unordered_map>
 #include <vector>
 
 #include "image/handle.h"
+#include "serve/fuse/kept_records.h"
 
 namespace atsfs::fuse {
 
 class KernelSize {
+  struct Guess {
+    uint64_t size;
+    bool is_likely;  // no answer has replaced it
+    bool operator==(const Guess&) const = default;
+  };
+  // The kernel would have to drop so many answers in a row, each with a new size.
+  static constexpr size_t max_guesses = 16;
+
  public:
+  struct Saved {
+    uint64_t lookups, guess_count;
+    std::array<Guess, max_guesses> guesses;
+    std::optional<uint64_t> raised_to;
+    std::optional<WriteMark> compared_in;
+    bool outdated;
+  };
+  static_assert(sizeof(Saved) == 312, "raise table_version");
+
+  KernelSize(KeptRecords& kept, uint64_t inode, const Saved& saved = Saved())
+      : kept_(kept),
+        inode_(inode),
+        lookups_(saved.lookups),
+        guesses_(saved.guesses.begin(), saved.guesses.begin() + saved.guess_count),
+        raised_to_(saved.raised_to),
+        compared_in_(saved.compared_in),
+        outdated_(saved.outdated) {}
+
+  // The kernel counts the answers that name an inode, and says how many when it drops that.
+  void note_lookup() { ++lookups_; }
+  bool is_forgotten_after(uint64_t lookups) {
+    lookups_ -= std::min(lookups, lookups_);
+    save();
+    return lookups_ == 0;
+  }
+
   // An answer with attributes has carried this size.
   void note_answer(uint64_t size) {
     for (Guess& guess : guesses_) guess.is_likely = false;
     add({size, true});
     outdated_ = false;
     ++answers_;
+    save();
   }
   // We are about to raise it. Requests that were placed by the old size may still come.
   void note_raise(uint64_t size) {
     add({size, true});
     raised_to_ = size;
+    save();
   }
   // The kernel takes the outcome of a truncate over any answer. A raise may land after it.
   void note_truncate(uint64_t size) {
@@ -39,6 +78,7 @@ class KernelSize {
   void note_refused_truncate(uint64_t size) {
     note_truncate(size);
     outdated_ = true;
+    save();
   }
   // A change that reached this far has succeeded, by the kernel's own reckoning of offsets.
   void note_growth(uint64_t end) {
@@ -47,9 +87,12 @@ class KernelSize {
       const uint64_t size = std::max(guess.size, end);
       add({size, guess.is_likely || is_likely(size)});
     }
+    save();
   }
   // A write has come at an earlier size, and was no append. Asking again would slow a guest.
-  void rule_out(uint64_t size) { std::erase(guesses_, Guess{size, false}); }
+  void rule_out(uint64_t size) {
+    if (std::erase(guesses_, Guess{size, false}) > 0) save();
+  }
 
   bool may_be(uint64_t size) const { return std::ranges::count(guesses_, size, &Guess::size) > 0; }
   bool is_likely(uint64_t size) const {
@@ -65,18 +108,17 @@ class KernelSize {
     outdated_ = guesses_.empty() || std::ranges::any_of(guesses_, [&](Guess guess) {
                   return guess.is_likely && guess.size != true_size;
                 });
+    save();
   }
   bool is_compared_in(WriteMark tenure) const { return compared_in_ == tenure; }
   bool is_outdated() const { return outdated_; }
 
  private:
-  struct Guess {
-    uint64_t size;
-    bool is_likely;  // no answer has replaced it
-    bool operator==(const Guess&) const = default;
-  };
-  // The kernel would have to drop so many answers in a row, each with a new size.
-  static constexpr size_t max_guesses = 16;
+  void save() const {
+    Saved saved{lookups_, guesses_.size(), {}, raised_to_, compared_in_, outdated_};
+    std::ranges::copy(guesses_, saved.guesses.begin());
+    kept_.put(Shelf::sizes, inode_, saved);
+  }
 
   void add(Guess guess) {
     std::erase_if(guesses_, [&](Guess other) { return other.size == guess.size; });
@@ -84,6 +126,8 @@ class KernelSize {
     guesses_.push_back(guess);
   }
 
+  KeptRecords& kept_;
+  uint64_t inode_, lookups_;
   std::vector<Guess> guesses_;  // the latest is last
   std::optional<uint64_t> raised_to_;
   std::optional<WriteMark> compared_in_;
@@ -94,22 +138,23 @@ class KernelSize {
 // One for each inode that the kernel has, open or not: an open does not tell it the size again.
 class KernelSizes {
  public:
-  KernelSize& of(uint64_t inode) { return inodes_[inode].size; }
+  explicit KernelSizes(KeptRecords& kept) : kept_(kept) {
+    for (const auto& [inode, saved] : kept.all<KernelSize::Saved>(Shelf::sizes)) {
+      inodes_.try_emplace(inode, kept, inode, saved);
+    }
+  }
 
-  void note_lookup(uint64_t inode) { ++inodes_[inode].lookups; }
+  KernelSize& of(uint64_t inode) { return inodes_.try_emplace(inode, kept_, inode).first->second; }
+
   void forget(uint64_t inode, uint64_t lookups) {
-    auto found = inodes_.find(inode);
-    if (found == inodes_.end()) return;
-    found->second.lookups -= std::min(lookups, found->second.lookups);
-    if (found->second.lookups == 0) inodes_.erase(found);
+    if (!of(inode).is_forgotten_after(lookups)) return;
+    inodes_.erase(inode);
+    kept_.erase(Shelf::sizes, inode);
   }
 
  private:
-  struct Inode {
-    KernelSize size;
-    uint64_t lookups = 0;
-  };
-  std::unordered_map<uint64_t, Inode> inodes_;
+  KeptRecords& kept_;
+  std::unordered_map<uint64_t, KernelSize> inodes_;
 };
 
 }  // namespace atsfs::fuse

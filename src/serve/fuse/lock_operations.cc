@@ -39,7 +39,7 @@ ByteLock to_byte_lock(Request request, const fuse_file_info& info, const flock& 
 }
 
 Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock question) {
-  Opening& opening = Opening::from(info.fh);
+  Opening& opening = request.opening(info.fh);
   const ByteLock wanted = to_byte_lock(request, info, question);
   flock answer{.l_type = F_UNLCK};  // a process on another host has the id 0
   std::optional<LockedRange> conflict;
@@ -116,7 +116,7 @@ Task<Status> unlock(Filesystem& filesystem, Opening& opening, LockOwner owner, B
 Task<> wait_for_closed_openings(Runtime& runtime, OpenFile& file) {
   auto is_leaving = [](const Opening& opening) {
     return opening.closing ? opening.closes_a_lease
-                           : opening.flushed && opening.access() != Access::none;
+                           : opening.marks.flushed && opening.access() != Access::none;
   };
   Instant deadline = runtime.now() + longest_wait_for_release;
   while (std::ranges::any_of(file.openings, is_leaving) && runtime.now() < deadline) {
@@ -214,6 +214,7 @@ Task<Result<int>> wait_for_lock(Request request, Opening& opening, ByteLock lock
     if (granted) co_return 0;
     if (fuse_req_interrupted(request.raw)) co_return EINTR;
     if (request.filesystem.stopping) co_return ENOTCONN;
+    request.note.inheritances = 0;  // it may wait through any number of restarts
     const bool polls = !is_qemus_byte(lock.range) && !file.locks->conflict_with(lock);
     const Duration until_poll = waiter.next_attempt() - request.filesystem.host.loop().now();
     co_await file.changed.wait_for(polls ? std::max<Duration>(until_poll, 1ms)
@@ -251,7 +252,7 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
 }
 
 Task<Status> set_lock(Request request, fuse_ino_t, fuse_file_info info, flock wanted, int wait) {
-  Opening& opening = Opening::from(info.fh);
+  Opening& opening = request.opening(info.fh);
   const ByteLock lock = to_byte_lock(request, info, wanted);
   if (wanted.l_type != F_UNLCK) co_return co_await serve_lock(request, opening, lock, wait);
   const ByteLocks& locks = *opening.file.locks;
@@ -263,7 +264,7 @@ Task<Status> set_lock(Request request, fuse_ino_t, fuse_file_info info, flock wa
 }
 
 Task<Status> set_flock(Request request, fuse_ino_t, fuse_file_info info, int operation) {
-  Opening& opening = Opening::from(info.fh);
+  Opening& opening = request.opening(info.fh);
   const ByteLock lock =
       to_byte_lock(request, info, LockedRange{flock_byte, bool(operation & LOCK_EX)});
   if (operation & LOCK_UN) co_return co_await serve_unlock(request, opening, lock);

@@ -2,6 +2,7 @@
 // inodes stay valid across a rejoin.
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <xxhash.h>
 
 #include "serve/fuse/request.h"
 
@@ -23,12 +24,28 @@ Task<Result<Ownership>> new_ownership(Request request, Volume& volume, FileId di
   co_return ownership;
 }
 
+// What an earlier daemon has made for this request, if anything.
+Task<Result<std::optional<Attributes>>> find_made(Request request, Volume& volume) {
+  const Result<bool> is_done = co_await request.is_done(volume);
+  if (is_done == false) co_return std::nullopt;
+  const Result<Attributes> made = co_await volume.attributes(request.note.commit.attempt.file);
+  // Nobody else can have given it its first name.
+  if (!made || !made->linked) CO_TRY(is_done);
+  CO_TRY(made);
+  co_return *made;
+}
+
 Task<Result<OpenedFile>> create_file(Request request, Volume& volume, FileId directory,
                                      std::string name, mode_t mode) {
+  CO_ASSIGN(const std::optional<Attributes> made, co_await find_made(request, volume));
+  if (made) {
+    CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume.open(made->id));
+    co_return OpenedFile{*made, std::move(handle)};
+  }
   CO_ASSIGN(Ownership ownership,
             co_await new_ownership(request, volume, directory, mode, FileKind::regular));
   if (name == no_name) co_return co_await volume.create_unnamed(ownership);
-  co_return co_await volume.create(directory, name, ownership);
+  co_return co_await volume.create(directory, name, ownership, &request.note.commit);
 }
 
 Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
@@ -46,6 +63,12 @@ void forget(fuse_req_t raw, fuse_ino_t inode, uint64_t lookups) {
 Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t mode,
                     fuse_file_info info) {
   auto volume = co_await request.volume();
+  if (Opening* inherited = request.filesystem.files.find_opening({request.id})) {
+    const Result<Attributes> made = co_await volume->attributes(inherited->handle->id());
+    if (made) co_return co_await request.reply_opened(*inherited, &*made);
+    (void)co_await request.filesystem.files.close(*inherited);
+    co_return fail(made.error());
+  }
   auto created = co_await create_file(request, *volume, file_id(parent), name, mode);
   if (failed_with(created, Code::exists) && !(info.flags & O_EXCL)) {
     // Another host made it after the kernel's lookup. This answer makes the kernel look again, and
@@ -53,10 +76,10 @@ Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t
     co_return request.reply_errno(ESTALE);
   }
   if (!created) co_return fail(created.error());
-  Opening& opening = request.filesystem.files.add(volume, std::move(created->handle));
-  opening.is_synchronous = info.flags & O_DSYNC;
-  opening.unnamed = name == no_name;
-  if (!opening.unnamed)
+  Opening& opening = request.filesystem.files.add(
+      {request.id}, volume, std::move(created->handle),
+      {.is_synchronous = bool(info.flags & O_DSYNC), .unnamed = name == no_name});
+  if (name != no_name)
     request.filesystem.failures.remember(created->attributes.id, file_id(parent), name);
   co_return co_await request.reply_opened(opening, &created->attributes);
 }
@@ -72,34 +95,49 @@ Task<Status> make_node(Request request, fuse_ino_t parent, std::string name, mod
 
 Task<Status> make_directory(Request request, fuse_ino_t parent, std::string name, mode_t mode) {
   auto volume = co_await request.volume();
+  CO_ASSIGN(const std::optional<Attributes> earlier, co_await find_made(request, *volume));
+  if (earlier) co_return request.reply_entry(*earlier);
   CO_ASSIGN(Ownership ownership,
             co_await new_ownership(request, *volume, file_id(parent), mode, FileKind::directory));
-  CO_ASSIGN(Attributes made, co_await volume->make_directory(file_id(parent), name, ownership));
+  CO_ASSIGN(Attributes made, co_await volume->make_directory(file_id(parent), name, ownership,
+                                                             &request.note.commit));
   co_return request.reply_entry(made);
 }
 
 // A file has at most one name, so only a file from O_TMPFILE can be linked.
 Task<Status> link(Request request, fuse_ino_t inode, fuse_ino_t parent, std::string name) {
+  auto present = co_await request.volume();
+  CO_ASSIGN(const std::optional<Attributes> linked, co_await find_made(request, *present));
   Opening* opening = request.filesystem.files.find_unnamed(file_id(inode));
+  auto note_its_name = [&] {
+    opening->marks.unnamed = false;
+    request.filesystem.files.keep(*opening);
+  };
+  if (linked && opening) note_its_name();
+  if (linked) co_return request.reply_entry(*linked);
   if (!opening) co_return request.reply_errno(EPERM);
   // The caller need not be the one who has it open, so this keeps the opening from closing.
   auto permit = co_await opening->file.lock_changes.acquire();
   Volume& volume = *opening->volume;
-  CO_TRY(co_await volume.link(*opening->handle, file_id(parent), name, RenameMode::no_replace));
-  opening->unnamed = false;
+  CO_TRY(co_await volume.link(*opening->handle, file_id(parent), name, RenameMode::no_replace,
+                              &request.note.commit));
+  note_its_name();
   CO_ASSIGN(Attributes attributes, co_await volume.attributes(file_id(inode)));
   co_return request.reply_entry(attributes);
 }
 
 Task<Status> unlink(Request request, fuse_ino_t parent, std::string name) {
   auto volume = co_await request.volume();
-  CO_TRY(co_await volume->unlink(file_id(parent), name));
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (!is_done) CO_TRY(co_await volume->unlink(file_id(parent), name, &request.note.commit));
   co_return request.reply_done();
 }
 
 Task<Status> remove_directory(Request request, fuse_ino_t parent, std::string name) {
   auto volume = co_await request.volume();
-  CO_TRY(co_await volume->remove_directory(file_id(parent), name));
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (!is_done)
+    CO_TRY(co_await volume->remove_directory(file_id(parent), name, &request.note.commit));
   co_return request.reply_done();
 }
 
@@ -108,13 +146,15 @@ Task<Status> rename(Request request, fuse_ino_t from_parent, std::string from_na
   if (flags & ~RENAME_NOREPLACE) co_return request.reply_errno(EINVAL);
   RenameMode mode = flags ? RenameMode::no_replace : RenameMode::replace;
   auto volume = co_await request.volume();
-  CO_TRY(
-      co_await volume->rename(file_id(from_parent), from_name, file_id(to_parent), to_name, mode));
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (is_done) co_return request.reply_done();
+  CO_TRY(co_await volume->rename(file_id(from_parent), from_name, file_id(to_parent), to_name, mode,
+                                 &request.note.commit));
   co_return request.reply_done();
 }
 
 void open_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
-  info->fh = ++Request(raw).filesystem.last_listing;
+  info->fh = Request(raw).id;
   fuse_reply_open(raw, info);
 }
 
@@ -123,15 +163,21 @@ void release_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
   fuse_reply_err(raw, 0);
 }
 
-Task<Result<std::vector<DirectoryEntry>>> list_with_dots(Volume& volume, FileId directory) {
+// By the position that follows each. That comes from its name alone, so a pass over a directory can
+// go on in another daemon's listing.
+Task<Result<std::map<off_t, DirectoryEntry>>> list_with_dots(Volume& volume, FileId directory) {
   CO_ASSIGN(auto entries, co_await volume.list(directory));
   FileId parent = directory;
   if (directory != root_directory) {
     CO_ASSIGN(parent, co_await volume.parent(directory));
   }
-  entries.insert(entries.begin(),
-                 {{".", directory, FileKind::directory}, {"..", parent, FileKind::directory}});
-  co_return entries;
+  std::map<off_t, DirectoryEntry> listing{{1, {".", directory, FileKind::directory}},
+                                          {2, {"..", parent, FileKind::directory}}};
+  for (const DirectoryEntry& entry : entries) {
+    auto position = off_t(XXH3_64bits(entry.name.data(), entry.name.size()) >> 2);
+    while (!listing.emplace(++position, entry).second) continue;
+  }
+  co_return listing;
 }
 
 // One pass over a directory reads one listing, so no name is missed or repeated on the way.
@@ -142,15 +188,16 @@ Task<Status> read_directory(Request request, fuse_ino_t inode, size_t size, off_
     auto volume = co_await request.volume();
     CO_ASSIGN(listings[info.fh], co_await list_with_dots(*volume, file_id(inode)));
   }
-  const std::vector<DirectoryEntry>& entries = listings[info.fh];
+  const std::map<off_t, DirectoryEntry>& entries = listings[info.fh];
   std::vector<char> answer(size);
   size_t used = 0;
-  for (size_t index = offset; index < entries.size(); ++index) {
+  for (auto next = entries.upper_bound(offset); next != entries.end(); ++next) {
+    const auto& [position, entry] = *next;
     struct stat status{};
-    status.st_ino = entries[index].id.inode_number();
-    status.st_mode = entries[index].kind == FileKind::directory ? S_IFDIR : S_IFREG;
+    status.st_ino = entry.id.inode_number();
+    status.st_mode = entry.kind == FileKind::directory ? S_IFDIR : S_IFREG;
     size_t needed = fuse_add_direntry(request.raw, answer.data() + used, size - used,
-                                      entries[index].name.c_str(), &status, off_t(index + 1));
+                                      entry.name.c_str(), &status, position);
     if (needed > size - used) break;
     used += needed;
   }

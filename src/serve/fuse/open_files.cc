@@ -1,17 +1,112 @@
 #include "serve/fuse/open_files.h"
 
+#include <spdlog/spdlog.h>
+
 #include <vector>
 
+#include "base/hooks.h"
+
 namespace atsfs::fuse {
+namespace {
+
+constexpr size_t parallel_wakes = 256;
+
+struct SavedOpening {
+  SavedToken token;
+  Marks marks;
+};
+static_assert(sizeof(SavedOpening) == 136 && sizeof(ByteLock) == 56, "raise table_version");
+
+}  // namespace
 
 std::shared_ptr<FileLocks> Opening::cluster_locks() const {
   return volume->locks(*handle, file.locks);
 }
 
-Opening& OpenFiles::add(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle) {
-  OpenFile& file = files_.try_emplace(handle->id(), host_, handle->id(), lock_quota_).first->second;
-  file.openings.push_back({file, std::move(volume), std::move(handle)});
-  return file.openings.back();
+OpenFiles::OpenFiles(Host& host, KeptRecords& kept) : host_(host), kept_(kept) {
+  for (const auto& [id, saved] : kept.all<SavedOpening>(Shelf::openings)) {
+    const std::optional<Token> token = load_token(saved.token);
+    ATSFS_ASSERT(token);  // or table_version should have been raised
+    inherited_[token->file].openings[{id}] = {*token, saved.marks};
+    inherited_[token->file].locks = host.locks(token->file);
+  }
+  for (const auto& [inode, lock] : kept.all<ByteLock>(Shelf::locks)) {
+    // A daemon that died in a close has left locks with no opening.
+    auto file = inherited_.find(FileId::from_inode_number(inode));
+    if (file == inherited_.end()) kept.erase(Shelf::locks, inode);
+    if (file == inherited_.end() || !file->second.openings.contains(lock.opening)) continue;
+    file->second.locks->lock(lock);
+    if (lock.life) file->second.lock_holders.insert(lock.opening);
+  }
+}
+
+void OpenFiles::list_estate(std::vector<Bequest>& estate) const {
+  if (!guard("open_files_are_adopted")) return;
+  for (const auto& [id, file] : inherited_) {
+    for (const auto& [number, saved] : file.openings) {
+      estate.push_back({id, saved.first.lineage, file.locks});
+    }
+  }
+}
+
+Task<> OpenFiles::carry_on() {
+  const std::shared_ptr<Volume> volume = host_.volume();
+  std::vector<Opening*> openings;
+  for (const auto& [id, file] : std::exchange(inherited_, {})) {
+    for (const auto& [number, saved] : file.openings) {
+      Opening& opening = add(number, volume, volume->restore(saved.first), saved.second);
+      opening.changes = saved.first.has_changed;
+      const bool has_lost_locks = file.lock_holders.contains(number) && !volume->adopted(id).locks;
+      if (has_lost_locks) opening.handle->note_fence();
+      openings.push_back(&opening);
+    }
+    if (!volume->adopted(id).locks) file.locks->pass_to({});
+    keep_locks(id);
+    files_.at(id).charges.recount(*file.locks);
+  }
+  TaskGroup wakes(host_.loop());
+  for (Opening* opening : openings) {
+    co_await wakes.wait_until_fewer_than(parallel_wakes);
+    wakes.spawn(wake(*opening));
+  }
+  (void)co_await wakes.join();
+}
+
+Task<> OpenFiles::wake(Opening& opening) {
+  const Status woken = co_await opening.volume->carry_on(*opening.handle);
+  if (woken) co_return;
+  spdlog::error("inode {} is open in process {}, and fails from now on: {}",
+                opening.handle->id().inode_number(), opening.handle->token().process,
+                woken.error().message);
+}
+
+Opening& OpenFiles::add(OpeningId id, std::shared_ptr<Volume> volume,
+                        std::unique_ptr<Handle> handle, Marks marks) {
+  const FileId file_id = handle->id();
+  OpenFile& file = files_.try_emplace(file_id, host_, file_id, lock_quota_).first->second;
+  file.locks->watch([this, file_id] { keep_locks(file_id); });
+  Opening& opening =
+      file.openings.emplace_back(id, file, std::move(volume), std::move(handle), marks);
+  ATSFS_ASSERT(openings_.emplace(id.value, &opening).second);
+  opening.handle->keep_token([this, &opening](const Token&) { keep(opening); });
+  return opening;
+}
+
+void OpenFiles::keep(const Opening& opening) {
+  if (opening.closing) return;
+  kept_.put(Shelf::openings, opening.id().value,
+            SavedOpening{save(opening.handle->token()), opening.marks});
+}
+
+void OpenFiles::keep_locks(FileId file) {
+  // First, so that no later daemon takes a lock that a fence has ended for one that was given up.
+  for (Opening& opening : files_.at(file).openings) {
+    if (!opening.closing && opening.volume->is_fenced()) opening.handle->note_fence();
+  }
+  std::vector<ByteLock> ours;  // exports share the table, and look after their own
+  std::ranges::copy_if(files_.at(file).locks->all(), std::back_inserter(ours),
+                       [&](const ByteLock& lock) { return find_opening(lock.opening); });
+  kept_.put_all<ByteLock>(Shelf::locks, file.inode_number(), ours);
 }
 
 Task<Status> OpenFiles::close(Opening& opening) {
@@ -19,6 +114,8 @@ Task<Status> OpenFiles::close(Opening& opening) {
   FileId id = opening.handle->id();
   opening.closing = true;
   opening.closes_a_lease = opening.access() != Access::none;
+  openings_.erase(opening.id().value);
+  kept_.erase(Shelf::openings, opening.id().value);
   const bool has_locked = opening.handle->takes_turns();
   file.locks->drop_opening(opening.id());
   file.charges.recount(*file.locks);
@@ -64,11 +161,22 @@ const OpenFile* OpenFiles::find(FileId id) const {
   return found == files_.end() ? nullptr : &found->second;
 }
 
+Opening* OpenFiles::find_opening(OpeningId id) {
+  auto found = openings_.find(id.value);
+  return found == openings_.end() ? nullptr : found->second;
+}
+
+Opening& OpenFiles::at(OpeningId id) {
+  Opening* opening = find_opening(id);
+  ATSFS_ASSERT(opening);
+  return *opening;
+}
+
 Opening* OpenFiles::find_unnamed(FileId id) {
   auto found = files_.find(id);
   if (found == files_.end()) return nullptr;
   for (Opening& opening : found->second.openings) {
-    if (opening.unnamed && !opening.closing) return &opening;
+    if (opening.marks.unnamed && !opening.closing) return &opening;
   }
   return nullptr;
 }

@@ -1,4 +1,5 @@
-// The files that this host's kernel has open.
+// The files that this host's kernel has open. Each opening's token, and each file's locks, are kept
+// for the next daemon as they change.
 //
 // After a fence an Opening keeps the dead Volume alive, and fails every request until it is
 // resumed. New openings go to the new one.
@@ -7,9 +8,12 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
+#include <unordered_map>
 
 #include "base/semaphore.h"
 #include "locks/file_locks.h"
+#include "serve/fuse/kept_records.h"
 #include "serve/fuse/lock_quota.h"
 #include "serve/host.h"
 
@@ -17,27 +21,28 @@ namespace atsfs::fuse {
 
 struct OpenFile;
 
-// One open file description.
-struct Opening {
-  OpenFile& file;
-  std::shared_ptr<Volume> volume;
-  std::unique_ptr<Handle> handle;
-  uint64_t changes = 0;  // counts those that have ended, well or not
-  uint64_t published_changes = 0;
+// What is true of an opening, besides its token.
+struct Marks {
   bool is_synchronous = false;  // opened with O_SYNC or O_DSYNC, which fcntl cannot change
   bool unnamed = false;         // made by O_TMPFILE, and not linked yet
   bool flushed = false;         // a descriptor of it was closed, so its RELEASE may be on the way
+};
+
+// One open file description.
+struct Opening {
+  const OpeningId number;  // what the kernel calls a file handle
+  OpenFile& file;
+  std::shared_ptr<Volume> volume;
+  std::unique_ptr<Handle> handle;
+  Marks marks;
+  uint64_t changes = 0;  // counts those that have ended, well or not
+  uint64_t published_changes = 0;
   bool closing = false;
   bool closes_a_lease = false;
 
   Access access() const { return handle->token().access; }  // what its locks have obtained
   std::shared_ptr<FileLocks> cluster_locks() const;
-
-  // What the kernel calls a file handle.
-  OpeningId id() const { return {reinterpret_cast<uintptr_t>(this)}; }
-  static Opening& from(uint64_t file_handle) {
-    return *reinterpret_cast<Opening*>(file_handle);  // NOLINT(performance-no-int-to-ptr)
-  }
+  OpeningId id() const { return number; }
 };
 
 // Writes that may be appends, and what came behind them, wait here to be placed. The kernel cuts a
@@ -45,13 +50,10 @@ struct Opening {
 struct WriteQueue {
   explicit WriteQueue(Runtime& runtime) : turn(runtime) {}
   bool is_in_use() const { return doubts > 0 || next_piece; }
-  void note_start(uint64_t end) { growing_to = std::max(growing_to, end); }
-  void note_end(uint64_t end) { growing_to = growing_to == end ? 0 : growing_to; }
 
   Semaphore turn;
   int doubts = 0;                      // those that wait, and were in doubt when they came
   std::optional<uint64_t> next_piece;  // where the kernel would go on from a write that we moved
-  uint64_t growing_to = 0;             // the end of the furthest write that is under way
 };
 
 struct OpenFile {
@@ -62,6 +64,7 @@ struct OpenFile {
         lock_changes(host.loop()),
         changed(host.loop()),
         doubtful_writes(host.loop()) {}
+  ~OpenFile() { locks->watch(nullptr); }
 
   std::list<Opening> openings;
   std::shared_ptr<Activity::Meter> meter;
@@ -74,9 +77,16 @@ struct OpenFile {
 
 class OpenFiles {
  public:
-  explicit OpenFiles(Host& host) : host_(host) {}
+  // The last daemon's locks hold from here on, so that no export can slip in.
+  OpenFiles(Host& host, KeptRecords& kept);
+  void list_estate(std::vector<Bequest>& estate) const;
+  // Makes the last daemon's openings anew. Those that cannot go on fail as after a fence.
+  Task<> carry_on();
 
-  Opening& add(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle);
+  Opening& add(OpeningId id, std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle,
+               Marks marks);
+  // After a change to its marks.
+  void keep(const Opening& opening);
   // Drops its locks at once, then its leases, then the Opening itself.
   Task<Status> close(Opening& opening);
   // Only when no request is running.
@@ -84,14 +94,28 @@ class OpenFiles {
 
   std::vector<FileId> ids() const;
   const OpenFile* find(FileId id) const;
+  Opening* find_opening(OpeningId id);
+  Opening& at(OpeningId id);
   Opening* find_unnamed(FileId id);
   void wake_lock_waiters();
   LockQuota& lock_quota() { return lock_quota_; }
 
  private:
+  struct Inherited {
+    std::shared_ptr<ByteLocks> locks;
+    std::map<OpeningId, std::pair<Token, Marks>> openings;
+    std::set<OpeningId> lock_holders;  // of locks that other hosts see
+  };
+
+  void keep_locks(FileId file);
+  Task<> wake(Opening& opening);
+
   Host& host_;
+  KeptRecords& kept_;
+  std::map<FileId, Inherited> inherited_;  // until carry_on()
   LockQuota lock_quota_;
   std::map<FileId, OpenFile> files_;
+  std::unordered_map<uint64_t, Opening*> openings_;  // but those that are closing
 };
 
 }  // namespace atsfs::fuse

@@ -45,11 +45,12 @@ bool send(fuse_req_t request, const Answer& answer) {
 }
 
 void note_entry(Filesystem& filesystem, const Attributes& attributes) {
-  filesystem.sizes.note_lookup(attributes.id.inode_number());
+  filesystem.sizes.of(attributes.id.inode_number()).note_lookup();
   filesystem.sizes.of(attributes.id.inode_number()).note_answer(attributes.size);
 }
 
-Task<> answer_failure(Request request, Task<Status> operation, std::string name) {
+Task<> answer_failure(Request request, Task<Status> operation, std::string name,
+                      [[maybe_unused]] KeptRequests::Kept kept) {
   Status status = co_await operation;
   if (!status) request.reply_error(status.error(), name);
 }
@@ -76,7 +77,8 @@ void Request::reply_error(const Error& error, std::string_view name) const {
 }
 
 Status Request::reply_entry(const Attributes& attributes) const {
-  if (send(raw, to_entry(attributes))) note_entry(filesystem, attributes);
+  note_entry(filesystem, attributes);
+  if (!send(raw, to_entry(attributes))) filesystem.sizes.forget(attributes.id.inode_number(), 1);
   return ok();
 }
 
@@ -93,14 +95,16 @@ Task<Status> Request::reply_opened(Opening& opening, const Attributes* created) 
   };
   fuse_open_out open{.fh = opening.id().value,
                      .open_flags = FOPEN_DIRECT_IO | parallel_direct_writes};
+  if (created) note_entry(filesystem, *created);
   bool delivered = created ? send(raw, Created{to_entry(*created), open}) : send(raw, open);
-  if (delivered && created) note_entry(filesystem, *created);
+  if (!delivered && created) filesystem.sizes.forget(created->id.inode_number(), 1);
   if (!delivered) (void)co_await filesystem.files.close(opening);
   co_return ok();
 }
 
 void Request::serve(Task<Status> operation, std::string name) const {
-  filesystem.requests.spawn(answer_failure(*this, std::move(operation), std::move(name)));
+  filesystem.requests.spawn(
+      answer_failure(*this, std::move(operation), std::move(name), std::move(filesystem.incoming)));
 }
 
 }  // namespace atsfs::fuse

@@ -3,6 +3,9 @@
 // Every request is answered exactly once. An operation answers when it succeeds; if it returns an
 // error instead, that is the answer. No answer lets the kernel cache anything: another host may
 // change any name, size or byte the next moment.
+//
+// A daemon may die at any point of an operation, and its successor then starts that again. So each
+// must be safe to repeat, if need be by what it has written in its note.
 #pragma once
 
 #include <fuse_lowlevel.h>
@@ -11,6 +14,7 @@
 
 #include "serve/fuse/buffer_pool.h"
 #include "serve/fuse/failure_log.h"
+#include "serve/fuse/kept_requests.h"
 #include "serve/fuse/kernel_size.h"
 #include "serve/fuse/open_files.h"
 #include "serve/fuse/size_refresher.h"
@@ -19,19 +23,21 @@ namespace atsfs::fuse {
 
 // What all requests of one mount share.
 struct Filesystem {
-  explicit Filesystem(Host& daemon)
-      : host(daemon), files(daemon), failures(daemon.loop()), requests(daemon.loop()) {}
+  Filesystem(Host& daemon, KeptRecords& kept)
+      : host(daemon),
+        files(daemon, kept),
+        sizes(kept),
+        failures(daemon.loop()),
+        requests(daemon.loop()) {}
 
   Host& host;
   BufferPool buffers;
-  BufferPool::Buffer incoming = buffers.take();  // holds the request that is being dispatched
-  fuse_ino_t incoming_inode = 0;
+  KeptRequests::Kept incoming;  // is being dispatched; an operation that waits takes it along
   OpenFiles files;
   KernelSizes sizes;
   SizeRefresher size_refresher{host, files, sizes};
   FailureLog failures;
-  std::map<uint64_t, std::vector<DirectoryEntry>> listings;  // by file handle
-  uint64_t last_listing = 0;
+  std::map<uint64_t, std::map<off_t, DirectoryEntry>> listings;  // by file handle
   TaskGroup requests;
   bool stopping = false;
 };
@@ -41,7 +47,13 @@ class Request {
   explicit Request(fuse_req_t request)
       : filesystem(*static_cast<Filesystem*>(fuse_req_userdata(request))),
         raw(request),
-        inode(filesystem.incoming_inode) {}
+        inode(filesystem.incoming->header.nodeid),
+        id(filesystem.incoming->header.unique),
+        note(filesystem.incoming->note) {}
+
+  Opening& opening(uint64_t file_handle) const { return filesystem.files.at({file_handle}); }
+  // Whether an earlier daemon has made the change that this asks for.
+  Task<Result<bool>> is_done(Volume& volume) const { return volume.was_committed(note.commit); }
 
   // The present incarnation. While the daemon is rejoining, this waits a little for the next.
   Task<std::shared_ptr<Volume>> volume() const;
@@ -60,6 +72,8 @@ class Request {
   Filesystem& filesystem;
   fuse_req_t raw;
   fuse_ino_t inode;
+  uint64_t id;  // never used twice on one mount, so it serves as the handle of what it opens
+  RequestNote& note;
 };
 
 inline FileId file_id(fuse_ino_t inode) { return FileId::from_inode_number(inode); }

@@ -1,0 +1,66 @@
+# The mount outlives its daemon
+
+A restart of the daemon ended every guest on the mount, which is the only front end that Proxmox can use.
+A FUSE mount lasts while anybody holds its `/dev/fuse`, so the questions were who holds it, what the next
+daemon must be told, and what becomes of the requests that the dead one had read.
+
+## Who holds it
+
+| Option | Against it |
+|---|---|
+| systemd's store of descriptors | Nothing for fstab or the lab, so a second mechanism. And it never gives up, so callers hang for as long as a daemon fails to start. |
+| A parent that supervises the daemon | `systemctl restart` ends the parent. It stays the old program, so needrestart asks for ever. The process that one starts is no longer the one to pause or kill. |
+| **A keeper beside the daemon** | The unit needs `KillMode=process`, and systemd notes a left-over process at each restart. |
+
+Only the keeper was built. Each daemon starts its own once it serves, and that one relieves the last. So no
+keeper outlives an upgrade, and "a daemon has served" needs no message: it is what ends the old keeper's
+countdown. The socket is named after the mount's device number and not the run directory, so a daemon with
+other settings still finds the keeper, and ends the old mount at once.
+
+While a daemon lives the keeper does not poll `/dev/fuse`, since the kernel would wake it for every request.
+
+**A planned restart is a kill.** An orderly hand-over would be a second path, and the one that crashes need
+would be the less used. My wrong guess was that SIGUSR2 would need no handler at all. A migration that
+switches over before QEMU has reconnected to its export needs settled rings, which the old `systemctl restart`
+gave it. So exports drain first, for 2 s at most. The mount does nothing.
+
+## Requests in flight
+
+`FUSE_NOTIFY_RESEND` needs Linux 6.9, and would not say how far a request had come. So requests are read
+into shared memory. A small one is copied to a buffer of its own, as small writes were before; a large one keeps the buffer
+that the kernel filled. That buffer is faulted in first, because a kill during a fault in `read()` fails the request.
+
+A daemon can die after its answer and before it frees the buffer. To repeat that write could undo a later one.
+No order of stores closes that gap, so the successor asks the kernel: an answer to a request's *interrupt* fails
+with `ENOENT` if the request is no longer awaited, and otherwise only makes the kernel repeat an interrupt that it
+has already sent. We need that too, or a killed waiter for a lock would wait on.
+
+| Request | Why it takes effect once |
+|---|---|
+| open, create | The file handle is the request's number, so the table shows whether it was opened. |
+| A change of a name or attribute | Its note has the record's version from before the commit. The next version's author says who won. |
+| An append | Its note has the offset that was chosen. |
+| readdir | Positions are hashes of names, so no listing needs keeping. |
+| The rest | It can be repeated. |
+
+Judging a change by its outcome ("the directory is there, so I made it") is simpler, and wrong: a peer may have
+made it during the pause, and both would hold the lock. The stamp is exact unless the daemon died with the commit on
+its way *and* the record has been written twice since. Then the answer is `EIO`.
+
+Killing the daemon at each compare-and-write of each change found one bug: a rename onto an open file, cut off
+after its commit, left that file to be freed under its reader.
+
+## What it costs
+
+`./dev bench restart` measures the longest wait of any request on a host with 125 open images.
+
+## What exports cannot do
+
+The first campaign killed any daemon at any time, and on exports it failed in two ways. Both are QEMU 7.2's.
+
+- A switchover while QEMU is disconnected after a *kill* drops the requests in flight, so the target is refused. That was known.
+- A guest hung at a restart, 4 runs in 4, and each time its QEMU had sat through an earlier restart as a waiting target.
+  `vhost_user_async_close_bh` puts QEMU's handlers back only if the device was running.
+
+The campaign now spares exports both. A keeper that also held exports' sockets and guests' memory would cure
+them, since QEMU would never be disconnected. It was not built.

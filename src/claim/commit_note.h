@@ -1,0 +1,45 @@
+// Lets a restarted daemon learn whether its predecessor made a change that commits with one
+// compare-and-write. The note lies in memory that outlives the process, and is written before the
+// command is sent and after it has won. In between, the record's stamp says who wrote it next.
+#pragma once
+
+#include <atomic>
+
+#include "base/files.h"
+
+namespace atsfs {
+
+// For memory that a successor reads: no other store of this thread passes it, in either direction.
+template <typename T>
+void store_in_order(T& place, T value) {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  std::atomic_ref(place).store(value, std::memory_order_release);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+struct CommitNote {
+  enum class State : uint32_t { unsent, sent, won };
+  struct Attempt {
+    FileId file;
+    uint64_t xattr_sector = 0;  // the record, unless that is the file's inode
+    uint64_t version = 0;       // which the record has before
+    Incarnation author;
+  };
+
+  State state = State::unsent;
+  Attempt attempt;
+};
+
+// `note` may be null.
+inline void note_attempt(CommitNote* note, const CommitNote::Attempt& attempt) {
+  if (!note) return;
+  store_in_order(note->state, CommitNote::State::unsent);
+  note->attempt = attempt;
+  store_in_order(note->state, CommitNote::State::sent);
+}
+
+inline void note_win(CommitNote* note) {
+  if (note) store_in_order(note->state, CommitNote::State::won);
+}
+
+}  // namespace atsfs

@@ -1,0 +1,33 @@
+#include <spdlog/sinks/syslog_sink.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include "cli/command.h"
+#include "serve/fuse/keeper.h"
+
+namespace atsfs::cli {
+namespace {
+
+Result<int> run(const fuse::KeeperOptions& options) {
+  prctl(PR_SET_NAME, "atsfs-keeper");
+  spdlog::set_default_logger(spdlog::syslog_logger_mt("syslog", "atsfs", LOG_PID, LOG_DAEMON));
+  Status kept = fuse::run_keeper(options);
+  if (!kept) spdlog::error("{}", kept.error().message);
+  TRY(kept);
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<fuse::KeeperOptions>();
+  app.group("");  // only the daemon runs it, so it is in no list
+  app.add_option("MOUNTPOINT", options->mountpoint)->required();
+  app.add_option("RESTART", options->restart_command);
+  app.add_option("--directory", options->restart_directory);
+  add_duration_option(app, "--patience", options->patience, "");
+  return [options] { return run(*options); };
+}
+
+const Command command("keep", "Hold a mount while it has no daemon", define);
+
+}  // namespace
+}  // namespace atsfs::cli

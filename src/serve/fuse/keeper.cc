@@ -1,0 +1,242 @@
+#include "serve/fuse/keeper.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+
+#include "serve/mount_table.h"
+
+namespace atsfs::fuse {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+// A keeper and a daemon may be of different versions, so what they say to each other never changes:
+// a keeper greets with one byte and its keepsakes, and any byte that it is sent dismisses it.
+using Numbers = std::array<int, 3>;
+constexpr int patience_for_a_join = 6;
+constexpr int longest_answer_ms = 5000, tick_ms = 100;
+constexpr Duration gap_between_restarts = 500ms;
+
+// The descriptors that a keeper starts with, after the standard three.
+enum Given { device = 3, table, listener, own_daemon, last_keeper };
+
+struct Greeting {
+  Greeting() = default;
+  Greeting(const Greeting&) = delete;
+
+  char byte = 0;
+  iovec text{&byte, 1};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(Numbers))]{};
+  msghdr message{
+      .msg_iov = &text, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+};
+
+FileDescriptor new_socket() {
+  return FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+}
+
+int call_with_address(auto call, const FileDescriptor& socket, const fs::path& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.native().copy(address.sun_path, sizeof address.sun_path - 1);
+  return call(socket.number(), reinterpret_cast<sockaddr*>(&address), sizeof address);
+}
+
+ucred peer_of(const FileDescriptor& connection) {
+  ucred peer{.uid = uid_t(-1)};
+  socklen_t size = sizeof peer;
+  getsockopt(connection.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer;
+}
+
+bool becomes_readable(int descriptor) {
+  pollfd wanted{descriptor, POLLIN};
+  return TEMP_FAILURE_RETRY(poll(&wanted, 1, longest_answer_ms)) > 0;
+}
+
+// The child has `descriptors` as its 0, 1, 2 and so on, with /dev/null for a -1, and no others.
+Result<pid_t> spawn(const std::string& program, std::vector<std::string> words,
+                    const fs::path& directory, const std::vector<int>& descriptors) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  const int count = int(descriptors.size());
+  std::vector<FileDescriptor> copies;  // out of the way of the numbers that they are to have
+  for (int number = 0; number < count; ++number) {
+    if (descriptors[number] < 0) {
+      posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_RDWR, 0);
+    } else {
+      copies.emplace_back(fcntl(descriptors[number], F_DUPFD_CLOEXEC, count));
+      posix_spawn_file_actions_adddup2(&actions, copies.back().number(), number);
+    }
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, count);
+  posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
+
+  std::vector<char*> arguments;
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  pid_t child = 0;
+  const int error =
+      posix_spawn(&child, program.c_str(), &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return fail(Code::io, "cannot start {}: {}", program, std::strerror(error));
+  return child;
+}
+
+// Starts daemons in the background, one at a time, until one of them serves.
+class Restarter {
+ public:
+  explicit Restarter(const KeeperOptions& options) : options_(options) {}
+
+  void try_again() {
+    if (child_ != 0 && waitpid(child_, nullptr, WNOHANG) == 0) return;
+    if (std::exchange(child_, 0) != 0) report_failure();
+    if (options_.restart_command.empty() || Clock::now() < next_attempt_) return;
+    next_attempt_ = Clock::now() + gap_between_restarts;
+    output_ = FileDescriptor(memfd_create("output", MFD_CLOEXEC));
+    Result<pid_t> child = spawn(options_.restart_command.front(), options_.restart_command,
+                                options_.restart_directory, {-1, -1, output_.number()});
+    if (!child) spdlog::error("{}", child.error().message);
+    child_ = child.value_or(0);
+  }
+
+ private:
+  void report_failure() {
+    std::string text(4 * KiB, 0);
+    text.resize(std::max<ssize_t>(0, pread(output_.number(), text.data(), text.size(), 0)));
+    spdlog::error("the daemon did not start: {}", text);
+  }
+
+  const KeeperOptions& options_;
+  pid_t child_ = 0;
+  FileDescriptor output_;
+  Clock::time_point next_attempt_;
+};
+
+// Nothing if the caller is a stranger, or has gone.
+FileDescriptor greet_caller() {
+  FileDescriptor caller(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+  const Numbers numbers{device, table, listener};
+  Greeting greeting;
+  cmsghdr* part = CMSG_FIRSTHDR(&greeting.message);
+  *part = {CMSG_LEN(sizeof numbers), SOL_SOCKET, SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(part), &numbers, sizeof numbers);
+  const bool is_greeted = caller && peer_of(caller).uid == geteuid() &&
+                          sendmsg(caller.number(), &greeting.message, MSG_NOSIGNAL) == 1;
+  return is_greeted ? std::move(caller) : FileDescriptor();
+}
+
+bool is_dismissed_by(const FileDescriptor& daemon) {
+  char byte = 0;
+  return TEMP_FAILURE_RETRY(read(daemon.number(), &byte, 1)) == 1;
+}
+
+// Until a daemon serves again, or the directory is unmounted. Fails if neither comes in time.
+Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>& mount) {
+  const Clock::time_point limit = Clock::now() + patience_for_a_join * options.patience;
+  Clock::time_point alone_since = Clock::now();
+  Restarter restarter(options);
+  FileDescriptor successor;
+  while (Clock::now() < limit && (successor || Clock::now() < alone_since + options.patience)) {
+    if (!successor && mount && mount->is_in_place()) restarter.try_again();
+    // The device has nothing to say but that the mount has ended.
+    pollfd events[] = {{device, 0}, {successor ? successor.number() : listener, POLLIN}};
+    poll(events, std::size(events), tick_ms);
+    if (events[0].revents) return ok();
+    if (!events[1].revents) continue;
+    if (successor && is_dismissed_by(successor)) return ok();
+    successor = successor ? FileDescriptor() : greet_caller();
+    alone_since = Clock::now();
+  }
+  // It holds the mount too.
+  if (const pid_t late = peer_of(successor).pid; late > 0) kill(late, SIGKILL);
+  return fail(Code::not_ready,
+              "no daemon has come back to serve {}, so its open files now fail. Mount it again",
+              options.mountpoint.string());
+}
+
+}  // namespace
+
+std::optional<Keeper> Keeper::find(const fs::path& socket, Keepsakes& keepsakes) {
+  FileDescriptor connection = new_socket();
+  Greeting greeting;
+  if (call_with_address(connect, connection, socket) != 0 ||
+      !becomes_readable(connection.number()) ||
+      recvmsg(connection.number(), &greeting.message, MSG_CMSG_CLOEXEC) != 1) {
+    return std::nullopt;
+  }
+  const cmsghdr* part = CMSG_FIRSTHDR(&greeting.message);
+  Numbers numbers;
+  if (!part || part->cmsg_len != CMSG_LEN(sizeof numbers)) return std::nullopt;
+  std::memcpy(&numbers, CMSG_DATA(part), sizeof numbers);
+  keepsakes = {FileDescriptor(numbers[0]), FileDescriptor(numbers[1]), FileDescriptor(numbers[2])};
+  return Keeper(std::move(connection), 0);
+}
+
+Result<FileDescriptor> Keeper::listen(const fs::path& socket) {
+  TRY(make_own_directory(socket.parent_path().parent_path()));
+  TRY(make_own_directory(socket.parent_path()));
+  unlink(socket.c_str());
+  FileDescriptor listener = new_socket();
+  if (call_with_address(bind, listener, socket) != 0 || chmod(socket.c_str(), 0600) != 0 ||
+      ::listen(listener.number(), SOMAXCONN) != 0) {
+    return fail_with_errno(Code::io, "cannot listen on {}", socket.string());
+  }
+  return listener;
+}
+
+Result<Keeper> Keeper::start(const KeeperOptions& options, const Keepsakes& keepsakes,
+                             const std::optional<Keeper>& to_relieve) {
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
+    return fail_with_errno(Code::io, "cannot start the mount's keeper");
+  }
+  FileDescriptor ours(ends[0]), its(ends[1]);
+  if (to_relieve && to_relieve->child_ != 0) waitpid(to_relieve->child_, nullptr, 0);  // it died
+  std::vector<std::string> words{"atsfs-keeper", "keep", options.mountpoint,
+                                 fmt::format("--patience={}us", options.patience / 1us)};
+  if (!options.restart_command.empty()) {
+    words.insert(words.end(), {"--directory", options.restart_directory, "--"});
+    words.insert(words.end(), options.restart_command.begin(), options.restart_command.end());
+  }
+  // This very program, even if an upgrade has replaced its file.
+  ASSIGN(pid_t child, spawn("/proc/self/exe", words, "/",
+                            {-1, -1, -1, keepsakes.device.number(), keepsakes.table.number(),
+                             keepsakes.listener.number(), its.number(),
+                             to_relieve ? to_relieve->connection() : -1}));
+  return Keeper(std::move(ours), child);
+}
+
+void Keeper::dismiss() {
+  send(connection(), "", 1, MSG_NOSIGNAL);
+  if (becomes_readable(connection()) && child_ != 0) waitpid(child_, nullptr, 0);
+}
+
+Status run_keeper(const KeeperOptions& options) {
+  struct stat status;
+  if (fstat(own_daemon, &status) != 0 || !S_ISSOCK(status.st_mode)) {
+    return fail(Code::invalid, "only `atsfs mount` can start a keeper");
+  }
+  // Those are for the daemon. A handler, unlike SIG_IGN, is not passed on to the next one.
+  for (int number : {SIGUSR2, SIGHUP}) std::signal(number, [](int) {});
+  // From here and not from the daemon, which might be killed between starting us and doing so.
+  send(last_keeper, "", 1, MSG_NOSIGNAL);
+  close(last_keeper);
+
+  const Result<MountEntry> mount = find_mount(options.mountpoint);
+  if (is_dismissed_by(FileDescriptor(dup(own_daemon)))) return ok();
+  return wait_for_successor(options, mount);
+}
+
+}  // namespace atsfs::fuse

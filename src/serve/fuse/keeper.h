@@ -1,0 +1,64 @@
+// The keeper: a process that holds a mount while no daemon does. A mount lasts for as long as
+// anybody has its /dev/fuse open. The keeper never reads that, nor the table.
+//
+// A daemon that serves starts a keeper of its own, which relieves the last one. So a keeper is
+// never older than its daemon, and its patience starts anew only when a daemon has served.
+// It gives up by exiting, and then the kernel fails every request. See journal/keeper.md.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace atsfs::fuse {
+
+struct KeeperOptions {
+  std::filesystem::path mountpoint;
+  // How long it waits for a daemon to come. One that has come has six times as long to serve,
+  // counted from when the last one that served died.
+  Duration patience = 20s;
+  // If no service manager restarts the daemon, the keeper runs this command in this directory.
+  std::vector<std::string> restart_command;
+  std::filesystem::path restart_directory;
+};
+
+// What passes from a daemon to its keeper, and from there to the next daemon.
+struct Keepsakes {
+  FileDescriptor device;    // /dev/fuse
+  FileDescriptor table;     // see kept_mount.h
+  FileDescriptor listener;  // where the next daemon asks for these
+};
+
+// A daemon's connection to a keeper. If it just closes, the keeper takes the daemon for dead.
+class Keeper {
+ public:
+  // The one that listens on `socket`, and what it holds.
+  static std::optional<Keeper> find(const std::filesystem::path& socket, Keepsakes& keepsakes);
+  static Result<FileDescriptor> listen(const std::filesystem::path& socket);
+  static Result<Keeper> start(const KeeperOptions& options, const Keepsakes& keepsakes,
+                              const std::optional<Keeper>& to_relieve);
+
+  // Readable once the keeper has gone.
+  int connection() const { return connection_.number(); }
+  // It lets go of the mount. This waits a moment for that.
+  void dismiss();
+
+ private:
+  Keeper(FileDescriptor connection, pid_t child)
+      : connection_(std::move(connection)), child_(child) {}
+
+  FileDescriptor connection_;
+  pid_t child_;  // or 0
+};
+
+// The whole life of the process that Keeper::start() starts.
+Status run_keeper(const KeeperOptions& options);
+
+}  // namespace atsfs::fuse

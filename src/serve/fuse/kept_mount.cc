@@ -1,0 +1,94 @@
+#include "serve/fuse/kept_mount.h"
+
+#include <sys/mman.h>
+
+namespace atsfs::fuse {
+namespace {
+
+// The version is the file's first word, in every version.
+constexpr uint64_t version_bytes = 4 * KiB, records_bytes = 8 * GiB;
+constexpr uint64_t table_bytes = version_bytes + records_bytes + KeptRequests::bytes;
+
+Status check_version(const FileDescriptor& table, const std::filesystem::path& mountpoint) {
+  uint64_t version = 0;
+  std::ignore = pread(table.number(), &version, sizeof version, 0);
+  if (version == table_version) return ok();
+  return fail(Code::unsupported,
+              "the open files of {0} are kept in a table of version {1}, and this atsfs reads only "
+              "version {2}. Start the earlier atsfs again, or end them with `umount -f -l {0}`",
+              mountpoint.string(), version, table_version);
+}
+
+}  // namespace
+
+KeptMount::Table::Table(SharedMemory whole)
+    : memory(whole),
+      records(whole.part(version_bytes, records_bytes)),
+      requests(whole.part(version_bytes + records_bytes, KeptRequests::bytes)) {}
+
+KeptMount::Table::~Table() { munmap(memory.bytes().data(), memory.bytes().size()); }
+
+Result<std::unique_ptr<KeptMount>> KeptMount::inherit(KeeperOptions options) {
+  std::unique_ptr<KeptMount> mount(new KeptMount(std::move(options)));
+  const std::optional<MountEntry> entry = mount_on(mount->mountpoint());
+  if (entry) mount->keeper_ = Keeper::find(entry->keeper_socket(), mount->keepsakes_);
+  if (!mount->keeper_) return mount;
+  mount->entry_ = *entry;
+  mount->options_.mountpoint = entry->mountpoint;
+  TRY(check_version(mount->keepsakes_.table, mount->mountpoint()));
+  TRY(mount->map_table());
+  return mount;
+}
+
+Status KeptMount::prepare() {
+  ATSFS_ASSERT(!is_mounted());
+  ASSIGN(options_.mountpoint, prepare_mountpoint(mountpoint()));
+  keepsakes_.table = FileDescriptor(memfd_create("atsfs-table", MFD_CLOEXEC));
+  const int file = keepsakes_.table.number();
+  if (ftruncate(file, table_bytes) != 0 ||
+      pwrite(file, &table_version, sizeof table_version, 0) != sizeof table_version) {
+    return fail_with_errno(Code::io, "cannot make the table of open files");
+  }
+  return map_table();
+}
+
+Status KeptMount::map_table() {
+  const int file = keepsakes_.table.number();
+  void* start = mmap(nullptr, table_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot map the table of open files");
+  // Nothing can take the mount over from a daemon that is still dumping core.
+  madvise(start, table_bytes, MADV_DONTDUMP);
+  madvise(start, table_bytes, MADV_NOHUGEPAGE);
+  table_.emplace(SharedMemory(file, 0, {static_cast<uint8_t*>(start), table_bytes}));
+  return ok();
+}
+
+Status KeptMount::begin(int device) {
+  ATSFS_ASSERT(!is_mounted());
+  ASSIGN(entry_, find_mount(mountpoint()));
+  keepsakes_.device = FileDescriptor(fcntl(device, F_DUPFD_CLOEXEC, 0));
+  ASSIGN(keepsakes_.listener, Keeper::listen(entry_.keeper_socket()));
+  return ok();
+}
+
+Result<int> KeptMount::start_keeper() {
+  ASSIGN(keeper_, Keeper::start(options_, keepsakes_, keeper_));
+  return keeper_->connection();
+}
+
+void KeptMount::dismiss_keeper() {
+  if (auto keeper = std::exchange(keeper_, std::nullopt)) keeper->dismiss();
+}
+
+void KeptMount::let_go() {
+  dismiss_keeper();
+  keepsakes_.device = {};
+  keepsakes_.listener = {};
+}
+
+void KeptMount::end() {
+  let_go();
+  if (std::exchange(entry_, {}).is_in_place()) std::ignore = detach(mountpoint());
+}
+
+}  // namespace atsfs::fuse

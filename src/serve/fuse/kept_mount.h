@@ -1,0 +1,68 @@
+// What of a mount outlives its daemon: /dev/fuse, and a table in shared memory with the requests in
+// flight and all that the kernel expects us to remember. A keeper holds both between daemons.
+//
+// Invariants:
+// - Whatever an answer tells the kernel is in the table before the answer is sent.
+// - Only one daemon at a time has the table: a keeper passes it on only when the last has gone.
+// - A mount ends only by end(), by umount, or when its keeper gives up. A daemon that merely exits
+//   or dies leaves it to the next.
+#pragma once
+
+#include <memory>
+
+#include "serve/fuse/keeper.h"
+#include "serve/fuse/kept_records.h"
+#include "serve/fuse/kept_requests.h"
+#include "serve/mount_table.h"
+
+namespace atsfs::fuse {
+
+// Raise it when anything in the table changes its layout or its meaning.
+inline constexpr uint64_t table_version = 1;
+
+class KeptMount {
+ public:
+  // The mount that a keeper holds there. If there is none, it is not mounted and has no table.
+  static Result<std::unique_ptr<KeptMount>> inherit(KeeperOptions options);
+  KeptMount(const KeptMount&) = delete;
+
+  const std::filesystem::path& mountpoint() const { return options_.mountpoint; }
+  bool is_mounted() const { return bool(keepsakes_.device); }
+  int device() const { return keepsakes_.device.number(); }
+  KeptRecords& records() { return table_->records; }
+  KeptRequests& requests() { return table_->requests; }
+
+  // Checks that the directory is free, and makes a new table. Nothing may point into an old one.
+  Status prepare();
+  // The directory has just been mounted through `device`.
+  Status begin(int device);
+  // Once this daemon serves, and again if its keeper dies. Returns Keeper::connection().
+  Result<int> start_keeper();
+  // From here on the mount dies with this daemon.
+  void dismiss_keeper();
+  // Also closes the device, so that an unmount need not wait for any request.
+  void let_go();
+  // Unmounts, unless that has been done.
+  void end();
+
+ private:
+  struct Table {
+    explicit Table(SharedMemory whole);
+    ~Table();
+
+    SharedMemory memory;
+    KeptRecords records;
+    KeptRequests requests;
+  };
+
+  explicit KeptMount(KeeperOptions options) : options_(std::move(options)) {}
+  Status map_table();
+
+  KeeperOptions options_;
+  MountEntry entry_;
+  Keepsakes keepsakes_;
+  std::optional<Keeper> keeper_;
+  std::optional<Table> table_;
+};
+
+}  // namespace atsfs::fuse

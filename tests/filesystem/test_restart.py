@@ -1,0 +1,408 @@
+"""The mount outlives its daemon: no caller sees a restart, and none hangs if no daemon comes."""
+
+import itertools
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from program import Program
+
+from lab_host import RESTART, device_number
+from mounted import MiB, pattern, run
+from processes import ROOT, is_running, program, wait_until
+from storage.kernel_host import DAEMON, KernelHost
+
+LOST = ("ENOTCONN", "ECONNABORTED")
+QEMU = "image = os.open('image', os.O_RDWR | os.O_CREAT); set_lock(image, fcntl.F_RDLCK, 101)"
+
+
+@pytest.fixture
+def start_program():
+    started = []
+    yield lambda host: started.append(Program(host.mount)) or started[-1].do("pass")
+    for each in started:
+        each.process.kill()
+
+
+@pytest.fixture
+def new_lab(make_lab, monkeypatch):
+    def make(hosts=1, without_guard=None, **options):
+        if without_guard:
+            monkeypatch.setenv("ATSFS_REMOVE_GUARD", without_guard)
+            options["bin_directory"] = ROOT / "build-hooks/bin"
+        return make_lab(hosts=hosts, size="16G", latency="200us", **options)
+
+    return make
+
+
+def restart_while_held(lab, host, stall):
+    host.kill_daemon()
+    lab.san.fault("drop", host=host.name)
+    lab.san.clear(stall)
+    host.start()
+
+
+def kill_again_and_again(host, count):
+    for number in range(count):
+        time.sleep(random.uniform(0, 0.1))
+        host.kill_daemon(RESTART if number % 4 == 0 else signal.SIGKILL).start()
+
+
+def test_verified_asynchronous_io_sees_no_restart(new_lab):
+    lab = new_lab()
+    host = lab.hosts[0]
+    fio = subprocess.Popen(
+        ["fio", "--output-format=json", f"--directory={host.mount}", "--ioengine=libaio",
+         "--direct=1", "--iodepth=32", "--size=32M", "--fallocate=none", "--verify=crc32c",
+         "--verify_backlog=64", "--verify_state_save=0", "--time_based", "--runtime=10m",
+         "--name=small", "--rw=randwrite", "--bs=4k", "--fsync=16",
+         "--name=large", "--rw=write", "--bs=1m", "--iodepth=8"],
+        stdout=subprocess.PIPE, text=True)
+    try:
+        wait_until(lambda: host.counters()["first_writes"] > 0, "fio to start")
+        kill_again_and_again(host, 30)
+        assert fio.poll() is None
+    finally:
+        fio.terminate()
+    output = fio.communicate(timeout=60)[0]
+    for job in json.loads(output[output.index("{"):])["jobs"]:
+        assert job["error"] == 0 and job["read"]["total_ios"] > 0
+    assert host.log.read_text().count(" and 0 requests") < 20
+    lab.stop_hosts()
+    lab.check()
+
+
+CHURN = """
+set -eC; count=0
+until [ -e {stop} ]; do
+  mkdir d; echo $count > d/new; mv d/new $count; rmdir d; rm -f last; mv $count last
+  [ "$(cat last)" = $count ]; echo $count >> log; count=$((count + 1))
+done
+seq 0 $((count - 1)) | cmp - log; echo right after $count
+"""
+
+
+def test_creates_renames_and_appends_see_no_restart(new_lab, tmp_path):
+    lab = new_lab()
+    host, stop = lab.hosts[0], tmp_path / "stop"
+    churn = subprocess.Popen(["sh", "-c", CHURN.format(stop=stop)], cwd=host.mount,
+                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    try:
+        kill_again_and_again(host, 30)
+    finally:
+        stop.touch()
+    assert churn.communicate(timeout=60)[0].startswith("right after")
+    lab.stop_hosts()
+    lab.check()
+
+
+# What comes before, the change, and what is then true. Each fails if it is made twice.
+CHANGES = {
+    "create": ("", "f = os.open('new', os.O_RDWR | os.O_CREAT | os.O_EXCL)",
+               "os.write(f, b'x') == os.stat('new').st_size"),
+    "mknod": ("", "os.mknod('new')", "os.listdir() == ['new']"),
+    "mkdir": ("", "os.mkdir('new')", "os.listdir() == ['new']"),
+    "rmdir": ("os.mkdir('old')", "os.rmdir('old')", "os.listdir() == []"),
+    "unlink": ("os.mknod('old')", "os.unlink('old')", "os.listdir() == []"),
+    "rename": ("os.mknod('old'); os.mknod('new'); n = os.stat('old').st_ino",
+               "os.rename('old', 'new')", "os.listdir() == ['new'] and os.stat('new').st_ino == n"),
+    "rename-over-open": ("os.mknod('old'); open('new', 'w').write('x'); f = os.open('new', 0)",
+                         "os.rename('old', 'new')",
+                         "os.fstat(f).st_nlink == 0 and os.read(f, 1) == b'x'"),
+    "unlink-open": ("open('old', 'w').write('x'); f = os.open('old', 0)", "os.unlink('old')",
+                    "os.fstat(f).st_nlink == 0 and os.read(f, 1) == b'x'"),
+    "link": ("f = os.open('.', os.O_RDWR | os.O_TMPFILE); os.write(f, b'x')",
+             "os.link(f'/proc/self/fd/{f}', 'new', src_dir_fd=f)", "open('new').read() == 'x'"),
+    "setxattr": ("", "os.setxattr('.', 'user.a', b'x', os.XATTR_CREATE)",
+                 "os.getxattr('.', 'user.a') == b'x'"),
+    "removexattr": ("os.setxattr('.', 'user.a', b'x')", "os.removexattr('.', 'user.a')",
+                    "os.listxattr('.') == []"),
+}
+
+
+def answers_when_killed_at_each_step(lab, caller, change, where):
+    """A step is a compare-and-write on a file's record, held on its way there or back."""
+    host = lab.hosts[0]
+    before, step, outcome = CHANGES[change]
+    files = lab.json("inspect", lab.url, "lease", "/")["records"][0]["sector"]
+    answers = []
+    for skip in itertools.count():
+        caller.do(f"os.mkdir(here := '{host.mount}/{where}{skip}'); os.chdir(here); {before}")
+        stall = lab.san.fault("stall", host=host.name, op="compare_and_write", where=where,
+                              sectors=f"{files}+{2**24}", skip=skip, count=1)
+        caller.begin(step)
+        wait_until(lambda: caller.has_answered() or lab.san.held(), "the next step")
+        was_last = caller.has_answered()
+        restart_while_held(lab, host, stall)
+        answers.append(caller.answer() or caller.ask(outcome))
+        if was_last:
+            return answers
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_is_made_once_wherever_its_daemon_dies(new_lab, start_program, change):
+    lab = new_lab()
+    caller = start_program(lab.hosts[0])
+    for where in ("fabric", "reply"):
+        answers = answers_when_killed_at_each_step(lab, caller, change, where)
+        assert len(answers) > 1 and set(answers) == {True}
+    lab.stop_hosts()
+    lab.check()
+
+
+def test_without_its_guard_a_change_is_made_twice(new_lab, start_program):
+    lab = new_lab(without_guard="inherited_change_is_made_once")
+    assert "EEXIST" in answers_when_killed_at_each_step(lab, start_program(lab.hosts[0]), "mkdir", "reply")
+
+
+def test_a_peers_directory_is_not_taken_for_our_own(new_lab, start_program):
+    lab = new_lab(hosts=2)
+    host, peer = lab.hosts
+    caller = start_program(host)
+    files = lab.json("inspect", lab.url, "lease", "/")["records"][0]["sector"]
+    stall = lab.san.fault("stall", host=host.name, op="compare_and_write", sectors=f"{files}+{2**24}")
+    caller.begin("os.mkdir('lock')")
+    lab.san.wait_until_held()
+    (peer.mount / "lock").mkdir()
+    restart_while_held(lab, host, stall)
+    assert caller.answer() == "EEXIST"
+
+
+@pytest.mark.parametrize("without_guard", [None, "inherited_append_is_made_once"])
+@pytest.mark.parametrize("size", [3, 3 * MiB])
+def test_an_append_is_made_once_at_the_true_end(new_lab, start_program, size, without_guard):
+    """The kernel's size is from before the peer cut the file, and must outlive the daemon too."""
+    lab = new_lab(hosts=2, without_guard=without_guard)
+    host, peer = lab.hosts
+    (peer.mount / "log").write_bytes(b"AAAAAAAA")
+    caller = start_program(host).do("log = os.open('log', os.O_RDWR | os.O_APPEND | os.O_DSYNC)")
+    os.truncate(peer.mount / "log", 4)
+    host.kill_daemon().start()
+    caller.do("fallocate(log, KEEP_SIZE, 0, 4 * MiB)")  # so that the first flush is the append's
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    stall = lab.san.fault("stall", host=host.name, op="flush")
+    caller.begin(f"answer = os.write(log, pattern(1, {size}))")
+    lab.san.wait_until_held()
+    restart_while_held(lab, host, stall)
+    assert caller.answer() == size
+    caller.do("os.close(log)")
+    assert ((peer.mount / "log").read_bytes() == b"AAAA" + pattern(1, size)) != bool(without_guard)
+
+
+def test_files_without_names_and_a_listing_go_on(new_lab, start_program):
+    lab = new_lab(hosts=2)
+    host, peer = lab.hosts
+    names = {f"{number:0200}" for number in range(300)}
+    for name in names:
+        os.mknod(peer.mount / name)
+    caller = start_program(host).do(
+        "listing = os.scandir(); seen = [next(listing).name for _ in range(5)]\n"
+        "unnamed = os.open('.', os.O_RDWR | os.O_TMPFILE); os.write(unnamed, b'unnamed')\n"
+        "gone = os.open('gone', os.O_RDWR | os.O_CREAT); os.write(gone, b'gone'); os.unlink('gone')")
+    for name in caller.ask("seen"):
+        os.unlink(peer.mount / name)
+    kill_again_and_again(host, 3)
+    assert sorted(caller.ask("seen + [entry.name for entry in listing]")) == sorted(names)
+    assert caller.ask("os.write(gone, b'!'), os.pread(gone, 9, 0)") == (1, b"gone!")
+    caller.do("os.link(f'/proc/self/fd/{unnamed}', 'named', src_dir_fd=unnamed)")
+    caller.do("os.close(unnamed); os.close(gone)")
+    assert (peer.mount / "named").read_bytes() == b"unnamed"
+    lab.stop_hosts()
+    lab.check()
+
+
+HOLD = QEMU + "; file = os.open('file', os.O_RDWR | os.O_CREAT); set_lock(file, fcntl.F_WRLCK, 7)"
+KEEP_ASKING = """
+image, file, answer = os.open('image', os.O_RDWR), os.open('file', os.O_RDWR), set()
+while not os.path.exists('stop'):
+    if succeeds(lambda: set_lock(image, fcntl.F_RDLCK, 101)): answer.add('image')
+    if succeeds(lambda: set_lock(file, fcntl.F_WRLCK, 7)): answer.add('lock')
+answer = sorted(answer)
+"""
+
+
+@pytest.mark.parametrize("without_guard", [None, "open_files_are_adopted"])
+def test_a_peer_that_keeps_asking_gets_neither_image_nor_lock(new_lab, start_program, without_guard):
+    lab = new_lab(hosts=2, without_guard=without_guard)
+    host, peer = lab.hosts
+    holder, rival = start_program(host).do(HOLD), start_program(peer)
+    rival.begin(KEEP_ASKING)
+    kill_again_and_again(host, 1 if without_guard else 10)
+    (peer.mount / "stop").touch()
+    if without_guard:
+        assert holder.ask("os.write(file, b'x')") == "EIO"
+        rival.answer()
+        rival.do("set_lock(file, fcntl.F_WRLCK, 7)")
+        return
+    assert rival.answer() == []
+    assert holder.ask("os.write(image, b'x'), os.write(file, b'x')") == (1, 1)
+    neighbour = start_program(host)
+    assert neighbour.ask("conflicting_lock(os.open('image', os.O_RDWR), 101)[1:]") == (101, 1)
+    holder.do("set_lock(image, fcntl.F_UNLCK, 101); set_lock(file, fcntl.F_UNLCK, 7)")
+    rival.do("set_lock(image, fcntl.F_RDLCK, 101); set_lock(file, fcntl.F_WRLCK, 7)")
+
+
+def test_waiters_for_a_lock_go_on_waiting_and_can_be_interrupted(new_lab, start_program):
+    host = new_lab().hosts[0]
+    holder, patient, hasty = start_program(host).do(HOLD), start_program(host), start_program(host)
+    for waiter in (patient, hasty):
+        waiter.begin("set_lock(os.open('file', os.O_RDWR), fcntl.F_WRLCK, 7, 1, fcntl.F_OFD_SETLKW)")
+    kill_again_and_again(host, 20)
+    host.kill_daemon()
+    hasty.process.terminate()
+    host.start()
+    assert hasty.process.wait(60) == -signal.SIGTERM and not patient.has_answered()
+    holder.do("os.close(file)")
+    assert patient.answer() is None
+
+
+def test_after_a_takeover_old_files_fail_and_new_ones_work(new_lab, start_program):
+    lab = new_lab(hosts=2)
+    host, peer = lab.hosts
+    caller = start_program(host).do(HOLD + "; os.write(image, b'before'); os.fsync(image)")
+    host.kill_daemon()
+    caller.begin("os.pwrite(image, b'too late', 0)")
+    lab.atsfs("evict", peer.mount, host.name)
+    for _ in range(2):
+        host.start().kill_daemon()
+    host.start()
+    assert caller.answer() == caller.ask("os.write(file, b'x')") == "EIO"
+    assert caller.ask("open('image').read()") == "before"
+
+
+def test_callers_get_errors_if_nobody_restarts_the_daemon(new_lab, start_program):
+    host = new_lab(mount_options=["--restart-wait", "1s"]).hosts[0]
+    caller = start_program(host).do(QEMU)
+    host.kill_daemon()
+    assert caller.ask("os.write(image, b'x')") in LOST
+    wait_until(lambda: not host.keepers(), "the keeper to exit")
+    (host.start().mount / "image").write_text("anew")
+
+
+@pytest.mark.parametrize("trouble", ["fails", "hangs"])
+def test_callers_get_errors_if_no_daemon_gets_as_far_as_serving(new_lab, start_program, trouble):
+    lab = new_lab(mount_options=["--restart-wait", "1s"])
+    host = lab.hosts[0]
+    caller = start_program(host).do(QEMU)
+    lab.san.fault("stall", op="compare_and_write")
+    host.kill_daemon().start(wait=False)
+    caller.begin("os.write(image, b'x')")
+    deadline = time.monotonic() + 60
+    while trouble == "fails" and not caller.has_answered(0.3) and time.monotonic() < deadline:
+        host.kill_daemon().start(wait=False)
+    assert caller.has_answered(9 if trouble == "hangs" else 0) and caller.answer() in LOST
+
+
+def test_a_request_that_outlives_too_many_daemons_fails_alone(new_lab, start_program):
+    lab = new_lab()
+    host = lab.hosts[0]
+    caller = start_program(host).do(QEMU + "; os.write(image, b'data')")
+    xattrs = lab.json("inspect", lab.url, "xattrs", "/")["records"][0]["sector"]
+    lab.san.fault("busy", op="compare_and_write", sectors=f"{xattrs}+1")
+    caller.begin("[os.setxattr('.', f'user.{number}', b'') for number in range(99)]")
+    wait_until(lambda: caller.has_answered(0.1) or not host.kill_daemon().start(), "the refusal")
+    assert caller.answer() == "EIO" and "daemons have died over a request" in host.log_tail()
+    assert caller.ask("os.pread(image, 9, 0)") == b"data"
+
+
+def test_a_table_of_another_version_is_refused_and_left_for_that_version(new_lab, start_program):
+    host = new_lab().hosts[0]
+    caller = start_program(host).do(QEMU)
+    host.kill_daemon()
+    with open(f"/proc/{host.keepers()[0]}/fd/4", "r+b", buffering=0) as table:
+        version = os.pread(table.fileno(), 8, 0)
+        os.pwrite(table.fileno(), (999).to_bytes(8, "little"), 0)
+        assert host.start(wait=False).wait_for_exit() == 1 and "version 999" in host.log_tail()
+        os.pwrite(table.fileno(), version, 0)
+    host.start()
+    assert caller.ask("os.write(image, b'x')") == 1
+
+
+def test_open_files_never_pass_to_another_volume(new_lab, start_program):
+    host, other = new_lab().hosts[0], new_lab()
+    (other.hosts[0].mount / "image").write_text("another's")
+    other.stop_hosts()
+    caller = start_program(host).do(QEMU)
+    host.kill_daemon().url = other.url
+    host.start()
+    assert caller.ask("os.write(image, b'x')") in LOST
+    assert (host.mount / "image").read_text() == "another's"
+
+
+def test_a_keeper_is_replaced_and_a_stop_leaves_nothing(new_lab, start_program):
+    host = new_lab().hosts[0]
+    caller = start_program(host).do(QEMU)
+    first, = wait_until(host.keepers, "a keeper")
+    os.kill(first, signal.SIGKILL)
+    second, = wait_until(lambda: set(host.keepers()) - {first}, "another keeper")
+    host.kill_daemon().start()
+    wait_until(lambda: not is_running(second), "the keeper to be relieved")
+    assert caller.ask("os.write(image, b'x')") == 1
+    host.stop()
+    assert not host.keepers() and not device_number(host.mount)
+    assert caller.ask("os.write(image, b'x')") in LOST
+
+
+def test_a_stop_while_joining_unmounts(new_lab, start_program):
+    lab = new_lab()
+    host = lab.hosts[0]
+    caller = start_program(host).do(QEMU)
+    host.kill_daemon()
+    lab.san.fault("stall", op="compare_and_write")
+    host.start(wait=False)
+    lab.san.wait_until_held()
+    host.kill_daemon(signal.SIGTERM)
+    assert not device_number(host.mount) and caller.ask("os.write(image, b'x')") in LOST
+
+
+def test_in_the_background_the_keeper_starts_the_upgraded_daemon(new_lab, start_program, tmp_path):
+    host = new_lab().hosts[0]
+    host.stop()
+    installed = tmp_path / "atsfs"
+    run("install", host.program, installed)
+    run(installed, "mount", host.url, "mnt", "--host", host.name, "--metrics", "off",
+        "--run-directory", "run", "--background", cwd=host.directory)
+    host.process, host.pid = None, host.state()["pid"]
+    caller = start_program(host).do(QEMU)
+    for number in (signal.SIGKILL, RESTART):
+        run("install", host.program, installed)
+        host.kill_daemon(number)
+        assert caller.ask("os.write(image, b'x')") == 1
+        host.pid = wait_until(lambda: state_of(host), "the control socket")["pid"]
+        assert Path(f"/proc/{host.pid}/exe").samefile(installed)
+    host.stop()
+    assert not host.keepers() and not device_number(host.mount)
+
+
+def state_of(host):
+    try:
+        return host.state()
+    except OSError:
+        return None
+
+
+def test_on_the_oldest_kernel(new_lab, tmp_path):
+    lab = new_lab(hosts=0, stale_window="60s")
+    host = KernelHost(tmp_path, programs=[program("file-call")])
+    with host.guest:
+        host.guest.wait_until_ready()
+        host.run(f"atsfs mount {lab.url.replace('127.0.0.1', '10.0.2.2')} /mnt --host linux "
+                 "--metrics off --background")
+        host.run("truncate -s 4M /mnt/image")
+        write = "file-call 7 write aio 0 3 numbered"
+        host.run(f"(exec 7<>/mnt/image; until [ -e /tmp/stop ]; do [ $({write}) = {3 * MiB} ] || "
+                 "exit; done; echo right) > /tmp/writes 2>&1 &")
+        script = "; ".join(CHURN.format(stop="/tmp/stop").strip().split("\n")).replace("do;", "do")
+        host.run(f"(cd /mnt; {script}) > /tmp/churn 2>&1 &")
+        for _ in range(5):
+            host.run(f"sleep 0.3; kill -KILL {DAEMON} && sleep 0.1 && ls /mnt/image")
+        host.run("touch /tmp/stop; wait $!")
+        host.wait_until("[ -s /tmp/writes ]")
+        assert host.run("cat /tmp/writes") == "right"
+        assert host.run("cat /tmp/churn").startswith("right after")
+    lab.check()

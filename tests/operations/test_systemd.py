@@ -1,0 +1,42 @@
+"""The packaged unit under a real systemd, in a guest: only a stop ends the mount's open files."""
+
+from guest import Guest, build_initramfs
+from processes import ROOT, program, wait_until
+from storage.kernel_host import DAEMON
+
+# It runs as the first process of a namespace, so that the guest's own shell is left to the test.
+START = """
+ip link set lo up; ip link set eth0 up; ip address add 10.0.2.15/24 dev eth0
+mount -t tmpfs tmpfs /run; mount -t cgroup2 cgroup2 /sys/fs/cgroup; ln -s /usr/local/bin /usr/bin
+container=test unshare --pid --fork --mount-proc systemd --system --unit=atsfs@vms.service \\
+    --log-target=null --show-status=no --default-standard-output=null < /dev/null > /dev/null 2>&1 &
+"""
+WRITE = "echo data >&7"
+
+
+def test_open_files_outlive_a_crash_a_restart_and_an_upgrade_but_not_a_stop(make_lab, tmp_path):
+    lab = make_lab(hosts=0, size="16G", stale_window="60s", latency="200us")
+    url = lab.url.replace("127.0.0.1", "10.0.2.2")
+    files = {f"/etc/systemd/system/{name}.target": "[Unit]\nDefaultDependencies=no\n"
+             for name in ("sysinit", "basic", "shutdown")}
+    files |= {"/etc/systemd/system/atsfs@.service": ROOT / "packaging/atsfs@.service",
+              "/etc/atsfs/vms.toml": f'url = "{url}"\nmountpoint = "/mnt"\nhost = "unit"\n',
+              "/etc/machine-id": "1" * 32 + "\n"}
+    initramfs = build_initramfs(
+        tmp_path / "initramfs", ["virtio_pci", "virtio_net", "fuse"], files=files, script=START,
+        programs=[program("atsfs"), "/lib/systemd/systemd", "systemctl"])
+    with Guest(initramfs, ["-nic", "user,model=virtio-net-pci"], memory_mib=768) as guest:
+        guest.wait_until_ready()
+        wait_until(lambda: guest.attempt("sleep 0.3; pidof atsfs-keeper")[0] == 0, "the mount", 120)
+        guest.run("inside() { nsenter -t $(pidof systemd) -m -p \"$@\"; }")
+        guest.run("exec 7>>/proc/$(pidof systemd)/root/mnt/log")
+        upgrade = "cp /usr/bin/atsfs /tmp/atsfs && mv /tmp/atsfs /usr/bin/atsfs"
+        restart = "inside systemctl restart atsfs@vms"
+        for event in (f"kill -KILL {DAEMON}", restart, f"{upgrade} && {restart}"):
+            guest.run(f"before={DAEMON} && {WRITE} && {event} && {WRITE} && [ {DAEMON} != $before ]")
+        # Otherwise needrestart would go on asking for a restart.
+        wait_until(lambda: "deleted" not in guest.run("ls -l /proc/[0-9]*/exe 2>&1; true"), "a new keeper")
+        assert guest.run("inside cat /mnt/log").split().count("data") == 6
+        guest.run("inside systemctl stop atsfs@vms")
+        assert guest.attempt("pidof atsfs atsfs-keeper")[0] != 0 and guest.attempt(WRITE)[0] != 0
+    assert lab.json("hosts")["hosts"][0]["state"] == "left"
