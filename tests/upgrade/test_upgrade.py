@@ -16,7 +16,7 @@ from older_programs import built_from
 from processes import ROOT, program, wait_until
 
 WITH_HOOKS = ROOT / "build-hooks/bin"
-AS_OLDER = {"ATSFS_LACKS_FEATURES": "event_versions,locks,resume"}
+AS_OLDER = {"ATSFS_LACKS_FEATURES": "event_versions,locks,resume,two_deadlines"}
 SLOT_TABLE = "128+260"  # docs/format.md
 
 
