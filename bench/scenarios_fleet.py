@@ -13,7 +13,7 @@ from latency import Latencies
 from subjects import LARGEST_IMAGE, MIB, image_name, in_parallel
 
 REQUESTS_PER_HOST = 50_000 / 48
-STALE_SECONDS = 5
+GRACE_SECONDS = 5
 STARTERS_PER_VICTIM = 4  # so many of a failed host's guests are being started at any time
 
 
@@ -27,7 +27,7 @@ class Fleet:
             "images": self.images,
             "fresh_blocks": fresh_blocks,
             "percent_full": 90,
-            "stale_window": f"{STALE_SECONDS}s",
+            "grace": f"{GRACE_SECONDS}s",
         }
         stream = {
             "images": list(range(self.images)),
@@ -86,7 +86,7 @@ def failures(contest):
     """The fleet's load while 1, and then 8, hosts fail. Half are killed, and half stalled."""
     calm_seconds, seconds, counts = (
         contest.scaled(5, 1),
-        STALE_SECONDS + 3,
+        GRACE_SECONDS + 3,
         contest.scaled((1, 8), (1,)),
     )
     fleet = Fleet(contest, calm_seconds + seconds * len(counts))
@@ -101,7 +101,7 @@ def failures(contest):
                         subject, fleet.streams, seconds, partial(outage.run, convoy), outage.victims
                     )
                 figures[f"p99_ms_{failed}"] = measured.p99("fleet")
-                figures[f"writable_s_{failed}"] = outage.seconds - STALE_SECONDS
+                figures[f"writable_s_{failed}"] = outage.seconds - GRACE_SECONDS
                 outage.mend()
             contest.record(subject, **figures)
 

@@ -41,7 +41,7 @@ class Setting:
     one_daemon: bool = False  # atsfs only: the guests of all "hosts" are on the same one
     sequential: bool = False
     percent_full: int = 0  # atsfs only: the volume is aged, and the images are among its old ones
-    stale_window: str = "15s"
+    grace: str = "15s"
     cache: str = "protected"
     array_options: dict = field(default_factory=dict)
 
@@ -202,7 +202,7 @@ class Atsfs(Subject):
                 self.directory,
                 1 if setting.one_daemon else setting.hosts,
                 options.size,
-                setting.stale_window,
+                grace=setting.grace,
                 latency=setting.latency,
                 cache=setting.cache,
                 format_options=options.format_option,

@@ -18,7 +18,7 @@ Error suspended() {
 
 // Runs `ask(content, is_leased)` until its answer is known to be true.
 template <typename Ask>
-Task<Result<uint64_t>> answer(Handle& handle, Ask ask) {
+Task<Result<uint64_t>> answer(Handle& handle, ByteRange wanted, Ask ask) {
   if (handle.user().is_suspended) co_return fail(suspended());
   Image& image = handle.image();
   Session& session = image.context().session;
@@ -29,7 +29,7 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask) {
       if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
       co_return result;
     }
-    CO_ASSIGN(auto view, co_await image.view());
+    CO_ASSIGN(auto view, co_await image.view(wanted));
     if (!view) continue;
     // A view's failure may also come of a map block that has been reused.
     Result<uint64_t> result = co_await ask(*view->content, false);
@@ -163,7 +163,8 @@ Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {
     bounce = as_iovec(unchecked);
     return content.read(offset, is_leased ? into : Buffers(&bounce, 1));
   };
-  CO_ASSIGN(uint64_t length, co_await answer(*this, ask));
+  const ByteRange wanted{offset, offset + std::max<uint64_t>(total_bytes(into), 1) - 1};
+  CO_ASSIGN(uint64_t length, co_await answer(*this, wanted, ask));
   if (!unchecked.empty()) scatter(std::span(unchecked).first(length), slice(into, 0, length));
   co_return length;
 }
@@ -212,11 +213,13 @@ Task<Status> Handle::reserve(uint64_t offset, uint64_t length, bool keep_size) {
 }
 
 Task<Result<uint64_t>> Handle::seek_data(uint64_t offset) {
-  return answer(*this, [=](Content& content, bool) { return content.seek(offset, true); });
+  return answer(*this, every_byte,
+                [=](Content& content, bool) { return content.seek(offset, true); });
 }
 
 Task<Result<uint64_t>> Handle::seek_hole(uint64_t offset) {
-  return answer(*this, [=](Content& content, bool) { return content.seek(offset, false); });
+  return answer(*this, every_byte,
+                [=](Content& content, bool) { return content.seek(offset, false); });
 }
 
 Task<Status> Handle::set_access(Access access) {

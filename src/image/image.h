@@ -15,6 +15,7 @@
 #include "image/content.h"
 #include "image/lease.h"
 #include "image/users.h"
+#include "layout/locks.h"
 
 namespace atsfs {
 
@@ -85,7 +86,7 @@ class Image {
 
   // image_view.cc: reading with no lease.
   // Nothing if this host has a lease after all.
-  Task<Result<std::optional<View>>> view();
+  Task<Result<std::optional<View>>> view(ByteRange wanted);
   Task<Result<bool>> is_still_true(const View& view);
   // For an open: what follows sees every close on another host (P10).
   Task<Status> refresh();
@@ -136,7 +137,9 @@ class Image {
 
   bool is_of_this_turn(uint64_t turn) const;
   Task<Status> load_view();
-  Task<Status> wait_until_published();
+  enum class Published { all, what_is_wanted };
+  Task<Result<Published>> wait_until_published(ByteRange wanted);
+  Task<Result<bool>> is_published(Incarnation writer, ByteRange wanted);
   bool may_have_unpublished_changes(const LeaseRecord& lease) const;
 
   ImageContext& context_;

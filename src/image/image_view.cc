@@ -71,16 +71,19 @@ Task<Status> Image::load_view() {
 }
 
 // The writer may have fsynced what only its journal knows. That is published within a second, or
-// when its stall ends, or by its takeover.
-Task<Status> Image::wait_until_published() {
+// when its stall ends, or by its takeover. That may be a stale window away, and QEMU reads the
+// start of an image before it asks for the lease. So a silent writer holds up only what it has
+// changed.
+Task<Result<Image::Published>> Image::wait_until_published(ByteRange wanted) {
   Registry& registry = context_.registry;
   CO_ASSIGN(const FileRecords first, co_await read_file(session_, id_));
-  if (!may_have_unpublished_changes(first.lease)) co_return ok();
+  if (!may_have_unpublished_changes(first.lease)) co_return Published::all;
   const Incarnation writer = first.lease.writer;
   CO_ASSIGN(Sequence end, co_await find_end_of_changes(session_, registry, writer, id_.index));
 
   const Duration deadline = context_.deadline(session_.patience_without_need());
   Backoff backoff(session_, 2ms, 50ms);
+  bool has_looked = false;
   while (!registry.has_ended(writer) &&
          registry.peer(writer.slot).record.bulletin.journal_tail < end) {
     if (context_.has_passed(deadline)) {
@@ -88,13 +91,30 @@ Task<Status> Image::wait_until_published() {
                      "{} has not published what it wrote to this file; see 'atsfs status'",
                      registry.name_of(writer));
     }
+    if (registry.peer(writer.slot).silent_ticks > 0 && !std::exchange(has_looked, true)) {
+      CO_ASSIGN(const bool suffices, co_await is_published(writer, wanted));
+      if (suffices) co_return Published::what_is_wanted;
+    }
     reached("reader_waited_for_writer");
     CO_TRY(co_await backoff.pause());
     CO_TRY(co_await registry.refresh(writer));
     CO_ASSIGN(FileRecords now, co_await read_file(session_, id_));
     if (now.lease.writer != writer || now.lease.tenure != first.lease.tenure) break;  // released
   }
-  co_return ok();
+  co_return Published::all;
+}
+
+Task<Result<bool>> Image::is_published(Incarnation writer, ByteRange wanted) {
+  Registry& registry = context_.registry;
+  CO_ASSIGN(const Sequence end,
+            co_await find_end_of_changes(session_, registry, writer, id_.index, wanted));
+  if (registry.peer(writer.slot).record.bulletin.journal_tail < end &&
+      guard("reader_waits_for_its_bytes")) {
+    co_return false;
+  }
+  // After the journal, which has shown that the file cannot shrink into these bytes.
+  CO_ASSIGN(const auto root, co_await read_root(session_, id_, false));
+  co_return wanted.last < root.page.size || !guard("reader_waits_for_its_size");
 }
 
 bool Image::may_have_unpublished_changes(const LeaseRecord& lease) const {
@@ -102,7 +122,7 @@ bool Image::may_have_unpublished_changes(const LeaseRecord& lease) const {
          !context_.registry.has_ended(lease.writer) && guard("reader_waits_for_writers_journal");
 }
 
-Task<Result<std::optional<Image::View>>> Image::view() {
+Task<Result<std::optional<Image::View>>> Image::view(ByteRange wanted) {
   CO_TRY(co_await session_.confirmed());
   co_await await_reopening();
   // The lease may be good after all, and a release may have `transition_` for a long time.
@@ -120,7 +140,10 @@ Task<Result<std::optional<Image::View>>> Image::view() {
   const uint64_t turn = turns_;
   // A lease of ours, even one that is released before we look again, means no earlier writer is
   // left.
-  if (!lease_.is_held()) CO_TRY(co_await wait_until_published());
+  Published published = Published::all;
+  if (!lease_.is_held()) {
+    CO_ASSIGN(published, co_await wait_until_published(wanted));
+  }
 
   auto permit = co_await transition_.acquire();
   if (phase_ != Phase::open) CO_TRY(co_await release());
@@ -129,7 +152,8 @@ Task<Result<std::optional<Image::View>>> Image::view() {
     co_return std::nullopt;
   }
   CO_TRY(co_await load_view());
-  if (is_of_this_turn(turn)) view_expires_ = began + view_life;
+  const bool serves_others = published == Published::all || !guard("partial_view_is_not_kept");
+  if (serves_others && is_of_this_turn(turn)) view_expires_ = began + view_life;
   co_return View{content_, view_basis_};
 }
 

@@ -11,11 +11,20 @@ struct Scanned {
   Sequence gap;
 };
 
-Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file, Sequence tail) {
+bool changes(const JournalRecord& record, ByteRange bytes) {
+  if (record.change == Change::touch) return false;
+  if (record.change == Change::resize) return record.value <= bytes.last;
+  const uint64_t blocks = record.change == Change::discard ? record.count : 1;
+  const uint64_t first = record.logical.value * block_bytes;
+  return bytes.overlaps({first, first + blocks * block_bytes - 1});
+}
+
+Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file, ByteRange bytes,
+                           Sequence tail) {
   const Geometry& geometry = session.geometry();
   const uint32_t capacity = geometry.journal_capacity;
   auto changes_file = [&](const JournalRecord& record) {
-    return record.file == file && record.change != Change::touch;
+    return record.file == file && changes(record, bytes);
   };
   Scanned scanned{.gap = tail};
   // One copy is enough, until it lacks a page. Then the other is asked, from there on.
@@ -28,10 +37,10 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
                                           count * page_sectors, Lane::metadata));
     stride = std::min(2 * stride, max_read_pages);
     for (uint32_t step = 0; step < count; ++step) {
-      const auto bytes = sector_at(run, step * page_sectors, page_sectors);
-      CO_ASSIGN(const auto page, decode_journal_page(bytes, geometry, writer, scanned.gap));
+      const auto sectors = sector_at(run, step * page_sectors, page_sectors);
+      CO_ASSIGN(const auto page, decode_journal_page(sectors, geometry, writer, scanned.gap));
       if (!page) {
-        was_unreadable = is_unreadable(bytes) || (copies_lacking > 0 && was_unreadable);
+        was_unreadable = is_unreadable(sectors) || (copies_lacking > 0 && was_unreadable);
         ++copies_lacking;
         copy = 1 - copy;
         stride = 1;
@@ -51,7 +60,7 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
 }  // namespace
 
 Task<Result<Sequence>> find_end_of_changes(Session& session, Registry& registry, Incarnation writer,
-                                           FileIndex file) {
+                                           FileIndex file, ByteRange bytes) {
   const Peer& peer = registry.peer(writer.slot);
   // Pages are overwritten only below the tail, so a gap that it has not passed is the real end.
   // What was acknowledged before this call is within a lap of the tail, which bounds the retries.
@@ -68,7 +77,7 @@ Task<Result<Sequence>> find_end_of_changes(Session& session, Registry& registry,
     if (!limit) limit = tail + session.geometry().journal_capacity;
     if (tail >= *limit) co_return Sequence{};
     if (scanned && tail <= scanned->gap) co_return scanned->end_of_changes;
-    CO_ASSIGN(scanned, co_await scan(session, writer, file, tail));
+    CO_ASSIGN(scanned, co_await scan(session, writer, file, bytes, tail));
   }
 }
 

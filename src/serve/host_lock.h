@@ -1,5 +1,4 @@
-// The local proof that this host's previous daemon is dead, which lets a restart skip the stale
-// window.
+// The local proof that this host's previous daemon is dead, which lets a restart skip the grace.
 //
 // The id that a daemon writes into its slot is made from a random token inside a file that it keeps
 // locked. Whoever comes up with the same id holds the same lock, so the last holder has gone. A

@@ -203,7 +203,7 @@ def inspection(settings, folder, url):
 
 def prepare(settings, folder, url):
     options = ["--region-size", settings.region_size] if settings.region_size else []
-    options += ["--grace", f"{settings.window:g}s", "--stale-window", f"{settings.window:g}s"]
+    options += ["--grace", f"{settings.window:g}s", "--stale-window", f"{settings.last_deadline:g}s"]
     subprocess.run(
         [program("atsfs"), "format", url, *options, *shlex.split(settings.format_arguments)],
         check=True,

@@ -5,7 +5,7 @@ import json
 from pathlib import Path
 
 KIB, MIB, GIB, TIB = 1 << 10, 1 << 20, 1 << 30, 1 << 40
-DEFAULT_STALE_WINDOW = 15.0
+DEFAULT_GRACE = 15.0
 
 
 def find(folder, pattern):
@@ -35,7 +35,8 @@ class Settings:
     size_gib: int = option(16, "size of the LUN")
     fill: float = option(0.0, "share of the volume to take up before the load starts")
     region_size: str = option("64M", "passed to atsfs format")
-    stale_window: float = option(5.0, "seconds; 0 leaves the system's default")
+    stale_window: float = option(5.0, "seconds, for both deadlines; 0 means the default grace")
+    long_window: float = option(0.0, "a longer stale window, which leaves the above as the grace")
     paths: int = option(1, "portals of the array, in a run on one machine")
     cache: str = option("volatile", "the array's write cache: volatile or protected")
     habits: str = option("random", "the array's habits: random (by the seed), none or all")
@@ -54,7 +55,12 @@ class Settings:
 
     @property
     def window(self):
-        return self.stale_window or DEFAULT_STALE_WINDOW
+        """The grace. Every limit derives from it, but the one for a host that nobody needs."""
+        return self.stale_window or DEFAULT_GRACE
+
+    @property
+    def last_deadline(self):
+        return self.long_window or self.window
 
     @property
     def reclaim_deadline(self):

@@ -57,6 +57,12 @@ def test_random_faults_under_load(run):
         assert history.tally[what] > 0, what
 
 
+def test_random_faults_with_a_window_longer_than_the_grace(run):
+    settings = Settings(hosts=6, seed=4, seconds=45, fault_gap=2, stale_window=4, long_window=24)
+    history = passed(run(settings))
+    assert history.tally["images taken from a failed host"] > 0
+
+
 def test_tours_and_growth_under_ordeals(run):
     settings = Settings(hosts=8, seed=3, seconds=50, pace=0.01, tours=3, ordeals=8, growth_gib=2)
     history = passed(run(settings))

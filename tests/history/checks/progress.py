@@ -120,7 +120,7 @@ def check_evictions(history):
     window = history.settings.window
     for fence in history.fences:
         history.tally["fences"] += 1
-        since = fence.start - history.settings.reclaim_deadline
+        since = fence.start - history.settings.last_deadline - 60
         recent = [
             fault
             for fault in history.faults_of(fence.target)

@@ -37,7 +37,7 @@ def check_copies(history):
 
 def check_takeovers(history):
     """A host that was working and then stopped is fenced within the stale window and a minute."""
-    deadline = history.settings.reclaim_deadline
+    deadline = history.settings.last_deadline + 60
     for fault in history.faults:
         if fault.path not in ("kill", "pause") or fault.end - fault.start < deadline:
             continue

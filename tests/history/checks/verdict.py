@@ -6,7 +6,7 @@ import gc
 from pathlib import Path
 
 from history import record
-from history.checks import contents, leases, names, progress, space, travel
+from history.checks import contents, deadlines, leases, names, progress, space, travel
 from history.checks.history import History, Violation
 from history.settings import Settings
 
@@ -47,6 +47,8 @@ CHECKS = [
     check_volume,
     check_completeness,
     contents.check_contents,
+    deadlines.check_early_takeovers,
+    deadlines.check_needs,
     leases.check_one_writer,
     leases.check_locks,
     leases.check_handoffs,

@@ -104,6 +104,33 @@ SCENARIO(a_host_that_nobody_needs_is_taken_over_after_the_window) {
   stage.finish();
 }
 
+// QEMU reads before it asks for the lease. What only the dead host's journal knows must still wait.
+SCENARIO(a_silent_writer_holds_up_only_reads_of_what_it_changed) {
+  enum Change { first_write, discard, growth, shrinking };
+  for (Change change : {first_write, discard, growth, shrinking}) {
+    Silence stage(seed, 2);
+    CheckedFile& held = stage.create(0, "image");
+    stage.populate(held, 0, 2);
+    stage.populate(held, 3, 1);
+    stage.cluster.run_for(2s);
+    const uint64_t offset = (change == first_write ? 2 : change == discard ? 1 : 3) * block_bytes;
+    if (change == first_write) stage.must(held.write(offset, KiB));
+    if (change == discard) stage.must(held.zero(offset, block_bytes, ZeroMode::punch, true));
+    if (change == growth) stage.must(held.write(offset, 8 * KiB));
+    if (change == shrinking) stage.must(held.truncate(offset + KiB));
+    stage.must(held.sync());
+    stage.faults.crash(stage.victim);
+    stage.cluster.run_for(5s);
+
+    CheckedFile& image = stage.open(1, "image");
+    const Duration asked = stage.now();
+    stage.must(image.read(0, 4 * KiB));
+    require(stage.now() < asked + 1s, "P5", "a read of old bytes waited for the window");
+    stage.must(image.read(offset, change == growth ? 4 * KiB : 2 * KiB));
+    stage.finish();
+  }
+}
+
 SCENARIO(a_request_refused_before_the_grace_leaves_no_need) {
   Silence stage(seed, 2);
   CheckedFile& image = stage.create(0, "image");

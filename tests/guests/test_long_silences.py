@@ -1,0 +1,71 @@
+"""A silent host is taken over early only if somebody needs it."""
+
+import time
+
+import pytest
+from machines import BOTH_PATHS, IO_ERROR, Disk
+
+SILENCE_SECONDS = 90
+WRITE = "dd if=/bin/busybox of=/dev/vda bs=64k count=1 seek={}0 oflag=direct conv=fsync"
+READ = "dd if=/dev/vda bs=64k count=1 skip={}0 iflag=direct 2>&- | md5sum"
+
+
+def test_guests_outlive_90_seconds_of_silence_with_default_settings(make_fleet):
+    """Three hosts fall silent in three ways, and a fourth works on and watches them."""
+    fleet = make_fleet(hosts=4)
+    lab = fleet.lab
+    *silent, healthy = lab.hosts
+    stalled, cut_off, paused = silent
+    guests = []
+    for host in lab.hosts:
+        for disk in BOTH_PATHS if host in silent else BOTH_PATHS[:1]:
+            image = fleet.create_image(disk, f"{host.name}-{disk}").name
+            guests.append(fleet.wake(host, disk, image).start_load())
+    *waiting, neighbour = guests
+
+    lab.san.fault("stall", host=stalled.name)
+    lab.san.fault("cut-off", host=cut_off.name)
+    paused.pause()
+    ends = time.monotonic() + SILENCE_SECONDS
+    time.sleep(20)
+    neighbour.wait_for_progress().finish_load()
+    assert {path.name for path in healthy.mount.iterdir()} >= {guest.image for guest in guests}
+    assert healthy.counters()["silent_hosts"] == len(silent)
+    time.sleep(ends - time.monotonic())
+    lab.san.clear()
+    paused.resume()
+
+    for guest in waiting:
+        guest.wait_for_progress().finish_load()
+        assert guest.longest_wait_ms() > (SILENCE_SECONDS - 5) * 1000 and not guest.said(IO_ERROR)
+    assert lab.json("events")["events"] == []
+    assert [host.state()["rejoins"] for host in lab.hosts] == [0] * len(lab.hosts)
+    for guest in guests:
+        guest.kill()
+    lab.check()
+
+
+@pytest.mark.parametrize("disk", [*BOTH_PATHS, Disk("drive", "qcow2"), Disk("blockdev")], ids=str)
+def test_a_guest_that_is_started_elsewhere_needs_its_dead_host(make_fleet, disk):
+    """QEMU reads before it locks, and the dead host's journal has what no peer can see yet."""
+    fleet = make_fleet(grace="6s", stale_window="100s")
+    lab = fleet.lab
+    dying, survivor = lab.hosts
+    fleet.create_image(disk)
+    old = fleet.wake(dying, disk)
+    old.run(WRITE.format(100))
+    time.sleep(2)
+    lab.san.fault("stall", host=dying.name, op="compare_and_write")
+    old.run(WRITE.format(200))
+    old.process.kill()
+    dying.kill()
+    died = time.monotonic()
+
+    time.sleep(8)
+    silent = next(host for host in lab.json("hosts")["hosts"] if host["name"] == dying.name)
+    assert silent["silent"] and silent["grace_left_seconds"] == 0
+    assert 0 < silent["takeover_in_seconds"] < 93
+    assert "or as soon as a peer needs" in lab.atsfs("status", lab.url, check=False).stdout
+    new = fleet.wake(survivor, disk)
+    assert new.run(READ.format(200)) == new.run(READ.format(100)) != new.run(READ.format(300))
+    assert time.monotonic() - died < 90, "it waited for the window"

@@ -1,0 +1,67 @@
+"""Setting the grace and the stale window, at format time and later."""
+
+import time
+
+import pytest
+
+from processes import ROOT
+
+WITH_HOOKS = ROOT / "build-hooks/bin"
+
+
+def deadlines(lab):
+    volume = lab.json("status")["volume"]
+    return volume["grace_seconds"], volume["stale_window_seconds"]
+
+
+def refusal(lab, *arguments):
+    result = lab.atsfs(*arguments, check=False)
+    assert result.returncode != 0
+    return result.stderr
+
+
+def test_the_grace_is_never_longer_than_the_window(make_lab):
+    lab = make_lab(hosts=0, size="4G")
+    assert deadlines(lab) == (15, 120)
+    again = ["format", lab.url, "--force", "--skip-qualify"]
+    assert "no longer than the window" in refusal(lab, *again, "--grace", "3m")
+    assert "no longer than the window" in refusal(lab, "upgrade", lab.url, "--grace", "3m")
+    assert deadlines(lab) == (15, 120)
+    lab.atsfs(*again, "--stale-window", "3s")
+    assert deadlines(lab) == (3, 3)
+
+
+def test_an_older_volume_gets_both_deadlines(make_lab, monkeypatch):
+    with monkeypatch.context() as older:
+        older.setenv("ATSFS_LACKS_FEATURES", "two_deadlines")
+        lab = make_lab(hosts=2, size="4G", stale_window="3s", bin_directory=WITH_HOOKS)
+    first, second = lab.hosts
+    assert "lack it" in refusal(lab, "upgrade", lab.url, "--stale-window", "1h")
+    for host in lab.hosts:
+        host.restart()
+    assert deadlines(lab) == (3, 3)
+
+    for target in (first.mount, lab.url):
+        assert "unmount or evict" in refusal(lab, "upgrade", target, "--grace", "2s")
+    lab.atsfs("upgrade", second.mount, "--stale-window", "1h")
+    assert deadlines(lab) == (3, 3600)
+    time.sleep(2)
+    second.pause()
+    time.sleep(5)
+    second.resume()
+    assert "fencing h1" not in first.log_tail()
+
+    lab.stop_hosts()
+    lab.atsfs("upgrade", lab.url, "--grace", "15s", "--stale-window", "120s")
+    assert deadlines(lab) == (15, 120)
+    (first.start().mount / "file").write_text("written")
+    lab.check()
+
+
+@pytest.mark.parametrize("option, is_allowed", [("--stale-window", True), ("--grace", False)])
+def test_timed_fencing_keeps_its_grace_while_hosts_run(make_lab, option, is_allowed):
+    timed = ["--fencing", "timed", "--max-io-delay", "1s"]
+    lab = make_lab(hosts=1, size="4G", format_options=timed)
+    result = lab.atsfs("upgrade", lab.url, option, "30s", check=False)
+    assert (result.returncode == 0) == is_allowed, result.stderr
+    assert deadlines(lab) == (15, 30 if is_allowed else 120)
