@@ -137,10 +137,6 @@ class Image {
 
   bool is_of_this_turn(uint64_t turn) const;
   Task<Status> load_view();
-  enum class Published { all, what_is_wanted };
-  Task<Result<Published>> wait_until_published(ByteRange wanted);
-  Task<Result<bool>> is_published(Incarnation writer, ByteRange wanted);
-  bool may_have_unpublished_changes(const LeaseRecord& lease) const;
 
   ImageContext& context_;
   Session& session_;

@@ -1,7 +1,7 @@
 // Reading with no lease, while another host may be writing.
 #include "base/hooks.h"
 #include "image/image.h"
-#include "redo/peer_journal.h"
+#include "image/publication.h"
 
 namespace atsfs {
 namespace {
@@ -62,64 +62,12 @@ Task<Status> Image::load_view() {
   if (!records.is_linked()) co_return fail(file_is_gone());
   if (records.inode.kind == FileKind::directory) co_return fail(Code::is_directory, "a directory");
   if (records.lease.damaged) co_return fail(map_is_incomplete());
-  const bool is_complete = !may_have_unpublished_changes(records.lease);
+  const bool is_complete = !may_have_unpublished_changes(context_, records.lease);
   CO_ASSIGN(auto root, co_await read_root(session_, id_, records.lease.has_root));
   replace_content(root, {});
   view_basis_ = records.lease;
   if (is_complete && is_of_this_turn(turn)) view_expires_ = began + view_life;
   co_return ok();
-}
-
-// The writer may have fsynced what only its journal knows. That is published within a second, or
-// when its stall ends, or by its takeover. That may be a stale window away, and QEMU reads the
-// start of an image before it asks for the lease. So a silent writer holds up only what it has
-// changed.
-Task<Result<Image::Published>> Image::wait_until_published(ByteRange wanted) {
-  Registry& registry = context_.registry;
-  CO_ASSIGN(const FileRecords first, co_await read_file(session_, id_));
-  if (!may_have_unpublished_changes(first.lease)) co_return Published::all;
-  const Incarnation writer = first.lease.writer;
-  CO_ASSIGN(Sequence end, co_await find_end_of_changes(session_, registry, writer, id_.index));
-
-  const Duration deadline = context_.deadline(session_.patience_without_need());
-  Backoff backoff(session_, 2ms, 50ms);
-  bool has_looked = false;
-  while (!registry.has_ended(writer) &&
-         registry.peer(writer.slot).record.bulletin.journal_tail < end) {
-    if (context_.has_passed(deadline)) {
-      co_return fail(Code::not_ready,
-                     "{} has not published what it wrote to this file; see 'atsfs status'",
-                     registry.name_of(writer));
-    }
-    if (registry.peer(writer.slot).silent_ticks > 0 && !std::exchange(has_looked, true)) {
-      CO_ASSIGN(const bool suffices, co_await is_published(writer, wanted));
-      if (suffices) co_return Published::what_is_wanted;
-    }
-    reached("reader_waited_for_writer");
-    CO_TRY(co_await backoff.pause());
-    CO_TRY(co_await registry.refresh(writer));
-    CO_ASSIGN(FileRecords now, co_await read_file(session_, id_));
-    if (now.lease.writer != writer || now.lease.tenure != first.lease.tenure) break;  // released
-  }
-  co_return Published::all;
-}
-
-Task<Result<bool>> Image::is_published(Incarnation writer, ByteRange wanted) {
-  Registry& registry = context_.registry;
-  CO_ASSIGN(const Sequence end,
-            co_await find_end_of_changes(session_, registry, writer, id_.index, wanted));
-  if (registry.peer(writer.slot).record.bulletin.journal_tail < end &&
-      guard("reader_waits_for_its_bytes")) {
-    co_return false;
-  }
-  // After the journal, which has shown that the file cannot shrink into these bytes.
-  CO_ASSIGN(const auto root, co_await read_root(session_, id_, false));
-  co_return wanted.last < root.page.size || !guard("reader_waits_for_its_size");
-}
-
-bool Image::may_have_unpublished_changes(const LeaseRecord& lease) const {
-  return lease.writer != session_.self() && !lease.background &&
-         !context_.registry.has_ended(lease.writer) && guard("reader_waits_for_writers_journal");
 }
 
 Task<Result<std::optional<Image::View>>> Image::view(ByteRange wanted) {
@@ -142,7 +90,7 @@ Task<Result<std::optional<Image::View>>> Image::view(ByteRange wanted) {
   // left.
   Published published = Published::all;
   if (!lease_.is_held()) {
-    CO_ASSIGN(published, co_await wait_until_published(wanted));
+    CO_ASSIGN(published, co_await wait_until_published(context_, id_, wanted));
   }
 
   auto permit = co_await transition_.acquire();

@@ -1,5 +1,8 @@
 #include "names/attributes.h"
 
+#include "base/hooks.h"
+#include "redo/peer_journal.h"
+
 namespace atsfs {
 namespace {
 
@@ -41,6 +44,23 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileK
   co_return summary(root.page, root.page.written_at);
 }
 
+// QEMU asks for the size before it locks an image, and never again. If its lock takes the writer
+// over, it must already have the size that the replay will give, or it reads zeros past the old
+// end. So a file that is open here has the size in its writer's journal. Ask before reading the
+// root.
+Task<Result<std::optional<uint64_t>>> FileAttributes::unpublished_size(FileId file) {
+  const std::shared_ptr<Image> image = images_.find(file);
+  if (!image || image->try_read() || !guard("open_file_has_its_writers_size"))
+    co_return std::nullopt;
+  CO_ASSIGN(const FileRecords records, co_await read_file(session_, file));
+  const LeaseRecord& lease = records.lease;
+  if (lease.writer == session_.self() || lease.background) co_return std::nullopt;
+  CO_ASSIGN(const Unpublished found,
+            co_await find_unpublished(session_, context_.registry, lease.writer, file.index));
+  if (!found.last_resize || found.last_resize->file_tenure != lease.tenure) co_return std::nullopt;
+  co_return found.last_resize->value;
+}
+
 Task<Result<FileAttributes::Extents>> FileAttributes::extents_if_sound(FileId file, FileKind kind) {
   auto known = co_await extents(file, kind, false);
   co_return failed_with(known, Code::damaged) ? Extents{} : known;
@@ -60,7 +80,9 @@ Attributes FileAttributes::combine(FileId file, const InodeRecord& inode, Extent
 }
 
 Task<Result<Attributes>> FileAttributes::describe(FileId file, InodeRecord inode) {
-  CO_ASSIGN(const Extents known, co_await extents_if_sound(file, inode.kind));
+  const auto newer_size = co_await unpublished_size(file);
+  CO_ASSIGN(Extents known, co_await extents_if_sound(file, inode.kind));
+  if (newer_size) known.size = newer_size->value_or(known.size);
   co_return combine(file, inode, known);
 }
 
@@ -79,8 +101,9 @@ Task<Result<Attributes>> FileAttributes::get(FileId file) {
   CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
   if (records.lease.damaged) co_return fail(map_is_incomplete());
   CO_TRY(co_await require_sound_slot(records.lease.writer));
-  CO_ASSIGN(const Extents known,
-            co_await extents(file, records.inode.kind, records.lease.has_root));
+  CO_ASSIGN(const auto newer_size, co_await unpublished_size(file));
+  CO_ASSIGN(Extents known, co_await extents(file, records.inode.kind, records.lease.has_root));
+  known.size = newer_size.value_or(known.size);
   co_return combine(file, records.inode, known);
 }
 

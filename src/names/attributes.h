@@ -32,6 +32,7 @@ class FileAttributes {
 
   Task<Result<Extents>> extents(FileId file, FileKind kind, bool has_root);
   Task<Result<Extents>> extents_if_sound(FileId file, FileKind kind);
+  Task<Result<std::optional<uint64_t>>> unpublished_size(FileId file);
   Task<Status> require_sound_slot(Incarnation writer);
   static Attributes combine(FileId file, const InodeRecord& inode, Extents known);
   Task<Result<std::vector<Xattr>>> read_xattrs(FileId file, Sector first, uint32_t sectors);

@@ -7,7 +7,7 @@ constexpr uint32_t first_read_pages = 8;
 constexpr uint32_t max_read_pages = 128;
 
 struct Scanned {
-  Sequence end_of_changes;
+  Unpublished found;
   Sequence gap;
 };
 
@@ -23,9 +23,6 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
                            Sequence tail) {
   const Geometry& geometry = session.geometry();
   const uint32_t capacity = geometry.journal_capacity;
-  auto changes_file = [&](const JournalRecord& record) {
-    return record.file == file && changes(record, bytes);
-  };
   Scanned scanned{.gap = tail};
   // One copy is enough, until it lacks a page. Then the other is asked, from there on.
   int copy = 0, copies_lacking = 0;
@@ -48,7 +45,11 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
       }
       copies_lacking = 0;
       ++scanned.gap;
-      if (std::ranges::any_of(page->records, changes_file)) scanned.end_of_changes = scanned.gap;
+      for (const JournalRecord& record : page->records) {
+        if (record.file != file || !changes(record, bytes)) continue;
+        scanned.found.end = scanned.gap;
+        if (record.change == Change::resize) scanned.found.last_resize = record;
+      }
     }
   }
   if (copies_lacking == 2 && was_unreadable) {
@@ -59,7 +60,7 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
 
 }  // namespace
 
-Task<Result<Sequence>> find_end_of_changes(Session& session, Registry& registry, Incarnation writer,
+Task<Result<Unpublished>> find_unpublished(Session& session, Registry& registry, Incarnation writer,
                                            FileIndex file, ByteRange bytes) {
   const Peer& peer = registry.peer(writer.slot);
   // Pages are overwritten only below the tail, so a gap that it has not passed is the real end.
@@ -68,15 +69,15 @@ Task<Result<Sequence>> find_end_of_changes(Session& session, Registry& registry,
   std::optional<Sequence> limit;
   for (;;) {
     CO_TRY(co_await registry.refresh(writer));
-    if (registry.has_ended(writer)) co_return Sequence{};
+    if (registry.has_ended(writer)) co_return Unpublished{};
     if (!peer.intact || peer.incarnation() != writer ||
         writer.slot.value >= session.geometry().host_slots) {
       co_return fail(Code::io, "cannot read the slot of this file's writer; run 'atsfs check'");
     }
     const Sequence tail = peer.record.bulletin.journal_tail;
     if (!limit) limit = tail + session.geometry().journal_capacity;
-    if (tail >= *limit) co_return Sequence{};
-    if (scanned && tail <= scanned->gap) co_return scanned->end_of_changes;
+    if (tail >= *limit) co_return Unpublished{};
+    if (scanned && tail <= scanned->gap) co_return scanned->found;
     CO_ASSIGN(scanned, co_await scan(session, writer, file, bytes, tail));
   }
 }

@@ -1,5 +1,5 @@
-// Looking into the journal of a host that may still be running. Nothing is taken from it but the
-// knowledge of how far that host has to checkpoint before a file's map on the disk is complete.
+// Looking into the journal of a host that may still be running. Nothing is taken from it but a
+// file's size, and how far that host has to checkpoint before the file's map on the disk is whole.
 #pragma once
 
 #include "cluster/registry.h"
@@ -8,10 +8,15 @@
 
 namespace atsfs {
 
-// Once the tail in `writer`'s slot has reached the result, or `writer` has ended, the disk shows
-// every change to the file's map and size that `writer` had acknowledged before this call.
-// With `bytes`, that is only the changes to their blocks, and truncations that cut into them.
-Task<Result<Sequence>> find_end_of_changes(Session& session, Registry& registry, Incarnation writer,
+struct Unpublished {
+  // Once the tail in the writer's slot has reached this, or the writer has ended, the disk shows
+  // every change that the writer had acknowledged before the look.
+  Sequence end;
+  std::optional<JournalRecord> last_resize;
+};
+
+// With `bytes`, the only changes that count are to their blocks, or truncations that cut into them.
+Task<Result<Unpublished>> find_unpublished(Session& session, Registry& registry, Incarnation writer,
                                            FileIndex file, ByteRange bytes = every_byte);
 
 }  // namespace atsfs

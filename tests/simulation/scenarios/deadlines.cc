@@ -119,11 +119,15 @@ SCENARIO(a_silent_writer_holds_up_only_reads_of_what_it_changed) {
     if (change == growth) stage.must(held.write(offset, 8 * KiB));
     if (change == shrinking) stage.must(held.truncate(offset + KiB));
     stage.must(held.sync());
+    const uint64_t size = held.handle().size();
     stage.faults.crash(stage.victim);
     stage.cluster.run_for(5s);
 
     CheckedFile& image = stage.open(1, "image");
     const Duration asked = stage.now();
+    require(stage.must(stage.client(1).attributes(image.id())).size == size &&
+                stage.must(stage.client(1).lookup(in_root("image"))).size == size,
+            "P1", "the size before the lock is not the one that was fsynced");
     stage.must(image.read(0, 4 * KiB));
     require(stage.now() < asked + 1s, "P5", "a read of old bytes waited for the window");
     stage.must(image.read(offset, change == growth ? 4 * KiB : 2 * KiB));
