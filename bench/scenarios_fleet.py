@@ -102,6 +102,7 @@ def failures(contest):
                     )
                 figures[f"p99_ms_{failed}"] = measured.p99("fleet")
                 figures[f"writable_s_{failed}"] = outage.seconds - GRACE_SECONDS
+                figures[f"first_s_{failed}"] = outage.first_seconds - GRACE_SECONDS
                 outage.mend()
             contest.record(subject, **figures)
 
@@ -122,8 +123,14 @@ class Outage:
         for host in self.stalled:
             host.pause()
         in_parallel(lambda host: host.kill(), self.killed)
-        convoy.run(Guests.start, images, survivors)
-        self.seconds = time.monotonic() - started
+        times = []
+
+        def start(*arguments):
+            Guests.start(*arguments)
+            times.append(time.monotonic() - started)
+
+        convoy.run(start, images, survivors)
+        self.first_seconds, self.seconds = min(times), time.monotonic() - started
 
     def mend(self):
         in_parallel(lambda host: host.kill(), self.stalled)

@@ -69,6 +69,7 @@ TARGETS = [
     cost("failures", "None failed: p99 ms", "calm_p99_ms"),
     cost("failures", "1 failed: survivors' p99 ms", "p99_ms_1", "calm_p99_ms", 1.5),
     cost("failures", "8 failed: survivors' p99 ms", "p99_ms_8", "calm_p99_ms", 1.5),
+    cost("failures", "1 failed: first image, s after the grace", "first_s_1", bound=1),
     cost("failures", "1 failed: all writable, s after the grace", "writable_s_1", bound=3),
     cost("failures", "8 failed: all writable, s after the grace", "writable_s_8", bound=3),
     cost("handoff", "Handoff, p99 ms", "p99_ms", bound=20),

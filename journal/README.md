@@ -19,6 +19,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [How a reader with no lease knows that it is not far behind](reader-lag.md)
 - [Locks across hosts, and data that follows them](locks.md)
 - [What a host may answer from memory](memory-and-takeover.md)
+- [Two deadlines](two-deadlines.md)
 - [A recoverer that is stuck](stuck-recoverer.md)
 - [How a restarted daemon knows that its predecessor is dead](proof-of-a-dead-predecessor.md)
 - [A restarted daemon adopts its claims](adoption.md)

@@ -186,3 +186,5 @@
 | An exclusive lock of a whole image was granted while a guest ran on another host, and the other way round | review | Each reads the other's record ([locks.md](locks.md)) |
 | A crash, restart or upgrade of the daemon ended every guest on the mount | the review of platforms | A keeper holds the mount, and the next daemon goes on from a shared table |
 | A file that was open while another was renamed onto its name was freed under its reader, if the daemon died between the rename's commit and its unlock | `test_a_change_is_made_once_wherever_its_daemon_dies`, before it was released | Adoption finishes the rename first |
+| QEMU reads an image before it locks it, so a guest that was started elsewhere waited for the stale window and not the grace | a real guest, with the two deadlines | A silent writer holds up only reads of what it has changed |
+| QEMU keeps the size that it saw before its lock took the writer over, so a qcow2 guest read zeros in place of fsynced data (P1) | the same test | A file that is open here has the size in its writer's journal |
