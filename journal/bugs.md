@@ -188,3 +188,5 @@
 | A file that was open while another was renamed onto its name was freed under its reader, if the daemon died between the rename's commit and its unlock | `test_a_change_is_made_once_wherever_its_daemon_dies`, before it was released | Adoption finishes the rename first |
 | QEMU reads an image before it locks it, so a guest that was started elsewhere waited for the stale window and not the grace | a real guest, with the two deadlines | A silent writer holds up only reads of what it has changed |
 | QEMU keeps the size that it saw before its lock took the writer over, so a qcow2 guest read zeros in place of fsynced data (P1) | the same test | A file that is open here has the size in its writer's journal |
+| A heartbeat that the array took and then failed waited for a flush, the flush for a resend, and the resend for that heartbeat to name the only path left. A healthy host stopped (P8) | reading the naming of paths beside the read-back of claims | A heartbeat never waits for a flush |
+| A cache that was only supposed, and that a later login called off, left its writes in the log for good. Every reconnect sent them again, over whatever was there (P1, P2) | reading | A cache stays supposed once a write has been logged |

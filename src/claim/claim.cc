@@ -14,6 +14,16 @@ bool is_of_volume(const SectorBytes& bytes, const Geometry& geometry) {
   return envelope && envelope->volume_id == geometry.volume_id;
 }
 
+// A flush waits for resends, and those may wait for a heartbeat: one that names their path or, with
+// timed fencing, one that confirms this host.
+bool may_wait_for_a_flush(const Session& session, Sector address, Lane lane) {
+  if (lane != Lane::control) return true;
+  if (session.superblock().timed_fencing) return false;
+  const bool is_own_slot =
+      session.self() && address == session.geometry().slot(session.self().slot);
+  return !is_own_slot || !guard("heartbeat_waits_for_no_flush");
+}
+
 }  // namespace
 
 Task<Status> Backoff::pause() {
@@ -48,10 +58,7 @@ Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Da
     Result<SectorBytes> now = co_await fetch();
     if (now && *now == desired) {
       reached("lost_reply_had_won");
-      // With timed fencing a flush may wait for resends, and those wait for this very heartbeat.
-      if (!won && lane_ == Lane::control && session_.superblock().timed_fencing) {
-        co_return fail(won.error());
-      }
+      if (!won && !may_wait_for_a_flush(session_, address_, lane_)) co_return fail(won.error());
       if (!won) CO_TRY(co_await session_.barrier(lane_));  // a failed command promises no FUA
       co_return desired;
     }

@@ -134,6 +134,48 @@ TEST(Reconfiguring, ACacheThatIsSwitchedOnInSilenceIsFoundWithinASecond) {
   });
 }
 
+// A port that has no page on its cache.
+class TersePath final : public Path {
+ public:
+  TersePath(DeviceRig& rig, san::Nexus nexus) : path_(rig.world, rig.array, std::move(nexus)) {}
+
+  std::string name() const override { return path_.name(); }
+  Task<Status> connect() override { return path_.connect(); }
+  void disconnect() override { path_.disconnect(); }
+  bool is_connected() const override { return path_.is_connected(); }
+  Task<Reply> reset_unit() override { return path_.reset_unit(); }
+  Task<Reply> execute(const Command& command) override {
+    constexpr uint8_t mode_sense = 0x5A;
+    if (command.cdb[0] != mode_sense) co_return co_await path_.execute(command);
+    co_return Reply{Outcome::check_condition, {.key = 0x5, .code = 0x2400}};
+  }
+
+ private:
+  san::InProcessPath path_;
+};
+
+TEST(Reconfiguring, ACacheThatWasOnlySupposedLeavesNothingToSendAgain) {
+  expect_guarded("supposed_cache_is_kept", [] {
+    DeviceRig rig({.volatile_cache = false});
+    rig.cut_off("alpha", 2);
+    std::vector<std::unique_ptr<Path>> paths;
+    paths.push_back(std::make_unique<TersePath>(rig, san::Nexus{"iqn:alpha:1", 1, 1}));
+    paths.push_back(std::make_unique<san::InProcessPath>(rig.world, rig.array,
+                                                         san::Nexus{"iqn:alpha:2", 2, 2}));
+    const auto device = rig.world.run(open_paths(rig.world, std::move(paths))).value();
+    EXPECT_TRUE(rig.write(*device, 5, 1));
+    rig.release_everything();  // the second port says that the cache is off
+    EXPECT_EQ(rig.usable_paths(*device), 2u);
+    EXPECT_TRUE(rig.world.run(device->flush(Lane::data)));
+
+    EXPECT_TRUE(rig.write(rig.open("beta"), 5, 2));
+    rig.array.drop_connections({"alpha"});
+    rig.world.run_for(5s);
+    rig.world.run(device->close());
+    return rig.on_medium(5) == 2;
+  });
+}
+
 TEST(Reconfiguring, AskingForTheCacheModeKeepsTheNewSize) {
   DeviceRig rig({.bytes = GiB, .volatile_cache = false});
   Device& device = rig.join("alpha", alpha_key);

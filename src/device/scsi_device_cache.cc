@@ -18,6 +18,8 @@ Task<Status> ScsiDevice::flush(Lane lane) {
 
 bool ScsiDevice::log(Extent extent, Buffers data, Lane lane) {
   if (!info().volatile_cache) return true;
+  // Only a flush empties the log. If a later login said that there is no cache, none would come.
+  if (guard("supposed_cache_is_kept")) lun_.rely_on_cache();
   // Once this host is drained, another may finish its recoveries, and others write there.
   const bool is_own = lane != Lane::recovery || !guard("recovery_writes_are_not_inherited");
   const bool is_kept = unflushed_.add(extent, data, is_own);

@@ -27,6 +27,24 @@ TEST(LateLogin, AnOldCopyNeverLandsAfterItsRetry) {
   }
 }
 
+// On a host's only path this holds up its heartbeat, so it must end within the default grace.
+TEST(LateLogin, AnyOneOfItsCommandsMayBeStuck) {
+  for (Effect place : {Effect::hold_in_fabric, Effect::hold_inside, Effect::hold_reply}) {
+    uint64_t skip = 0;
+    for (;; ++skip) {
+      DeviceRig rig;
+      Device& device = rig.join("alpha", alpha_key);
+      rig.array.inject({.effect = place, .scope = {"alpha"}, .count = 1, .skip = skip});
+      rig.array.drop_connections({"alpha"});
+      rig.world.run_for(10ms);
+      ASSERT_TRUE(rig.world.run_until([&] { return rig.usable_paths(device) == 1; }, 12s)) << skip;
+      if (rig.array.faults().front().second.count == 1) break;
+      EXPECT_TRUE(rig.write(device, 5, 1));
+    }
+    EXPECT_GE(skip, 10u);
+  }
+}
+
 TEST(LateLogin, APredecessorIsDrainedOnlyOnceItsWritesHaveLanded) {
   expect_guarded("read_outlasts_old_sessions", [] {
     DeviceRig rig({.login_wait = LoginWait::medium_access, .old_session_lingers = 3s});

@@ -173,13 +173,34 @@ TEST(Qualify, ShowsThatAPreemptionDrains) {
 }
 
 TEST(Qualify, CatchesAPreemptionThatDoesNotAbort) {
-  DeviceRig rig({.lio_preemption = true});
-  slow_down_writes(rig);
-  const Report report = run(rig);
-  EXPECT_EQ(report.verdict(), Verdict::passed);
-  EXPECT_EQ(report.drains_on, 0u);
-  EXPECT_THAT(std::ranges::find(report.findings, "preempt and abort", &Finding::check)->detail,
-              testing::HasSubstr("landed afterwards, so each takeover will also reset"));
+  const Lie only_preempts = [](Command& command) {
+    if (scsi::is_reservation_out(command) && command.cdb[1] == 5) command.cdb[1] = 4;
+    return std::nullopt;
+  };
+  for (bool is_lio : {true, false}) {
+    DeviceRig rig({.lio_preemption = is_lio});
+    slow_down_writes(rig);
+    if (!is_lio) EXPECT_NE(run(rig).drains_on, 0u);  // slow writes alone are no cause for doubt
+    const Report report = run(rig, {}, is_lio ? Lie() : only_preempts);
+    EXPECT_EQ(report.verdict(), Verdict::passed);
+    EXPECT_EQ(report.drains_on, 0u);
+    EXPECT_THAT(std::ranges::find(report.findings, "preempt and abort", &Finding::check)->detail,
+                testing::HasSubstr("landed afterwards, so each takeover will also reset"));
+  }
+}
+
+TEST(Qualify, CatchesKernelPathsThatTheArrayTakesForOne) {
+  for (bool by_name : {false, true}) {
+    DeviceRig rig(by_name ? san::Options{.reservations = san::Reservations::by_name}
+                          : san::Options{});
+    auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+      return std::make_unique<san::InProcessPath>(rig.world, rig.array,
+                                                  san::Nexus{"iqn:one-name", 1 + identity});
+    };
+    const Options options{.essentials_only = true, .kernel_paths = 2};
+    const Report report = rig.world.run(qualify(rig.world, make_path, options)).value();
+    EXPECT_EQ(report.verdict(), by_name ? Verdict::failed : Verdict::passed);
+  }
 }
 
 TEST(Qualify, ADiskTooFastToCatchAWriteShowsNothing) {

@@ -150,6 +150,24 @@ def test_status_follows_a_death_and_a_takeover(make_lab):
     assert lab.atsfs("status", lab.url).stdout.startswith("health:  ok")
 
 
+def test_status_warns_of_a_takeover_that_is_overdue(make_lab):
+    lab = make_lab(hosts=2, stale_window="3s", cache="volatile")
+    victim, survivor = lab.hosts
+
+    def is_overdue():
+        return any(f"does not answer a command that {survivor.name} sent" in warning["message"]
+                   for warning in lab.json("status")["warnings"])
+
+    assert not is_overdue()
+    stall = lab.san.fault("stall", host=survivor.name, op="flush")
+    try:
+        victim.kill()
+        wait_until(is_overdue, "the warning", 60)
+    finally:
+        lab.san.clear(stall)
+    wait_until(lambda: warnings_of(lab) == {"host_down"}, "the takeover", 60)
+
+
 def test_status_does_not_wait_for_a_stalled_array(make_lab):
     lab = make_lab(hosts=0)
     stall = lab.san.fault("stall")

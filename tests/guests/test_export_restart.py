@@ -389,14 +389,14 @@ def test_no_flush_vouches_for_a_write_that_the_array_would_not_take_again(make_f
     san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
     machine.host.pause()
     san.fault("power-cut", lose="everything")
-    refusal = san.fault("no-space", host="h0", op="write")  # so it cannot resend
+    refusal = san.fault("medium-error", host="h0", op="write")  # so it cannot resend
     machine.host.resume()
     machine.host.wait_for_rejoin()
     machine.host.kill()
     san.clear(refusal)
     machine.host.start()
     assert machine.attempt(FLUSH)[0] != 0
-    assert machine.export()["state"] == "dead"
+    assert_dead(machine, "sent again")
 
 
 def test_a_waiting_guest_on_a_fenced_host_is_dead_and_not_refused(make_fleet):

@@ -22,12 +22,15 @@ def evict_with_a_write_inside(lab):
     """Returns how many resets that took. The write must not outlive the takeover."""
     victim, peer = lab.hosts
     before = resets(lab.san)
+    is_foretold = lab.json("status")["volume"]["takeovers_reset_the_lun"]
+    assert ("also resets the LUN" in lab.atsfs("status", peer.mount, check=False).stdout) == is_foretold
     stall = lab.san.fault("stall", host=victim.name, where="inside", existing=True,
                           op="compare_and_write")
     wait_until(lambda: lab.san.status()["held"], "a heartbeat to be held")
     succeed("evict", peer.mount, victim.name)
     assert lab.san.status()["held"] == []
     lab.san.clear(stall)
+    assert (resets(lab.san) > before) == is_foretold
     return resets(lab.san) - before
 
 

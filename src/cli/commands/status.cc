@@ -59,6 +59,13 @@ void print_health(const std::vector<Warning>& warnings) {
   }
 }
 
+// It is safe, and on some arrays nothing can be done about it, so it does not count as ill health.
+bool takeovers_reset_the_lun(const check::Reader& reader) {
+  const Superblock& superblock = reader.superblock();
+  return !superblock.timed_fencing &&
+         (superblock.drains_on == 0 || superblock.drains_on != reader.device().info().fingerprint);
+}
+
 OrderedJson to_json(const VolumeStatus& status, const check::Reader& reader, const Target& target) {
   const Geometry& geometry = reader.geometry();
   const Superblock& superblock = reader.superblock();
@@ -68,6 +75,7 @@ OrderedJson to_json(const VolumeStatus& status, const check::Reader& reader, con
                     {"format", superblock.format},
                     {"features", superblock.features.names()},
                     {"fencing", superblock.timed_fencing ? "timed" : "reservations"},
+                    {"takeovers_reset_the_lun", takeovers_reset_the_lun(reader)},
                     {"grace_seconds", in_seconds(superblock.grace())},
                     {"stale_window_seconds", in_seconds(superblock.stale_window)},
                     {"region_bytes", geometry.region_blocks * block_bytes},
@@ -119,6 +127,10 @@ void print(const VolumeStatus& status, const check::Reader& reader) {
       superblock.label.empty() ? "" : ", ", reader.geometry().volume_id,
       superblock.timed_fencing ? "timer" : "reservations", format_duration(superblock.grace()),
       format_duration(superblock.stale_window));
+  if (takeovers_reset_the_lun(reader)) {
+    say("         each takeover also resets the LUN, which delays every host briefly;\n"
+        "         'atsfs qualify --record-in' may show that this array does not need that\n");
+  }
   const Features off = Features::of_this_program() - superblock.features;
   say("format:  {}, with features: {}{}\n", superblock.format, to_string(superblock.features),
       off ? fmt::format("; 'atsfs upgrade' would add {}", to_string(off)) : "");

@@ -196,6 +196,29 @@ SCENARIO(a_slow_recoverer_is_left_to_finish) {
 
 SCENARIO(a_recoverer_that_is_slower_than_its_patience_gets_there) { replay_slowly(seed, 20s); }
 
+// From its second flush on, so that its patience has not grown.
+void flush_slowly(uint64_t seed, Duration delay, ptrdiff_t losses) {
+  Outage outage(seed, 4);
+  Stage& stage = outage.stage;
+  uint64_t flushes = 0;
+  outage.on_first_step([&](Life&) {
+    stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+      if (command.operation != flush || ++flushes == 1) return san::Treatment{};
+      return stage.faults.hold(life, command.id, hold_in_fabric, delay);
+    };
+  });
+  stage.wait_until([&] { return outage.victim.fate.recovered.has_come(); }, "the replay has ended");
+  stage.cluster.intercept = nullptr;
+  stage.faults.heal();
+  outage.require_losses_of_at_most(losses);
+  outage.go_on_and_finish();
+}
+
+SCENARIO(flushes_that_turn_slow_in_a_replay_cost_one_host_at_most) {
+  flush_slowly(seed, 14s, 0);
+  for (Duration delay : {20s, 45s}) flush_slowly(seed, delay, 1);
+}
+
 SCENARIO(a_stuck_preemption_holds_up_no_takeover) {
   Outage outage(seed, 3);
   Stage& stage = outage.stage;
