@@ -1,9 +1,11 @@
 """The mount outlives its daemon: no caller sees a restart, and none hangs if no daemon comes."""
 
+import ctypes
 import itertools
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import time
@@ -13,7 +15,7 @@ import pytest
 from program import Program
 
 from lab_host import RESTART, device_number
-from mounted import MiB, pattern, run
+from mounted import MiB, data_ranges, opened, pattern, run
 from processes import ROOT, is_running, program, wait_until
 from storage.kernel_host import DAEMON, KernelHost
 
@@ -72,7 +74,7 @@ def test_verified_asynchronous_io_sees_no_restart(new_lab):
     output = fio.communicate(timeout=60)[0]
     for job in json.loads(output[output.index("{"):])["jobs"]:
         assert job["error"] == 0 and job["read"]["total_ios"] > 0
-    assert host.log.read_text().count(" and 0 requests") < 20
+    assert len(re.findall(r"open files and [1-9]\d* requests", host.log_text())) > 5
     lab.stop_hosts()
     lab.check()
 
@@ -194,6 +196,30 @@ def test_an_append_is_made_once_at_the_true_end(new_lab, start_program, size, wi
     assert ((peer.mount / "log").read_bytes() == b"AAAA" + pattern(1, size)) != bool(without_guard)
 
 
+@pytest.mark.parametrize("without_guard", [None, "answered_request_is_not_repeated"])
+def test_an_answered_write_does_not_undo_a_later_one(new_lab, start_program, without_guard):
+    """The daemon dies between an answer and freeing its buffer. That is too short a moment to
+    hit, so the buffer is put back as it was."""
+    lab = new_lab(without_guard=without_guard)
+    host = lab.hosts[0]
+    caller = start_program(host).do(QEMU + "; os.write(image, bytes(4096)); os.fsync(image)")
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    with opened(f"/proc/{host.keepers()[0]}/fd/4") as table:
+        stall = lab.san.fault("stall", op="write")
+        caller.begin("os.pwrite(image, b'old!' * 1024, 0)")
+        lab.san.wait_until_held()
+        before = {start: os.pread(table, end - start, start) for start, end in data_ranges(table)}
+        lab.san.clear(stall)
+        assert caller.answer() is None
+        caller.do("os.pwrite(image, b'new!' * 1024, 0)")
+        host.kill_daemon()
+        for start, data in before.items():
+            os.pwrite(table, data, start)
+    host.start()
+    caller.do("os.fsync(image)")
+    assert caller.ask("os.pread(image, 4, 0)") == (b"old!" if without_guard else b"new!")
+
+
 def test_files_without_names_and_a_listing_go_on(new_lab, start_program):
     lab = new_lab(hosts=2)
     host, peer = lab.hosts
@@ -275,12 +301,21 @@ def test_after_a_takeover_old_files_fail_and_new_ones_work(new_lab, start_progra
     assert caller.ask("open('image').read()") == "before"
 
 
+def another_holder_of_the_device(host):
+    """As a daemon is that is stuck in the kernel as it dies."""
+    keeper_device, pidfd_getfd = 3, 438
+    with open(os.pidfd_open(host.keepers()[0])) as keeper:
+        return open(ctypes.CDLL(None).syscall(pidfd_getfd, keeper.fileno(), keeper_device, 0))
+
+
 def test_callers_get_errors_if_nobody_restarts_the_daemon(new_lab, start_program):
     host = new_lab(mount_options=["--restart-wait", "1s"]).hosts[0]
     caller = start_program(host).do(QEMU)
-    host.kill_daemon()
-    assert caller.ask("os.write(image, b'x')") in LOST
+    with another_holder_of_the_device(host):
+        host.kill_daemon()
+        assert caller.ask("os.write(image, b'x')") in LOST
     wait_until(lambda: not host.keepers(), "the keeper to exit")
+    assert device_number(host.mount)
     (host.start().mount / "image").write_text("anew")
 
 

@@ -5,6 +5,7 @@
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -142,6 +143,14 @@ bool is_dismissed_by(const FileDescriptor& daemon) {
   return TEMP_FAILURE_RETRY(read(daemon.number(), &byte, 1)) == 1;
 }
 
+// Closing our descriptor does that too, unless a process that cannot die has another. The dead
+// mount is kept busy so that it stays, or files would land on the local disk.
+void fail_every_request(const MountEntry& mount) {
+  if (!mount.is_in_place()) return;
+  const FileDescriptor busy(open(mount.mountpoint.c_str(), O_PATH | O_CLOEXEC));
+  if (busy) umount2(mount.mountpoint.c_str(), MNT_FORCE);
+}
+
 // Until a daemon serves again, or the directory is unmounted. Fails if neither comes in time.
 Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>& mount) {
   const Clock::time_point limit = Clock::now() + patience_for_a_join * options.patience;
@@ -159,7 +168,8 @@ Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>
     successor = successor ? FileDescriptor() : greet_caller();
     alone_since = Clock::now();
   }
-  // It holds the mount too.
+  if (mount) fail_every_request(*mount);
+  // So that it is started again, and mounts anew.
   if (const pid_t late = peer_of(successor).pid; late > 0) kill(late, SIGKILL);
   return fail(Code::not_ready,
               "no daemon has come back to serve {}, so its open files now fail. Mount it again",

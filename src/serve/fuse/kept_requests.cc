@@ -6,6 +6,8 @@
 #include <cstring>
 #include <map>
 
+#include "base/hooks.h"
+
 namespace atsfs::fuse {
 namespace {
 
@@ -22,7 +24,8 @@ bool is_small(const Buffer& request) {
 bool is_awaited(int device, uint64_t request) {
   constexpr uint64_t its_interrupt = 1;
   const fuse_out_header probe{sizeof probe, -EAGAIN, request | its_interrupt};
-  return write(device, &probe, sizeof probe) >= 0 || errno != ENOENT;
+  return write(device, &probe, sizeof probe) >= 0 || errno != ENOENT ||
+         !guard("answered_request_is_not_repeated");
 }
 
 Buffer* pop(std::vector<Buffer*>& buffers) {
