@@ -52,15 +52,37 @@ after its commit, left that file to be freed under its reader.
 
 ## What it costs
 
-`./dev bench restart` measures the longest wait of any request on a host with 125 open images.
+All of this is from a busy machine, with a load of over 100 on 32 cores.
+
+`./dev bench restart` kills the daemon of a host with 125 open images under the fleet's load, on an aged volume of
+200 TiB. The longest wait of any request was 90 ms at 200 us and 157 ms at 1 ms (medians of five; at worst 102 and 161).
+systemd adds its `RestartSec` of 100 ms.
+
+The daemon's CPU time for each request, in us, with fio at depth 32: the median and range of five alternating runs.
+No difference shows through the noise. A read now copies its 80 bytes, and looks its handle up in a hash table.
+
+| | before | after |
+|---|---|---|
+| 4 KiB reads | 8.5 (7.6-9.0) | 9.1 (7.2-11.2) |
+| 4 KiB overwrites | 6.0 (5.8-8.7) | 6.0 (5.0-7.9) |
+| 128 KiB overwrites | 75 (59-85) | 68 (57-90) |
+| 1 MiB overwrites | 584 (556-604) | 587 (494-661) |
+
+`tests/guests/restart_campaign.py` had no error and no wrong block:
+
+| Disk | Kills and restarts | Of them in mid-migration | Migrations |
+|---|---|---|---|
+| raw, on the mount | 201 | 118 | 51 |
+| qcow2, on the mount | 206 | 118 | 51 |
+| raw, exported, with the limits below | 200 | 100 | 100 |
 
 ## What exports cannot do
 
 The first campaign killed any daemon at any time, and on exports it failed in two ways. Both are QEMU 7.2's.
 
 - A switchover while QEMU is disconnected after a *kill* drops the requests in flight, so the target is refused. That was known.
-- A guest hung at a restart, 4 runs in 4, and each time its QEMU had sat through an earlier restart as a waiting target.
-  `vhost_user_async_close_bh` puts QEMU's handlers back only if the device was running.
+- A guest hung at a restart, in 4 runs of 4. Where the logs were kept, its QEMU had lost its daemon before, as a waiting
+  target or while it started its rings. `vhost_user_async_close_bh` puts QEMU's handlers back only if the device was running.
 
 The campaign now spares exports both. A keeper that also held exports' sockets and guests' memory would cure
 them, since QEMU would never be disconnected. It was not built.
