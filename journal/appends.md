@@ -18,8 +18,8 @@ cut off what a peer had written and closed. The request is the same as that of `
 
 A change goes where the kernel says, **unless that is a size which the kernel may have and the file has
 not**. Only then does it matter which system call it was, and `/proc/TID/syscall` tells us while the caller
-waits. It cannot tell for AIO and io_uring. There `O_APPEND` means an append, and a write that may be either
-is refused until `fstat` has corrected the kernel.
+waits. For AIO we read the batch in the caller's memory, since `io_submit` waits for a write that extends the file. It cannot tell
+for io_uring. There a write that may be either is refused until `fstat` has corrected the kernel.
 
 So a host that is alone with a file always obeys the kernel, and the pieces of its appends run in parallel.
 
@@ -46,13 +46,21 @@ the rule taken out. Reads, whose code was the same in both, took 8.7 against 8.1
   the event loop, which reads up to 64 requests, so a busy guest might never have left it. Now writes queue
   only while one is in doubt.
 
+## What a review found
+
+- **The kernel's truncate waits for the lease too**, and we judged it afterwards. A `stat` during that wait, whose answer the
+  kernel drops, made us think that the kernel had the true size, and a peer's closed data was cut off. It is now judged as it arrives, like a write.
+- **An append's second piece can start at an old size** while its first has yet to move the end. It was taken for a new append and
+  sent to the end, over the first. The true end now counts the writes that are under way.
+- **`O_APPEND` was taken to mean an append** when the call was unknown, which misplaced `RWF_NOAPPEND` at the old size. That is now refused
+  on kernels that have the flag. The price is `EBUSY` for an io_uring append in the half second after a peer's growth, or after a shrink.
+- A 32-bit caller was unknown. Its call numbers are unambiguous, because the 64-bit calls of those numbers neither write nor truncate.
+
 ## What can still go wrong
 
-Both need another host to have changed the size while the file was open here, and AIO or io_uring.
-
-- `RWF_NOAPPEND` at exactly the old size is taken for an append.
-- `RWF_APPEND` is taken for a plain write if it races with a `stat` on this host. To refuse it we would have to
-  refuse a migrated guest's write at its image's old size.
+It needs io_uring, and another host to have changed the size while the file was open here. `RWF_APPEND` is taken for a plain
+write if the kernel placed it just before it took our answer to a `stat`. We then see an answer, and after it a write at the old size.
+A migrated guest that overwrites the cluster at its image's old size shows us the same two requests, so a refusal of one would be an I/O error for the other.
 
 ## Durability
 

@@ -46,8 +46,15 @@ starts the page. So we pass a null pointer: the kernel raises the size first, an
 A test on both kernels holds that order. The daemon looks twice a second at each open file that it has no lease on,
 which costs two reads, and once when it grants a lock.
 
+After a fence or a delete, such a read went on returning 0. Now the size is raised past the largest file, so every read reaches us
+and gets its error. That is done only while no descriptor here is usable: `lseek` reads the size a moment after our answer.
+
+The notice locks a page, and no signal ends that wait. A review held a page's read back, by setting the connection's `max_background` to 0,
+and killed the daemon. Its sending thread stayed, so the process never ended, and kept its host's lock from any successor. A child
+process now sends each notice. Not built: a child that calls `stat` instead. It could never hang, but needs a path, and the kernel may drop the answer.
+
 ## What remains
 
-- At or past the end of the file, such a read returns 0 even after a fence or a delete.
-- The notice locks a page, so a thread sends it. If the daemon is killed while that thread waits for a page whose
-  read we have yet to refuse, the process cannot end until `umount -f`. We have not seen it happen.
+- The daemon and its keeper may both be killed while a notice waits. Its sender then keeps the connection open, and
+  the mount waits until `umount -f`.
+- A paused daemon tells the kernel nothing, so an asynchronous read at the end returns 0 until it runs again.

@@ -2,7 +2,7 @@
 // have no Python, and it never asks for the file's size, which would refresh the kernel's.
 //
 //   file-call FD read (sendfile|splice|mmap|aio|uring) OFFSET LENGTH [direct] [readahead]
-//   file-call FD write (sync|aio|uring) OFFSET TEXT [append|noappend] [numbered] [unmapped]
+//   file-call FD write (sync|aio|uring|i386) OFFSET TEXT [append|noappend] [numbered] [unmapped]
 //   file-call FD (truncate|stat|flock) sync SIZE -
 //
 // It prints what it read, or the call's result, or the name of its error. With `numbered`, TEXT is
@@ -92,9 +92,31 @@ long by_mapping(Transfer transfer) {
   return long(length);
 }
 
+// pwritev2 as a 32-bit program makes it.
+long by_i386([[maybe_unused]] Transfer transfer) {
+  constexpr auto give_up = [](int) { _exit(write(STDOUT_FILENO, "no such calls\n", 14) < 0); };
+  long result = 379;
+#ifdef __x86_64__
+  std::signal(SIGSEGV, give_up);
+  auto* low = static_cast<uint32_t*>(
+      mmap(nullptr, MiB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0));
+  low[0] = uintptr_t(std::memcpy(low + 2, transfer.memory.iov_base, transfer.memory.iov_len));
+  low[1] = transfer.memory.iov_len;
+  long flags = transfer.flags;
+  asm volatile("xchg %1, %%rbp; int $0x80; xchg %1, %%rbp"
+               : "+a"(result), "+r"(flags)
+               : "b"(transfer.file), "c"(low), "d"(1), "S"(transfer.offset), "D"(0)
+               : "r8", "r9", "r10", "r11", "memory");
+#else
+  give_up(0);
+#endif
+  return int(result);
+}
+
 long run(const std::string& route, Transfer transfer) {
   if (route == "aio") return by_aio(transfer);
   if (route == "uring") return by_uring(transfer);
+  if (route == "i386") return by_i386(transfer);
   if (route == "mmap") return by_mapping(transfer);
   if (route == "splice" || route == "sendfile") return by_pipe(transfer, route == "splice");
   require(route == "sync" && transfer.writes, "no such route");

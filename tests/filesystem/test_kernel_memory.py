@@ -4,15 +4,19 @@ the file. Each test runs under this machine's kernel and under Debian 12's."""
 import contextlib
 import itertools
 import os
+import select
+import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from kernels import OldestKernel, ThisKernel
 
-from mounted import MiB, opened, succeeds
-from processes import ROOT, wait_until
+from mounted import MiB, opened, run, succeeds
+from processes import ROOT, program, wait_until
 
 READER_LAG = 2
 OLD, NEW = b"old!" * 1024, b"new!" * 1024
@@ -132,7 +136,12 @@ def test_a_large_append_keeps_its_order(kernel, file, route, peer_writes):
         if peer_writes:
             grow(file)
         before = file.read_bytes()
-        assert call("write", route, 0, 24, "numbered") == str(24 * MiB)
+        answer = call("write", route, 0, 24, "numbered")
+        if (route, peer_writes, answer) == ("uring", True, "EBUSY"):  # it may be RWF_NOAPPEND
+            assert file.read_bytes() == before
+            call("stat", "sync", 0, "-")
+            answer = call("write", route, 0, 24, "numbered")
+        assert answer == str(24 * MiB)
         assert call("write", route, 0, "CC") == "2"
     assert file.read_bytes() == before + numbered(24) + b"CC"
 
@@ -153,8 +162,7 @@ def test_a_plain_write_at_the_old_end_is_no_append(kernel, file):
     assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
 
 
-@pytest.mark.parametrize("route", ["aio", "uring"])
-def test_an_asynchronous_write_that_may_be_an_append_is_refused(kernel, file, route):
+def test_a_write_by_io_uring_that_may_be_an_append_is_refused(kernel, file, route="uring"):
     with kernel.open(file.name, "<>") as call:
         shrink(file)
         assert call("write", route, 0, 3, "append", "numbered") == "EBUSY"
@@ -194,6 +202,84 @@ def test_a_failed_write_does_not_undo_what_a_peer_did(kernel, file, route, chang
         assert call("write", route, 100, "CC", "unmapped") == "EFAULT"
         assert call("write", route, 1 << 46, "CC") == "EFBIG"
     assert file.read_bytes() == before
+
+
+def fail_a_write_beside_a_stat(kernel, file, route):
+    """The kernel's truncate waits for the lease, and the kernel drops answers to stat meanwhile."""
+    with kernel.open(file.name, "<>") as call, ThreadPoolExecutor(1) as thread:
+        with opened(file) as writer:
+            os.pwrite(writer, b"A", 0)
+            failing = thread.submit(call, "write", route, 100, "CC", "unmapped")
+            time.sleep(0.5)
+            os.pwrite(writer, b"BBBBBBBB", 8)
+            os.close(os.dup(writer))
+            assert (kernel.directory / file.name).stat().st_size == 16
+        assert failing.result() == "EFAULT"
+    return file.read_bytes()
+
+
+@pytest.mark.parametrize("route", ["aio", "uring"])
+def test_a_stat_does_not_let_a_failed_write_cut_off_a_peers_data(lab, file, route):
+    assert fail_a_write_beside_a_stat(ThisKernel(lab.hosts[0]), file, route) == b"AAAAAAAABBBBBBBB"
+
+
+def append_past_an_old_size(kernel, file, route, old_size):
+    os.truncate(file, old_size)
+    with kernel.open(file.name, ">>") as call:
+        os.truncate(file, 0)
+        call("stat", "sync", 0, "-")
+        answer = call("write", route, 0, 24, "numbered")
+    return answer == str(24 * MiB) and file.read_bytes() == numbered(24)
+
+
+@pytest.mark.parametrize("route", ["aio", "uring"])
+@pytest.mark.parametrize("old_size", [MiB, 7 * MiB])
+def test_a_large_append_keeps_its_order_past_an_old_size(kernel, file, route, old_size):
+    assert append_past_an_old_size(kernel, file, route, old_size)
+
+
+@pytest.mark.parametrize("route", ["sync", "aio", "uring"])
+@pytest.mark.parametrize("asks", [False, True], ids=["unaware", "after_stat"])
+def test_rwf_noappend_at_the_old_size_does_not_append(kernel, file, route, asks):
+    with kernel.open(file.name, ">>") as call:
+        shrink(file)
+        if asks:
+            call("stat", "sync", 0, "-")
+        answer = call("write", route, 8, "DD", "noappend")
+    outcomes = {"2": b"AAAA" + bytes(4) + b"DD", "EOPNOTSUPP": b"AAAA"}
+    if route == "uring":
+        outcomes["EBUSY"] = b"AAAA"
+    assert file.read_bytes() == outcomes[answer]
+
+
+def test_the_flags_of_aio_are_found(kernel, file):
+    with kernel.open(file.name, "<>") as call:
+        shrink(file)
+        assert call("write", "aio", 0, 3, "append", "numbered") == str(3 * MiB)
+    assert file.read_bytes() == b"AAAA" + numbered(3)
+    file.write_bytes(b"AAAAAAAA")
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        assert call("write", "aio", 8, "CC") == "2"
+    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+
+
+@pytest.mark.parametrize("flags", [(), ("append",)], ids=["plain", "append"])
+def test_a_32_bit_caller_is_understood(kernel, file, flags):
+    with kernel.open(file.name, "<>") as call:
+        shrink(file)
+        answer = call("write", "i386", 8, "CC", *flags)
+    if answer == "no such calls":
+        pytest.skip("this kernel runs no 32-bit programs")
+    assert (answer, file.read_bytes()) == ("2", b"AAAA" + bytes(0 if flags else 4) + b"CC")
+
+
+def test_a_caller_in_another_pid_namespace_is_understood(lab, file):
+    with opened(lab.hosts[0].mount / file.name) as descriptor:
+        shrink(file)
+        run("unshare", "--pid", "--fork", program("file-call"), descriptor,
+            "write", "sync", 0, "CC", "append", pass_fds=[descriptor])
+    assert file.read_bytes() == b"AAAACC"
 
 
 def test_appenders_on_two_hosts_lose_nothing_while_others_ask_for_the_size(lab, file):
@@ -245,6 +331,54 @@ def test_no_read_succeeds_after_a_fence(lab, kernel, file):
     wait_until(lambda: kernel.shell(f"cat {path}") == "AAAAAAAA", "the host to rejoin")
 
 
+def test_an_asynchronous_read_at_the_end_fails_after_a_fence_or_a_delete(lab, kernel, file):
+    def fails_with(error):
+        return all(call("read", route, at, 4) == error for route in ("aio", "uring") for at in (8, MiB))
+
+    path = f"{kernel.directory}/{file.name}"
+    with kernel.open(file.name, "<") as call:
+        lab.atsfs("evict", lab.hosts[1].mount, kernel.name)
+        wait_until(lambda: fails_with("EIO"), "an error in place of the end of the file", 30)
+    wait_until(lambda: kernel.shell(f"echo B >>{path}; cat {path}") == "AAAAAAAAB", "the rejoin")
+    with kernel.open(file.name, "<") as call:
+        file.unlink()
+        wait_until(lambda: fails_with("ESTALE"), "an error in place of the end of the file", 30)
+
+
+def ends_when_killed_in_a_notice(host, file, connections, patience):
+    """A notice of a new size waits for a page whose read is outstanding, and here is never sent."""
+    def is_held_up():
+        threads = Path(f"/proc/{host.pid}/task").glob("*/stat")
+        return any(thread.read_text().rsplit(")")[1].split()[0] == "D" for thread in threads)
+
+    with contextlib.ExitStack() as cleanup:
+        connections.mkdir()
+        run("mount", "-t", "fusectl", "none", connections)
+        cleanup.callback(run, "umount", connections)
+        connection = connections / str(os.minor(host.mount.stat().st_dev))
+        (connection / "max_background").write_text("0")
+        read_ahead = "import os, sys; os.posix_fadvise(os.open(sys.argv[1], 0), 0, 0, 3)"
+        reader = cleanup.enter_context(
+            subprocess.Popen(["/usr/bin/python3", "-c", read_ahead, host.mount / file.name]))
+        cleanup.callback(run, "sh", "-c", f"echo 1 >{connection}/abort", check=False)
+        wait_until(lambda: "fuse_get_req" in Path(f"/proc/{reader.pid}/stack").read_text(), "the read")
+        grow(file)
+        wait_until(lambda: all(time.sleep(0.05) or is_held_up() for _ in range(10)), "the notice")
+        daemon = os.pidfd_open(host.pid)
+        cleanup.callback(os.close, daemon)
+        os.kill(host.pid, signal.SIGKILL)
+        has_ended = bool(select.select([daemon], [], [], patience)[0])
+    host.kill()
+    return has_ended
+
+
+def test_a_daemon_can_be_killed_while_the_kernel_holds_up_a_new_size(make_lab, tmp_path):
+    lab = make_lab(hosts=2, size="4G")
+    file = lab.hosts[1].mount / "file"
+    file.write_bytes(b"AAAAAAAA")
+    assert ends_when_killed_in_a_notice(lab.hosts[0], file, tmp_path / "connections", 30)
+
+
 @pytest.fixture
 def without_guard(make_lab, monkeypatch):
     def make(guard):
@@ -284,3 +418,31 @@ def test_without_its_guard_the_kernel_restores_the_old_size(without_guard):
         shrink(file)
         call("write", "aio", 100, "CC", "unmapped")
     assert file.read_bytes() == b"AAAA" + bytes(4)
+
+
+def test_without_its_guard_a_stat_lets_the_kernel_cut_off_a_peers_data(without_guard):
+    kernel, file = without_guard("stat_does_not_vouch_for_a_truncate")
+
+    def is_cut_off():
+        file.write_bytes(b"AAAAAAAA")
+        return fail_a_write_beside_a_stat(kernel, file, "aio") == b"AAAAAAAA"
+
+    wait_until(is_cut_off, "the race")
+
+
+def test_without_its_guard_an_append_overtakes_itself(without_guard):
+    kernel, file = without_guard("append_counts_its_own_pieces")
+    wait_until(lambda: not append_past_an_old_size(kernel, file, "aio", MiB), "the race")
+
+
+def test_without_its_guard_a_deleted_file_seems_to_end(without_guard):
+    kernel, file = without_guard("read_at_the_end_gets_its_error")
+    with kernel.open(file.name, "<") as call:
+        file.unlink()
+        time.sleep(READER_LAG)
+        assert call("read", "aio", 8, 4) == ""
+
+
+def test_without_its_guard_a_killed_daemon_cannot_end(without_guard, tmp_path):
+    kernel, file = without_guard("size_notice_lets_the_daemon_end")
+    assert not ends_when_killed_in_a_notice(kernel.host, file, tmp_path / "connections", 1)

@@ -11,6 +11,7 @@ namespace atsfs::fuse {
 namespace {
 
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info) {
+  co_await request.filesystem.size_refresher.wait_for_notice(file_id(inode));
   auto volume = co_await request.volume();
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(file_id(inode)));
   co_return request.reply_attributes(attributes);

@@ -10,14 +10,18 @@
 namespace atsfs::fuse {
 
 enum class Call {
-  unknown,    // asynchronous I/O, or a process that we may not look at
-  write,      // which appends if its descriptor has O_APPEND
-  append,     // RWF_APPEND
-  no_append,  // RWF_NOAPPEND
+  hidden,        // we may not look at that process, or could not in time
+  asynchronous,  // it is in no call that tells: io_uring, or AIO of mixed kinds
+  write,         // which appends if its descriptor has O_APPEND
+  append,        // RWF_APPEND
+  no_append,     // RWF_NOAPPEND
   truncate,
 };
 
 // What `thread` is doing to `inode`. It costs a fraction of a millisecond, and at most a second.
-Task<Call> find_call(Runtime& runtime, pid_t thread, uint64_t inode);
+Task<Call> find_call(Runtime& runtime, pid_t thread, uid_t user, uint64_t inode);
+
+// Before Linux 6.9, every write through a descriptor with O_APPEND is an append.
+bool kernel_has_no_append_flag();
 
 }  // namespace atsfs::fuse

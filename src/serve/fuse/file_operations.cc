@@ -62,6 +62,7 @@ Task<> write(Request request, Opening& opening, uint64_t offset, iovec memory, i
              [[maybe_unused]] KeptRequests::Kept kept) {
   Stopwatch stopwatch(request, opening);
   Status status = co_await write_in_place(request, opening, offset, {&memory, 1}, flags);
+  opening.file.doubtful_writes.note_end(offset + memory.iov_len);
   ++opening.changes;
   // With direct_io, the kernel leaves O_DSYNC to us. It sets it for O_SYNC and RWF_DSYNC too.
   if (status && (flags & O_DSYNC)) status = co_await opening.handle->sync();

@@ -90,12 +90,12 @@ class FuseService final : public Service {
     mount_.records().put(Shelf::history, 0, history);
     CO_TRY(begin_session());
     co_await filesystem_->files.carry_on();
+    filesystem_->size_refresher.start(mount_.device());
     serve_inherited_requests();
     // Only now, or the keeper's patience would never run out with daemons that die before this.
     (void)read_some_requests();
     tasks_.spawn(keep_a_keeper());
     tasks_.spawn(read_requests());
-    filesystem_->size_refresher.start(mount_.device());
     co_return ok();
   }
 

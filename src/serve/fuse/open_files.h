@@ -50,10 +50,13 @@ struct Opening {
 struct WriteQueue {
   explicit WriteQueue(Runtime& runtime) : turn(runtime) {}
   bool is_in_use() const { return doubts > 0 || next_piece; }
+  void note_start(uint64_t end) { growing_to = std::max(growing_to, end); }
+  void note_end(uint64_t end) { growing_to = growing_to == end ? 0 : growing_to; }
 
   Semaphore turn;
   int doubts = 0;                      // those that wait, and were in doubt when they came
   std::optional<uint64_t> next_piece;  // where the kernel would go on from a write that we moved
+  uint64_t growing_to = 0;             // the end of the furthest write that is under way
 };
 
 struct OpenFile {

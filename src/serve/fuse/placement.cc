@@ -20,7 +20,8 @@ enum class Place { offset, end, unknown };
 KernelSize& kernel_size(Request request) { return request.filesystem.sizes.of(request.inode); }
 
 Task<Call> call_behind(Request request) {
-  return find_call(request.filesystem.host.loop(), fuse_req_ctx(request.raw)->pid, request.inode);
+  const fuse_ctx* caller = fuse_req_ctx(request.raw);
+  return find_call(request.filesystem.host.loop(), caller->pid, caller->uid, request.inode);
 }
 
 // A write that passes to another daemon goes where the first one put it. It may have moved the end.
@@ -59,8 +60,16 @@ Doubt doubt_on_arrival(const Opening& opening, const KernelSize& size, uint64_t 
 Place choose_place(Call call, bool descriptor_appends, Doubt doubt) {
   if (call == Call::append) return Place::end;
   if (call == Call::no_append) return Place::offset;
-  if (descriptor_appends) return Place::end;
-  return call == Call::unknown && doubt == Doubt::grave ? Place::unknown : Place::offset;
+  if (call == Call::write) return descriptor_appends ? Place::end : Place::offset;
+  if (descriptor_appends) return kernel_has_no_append_flag() ? Place::unknown : Place::end;
+  return doubt == Doubt::grave ? Place::unknown : Place::offset;
+}
+
+// An append's earlier pieces may have yet to move the end to where this one starts.
+bool is_true_end(const Opening& opening, uint64_t offset) {
+  const uint64_t size = opening.handle->size();
+  return offset == size || (offset > size && offset == opening.file.doubtful_writes.growing_to &&
+                            guard("append_counts_its_own_pieces"));
 }
 
 Task<Status> write_in_turn(Request request, Opening& opening, uint64_t offset, Buffers from,
@@ -79,7 +88,7 @@ Task<Status> write_in_turn(Request request, Opening& opening, uint64_t offset, B
   if (doubt != Doubt::none) queue.next_piece = offset + total_bytes(from);
   CO_TRY(prepared);
 
-  if (!settled_offset(request, from) && doubt != Doubt::none && offset != opening.handle->size()) {
+  if (!settled_offset(request, from) && doubt != Doubt::none && !is_true_end(opening, offset)) {
     const Place place = choose_place(co_await call_behind(request), flags & O_APPEND, doubt);
     if (place == Place::unknown) co_return fail(size_is_outdated());
     if (place == Place::end) {
@@ -94,6 +103,7 @@ Task<Status> write_in_turn(Request request, Opening& opening, uint64_t offset, B
   }
   settle(request, offset, from);
   queue.next_piece.reset();
+  queue.note_start(offset + total_bytes(from));
   turn.reset();
   co_return co_await opening.handle->write(offset, from);
 }
@@ -115,6 +125,7 @@ Task<Status> write_in_place(Request request, Opening& opening, uint64_t offset, 
     return write_in_turn(request, opening, offset, from, flags, doubt);
   }
   settle(request, offset, from);
+  opening.file.doubtful_writes.note_start(offset + total_bytes(from));
   if (!is_prepared(opening, size)) return prepare_and_write(opening, size, offset, from);
   return opening.handle->write(offset, from);
 }
@@ -122,10 +133,19 @@ Task<Status> write_in_place(Request request, Opening& opening, uint64_t offset, 
 Task<Status> check_truncate_is_meant(Request request, Opening& opening, uint64_t new_size) {
   KernelSize& size = kernel_size(request);
   opening.file.doubtful_writes.next_piece.reset();
+  // Before the wait for the lease, during which the kernel drops our answers to stat.
+  const bool was_likely = size.is_likely(new_size);
+  const bool was_current = is_prepared(opening, size) && !size.is_outdated();
+  const bool may_be_old = size.may_be(new_size) && !(was_likely && was_current) &&
+                          guard("stat_does_not_vouch_for_a_truncate");
   CO_TRY(co_await prepare(opening, size));
-  if (!size.is_outdated() || !guard("kernel_does_not_truncate_a_peers_data")) co_return ok();
+  Doubt doubt = size.is_outdated() ? Doubt::grave : Doubt::none;
+  if (doubt == Doubt::none && may_be_old && new_size != opening.handle->size()) {
+    doubt = was_likely ? Doubt::grave : Doubt::slight;
+  }
+  if (doubt == Doubt::none || !guard("kernel_does_not_truncate_a_peers_data")) co_return ok();
   const Call call = co_await call_behind(request);
-  if (call == Call::truncate) co_return ok();
+  if (call == Call::truncate || (call == Call::hidden && doubt == Doubt::slight)) co_return ok();
   size.note_refused_truncate(new_size);
   co_return fail(size_is_outdated());
 }

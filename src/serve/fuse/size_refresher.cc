@@ -1,29 +1,19 @@
 #include "serve/fuse/size_refresher.h"
 
-#include <linux/fuse.h>
-#include <sys/uio.h>
-
-#include <future>
-
 #include "base/hooks.h"
+#include "layout/geometry.h"
 
 namespace atsfs::fuse {
 namespace {
 
-constexpr Duration refresh_interval = 500ms, poll_interval = 100us;
+constexpr Duration refresh_interval = 500ms;
 constexpr int max_attempts = 3;
+// For a file that nobody here can read any more. Its reads then reach us, and get their error.
+constexpr uint64_t past_every_read = max_file_bytes + 1;
 
-// FUSE has no notice of a new size. But the kernel raises the size when we store a file's last byte
-// in its cache, and does that before it fetches the byte. We give it none, so no page becomes
-// valid.
-void store_no_last_byte(int device, uint64_t inode, uint64_t size) {
-  struct {
-    fuse_out_header header;
-    fuse_notify_store_out store;
-  } notice{.header = {.len = sizeof notice + 1, .error = FUSE_NOTIFY_STORE},
-           .store = {.nodeid = inode, .offset = size - 1, .size = 1}};
-  const iovec parts[] = {{&notice, sizeof notice}, {nullptr, 1}};
-  std::ignore = writev(device, parts, std::size(parts));
+bool is_cut_off(const OpenFile& file) {
+  return std::ranges::all_of(file.openings,
+                             [](const Opening& opening) { return opening.handle->is_suspended(); });
 }
 
 }  // namespace
@@ -37,7 +27,7 @@ SizeRefresher::SizeRefresher(Host& host, OpenFiles& files, KernelSizes& sizes)
       task_(host.loop()) {}
 
 void SizeRefresher::start(int device) {
-  device_ = device;
+  notices_.emplace(host_.loop(), device);
   task_.spawn(run());
 }
 
@@ -46,6 +36,7 @@ Task<> SizeRefresher::stop() {
   stop_requested_.notify_all();
   (void)co_await task_.join();
   auto none_is_left = co_await raising_.acquire();
+  notices_.reset();
 }
 
 Task<> SizeRefresher::run() {
@@ -59,10 +50,11 @@ Task<> SizeRefresher::refresh(FileId file) {
   auto is_wanted = [&] { return !stopping_ && files_.find(file); };
   for (int attempt = 0; attempt < max_attempts && is_wanted(); ++attempt) {
     const uint64_t answers = sizes_.of(file.inode_number()).answers();
+    const bool was_cut_off = is_cut_off(*files_.find(file));
     const std::optional<uint64_t> size = co_await find_size(file);
     if (!size) co_return;
     auto turn = co_await raising_.acquire();
-    if (!is_wanted()) co_return;
+    if (!is_wanted() || was_cut_off != is_cut_off(*files_.find(file))) co_return;
     const KernelSize& known = sizes_.of(file.inode_number());
     if (*size <= known.latest() || !guard("kernel_hears_of_a_peers_growth")) co_return;
     // Otherwise the kernel may have heard of a later size than ours.
@@ -71,6 +63,8 @@ Task<> SizeRefresher::refresh(FileId file) {
 }
 
 Task<std::optional<uint64_t>> SizeRefresher::find_size(FileId file) {
+  const bool tells_of_errors = guard("read_at_the_end_gets_its_error");
+  if (tells_of_errors && is_cut_off(*files_.find(file))) co_return past_every_read;
   const KernelSize& known = sizes_.of(file.inode_number());
   for (const Opening& opening : files_.find(file)->openings) {
     const Handle& handle = *opening.handle;
@@ -80,15 +74,22 @@ Task<std::optional<uint64_t>> SizeRefresher::find_size(FileId file) {
   }
   const std::shared_ptr<Volume> volume = host_.volume();
   const Result<Attributes> attributes = co_await volume->attributes(file);
+  if (tells_of_errors && failed_with(attributes, Code::stale)) co_return past_every_read;
   co_return attributes ? std::optional(attributes->size) : std::nullopt;
 }
 
-// On a thread, because the kernel locks the page, whose reader may be waiting for our refusal.
 Task<> SizeRefresher::raise(FileId file, uint64_t size) {
-  sizes_.of(file.inode_number()).note_raise(size);
-  auto sent =
-      std::async(std::launch::async, store_no_last_byte, device_, file.inode_number(), size);
-  while (sent.wait_for(0s) != std::future_status::ready) co_await host_.loop().sleep(poll_interval);
+  KernelSize& known = sizes_.of(file.inode_number());
+  // No write that was placed by an earlier size can succeed, so none need be doubted later.
+  if (size == past_every_read) known.note_truncate(size);
+  known.note_raise(size);
+  being_raised_ = file;
+  co_await notices_->send(file.inode_number(), size);
+  being_raised_.reset();
+}
+
+Task<> SizeRefresher::wait_for_notice(FileId file) {
+  if (being_raised_ == file) auto it_has_landed = co_await raising_.acquire();
 }
 
 }  // namespace atsfs::fuse

@@ -1,11 +1,13 @@
 // Tells the kernel when another host has extended a file that is open here.
 //
 // The kernel ends an asynchronous read, a splice or a copy at the size that it remembers, without
-// asking us. Left alone, it would hide a peer's data for as long as the file stayed open.
+// asking us. Left alone, it would hide a peer's data for as long as the file stayed open. It
+// would also answer "end of file" after a fence or a delete, in place of an error.
 #pragma once
 
 #include "serve/fuse/kernel_size.h"
 #include "serve/fuse/open_files.h"
+#include "serve/fuse/size_notices.h"
 
 namespace atsfs::fuse {
 
@@ -20,6 +22,9 @@ class SizeRefresher {
 
   // Costs nothing for a file that this host has a lease on, unless it is news to the kernel.
   Task<> refresh(FileId file);
+  // Before an answer with the size. lseek would take a notice that landed just after it for the
+  // end.
+  Task<> wait_for_notice(FileId file);
 
  private:
   Task<> run();
@@ -29,7 +34,8 @@ class SizeRefresher {
   Host& host_;
   OpenFiles& files_;
   KernelSizes& sizes_;
-  int device_ = -1;
+  std::optional<SizeNotices> notices_;
+  std::optional<FileId> being_raised_;
   bool stopping_ = false;
   Semaphore raising_;
   Signal stop_requested_;
