@@ -78,6 +78,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 ## The code
 
 - [Simplifying the first version](simplifying.md)
+- [An open file as a state machine](image-states.md)
 
 ## What the checks found
 

@@ -1,5 +1,5 @@
 // A file's bytes, through one loading of its map. Whether this host may read or change them is for
-// Image to decide; each lease, and each view without one, has its own Content.
+// Custody to decide; each lease, and each view without one, has its own Content.
 //
 // Invariants:
 // - A change is acknowledged only when the records that it depends on are on the device. So a

@@ -1,6 +1,7 @@
 #include "image/freeing.h"
 
 #include "base/hooks.h"
+#include "image/spell.h"
 
 namespace atsfs {
 namespace {
@@ -14,37 +15,37 @@ constexpr size_t orphan_batch_blocks = 64 * 1024;
 // and closing the file.
 constexpr uint32_t turns_that_give_way = 3;
 
-// What is done under the lease. A user can release that at any wait, so each step asks for a Pass.
+// What is done in one spell.
 struct Turn {
   Image& image;
+  Spell& spell;
   Regions& regions;
   TidyQueue::Job& job;
 
-  Task<Result<Tidied>> tidy(Image::Spell spell);
-  Task<Status> free_batch(Tenure tenure, size_t limit, Image::Release release);
+  Task<Result<Tidied>> tidy(Spell::Kind kind);
+  Task<Status> free_batch(size_t limit, Spell::Release release);
   Task<Result<RegionPointer>> borrow(Block block);
-  Task<Status> free_in_region(Tenure tenure, std::span<const Discarded> blocks);
+  Task<Status> free_in_region(std::span<const Discarded> blocks);
   Task<Result<Tidied>> remove_orphan();
 };
 
-Task<Result<Tidied>> Turn::tidy(Image::Spell spell) {
+Task<Result<Tidied>> Turn::tidy(Spell::Kind kind) {
   const std::shared_ptr<Content> content = image.content();
-  const Tenure tenure = content->tenure();
-  const bool orphan = spell == Image::Spell::orphan;
+  const bool orphan = kind == Spell::Kind::orphan;
   {
-    CO_ASSIGN(Image::Pass pass, image.tidy_step(tenure));
+    CO_ASSIGN(Pass pass, spell.step());
     CO_TRY(co_await (orphan ? pass->discard_everything() : pass->scrub()));
   }
   if (job.cursor == LogicalBlock{}) job.wanted_in_pass.clear();
-  const bool insists = spell == Image::Spell::shared_with_users &&
+  const bool insists = kind == Spell::Kind::shared_with_users &&
                        job.turns_cut_short >= turns_that_give_way &&
                        guard("releases_do_not_starve_frees");
-  auto release = insists ? Image::Release::waits : Image::Release::goes_first;
+  auto release = insists ? Spell::Release::waits : Spell::Release::goes_first;
   do {
     job.pending_blocks = content->root().discarded_blocks;
-    CO_TRY(co_await free_batch(tenure, orphan ? orphan_batch_blocks : batch_blocks,
-                               std::exchange(release, Image::Release::goes_first)));
-  } while (job.cursor < logical_end && spell != Image::Spell::background);
+    CO_TRY(co_await free_batch(orphan ? orphan_batch_blocks : batch_blocks,
+                               std::exchange(release, Spell::Release::goes_first)));
+  } while (job.cursor < logical_end && kind != Spell::Kind::background);
   job.pending_blocks = content->root().discarded_blocks;
   if (job.cursor < logical_end) co_return Tidied::more;
 
@@ -55,30 +56,29 @@ Task<Result<Tidied>> Turn::tidy(Image::Spell spell) {
   co_return outcome;
 }
 
-Task<Status> Turn::free_batch(Tenure tenure, size_t limit, Image::Release release) {
-  std::optional<Image::Pass> awaited;
-  if (release == Image::Release::waits) {
-    CO_ASSIGN(awaited, image.tidy_step(tenure));
-    awaited->mark_as_change(image);
+Task<Status> Turn::free_batch(size_t limit, Spell::Release release) {
+  std::optional<Pass> awaited;
+  if (release == Spell::Release::waits) {
+    CO_ASSIGN(awaited, spell.step(release));
   }
   std::vector<Discarded> blocks;
   {
-    CO_ASSIGN(Image::Pass pass, image.tidy_step(tenure));
+    CO_ASSIGN(Pass pass, spell.step());
     CO_ASSIGN(blocks, co_await pass->discards().collect(job.cursor, limit));
     if (blocks.empty()) co_return ok();
     if (guard("discard_is_published_before_free")) CO_TRY(co_await pass->publish());
   }
-  CO_TRY(co_await image.raise_reuse_count(tenure, release));
+  CO_TRY(co_await spell.raise_reuse_count(release));
 
   std::ranges::sort(blocks, {}, &Discarded::block);
   const Geometry& geometry = image.context().geometry();
   TaskGroup group(image.context().session.runtime());
-  for (auto first = blocks.begin(); first != blocks.end() && image.tidy_step(tenure);) {
+  for (auto first = blocks.begin(); first != blocks.end() && spell.step();) {
     auto end = std::find_if(first, blocks.end(), [&](const Discarded& other) {
       return geometry.region_of(other.block) != geometry.region_of(first->block);
     });
     co_await group.wait_until_fewer_than(parallel_regions);
-    group.spawn(free_in_region(tenure, {std::exchange(first, end), end}));
+    group.spawn(free_in_region({std::exchange(first, end), end}));
   }
   co_return co_await group.join();
 }
@@ -93,12 +93,12 @@ Task<Result<RegionPointer>> Turn::borrow(Block block) {
   co_return region;
 }
 
-Task<Status> Turn::free_in_region(Tenure tenure, std::span<const Discarded> blocks) {
+Task<Status> Turn::free_in_region(std::span<const Discarded> blocks) {
   CO_ASSIGN(RegionPointer region, co_await borrow(blocks[0].block));
   if (!region) co_return ok();
   Status status;
   for (const Discarded& discarded : blocks) {
-    auto pass = image.tidy_step(tenure);
+    auto pass = spell.step();
     if (!pass) break;
     status = co_await (*pass)->discards().free(discarded, *region);
     if (!status) break;
@@ -113,9 +113,8 @@ Task<Result<Tidied>> Turn::remove_orphan() {
     co_return fail(Code::damaged, "its map and its count of blocks disagree; run 'atsfs check'");
   }
   // A replay must not write to leaves in a block that has been reused.
-  if (image.content()->root().map_block_count() > 0) CO_TRY(co_await image.renew());
+  if (image.content()->root().map_block_count() > 0) CO_TRY(co_await spell.renew());
 
-  const Tenure tenure = image.content()->tenure();
   bool blocked = false;
   for (uint32_t index = 0; index < max_map_blocks; ++index) {
     if (map_blocks[index] == Block{}) continue;
@@ -123,14 +122,14 @@ Task<Result<Tidied>> Turn::remove_orphan() {
     blocked |= !region;
     if (!region) continue;
     Status status = fail(Code::not_ready, "the lease was released");
-    if (auto pass = image.tidy_step(tenure)) {
+    if (auto pass = spell.step()) {
       status = co_await (*pass)->discards().free_map_block(index, *region);
     }
     CO_TRY(co_await regions.give_back(std::move(region)));
     CO_TRY(status);
   }
   if (blocked) co_return Tidied::blocked;
-  CO_TRY(co_await image.destroy());
+  CO_TRY(co_await spell.destroy());
   co_return Tidied::done;
 }
 
@@ -150,20 +149,20 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
                                 guard("sweep_starts_successors_time");
     if (records.is_linked() && !needs_tidying(root.page) && !awaits_release) co_return Tidied::done;
   }
-  Result<Image::Spell> spell = co_await image->begin_tidying();
+  Spell spell(*image);
+  const Result<Spell::Kind> kind = co_await spell.begin();
   Result<Tidied> outcome = Tidied::blocked;
-  if (spell) {
-    Turn turn{*image, regions, job};
-    const Tenure tenure = image->content()->tenure();
-    outcome = co_await turn.tidy(*spell);
-    const bool cut_short = failed_with(outcome, Code::not_ready) || !image->tidy_step(tenure);
+  if (kind) {
+    Turn turn{*image, spell, regions, job};
+    outcome = co_await turn.tidy(*kind);
+    const bool cut_short = failed_with(outcome, Code::not_ready) || !spell.step();
     job.turns_cut_short = cut_short ? job.turns_cut_short + 1 : 0;
   } else {
-    outcome = fail(spell.error());
+    outcome = fail(kind.error());
   }
   // Nobody else wants a deleted file, so its lease and its map are kept between turns.
-  if (spell == Image::Spell::orphan && outcome) co_return outcome;
-  CO_TRY(co_await image->end_tidying());
+  if (kind == Spell::Kind::orphan && outcome) co_return outcome;
+  CO_TRY(co_await spell.end());
   co_return outcome;
 }
 

@@ -33,7 +33,7 @@ Task<Result<uint64_t>> answer(Handle& handle, ByteRange wanted, Ask ask) {
     if (!view) continue;
     // A view's failure may also come of a map block that has been reused.
     Result<uint64_t> result = co_await ask(*view->content, false);
-    CO_ASSIGN(bool is_true, co_await image.is_still_true(*view));
+    CO_ASSIGN(bool is_true, co_await image.views().is_still_true(*view));
     if (is_true) co_return result;
   }
   co_return fail(view_keeps_changing());
@@ -47,9 +47,9 @@ Task<Result<T>> change(Handle& handle, Apply apply) {
   if (user.is_suspended) co_return fail(suspended());
   Session& session = image.context().session;
   const Instant asked = session.runtime().now();
-  std::optional<Image::Pass> pass = image.try_change(user);
+  std::optional<Pass> pass = image.try_change(user);
   if (!pass) {
-    CO_ASSIGN(Image::Pass granted, co_await image.begin_change(user));
+    CO_ASSIGN(Pass granted, co_await image.begin_change(user));
     pass.emplace(std::move(granted));
   }
   if (user.has_changed && !user.token.has_changed) handle.note_lease();
@@ -252,7 +252,7 @@ Task<Status> Handle::close() {
     auto permit = co_await waking_.acquire();
   }
   image_->remove_user(*std::exchange(user_, nullptr));
-  CO_TRY(co_await image_->settle());
+  CO_TRY(co_await image_->custody().settle());
   // Another handle may keep the lease, and this one may have written before it lowered its access.
   co_return co_await image_->publish();
 }

@@ -7,6 +7,7 @@ namespace {
 
 // Long enough for the kernel to tell the last holder's daemon of a close that has returned.
 constexpr Duration lease_wait = 2s;
+constexpr int max_refresh_attempts = 64;
 
 Error superseded() { return explain(Verdict::written); }
 
@@ -16,128 +17,130 @@ Image::Image(ImageContext& context, FileId id)
     : context_(context),
       session_(context.session),
       id_(id),
-      lease_(context, id),
-      passes_(session_.runtime()),
-      changes_(session_.runtime()),
-      closures_(session_.runtime()),
-      transition_(session_.runtime()),
-      viewing_(session_.runtime()) {}
+      custody_(context, id, users_),
+      views_(context, id, custody_) {}
 
-std::optional<Image::Pass> Image::try_read() {
-  if (!is_protected() || !health_ || !session_.is_confirmed()) return std::nullopt;
-  return Pass(*this);
+bool Image::is_writer() const {
+  return custody_.lease().is_writer() && custody_.state() != ImageState::withdrawing;
 }
 
-std::optional<Image::Pass> Image::try_change(const User& user) {
-  if (!user.has_changed || !lease_.is_foreground_writer() || !content_->is_touched()) {
+bool Image::holds_nothing() const {
+  return custody_.state() == ImageState::unleased && !custody_.lease().is_in_doubt();
+}
+
+std::optional<Pass> Image::try_read() {
+  if (!session_.is_confirmed()) return std::nullopt;
+  return custody_.admit(&Admits::reads, Admission::Counts::otherwise);
+}
+
+std::optional<Pass> Image::try_change(const User& user) {
+  if (!user.has_changed || !content()->is_touched() || !session_.is_confirmed()) {
     return std::nullopt;
   }
-  std::optional<Pass> pass = try_read();
-  if (pass) pass->mark_as_change(*this);
-  return pass;
+  return custody_.admit(&Admits::changes, Admission::Counts::as_a_change);
 }
 
-Task<Result<Image::Pass>> Image::begin_change(User& user) {
+Task<Result<std::optional<View>>> Image::view(ByteRange wanted) {
   CO_TRY(co_await session_.confirmed());
-  const Duration deadline = context_.deadline(lease_wait);
-  std::optional<Pass> pass;
-  {
-    auto permit = co_await transition_.acquire();
-    if (!lease_.is_foreground_writer() && needs_reader() && user.access != Access::shared) {
-      co_return fail(Code::busy, "a process on this host has locked the file against writers");
-    }
-    CO_TRY(co_await hold(user, Purpose::write, deadline));
-    user.has_changed = true;
-    pass.emplace(*this).mark_as_change(*this);
+  CO_TRY(co_await custody_.await_reading());
+  co_return co_await views_.get(wanted);
+}
+
+Task<Status> Image::refresh() {
+  CO_TRY(co_await session_.confirmed());
+  if (custody_.lease().is_held()) CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
+  for (int attempt = 0; attempt < max_refresh_attempts; ++attempt) {
+    const Status readable = co_await custody_.await_reading();
+    if (custody_.is_directory()) co_return fail(Code::is_directory, "a directory");
+    if (!readable || custody_.state() != ImageState::unleased) co_return readable;
+    CO_ASSIGN(const bool is_shown, co_await views_.refresh());
+    if (is_shown) co_return ok();
   }
+  co_return fail(lease_is_changing());
+}
+
+Tenure Image::writers_tenure() const {
+  const Lease& lease = custody_.lease();
+  if (lease.is_held()) return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
+  const LeaseRecord& seen = custody_.basis();
+  return seen.writer && !seen.background ? seen.tenure : Tenure{};
+}
+
+// The caller marks the user as needing the lease before its next wait.
+Task<Status> Image::hold(User& user, Purpose purpose) {
+  auto is_refused = [&] { return purpose != Purpose::read && user.is_superseded(); };
+  if (is_refused()) co_return fail(superseded());
+  Status status = co_await custody_.take(purpose, context_.deadline(lease_wait), user.access);
+  if (status && is_refused()) status = fail(superseded());
+  if (status && !(purpose == Purpose::remove && custody_.condition() == Condition::damaged)) {
+    status = custody_.usability();
+  }
+  if (!status) (void)co_await custody_.settle();
+  co_return status;
+}
+
+Task<Result<Pass>> Image::begin_change(User& user) {
+  CO_TRY(co_await session_.confirmed());
+  CO_TRY(co_await hold(user, Purpose::write));
+  user.has_changed = true;
+  std::optional<Pass> pass = custody_.admit(&Admits::changes, Admission::Counts::as_a_change);
+  ATSFS_ASSERT(pass);
   if (!(*pass)->is_touched()) CO_TRY(co_await (*pass)->touch());
   co_return std::move(*pass);
 }
 
-// The caller marks the user as needing the lease before its next wait.
-Task<Status> Image::hold(User& user, Purpose purpose, Duration deadline) {
-  if (user.is_superseded()) co_return fail(superseded());
-  Status status = co_await take_lease(purpose, deadline);
-  if (status && user.is_superseded()) status = fail(superseded());
-  if (status && !(purpose == Purpose::remove && failed_with(health_, Code::damaged))) {
-    status = health_;
-  }
-  if (!status) (void)co_await settle_locked();
-  co_return status;
-}
-
 Task<Status> Image::set_access(User& user, Access access) {
   CO_TRY(co_await session_.confirmed());
-  if (access != Access::none && access >= user.access)
-    CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
-  const Duration deadline = context_.deadline(lease_wait);
-  auto permit = co_await transition_.acquire();
   if (access < user.access) {
     user.has_changed = false;
-    user.access = access;
-  } else if (access == Access::exclusive) {
-    CO_TRY(co_await hold(user, Purpose::lock, deadline));
-  } else if (access == Access::shared) {
-    Status status = co_await take_lease(Purpose::read, deadline);
-    if (!status) (void)co_await settle_locked();
-    CO_TRY(status);
+  } else if (access != Access::none) {
+    CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
+    CO_TRY(co_await hold(user, access == Access::exclusive ? Purpose::lock : Purpose::read));
   }
   user.access = access;
-  co_return co_await settle_locked();
+  co_return co_await custody_.settle();
 }
 
 Task<Status> Image::publish() {
   CO_TRY(session_.alive());
-  if (!lease_.is_writer() || phase_ == Phase::lease_unknown) co_return ok();
   // A lease that is being loaded has nothing to publish, and one being released only the same.
-  std::shared_ptr<Content> content = content_;
-  if (!content || !guard("close_publishes")) co_return ok();
-  CO_TRY(co_await content->publish());
+  const std::shared_ptr<Content> published = content();
+  if (!is_writer() || !published || !guard("close_publishes")) co_return ok();
+  CO_TRY(co_await published->publish());
   // Peers now go by the root page, so they must know that a blank one is damage.
-  co_return is_root_unrecorded() ? co_await record_root() : ok();
-}
-
-Task<Status> Image::settle() {
-  auto permit = co_await transition_.acquire();
-  co_return co_await settle_locked();
+  co_return custody_.is_root_unrecorded() ? co_await custody_.record_root() : ok();
 }
 
 Task<Status> Image::end_turn() {
-  {
-    auto permit = co_await transition_.acquire();
-    users_.end_turns();
-    CO_TRY(co_await settle_locked());
-  }
+  users_.end_turns();
+  CO_TRY(co_await custody_.settle());
   co_return co_await publish();  // a user that takes no turns may keep the lease
 }
 
+Task<Status> Image::adopt(User& user) {
+  CO_TRY(co_await custody_.adopt());
+  user.has_changed = custody_.lease().is_writer();
+  if (custody_.lease().is_reader()) user.access = Access::shared;
+  co_return ok();
+}
+
 Task<Result<bool>> Image::create(User& user, std::span<const uint8_t> lease_bytes) {
-  auto permit = co_await transition_.acquire();
-  if (context_.closing) co_return fail(being_unmounted());
-  if (lease_.is_held()) co_return false;
-  CO_ASSIGN(bool won, co_await lease_.create(lease_bytes));
-  if (!won) co_return false;
-  replace_content({.page = {.file = id_}}, lease_.tenure());
-  health_ = ok();
-  orphan_ = user.has_changed = true;
-  co_return true;
+  CO_ASSIGN(user.has_changed, co_await custody_.create(lease_bytes));
+  co_return user.has_changed;
 }
 
 Task<Status> Image::hold_for_removal(User& user) {
-  const Duration deadline = context_.deadline(lease_wait);
-  auto permit = co_await transition_.acquire();
-  CO_TRY(co_await hold(user, Purpose::remove, deadline));
+  CO_TRY(co_await hold(user, Purpose::remove));
   user.access = Access::exclusive;  // which a handoff cannot take away
   co_return ok();
 }
 
 Task<Status> Image::hand_off(Incarnation successor, bool now) {
-  auto permit = co_await transition_.acquire();
   const bool with_release = now && successor && successor != session_.self();
-  CO_TRY(co_await lease_.name_successor(successor, with_release));
+  CO_TRY(co_await custody_.name_successor(successor, with_release));
   if (!with_release || users_.any_has(Access::exclusive)) co_return ok();
   users_.forget_changes();
-  co_return co_await settle_locked();
+  co_return co_await custody_.settle();
 }
 
 }  // namespace atsfs

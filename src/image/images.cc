@@ -7,7 +7,9 @@ constexpr uint32_t indexes_per_read = 16;
 constexpr size_t parallel_checkpoints = 4;
 constexpr size_t parallel_releases = 32;
 
-Task<Status> settle_image(std::shared_ptr<Image> image) { co_return co_await image->settle(); }
+Task<Status> settle_image(std::shared_ptr<Image> image) {
+  co_return co_await image->custody().settle();
+}
 
 }  // namespace
 
@@ -103,7 +105,7 @@ Task<Status> Images::checkpoint() {
   for (const auto& [file, image] : images_) {
     const auto& content = image->content();
     if (content && content->map()->needs_checkpoint()) changed.push_back(content->map());
-    if (image->is_unsettled()) unsettled.push_back(image);
+    if (image->custody().is_unsettled()) unsettled.push_back(image);
   }
   for (auto& image : unsettled) context_.session.background().spawn(settle_image(std::move(image)));
 
@@ -123,12 +125,12 @@ Task<Status> Images::checkpoint() {
 Task<Status> Images::record_roots() {
   std::vector<std::shared_ptr<Image>> unrecorded;
   for (const auto& [file, image] : images_) {
-    if (image->is_root_unrecorded()) unrecorded.push_back(image);
+    if (image->custody().is_root_unrecorded()) unrecorded.push_back(image);
   }
   TaskGroup group(context_.session.runtime());
   for (const auto& image : unrecorded) {
     co_await group.wait_until_fewer_than(parallel_releases);
-    group.spawn(image->record_root());
+    group.spawn(image->custody().record_root());
   }
   co_return co_await group.join();
 }

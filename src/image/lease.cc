@@ -69,86 +69,59 @@ Task<Status> Lease::load_with_its_hosts(Purpose purpose) {
   co_return ok();
 }
 
-template <typename Take>
-Task<Status> Lease::contend(Purpose purpose, Duration deadline, Take take) {
-  const Duration tidier_deadline = context_.deadline(session_.patience());
+Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose) {
+  ATSFS_ASSERT(!is_foreground_writer() && !(is_writer() && purpose == Purpose::tidy));
   const bool was_in_doubt = in_doubt_;
-  Backoff backoff(session_, 1ms, 50ms);
-  for (;;) {
-    const bool last_look = context_.has_passed(deadline);
-    CO_TRY(co_await load_with_its_hosts(purpose));
-    const uint64_t judged = claim_.version();
-    std::optional<Obstacle> found;
-    bool taken = false;
-    CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
-      if (!is_generation(next, file_)) return fail(file_is_gone());
-      const bool has_news = note_writers_end(next);
-      found = find_obstacle(next, purpose, context_.registry, session_.self(), host_tag());
-      taken = !found && (purpose == Purpose::read || claim_.version() == judged);
-      if (!taken) return has_news ? Decision::write : Decision::leave;
-      take(next);
-      // From here on no failure, not even a miscompare, proves that the claim lost.
-      in_doubt_ |= guard("failed_claim_is_undone");
-      return Decision::write;
-    }));
-    if (taken) {
-      in_doubt_ = was_in_doubt;
-      co_return ok();
-    }
-
-    if (found && purpose != Purpose::tidy && guard("lease_is_a_need")) {
-      CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(found->host));
-      if (has_ended && !context_.has_passed(tidier_deadline)) continue;
-    }
-    const bool brief = !found || (claim_->background && found->host == claim_->writer);
-    if (found &&
-        (brief && purpose != Purpose::tidy ? context_.has_passed(tidier_deadline) : last_look)) {
-      co_return fail(Code::busy, "{} is {} this file; see 'atsfs ls'",
-                     context_.registry.name_of(found->host), found->doing);
-    }
-    if (context_.closing || (!found && context_.has_passed(tidier_deadline))) {
-      co_return fail(Code::not_ready, "the file's lease keeps changing; try again");
-    }
-    reached("waited_for_lease");
-    CO_TRY(co_await backoff.pause());
+  CO_TRY(co_await load_with_its_hosts(purpose));
+  const uint64_t judged = claim_.version();
+  Attempt outcome;
+  CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
+    if (!is_generation(next, file_)) return fail(file_is_gone());
+    const bool has_news = note_writers_end(next);
+    const auto found = find_obstacle(next, purpose, context_.registry, session_.self(), host_tag());
+    outcome = {.has_won = !found && (purpose == Purpose::read || claim_.version() == judged),
+               .obstacle = found,
+               .is_only_tidying = found && next.background && found->host == next.writer};
+    if (!outcome.has_won) return has_news ? Decision::write : Decision::leave;
+    enter(next, purpose);
+    // From here on no failure, not even a miscompare, proves that the claim lost.
+    in_doubt_ |= guard("failed_claim_is_undone");
+    return Decision::write;
+  }));
+  if (!outcome.has_won) co_return outcome;
+  in_doubt_ = was_in_doubt;
+  if (purpose == Purpose::read) {
+    standing_.reader = true;
+  } else {
+    standing_.writer = true;
+    standing_.background = claim_->background;
+    tenure_ = claim_->tenure;
   }
+  co_return outcome;
 }
 
-Task<Status> Lease::acquire(Purpose purpose, Duration deadline) {
-  ATSFS_ASSERT(purpose != Purpose::read);
-  ATSFS_ASSERT(!standing_.writer || (standing_.background && purpose != Purpose::tidy));
+void Lease::enter(LeaseRecord& next, Purpose purpose) const {
   const Incarnation self = session_.self();
-  CO_TRY(co_await contend(purpose, deadline, [&](LeaseRecord& next) {
-    if (!standing_.writer) ++next.tenure;
-    next.writer = self;
-    next.background = purpose == Purpose::tidy;
-    next.is_locked = purpose == Purpose::lock && session_.has(Feature::locks);
-    if (next.background) return;
-    note_hold(next);
-    // A source that takes its image back may only have been restarted, and still be migrating.
-    next.taken_back = next.successor != self && has_successor(next, context_.registry) &&
-                      guard("name_outlives_a_resumption");
-    if (!next.taken_back) {
-      next.successor = {};
-      next.successor_deadline = 0;
-      next.awaits_release = false;
-    }
-    next.readers = {};
-    if (standing_.reader) next.readers[self.slot.value] = reader_mark(self.number);
-  }));
-  standing_.writer = true;
-  standing_.background = claim_->background;
-  tenure_ = claim_->tenure;
-  co_return ok();
-}
-
-Task<Status> Lease::share(Duration deadline) {
-  const Incarnation self = session_.self();
-  CO_TRY(co_await contend(Purpose::read, deadline, [&](LeaseRecord& next) {
+  if (purpose == Purpose::read) {
     next.readers[self.slot.value] = reader_mark(self.number);
-  }));
-  standing_.reader = true;
-  co_return ok();
+    return;
+  }
+  if (!standing_.writer) ++next.tenure;
+  next.writer = self;
+  next.background = purpose == Purpose::tidy;
+  next.is_locked = purpose == Purpose::lock && session_.has(Feature::locks);
+  if (next.background) return;
+  note_hold(next);
+  // A source that takes its image back may only have been restarted, and still be migrating.
+  next.taken_back = next.successor != self && has_successor(next, context_.registry) &&
+                    guard("name_outlives_a_resumption");
+  if (!next.taken_back) {
+    next.successor = {};
+    next.successor_deadline = 0;
+    next.awaits_release = false;
+  }
+  next.readers = {};
+  if (standing_.reader) next.readers[self.slot.value] = reader_mark(self.number);
 }
 
 void Lease::keep_for_successor(LeaseRecord& lease, Duration wait) const {
@@ -295,6 +268,33 @@ Task<Result<bool>> Lease::has_other_readers() {
   const auto judged = claim_->readers;
   CO_TRY(co_await claim_.load());
   co_return claim_->readers != judged;
+}
+
+Contest::Contest(ImageContext& context, Purpose purpose, Duration deadline)
+    : context_(context),
+      purpose_(purpose),
+      deadline_(deadline),
+      last_resort_(context.deadline(context.session.patience())),
+      backoff_(context.session, 1ms, 50ms) {}
+
+Task<Status> Contest::await_next_attempt(Lease::Attempt lost) {
+  const std::optional<Obstacle>& found = lost.obstacle;
+  const bool is_for_a_user = purpose_ != Purpose::tidy;
+  if (found && is_for_a_user && guard("lease_is_a_need")) {
+    CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(found->host));
+    if (has_ended && !context_.has_passed(last_resort_)) co_return ok();
+  }
+  const bool is_patient = !found || (lost.is_only_tidying && is_for_a_user);
+  const bool gives_up = is_patient ? context_.has_passed(last_resort_) : is_last_attempt_;
+  if (found && gives_up) {
+    co_return fail(Code::busy, "{} is {} this file; see 'atsfs ls'",
+                   context_.registry.name_of(found->host), found->doing);
+  }
+  if (context_.closing || gives_up) {
+    co_return fail(Code::not_ready, "the file's lease keeps changing; try again");
+  }
+  reached("waited_for_lease");
+  co_return co_await backoff_.pause();
 }
 
 }  // namespace atsfs

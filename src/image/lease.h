@@ -1,4 +1,4 @@
-// One file's lease record: one writer, or many readers. This is the protocol on the disk; Image
+// One file's lease record: one writer, or many readers. This is the protocol on the disk; Custody
 // decides when a lease is needed. One call at a time, except for record_root().
 #pragma once
 
@@ -10,6 +10,13 @@ namespace atsfs {
 
 class Lease {
  public:
+  // One that neither wins nor meets an obstacle has lost a race.
+  struct Attempt {
+    bool has_won = false;
+    std::optional<Obstacle> obstacle;
+    bool is_only_tidying = false;  // the obstacle
+  };
+
   Lease(ImageContext& context, FileId file);
 
   const LeaseRecord& record() const { return claim_.record(); }
@@ -27,10 +34,8 @@ class Lease {
   // Counts as its own whatever the record shows of this life, which an earlier one has passed to
   // it.
   Task<Status> adopt();
-  // These wait for other hosts until `deadline`, and for longer if one is only tidying. A
-  // background writer that acquires again comes to the foreground in the same tenure.
-  Task<Status> acquire(Purpose purpose, Duration deadline);
-  Task<Status> share(Duration deadline);
+  // Waits for no other host. A background writer comes to the foreground in the same tenure.
+  Task<Result<Attempt>> attempt(Purpose purpose);
 
   // Everything must have been checkpointed. After a failure the lease may or may not be held.
   Task<Status> release(bool tidy_due, bool stay_reader, bool has_root);
@@ -57,8 +62,7 @@ class Lease {
   };
 
   Task<Status> load_with_its_hosts(Purpose purpose);
-  template <typename Take>
-  Task<Status> contend(Purpose purpose, Duration deadline, Take take);
+  void enter(LeaseRecord& next, Purpose purpose) const;
   template <typename Also>
   Task<Status> withdraw(Standing keep, Also also);
   template <typename Amend>
@@ -78,5 +82,24 @@ class Lease {
   bool root_is_recorded_ = false;
   Tenure tenure_;
 };
+
+// One request's wait for other hosts: until `deadline`, and for longer if one is only tidying.
+class Contest {
+ public:
+  Contest(ImageContext& context, Purpose purpose, Duration deadline);
+
+  void begin_attempt() { is_last_attempt_ = context_.has_passed(deadline_); }
+  // Fails when it is time to give up.
+  Task<Status> await_next_attempt(Lease::Attempt lost);
+
+ private:
+  ImageContext& context_;
+  const Purpose purpose_;
+  const Duration deadline_, last_resort_;
+  Backoff backoff_;
+  bool is_last_attempt_ = false;
+};
+
+inline Error lease_is_changing() { return {Code::not_ready, "the lease is being released"}; }
 
 }  // namespace atsfs

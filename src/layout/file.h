@@ -39,7 +39,7 @@ struct LeaseRecord {
   // The writer is only giving back discarded blocks. It changes no content, so readers may stay,
   // and it is brief, so others wait for it.
   bool background = false;
-  // Raised before a block that a published map once showed is freed. See image/image.h.
+  // Raised before a block that a published map once showed is freed. See image/views.h.
   uint32_t reuse_count = 0;
   bool tidy_due = false;  // it was released with blocks still to be given back
   bool damaged = false;   // a replay or an upgrade could not read its map, so it is incomplete

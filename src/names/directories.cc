@@ -90,7 +90,7 @@ Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name,
 
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await images_.create());
   const FileId file = handle->id();
-  if (kind == FileKind::directory) handle->image().mark_as_directory();
+  if (kind == FileKind::directory) handle->image().custody().mark_as_directory();
   Move first_name{.file = file,
                   .kind = kind,
                   .directory = directory,

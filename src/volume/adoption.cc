@@ -126,7 +126,7 @@ Task<> Adoption::take_up_lease(FileId file, Heirloom& heirloom, bool keep) {
   if (!adopted || !keep) co_return co_await close(std::move(keeper));
   if (keeper->image().is_writer()) (void)co_await finish_replacement(keeper->image());
   heirloom.adopted.writer = keeper->image().is_writer();
-  heirloom.adopted.reader = keeper->image().is_reader();
+  heirloom.adopted.reader = keeper->image().custody().lease().is_reader();
   heirloom.keeper = std::move(keeper);
 }
 
