@@ -57,7 +57,8 @@ Task<Result<bool>> Views::load(std::optional<Start> published_since) {
   if (!records.is_linked()) co_return fail(file_is_gone());
   if (records.inode.kind == FileKind::directory) co_return fail(Code::is_directory, "a directory");
   if (records.lease.damaged) co_return fail(map_is_incomplete());
-  if (!published_since && !may_have_unpublished_changes(context_, records.lease)) published_since = began;
+  if (!published_since && !may_have_unpublished_changes(context_, records.lease))
+    published_since = began;
   CO_ASSIGN(auto root, co_await read_root(session_, id_, records.lease.has_root));
   if (custody_.moves() != moves) co_return false;
 

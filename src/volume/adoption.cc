@@ -141,7 +141,7 @@ Task<Status> Adoption::finish_replacement(Image& image) {
     CO_TRY(co_await directories_.settle(before.inode.parent, before.inode.name));
   }
   CO_ASSIGN(const FileRecords after, co_await read_file(session_, image.id()));
-  image.set_linked(after.inode.linked);
+  image.custody().set_linked(after.inode.linked);
   co_return ok();
 }
 

@@ -55,6 +55,17 @@ TEST_F(Histories, OnlyAReaderWithNoLeaseMayLagAndOnlyUntilTheClose) {
   EXPECT_BREAKS(read_back(older, false), "P10");
 }
 
+TEST_F(Histories, ALeaseIsCarriedOverOnlyIfNobodyHasHadItSince) {
+  LeaseHistory leases("file");
+  const Fate heir{"heir"};
+  leases.begin({&writer, true, {timeline.now()}});
+  writer.ended = timeline.now();
+  leases.check_carried(writer, heir, true);
+  EXPECT_BREAKS(leases.check_carried(writer, heir, false), "P4");
+  leases.begin({&reader, false, interval()});
+  EXPECT_BREAKS(leases.check_carried(writer, heir, true), "P4");
+}
+
 TEST_F(Histories, AnEvictedReaderMayMissNoWrite) {
   Edit& older = write(1);
   write(2);

@@ -12,4 +12,22 @@ void LeaseHistory::check_granted(const Fate& life, bool writable, Interval reque
   }
 }
 
+void LeaseHistory::check_carried(const Fate& dead, const Fate& heir, bool writable) const {
+  for (const Hold& kept : holds_) {
+    if (kept.life != &dead || kept.when.began > dead.ended || kept.when.ended < dead.ended)
+      continue;
+    // A heir that has been taken over itself may not know it yet.
+    if (heir.recovered.has_come()) return;
+    require(writable || !kept.writable, "P4", "{} adopted less of {} than {} held", heir.name,
+            name_, dead.name);
+    for (const Hold& other : holds_) {
+      // The answer to a grant from before `kept` can come late only to a life that was taken over.
+      const bool came_between = other.life != &heir && other.when.began > dead.ended &&
+                                other.life->recovered > kept.when.began;
+      require(!came_between || !(other.writable || kept.writable), "P4",
+              "{} adopted {}, although {} has had it since", heir.name, name_, other.life->name);
+    }
+  }
+}
+
 }  // namespace atsfs::sim

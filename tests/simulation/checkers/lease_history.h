@@ -23,6 +23,8 @@ class LeaseHistory {
   Hold& begin(Hold hold) { return holds_.emplace_back(hold); }
   // `life` had the lease at some time during `request`.
   void check_granted(const Fate& life, bool writable, Interval request) const;
+  // `heir` says that it has whatever lease `dead` had when it crashed, and that it never lapsed.
+  void check_carried(const Fate& dead, const Fate& heir, bool writable) const;
 
  private:
   std::string name_;

@@ -18,6 +18,7 @@ std::unique_ptr<san::InProcessPath> make_path(Runtime& runtime, san::Array& arra
 Life::Life(Machine& machine, san::Array& array, Timeline& timeline, std::string name)
     : fate{.name = std::move(name)},
       known_features(machine.mount.known_features),
+      estate(machine.mount.estate),
       machine_(machine),
       timeline_(timeline),
       stopping_(machine.runtime),
@@ -57,6 +58,7 @@ Task<Status> Life::mount(san::Array& array) {
   if (has_crashed_) device_->abandon("crashed");
   MountOptions options = machine_.mount;
   options.known_features = known_features;
+  options.estate = estate;
   const Asking for_a_slot_and_a_name(fate, timeline_);
   CO_ASSIGN(volume_, co_await Volume::mount(runtime(), *device_, options));
   fate.watching_since = timeline_.now().time;

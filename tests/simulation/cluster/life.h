@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "device/open_paths.h"
 #include "san/in_process/in_process_path.h"
@@ -54,7 +55,9 @@ class Life {
   VirtualHost& runtime() { return machine_.runtime; }
 
   Fate fate;
-  const Features known_features;  // its machine may be given another version while it runs
+  std::set<FileId> opened;            // at any time
+  const Features known_features;      // its machine may be given another version while it runs
+  const std::vector<Bequest> estate;  // or another estate
 
  private:
   Task<> run(san::Array& array);

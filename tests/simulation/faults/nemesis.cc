@@ -62,7 +62,15 @@ void Nemesis::start_some_version(size_t host) {
   const bool is_old = cluster_.options().format.features == older_features && dice_.one_in(3);
   Features& known = cluster_.machine(host).mount.known_features;
   known = is_old ? older_features : Features::all();
-  cluster_.start(host);
+  Machine& machine = cluster_.machine(host);
+  Life* const last = machine.mounted.empty() ? nullptr : machine.mounted.back();
+  const bool adopts = last && last->has_crashed() && cluster_.options().seed % 3 != 0;
+  for (FileId file : adopts ? last->opened : std::set<FileId>()) {
+    machine.mount.estate.push_back({file, last->volume().lineage()});
+  }
+  Life& life = cluster_.start(host);
+  if (adopts) workload_.carry_on(*last, life);
+  machine.mount.estate.clear();
   known = Features::all();
 }
 

@@ -40,7 +40,9 @@ CheckedFile::CheckedFile(Referee& referee, Life& life, std::unique_ptr<Handle> h
       id_(handle_->id()),
       history_(referee.file(id_)),
       opened_(opened),
-      releases_(&releases) {}
+      releases_(&releases) {
+  life.opened.insert(id_);
+}
 
 bool CheckedFile::accept(const Error* error, std::string_view what) {
   trace("{} file {}.{}: {} -> {}", life_.fate.name, id_.index, id_.generation, what,

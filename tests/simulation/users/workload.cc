@@ -44,9 +44,16 @@ Workload::Workload(Referee& referee, Dice& dice, WorkloadOptions options)
   }
 }
 
+Workload::Desk& Workload::desk_of(Life& life) {
+  for (Desk& desk : desks_) {
+    if (&desk.client.life() == &life) return desk;
+  }
+  return desks_.emplace_back(referee_, life);
+}
+
 void Workload::begin_on(Life& life) {
-  Desk& desk = desks_.emplace_back(referee_, life);
-  desk.users = options_.users_per_host;
+  Desk& desk = desk_of(life);
+  desk.users += options_.users_per_host;
   for (size_t user = 0; user < options_.users_per_host; ++user) users_.spawn(work(desk));
   lock_users_.begin_on(life);
 }
@@ -69,8 +76,32 @@ Task<> Workload::work(Desk& desk) {
       if (is_at_work()) co_await make_request(desk);
     }
   }
+  co_await leave(desk);
+}
+
+Task<> Workload::reopen(const Life& dead, Life& heir) {
+  while (heir.is_mounting()) co_await referee_.cluster().world().sleep(10ms);
+  if (!heir.has_mounted()) co_return;
+  Desk& desk = desk_of(heir);
+  ++desk.users;
+  for (const Bequest& bequest : heir.estate) {
+    const Adopted adopted = heir.volume().adopted(bequest.file);
+    if (!heir.is_serving() || !(adopted.writer || adopted.reader)) continue;
+    referee_.file(bequest.file).leases.check_carried(dead.fate, heir.fate, adopted.writer);
+    if (!used_.contains(bequest.file) || dice_.one_in(4)) continue;
+    const Result<SharedFile> file = co_await desk.client.open(bequest.file);
+    if (!file) continue;
+    (void)co_await (*file)->set_access(adopted.writer ? Access::exclusive : Access::shared);
+    (void)co_await (*file)->verify();
+    desk.files.push_back(std::make_shared<OpenFile>(*file));
+  }
+  co_await heir.volume().end_adoption();
+  co_await leave(desk);
+}
+
+Task<> Workload::leave(Desk& desk) {
   if (--desk.users > 0) co_return;
-  co_await life.runtime().yield();
+  co_await desk.client.life().runtime().yield();
   for (auto& file : std::exchange(desk.files, {})) co_await put_away(std::move(file));
 }
 
@@ -87,6 +118,7 @@ Task<> Workload::make_request(Desk& desk) {
     (void)co_await open(desk);
   } else {
     std::shared_ptr<OpenFile> file = dice_.pick_from(desk.files);
+    used_.insert(file->file->id());
     Status status = co_await (this->*kind.on_file)(desk, *file);
     if (failed_with(status, Code::stale) || failed_with(status, Code::superseded) ||
         (failed_with(status, Code::busy) && dice_.one_in(2))) {

@@ -26,6 +26,8 @@ class Workload {
   Workload(Referee& referee, Dice& dice, WorkloadOptions options);
 
   void begin_on(Life& life);  // it has mounted
+  // Once `heir` has mounted, reopens some of what it has adopted, and ends the adoption.
+  void carry_on(const Life& dead, Life& heir) { users_.spawn(reopen(dead, heir)); }
   // Users finish their requests and close their files.
   void wind_down();
   bool is_idle() const { return users_.running() == 0 && lock_users_.is_idle(); }
@@ -52,7 +54,10 @@ class Workload {
   };
   static const Kind kinds[];
 
+  Desk& desk_of(Life& life);
   Task<> work(Desk& desk);
+  Task<> reopen(const Life& dead, Life& heir);
+  Task<> leave(Desk& desk);
   Task<> make_request(Desk& desk);
   Task<> put_away(std::shared_ptr<OpenFile> file);
 
@@ -92,6 +97,7 @@ class Workload {
   std::vector<uint32_t> weights_;
   std::vector<FileId> directories_{root_directory};
   std::list<Desk> desks_;
+  std::set<FileId> used_;  // the others may be for those who take locks
   bool is_winding_down_ = false;
   Signal wound_down_;
   TaskGroup users_;
