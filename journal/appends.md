@@ -40,7 +40,7 @@ the rule taken out. Reads, whose code was the same in both, took 8.7 against 8.1
 ## Traps on the way
 
 - Reading `/proc/TID/syscall` waits for that process's exec, and an exec closes descriptors, which waits for
-  us. On the event loop, any user could have stopped the heartbeat so. A thread reads it, and we give up after 1 s.
+  us. On the event loop, any user could have stopped the heartbeat so. A thread reads it, and we give up after 5 s.
 - A worker of io_uring shows the registers of whatever call made it. Its instruction pointer is 0.
 - The first design queued every write behind any that was queued. The queue moves one place for each turn of
   the event loop, which reads up to 64 requests, so a busy guest might never have left it. Now writes queue

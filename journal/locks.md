@@ -107,4 +107,6 @@ again before a refusal, but not that of a host in line, and not for a waiter's f
 
 - The kernel ends a `flock` or an open-file-description lock after `close()` has returned. `LOCK_NB` looks again for
   a quarter of a second. An `fcntl` call does not, because FUSE does not say which kind it is, and SQLite must be refused quickly.
+- A shared lock of just one of the bytes 100, 102 to 104, 200 and 202 to 204 is taken for QEMU's, and other hosts do not see it.
+- A lock on a directory can be neither seen nor refused: FUSE's directories have no lock operations, so the kernel grants it by itself.
 - Two hosts that hold different ranges cannot write at the same time (P4). The second waits 2 s, and gets `EBUSY`.

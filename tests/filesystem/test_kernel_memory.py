@@ -282,6 +282,29 @@ def test_a_caller_in_another_pid_namespace_is_understood(lab, file):
     assert file.read_bytes() == b"AAAACC"
 
 
+def test_a_daemon_that_may_not_see_its_caller_refuses_what_is_in_doubt(make_lab, tmp_path):
+    programs = tmp_path / "bin"
+    programs.mkdir()
+    (programs / "atsfs-san").symlink_to(program("atsfs-san"))
+    (programs / "atsfs").write_text(
+        f'#!/bin/sh\nexec setpriv --bounding-set -sys_ptrace {program("atsfs")} "$@"\n')
+    (programs / "atsfs").chmod(0o755)
+    lab = make_lab(size="4G", bin_directory=programs)
+    kernel, file = ThisKernel(lab.hosts[0]), lab.hosts[1].mount / "file"
+    for change, result in (
+        (("write", "sync", 0, "CC", "append"), b"AAAACC"),
+        (("write", "sync", 8, "CC"), b"AAAA" + bytes(4) + b"CC"),
+        (("truncate", "sync", 8, "-"), b"AAAA" + bytes(4)),
+    ):
+        file.write_bytes(b"AAAAAAAA")
+        with kernel.open(file.name, "<>") as call:
+            shrink(file)
+            assert (call(*change), file.read_bytes()) == ("EBUSY", b"AAAA")
+            call("stat", "sync", 0, "-")
+            assert call(*change) in ("0", "2")
+        assert file.read_bytes() == result
+
+
 def test_appenders_on_two_hosts_lose_nothing_while_others_ask_for_the_size(lab, file):
     """Answers to stat race with the appends, and the kernel takes some of them and drops others."""
     paths = [host.mount / file.name for host in lab.hosts]

@@ -110,6 +110,19 @@ def test_data_follows_the_lock_between_descriptors_that_stay_open(here, there, k
             KINDS[kind](file, fcntl.F_UNLCK)
 
 
+def test_a_second_writer_is_refused_even_in_a_range_of_its_own(here, there):
+    """P4. It has its turn when the first unlocks."""
+    with opened(here / "file") as ours, opened(there / "file") as theirs:
+        set_lock(ours, fcntl.F_WRLCK, 0, 4)
+        set_lock(theirs, fcntl.F_WRLCK, 4, 4)
+        os.pwrite(ours, b"ours", 0)
+        with fails_with(errno.EBUSY):
+            os.pwrite(theirs, b"next", 4)
+        set_lock(ours, fcntl.F_UNLCK, 0, 4)
+        os.pwrite(theirs, b"next", 4)
+        assert os.pread(theirs, 9, 0) == b"oursnext"
+
+
 def test_a_lock_leaves_the_lease_of_a_writer_that_takes_none(here, there):
     """libvirt locks byte 1 of a running guest's image."""
     with opened(here / "image") as guest, opened(there / "image") as rival:

@@ -19,7 +19,7 @@
 namespace atsfs::fuse {
 namespace {
 
-constexpr Duration longest_search = 1s, poll_interval = 100us;
+constexpr Duration longest_search = 5s, short_wait_for_sleep = 100ms, poll_interval = 100us;
 constexpr size_t max_searches = 128, max_batch = 1024;
 constexpr int max_searches_per_user = 32;
 constexpr uint64_t append_flag = 0x10, no_append_flag = 0x20;  // RWF_, which older headers lack
@@ -31,8 +31,8 @@ struct SystemCall {
 };
 
 // A caller that has just sent its request may not have gone to sleep yet.
-std::optional<SystemCall> read_system_call(pid_t thread) {
-  const auto deadline = std::chrono::steady_clock::now() + longest_search / 10;
+std::optional<SystemCall> read_system_call(pid_t thread, Duration patience) {
+  const auto deadline = std::chrono::steady_clock::now() + patience;
   do {
     std::ifstream file(fmt::format("/proc/{}/syscall", thread));
     if (file.peek() == EOF) return std::nullopt;
@@ -101,8 +101,8 @@ long to_native(long number) {
   return number;
 }
 
-Call read_call(pid_t thread, uint64_t inode) {
-  const std::optional<SystemCall> call = read_system_call(thread);
+Call read_call(pid_t thread, uint64_t inode, Duration patience) {
+  const std::optional<SystemCall> call = read_system_call(thread, patience);
   if (!call) return Call::hidden;
   // A worker of io_uring has never been in user space, and shows the call that happened to make it.
   if (call->instruction == 0) return Call::asynchronous;
@@ -137,7 +137,8 @@ struct Search {
 };
 
 // A caller can keep a search waiting for ever, so one user must not be able to use them all up.
-std::shared_ptr<Search> begin_search(pid_t thread, uid_t user, uint64_t inode) try {
+std::shared_ptr<Search> begin_search(pid_t thread, uid_t user, uint64_t inode,
+                                     Duration patience) try {
   thread_local std::vector<std::shared_ptr<Search>> searches;
   std::erase_if(searches, [](const auto& search) { return search->found.load().has_value(); });
   if (searches.size() >= max_searches ||
@@ -145,7 +146,7 @@ std::shared_ptr<Search> begin_search(pid_t thread, uid_t user, uint64_t inode) t
     return nullptr;
   }
   auto search = std::make_shared<Search>(user);
-  std::thread([=] { search->found = read_call(thread, inode); }).detach();
+  std::thread([=] { search->found = read_call(thread, inode, patience); }).detach();
   return searches.emplace_back(search);
 } catch (const std::system_error&) {
   return nullptr;  // the machine has no thread to spare
@@ -155,8 +156,10 @@ std::shared_ptr<Search> begin_search(pid_t thread, uid_t user, uint64_t inode) t
 
 // Reading /proc waits for a caller's exec, and reading its memory for its pages. Either may be
 // waiting for us. So a thread reads them, and nobody waits for that thread.
-Task<Call> find_call(Runtime& runtime, pid_t thread, uid_t user, uint64_t inode) {
-  const std::shared_ptr<Search> search = begin_search(thread, user, inode);
+Task<Call> find_call(Runtime& runtime, pid_t thread, uid_t user, uint64_t inode,
+                     bool may_have_gone_on) {
+  const Duration patience = may_have_gone_on ? short_wait_for_sleep : longest_search;
+  const std::shared_ptr<Search> search = begin_search(thread, user, inode, patience);
   if (!search) co_return Call::hidden;
   const Instant deadline = runtime.now() + longest_search;
   while (!search->found.load() && runtime.now() < deadline) co_await runtime.sleep(poll_interval);

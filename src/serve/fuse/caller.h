@@ -18,8 +18,10 @@ enum class Call {
   truncate,
 };
 
-// What `thread` is doing to `inode`. It costs a fraction of a millisecond, and at most a second.
-Task<Call> find_call(Runtime& runtime, pid_t thread, uid_t user, uint64_t inode);
+// What `thread` is doing to `inode`. It costs a fraction of a millisecond, and at most five
+// seconds. A caller that `may_have_gone_on` might never go to sleep, and is given far less time to.
+Task<Call> find_call(Runtime& runtime, pid_t thread, uid_t user, uint64_t inode,
+                     bool may_have_gone_on);
 
 // Before Linux 6.9, every write through a descriptor with O_APPEND is an append.
 bool kernel_has_no_append_flag();

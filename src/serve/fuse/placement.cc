@@ -19,9 +19,10 @@ enum class Place { offset, end, unknown };
 
 KernelSize& kernel_size(Request request) { return request.filesystem.sizes.of(request.inode); }
 
-Task<Call> call_behind(Request request) {
+Task<Call> call_behind(Request request, int flags = 0) {
   const fuse_ctx* caller = fuse_req_ctx(request.raw);
-  return find_call(request.filesystem.host.loop(), caller->pid, caller->uid, request.inode);
+  return find_call(request.filesystem.host.loop(), caller->pid, caller->uid, request.inode,
+                   (flags & O_DIRECT) && !(flags & O_APPEND));
 }
 
 // A write that passes to another daemon goes where the first one put it. It may have moved the end.
@@ -89,7 +90,7 @@ Task<Status> write_in_turn(Request request, Opening& opening, uint64_t offset, B
   CO_TRY(prepared);
 
   if (!settled_offset(request, from) && doubt != Doubt::none && !is_true_end(opening, offset)) {
-    const Place place = choose_place(co_await call_behind(request), flags & O_APPEND, doubt);
+    const Place place = choose_place(co_await call_behind(request, flags), flags & O_APPEND, doubt);
     if (place == Place::unknown) co_return fail(size_is_outdated());
     if (place == Place::end) {
       CO_TRY(co_await opening.handle->prepare_change());  // a turn may have ended meanwhile
