@@ -156,20 +156,20 @@ Task<Status> Session::read(Sector first, std::span<uint8_t> into, Lane lane) {
   co_return co_await read(first, Buffers(&piece, 1), lane);
 }
 
-Task<Status> Session::write(Sector first, Buffers from, Lane lane) {
+Task<Status> Session::write(Sector first, Buffers from, Lane lane, Label label) {
   recovery_writes_ += lane == Lane::recovery;
-  return within_volume(first, send(device_.write(first, from, lane), lane));
+  return within_volume(first, send(device_.write(first, from, lane, label), lane));
 }
 
-Task<Status> Session::write(Sector first, std::span<const uint8_t> from, Lane lane) {
+Task<Status> Session::write(Sector first, std::span<const uint8_t> from, Lane lane, Label label) {
   const iovec piece = as_iovec(from);
-  co_return co_await write(first, Buffers(&piece, 1), lane);
+  co_return co_await write(first, Buffers(&piece, 1), lane, label);
 }
 
-Task<Status> Session::zero(std::span<const Extent> extents, Lane lane) {
+Task<Status> Session::zero(std::span<const Extent> extents, Lane lane, Label label) {
   Sector last;
   for (const Extent& extent : extents) last = std::max(last, extent.first);
-  return within_volume(last, send(device_.zero(extents, lane), lane, !extents.empty()));
+  return within_volume(last, send(device_.zero(extents, lane, label), lane, !extents.empty()));
 }
 
 Task<Status> Session::unmap(std::span<const Extent> extents, Lane lane) {

@@ -76,9 +76,9 @@ class Session {
 
   Task<Status> read(Sector first, Buffers into, Lane lane);
   Task<Status> read(Sector first, std::span<uint8_t> into, Lane lane);
-  Task<Status> write(Sector first, Buffers from, Lane lane);
-  Task<Status> write(Sector first, std::span<const uint8_t> from, Lane lane);
-  Task<Status> zero(std::span<const Extent> extents, Lane lane);
+  Task<Status> write(Sector first, Buffers from, Lane lane, Label label = {});
+  Task<Status> write(Sector first, std::span<const uint8_t> from, Lane lane, Label label = {});
+  Task<Status> zero(std::span<const Extent> extents, Lane lane, Label label = {});
   Task<Status> unmap(std::span<const Extent> extents, Lane lane);
   Task<Status> flush(Lane lane);
   // A flush that is only for ordering, and so is left out when there is no cache to lose.

@@ -26,7 +26,7 @@ bool Membership::is_predecessor(const Peer& peer) const {
          (peer.record.machine_id == identity_.machine_id || !guard("predecessor_is_same_machine"));
 }
 
-Task<Status> Membership::join(HostIdentity identity) {
+Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
   identity_ = std::move(identity);
   CO_TRY(co_await registry_.refresh());
   CO_TRY(co_await succession_.read_will(identity_));
@@ -47,7 +47,7 @@ Task<Status> Membership::join(HostIdentity identity) {
     CO_TRY(co_await recover_predecessors());
     if (session_.self().slot.value < session_.geometry().host_slots) {
       CO_TRY(co_await take_name());
-      co_await succession_.begin();
+      co_await succession_.begin(find_losses);
       CO_TRY(session_.alive());
       if (!session_.superblock().timed_fencing) {
         session_.background().spawn(watch_reservation(session_, registry_, heartbeat_));

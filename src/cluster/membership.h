@@ -15,7 +15,7 @@ class Membership {
 
   // Ends in a host slot, having recovered this host's earlier lives that nobody else had. No
   // other live host then has its name, or can get it.
-  Task<Status> join(HostIdentity identity);
+  Task<Status> join(HostIdentity identity, FindLosses find_losses);
   // Everything must have been checkpointed.
   Task<Status> leave();
   Task<Status> evict(std::string name);

@@ -119,14 +119,24 @@ Task<Status> Succession::send(Piece piece) {
   co_return co_await attempt();
 }
 
-Task<> Succession::begin() {
+Task<> Succession::begin(const FindLosses& find_losses) {
   auto turn = co_await settling_.acquire();
   if (session_.is_fenced()) co_return;  // the next life may yet inherit
   if (owes_writes_ && guard("lineage_needs_inherited_writes")) {
-    break_lineage("this host was not the one to recover it");
+    co_await give_up_writes(find_losses);
+    if (session_.is_fenced()) co_return;
   }
   name_self();
   if (memory_) session_.device().save_writes_in(memory_->writes);
+}
+
+Task<> Succession::give_up_writes(const FindLosses& find_losses) {
+  const Result<std::vector<Piece>> saved = memory_->writes.read();
+  if (!saved) co_return break_lineage(saved.error().message);
+  const Result<std::vector<FileIndex>> lost = co_await find_losses(will_.life(), *saved);
+  if (session_.is_fenced()) co_return;  // the next life compares them
+  if (!lost) co_return break_lineage(lost.error().message);
+  break_lineage("a peer took it over", &*lost);
 }
 
 void Succession::note_own_slot() {
@@ -155,12 +165,18 @@ void Succession::begin_history() {
   store({.place = place_of(session_, identity_), .lineage = {session_.runtime().random()}});
 }
 
-void Succession::break_lineage(std::string_view why) {
+void Succession::break_lineage(std::string_view why, const std::vector<FileIndex>* lost) {
   reached("lineage_broken");
-  spdlog::info("the last mount's guests cannot go on, as its unflushed writes may be lost: {}",
-               why);
   Will will{will_.place, {will_.lineage.history, will_.lineage.breaks + 1}, will_.losses};
-  will.losses.add_everything(will.lineage);
+  if (lost) {
+    spdlog::info("the last mount's guests wait for 'atsfs resume', as {}. {} files lost writes",
+                 why, lost->size());
+    will.losses.add(*lost, will.lineage);
+  } else {
+    spdlog::warn("the last mount's guests cannot go on, as its unflushed writes may be lost: {}",
+                 why);
+    will.losses.add_everything(will.lineage);
+  }
   store(will);
   owes_writes_ = false;
 }

@@ -3,7 +3,8 @@
 //
 // The rule: an incarnation continues its predecessor's Lineage only if every write that the
 // predecessor was told of is on the LUN. Either it left in order, or its successor has sent those
-// writes again and flushed. No notice from the array is needed, and none is asked for.
+// writes again and flushed. No notice from the array is needed, and none is asked for. After a
+// peer's takeover they are only compared with the LUN, and the Losses say where a resume is safe.
 //
 // Invariants:
 // - The writes are sent only to the LUN that the will describes, and only by the recoverer that the
@@ -20,6 +21,10 @@
 
 namespace atsfs {
 
+// Which files lost any of the saved writes of `victim`, a life that a peer took over.
+using FindLosses = std::function<Task<Result<std::vector<FileIndex>>>(
+    Incarnation victim, std::span<const Piece> saved)>;
+
 class Succession {
  public:
   // With no `memory` nothing is inherited or left, and every incarnation has a history of its own.
@@ -31,7 +36,7 @@ class Succession {
   // It fails only if this host is fenced.
   Task<Status> inherit(Incarnation victim);
   // In a host slot, before its first write. What has not been inherited by now is given up.
-  Task<> begin();
+  Task<> begin(const FindLosses& find_losses);
   void note_own_slot();  // after each change to it
   // Every write is flushed, and the slot is about to be left.
   Task<> say_farewell();
@@ -61,7 +66,9 @@ class Succession {
   Task<Status> send_saved_writes();
   Task<Status> send(Piece piece);
   void begin_history();
-  void break_lineage(std::string_view why);
+  Task<> give_up_writes(const FindLosses& find_losses);
+  // With no list, any file may have lost writes.
+  void break_lineage(std::string_view why, const std::vector<FileIndex>* lost = nullptr);
   bool names_self() const;
   void name_self();
   void store(const Will& will);

@@ -45,6 +45,9 @@ enum class Lane {
   recovery,    // for a dead host: only this incarnation may send it again, and see recall()
 };
 
+// Whose data a write is. It means nothing to a Device, and is saved with the write. 0 is nobody's.
+using Label = Number<struct LabelTag, uint32_t>;
+
 struct Extent {
   Sector first;
   uint64_t sectors = 0;
@@ -114,15 +117,17 @@ class Device {
 
   // Whole sectors, any number of them, at any alignment in memory.
   virtual Task<Status> read(Sector first, Buffers into, Lane lane) = 0;
-  virtual Task<Status> write(Sector first, Buffers from, Lane lane) = 0;
+  virtual Task<Status> write(Sector first, Buffers from, Lane lane, Label label = {}) = 0;
   // Like a write of zeros, by the cheapest means that this LUN can be trusted with.
-  virtual Task<Status> zero(std::span<const Extent> extents, Lane lane) = 0;
+  virtual Task<Status> zero(std::span<const Extent> extents, Lane lane, Label label = {}) = 0;
   // Tells a thin array that it may take the space back. The sectors may then hold anything.
   virtual Task<Status> unmap(std::span<const Extent> extents, Lane lane) = 0;
   // Makes durable every write and zero that had returned, on any host, before this call.
   virtual Task<Status> flush(Lane lane) = 0;
   // From now on a write or zero outside the recovery lane, once it has returned, is durable or in
-  // `saved`. None stays there once a flush that covers it has returned.
+  // `saved`. None stays there once a flush that covers it has returned. A labelled one
+  // that a fence cuts off is saved too, as in doubt, if it may have landed on another that is
+  // there.
   virtual void save_writes_in(SavedWrites& saved) = 0;
 
   // True if it won, and then durably. False does not prove that it lost: an earlier copy whose

@@ -16,6 +16,7 @@ namespace atsfs {
 std::vector<Piece> newest_content(std::span<const Piece> oldest_first) {
   std::map<Sector, Piece> by_end;
   for (auto write = oldest_first.rbegin(); write != oldest_first.rend(); ++write) {
+    if (write->is_in_doubt) continue;
     Sector at = write->extent.first, end = at + write->extent.sectors;
     while (at < end) {
       auto newer = by_end.upper_bound(at);
@@ -25,7 +26,7 @@ std::vector<Piece> newest_content(std::span<const Piece> oldest_first) {
       }
       Sector stop = newer == by_end.end() ? end : std::min(end, newer->second.extent.first);
       uint64_t offset = (at - write->extent.first) * sector_bytes;
-      by_end[stop] = {{at, stop - at}, write->data ? write->data + offset : nullptr};
+      by_end[stop] = {{at, stop - at}, write->data ? write->data + offset : nullptr, write->label};
       at = stop;
     }
   }
@@ -41,12 +42,15 @@ struct SavedWrites::Header {
 
   Extent extent;
   uint64_t data_bytes = 0;
+  Label label;
+  uint32_t is_in_doubt = 0;
   uint64_t sum = 0;
 
   // With its position, so that no entry of an earlier lap can pass for it.
   uint64_t sum_at(Position position, const uint8_t* entry) const {
-    const uint64_t words[] = {position.value, extent.first.value, extent.sectors,
-                              XXH3_64bits(entry + bytes, data_bytes)};
+    const uint64_t words[] = {position.value, extent.first.value,
+                              extent.sectors, label.value,
+                              is_in_doubt,    XXH3_64bits(entry + bytes, data_bytes)};
     return XXH3_64bits(words, sizeof words);
   }
 };
@@ -86,7 +90,8 @@ Result<std::vector<Piece>> SavedWrites::read() const {
       return damaged;
     }
     if (header.extent.sectors > 0) {
-      pieces.push_back({header.extent, header.data_bytes > 0 ? at(data) : nullptr});
+      pieces.push_back({header.extent, header.data_bytes > 0 ? at(data) : nullptr, header.label,
+                        header.is_in_doubt != 0});
     }
     position = header.extent.sectors > 0 ? data + header.data_bytes : next_lap(data);
   }
@@ -98,7 +103,7 @@ void SavedWrites::clear() {
   memory_.shrink();
 }
 
-std::optional<Piece> SavedWrites::add(Extent extent, Buffers data) {
+std::optional<Piece> SavedWrites::add(Extent extent, Buffers data, Label label, bool is_in_doubt) {
   const uint64_t data_bytes = total_bytes(data), bytes = Header::bytes + data_bytes;
   ATSFS_ASSERT(extent.sectors > 0 && (data.empty() || data_bytes == extent.sectors * sector_bytes));
   const bool skips = bytes > next_lap(ends_.end + 1) - ends_.end;
@@ -109,7 +114,7 @@ std::optional<Piece> SavedWrites::add(Extent extent, Buffers data) {
   if (skips) put_header(ends_.end, {});
   uint8_t* copy = at(place) + Header::bytes;
   gather(data, {copy, data_bytes});
-  put_header(place, {extent, data_bytes});
+  put_header(place, {extent, data_bytes, label, is_in_doubt});
   ends_.end = place + bytes;
   lasting_ends_.store(ends_);
   return Piece{extent, data.empty() ? nullptr : copy};

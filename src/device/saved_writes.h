@@ -16,10 +16,13 @@ namespace atsfs {
 struct Piece {
   Extent extent;
   const uint8_t* data = nullptr;  // none for zeros
+  Label label;
+  bool is_in_doubt = false;  // it failed, but may have landed
 };
 
 // The newest content of every sector. The pieces do not overlap, so they can be sent in any order,
-// and no reader or crash in the middle meets an older write over a newer one.
+// and no reader or crash in the middle meets an older write over a newer one. Those in doubt are
+// left out.
 std::vector<Piece> newest_content(std::span<const Piece> oldest_first);
 
 class SavedWrites {
@@ -36,7 +39,7 @@ class SavedWrites {
   void clear();
 
   // With no `data`, zeros. Nothing is returned if there is no room.
-  std::optional<Piece> add(Extent extent, Buffers data);
+  std::optional<Piece> add(Extent extent, Buffers data, Label label = {}, bool is_in_doubt = false);
   Position end() const { return ends_.end; }
   void forget_before(Position position);
 

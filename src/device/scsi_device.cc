@@ -118,33 +118,33 @@ Task<Status> ScsiDevice::read(Sector first, Buffers into, Lane lane) {
   return transfer_in_parts(Direction::read, first, into, lane);
 }
 
-Task<Status> ScsiDevice::write(Sector first, Buffers from, Lane lane) {
-  if (fits_one_command(from)) return write_once(first, from, lane);
-  return transfer_in_parts(Direction::write, first, from, lane);
+Task<Status> ScsiDevice::write(Sector first, Buffers from, Lane lane, Label label) {
+  if (fits_one_command(from)) return write_once(first, from, lane, label);
+  return transfer_in_parts(Direction::write, first, from, lane, label);
 }
 
 Task<Status> ScsiDevice::transfer_in_parts(Direction direction, Sector first, Buffers buffers,
-                                           Lane lane) {
+                                           Lane lane, Label label) {
   uint64_t bytes = total_bytes(buffers), most = lun_.traits().max_transfer_sectors * sector_bytes;
   TaskGroup parts(runtime_);
   for (uint64_t done = 0; done < bytes; done += most) {
     co_await parts.wait_until_fewer_than(max_commands_per_request);
     parts.spawn(transfer_part(direction, first + done / sector_bytes,
-                              slice(buffers, done, std::min(most, bytes - done)), lane));
+                              slice(buffers, done, std::min(most, bytes - done)), lane, label));
   }
   CO_TRY(co_await parts.join());
   co_return paths_.check_not_ended();
 }
 
 Task<Status> ScsiDevice::transfer_part(Direction direction, Sector first, std::vector<iovec> part,
-                                       Lane lane) {
+                                       Lane lane, Label label) {
   // More pieces than one system call takes go through a single buffer.
   Bytes joined(part.size() > IOV_MAX ? total_bytes(part) : 0);
   iovec whole = as_iovec(joined);
   Buffers buffers = joined.empty() ? Buffers(part) : Buffers(&whole, 1);
   if (direction == Direction::write) {
     if (!joined.empty()) gather(part, joined);
-    co_return co_await write_once(first, buffers, lane);
+    co_return co_await write_once(first, buffers, lane, label);
   }
   CO_TRY(co_await read_once(first, buffers, lane));
   if (!joined.empty()) scatter(joined, part);
@@ -171,35 +171,39 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Lane lane) {
   }
 }
 
-Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Lane lane) {
+Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Lane lane, Label label) {
+  const Extent extent{first, total_bytes(from) / sector_bytes};
   if (log_is_full()) CO_TRY(co_await make_room_in_log(lane));
-  CO_ASSIGN(Reply reply, co_await run(scsi::write(first, from), lane, Order::after_resent_writes));
-  if (is_too_long(reply, from)) co_return co_await write(first, from, lane);
+  Result<Reply> answer = co_await run(scsi::write(first, from), lane, Order::after_resent_writes);
+  if (failed_with(answer, Code::fenced)) unflushed_.note_doubt(extent, from, label);
+  CO_ASSIGN(Reply reply, std::move(answer));
+  if (is_too_long(reply, from)) co_return co_await write(first, from, lane, label);
   CO_TRY(scsi::to_status(reply, "write to the LUN"));
-  if (!log({first, total_bytes(from) / sector_bytes}, from, lane)) CO_TRY(co_await flush(lane));
+  if (!log(extent, from, lane, label)) CO_TRY(co_await flush(lane));
   co_return ok();
 }
 
-Task<Status> ScsiDevice::zero(std::span<const Extent> extents, Lane lane) {
-  return zero_extents(extents, lane);
+Task<Status> ScsiDevice::zero(std::span<const Extent> extents, Lane lane, Label label) {
+  return zero_extents(extents, lane, label);
 }
 
-Task<Status> ScsiDevice::zero_extents(std::span<const Extent> extents, std::optional<Lane> lane) {
+Task<Status> ScsiDevice::zero_extents(std::span<const Extent> extents, std::optional<Lane> lane,
+                                      Label label) {
   TaskGroup steps(runtime_);
   for (Extent extent : plan_zeroing(extents, lun_.traits())) {
     co_await steps.wait_until_fewer_than(max_commands_per_request);
-    steps.spawn(zero_once(extent, lane));
+    steps.spawn(zero_once(extent, lane, label));
   }
   CO_TRY(co_await steps.join());
   co_return paths_.check_not_ended();
 }
 
-Task<Status> ScsiDevice::zero_once(Extent extent, std::optional<Lane> lane) {
+Task<Status> ScsiDevice::zero_once(Extent extent, std::optional<Lane> lane, Label label) {
   static const Bytes zeros(MiB);
   if (lane && log_is_full()) CO_TRY(co_await make_room_in_log(*lane));
   // The limits may have fallen since the plan was made.
   if (plan_zeroing({&extent, 1}, lun_.traits()).size() > 1) {
-    co_return co_await zero_extents({&extent, 1}, lane);
+    co_return co_await zero_extents({&extent, 1}, lane, label);
   }
 
   const Zeroing means = lun_.traits().zeroing;
@@ -210,13 +214,15 @@ Task<Status> ScsiDevice::zero_once(Extent extent, std::optional<Lane> lane) {
     piece = as_iovec(std::span(zeros).first(extent.sectors * sector_bytes));
     command = scsi::write(extent.first, {&piece, 1});
   }
-  CO_ASSIGN(Reply reply, co_await run(command, lane, Order::after_resent_writes));
+  Result<Reply> answer = co_await run(command, lane, Order::after_resent_writes);
+  if (failed_with(answer, Code::fenced)) unflushed_.note_doubt(extent, {}, label);
+  CO_ASSIGN(Reply reply, std::move(answer));
   if (scsi::is_unsupported(reply) && lun_.lower_after_zeroing(means, extent.sectors)) {
     reached("write_same_rejected");
-    co_return co_await zero_once(extent, lane);  // all of it, for any part may be undone
+    co_return co_await zero_once(extent, lane, label);  // all of it, for any part may be undone
   }
   CO_TRY(scsi::to_status(reply, "zero part of the LUN"));
-  if (lane && !log(extent, {}, *lane)) CO_TRY(co_await flush(*lane));
+  if (lane && !log(extent, {}, *lane, label)) CO_TRY(co_await flush(*lane));
   co_return ok();
 }
 

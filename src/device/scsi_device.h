@@ -27,8 +27,8 @@ class ScsiDevice final : public Device {
   Task<Status> refresh_info() override;
 
   Task<Status> read(Sector first, Buffers into, Lane lane) override;
-  Task<Status> write(Sector first, Buffers from, Lane lane) override;
-  Task<Status> zero(std::span<const Extent> extents, Lane lane) override;
+  Task<Status> write(Sector first, Buffers from, Lane lane, Label label = {}) override;
+  Task<Status> zero(std::span<const Extent> extents, Lane lane, Label label = {}) override;
   Task<Status> unmap(std::span<const Extent> extents, Lane lane) override;
   Task<Status> flush(Lane lane) override;
   void save_writes_in(SavedWrites& saved) override { unflushed_.save_in(saved); }
@@ -65,17 +65,21 @@ class ScsiDevice final : public Device {
 
   bool fits_one_command(Buffers buffers) const;
   bool is_too_long(const Reply& reply, Buffers buffers);
-  Task<Status> transfer_in_parts(Direction direction, Sector first, Buffers buffers, Lane lane);
-  Task<Status> transfer_part(Direction direction, Sector first, std::vector<iovec> part, Lane lane);
+  Task<Status> transfer_in_parts(Direction direction, Sector first, Buffers buffers, Lane lane,
+                                 Label label = {});
+  Task<Status> transfer_part(Direction direction, Sector first, std::vector<iovec> part, Lane lane,
+                             Label label);
   Task<Status> read_once(Sector first, Buffers into, Lane lane);
-  Task<Status> write_once(Sector first, Buffers from, Lane lane);
+  Task<Status> write_once(Sector first, Buffers from, Lane lane, Label label);
   // With no lane, these are part of a resend: they wait for nothing and are not logged.
-  Task<Status> zero_extents(std::span<const Extent> extents, std::optional<Lane> lane);
-  Task<Status> zero_once(Extent extent, std::optional<Lane> lane);
+  Task<Status> zero_extents(std::span<const Extent> extents, std::optional<Lane> lane,
+                            Label label = {});
+  Task<Status> zero_once(Extent extent, std::optional<Lane> lane, Label label);
   Task<Result<Reply>> run(const Command& command, std::optional<Lane> lane, Order order);
 
   // scsi_device_cache.cc
-  bool log(Extent extent, Buffers data, Lane lane);  // false if only a flush can keep it
+  // False if only a flush can keep it.
+  bool log(Extent extent, Buffers data, Lane lane, Label label);
   Task<> watch_for_a_cache();
   Status judge_flush(const Reply& reply);
   void note_disturbance();

@@ -16,13 +16,13 @@ Task<Status> ScsiDevice::flush(Lane lane) {
   co_return ok();
 }
 
-bool ScsiDevice::log(Extent extent, Buffers data, Lane lane) {
+bool ScsiDevice::log(Extent extent, Buffers data, Lane lane, Label label) {
   if (!info().volatile_cache) return true;
   // Only a flush empties the log. If a later login said that there is no cache, none would come.
   if (guard("supposed_cache_is_kept")) lun_.rely_on_cache();
   // Once this host is drained, another may finish its recoveries, and others write there.
   const bool is_own = lane != Lane::recovery || !guard("recovery_writes_are_not_inherited");
-  const bool is_kept = unflushed_.add(extent, data, is_own);
+  const bool is_kept = unflushed_.add(extent, data, is_own, label);
   if (!is_kept) reached("no_room_to_save_a_write");
   flush_early_if_due();
   return is_kept || !guard("unsaved_write_is_flushed");

@@ -11,9 +11,9 @@ uint64_t UnflushedLog::cost(const Entry& entry) {
   return KiB + (entry.piece.data ? entry.piece.extent.sectors * sector_bytes : 0);
 }
 
-bool UnflushedLog::add(Extent extent, Buffers data, bool for_next_process) {
+bool UnflushedLog::add(Extent extent, Buffers data, bool for_next_process, Label label) {
   const bool to_be_saved = for_next_process && saved_;
-  const std::optional<Piece> saved = to_be_saved ? saved_->add(extent, data) : std::nullopt;
+  const std::optional<Piece> saved = to_be_saved ? saved_->add(extent, data, label) : std::nullopt;
   Entry& entry = entries_.emplace_back(saved.value_or(Piece{extent}));
   if (saved) {
     entry.saved_until = saved_->end();
@@ -24,6 +24,11 @@ bool UnflushedLog::add(Extent extent, Buffers data, bool for_next_process) {
   }
   memory_bytes_ += cost(entry);
   return saved || !to_be_saved;
+}
+
+void UnflushedLog::note_doubt(Extent extent, Buffers data, Label label) {
+  if (!saved_ || label == Label{} || !touches(extent)) return;
+  (void)saved_->add(extent, data, label, /*is_in_doubt=*/true);
 }
 
 void UnflushedLog::forget_before(Mark mark) {

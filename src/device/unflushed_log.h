@@ -18,7 +18,9 @@ class UnflushedLog {
   void save_in(SavedWrites& saved) { saved_ = &saved; }
 
   // With no `data`, zeros. False if the next process should have had it, and there was no room.
-  [[nodiscard]] bool add(Extent extent, Buffers data, bool for_next_process);
+  [[nodiscard]] bool add(Extent extent, Buffers data, bool for_next_process, Label label = {});
+  // For a write that may or may not have landed. It is never sent again.
+  void note_doubt(Extent extent, Buffers data, Label label);
 
   Mark end() const { return first_ + entries_.size(); }
   void forget_before(Mark mark);

@@ -10,7 +10,7 @@ Sector sector_of(Block block, uint64_t offset) {
 }  // namespace
 
 BlockIo::BlockIo(Session& session, Neighbours& neighbours, FileIndex file)
-    : session_(session), share_(neighbours, file) {}
+    : session_(session), label_(label_of(file)), share_(neighbours, file) {}
 
 Task<Status> BlockIo::read(Block block, uint64_t offset, Buffers into) {
   const Sector first = sector_of(block, offset);
@@ -30,7 +30,7 @@ Task<Status> BlockIo::write(Block block, uint64_t offset, Buffers from) {
   auto turn = co_await share_.take(total_bytes(from));
   Status status;
   if (is_whole_sectors(offset, total_bytes(from))) {
-    status = co_await session_.write(first, from, Lane::data);
+    status = co_await session_.write(first, from, Lane::data, label_);
   } else {
     status = co_await write_part_of_sectors(first, offset % sector_bytes, from);
   }
@@ -49,7 +49,7 @@ Task<Status> BlockIo::write_part_of_sectors(Sector first, uint64_t head, Buffers
     CO_TRY(co_await session_.read(first + last, std::span(sectors).last(sector_bytes), Lane::data));
   }
   gather(from, std::span(sectors).subspan(head, length));
-  co_return co_await session_.write(first, sectors, Lane::data);
+  co_return co_await session_.write(first, sectors, Lane::data, label_);
 }
 
 Task<Status> BlockIo::zero(Block block, uint64_t begin, uint64_t end) {
@@ -74,7 +74,7 @@ Task<Status> BlockIo::zero(std::span<const Block> blocks) {
 
 Task<Status> BlockIo::zero_sectors(std::span<const Extent> extents) {
   auto turn = co_await share_.take(0);
-  Status status = co_await session_.zero(extents, Lane::data);
+  Status status = co_await session_.zero(extents, Lane::data, label_);
   flush_due_ = true;
   co_return status;
 }

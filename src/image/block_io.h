@@ -13,6 +13,9 @@ inline bool is_whole_sectors(uint64_t offset, uint64_t length) {
   return (offset | length) % sector_bytes == 0;
 }
 
+inline Label label_of(FileIndex file) { return {file.value + 1}; }
+inline FileIndex file_of(Label label) { return {label.value - 1}; }
+
 class BlockIo {
  public:
   BlockIo(Session& session, Neighbours& neighbours, FileIndex file);
@@ -32,6 +35,7 @@ class BlockIo {
   Task<Status> zero_sectors(std::span<const Extent> extents);
 
   Session& session_;
+  const Label label_;
   FairShare share_;
   bool flush_due_ = false;
 };

@@ -119,6 +119,15 @@ Verdict judge(const Token& token, const Finding& disk, Occasion occasion);
 // Code::superseded. `rival` is the name of the host in the Finding.
 Error explain(Verdict verdict, std::string_view rival = "another host");
 
+// Why a guest is not resumed.
+struct Refusal {
+  FileId file;
+  Error error;
+
+  // Otherwise it is worth trying again.
+  bool is_final() const { return error.code == Code::superseded || error.code == Code::stale; }
+};
+
 // The token after its handle has seen `disk`, and after its host has given up the writer lease.
 Token having_seen(Token token, const Finding& disk);
 Token having_left(Token token, const Finding& disk);

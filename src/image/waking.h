@@ -13,11 +13,6 @@ namespace atsfs {
 
 class Membership;
 
-struct Refusal {
-  FileId file;
-  Error error;  // Code::superseded or Code::stale is final; after any other, try again
-};
-
 // No handle may be in two calls at once. Each may be closed meanwhile, which waits for this.
 Task<std::optional<Refusal>> wake(Membership& membership, std::vector<Handle*> handles,
                                   Occasion occasion);

@@ -7,6 +7,7 @@
 
 #include "serve/mount_table.h"
 #include "serve/readings.h"
+#include "serve/resume.h"
 
 namespace atsfs {
 namespace {
@@ -30,6 +31,11 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options)
       signals_(loop.context(), SIGTERM, SIGINT, SIGUSR2),
       stop_requested_(loop) {
   add_volume_commands(*this);
+  add_command("resume", make_resume_command(*this, [this] {
+                std::vector<StoppedDisk> disks;
+                for (const auto& service : services_) service->list_stopped_disks(disks);
+                return disks;
+              }));
 }
 
 Task<Status> Daemon::run() {
@@ -102,6 +108,7 @@ Task<Status> Daemon::start() {
 
 Task<Status> Daemon::stay_joined() {
   auto end_its_locks = [this](Incarnation fenced) {
+    for (const auto& service : services_) service->note_fence();
     for (const auto& [file, locks] : locks_) locks.lock()->drop_life(fenced);
   };
   Status status = co_await rejoiner_.stay_joined(end_its_locks);

@@ -33,6 +33,16 @@ class Host {
   virtual void add_command(std::string name, ControlCommand command) = 0;
 };
 
+// A guest's disk that fails every request.
+struct StoppedDisk {
+  int32_t process = 0;
+  FileId file;
+  bool is_suspended = true;  // else it only stands in the way of its guest's other disks
+  // Readies it for a resume in `volume`, without waiting.
+  std::function<Result<Handle*>(std::shared_ptr<Volume> volume)> attach;
+  std::function<void(const std::optional<Refusal>&)> conclude;  // may be empty
+};
+
 class Service {
  public:
   virtual ~Service() = default;
@@ -49,6 +59,10 @@ class Service {
   // The daemon is about to kill itself for a restart. It waits a few seconds for this at most, and
   // a real kill gives no warning, so nothing but comfort may depend on it.
   virtual Task<> prepare_for_restart() { co_return; }
+
+  virtual void note_fence() {}
+  // They are valid until the next wait or, once attached, until their resume has ended.
+  virtual void list_stopped_disks(std::vector<StoppedDisk>&) {}
 };
 
 }  // namespace atsfs

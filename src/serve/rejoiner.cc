@@ -68,8 +68,10 @@ Task<Status> Rejoiner::stay_joined(std::function<void(Incarnation)> on_fence) {
     if (stopping_) break;
     ++fences_;
     last_fence_ = reason.message;
-    spdlog::error("fenced: {}. Files that are open here now fail with EIO; restart their guests",
-                  reason.message);
+    spdlog::error(
+        "fenced: {}. Files that are open here now fail with EIO. Once this host has "
+        "rejoined, 'atsfs resume' gives guests back the images that nobody took",
+        reason.message);
     on_fence(life_->volume->incarnation());
     (void)co_await end_life(life_, false);
     CO_TRY(co_await rejoin());

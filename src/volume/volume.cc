@@ -12,6 +12,7 @@
 #include "volume/checkpointer.h"
 #include "volume/drain_verdict.h"
 #include "volume/grow.h"
+#include "volume/losses.h"
 #include "volume/replay.h"
 #include "volume/sweeper.h"
 
@@ -19,6 +20,7 @@ namespace atsfs {
 namespace {
 
 constexpr uint64_t ticks_between_superblocks = 4;
+constexpr size_t longest_path_shown = 4096;
 constexpr Duration tidying_before_unmount = 3s;
 
 }  // namespace
@@ -77,8 +79,9 @@ Task<Result<Replayed>> Volume::Parts::recover(Incarnation victim, Sequence tail,
 }
 
 Task<Status> Volume::Parts::join(HostIdentity identity) {
-  CO_TRY(co_await membership.join(identity));
   context.host = tag_of_host(session.geometry(), identity.name);
+  const FindLosses compare = std::bind_front(find_losses, std::ref(session), std::cref(registry), context.host);
+  CO_TRY(co_await membership.join(identity, compare));
   context.lineage = membership.lineage();
   const Sequence first = co_await adoption.take_up();
   co_return co_await journal.start(first);
@@ -218,6 +221,17 @@ Task<Result<FileId>> Volume::parent(FileId file) {
   co_return records.inode.parent;
 }
 
+Task<Result<std::string>> Volume::path_of(FileId file) {
+  std::string path;
+  while (file != root_directory && path.size() < longest_path_shown) {
+    CO_ASSIGN(FileRecords records, co_await read_file(parts_->session, file));
+    if (!records.is_linked()) co_return fail(file_is_gone());
+    path.insert(0, "/" + records.inode.name);
+    file = records.inode.parent;
+  }
+  co_return path;
+}
+
 Task<Result<std::unique_ptr<Handle>>> Volume::open(FileId file) {
   return parts_->images.open(file);
 }
@@ -229,6 +243,24 @@ std::unique_ptr<Handle> Volume::restore(const Token& token) {
 Task<Status> Volume::carry_on(Handle& handle) {
   const auto refusal = co_await wake(parts_->membership, {&handle}, Occasion::restart);
   co_return refusal ? fail(refusal->error) : ok();
+}
+
+Task<std::optional<Refusal>> Volume::resume(std::vector<Handle*> handles,
+                                            std::optional<Refusal> obstacle) {
+  std::vector<std::shared_ptr<Image>> former;  // a request that the fence ended may be returning
+  for (Handle* handle : handles) {
+    former.push_back(handle->move_to(parts_->image_for(handle->token())));
+    if (!obstacle && !handle->waking().is_free()) {
+      obstacle = {handle->id(), {Code::not_ready, "it is being closed or unlocked; try again"}};
+    }
+    if (!obstacle && !parts_->session.has(Feature::resume)) {
+      obstacle = {handle->id(),
+                  {Code::superseded,
+                   "this volume does not record who has held a file; 'atsfs upgrade' mends that"}};
+    }
+  }
+  if (obstacle) co_return obstacle;
+  co_return co_await wake(parts_->membership, std::move(handles), Occasion::resume);
 }
 
 Task<Result<OpenedFile>> Volume::create(FileId directory, std::string name, Ownership ownership,

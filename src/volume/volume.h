@@ -103,12 +103,18 @@ class Volume {
   Task<Result<Attributes>> change_attributes(FileId file, AttributeChanges changes);
   Task<Result<std::vector<DirectoryEntry>>> list(FileId directory);  // without "." and ".."
   Task<Result<FileId>> parent(FileId file);
+  Task<Result<std::string>> path_of(FileId file);  // for people
 
   Task<Result<std::unique_ptr<Handle>>> open(FileId file);
   // A suspended handle, from the token of an earlier incarnation of this host. No I/O.
   std::unique_ptr<Handle> restore(const Token& token);
   // Wakes such a handle after a restart, with its lease. If that fails, it stays suspended.
   Task<Status> carry_on(Handle& handle);
+  // After a fence: brings one guest's suspended handles into this incarnation, at once, and then
+  // wakes them all or none. None, if the caller knows an `obstacle`. Their last Volume must outlive
+  // this call.
+  Task<std::optional<Refusal>> resume(std::vector<Handle*> handles,
+                                      std::optional<Refusal> obstacle = std::nullopt);
   // Code::exists if the name is taken. The new handle holds the writer lease, as if it had written.
   Task<Result<OpenedFile>> create(FileId directory, std::string name, Ownership ownership,
                                   CommitNote* note = nullptr);

@@ -43,7 +43,7 @@ Task<Status> MemoryDevice::read(Sector first, Buffers into, Lane) {
   co_return ok();
 }
 
-Task<Status> MemoryDevice::write(Sector first, Buffers from, Lane) {
+Task<Status> MemoryDevice::write(Sector first, Buffers from, Lane, Label) {
   Bytes bytes(total_bytes(from));
   gather(from, bytes);
   const Extent extent{first, bytes.size() / sector_bytes};
@@ -53,7 +53,7 @@ Task<Status> MemoryDevice::write(Sector first, Buffers from, Lane) {
   co_return ok();
 }
 
-Task<Status> MemoryDevice::zero(std::span<const Extent> extents, Lane) {
+Task<Status> MemoryDevice::zero(std::span<const Extent> extents, Lane, Label) {
   for (const Extent& extent : extents) {
     CO_TRY(co_await reach(extent));
     if (on_change) on_change(extent, {});

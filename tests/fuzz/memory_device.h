@@ -35,8 +35,8 @@ class MemoryDevice final : public Device {
   std::vector<PathState> paths() const override { return {{"memory", true}}; }
   Task<Status> refresh_info() override { return reach({}); }
   Task<Status> read(Sector first, Buffers into, Lane) override;
-  Task<Status> write(Sector first, Buffers from, Lane) override;
-  Task<Status> zero(std::span<const Extent> extents, Lane) override;
+  Task<Status> write(Sector first, Buffers from, Lane, Label) override;
+  Task<Status> zero(std::span<const Extent> extents, Lane, Label) override;
   Task<Status> unmap(std::span<const Extent>, Lane) override { return reach({}); }
   Task<Status> flush(Lane) override { return reach({}); }
   void set_landmark(Landmark) override {}

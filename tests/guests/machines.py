@@ -27,6 +27,7 @@ class Disk:
     way: str
     format: str = "raw"
     options: str = ""  # for the file driver
+    stops: bool = False  # QEMU pauses the guest at an error, and retries at `cont`
 
     def __str__(self):
         return "-".join(filter(None, [self.way, self.format, self.options]))
@@ -36,7 +37,7 @@ class Disk:
             return ["-chardev", f"socket,id=export,path={socket},reconnect=1",
                     "-device", "vhost-user-blk-pci,id=disk,chardev=export,num-queues=2"]
         file = "".join(f",file.{option}" for option in filter(None, self.options.split(",")))
-        device = ["-device", "virtio-blk-pci,id=disk,drive=top"]
+        device = ["-device", "virtio-blk-pci,id=disk,drive=top" + ",werror=stop,rerror=stop" * self.stops]
         if self.way == "drive":
             return ["-drive", f"if=none,id=top,file={image},format={self.format},cache=none,"
                     f"discard=unmap{file}", *device]
@@ -174,11 +175,12 @@ class Fleet(contextlib.ExitStack):
     def target(self, host, disk, image="disk", arguments=(), **keywords):
         return self.launch(host, disk, image, ["-incoming", "defer", *arguments], **keywords)
 
-    def wake(self, host, disk, image="disk", **keywords):
+    def wake(self, host, disk, image="disk", arguments=(), **keywords):
         """Like boot(), for an image of the usual size, but from a saved guest: ten times cheaper."""
         kind = VHOST if disk.way == "vhost" else MOUNT
         saved = self._once(f"saved-{kind}", lambda path: self._save_idle_guest(host, kind, path))
-        machine = self.launch(host, disk, image, ["-incoming", f"exec:cat {saved}"], **keywords)
+        machine = self.launch(host, disk, image, ["-incoming", f"exec:cat {saved}", *arguments],
+                              **keywords)
         machine.wait_for_migration("completed")
         return machine
 

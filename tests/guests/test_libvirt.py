@@ -45,6 +45,8 @@ EXPORT = """<atsfs:exports xmlns:atsfs='urn:atsfs:libvirt'>
   <atsfs:export image='{image}' socket='{socket}' owner='libvirt-qemu'/>
 </atsfs:exports>"""
 
+RESUME = "<atsfs:resume xmlns:atsfs='urn:atsfs:libvirt' mountpoint='{}'/>"
+
 # libvirt rounds memory to a MiB, which tools/guest.py explains we must not have.
 EMULATOR = f"""#!/usr/bin/python3
 import os, sys
@@ -73,13 +75,16 @@ class Site:
                             "--format", "raw" if kind == "vhost" else "qcow2")
         self.hosts[1].virsh("pool-refresh", "vms")
 
-    def xml(self, host):
+    def xml(self, host, resumes=False):
         """The daemons share one machine, so each needs a socket of its own."""
         places = {"image": self.volume / "disk", "socket": host.host.directory / "disk.socket"}
         vhost = self.kind == "vhost"
+        metadata = EXPORT.format(**places) if vhost else ""
+        if resumes:
+            metadata = metadata.replace(" owner=", " hold='yes' owner=") + RESUME.format(self.volume)
         path = host.own / "guest.xml"
         path.write_text(DOMAIN.format(
-            metadata=EXPORT.format(**places) if vhost else "", boot=self.lab.directory,
+            metadata=metadata, boot=self.lab.directory,
             disk=VHOST_DISK.format(**places) if vhost else FILE_DISK, arguments=KERNEL_ARGUMENTS,
             memory_kib=MEMORY_MIB * 1024))
         return path
@@ -134,6 +139,18 @@ def test_pool_start_migrate_and_stop(make_site):
     assert not os.listxattr(image)
     wait_until(lambda: site.image()["holder"] is None, "the lease to be free")
     site.lab.check()
+
+
+@pytest.mark.parametrize("kind", ["file", "vhost"])
+def test_hook_resumes_a_guest_that_asks_for_it(make_site, kind):
+    site = make_site(kind)
+    first, second = site.hosts
+    first.virsh("create", site.xml(first, resumes=True))
+    wait_for_progress(first)
+    site.lab.atsfs("evict", second.host.mount, first.host.name)
+    first.host.wait_for_rejoin()
+    wait_until(lambda: "is resumed" in first.host.log_tail(), "the resume")
+    wait_for_progress(first)
 
 
 def test_libvirt_takes_a_plain_mount_for_unshared(make_site):

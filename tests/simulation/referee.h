@@ -56,6 +56,7 @@ class Referee {
   void note_new_file() { ++new_files_; }       // or its file table
 
   bool is_roomy() const { return is_roomy_; }
+  bool may_commands_fail() const { return commands_may_fail_; }
   bool is_disturbed() const { return is_disturbed_; }
 
   // --- Verdicts.

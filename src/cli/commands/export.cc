@@ -56,6 +56,9 @@ Action define(CLI::App& app) {
       ->type_name("USER");
   app.add_flag("--read-only", options->served.read_only,
                "Share the image with other readers, and keep writers off it");
+  app.add_flag(
+      "--hold", options->served.holds,
+      "If this host is fenced, keep requests waiting for 'atsfs resume' and do not fail them");
   add_duration_option(app, "--wait", options->served.wait,
                       "How long a starting guest waits for another to let go of the image (10s)");
   add_examples(app, {"atsfs export /srv/vms/web.raw --socket /run/web.sock --owner libvirt-qemu"});

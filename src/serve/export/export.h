@@ -12,7 +12,7 @@ class Export {
 
   Export(Host& host, RecordFile file, ExportRecord record);
 
-  const ImageDisk& disk() const { return disk_; }
+  ImageDisk& disk() { return disk_; }
   bool has_guest();
 
   Task<Status> start(Origin origin);

@@ -42,6 +42,7 @@ Json to_json(const ExportOptions& options) {
                {"image", options.image},
                {"socket", options.socket},
                {"read_only", options.read_only},
+               {"hold", options.holds},
                {"wait_nanoseconds", options.wait.count()}};
   if (options.owner) json["owner"] = {options.owner->user, options.owner->group};
   return json;
@@ -52,6 +53,7 @@ Result<ExportOptions> parse_options(const Json& json) try {
                         .image = json.at("image"),
                         .socket = json.at("socket"),
                         .read_only = json.at("read_only"),
+                        .holds = json.value("hold", false),
                         .wait = Duration(json.at("wait_nanoseconds").get<int64_t>())};
   if (json.contains("owner")) options.owner = {json["owner"].at(0), json["owner"].at(1)};
   return options;
@@ -81,7 +83,8 @@ Result<ExportRecord> RecordFile::load() const try {
       .connected = json.at("connected"),
       .arrival = {json.value("ran_on_at_arrival", ""), {json.value("holder_at_arrival", 0U)}},
       .refusal = json.at("refusal"),
-      .dead = json.at("dead")};
+      .dead = json.at("dead"),
+      .resume_was_refused = json.value("resume_was_refused", false)};
   ASSIGN(record.options, parse_options(json));
   if (json.contains("token")) record.token = load_token(json["token"]);
   if (!record.token && (json.contains("token") || json.contains("tenure"))) {
@@ -102,7 +105,8 @@ Status RecordFile::save(const ExportRecord& record) const {
                {"ran_on_at_arrival", record.arrival.ran_on},
                {"holder_at_arrival", record.arrival.holder.value},
                {"refusal", record.refusal},
-               {"dead", record.dead}});
+               {"dead", record.dead},
+               {"resume_was_refused", record.resume_was_refused}});
   if (record.token) json["token"] = atsfs::save(*record.token);
   std::error_code ignored;
   fs::create_directory(path_.parent_path(), ignored);

@@ -15,7 +15,8 @@ struct ExportOptions {
   std::string image;  // its path when it was exported, for people
   std::string socket;
   bool read_only = false;
-  Duration wait{};  // for another holder to let go
+  bool holds = false;  // its guest's requests wait for a resume, in place of failing at a fence
+  Duration wait{};     // for another holder to let go
   std::optional<SocketOwner> owner;
 
   bool operator==(const ExportOptions&) const = default;
@@ -40,7 +41,8 @@ struct ExportRecord {
   Arrival arrival;
   std::optional<Token> token;  // once its guest has run
   std::string refusal;         // why every request of this guest fails
-  bool dead = false;           // and of any other, until the image is exported anew
+  bool dead = false;           // and of any other, until the image is exported anew or resumed
+  bool resume_was_refused = false;
 
   bool is_holding() const { return token && !token->has_handed_over; }
 };

@@ -59,6 +59,13 @@ class ExportService final : public Service {
     co_await settling.wait_until_fewer_than(1);
   }
 
+  void note_fence() override {
+    for (auto& [socket, served] : exports_) served->disk().look_around();
+  }
+  void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
+    for (auto& [socket, served] : exports_) served->disk().list_if_stopped(disks);
+  }
+
  private:
   fs::path directory() const { return host_.run_directory() / "exports"; }
 

@@ -27,7 +27,7 @@ ImageDisk::ImageDisk(Host& host, RecordFile file, ExportRecord record)
 
 Json ImageDisk::describe() const {
   Json json = to_json(record_.options);
-  json.update({{"state", state_of(record_)},
+  json.update({{"state", holds_requests() ? "holding" : state_of(record_)},
                {"guest_process", record_.connected ? Json(record_.guest.id) : Json()},
                {"problem", record_.connected || record_.dead ? record_.refusal : ""},
                {"last_claim_nanoseconds", last_claim_.count()},
@@ -69,7 +69,7 @@ Task<> ImageDisk::connect(Process guest) {
   if (is_new) {
     record_.guest = guest;
     record_.token.reset();
-    has_run_on_ = write_through_ = false;
+    has_run_on_ = write_through_ = record_.resume_was_refused = false;
     flushed_changes_ = changes_;
     if (!record_.dead) record_.refusal.clear();
   }
@@ -90,13 +90,19 @@ Task<> ImageDisk::disconnect() {
 
 Task<> ImageDisk::close() {
   if (!hold_) co_return;
-  if (record_.is_holding() && has_unflushed_writes()) (void)co_await sync();
+  if (record_.is_holding() && has_unflushed_writes() && !record_.dead) (void)co_await sync();
   record_.size = size();
   std::unique_ptr<ImageHold> closing = std::move(hold_);
   co_await closing->close();
 }
 
+void ImageDisk::begin_leaving() {
+  leaving_ = true;
+  hold_may_end_.notify_all();
+}
+
 void ImageDisk::look_around() {
+  hold_may_end_.notify_all();  // its guest may have ended
   if (!hold_) return;
   if (hold_->volume().is_fenced()) {
     hold_->unlock();
@@ -138,7 +144,10 @@ std::unique_ptr<ImageHold> ImageDisk::restore_hold() const {
 void ImageDisk::refuse(const Error& reason) {
   if (!record_.refusal.empty()) return;
   record_.refusal = reason.message;
-  spdlog::error("{}: its guest gets I/O errors from now on, and must be stopped: {}", name(),
+  spdlog::error("{}: its guest {}: {}", name(),
+                holds_requests() ? "waits for 'atsfs resume'"
+                : is_suspended() ? "gets I/O errors until 'atsfs resume'"
+                                 : "gets I/O errors from now on, and must be stopped",
                 reason.message);
   save();
 }

@@ -5,7 +5,8 @@
 // - No request reaches the image unless the record says that this guest holds it.
 // - The record is saved before what it describes matters: a hold before its first request, and
 //   its end before the release.
-// - A refusal is for good. The guest's memory no longer matches the disk.
+// - A refusal is for good, for the guest's memory no longer matches the disk. Only a resume lifts
+//   one, and only that of a guest which held the image when its host was fenced.
 #pragma once
 
 #include "serve/export/export_record.h"
@@ -31,13 +32,16 @@ class ImageDisk final : public Disk {
   // Now and then: notices a fence or a new size even while the guest is idle.
   void look_around();
   // From here on, the record stays as the next daemon needs it.
-  void begin_leaving() { leaving_ = true; }
+  void begin_leaving();
+  void list_if_stopped(std::vector<StoppedDisk>& disks);
   // Lets the image go. No request may be running.
   Task<> close();
 
   std::string name() const override { return record_.options.image; }
   std::string serial() const override;
-  uint64_t size() const override { return hold_ ? hold_->handle().size() : record_.size; }
+  uint64_t size() const override {
+    return hold_ && hold_->handle().check_awake() ? hold_->handle().size() : record_.size;
+  }
   bool is_read_only() const override { return record_.options.read_only; }
   bool writes_through() const override { return write_through_; }
   Task<Status> set_write_through(bool on) override;
@@ -51,6 +55,10 @@ class ImageDisk final : public Disk {
 
  private:
   bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
+  bool is_suspended() const;
+  bool holds_requests() const;
+  Result<Handle*> attach();
+  void conclude(const std::optional<Refusal>& refusal);
   Task<Status> open();
   std::unique_ptr<ImageHold> restore_hold() const;
   Task<Status> claim(RingMark rings);
@@ -64,6 +72,8 @@ class ImageDisk final : public Disk {
   void save();
   // The time at which the request starts, if it may.
   Result<Instant> admit() const;
+  template <typename T, typename Request>
+  Task<Status> serve(Operation operation, uint64_t bytes, Request request);
   Status account(Operation operation, uint64_t bytes, Instant started, Status status);
 
   Host& host_;
@@ -75,6 +85,7 @@ class ImageDisk final : public Disk {
   std::string ran_on_;       // the note, as last read
   bool has_run_on_ = false;  // this guest, after a stop
   bool leaving_ = false;
+  Signal hold_may_end_{host_.loop()};
   uint64_t changes_ = 0, flushed_changes_ = 0;
   Duration last_claim_{}, last_hand_over_{};
 };

@@ -21,15 +21,20 @@ ByteLock ImageHold::lock_on(ByteRange range, bool exclusive, pid_t guest) const 
 
 // As QEMU does it: a shared lock says what we do, and a probe for an exclusive one finds the
 // others.
-Task<Status> ImageHold::take(Access access, pid_t guest) {
+Status ImageHold::lock(Access access, pid_t guest) {
   bool writing = access == Access::exclusive;
   std::optional<ByteLock> rival = locks_->conflict_with(lock_on(qemu_writes, true, guest));
   if (!rival) rival = locks_->conflict_with(lock_on(qemu_forbids_writers, writing, guest));
   if (rival && guard("export_respects_local_locks")) {
-    co_return fail(Code::busy, "another guest on this host is using the image");
+    return fail(Code::busy, "another guest on this host is using the image");
   }
   if (writing) locks_->lock(lock_on(qemu_writes, false, guest));
   locks_->lock(lock_on(qemu_forbids_writers, false, guest));
+  return ok();
+}
+
+Task<Status> ImageHold::take(Access access, pid_t guest) {
+  CO_TRY(lock(access, guest));
   Status status = co_await handle_->set_access(access);
   if (status) {
     const std::shared_ptr<FileLocks> locks = volume_->locks(*handle_, locks_);

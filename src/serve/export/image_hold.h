@@ -18,6 +18,7 @@ class ImageHold {
 
   // Code::busy if a guest here or on another host stands in the way.
   Task<Status> take(Access access, pid_t guest);
+  Status lock(Access access, pid_t guest);  // only the part of that which keeps this host's out
   Task<Status> release();
   // By itself, only after a fence, which has ended the lease.
   void unlock();

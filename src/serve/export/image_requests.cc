@@ -19,32 +19,44 @@ Status ImageDisk::account(Operation operation, uint64_t bytes, Instant started, 
   return status;
 }
 
+// `request(handle)` is made once, unless the export holds requests across a fence.
+template <typename T, typename Request>
+Task<Status> ImageDisk::serve(Operation operation, uint64_t bytes, Request request) {
+  for (;;) {
+    while (record_.dead && holds_requests()) co_await hold_may_end_.wait();
+    CO_ASSIGN(const Instant started, admit());
+    const uint64_t covered = changes_;
+    Result<T> result = co_await request(hold_->handle());
+    if constexpr (!std::is_void_v<T>) {
+      if (result && *result < bytes)
+        result = fail(Code::io, "the image has shrunk under the guest");
+    }
+    if (result && operation == Operation::sync) {
+      flushed_changes_ = std::max(flushed_changes_, covered);
+    }
+    Status status = account(operation, bytes, started, result ? ok() : fail(result.error()));
+    if (!failed_with(status, Code::fenced) || !holds_requests()) co_return status;
+  }
+}
+
 Task<Status> ImageDisk::read(uint64_t offset, Buffers into) {
-  CO_ASSIGN(Instant started, admit());
-  uint64_t wanted = total_bytes(into);
-  Result<uint64_t> bytes = co_await hold_->handle().read(offset, into);
-  if (bytes && *bytes < wanted) bytes = fail(Code::io, "the image has shrunk under the guest");
-  co_return account(Operation::read, wanted, started, bytes ? ok() : fail(bytes.error()));
+  return serve<uint64_t>(Operation::read, total_bytes(into),
+                         [=](Handle& image) { return image.read(offset, into); });
 }
 
 Task<Status> ImageDisk::write(uint64_t offset, Buffers from) {
-  CO_ASSIGN(Instant started, admit());
-  Status status = co_await hold_->handle().write(offset, from);
-  co_return account(Operation::write, total_bytes(from), started, std::move(status));
+  return serve<void>(Operation::write, total_bytes(from),
+                     [=](Handle& image) { return image.write(offset, from); });
 }
 
 Task<Status> ImageDisk::zero(uint64_t offset, uint64_t length, ZeroMode mode) {
-  CO_ASSIGN(Instant started, admit());
-  Status status = co_await hold_->handle().zero(offset, length, mode, /*keep_size=*/true);
-  co_return account(Operation::discard, length, started, std::move(status));
+  return serve<void>(Operation::discard, length, [=](Handle& image) {
+    return image.zero(offset, length, mode, /*keep_size=*/true);
+  });
 }
 
 Task<Status> ImageDisk::sync() {
-  CO_ASSIGN(Instant started, admit());
-  uint64_t covered = changes_;
-  Status status = co_await hold_->handle().sync();
-  if (status) flushed_changes_ = std::max(flushed_changes_, covered);
-  co_return account(Operation::sync, 0, started, std::move(status));
+  return serve<void>(Operation::sync, 0, [](Handle& image) { return image.sync(); });
 }
 
 Task<Status> ImageDisk::set_write_through(bool on) {

@@ -154,6 +154,16 @@ std::shared_ptr<Search> begin_search(pid_t thread, uid_t user, uint64_t inode,
 
 }  // namespace
 
+// Unlike the files that find_call() reads, this one waits for nothing that the thread holds.
+pid_t process_of(pid_t thread) {
+  constexpr std::string_view field = "Tgid:";
+  std::ifstream file(fmt::format("/proc/{}/status", thread));
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(field)) return pid_t(std::strtol(&line[field.size()], nullptr, 10));
+  }
+  return 0;
+}
+
 // Reading /proc waits for a caller's exec, and reading its memory for its pages. Either may be
 // waiting for us. So a thread reads them, and nobody waits for that thread.
 Task<Call> find_call(Runtime& runtime, pid_t thread, uid_t user, uint64_t inode,

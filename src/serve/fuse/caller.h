@@ -26,4 +26,7 @@ Task<Call> find_call(Runtime& runtime, pid_t thread, uid_t user, uint64_t inode,
 // Before Linux 6.9, every write through a descriptor with O_APPEND is an append.
 bool kernel_has_no_append_flag();
 
+// 0 if it is hidden from us. All such processes then count as one.
+pid_t process_of(pid_t thread);
+
 }  // namespace atsfs::fuse

@@ -111,6 +111,11 @@ class FuseService final : public Service {
     co_await filesystem_->files.close_all();
   }
 
+  void note_fence() override { filesystem_->files.note_fence(); }
+  void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
+    filesystem_->files.list_stopped_disks(disks);
+  }
+
  private:
   // The kernel knows files by their ids on the old volume.
   Status give_up_inherited_mount() {

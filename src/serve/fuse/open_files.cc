@@ -75,7 +75,7 @@ Task<> OpenFiles::carry_on() {
 Task<> OpenFiles::wake(Opening& opening) {
   const Status woken = co_await opening.volume->carry_on(*opening.handle);
   if (woken) co_return;
-  spdlog::error("inode {} is open in process {}, and fails from now on: {}",
+  spdlog::error("inode {} is open in process {}, and fails unless it is resumed: {}",
                 opening.handle->id().inode_number(), opening.handle->token().process,
                 woken.error().message);
 }
@@ -179,6 +179,27 @@ Opening* OpenFiles::find_unnamed(FileId id) {
     if (opening.marks.unnamed && !opening.closing) return &opening;
   }
   return nullptr;
+}
+
+void OpenFiles::note_fence() {
+  for (auto& [id, file] : files_) {
+    for (Opening& opening : file.openings) {
+      if (!opening.closing) opening.handle->note_fence();
+    }
+  }
+}
+
+void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks) {
+  for (auto& [id, file] : files_) {
+    for (Opening& opening : file.openings) {
+      if (opening.closing || !opening.handle->is_suspended()) continue;
+      auto attach = [&opening, former = opening.volume](std::shared_ptr<Volume> volume) {
+        opening.volume = std::move(volume);
+        return opening.handle.get();
+      };
+      disks.push_back({.process = opening.handle->token().process, .file = id, .attach = attach});
+    }
+  }
 }
 
 void OpenFiles::wake_lock_waiters() {

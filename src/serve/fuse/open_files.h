@@ -101,6 +101,8 @@ class OpenFiles {
   Opening& at(OpeningId id);
   Opening* find_unnamed(FileId id);
   void wake_lock_waiters();
+  void note_fence();
+  void list_stopped_disks(std::vector<StoppedDisk>& disks);
   LockQuota& lock_quota() { return lock_quota_; }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <linux/fuse.h>
 
+#include "serve/fuse/caller.h"
+
 namespace atsfs::fuse {
 namespace {
 
@@ -93,6 +95,7 @@ Task<Status> Request::reply_opened(Opening& opening, const Attributes* created) 
     fuse_entry_out entry;
     fuse_open_out open;
   };
+  opening.handle->set_process(process_of(fuse_req_ctx(raw)->pid));
   fuse_open_out open{.fh = opening.id().value,
                      .open_flags = FOPEN_DIRECT_IO | parallel_direct_writes};
   if (created) note_entry(filesystem, *created);

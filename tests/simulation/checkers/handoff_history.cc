@@ -35,6 +35,12 @@ bool HandoffHistory::may_be_source(const Handoff& handoff, const std::string& ho
   });
 }
 
+bool HandoffHistory::has_rival(FileId file, const std::string& host, Moment since) const {
+  return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+    return attempt.host != host && attempt.file == file && attempt.when.ended > since;
+  });
+}
+
 void HandoffHistory::check_granted(FileId file, const std::string& host, Interval request) const {
   for (const Handoff& handoff : handoffs_) {
     if (handoff.file != file || handoff.when.ended > request.began) continue;

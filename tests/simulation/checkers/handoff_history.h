@@ -36,6 +36,8 @@ class HandoffHistory {
   Handoff& begin(Handoff handoff) { return handoffs_.emplace_back(std::move(handoff)); }
   // `host` had the writer's lease at some time during `request`.
   void check_granted(FileId file, const std::string& host, Interval request) const;
+  // Whether another host than `host` may have taken that lease after `since`.
+  bool has_rival(FileId file, const std::string& host, Moment since) const;
 
  private:
   bool may_have_lapsed(const Handoff& handoff, Moment now) const;

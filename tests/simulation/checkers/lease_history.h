@@ -21,6 +21,7 @@ class LeaseHistory {
   explicit LeaseHistory(std::string name) : name_(std::move(name)) {}
 
   Hold& begin(Hold hold) { return holds_.emplace_back(hold); }
+  const std::deque<Hold>& holds() const { return holds_; }
   // `life` had the lease at some time during `request`.
   void check_granted(const Fate& life, bool writable, Interval request) const;
   // `heir` says that it has whatever lease `dead` had when it crashed, and that it never lapsed.

@@ -28,8 +28,9 @@ struct Machine {
   DeviceOptions device;
   MountOptions mount;
   std::unique_ptr<HeapMemory> memory;  // its run directory
-  std::vector<Life*> mounted;          // every life that has got that far
-  int evictions_running = 0;           // each may hit a life that has yet to begin
+  bool has_damaged_memory = false;
+  std::vector<Life*> mounted;  // every life that has got that far
+  int evictions_running = 0;   // each may hit a life that has yet to begin
 };
 
 class Life {

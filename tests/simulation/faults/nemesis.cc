@@ -186,6 +186,7 @@ void Nemesis::restart(Life& life) {
 
 // In the will, in the ends of the saved writes, or among the first of those.
 void Nemesis::damage_memory(Machine& machine) {
+  machine.has_damaged_memory = true;
   const uint64_t start = dice_.pick<uint64_t>(
       {0, SavedWrites::bytes_left_to_owner, LastingMemory::always_backed_bytes});
   const uint64_t place = start + dice_.spread(1, 4 * KiB) - 1;

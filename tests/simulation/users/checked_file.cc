@@ -272,6 +272,12 @@ void CheckedFile::pin_size() {
   edit.succeeded = true;
 }
 
+void CheckedFile::note_woken(Access access, Moment began) {
+  access_ = access;
+  note_granted(access != Access::shared, {began, referee_.now()}, Releases{});
+  if (access != Access::shared) pin_size();
+}
+
 void CheckedFile::note_handoff() {
   if (access_ != Access::exclusive && hold_ && hold_->writable) end_hold();
 }

@@ -40,6 +40,9 @@ class CheckedFile {
 
   // The handle came from a create, so it holds the lease.
   void note_created(Moment began) { note_granted(true, {began, referee_.now()}, Releases{}); }
+  // The handle is from an earlier life, and has its lease back. With Access::none, as a writer.
+  void note_woken(Access access, Moment began);
+  std::unique_ptr<Handle> take_handle() { return std::move(handle_); }
   // A handoff is about to take the lease from handles that only wrote.
   void note_handoff();
   // It asks for a lock. From now on any lock call may end its lease, and it expects other writers.

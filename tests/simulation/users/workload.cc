@@ -37,7 +37,8 @@ Workload::Workload(Referee& referee, Dice& dice, WorkloadOptions options)
       options_(options),
       wound_down_(referee.cluster().world()),
       users_(referee.cluster().world()),
-      lock_users_(referee, options.longest_rest) {
+      lock_users_(referee, options.longest_rest),
+      guests_(referee, options.longest_rest) {
   for (const Kind& kind : kinds) {
     bool is_left_out = !kind.is_essential && dice.one_in(3);
     weights_.push_back(is_left_out ? 0 : kind.weight * dice.spread(1, 8));
@@ -56,12 +57,14 @@ void Workload::begin_on(Life& life) {
   desk.users += options_.users_per_host;
   for (size_t user = 0; user < options_.users_per_host; ++user) users_.spawn(work(desk));
   lock_users_.begin_on(life);
+  guests_.begin_on(life);
 }
 
 void Workload::wind_down() {
   is_winding_down_ = true;
   wound_down_.notify_all();
   lock_users_.wind_down();
+  guests_.wind_down();
 }
 
 Task<> Workload::work(Desk& desk) {

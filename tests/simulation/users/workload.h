@@ -5,6 +5,7 @@
 
 #include "tests/simulation/dice.h"
 #include "tests/simulation/users/client.h"
+#include "tests/simulation/users/guests.h"
 #include "tests/simulation/users/lock_users.h"
 
 namespace atsfs::sim {
@@ -30,7 +31,9 @@ class Workload {
   void carry_on(const Life& dead, Life& heir) { users_.spawn(reopen(dead, heir)); }
   // Users finish their requests and close their files.
   void wind_down();
-  bool is_idle() const { return users_.running() == 0 && lock_users_.is_idle(); }
+  bool is_idle() const {
+    return users_.running() == 0 && lock_users_.is_idle() && guests_.is_idle();
+  }
   LockUsers& lock_users() { return lock_users_; }
 
  private:
@@ -102,6 +105,7 @@ class Workload {
   Signal wound_down_;
   TaskGroup users_;
   LockUsers lock_users_;
+  Guests guests_;
 };
 
 }  // namespace atsfs::sim

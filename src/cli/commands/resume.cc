@@ -1,0 +1,77 @@
+#include "cli/command.h"
+#include "cli/report.h"
+#include "serve/mount_table.h"
+
+namespace atsfs::cli {
+namespace {
+
+struct Options {
+  std::string target;
+  bool list = false, json = false;
+};
+
+void print_for_people(const Json& guests) {
+  if (guests.empty()) return say("No guest here is waiting to be resumed.\n");
+  Table table{{"PROCESS", "STATE", "FILES", "PROBLEM"}};
+  std::set<std::string> states;
+  for (const Json& guest : guests) {
+    std::string files;
+    for (const Json& file : guest["files"]) {
+      files += (files.empty() ? "" : " ") + printable(file["path"]);
+    }
+    table.push_back({guest["process"].dump(), guest["state"], files, printable(guest["problem"])});
+    states.insert(guest["state"].get<std::string>());
+  }
+  print_table(table);
+  if (states.contains("resumed")) {
+    say("\nLet each resumed guest run: 'cont' in QEMU's monitor, or 'virsh resume'.\n");
+  }
+  if (states.contains("refused")) say("\nA refused guest must be ended, and started again.\n");
+}
+
+// The path of an image cannot be looked up until the host has rejoined.
+Result<Json> ask_daemon(const Options& options) {
+  Json request = {{"command", "resume"}, {"list", options.list}};
+  ASSIGN(const MountEntry mount, find_mount(options.target));
+  std::error_code ignored;
+  if (!std::filesystem::equivalent(options.target, mount.mountpoint, ignored) &&
+      std::filesystem::absolute(options.target).lexically_normal() / "" != mount.mountpoint / "") {
+    ASSIGN(request["inode"], file_at(options.target));
+  }
+  return call_daemon(options.target, request);
+}
+
+Result<int> run(const Options& options) {
+  ASSIGN(const Json guests, ask_daemon(options));
+  if (options.json) {
+    OrderedJson rows = OrderedJson::array();
+    for (const Json& guest : guests) {
+      rows.push_back({{"process", guest["process"]},
+                      {"state", guest["state"]},
+                      {"files", guest["files"]},
+                      {"problem", text_or_null(guest["problem"])}});
+    }
+    print_json({{"guests", rows}});
+  } else {
+    print_for_people(guests);
+  }
+  auto is_resumed = [](const Json& guest) { return guest["state"] == "resumed"; };
+  return options.list || std::all_of(guests.begin(), guests.end(), is_resumed) ? 0 : 1;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("TARGET", options->target,
+                 "An image, for the guests that use it, or the mountpoint, for all on this host")
+      ->required();
+  app.add_flag("--list", options->list, "Only show the guests that are waiting");
+  app.add_flag("--json", options->json, "Print JSON");
+  add_examples(app, {"atsfs resume /srv/vms", "atsfs resume /srv/vms/web.raw"});
+  return [options] { return run(*options); };
+}
+
+const Command command("resume", "After a takeover, give guests back the images that nobody took",
+                      define);
+
+}  // namespace
+}  // namespace atsfs::cli

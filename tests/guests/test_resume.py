@@ -1,0 +1,184 @@
+"""After a takeover, the guests whose images nobody took go on, and the others never do."""
+
+import contextlib
+import errno
+import fcntl
+import json
+import os
+import subprocess
+
+import pytest
+from machines import IO_ERROR, MOUNT, VHOST, Disk
+from processes import wait_until
+
+STOPPING = Disk("drive", stops=True)
+STALE_WINDOW = "3s"
+WRITE = "echo {} | dd of=/dev/vda bs=512 conv=sync oflag=direct"
+FLUSH = "sync /dev/vda"
+
+
+def resume(lab, target, *options):
+    """The exit code, and each guest by its process."""
+    done = lab.atsfs("resume", target, "--json", *options, check=False)
+    return done.returncode, {guest["process"]: guest for guest in json.loads(done.stdout)["guests"]}
+
+
+def evict_and_rejoin(lab):
+    host, peer = lab.hosts
+    lab.atsfs("evict", peer.mount, host.name)
+    host.wait_for_rejoin()
+
+
+def lock_as_qemu(image):
+    with open(image, "rb") as file:
+        fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 101)
+        fcntl.lockf(file, fcntl.LOCK_UN, 1, 101)
+
+
+def wait_until_stopped(machine):
+    if machine.disk.way == "vhost":
+        wait_until(lambda: machine.export()["state"] == "holding", "the export to hold")
+    else:
+        wait_until(lambda: machine.status() == "io-error", "QEMU to pause")
+
+
+@pytest.mark.parametrize("disk", [STOPPING, VHOST], ids=str)
+@pytest.mark.parametrize("fault", ["stall", "pause"])
+def test_neighbours_resume_and_the_guest_that_was_started_elsewhere_does_not(make_fleet, disk, fault):
+    fleet = make_fleet(stale_window=STALE_WINDOW, cache="volatile")
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    for image in ("moved", "stays"):
+        fleet.create_image(disk, image)
+    old, neighbour = (fleet.wake(host, disk, image, export_options=["--hold"]).start_load()
+                      for image in ("moved", "stays"))
+
+    lab.san.fault("stall", host=host.name) if fault == "stall" else host.pause()
+    wait_until(lambda: peer.counters()["takeovers"], "the takeover")
+    new = fleet.wake(peer, disk, "moved")
+    new.verify(old.synced())
+    new.run("blkdiscard /dev/vda")
+    new.start_load()
+    lab.san.clear()
+    host.resume()
+    host.wait_for_rejoin()
+    for machine in (old, neighbour):
+        wait_until_stopped(machine)
+
+    code, guests = resume(lab, host.mount)
+    assert code == 1 and guests[neighbour.process.pid]["state"] == "resumed", guests
+    refused = guests[old.process.pid]
+    assert refused["state"] == "refused" and f"/moved: {peer.name} has held" in refused["problem"]
+    for machine in (old, neighbour):
+        machine.qmp("cont")
+    if disk.way == "vhost":
+        old.wait_for(IO_ERROR)
+    else:
+        wait_until_stopped(old)
+    for machine in (neighbour, new):
+        machine.wait_for_progress().finish_load()
+    new.kill()
+    assert resume(lab, host.mount / "moved")[1][old.process.pid]["state"] == "refused"
+    lab.check()
+
+
+def test_a_guest_resumes_with_all_of_its_disks_or_with_none(make_fleet):
+    """One disk is exported, and the other is an overlay on the mount with a backing image."""
+    fleet = make_fleet()
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    fleet.create_image(VHOST)
+    base = fleet.create_image(MOUNT, "base")
+    overlay = fleet.create_image(Disk("drive", "qcow2"), "overlay", backing=base)
+    machine = fleet.wake(host, VHOST, arguments=["-drive", f"if=none,file={overlay},cache=none"])
+    machine.run(WRITE.format("first"))
+    evict_and_rejoin(lab)
+    assert machine.attempt(WRITE.format("failed"))[0] != 0
+    assert resume(lab, host.mount, "--list")[1][machine.process.pid]["state"] == "suspended"
+    assert machine.export()["state"] == "dead"
+
+    code, guests = resume(lab, overlay)
+    assert code == 0
+    paths = {file["path"] for file in guests[machine.process.pid]["files"]}
+    assert paths == {"/disk", "/overlay", "/base"}
+    machine.run("dd if=/dev/vda count=1 iflag=direct | grep -q first")
+    machine.run(f"{WRITE.format('second')} && {FLUSH}")
+    with pytest.raises(OSError):
+        lock_as_qemu(peer.mount / "base")
+    assert resume(lab, host.mount) == (0, {})
+
+    evict_and_rejoin(lab)
+    lock_as_qemu(peer.mount / "base")
+    code, guests = resume(lab, host.mount / "disk")
+    assert code == 1 and f"/base: {peer.name} has held" in guests[machine.process.pid]["problem"]
+    assert machine.attempt(WRITE.format("third"))[0] != 0
+    for image in ("disk", "overlay"):
+        lock_as_qemu(peer.mount / image)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_unflushed_writes_of_a_killed_daemon_are_compared(make_fleet, is_lost):
+    fleet = make_fleet(cache="volatile")
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    fleet.create_image(VHOST)
+    machine = fleet.wake(host, VHOST)
+    machine.run(WRITE.format("earlier"))
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    machine.run(WRITE.format("unflushed"))
+    host.kill()
+    if is_lost:
+        lab.san.fault("power-cut", lose="everything")
+    lab.atsfs("evict", peer.mount, host.name)
+    host.start()
+    assert machine.attempt(FLUSH)[0] != 0
+
+    done = lab.atsfs("resume", host.mount, check=False)
+    if is_lost:
+        assert done.returncode == 1 and "may have lost writes" in done.stdout
+        assert machine.attempt(FLUSH)[0] != 0
+    else:
+        assert done.returncode == 0, done.stdout
+        machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
+        host.restart()
+        machine.run(f"{WRITE.format('later')} && {FLUSH}")
+
+
+def test_held_requests_end_with_their_guest(make_fleet):
+    fleet = make_fleet()
+    fleet.create_image(VHOST)
+    machine = fleet.wake(fleet.lab.hosts[0], VHOST, export_options=["--hold"]).start_load()
+    evict_and_rejoin(fleet.lab)
+    wait_until_stopped(machine)
+    machine.kill()
+    wait_until(lambda: machine.export()["guest_process"] is None, "the session to end")
+
+
+def close_whatever_it_says(file):
+    with contextlib.suppress(OSError):
+        file.close()
+
+
+@pytest.mark.parametrize("lock", ["flock", "fcntl", "given up"])
+def test_a_handle_whose_lock_ended_is_never_resumed(make_lab, lock):
+    lab = make_lab(hosts=2)
+    with contextlib.ExitStack() as stack:
+        file = open(lab.hosts[0].mount / "file", "w+b", buffering=0)
+        stack.callback(close_whatever_it_says, file)
+        take = fcntl.lockf if lock == "fcntl" else fcntl.flock
+        take(file, fcntl.LOCK_EX)
+        file.write(b"data")
+        if lock == "given up":
+            take(file, fcntl.LOCK_UN)
+        evict_and_rejoin(lab)
+        with pytest.raises(OSError) as failure:
+            os.pread(file.fileno(), 4, 0)
+        assert failure.value.errno == errno.EIO
+        if lock == "given up":
+            assert resume(lab, lab.hosts[0].mount)[0] == 0
+            assert os.pread(file.fileno(), 4, 0) == b"data"
+            return
+        for _ in range(2):
+            assert "its lock" in resume(lab, lab.hosts[0].mount)[1][os.getpid()]["problem"]
+            with pytest.raises(OSError):
+                take(file, fcntl.LOCK_UN)
+        with pytest.raises(OSError):
+            file.write(b"more")
+        subprocess.run(["flock", "-n", lab.hosts[1].mount / "file", "true"], check=True)

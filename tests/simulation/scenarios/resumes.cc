@@ -1,0 +1,281 @@
+// A peer takes a host over while its guests have unflushed writes, and the host comes back. Guest
+// checks whatever is woken or refused.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+#include "tests/simulation/users/checked_locks.h"
+#include "tests/simulation/users/guest.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+using san::Operation;
+
+class Story : public Stage {
+ public:
+  explicit Story(uint64_t seed, size_t hosts = 2) : Stage(small_cluster(seed, hosts)) {}
+
+  // On host 0, with two blocks that are checkpointed.
+  Guest& start_guest(std::string image) {
+    Guest& guest = guests_.emplace_back(referee, life(0));
+    must(guest.attach(client(0), in_root(std::move(image)), Access::exclusive));
+    populate(guest.disk(0), 0, 2);
+    cluster.run_for(2s);
+    return guest;
+  }
+
+  // The daemon lives, but nothing more of it reaches the array, a checkpoint's flush included.
+  void cut_off() { faults.stall(life(0), hold_in_fabric, 4 * window()); }
+  void lose_the_cache() { faults.power_cut({san::PowerCut::Loss::everything}); }
+  void await_takeover() { wait_for_recovery(life(0)); }
+  void rejoin() {
+    faults.heal();
+    wait_until([&] { return life(0).is_over(); }, "the host knows of its fence");
+    mount(0);
+  }
+  void take_over_and_rejoin() {
+    cut_off();
+    await_takeover();
+    rejoin();
+  }
+
+  void require_resumed(Guest& guest) {
+    const auto refusal = cluster.run(guest.wake(life(0)));
+    if (refusal) report_broken("resume", "a guest was refused: " + refusal->error.message);
+    must(guest.disk(0).write(0, 512));
+    must(guest.disk(0).sync());
+  }
+  void require_refused(Guest& guest, std::string_view reason) {
+    const auto refusal = cluster.run(guest.wake(life(0)));
+    require(refusal && refusal->is_final() && refusal->error.message.contains(reason), "resume",
+            "a guest was not refused with '{}'", reason);
+  }
+  void lock_and_let_go(size_t host, std::string image) {
+    CheckedFile& file = open(host, std::move(image));
+    must(file.set_access(Access::exclusive));
+    close(file);
+  }
+  void end() {
+    for (Guest& guest : guests_) cluster.run(guest.end());
+    finish({});
+  }
+
+ private:
+  std::list<Guest> guests_;
+};
+
+SCENARIO(a_guest_resumes_beside_one_that_was_started_elsewhere) {
+  Story story(seed);
+  Guest &moved = story.start_guest("moved"), &neighbour = story.start_guest("neighbour");
+  for (Guest* guest : {&moved, &neighbour}) {
+    story.must(guest->disk(0).write(0, 2 * KiB));
+    story.must(guest->disk(0).write(4 * block_bytes, 2 * KiB));
+  }
+  story.cut_off();
+  story.await_takeover();
+  CheckedFile& elsewhere = story.open(1, "moved");
+  story.must(elsewhere.write(0, 2 * KiB));
+  story.rejoin();
+  story.require_refused(moved, "h1 has held");
+  story.require_resumed(neighbour);
+  story.must(elsewhere.write(0, 512), "P4");
+  story.take_over_and_rejoin();
+  story.require_resumed(neighbour);
+  story.end();
+}
+
+// Even if this host has had the lease again since.
+SCENARIO(a_guest_is_refused_if_its_image_was_only_held) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  story.take_over_and_rejoin();
+  story.lock_and_let_go(1, "image");
+  story.lock_and_let_go(0, "image");
+  story.require_refused(guest, "h1 has held");
+  story.end();
+}
+
+SCENARIO(a_guest_is_refused_for_its_backing_image_and_keeps_no_lease) {
+  Story story(seed);
+  story.close(story.create(1, "base"));
+  Guest& guest = story.start_guest("overlay");
+  story.must(guest.attach(story.client(0), in_root("base"), Access::shared));
+  story.take_over_and_rejoin();
+  story.lock_and_let_go(1, "base");
+  story.require_refused(guest, "h1 has held");
+  story.lock_and_let_go(1, "overlay");
+  story.end();
+}
+
+SCENARIO(a_guest_is_refused_if_its_own_host_has_written) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  story.take_over_and_rejoin();
+  story.must(story.open(0, "image").write(0, 512));
+  story.take_over_and_rejoin();
+  const auto refusal = story.cluster.run(guest.wake(story.life(0)));
+  require(refusal.has_value(), "P4", "a guest went on over another process's write");
+  story.end();
+}
+
+SCENARIO(a_rival_that_comes_during_a_resume_is_noticed) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  CheckedFile& rival = story.open(1, "image");
+  story.take_over_and_rejoin();
+  const Sector lease = story.cluster.geometry().lease(rival.id().index);
+  const std::optional<Status>* written = nullptr;
+  story.tripwire.arm(
+      [&](Life& life, const san::CommandView& command) {
+        return &life == &story.life(0) && command.operation == Operation::read &&
+               command.ranges.front().first == lease.value && command.ranges.front().count == 1;
+      },
+      0,
+      [&](Life& life, const san::CommandView& command) {
+        story.faults.later(1us, [&] { written = &story.begin(rival.write(0, 512)); });
+        story.faults.later(100ms, [&] { story.begin(rival.set_access(Access::exclusive)); });
+        story.faults.later(200ms, [&] { story.begin(rival.set_access(Access::none)); });
+        return story.faults.hold(life, command.id, hold_in_fabric, 500ms);
+      });
+  story.require_refused(guest, "h1 has held");
+  require(written && written->value().has_value(), "progress", "the rival did not write");
+  story.end();
+}
+
+SCENARIO(a_guest_whose_lock_ended_is_refused) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  CheckedLocks locks(story.referee, story.life(0), guest.disk(0), std::make_shared<ByteLocks>());
+  story.must(locks.lock({flock_byte, true}));
+  story.take_over_and_rejoin();
+  story.require_refused(guest, "its lock");
+  story.end();
+}
+
+void lose_a_write(Story& story, uint64_t offset) {
+  Guest &idle = story.start_guest("idle"), &busy = story.start_guest("busy");
+  story.must(busy.disk(0).write(offset, 2 * KiB));
+  story.cut_off();
+  story.lose_the_cache();
+  story.await_takeover();
+  story.rejoin();
+  // What was lost is remembered beyond the daemon that found it out.
+  story.mount(0);
+  story.require_refused(busy, "lost writes");
+  story.require_resumed(idle);
+  story.end();
+}
+
+SCENARIO(a_lost_overwrite_refuses_only_its_guest) {
+  Story story(seed);
+  lose_a_write(story, 0);
+}
+
+// The block is in no map, so only the journal can tell.
+SCENARIO(a_lost_first_write_refuses_only_its_guest) {
+  Story story(seed);
+  lose_a_write(story, 4 * block_bytes);
+}
+
+// The peer's replay is held up at the step that `is_step` picks, until host 0 has rejoined.
+void rejoin_during_the_takeover(Story& story, Tripwire::Filter is_step) {
+  story.tripwire.arm(
+      [&](Life& life, const san::CommandView& command) {
+        return &life == &story.life(1) && story.life(0).fate.shut_out.has_come() &&
+               is_step(life, command);
+      },
+      0,
+      [&](Life& life, const san::CommandView& command) {
+        return story.faults.hold(life, command.id, hold_in_fabric, 1s);
+      });
+  story.faults.crash(story.life(0));
+  story.wait_until([&] { return !story.tripwire.is_armed(); }, "the replay begins");
+}
+
+bool is_flush(Life&, const san::CommandView& command) {
+  return command.operation == Operation::flush;
+}
+
+SCENARIO(writes_that_are_compared_stay_on_the_lun) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  story.must(guest.disk(0).write(0, 2 * KiB));
+  rejoin_during_the_takeover(story, is_flush);
+  story.mount(0);
+  story.lose_the_cache();
+  story.require_resumed(guest);
+  story.end();
+}
+
+// Its journal page outlives the cache, and its data does not.
+SCENARIO(a_map_that_is_not_yet_replayed_excuses_nothing) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  Sector data;
+  story.tripwire.arm(
+      [&](Life&, const san::CommandView& command) {
+        return command.operation == Operation::write && !writes_metadata(command);
+      },
+      0,
+      [&](Life&, const san::CommandView& command) {
+        data = {command.ranges.front().first};
+        return san::Treatment{};
+      });
+  story.must(guest.disk(0).write(4 * block_bytes, 512));
+  rejoin_during_the_takeover(story, is_flush);
+  story.life(0).fate.saw_power_cut = true;
+  story.cluster.array().poke(data, SectorBytes{});
+  story.mount(0);
+  story.require_refused(guest, "lost writes");
+  story.end();
+}
+
+// The tidier's lease, the freed block's next owner and the slot's next host all change what the
+// guest wrote, and none of it is a loss.
+SCENARIO(a_guest_resumes_after_tidying_and_the_reuse_of_its_slot) {
+  Story story(seed, 3);
+  story.must(story.life(2).unmount());
+  Guest &trimming = story.start_guest("trimming"), &growing = story.start_guest("growing");
+  story.must(trimming.disk(0).write(block_bytes, 2 * KiB));
+  story.must(trimming.disk(0).zero(block_bytes, block_bytes, ZeroMode::punch, true));
+  story.cut_off();
+  story.await_takeover();
+  story.cluster.run_for(5s);
+  story.close(story.create(1, "touched"));
+  story.rejoin();
+  story.require_resumed(trimming);
+  story.require_resumed(growing);
+
+  story.must(growing.disk(0).write(4 * block_bytes, 2 * KiB));
+  const SlotIndex slot = story.cluster.volume(0).incarnation().slot;
+  story.cut_off();
+  story.await_takeover();
+  story.mount(2);
+  require(story.cluster.volume(2).incarnation().slot == slot, "progress", "the slot is unused");
+  CheckedFile& other = story.create(2, "other");
+  for (uint64_t size = 1; size <= 2 * story.cluster.geometry().journal_capacity; ++size) {
+    story.must(other.write(size, 1));
+  }
+  story.rejoin();
+  story.require_resumed(growing);
+  story.end();
+}
+
+// The guest is told that the second write failed. It must not be sent again either.
+SCENARIO(a_write_that_landed_as_it_failed_is_no_loss) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  story.must(guest.disk(0).write(0, 2 * KiB));
+  story.faults.stall(story.life(0), hold_reply, 4 * story.window());
+  const std::optional<Status>& second = story.begin(guest.disk(0).write(0, KiB));
+  story.cluster.run_for(1ms);
+  story.faults.drop_connections(story.life(0), std::nullopt);
+  story.await_takeover();
+  story.rejoin();
+  require(second && !*second, "progress", "the second write did not fail");
+  story.require_resumed(guest);
+  story.end();
+}
+
+}  // namespace
+}  // namespace atsfs::sim
