@@ -80,7 +80,8 @@ Task<Result<Replayed>> Volume::Parts::recover(Incarnation victim, Sequence tail,
 
 Task<Status> Volume::Parts::join(HostIdentity identity) {
   context.host = tag_of_host(session.geometry(), identity.name);
-  const FindLosses compare = std::bind_front(find_losses, std::ref(session), std::cref(registry), context.host);
+  const FindLosses compare =
+      std::bind_front(find_losses, std::ref(session), std::cref(registry), context.host);
   CO_TRY(co_await membership.join(identity, compare));
   context.lineage = membership.lineage();
   const Sequence first = co_await adoption.take_up();

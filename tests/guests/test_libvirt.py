@@ -45,7 +45,7 @@ EXPORT = """<atsfs:exports xmlns:atsfs='urn:atsfs:libvirt'>
   <atsfs:export image='{image}' socket='{socket}' owner='libvirt-qemu'/>
 </atsfs:exports>"""
 
-RESUME = "<atsfs:resume xmlns:atsfs='urn:atsfs:libvirt' mountpoint='{}'/>"
+RESUME = "<atsfs:resume xmlns:atsfs='urn:atsfs:libvirt:resume' mountpoint='{}'/>"
 
 # libvirt rounds memory to a MiB, which tools/guest.py explains we must not have.
 EMULATOR = f"""#!/usr/bin/python3

@@ -88,7 +88,8 @@ def test_a_guest_resumes_with_all_of_its_disks_or_with_none(make_fleet):
     fleet.create_image(VHOST)
     base = fleet.create_image(MOUNT, "base")
     overlay = fleet.create_image(Disk("drive", "qcow2"), "overlay", backing=base)
-    machine = fleet.wake(host, VHOST, arguments=["-drive", f"if=none,file={overlay},cache=none"])
+    machine = fleet.wake(host, VHOST, arguments=["-drive", f"if=none,id=more,file={overlay},cache=none",
+                                                 "-device", "virtio-blk-pci,drive=more"])
     machine.run(WRITE.format("first"))
     evict_and_rejoin(lab)
     assert machine.attempt(WRITE.format("failed"))[0] != 0

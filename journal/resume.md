@@ -1,0 +1,78 @@
+# One verdict, and resuming after a takeover
+
+"Has the disk changed since this guest last saw it?" had four answers: a write count kept at each release, two
+checks at QEMU's lock, and an export's record with its own idea of a tenure. A restart of the mount and a resume
+would have made six. None of the choices below was a matter of speed, so there are few numbers.
+
+## One token
+
+| option | why not |
+|---|---|
+| a wrapper in `src/volume` round the old `Handle` | it forwards fourteen calls, and the release that supersedes a handle happens beneath it |
+| a new `Handle` for each incarnation, made by the front end | each front end would again decide what carries over |
+| **the `Handle` moves, and all that it knows is a `Token`** | chosen |
+
+Laid side by side, the four rules turned out to be one comparison: is the tenure that last wrote later than one that I
+remember? They differ only in which tenure is remembered, so write counts left the verdict altogether. The export's
+guess that its own first write had moved the count by exactly one became "the last writer is the life in which I was present".
+
+We tried to keep one remembered tenure, and need two. A handle whose *host* let go may still write after another
+process of that host has: programs share a file. A *guest* that handed over may not, for that process may be its target.
+
+A restored handle is never null. It is attached to the new incarnation at once and fails every request until it is woken,
+so no front end has a state in which a descriptor has no handle.
+
+## Who has held it since
+
+The root page shows writers. A host that locked the image and never wrote shows only in the lease.
+
+| option | why not |
+|---|---|
+| the lease's tenure is unchanged | tidying raises it, and so does the resume itself |
+| `last_holder` is still this host | not for a backing image, whose last holder is some other host all along; and any lock here hides a peer's |
+| count changes of host | the same for a backing image that its last writer takes again |
+| the tenure of the last foreground hold | our own claim overwrites it, so it cannot be read under the lease, and a guest's second handle is refused for its first |
+| **the last two hosts, each with its tenure** | chosen: 12 bytes, no command, and it names the host |
+
+The verdict is asked twice. The first time needs no lease, so that a guest that will be refused neither waits for the
+image nor becomes the rival of the guest that has it. The second is the one that counts.
+
+## What the array kept
+
+A peer's takeover flushes whatever the cache still has. Whether that was everything, nobody is told.
+
+| option | why not |
+|---|---|
+| refuse any guest with unflushed writes | that is nearly every guest on a volatile cache |
+| believe the array's notices | [it need not send any](lost-cache.md) |
+| send the saved writes again, under the new lease | the journal's half would need a second replay, onto maps that a tidier may have changed |
+| **read them back, and compare** | chosen: it writes nothing, so it cannot break P3 |
+
+The comparison is made once, while the host rejoins, because the saved writes must then make room for the new life's.
+It costs a flush and a read for each saved write. Its result is a list of files, kept with the lineage.
+
+A plain comparison of everything would refuse all guests whenever one was started elsewhere. So each data write is
+saved with its file, and a difference is held only against that file. These differences are no loss:
+
+- **The block is no longer in the file.** The guest discarded it, and a tidier has freed it. Only a map that has been replayed
+  can show that: before the replay a first write's block is in no map either.
+- **A journal page has been overwritten** by the slot's next host, and the file's root says that it was replayed.
+- **A write that failed with the fence has landed on top.** It is saved too, as in doubt, and never sent.
+- **Map pages and the pool's zeros** are not compared. The journal covers the first, and the second are in no file.
+
+Three rightful guests are still refused. One had a write in flight over an unflushed one when its daemon was *killed*, so nothing
+recorded the doubt. One had its journal pages overwritten *and* its root rewritten by a tidier. One slept through two takeovers that
+both lost writes, or one that hit over 400 files. Saving every write before it is sent would mend the first, at a price on each write.
+
+## The libvirt hook
+
+libvirt calls no hook at an I/O error, and a guest whose export holds its requests is not even paused. The daemon could
+run a program after each rejoin, but would then have to start processes, and reach libvirt from its sandbox. So the hook leaves
+one process on the host, which asks the daemon every 2 s. That question costs the array nothing while no guest waits.
+
+## Wrong guesses
+
+- We took "wait until the handle's last life has ended" to be harmless. A guest that reconnects to the same daemon is restored
+  in that very life, and waited for it. An existing test of hostile guests hung.
+- The checker that every refusal has a cause first failed on hosts that came back with a new local disk. They have no saved
+  writes to compare, so the refusal was right and the checker was wrong.
