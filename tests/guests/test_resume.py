@@ -8,6 +8,7 @@ import os
 import subprocess
 
 import pytest
+from lab_host import RESTART
 from machines import IO_ERROR, MOUNT, VHOST, Disk
 from processes import wait_until
 
@@ -25,8 +26,9 @@ def resume(lab, target, *options):
 
 def evict_and_rejoin(lab):
     host, peer = lab.hosts
+    rejoins = host.state()["rejoins"]
     lab.atsfs("evict", peer.mount, host.name)
-    host.wait_for_rejoin()
+    host.wait_for_rejoin(rejoins + 1)
 
 
 def lock_as_qemu(image):
@@ -140,6 +142,23 @@ def test_unflushed_writes_of_a_killed_daemon_are_compared(make_fleet, is_lost):
         machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
         host.restart()
         machine.run(f"{WRITE.format('later')} && {FLUSH}")
+
+
+def test_held_requests_outlast_a_restart_and_so_does_a_suspended_file(make_fleet):
+    fleet = make_fleet()
+    host, machines = fleet.lab.hosts[0], []
+    for disk in (STOPPING, VHOST):
+        fleet.create_image(disk, disk.way)
+        machines.append(fleet.wake(host, disk, disk.way, export_options=["--hold"]).start_load())
+    evict_and_rejoin(fleet.lab)
+    for machine in machines:
+        wait_until_stopped(machine)
+    host.kill_daemon(RESTART).start()
+    code, guests = resume(fleet.lab, host.mount)
+    assert code == 0 and set(guests) == {machine.process.pid for machine in machines}, guests
+    for machine in machines:
+        machine.qmp("cont")
+        machine.wait_for_progress().finish_load()
 
 
 def test_held_requests_end_with_their_guest(make_fleet):

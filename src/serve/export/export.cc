@@ -37,6 +37,8 @@ Task<> Export::stop() {
 
 // A migration may switch over before QEMU has reconnected. Its target needs settled rings.
 Task<> Export::prepare_for_restart() {
+  if (disk_.holds_requests())
+    co_return;  // the next daemon finds them in flight, and holds them too
   co_await stop_serving();
   (void)co_await disk_.pause();
 }

@@ -33,6 +33,7 @@ class ImageDisk final : public Disk {
   void look_around();
   // From here on, the record stays as the next daemon needs it.
   void begin_leaving();
+  bool holds_requests() const;
   void list_if_stopped(std::vector<StoppedDisk>& disks);
   // Lets the image go. No request may be running.
   Task<> close();
@@ -56,7 +57,6 @@ class ImageDisk final : public Disk {
  private:
   bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
   bool is_suspended() const;
-  bool holds_requests() const;
   Result<Handle*> attach();
   void conclude(const std::optional<Refusal>& refusal);
   Task<Status> open();
