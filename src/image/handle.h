@@ -117,6 +117,8 @@ class Handle {
   Semaphore waking_;
 };
 
+using LastCheck = std::function<Task<Status>(Handle&)>;
+
 struct OpenedFile {
   Attributes attributes;
   std::unique_ptr<Handle> handle;

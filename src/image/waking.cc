@@ -66,7 +66,7 @@ void finish(Handle& handle) {
 }  // namespace
 
 Task<std::optional<Refusal>> wake(Membership& membership, std::vector<Handle*> handles,
-                                  Occasion occasion) {
+                                  Occasion occasion, LastCheck last_check) {
   std::vector<Semaphore::Permit> permits;
   for (Handle* handle : handles) {
     ATSFS_ASSERT(handle->user().is_suspended && handle->waking().is_free());
@@ -74,7 +74,8 @@ Task<std::optional<Refusal>> wake(Membership& membership, std::vector<Handle*> h
   }
   for (auto step : {look_first, take_back}) {
     for (Handle* handle : handles) {
-      const Status status = co_await step(membership, *handle, occasion);
+      Status status = co_await step(membership, *handle, occasion);
+      if (status && step == take_back && last_check) status = co_await last_check(*handle);
       if (status) continue;
       for (Handle* other : handles) {
         if (other->user().access == Access::none) continue;

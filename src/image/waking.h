@@ -15,6 +15,6 @@ class Membership;
 
 // No handle may be in two calls at once. Each may be closed meanwhile, which waits for this.
 Task<std::optional<Refusal>> wake(Membership& membership, std::vector<Handle*> handles,
-                                  Occasion occasion);
+                                  Occasion occasion, LastCheck last_check);
 
 }  // namespace atsfs

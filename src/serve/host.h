@@ -33,6 +33,9 @@ class Host {
   virtual void add_command(std::string name, ControlCommand command) = 0;
 };
 
+// For a guest's handle that has its lease: Code::busy if another host has locked the image.
+Task<Status> check_welcome(Volume& volume, Handle& handle, std::shared_ptr<ByteLocks> table);
+
 // A guest's disk that fails every request.
 struct StoppedDisk {
   int32_t process = 0;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/hooks.h"
-
 namespace atsfs {
 namespace {
 
@@ -28,7 +26,7 @@ Task<Result<std::shared_ptr<Volume>>> joined_volume(Host& host) {
 }
 
 // Nothing waits before Volume::resume() has the handles, so none can have been closed.
-Task<> resume(std::shared_ptr<Volume> volume, Guest& guest) {
+Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest) {
   std::vector<Handle*> handles;
   for (StoppedDisk& disk : guest.disks) {
     const Result<Handle*> handle = disk.attach(volume);
@@ -38,7 +36,10 @@ Task<> resume(std::shared_ptr<Volume> volume, Guest& guest) {
       guest.refusal = {disk.file, handle.error()};
     }
   }
-  guest.refusal = co_await volume->resume(std::move(handles), guest.refusal);
+  const LastCheck is_welcome = [&](Handle& handle) {
+    return check_welcome(*volume, handle, host.locks(handle.id()));
+  };
+  guest.refusal = co_await volume->resume(std::move(handles), is_welcome, guest.refusal);
   for (StoppedDisk& disk : guest.disks) {
     if (disk.conclude) disk.conclude(guest.refusal);
   }
@@ -88,7 +89,7 @@ class ResumeCommand {
     });
     if (!only_list) {
       TaskGroup resuming(host_.loop());
-      for (auto& [process, guest] : guests) resuming.spawn(resume(volume, guest));
+      for (auto& [process, guest] : guests) resuming.spawn(resume(host_, volume, guest));
       (void)co_await resuming.join();
     }
     Json all = Json::array();

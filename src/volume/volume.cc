@@ -242,11 +242,11 @@ std::unique_ptr<Handle> Volume::restore(const Token& token) {
 }
 
 Task<Status> Volume::carry_on(Handle& handle) {
-  const auto refusal = co_await wake(parts_->membership, {&handle}, Occasion::restart);
+  const auto refusal = co_await wake(parts_->membership, {&handle}, Occasion::restart, {});
   co_return refusal ? fail(refusal->error) : ok();
 }
 
-Task<std::optional<Refusal>> Volume::resume(std::vector<Handle*> handles,
+Task<std::optional<Refusal>> Volume::resume(std::vector<Handle*> handles, LastCheck last_check,
                                             std::optional<Refusal> obstacle) {
   std::vector<std::shared_ptr<Image>> former;  // a request that the fence ended may be returning
   for (Handle* handle : handles) {
@@ -261,7 +261,8 @@ Task<std::optional<Refusal>> Volume::resume(std::vector<Handle*> handles,
     }
   }
   if (obstacle) co_return obstacle;
-  co_return co_await wake(parts_->membership, std::move(handles), Occasion::resume);
+  co_return co_await wake(parts_->membership, std::move(handles), Occasion::resume,
+                          std::move(last_check));
 }
 
 Task<Result<OpenedFile>> Volume::create(FileId directory, std::string name, Ownership ownership,

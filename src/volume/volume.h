@@ -112,8 +112,8 @@ class Volume {
   Task<Status> carry_on(Handle& handle);
   // After a fence: brings one guest's suspended handles into this incarnation, at once, and then
   // wakes them all or none. None, if the caller knows an `obstacle`. Their last Volume must outlive
-  // this call.
-  Task<std::optional<Refusal>> resume(std::vector<Handle*> handles,
+  // this call. `last_check` is made of each under its lease.
+  Task<std::optional<Refusal>> resume(std::vector<Handle*> handles, LastCheck last_check = {},
                                       std::optional<Refusal> obstacle = std::nullopt);
   // Code::exists if the name is taken. The new handle holds the writer lease, as if it had written.
   Task<Result<OpenedFile>> create(FileId directory, std::string name, Ownership ownership,

@@ -98,6 +98,11 @@ def test_a_guest_resumes_with_all_of_its_disks_or_with_none(make_fleet):
     assert resume(lab, host.mount, "--list")[1][machine.process.pid]["state"] == "suspended"
     assert machine.export()["state"] == "dead"
 
+    with open(peer.mount / "base", "r+b") as other:
+        fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        guest = resume(lab, host.mount)[1][machine.process.pid]
+        assert guest["state"] == "suspended" and "has locked" in guest["problem"]
+
     code, guests = resume(lab, overlay)
     assert code == 0
     paths = {file["path"] for file in guests[machine.process.pid]["files"]}

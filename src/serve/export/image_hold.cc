@@ -1,7 +1,6 @@
 #include "serve/export/image_hold.h"
 
 #include "base/hooks.h"
-#include "locks/file_locks.h"
 
 namespace atsfs::vhost {
 
@@ -37,8 +36,7 @@ Task<Status> ImageHold::take(Access access, pid_t guest) {
   CO_TRY(lock(access, guest));
   Status status = co_await handle_->set_access(access);
   if (status) {
-    const std::shared_ptr<FileLocks> locks = volume_->locks(*handle_, locks_);
-    status = co_await locks->check_guest_is_welcome(writing ? qemu_writes : qemu_forbids_writers);
+    status = co_await check_welcome(*volume_, *handle_, locks_);
     if (!status) (void)co_await handle_->set_access(Access::none);  // which is tried again
   }
   if (!status) unlock();
