@@ -190,3 +190,4 @@
 | QEMU keeps the size that it saw before its lock took the writer over, so a qcow2 guest read zeros in place of fsynced data (P1) | the same test | A file that is open here has the size in its writer's journal |
 | A heartbeat that the array took and then failed waited for a flush, the flush for a resend, and the resend for that heartbeat to name the only path left. A healthy host stopped (P8) | reading the naming of paths beside the read-back of claims | A heartbeat never waits for a flush |
 | A cache that was only supposed, and that a later login called off, left its writes in the log for good. Every reconnect sent them again, over whatever was there (P1, P2) | reading | A cache stays supposed once a write has been logged |
+| The thread that sends size notices kept the daemon's first stdout, so a caller that read `mount --background` to its end could wait for ever | `test_in_the_background_the_keeper_starts_the_upgraded_daemon`, before it was released | It holds only /dev/fuse |

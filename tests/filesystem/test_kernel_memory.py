@@ -402,6 +402,16 @@ def test_a_daemon_can_be_killed_while_the_kernel_holds_up_a_new_size(make_lab, t
     assert ends_when_killed_in_a_notice(lab.hosts[0], file, tmp_path / "connections", 30)
 
 
+def test_the_sender_of_notices_holds_nothing_but_the_device(lab):
+    """Not even stderr, whose end the caller of `mount --background` may be waiting for."""
+    def held(thread):
+        with contextlib.suppress(OSError):
+            return [os.readlink(descriptor) for descriptor in (thread / "fd").iterdir()]
+
+    threads = Path(f"/proc/{lab.hosts[0].pid}/task")
+    wait_until(lambda: ["/dev/fuse"] in map(held, threads.iterdir()), "such a thread", 10)
+
+
 @pytest.fixture
 def without_guard(make_lab, monkeypatch):
     def make(guard):

@@ -16,14 +16,14 @@ namespace {
 
 constexpr Duration poll_interval = 100us;
 
-// Gives this thread descriptors of its own, so that its children inherit no lock and no socket. A
+// Gives this thread descriptors of its own, so that its children inherit no lock, socket or pipe. A
 // signal's handler would miss its pipe here.
 void keep_only(int device) {
   sigset_t every_signal;
   sigfillset(&every_signal);
   pthread_sigmask(SIG_BLOCK, &every_signal, nullptr);
-  if (close_range(device + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0 && device > 3) {
-    close_range(3, device - 1, 0);
+  if (close_range(device + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0 && device > 0) {
+    close_range(0, device - 1, 0);
   }
 }
 
