@@ -57,9 +57,11 @@ since the last checkpoint (`a_restart_with_125_images_takes_few_round_trips`), i
 | every guest's first write | 9 |
 | in all | 117 |
 
-That is a quarter of the half second that a restart may take, and nearly two thirds of it are set by the depth of the queue and
+That is a quarter of the half second that a restart may take, and about half of it is set by the depth of the queue and
 not by steps in series, so nothing was made more complicated to shorten it. Opening a file and taking its
 lease cost no command afterwards.
+
+**Added later.** The heir now also looks up each image's name, to finish a rename over it that the kill cut short. That makes 137.
 
 ## What is not adopted
 

@@ -191,3 +191,5 @@
 | A heartbeat that the array took and then failed waited for a flush, the flush for a resend, and the resend for that heartbeat to name the only path left. A healthy host stopped (P8) | reading the naming of paths beside the read-back of claims | A heartbeat never waits for a flush |
 | A cache that was only supposed, and that a later login called off, left its writes in the log for good. Every reconnect sent them again, over whatever was there (P1, P2) | reading | A cache stays supposed once a write has been logged |
 | The thread that sends size notices kept the daemon's first stdout, so a caller that read `mount --background` to its end could wait for ever | `test_in_the_background_the_keeper_starts_the_upgraded_daemon`, before it was released | It holds only /dev/fuse |
+| Between the recovery of its predecessor and taking its leases again, a restarted daemon could lose a running guest's image to a peer | a peer that asks all the while | The claims are adopted before they are void |
+| A restart took the lease of a handle that had only written as if QEMU had locked it, so other hosts were refused locks that nobody held | reading | It is taken back as a change would take it |

@@ -119,7 +119,7 @@ bool Custody::must_load_again() const {
   return state_ == reading && condition_ == Condition::unreadable;
 }
 
-Task<Status> Custody::take(Purpose purpose, Duration deadline, Access askers_access) {
+Task<Status> Custody::take(Purpose purpose, Duration deadline, Readers readers) {
   // The changes that a release waits for may themselves be waiting for the tidier.
   auto awaits_release = [&] {
     return state_ == finishing && (purpose != Purpose::tidy || !guard("frees_overtake_a_release"));
@@ -135,7 +135,7 @@ Task<Status> Custody::take(Purpose purpose, Duration deadline, Access askers_acc
       continue;
     }
     contest.begin_attempt();
-    CO_ASSIGN(const Lease::Attempt outcome, co_await attempt(purpose, askers_access));
+    CO_ASSIGN(const Lease::Attempt outcome, co_await attempt(purpose, readers));
     if (awaits_release()) continue;  // the last user has left meanwhile
     if (outcome.has_won) co_return session_.alive();
     if (!guard("reads_pass_a_waiting_write")) kept_step = std::move(step);
@@ -144,7 +144,7 @@ Task<Status> Custody::take(Purpose purpose, Duration deadline, Access askers_acc
   }
 }
 
-Task<Result<Lease::Attempt>> Custody::attempt(Purpose purpose, Access askers_access) {
+Task<Result<Lease::Attempt>> Custody::attempt(Purpose purpose, Readers readers) {
   if (state_ == withdrawing) CO_TRY(co_await release());
   if (context_.closing) co_return fail(being_unmounted());
   if (suffices_for(purpose)) {
@@ -152,7 +152,7 @@ Task<Result<Lease::Attempt>> Custody::attempt(Purpose purpose, Access askers_acc
     if (purpose == Purpose::lock) CO_TRY(co_await lease_.note_lock());
     co_return Lease::Attempt{.has_won = true};
   }
-  if (purpose == Purpose::write && needs_reader() && askers_access != Access::shared) {
+  if (readers == Readers::refuse && needs_reader()) {
     co_return fail(Code::busy, "a process on this host has locked the file against writers");
   }
   const bool is_tidying = state_ == tidying;

@@ -37,9 +37,10 @@ class Custody {
     return admission_.admit(request, content_, counts);
   }
 
+  enum class Readers { allow, refuse };  // what those on this host do to the taking of a lease
   // Waits for other hosts until `deadline`. Before its next wait the caller must mark a user as
   // needing the lease, or else settle(). Success says nothing of the condition.
-  Task<Status> take(Purpose purpose, Duration deadline, Access askers_access = Access::none);
+  Task<Status> take(Purpose purpose, Duration deadline, Readers readers = Readers::allow);
   Task<Result<bool>> create(std::span<const uint8_t> lease_bytes);
   // Takes up the lease that an earlier life has passed to this one, if any.
   Task<Status> adopt();
@@ -78,7 +79,7 @@ class Custody {
   bool must_load_again() const;
 
   // Steps, and parts of them.
-  Task<Result<Lease::Attempt>> attempt(Purpose purpose, Access askers_access);
+  Task<Result<Lease::Attempt>> attempt(Purpose purpose, Readers readers);
   Task<> load(Condition if_unlinked = Condition::deleted);
   void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
   void note_foreground();

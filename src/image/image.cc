@@ -11,6 +11,13 @@ constexpr int max_refresh_attempts = 64;
 
 Error superseded() { return explain(Verdict::written); }
 
+// A handle that is being woken may hold the writer lease only for its changes, and is then no
+// guest.
+Purpose purpose_of(const User& user, Access access) {
+  if (access == Access::shared) return Purpose::read;
+  return user.is_suspended && user.token.access != access ? Purpose::write : Purpose::lock;
+}
+
 }  // namespace
 
 Image::Image(ImageContext& context, FileId id)
@@ -70,7 +77,12 @@ Tenure Image::writers_tenure() const {
 Task<Status> Image::hold(User& user, Purpose purpose) {
   auto is_refused = [&] { return purpose != Purpose::read && user.is_superseded(); };
   if (is_refused()) co_return fail(superseded());
-  Status status = co_await custody_.take(purpose, context_.deadline(lease_wait), user.access);
+  // A local reader keeps out only a writer that is new, and is somebody else.
+  const bool yields =
+      purpose == Purpose::write && user.access != Access::shared && !user.is_suspended;
+  Status status =
+      co_await custody_.take(purpose, context_.deadline(lease_wait),
+                             yields ? Custody::Readers::refuse : Custody::Readers::allow);
   if (status && is_refused()) status = fail(superseded());
   if (status && !(purpose == Purpose::remove && custody_.condition() == Condition::damaged)) {
     status = custody_.usability();
@@ -95,7 +107,7 @@ Task<Status> Image::set_access(User& user, Access access) {
     user.has_changed = false;
   } else if (access != Access::none) {
     CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
-    CO_TRY(co_await hold(user, access == Access::exclusive ? Purpose::lock : Purpose::read));
+    CO_TRY(co_await hold(user, purpose_of(user, access)));
   }
   user.access = access;
   co_return co_await custody_.settle();

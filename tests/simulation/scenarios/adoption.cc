@@ -270,6 +270,21 @@ SCENARIO(a_lock_is_not_reported_free_during_a_restart) {
   stage.end();
 }
 
+SCENARIO(a_restart_does_not_make_a_guest_of_a_plain_writer) {
+  Household stage(seed);
+  const Token token = stage.create(home, "plain").handle().token();
+  stage.cluster.machine(home).mount.estate.push_back({token.file, token.lineage});
+  stage.kill();
+  stage.mount(home);
+  const std::unique_ptr<Handle> restored = stage.cluster.volume(home).restore(token);
+  stage.must(stage.cluster.volume(home).carry_on(*restored));
+  const auto table = std::make_shared<ByteLocks>();
+  require(stage.must(stage.lock(peer, stage.open(peer, "plain").handle(), table)), "lock release",
+          "a lock was refused that nobody held");
+  stage.must(restored->close());
+  stage.end();
+}
+
 SCENARIO(a_migrations_target_stays_named_across_its_restart) {
   Household stage(seed, 3);
   CheckedFile& image = stage.create(peer, "migrating");
