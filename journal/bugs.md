@@ -193,3 +193,4 @@
 | The thread that sends size notices kept the daemon's first stdout, so a caller that read `mount --background` to its end could wait for ever | `test_in_the_background_the_keeper_starts_the_upgraded_daemon`, before it was released | It holds only /dev/fuse |
 | Between the recovery of its predecessor and taking its leases again, a restarted daemon could lose a running guest's image to a peer | a peer that asks all the while | The claims are adopted before they are void |
 | A restart took the lease of a handle that had only written as if QEMU had locked it, so other hosts were refused locks that nobody held | reading | It is taken back as a change would take it |
+| A descriptor whose file a peer had deleted gave `EIO` after a restart, in place of `ESTALE` | the independent check on real processes | It stays stale |

@@ -12,14 +12,15 @@ Error view_keeps_changing() {
   return {Code::not_ready, "another host keeps changing this file; try again"};
 }
 
-Error suspended() {
+Error suspended(const User& user) {
+  if (user.has_lost_its_file) return file_is_gone();
   return {Code::fenced, "this host was fenced while the file was open; try 'atsfs resume'"};
 }
 
 // Runs `ask(content, is_leased)` until its answer is known to be true.
 template <typename Ask>
 Task<Result<uint64_t>> answer(Handle& handle, ByteRange wanted, Ask ask) {
-  if (handle.user().is_suspended) co_return fail(suspended());
+  if (handle.user().is_suspended) co_return fail(suspended(handle.user()));
   Image& image = handle.image();
   Session& session = image.context().session;
   const Instant asked = session.runtime().now();
@@ -44,7 +45,7 @@ template <typename T, typename Apply>
 Task<Result<T>> change(Handle& handle, Apply apply) {
   Image& image = handle.image();
   User& user = handle.user();
-  if (user.is_suspended) co_return fail(suspended());
+  if (user.is_suspended) co_return fail(suspended(user));
   Session& session = image.context().session;
   const Instant asked = session.runtime().now();
   std::optional<Pass> pass = image.try_change(user);
@@ -112,7 +113,7 @@ bool Handle::is_suspended() const {
   return (user_ && user_->is_suspended) || image_->context().session.is_fenced();
 }
 
-Status Handle::check_awake() const { return user_->is_suspended ? fail(suspended()) : ok(); }
+Status Handle::check_awake() const { return user_->is_suspended ? fail(suspended(*user_)) : ok(); }
 
 void Handle::note_fence() {
   user_->amend([](Token& next) { next.was_fenced = true; });
@@ -242,6 +243,7 @@ Task<Status> Handle::set_access(Access access) {
 }
 
 Task<Status> Handle::publish() {
+  if (user_->has_lost_its_file) co_return ok();
   CO_TRY(check_awake());
   co_return co_await image_->publish();
 }

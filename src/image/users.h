@@ -16,6 +16,7 @@ struct User {
   Access access = Access::none;
   bool has_changed = false;   // which holds the writer lease
   bool is_suspended = false;  // it is from an earlier one, and witnesses nothing until its verdict
+  bool has_lost_its_file = false;  // to an unlink elsewhere, so it stays suspended
 
   Token token;  // changed only by amend()
   std::function<void(const Token&)> keep_token;

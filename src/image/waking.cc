@@ -39,7 +39,9 @@ Task<Status> look_first(Membership& membership, Handle& handle, Occasion occasio
     CO_TRY(co_await membership.wait_until_ended(token.life));
   }
   if (occasion == Occasion::restart && token.needs_lease()) co_return ok();
-  CO_TRY(co_await image.refresh());
+  const Status refreshed = co_await image.refresh();
+  handle.user().has_lost_its_file = failed_with(refreshed, Code::stale);
+  CO_TRY(refreshed);
   co_return ask_verdict(membership, handle, occasion);
 }
 

@@ -242,6 +242,18 @@ def test_files_without_names_and_a_listing_go_on(new_lab, start_program):
     lab.check()
 
 
+def test_a_file_that_a_peer_has_deleted_stays_stale(new_lab, start_program):
+    host, peer = new_lab(hosts=2).hosts
+    (peer.mount / "file").write_text("data")
+    caller = start_program(host).do("file = os.open('file', os.O_RDWR)")
+    (peer.mount / "file").unlink()
+    wait_until(lambda: caller.ask("os.pread(file, 4, 0)") == "ESTALE", "the file to be freed")
+    host.kill_daemon().start()
+    assert caller.ask("os.pread(file, 4, 0)") == caller.ask("os.write(file, b'x')") == "ESTALE"
+    caller.do("os.close(file)")
+    assert "error" not in host.log_text()
+
+
 HOLD = QEMU + "; file = os.open('file', os.O_RDWR | os.O_CREAT); set_lock(file, fcntl.F_WRLCK, 7)"
 KEEP_ASKING = """
 image, file, answer = os.open('image', os.O_RDWR), os.open('file', os.O_RDWR), set()
@@ -400,9 +412,11 @@ def test_in_the_background_the_keeper_starts_the_upgraded_daemon(new_lab, start_
     host.stop()
     installed = tmp_path / "atsfs"
     run("install", host.program, installed)
-    run(installed, "mount", host.url, "mnt", "--host", host.name, "--metrics", "off",
-        "--run-directory", "run", "--background", cwd=host.directory)
-    host.process, host.pid = None, host.state()["pid"]
+    try:
+        run(installed, "mount", host.url, "mnt", "--host", host.name, "--metrics", "off",
+            "--run-directory", "run", "--background", cwd=host.directory, timeout=60)
+    finally:
+        host.process, host.pid = None, host.state()["pid"]
     caller = start_program(host).do(QEMU)
     for number in (signal.SIGKILL, RESTART):
         run("install", host.program, installed)

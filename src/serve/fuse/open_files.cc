@@ -74,7 +74,7 @@ Task<> OpenFiles::carry_on() {
 
 Task<> OpenFiles::wake(Opening& opening) {
   const Status woken = co_await opening.volume->carry_on(*opening.handle);
-  if (woken) co_return;
+  if (woken || failed_with(woken, Code::stale)) co_return;
   spdlog::error("inode {} is open in process {}, and fails unless it is resumed: {}",
                 opening.handle->id().inode_number(), opening.handle->token().process,
                 woken.error().message);
