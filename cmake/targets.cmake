@@ -1,9 +1,11 @@
 # A library of every source in the calling directory and in those under PARTS, except tests and
 # main.cc. Their *_test.cc files become one GoogleTest program, <name>_test.
+# A slow one is run as SHARDS processes side by side.
 #
-#   atsfs_library(<name> [PARTS <directory>...] [LINK <library>...] [TEST_LINK <library>...])
+#   atsfs_library(<name> [PARTS <directory>...] [LINK <library>...] [TEST_LINK <library>...]
+#                 [SHARDS <count>])
 function(atsfs_library name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "PARTS;LINK;TEST_LINK")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "SHARDS" "PARTS;LINK;TEST_LINK")
   list(TRANSFORM arg_PARTS APPEND /*.cc)
   file(GLOB sources CONFIGURE_DEPENDS *.cc ${arg_PARTS})
   set(tests ${sources})
@@ -18,7 +20,16 @@ function(atsfs_library name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE ${name} ${arg_TEST_LINK} GTest::gmock_main)
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    if(arg_SHARDS)
+      math(EXPR last "${arg_SHARDS} - 1")
+      foreach(shard RANGE ${last})
+        add_test(NAME ${name}_test_${shard} COMMAND ${name}_test)
+        set_tests_properties(${name}_test_${shard} PROPERTIES ENVIRONMENT
+                             "GTEST_TOTAL_SHARDS=${arg_SHARDS};GTEST_SHARD_INDEX=${shard}")
+      endforeach()
+    else()
+      add_test(NAME ${name}_test COMMAND ${name}_test)
+    endif()
   endif()
 
   list(FILTER fuzzers INCLUDE REGEX "_fuzz\\.cc$")

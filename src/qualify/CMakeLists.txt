@@ -1,1 +1,1 @@
-atsfs_library(atsfs_qualify LINK atsfs_device atsfs_layout TEST_LINK atsfs_san_in_process)
+atsfs_library(atsfs_qualify LINK atsfs_device atsfs_layout TEST_LINK atsfs_san_in_process SHARDS 5)

@@ -219,16 +219,13 @@ class ArrayNemesis(Nemesis):
             host.kill()
             recoverer = wait_until(lambda: fences, "a takeover", self.settings.reclaim_deadline)[0]
             with self.recorded("stall_recoverer", recoverer, fault.seconds):
-                trap = self._order(
-                    "stall",
-                    recoverer,
-                    where="fabric",
-                    existing=True,
-                    op=",".join(CHANGING_COMMANDS),
-                    skip=choices.randrange(12),
-                )
+                changes = {"where": "fabric", "op": ",".join(CHANGING_COMMANDS)}
+                # A recoverer that resets the LUN goes on in a new session. Only later ones get past.
+                first_trap = self._order("stall", recoverer, skip=choices.randrange(12), **changes)
                 self.san.clear(gate)
                 time.sleep(1)
+                trap = self._order("stall", recoverer, existing=True, **changes)
+                self.san.clear(first_trap)
                 with contextlib.ExitStack() as death:
                     if choices.random() < 0.5:
                         death.enter_context(self.recorded("kill", recoverer, fault.seconds))
