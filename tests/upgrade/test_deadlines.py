@@ -60,7 +60,7 @@ def test_an_older_volume_gets_both_deadlines(make_lab, monkeypatch):
 
 @pytest.mark.parametrize("option, is_allowed", [("--stale-window", True), ("--grace", False)])
 def test_timed_fencing_keeps_its_grace_while_hosts_run(make_lab, option, is_allowed):
-    timed = ["--fencing", "timed", "--max-io-delay", "1s"]
+    timed = ["--fencing", "timed", "--max-io-delay", "1s", "--new-lun"]
     lab = make_lab(hosts=1, size="4G", format_options=timed)
     result = lab.atsfs("upgrade", lab.url, option, "30s", check=False)
     assert (result.returncode == 0) == is_allowed, result.stderr
