@@ -11,6 +11,7 @@ from history.mount import KEEP_SIZE, PUNCH_HOLE, libc
 from history.settings import MIB
 
 CHANGING = {"write", "compare_and_write", "unmap", "write_same"}
+FAILURES = ("03/", "04/", "07/")  # sense keys: medium error, hardware error, data protect
 KEPT_BYTES = 256 * MIB
 POLL_SECONDS = 0.02
 BACKLOG_LINES = 1000
@@ -27,6 +28,7 @@ class Auditor:
         self.withdrawn_keys = set()  # a host may preempt a path of its own, and register it again
         self.undrained = {}  # key: the set that it joins once the preemption or a reset has drained
         self.resets = {}  # session: the keys that were undrained when its reset began
+        self.unreset = {}  # key: its preemption by a peer, if no reset has begun since
         self.tally = collections.Counter()
 
     def digest(self, line):
@@ -37,12 +39,15 @@ class Auditor:
             yield line["event"], {"target": line["host"], "result": line["session"]}
         elif (line.get("op"), line.get("event")) == ("management", "executed"):
             self.resets[line["session"]] = set(self.undrained)
+            self.unreset.clear()
         elif (line.get("op"), line.get("event")) == ("management", "drained"):
             for key in self.resets.pop(line["session"], set()) & self.undrained.keys():
                 self._drained(key)
             yield "reset", {"result": line["host"]}
         elif line.get("op") == "reserve_out":
             yield from self._reservation(line)
+        elif line.get("op") == "flush" and line.get("sense", "").startswith(FAILURES):
+            yield "failed_flush", {"target": line["host"]}
         elif line.get("op") in CHANGING:
             key, sent_key = key_in(line, "key"), key_in(line, "sent_key")
             stale = (
@@ -55,6 +60,11 @@ class Auditor:
                 self.tally["changes to the medium"] += 1
                 if stale:
                     yield "late_write", {"target": line["host"], "result": line}
+                elif preemption := self.unreset.get(key):
+                    yield "undrained_write", {
+                        "target": preemption["host"],
+                        "result": line["time"] - preemption["time"],
+                    }
             elif stale:
                 self.tally["late writes stopped by the array"] += 1
 
@@ -70,6 +80,7 @@ class Auditor:
         elif action.startswith("preempt") and key in self.owners and key not in self.fenced_keys:
             by_a_peer = self.owners[key] != line["host"]
             if by_a_peer and line["event"] == "executed":
+                self.unreset[key] = line
                 yield "fence", {"target": self.owners[key], "result": line["host"]}
             if by_a_peer or line["event"] == "executed":
                 self.undrained[key] = self.fenced_keys if by_a_peer else self.withdrawn_keys
@@ -78,6 +89,7 @@ class Auditor:
 
     def _drained(self, key):
         self.undrained.pop(key).add(key)
+        self.unreset.pop(key, None)
         self.fenced_hosts.add(self.owners[key])
 
 

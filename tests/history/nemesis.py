@@ -63,7 +63,7 @@ class HostNemesis(Nemesis):
 
     def kill(self, fault):
         with self.daemons[fault.host].down() as host:
-            host.kill()
+            host.kill_daemon() if self.settings.keepers else host.kill()
             time.sleep(fault.seconds)
 
     def restart(self, fault):

@@ -31,6 +31,7 @@ class Settings:
     tours: int = option(0, "scribes, and as many migrants, that travel among one machine's hosts")
     trades: int = option(0, "couriers, and as many librarians and streamers, that travel likewise")
     ordeals: int = option(0, "long, wide or aimed faults, besides the random ones")
+    keepers: int = option(0, "1 if a kill spares the keeper, so that open files carry over")
     growth_gib: int = option(0, "how much of its size the LUN gains only during the load")
     size_gib: int = option(16, "size of the LUN")
     fill: float = option(0.0, "share of the volume to take up before the load starts")

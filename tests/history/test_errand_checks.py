@@ -48,6 +48,21 @@ def won_name_is_lost(guests, errands, doctored):
     errands.add("inspector", "stock", result={"races": []})
 
 
+@STORIES.of("lock", checks.check_sections)
+def two_hosts_hold_one_lock(guests, errands, doctored):
+    errands.add("h0", "section", 1)
+    errands.wait(-0.5 if doctored else 0)
+    errands.add("h1", "section", 1)
+
+
+@STORIES.of("restart", checks.check_open_files)
+def open_file_dies_with_its_daemon(guests, errands, doctored):
+    guests.settings.keepers = 1
+    image = guests.holder("h0")
+    guests.fault("kill", "h0", 1 if doctored else 6)
+    image.write(error="EIO", seconds=7)
+
+
 @STORIES.of("P10", checks.check_boxes)
 def directories_vanish_into_a_loop(guests, errands, doctored):
     errands.add("inspector", "stock", result={"boxes": work.BOXES[2 if doctored else 0 :]})

@@ -224,12 +224,50 @@ def array_fails_another_hosts_commands(story, doctored):
 
 
 @STORIES.of("P8", progress.check_errors)
-def full_array_fails_a_host_that_had_nothing_to_resend(story, doctored):
+def full_array_fails_a_host_that_had_to_resend(story, doctored):
     image = story.holder("h0")
     story.fault("run_out_of_space", "h0", 2)
+    story.add("array", "disconnect", target="h0", result=1)
+    image.write(error="EIO" if doctored else "ENOSPC")
+
+
+@STORIES.of("P8", progress.check_errors)
+def failed_command_costs_later_requests(story, doctored):
+    image = story.holder("h0")
+    story.fault("fail_commands", "h0", 1)
     if not doctored:
-        story.add("array", "disconnect", target="h0", result=1)
+        story.add("array", "failed_flush", target="h0")
+    story.wait(2)
     image.write(error="EIO")
+
+
+@STORIES.of("P8", progress.check_evictions)
+def odd_answers_cost_a_takeover(story, doctored):
+    story.fault("feign_success" if doctored else "cut", "h0", 10)
+    story.wait(6)
+    story.add("array", "fence", target="h0", result="h1")
+
+
+@STORIES.of("P7", space.check_space)
+def full_array_refuses_a_read(story, doctored):
+    story.add("inspector", "capacity", result=1000 * MIB)
+    image = story.holder("h0")
+    story.fault("run_out_of_space", "h0", 2)
+    image.do("read" if doctored else "discard", error="ENOSPC")
+
+
+@STORIES.of("P7", space.check_space)
+def full_volume_refuses_a_handoff(story, doctored):
+    story.add("inspector", "capacity", result=2 * MIB)
+    story.holder("h0").do("handoff" if doctored else "write", error="ENOSPC")
+
+
+@STORIES.of("P3", verdict.check_resets)
+def no_reset_follows_a_preemption_that_aborts_nothing(story, doctored):
+    story.settings.habits = "all"
+    story.fault("pause", "h0" if doctored else "h1", 5)
+    story.wait(3)
+    story.add("array", "undrained_write", target="h1", result=2.5)
 
 
 @STORIES.of("P7", space.check_final_fill)
@@ -412,6 +450,12 @@ def test_audit_takes_a_reset_for_the_end_of_a_preemption_that_does_not_drain():
     ]
     key = undrained[-1]["action_key"]
     write = dict(event="executed", op="write", host="h0", sent_key=key, key=key, changed=True)
-    lines = [*undrained, write, *reset, write]
-    events = [kind for line in lines for kind, _ in auditor.digest(line)]
-    assert events == ["fence", "reset", "late_write"]
+    lines = [*undrained, write, reset[0], write, reset[1], write]
+    events = [kind for line in lines for kind, _ in auditor.digest({**line, "time": 0})]
+    assert events == ["fence", "undrained_write", "reset", "late_write"]
+
+
+@pytest.mark.parametrize("sense, failed", [("03/0c00", True), ("02/0401", False)])
+def test_audit_tells_a_failed_flush_from_one_that_is_put_off(sense, failed):
+    line = dict(event="refused", op="flush", host="h0", status="error", sense=sense)
+    assert [kind for kind, _ in Auditor().digest(line)] == ["failed_flush"] * failed

@@ -3,11 +3,30 @@
 from history.checks.history import AUDIT_LAG, ENDS_THE_DAEMON, Violation
 
 NO_NEED = {"read", "fsync", "close", "open", "size", "list", "fetch", "attach"}
+NAMING = {"create", "rename", "unlink", "publish", "copy"}
 HEARTBEATS_TO_SPARE = 3.0  # seconds
+
+
+def may_need(history, request, victim, silent_since):
+    """For space, for a file that the victim has had to do with, or for a name it may have locked."""
+    if request.kind in NO_NEED:
+        return False
+    if history.settings.fill or any(
+        victim in (entry.host, entry.target) and entry.start < request.end
+        for entry in history.by_file.get(request.file, ())
+    ):
+        return True
+    return request.kind in NAMING and any(
+        entry.host == victim and entry.start < request.end and silent_since < entry.end
+        for kind in NAMING
+        for entry in history.by_kind[kind]
+    )
 
 
 def check_early_takeovers(history):
     grace, window = history.settings.window, history.settings.last_deadline
+    if history.by_kind["errands"]:
+        return  # their needs are in another record
     for fence in history.fences if grace < window else ():
         victim, recoverer, since = fence.target, fence.result, fence.start - window - AUDIT_LAG
 
@@ -18,7 +37,10 @@ def check_early_takeovers(history):
         # and another takeover its recoverer.
         if (
             any(f.path in ENDS_THE_DAEMON | {"evict"} for f in recent(victim) + recent(recoverer))
-            or any(since < other.end < fence.end for other in history.fences)
+            or any(
+                since < other.end < fence.end and victim in (other.target, other.result)
+                for other in history.fences
+            )
             or history.overload(victim).touching(since, fence.end)
         ):
             continue
@@ -28,9 +50,9 @@ def check_early_takeovers(history):
         history.tally["takeovers before the window"] += 1
         if not any(
             entry.host == recoverer
-            and entry.kind not in NO_NEED
             and entry.start < fence.end
             and max(began + grace / 2, fence.end - 2 * AUDIT_LAG) < entry.end
+            and may_need(history, entry, victim, began - AUDIT_LAG)
             for entry in history.entries
         ):
             yield Violation("P8", f"{recoverer} took {victim} over, and needed nothing", (fence,))

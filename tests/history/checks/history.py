@@ -14,6 +14,7 @@ CHANGES = {"write", "discard", "zero", "truncate", "reserve"}
 LOCKS = {"lock", "share"}
 REFUSALS = {"EBUSY", "ENOSPC", "EAGAIN"}
 ENDS_THE_DAEMON = {"kill", "restart", "abandon", "machine_down"}
+NO_SILENCE = {"odd_answers", "odd_news", "feign_success"}  # a few commands, which are sent again
 EMPTIES_THE_CACHE = {"kill_array", "power_cycle"}
 
 
@@ -104,14 +105,18 @@ class History:
         return [fault for fault in self.faults if fault.target in targets]
 
     def may_fail_the_host(self, fault):
-        """A host fences itself if the array fails its flush, or refuses the writes that it sends
-        again after losing a session. Otherwise a full array gives nothing but ENOSPC."""
-        return fault.path == "fail_commands" or (
-            fault.path == "run_out_of_space"
-            and any(
-                lost.target == fault.target and fault.start < lost.end < fault.end + AUDIT_LAG
-                for lost in self.by_kind["disconnect"]
-            )
+        """A host fences itself if the array fails its flush, or the writes that it sends again
+        after losing a session. Any other command that fails costs only its own request."""
+        return fault.path == "fail_commands" and any(
+            event.target == fault.target and fault.start < event.end < fault.end + AUDIT_LAG
+            for event in (*self.by_kind["failed_flush"], *self.by_kind["disconnect"])
+        )
+
+    def met_failing_commands(self, request):
+        return any(
+            fault.path == "fail_commands"
+            for fault in self.faults_of(request.host)
+            if fault.start < request.end and request.start < fault.end
         )
 
     def _mounted(self, host):

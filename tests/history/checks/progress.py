@@ -4,7 +4,7 @@ system that refused everything would pass."""
 import collections
 import itertools
 
-from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, NO_SILENCE, Violation
 from history.checks.spans import Spans
 from history.record import NEVER, NO_ANSWER
 from history.schedule import EVERYONE
@@ -100,6 +100,8 @@ def check_errors(history):
                 yield Violation("progress", "a request was never answered", (entry,))
         elif known[entry.host].touching(since, entry.end):
             history.tally["errors on a failed host"] += 1
+        elif history.met_failing_commands(entry):
+            history.tally["errors from the array"] += 1
         elif not is_expected(history, entry):
             yield Violation(
                 "P8", "an error on a host that was neither killed nor taken over", (entry,)
@@ -124,7 +126,7 @@ def check_evictions(history):
         recent = [
             fault
             for fault in history.faults_of(fence.target)
-            if fault.start < fence.end and since < fault.end
+            if fault.start < fence.end and since < fault.end and fault.path not in NO_SILENCE
         ]
         if any(fault.path in ENDS_THE_DAEMON | {"evict"} for fault in recent):
             continue

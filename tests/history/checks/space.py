@@ -55,8 +55,9 @@ def check_space(history):
 
 
 def met_a_full_array(history, refusal):
-    """Only while the array was full. A request that begins a moment later must succeed."""
-    return any(
+    """Only while the array was full, and never a read. A request that begins a moment later must
+    succeed."""
+    return refusal.kind != "read" and any(
         fault.path == "run_out_of_space" and fault.start < refusal.end and refusal.start < fault.end
         for fault in history.faults_of(refusal.host)
     )
@@ -81,7 +82,7 @@ def judge_refusals(history, entries):
                 + 1
             ]
         )
-        if refusal.kind in ("discard", "unlink", "read"):
+        if refusal.kind in ("discard", "unlink", "read", "handoff", "export"):
             yield Violation("P7", f"{refusal.kind} must work on a full volume", (refusal,))
         elif most < needed:
             yield Violation(

@@ -5,12 +5,13 @@ import dataclasses
 import gc
 from pathlib import Path
 
-from history import record
+from history import habits, record
 from history.checks import contents, deadlines, leases, names, progress, space, travel
 from history.checks.history import History, Violation
 from history.settings import Settings
 
 SHOWN_PER_KIND = 5
+RESET_SECONDS = 1.0
 
 # Events that are violations as they stand.
 ALARMS = {
@@ -24,6 +25,15 @@ def check_alarms(history):
     for kind, (promise, text) in ALARMS.items():
         for entry in history.by_kind[kind]:
             yield Violation(promise, text, (entry, entry.result))
+
+
+def check_resets(history):
+    """Where a preemption aborts nothing, only a reset makes a write late. So one must follow."""
+    if "lio_preemption" in habits.draw(history.settings):
+        for write in history.by_kind["undrained_write"]:  # result: the time since the preemption
+            preempted = write.end - write.result
+            if history.untroubled_time(write.target, preempted, write.end) > RESET_SECONDS:
+                yield Violation("P3", "a write outlived its key, and no reset had begun", (write,))
 
 
 def check_volume(history):
@@ -44,6 +54,7 @@ def check_completeness(history):
 
 CHECKS = [
     check_alarms,
+    check_resets,
     check_volume,
     check_completeness,
     contents.check_contents,

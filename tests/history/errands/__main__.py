@@ -66,6 +66,7 @@ def load(settings, folder, array, hosts):
     """The errands have a process of their own: a fork would wait for their files in a stall."""
     runner = subprocess.Popen([sys.executable, "-B", HERE, "errands", folder])
     hosts.callback(runner.kill)
+    hosts.recorder.event("errands")
     stopped = threading.Event()
     hosts.callback(stopped.set)
     surveyor = threading.Thread(target=survey, args=(folder, array.url, stopped), daemon=True)
@@ -131,7 +132,7 @@ def errands(_, folder):
     for name in settings.names:
         host = work.Errands(recorder_for(folder, name), str(folder / name / "mnt"), settings)
         rests = {host.append: 2, host.label: 1.5, host.race: 0.1, host.move: 8, host.cling: 0.5}
-        rests |= {host.mark: 3, host.lodge: 0.1}
+        rests |= {host.mark: 3, host.lodge: 0.1, host.take_turn: 0.3}
         rounds += [(host.repeat, errand, rest) for errand, rest in rests.items()]
     with concurrent.futures.ThreadPoolExecutor(len(rounds)) as pool:
         for thread in [pool.submit(*each) for each in rounds]:

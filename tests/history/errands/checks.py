@@ -6,7 +6,7 @@ import itertools
 import os
 
 from history.checks import space
-from history.checks.history import CHANGES, ENDS_THE_DAEMON, Violation
+from history.checks.history import CHANGES, ENDS_THE_DAEMON, NO_SILENCE, Violation
 from history.checks.leases import handles_of
 from history.checks.spans import Spans
 from history.errands.exports import check_exports
@@ -104,10 +104,23 @@ def check_boxes(history, errands):
             yield Violation("P10", "a directory was lost or doubled", (stock.result["boxes"],))
 
 
+def check_sections(history, errands):
+    """A section runs from the grant of a lock to the start of a write under it that succeeded."""
+    for sections in grouped(errands["section"], lambda entry: entry.path).values():
+        history.tally["sections under a lock"] += len(sections)
+        for first, second in itertools.pairwise(sections):
+            if second.start < first.end:
+                yield Violation("lock", "two hosts held one lock", (first, second))
+
+
+def ends_the_mount(history, fault):
+    return fault.path in ENDS_THE_DAEMON and not (history.settings.keepers and fault.path == "kill")
+
+
 def is_still_starting(history, host, time):
     """Its daemon was ended, has not been mounted since, and has had no moment without a fault."""
     return any(
-        fault.path in ENDS_THE_DAEMON
+        ends_the_mount(history, fault)
         and fault.end < time
         and not history.mounted(host).touching(fault.end, time)
         and history.trouble(host).covers(fault.end, time)
@@ -123,8 +136,10 @@ def has_cause(history, host, start, end):
     if is_still_starting(history, host, start):
         return True
     for fault in history.faults_of(host):
-        if fault.start < end and since < fault.end:
-            if fault.path in ENDS_THE_DAEMON | {"evict"} or history.may_fail_the_host(fault):
+        if fault.start < end and since < fault.end and fault.path not in NO_SILENCE:
+            if ends_the_mount(history, fault) or fault.path == "evict":
+                return True
+            if history.may_fail_the_host(fault):
                 return True
             one_path = any(
                 note.target == host and fault.start <= note.start <= fault.end
@@ -138,7 +153,8 @@ def has_cause(history, host, start, end):
 def check_failed_handles(history, errands):
     """A handle that has failed has failed for good."""
     for pokes in grouped(errands["poke"], lambda entry: entry.handle).values():
-        failure = next((entry for entry in pokes if entry.error in DEAD), None)
+        errors = (entry for entry in pokes if entry.error in DEAD)
+        failure = next(itertools.filterfalse(history.met_failing_commands, errors), None)
         for entry in pokes[pokes.index(failure) + 1 :] if failure else ():
             history.tally["calls on a failed handle"] += 1
             if entry.error not in DEAD:
@@ -172,6 +188,8 @@ def check_errors(history, errands):
         if entry.error == "ESTALE" and met_a_rename(entry, renames):
             history.tally["ESTALE beside a rename"] += 1
             continue
+        if entry.error == "EIO" and history.met_failing_commands(entry):
+            continue
         if entry.handle:
             failed.add(entry.handle)
         if entry.error == NO_ANSWER:
@@ -182,6 +200,23 @@ def check_errors(history, errands):
             history, entry.host, last_worked.get(entry.handle, entry.start), entry.end
         ):
             yield Violation("P8", "a host failed without enough cause", (entry,))
+
+
+def check_open_files(history, _):
+    """A guest's open file outlives a daemon whose keeper is spared."""
+    for handle in history.handles.values() if history.settings.keepers else ():
+        host, since = handle.opened.host, handle.opened.start
+        for entry in handle.requests if handle.opened.kind != "export" else ():
+            if entry.error in DEAD and not history.met_failing_commands(entry):
+                if not has_cause(history, host, since, entry.end):
+                    yield Violation("restart", "an open file failed without enough cause", (entry,))
+                break
+            if entry.ok and entry.kind == "write":
+                history.tally["kills that an open file outlived"] += sum(
+                    fault.path == "kill" and since < fault.start < entry.start
+                    for fault in history.faults_of(host)
+                )
+                since = entry.start
 
 
 def check_space(history, errands):
@@ -244,6 +279,8 @@ CHECKS = [
     check_races,
     check_rooms,
     check_boxes,
+    check_sections,
+    check_open_files,
     check_failed_handles,
     check_errors,
     check_space,

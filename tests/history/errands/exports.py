@@ -1,6 +1,6 @@
 """A restart alone does not cost a guest its export: docs/guests.md lists what does."""
 
-from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, Violation
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, NO_SILENCE, Violation
 from history.checks.spans import Spans
 from history.export import SWITCHOVER
 
@@ -15,7 +15,8 @@ def may_cost_the_export(history, handle, restarts, failure):
     if not fatal:
         return False
     host = handle.opened.host
-    silence = Spans([*((f.start, f.end) for f in history.faults_of(host)), *history.overload(host)])
+    faults = [(f.start, f.end) for f in history.faults_of(host) if f.path not in NO_SILENCE]
+    silence = Spans([*faults, *history.overload(host)])
     # Such a takeover may find no key to preempt, and so leave no fence on record.
     return silence.amount_within(fatal[0].start, failure.end) > history.settings.window - HEARTBEAT
 
@@ -56,6 +57,8 @@ def check_exports(history, _):
             or was_written_elsewhere(history, export, start, end)
         ):
             history.tally["exports ended by a takeover"] += 1
+        elif history.met_failing_commands(failure):
+            history.tally["guests that the array gave an error"] += 1
         elif may_cost_the_export(history, handle, restarts, failure):
             history.tally["exports ended by a restart, for a listed reason"] += 1
         else:

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import ctypes
+import fcntl
 import os
 import random
 import re
@@ -13,6 +14,7 @@ from history.mount import Mount, libc
 TOP = "errands"
 LEDGERS = [f"{TOP}/ledger{index}" for index in range(16)]
 BOXES = [f"box{index}" for index in range(6)]
+BATONS = {f"{TOP}/flock": fcntl.flock, f"{TOP}/lockf": fcntl.lockf}
 ATTRIBUTE = "user.errand"
 RACE_SECONDS = 3
 ROOM_SECONDS = 5
@@ -82,6 +84,9 @@ def set_access_time(mount, path, nanoseconds):
 def prepare(mount):
     for directory in ["", "/races", "/rooms", "/own", "/boxes", *(f"/boxes/{b}" for b in BOXES)]:
         os.mkdir(TOP + directory, dir_fd=mount.root)
+    for path in BATONS:
+        with opened(mount, path, os.O_CREAT | os.O_WRONLY) as descriptor:
+            os.write(descriptor, bytes(8))
     for path in LEDGERS:
         with opened(mount, path, os.O_CREAT | os.O_WRONLY) as descriptor:
             os.setxattr(descriptor, ATTRIBUTE, b"0")
@@ -130,6 +135,23 @@ class Errands:
                         raise OSError("a short write")
                     if not sync:
                         os.fdatasync(descriptor)
+
+    def take_turn(self, mount):
+        """Under a lock, reads what the last holder wrote and overwrites it. There is no fsync."""
+        path, lock = self.choices.choice(list(BATONS.items()))
+        value = self.recorder.new_id()
+        with opened(mount, path, os.O_RDWR) as descriptor:
+            with self.recorder.request("enter", path=path):
+                lock(descriptor, fcntl.LOCK_EX)
+            granted = self.recorder.clock.now()
+            with self.recorder.request("get", path=path, target="data") as answer:
+                answer["result"] = int.from_bytes(os.pread(descriptor, 8, 0), "big")
+            time.sleep(self.choices.uniform(0, 0.1))
+            held = self.recorder.clock.now()
+            with self.recorder.request("set", path=path, target="data", result=value):
+                os.pwrite(descriptor, value.to_bytes(8, "big"), 0)
+                self.recorder.event("section", path=path, start=granted, end=held)
+                lock(descriptor, fcntl.LOCK_UN)
 
     def label(self, mount):
         """Changes the attributes of files that other hosts are writing, as libvirt does."""
