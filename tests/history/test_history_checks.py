@@ -262,6 +262,23 @@ def full_volume_refuses_a_handoff(story, doctored):
     story.holder("h0").do("handoff" if doctored else "write", error="ENOSPC")
 
 
+@STORIES.of("P7", space.check_space)
+def full_volume_refuses_a_close(story, doctored):
+    story.add("inspector", "capacity", result=2 * MIB)
+    image = story.holder("h0")
+    if not doctored:
+        story.fault("run_out_of_space", "h0", 2)
+    image.do("close", error="ENOSPC")
+
+
+@STORIES.of("P10", contents.check_contents)
+def close_does_not_publish(story, doctored):
+    image = story.holder("h0")
+    image.write()
+    image.do("close", error="" if doctored else "ENOSPC")
+    story.open("h1").read(ZEROS)
+
+
 @STORIES.of("P3", verdict.check_resets)
 def no_reset_follows_a_preemption_that_aborts_nothing(story, doctored):
     story.settings.habits = "all"

@@ -61,7 +61,8 @@ class Handle:
         """When close() returned, if the client had been given no reason to doubt its writes."""
         if any(entry.error and entry.error not in REFUSALS for entry in self.requests):
             return NEVER
-        return next((entry.end for entry in self.requests if entry.kind == "close"), NEVER)
+        closes = (entry for entry in self.requests if entry.kind == "close" and entry.ok)
+        return next((entry.end for entry in closes), NEVER)
 
     @functools.cached_property
     def _fsyncs(self):

@@ -82,7 +82,7 @@ def judge_refusals(history, entries):
                 + 1
             ]
         )
-        if refusal.kind in ("discard", "unlink", "read", "handoff", "export"):
+        if refusal.kind in ("discard", "unlink", "read", "close", "handoff", "export"):
             yield Violation("P7", f"{refusal.kind} must work on a full volume", (refusal,))
         elif most < needed:
             yield Violation(
