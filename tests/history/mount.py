@@ -32,6 +32,8 @@ def run_atsfs(*arguments):
         for code in (errno.ENOENT, errno.ENOSPC):
             if os.strerror(code) in done.stderr:
                 raise OSError(code, done.stderr)
+        if "the array is out of space" in done.stderr:
+            raise OSError(errno.ENOSPC, done.stderr)
         raise OSError(done.stderr.strip() or f"exit code {done.returncode}")
     return done.stdout
 
