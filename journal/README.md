@@ -89,6 +89,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [An independent review of the safety argument](safety-review.md)
 - [A review of the front ends](safety-review-front-ends.md)
 - [A review of format 2](reviews-of-the-disk.md)
+- [A review of the history checker, and runs with it](reviews-of-the-histories.md)
 - [A review of the array's side, and of the fault tests that it changed](reviews-of-the-array.md)
 - [The second independent check](second-check.md)
 - [The third independent check](third-check.md)

@@ -17,6 +17,7 @@ from history.record import NEVER, NO_ANSWER
 DEAD = {"EIO", "ENOTCONN", "ECONNABORTED"}  # the last is for a call in flight as the daemon ends
 PATH_FAILOVER = 5.0
 HEARTBEAT = 1.0
+MAY_BE_IN_DOUBT = ("race", "build", "lodge", "demolish", "move")
 ORDINARY = {
     "append": {"EBUSY"},
     "poke": {"EBUSY"},
@@ -173,6 +174,21 @@ def met_a_rename(entry, renames):
     )
 
 
+def is_in_doubt(history, entry, errands):
+    """Its daemon died during the change, and another host then changed that very file."""
+    return entry.kind in MAY_BE_IN_DOUBT and any(
+        other.host != entry.host
+        and other.ok
+        and os.path.basename(other.path) == os.path.basename(entry.path)
+        and other.start < entry.end
+        and entry.start < other.end
+        for fault in history.faults_of(entry.host)
+        if fault.path == "kill" and entry.start < fault.end and fault.start < entry.end
+        for kind in MAY_BE_IN_DOUBT
+        for other in errands[kind]
+    )
+
+
 def check_errors(history, errands):
     """Only the documented errors, and only on a host that had a reason to fail just then."""
     failed, last_worked = set(), {}
@@ -188,7 +204,9 @@ def check_errors(history, errands):
         if entry.error == "ESTALE" and met_a_rename(entry, renames):
             history.tally["ESTALE beside a rename"] += 1
             continue
-        if entry.error == "EIO" and history.met_failing_commands(entry):
+        if entry.error == "EIO" and (
+            history.met_failing_commands(entry) or is_in_doubt(history, entry, errands)
+        ):
             continue
         if entry.handle:
             failed.add(entry.handle)

@@ -1,0 +1,52 @@
+# A review of the history checker, and runs with it
+
+By a tester who wrote none of the changes since 83db35a, and who read the promises and the user
+documents but not the implementation. Each rule that was changed has a story that goes red when
+one fact is doctored, but for the mapping of a tool's message.
+
+## Verdicts
+
+| Change | Verdict |
+|---|---|
+| `may_fail_the_host`: any failed command | **Too wide.** One failed read excused every later error of every handle that was open, and let a third host into a handoff. Now the audit log must show a failed flush or a lost session. Otherwise only requests that overlap the fault may fail. |
+| `may_fail_the_host`: a full array and a lost session | **Removed.** The documents now say that a resend waits. |
+| ENOSPC while the array is full | Sound in time and host. It also excused reads, and no longer does. |
+| A tool's ENOSPC is recorded as such | Sound for `cp`, but a full volume could then refuse a handoff or an export. Those, and `close`, must now work. A tool's own words for a full array are recognised too. |
+| The audit: a reset completes a preemption | Stricter than before, and right to count only keys preempted before the reset began. But with no reset at all it saw nothing. Now a write under a preempted key is red if the recoverer has had a second, and has begun none. That has gone red only on a doctored record. |
+| The audit: a late `drained` of a key that its host has registered again | Sound. It concerns only a host's own preemptions. |
+| `errands/exports.py`: a lost cache is no excuse | Stricter. The two stories that went tested only that excuse. |
+| New faults in the mix | **Widened three checks by accident**, since any fault counted as silence, and so as cause for a takeover. Odd answers, odd news and feigned successes no longer count. They still hide their time, and a window more, from P9's check. |
+| Limits derive from the grace; P5 for a host that nobody needs, from the window | Sound. Without `--long-window` the two are equal, as before. |
+| An early takeover needs a need | **Could hardly fail under load:** any write by the recoverer, or any other takeover, excused it. Now the request or the other takeover must concern the victim. It is still lenient, since roamers use everyone's images, and it is skipped in a run with errands. |
+| A need after the grace is not refused | Sound. |
+| `--new-lun` for timed fencing; the habits; `restart_in_power_cut` | They weaken nothing. The same seeds now draw other faults. |
+
+Two things were added: an errand that takes turns under `flock` and `fcntl`, and `--keepers 1`, with
+which a kill is no excuse for an error on an open file.
+
+## Runs
+
+Each had 5 to 7 hosts on one machine and 100 s of load. The seeds were new, and went through all habits and
+random ones, one path and two, both caches, both front ends, tours, trades, ordeals and errands. No run showed a
+wrong byte, a late write or two holders of a lease or a lock. The last three rows used developers' builds, so
+their commits are approximate.
+
+| Seeds | Programs | Runs | Faults | Red |
+|---|---|---|---|---|
+| 71000 to 71047, the checker as it was | e378d26 | 48 | 1,104 | 10 void, 5 (a), 1 (b) |
+| 72000 to 72015, errands | near 3b9373f | 16 | 378 | 1 (c) |
+| 73000 to 73023, a few kinds of fault only | near 29f1d54 | 24 | 651 | 5 (c), 3 (d), 1 (e), 1 (f) |
+| 74000 to 74015 | near 0d5b90c | 16 | 459 | 1 (d) |
+
+The void runs filled their machine's memory: without WRITE SAME, a full LUN takes its whole size.
+
+- **(a) The run was wrong.** `--fill` does not go with `--exports`. An exported guest waits on a full
+  volume, as documented, and outlasts the load.
+- **(b) The checker was wrong.** It took a `close` that a full array had failed for one that publishes.
+- **(c) The system was wrong.** After a restart, a descriptor whose file a peer had deleted gave EIO
+  and not ESTALE. Fixed in 2e9708b.
+- **(d) The system was wrong.** An array that was full for a second, just as an exported guest claimed its image, cost
+  that guest its disk for good. Once it was a migration's target.
+- **(e) The system went beyond its documents.** A `setxattr` failed with EIO when its daemon died and a peer changed the same file.
+  They allowed that only for names.
+- **(f) The checker was wrong.** It did not know a tool's words for a full array.
