@@ -21,7 +21,7 @@ def run_benchmark(*arguments):
         "storm,storm-99,round-trips,growth",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         "neighbour,slow-fsync,heartbeat,checkpoints",
-        "fleet,failures,handoff,mount",
+        "fleet,failures,handoff,restart,mount",
     ],
 )
 def test_quick_run_fills_in_the_table(scenarios, tmp_path):
