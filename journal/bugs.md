@@ -194,3 +194,4 @@
 | Between the recovery of its predecessor and taking its leases again, a restarted daemon could lose a running guest's image to a peer | a peer that asks all the while | The claims are adopted before they are void |
 | A restart took the lease of a handle that had only written as if QEMU had locked it, so other hosts were refused locks that nobody held | reading | It is taken back as a change would take it |
 | A descriptor whose file a peer had deleted gave `EIO` after a restart, in place of `ESTALE` | the independent check on real processes | It stays stale |
+| An array that was full for a second, just as an export claimed its image, cost that guest its disk for good | the histories' errands | A claim waits for room as a write does, and outlasts failed commands |

@@ -135,6 +135,23 @@ def test_guest_waits_on_a_full_volume_and_goes_on_when_there_is_room(make_fleet,
     fleet.lab.check()
 
 
+@pytest.mark.parametrize("fault", ["no-space", "medium-error"])
+def test_an_export_outlasts_an_array_that_refuses_its_claim_for_a_moment(make_fleet, fault):
+    fleet = make_fleet(hosts=1)
+    host, san = fleet.lab.hosts[0], fleet.lab.san
+    fleet.create_image(VHOST)
+    machine = fleet.launch(host, VHOST, arguments=["-S"])
+    lease = fleet.lab.json("inspect", None, "lease", "/disk")["records"][0]
+    refusal = san.fault(fault, op="compare_and_write", sectors=lease["sector"])
+    machine.qmp("cont")
+    wait_until(lambda: san.counters()[host.name]["compare_and_write"]["failed"] > 0, "a claim")
+    wait_until(lambda: machine.export()["state"] != "connected"
+               or san.counters()[host.name]["compare_and_write"]["failed"] > 10, "more of them")
+    san.clear(refusal)
+    wait_until(lambda: machine.export()["state"] != "connected", "the claim to end")
+    assert machine.export()["state"] == "serving"
+
+
 @both_paths
 def test_resize_reaches_the_running_guest(make_fleet, disk):
     fleet = make_fleet(hosts=1)

@@ -10,6 +10,21 @@ namespace {
 // Errors that pass should not cost a guest its lease, which it might not get back.
 constexpr Duration note_patience = 2s;
 
+// A refusal is for good, so whatever may pass is waited out first.
+Duration patience_for_claim(Code failure, const ExportOptions& options) {
+  switch (failure) {
+    case Code::no_space:
+      return patience_for_space;
+    case Code::busy:
+    case Code::fenced:
+    case Code::io:
+    case Code::not_ready:
+      return options.wait;
+    default:
+      return 0s;
+  }
+}
+
 }  // namespace
 
 Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
@@ -39,8 +54,7 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
     co_return true;
   }
   Code code = status.error().code;
-  bool may_pass = code == Code::busy || code == Code::not_ready || code == Code::fenced;
-  if (leaving_ || (may_pass && waited < record_.options.wait)) co_return false;
+  if (leaving_ || waited < patience_for_claim(code, record_.options)) co_return false;
   if (code == Code::fenced) {
     die(status.error());
   } else {

@@ -12,8 +12,6 @@ using Kind = BlockRequest::Kind;
 constexpr uint32_t max_running_requests = 256;
 constexpr uint64_t max_running_bytes = 32 * MiB;
 constexpr uint64_t zeroing_weight_bytes = 2 * MiB;
-// QEMU cannot pause a guest for us, so on a full volume its writes wait instead.
-constexpr Duration patience_for_space = 10min;
 constexpr Duration space_retry_interval = 500ms;
 constexpr Duration complaint_interval = 10s;
 

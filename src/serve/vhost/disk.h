@@ -12,6 +12,9 @@
 
 namespace atsfs::vhost {
 
+// QEMU cannot pause a guest for us, so on a full volume or array the guest waits instead.
+inline constexpr Duration patience_for_space = 10min;
+
 class Disk {
  public:
   virtual ~Disk() = default;
