@@ -86,7 +86,7 @@ Task<> ScsiDevice::resend_unflushed() {
   }
 
   if (!status) {
-    abandon(fmt::format("the array may have lost writes, and refuses to take them again: {}",
+    abandon(fmt::format("the array may have lost writes, and they cannot be sent again: {}",
                         status.error().message));
   }
   resending_ = false;

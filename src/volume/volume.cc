@@ -155,6 +155,7 @@ Task<Error> Volume::wait_until_fenced() {
 }
 
 bool Volume::is_fenced() const { return parts_->session.is_fenced(); }
+std::string Volume::why_fenced() const { return parts_->session.alive().error().message; }
 Incarnation Volume::incarnation() const { return parts_->session.self(); }
 uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
 

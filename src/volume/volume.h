@@ -86,6 +86,7 @@ class Volume {
   // Returns the reason, once this incarnation has ended in any way.
   Task<Error> wait_until_fenced();
   bool is_fenced() const;
+  std::string why_fenced() const;  // only once it is
 
   Incarnation incarnation() const;
   Lineage lineage() const;

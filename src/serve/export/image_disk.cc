@@ -106,7 +106,9 @@ void ImageDisk::look_around() {
   if (!hold_) return;
   if (hold_->volume().is_fenced()) {
     hold_->unlock();
-    if (record_.is_holding()) die({Code::fenced, "this host was fenced"});
+    if (record_.is_holding()) {
+      die({Code::fenced, "this host was fenced: " + hold_->volume().why_fenced()});
+    }
   } else if (std::exchange(record_.size, size()) != size()) {
     save();
   }
