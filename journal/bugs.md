@@ -195,3 +195,4 @@
 | A restart took the lease of a handle that had only written as if QEMU had locked it, so other hosts were refused locks that nobody held | reading | It is taken back as a change would take it |
 | A descriptor whose file a peer had deleted gave `EIO` after a restart, in place of `ESTALE` | the independent check on real processes | It stays stale |
 | An array that was full for a second, just as an export claimed its image, cost that guest its disk for good | the histories' errands | A claim waits for room as a write does, and outlasts failed commands |
+| A guest that reconnected to the same daemon waited for the end of that very life | the test of hostile guests | A handle waits only for an earlier life ([resume.md](resume.md)) |

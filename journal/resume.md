@@ -72,6 +72,8 @@ one process on the host, which asks the daemon every 2 s. That question costs th
 
 ## Wrong guesses
 
+- Guests are the first users in the simulation to keep a lease beyond their daemon's death. Seed 1000000973 then showed a lease granted before
+  the dead life was recovered. A successor had adopted it, died and been recovered first, so the grant was right. The checker now follows a claim to its heir.
 - We took "wait until the handle's last life has ended" to be harmless. A guest that reconnects to the same daemon is restored
   in that very life, and waited for it. An existing test of hostile guests hung.
 - The checker that every refusal has a cause first failed on hosts that came back with a new local disk. They have no saved

@@ -1,12 +1,24 @@
 #include "tests/simulation/checkers/lease_history.h"
 
+#include <algorithm>
+
 namespace atsfs::sim {
+namespace {
+
+// Those that an heir has adopted end with that heir, which a peer may recover first.
+bool are_claims_void(const Fate& life) {
+  auto is_recovered = [](const Fate* fate) { return fate->recovered.has_come(); };
+  return is_recovered(&life) ||
+         (life.shut_out.has_come() && std::ranges::any_of(life.heirs, is_recovered));
+}
+
+}  // namespace
 
 void LeaseHistory::check_granted(const Fate& life, bool writable, Interval request) const {
   for (const Hold& hold : holds_) {
     bool conflicts = hold.life != &life && (hold.writable || writable);
     bool throughout = hold.when.began < request.began && hold.when.ended > request.ended;
-    bool excused = hold.life->recovered.has_come() || hold.life->is_leaving;
+    bool excused = are_claims_void(*hold.life) || hold.life->is_leaving;
     require(!conflicts || !throughout || excused, "P4", "{} got a lease on {} while {} held it",
             life.name, name_, hold.life->name);
   }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/virtual_time.h"
 
@@ -39,12 +40,13 @@ class Timeline {
 // One life of one host, as seen from outside.
 struct Fate {
   std::string name;
-  Moment ended;         // it crashed or began to unmount
-  Moment deposed;       // a peer moved its slot out of LIVE
-  Moment shut_out;      // its slot says that its commands have drained
-  Moment recovered;     // its slot says that its claims are free
-  Moment continued;     // a later life has mounted with its Lineage
-  Duration impaired{};  // how long faults aimed at this host alone have held it up
+  Moment ended;                    // it crashed or began to unmount
+  Moment deposed;                  // a peer moved its slot out of LIVE
+  Moment shut_out;                 // its slot says that its commands have drained
+  Moment recovered;                // its slot says that its claims are free
+  Moment continued;                // a later life has mounted with its Lineage
+  std::vector<const Fate*> heirs;  // later lives that were started to adopt its claims
+  Duration impaired{};             // how long faults aimed at this host alone have held it up
   Duration impaired_until{};
   bool has_slot = false;    // live, or being fenced
   bool is_leaving = false;  // it has begun to unmount

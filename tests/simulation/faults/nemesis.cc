@@ -69,7 +69,10 @@ void Nemesis::start_some_version(size_t host) {
     machine.mount.estate.push_back({file, last->volume().lineage()});
   }
   Life& life = cluster_.start(host);
-  if (adopts) workload_.carry_on(*last, life);
+  if (adopts) {
+    last->fate.heirs.push_back(&life.fate);
+    workload_.carry_on(*last, life);
+  }
   machine.mount.estate.clear();
   known = Features::all();
 }
