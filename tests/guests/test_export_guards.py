@@ -37,7 +37,6 @@ GUEST_TESTS = {
     "paused_source_notes_running_on": "test_target_is_refused_once_the_source and paused-vhost",
     "rejoin_needs_the_same_history": "test_a_running_daemon and unused",
     "restart_checks_lineage": "test_export_stays_dead_after_a_takeover",
-    "restart_checks_writes": "test_export_stays_dead_if_another_host_wrote",
     "reused_slot_needs_a_farewell": "test_a_restart_onto_an_older_clone and stop and reused",
     "target_checks_that_rings_settled": "test_switchover_while_the_daemon_is_down and kill and True",
     "target_checks_that_source_stayed_stopped": "test_target_is_refused_once_the_source and paused-vhost",

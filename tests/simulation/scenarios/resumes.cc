@@ -118,6 +118,21 @@ SCENARIO(a_guest_is_refused_if_its_own_host_has_written) {
   story.end();
 }
 
+// A writer would be superseded as well, but a reader has nothing else to stop it.
+SCENARIO(a_reader_does_not_carry_on_over_a_write) {
+  Story story(seed);
+  story.close(story.create(1, "base"));
+  Guest& guest = story.start_guest("overlay");
+  story.must(guest.attach(story.client(0), in_root("base"), Access::shared));
+  story.must(story.life(0).unmount());
+  CheckedFile& base = story.open(1, "base");
+  story.must(base.write(0, 512));
+  story.close(base);
+  story.mount(0);
+  story.require_refused(guest, "h1 has held");
+  story.end();
+}
+
 SCENARIO(a_rival_that_comes_during_a_resume_is_noticed) {
   Story story(seed);
   Guest& guest = story.start_guest("image");
