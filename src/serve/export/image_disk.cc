@@ -55,6 +55,11 @@ Task<> ImageDisk::restore() {
   }
   if (!record_.connected) co_return;
   if (!record_.guest.is_alive()) co_return co_await disconnect();
+  // The last daemon knew only of its fence, and not what became of its writes.
+  if (is_suspended() && !record_.resume_was_refused &&
+      record_.history == volume->lineage().history && record_.token->lineage != volume->lineage()) {
+    record_.refusal = explain(Verdict::taken_over).message;
+  }
   if (!record_.is_holding() || !record_.refusal.empty()) co_return;
 
   // At once, and not when the rings start: the guest may be paused.
