@@ -196,3 +196,4 @@
 | A descriptor whose file a peer had deleted gave `EIO` after a restart, in place of `ESTALE` | the independent check on real processes | It stays stale |
 | An array that was full for a second, just as an export claimed its image, cost that guest its disk for good | the histories' errands | A claim waits for room as a write does, and outlasts failed commands |
 | A guest that reconnected to the same daemon waited for the end of that very life | the test of hostile guests | A handle waits only for an earlier life ([resume.md](resume.md)) |
+| A mount waited two minutes if a takeover silently aborted its first command and the array answered its probes with conflicts | the simulation, seed 1000002021 | A path with no key yet gives such a command 15 s |

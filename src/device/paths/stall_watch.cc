@@ -87,6 +87,11 @@ Task<> StallWatch::probe(Link& link) {
   if (had_key && reply.outcome == Outcome::reservation_conflict &&
       guard("conflict_to_a_probe_counts")) {
     links_.drop(link, session, "the array refuses its key");
+  } else if (!had_key && link.usable && reply.outcome == Outcome::reservation_conflict &&
+             age_of_oldest_command(link) >= keyless_patience_ticks_) {
+    // With no key a conflict is to be expected, so only the wait is a sign of that.
+    keyless_patience_ticks_ = std::min(2 * keyless_patience_ticks_, max_patience_ticks);
+    links_.drop(link, session, "a command is overdue, and a conflict may hide its abort");
   }
 }
 

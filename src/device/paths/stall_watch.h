@@ -27,6 +27,7 @@ class StallWatch {
   TaskGroup& tasks_;
   const uint32_t failover_ticks_;
   uint64_t patience_ticks_ = 120;
+  uint64_t keyless_patience_ticks_ = 15;  // while conflicts may be hiding the news of an abort
 };
 
 }  // namespace atsfs
