@@ -19,6 +19,7 @@ one fact is doctored, but for the mapping of a tool's message.
 | Limits derive from the grace; P5 for a host that nobody needs, from the window | Sound. Without `--long-window` the two are equal, as before. |
 | An early takeover needs a need | **Could hardly fail under load:** any write by the recoverer, or any other takeover, excused it. Now the request or the other takeover must concern the victim. It is still lenient, since roamers use everyone's images, and it is skipped in a run with errands. |
 | A need after the grace is not refused | Sound. |
+| The ambush also traps a recoverer's new session | Sound. The test still demands that recoverers are fenced and late writes stopped. |
 | `--new-lun` for timed fencing; the habits; `restart_in_power_cut` | They weaken nothing. The same seeds now draw other faults. |
 
 Two things were added: an errand that takes turns under `flock` and `fcntl`, and `--keepers 1`, with
@@ -28,7 +29,7 @@ which a kill is no excuse for an error on an open file.
 
 Each had 5 to 7 hosts on one machine and 100 s of load. The seeds were new, and went through all habits and
 random ones, one path and two, both caches, both front ends, tours, trades, ordeals and errands. No run showed a
-wrong byte, a late write or two holders of a lease or a lock. The last three rows used developers' builds, so
+wrong byte, a late write or two holders of a lease or a lock. Seeds 72000 to 74015 used developers' builds, so
 their commits are approximate.
 
 | Seeds | Programs | Runs | Faults | Red |
@@ -37,6 +38,7 @@ their commits are approximate.
 | 72000 to 72015, errands | near 3b9373f | 16 | 378 | 1 (c) |
 | 73000 to 73023, a few kinds of fault only | near 29f1d54 | 24 | 651 | 5 (c), 3 (d), 1 (e), 1 (f) |
 | 74000 to 74015 | near 0d5b90c | 16 | 459 | 1 (d) |
+| 75000 to 75023, 75124 to 75147; two thirds with a few kinds only | 2e9708b | 48 | 1,484 | none, though (d) was not yet fixed |
 
 The void runs filled their machine's memory: without WRITE SAME, a full LUN takes its whole size.
 
@@ -46,7 +48,7 @@ The void runs filled their machine's memory: without WRITE SAME, a full LUN take
 - **(c) The system was wrong.** After a restart, a descriptor whose file a peer had deleted gave EIO
   and not ESTALE. Fixed in 2e9708b.
 - **(d) The system was wrong.** An array that was full for a second, just as an exported guest claimed its image, cost
-  that guest its disk for good. Once it was a migration's target.
+  that guest its disk for good. Once it was a migration's target. Fixed in 4bc9bf6.
 - **(e) The system went beyond its documents.** A `setxattr` failed with EIO when its daemon died and a peer changed the same file.
-  They allowed that only for names.
+  They allowed that only for names. They now allow it for extended attributes too, and so does the checker.
 - **(f) The checker was wrong.** It did not know a tool's words for a full array.

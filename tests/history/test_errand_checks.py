@@ -72,6 +72,15 @@ def restart_fails_a_change_that_nobody_disturbed(guests, errands, doctored):
     errands.add("h1", "move", path="box1" if doctored else "box0")
 
 
+@STORIES.of("P8", checks.check_errors)
+def restart_fails_a_change_of_owner(guests, errands, doctored):
+    guests.settings.keepers = 1
+    guests.fault("kill", "h0", 1)
+    errands.add("h0", "set", 2, target="owner" if doctored else "xattr", error="EIO")
+    errands.wait(-1)
+    errands.add("h1", "set", target="xattr")
+
+
 @STORIES.of("P10", checks.check_boxes)
 def directories_vanish_into_a_loop(guests, errands, doctored):
     errands.add("inspector", "stock", result={"boxes": work.BOXES[2 if doctored else 0 :]})

@@ -17,7 +17,7 @@ from history.record import NEVER, NO_ANSWER
 DEAD = {"EIO", "ENOTCONN", "ECONNABORTED"}  # the last is for a call in flight as the daemon ends
 PATH_FAILOVER = 5.0
 HEARTBEAT = 1.0
-MAY_BE_IN_DOUBT = ("race", "build", "lodge", "demolish", "move")
+NAMING = ("race", "build", "lodge", "demolish", "move")
 ORDINARY = {
     "append": {"EBUSY"},
     "poke": {"EBUSY"},
@@ -176,7 +176,7 @@ def met_a_rename(entry, renames):
 
 def is_in_doubt(history, entry, errands):
     """Its daemon died during the change, and another host then changed that very file."""
-    return entry.kind in MAY_BE_IN_DOUBT and any(
+    return (entry.kind in NAMING or (entry.kind, entry.target) == ("set", "xattr")) and any(
         other.host != entry.host
         and other.ok
         and os.path.basename(other.path) == os.path.basename(entry.path)
@@ -184,7 +184,7 @@ def is_in_doubt(history, entry, errands):
         and entry.start < other.end
         for fault in history.faults_of(entry.host)
         if fault.path == "kill" and entry.start < fault.end and fault.start < entry.end
-        for kind in MAY_BE_IN_DOUBT
+        for kind in (*NAMING, "set", "append")
         for other in errands[kind]
     )
 
