@@ -38,7 +38,7 @@ has already sent. We need that too, or a killed waiter for a lock would wait on.
 | Request | Why it takes effect once |
 |---|---|
 | open, create | The file handle is the request's number, so the table shows whether it was opened. |
-| A change of a name or attribute | Its note has the record's version from before the commit. The next version's author says who won. |
+| A change of a name or attribute | Its note has the record's version from before the commit, and the checksum that the next version has if it won. |
 | An append | Its note has the offset that was chosen. |
 | readdir | Positions are hashes of names, so no listing needs keeping. |
 | The rest | It can be repeated. |

@@ -1,6 +1,6 @@
 // Lets a restarted daemon learn whether its predecessor made a change that commits with one
 // compare-and-write. The note lies in memory that outlives the process, and is written before the
-// command is sent and after it has won. In between, the record's stamp says who wrote it next.
+// command is sent and after it has won. In between, the record's next version shows if it has.
 #pragma once
 
 #include <atomic>
@@ -23,7 +23,7 @@ struct CommitNote {
     FileId file;
     uint64_t xattr_sector = 0;  // the record, unless that is the file's inode
     uint64_t version = 0;       // which the record has before
-    Incarnation author;
+    uint64_t checksum = 0;      // and after. Another request of the same daemon may have won
   };
 
   State state = State::unsent;

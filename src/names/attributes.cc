@@ -1,6 +1,7 @@
 #include "names/attributes.h"
 
 #include "base/hooks.h"
+#include "names/commits.h"
 #include "redo/peer_journal.h"
 
 namespace atsfs {
@@ -176,9 +177,12 @@ Task<Status> FileAttributes::set_xattr(FileId file, std::string name,
     if (next.generation < file.generation) next = {file.generation};
     ASSIGN(Decision decision,
            edit_xattrs(next.xattrs, name, value, mode, std::exchange(retrying, true)));
-    note_attempt(note, {file, address.value, claim.version(), session_.self()});
-    if (fits_in_sector(next)) return decision;
-    return fail(Code::no_space, "no room for this attribute; a name and value can take 450 bytes");
+    if (!fits_in_sector(next)) {
+      return fail(Code::no_space,
+                  "no room for this attribute; a name and value can take 450 bytes");
+    }
+    note_attempt(note, describe_attempt(session_, file, address, claim.version(), next));
+    return decision;
   });
   if (status) note_win(note);
   co_return status;

@@ -8,11 +8,11 @@ namespace atsfs {
 namespace {
 
 template <typename R>
-Task<Result<Stamp>> read_stamp(Session& session, Sector address) {
+Task<Result<Envelope>> read_envelope(Session& session, Sector address) {
   Bytes bytes(sector_bytes);
   CO_TRY(co_await session.read(address, bytes, Lane::metadata));
-  CO_ASSIGN(Stamped<R> stamped, decode<R>(bytes, session.geometry(), address));
-  co_return stamped.stamp;
+  CO_TRY(decode<R>(bytes, session.geometry(), address));
+  co_return open_envelope(bytes).value_or(Envelope{});  // it may be blank
 }
 
 }  // namespace
@@ -23,17 +23,17 @@ Task<Result<bool>> was_committed(Session& session, CommitNote note) {
   }
   if (note.state == CommitNote::State::won) co_return true;
   const CommitNote::Attempt& attempt = note.attempt;
-  Task<Result<Stamp>> reading =
+  Task<Result<Envelope>> reading =
       attempt.xattr_sector != 0
-          ? read_stamp<XattrRecord>(session, {attempt.xattr_sector})
-          : read_stamp<InodeRecord>(session, session.geometry().inode(attempt.file.index));
-  CO_ASSIGN(const Stamp stamp, co_await reading);
-  if (stamp.version > attempt.version + 1) {
+          ? read_envelope<XattrRecord>(session, {attempt.xattr_sector})
+          : read_envelope<InodeRecord>(session, session.geometry().inode(attempt.file.index));
+  CO_ASSIGN(const Envelope found, co_await reading);
+  if (found.stamp.version > attempt.version + 1) {
     co_return fail(Code::io,
                    "the daemon restarted during this change and another host has changed the file "
                    "since; look whether it was made");
   }
-  co_return stamp == Stamp{attempt.version + 1, attempt.author};
+  co_return found.stamp.version == attempt.version + 1 && found.checksum == attempt.checksum;
 }
 
 }  // namespace atsfs

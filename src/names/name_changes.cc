@@ -1,5 +1,7 @@
 #include "names/name_changes.h"
 
+#include "names/commits.h"
+
 namespace atsfs {
 
 InodeRecord new_inode(FileId file, FileKind kind, Ownership ownership, WallTime now) {
@@ -124,11 +126,12 @@ NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory,
   CO_ASSIGN(auto named, co_await index_.resolve(directory, entry));
   if (!named || named->id != seen.id) co_return false;
 
-  Claim<InodeRecord> inode(session_, context_.geometry().inode(seen.id.index));
+  const Sector address = context_.geometry().inode(seen.id.index);
+  Claim<InodeRecord> inode(session_, address);
   Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
     next.linked = false;
     next.changed = session_.runtime().wall_time();
-    note_attempt(note, {.file = seen.id, .version = inode.version(), .author = session_.self()});
+    note_attempt(note, describe_attempt(session_, seen.id, address, inode.version(), next));
     return Decision::write;
   });
   if (!unlinked) context_.tidy_queue.add(seen.id);  // it may have won, and the tidier will look
@@ -160,7 +163,8 @@ NameChanges::Outcome NameChanges::hold_victim(Attempt& attempt, const Named& nam
 }
 
 Task<Status> NameChanges::commit(const Move& move) {
-  Claim<InodeRecord> inode(session_, context_.geometry().inode(move.file.index));
+  const Sector address = context_.geometry().inode(move.file.index);
+  Claim<InodeRecord> inode(session_, address);
   co_return co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
     const WallTime now = session_.runtime().wall_time();
     if (move.ownership && next.generation != move.file.generation) {
@@ -171,8 +175,7 @@ Task<Status> NameChanges::commit(const Move& move) {
     next.parent = move.directory;
     next.name = move.name;
     next.changed = now;
-    note_attempt(move.note,
-                 {.file = move.file, .version = inode.version(), .author = session_.self()});
+    note_attempt(move.note, describe_attempt(session_, move.file, address, inode.version(), next));
     return Decision::write;
   });
 }

@@ -175,6 +175,20 @@ def test_a_peers_directory_is_not_taken_for_our_own(new_lab, start_program):
     assert caller.answer() == "EEXIST"
 
 
+def test_another_change_of_the_same_daemon_is_not_taken_for_a_rename(new_lab, start_program):
+    lab = new_lab()
+    host = lab.hosts[0]
+    caller = start_program(host).do("os.mkdir('old')")
+    neighbour = start_program(host).do("old = os.open('old', os.O_RDONLY)")
+    inode = lab.json("inspect", lab.url, "inode", "/old")["records"][0]["sector"]
+    stall = lab.san.fault("stall", host=host.name, op="compare_and_write", sectors=f"{inode}+1", count=1)
+    caller.begin("os.rename('old', 'new')")
+    lab.san.wait_until_held()
+    neighbour.do("os.mknod('file', dir_fd=old)")  # which sets the directory's time
+    restart_while_held(lab, host, stall)
+    assert caller.answer() is None and caller.ask("os.listdir()") == ["new"]
+
+
 @pytest.mark.parametrize("without_guard", [None, "inherited_append_is_made_once"])
 @pytest.mark.parametrize("size", [3, 3 * MiB])
 def test_an_append_is_made_once_at_the_true_end(new_lab, start_program, size, without_guard):
