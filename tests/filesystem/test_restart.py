@@ -327,6 +327,29 @@ def test_after_a_takeover_old_files_fail_and_new_ones_work(new_lab, start_progra
     assert caller.ask("open('image').read()") == "before"
 
 
+@pytest.mark.parametrize("step", ["os.open('file', os.O_RDWR | os.O_TRUNC | os.O_DSYNC)", "os.truncate('file', 0)"])
+def test_a_truncate_is_not_made_again_over_what_a_peer_wrote_since(new_lab, start_program, step):
+    lab = new_lab(hosts=2)
+    host, peer = lab.hosts
+    (peer.mount / "file").write_text("old")
+    caller = start_program(host)
+    lease = lab.json("inspect", lab.url, "lease", "/file")["records"][0]["sector"]
+    if "open" in step:  # the flush of the truncate; the first only marks the file as changed
+        stall = lab.san.fault("stall", host=host.name, op="flush", skip=1)
+    else:  # the release of the lease
+        stall = lab.san.fault("stall", host=host.name, op="compare_and_write", sectors=f"{lease}+1", skip=1)
+    caller.begin(step)
+    lab.san.wait_until_held()
+    host.kill_daemon()
+    lab.san.clear(stall)
+    lab.atsfs("evict", peer.mount, host.name)
+    assert (peer.mount / "file").read_text() == ""
+    (peer.mount / "file").write_text("the peer's")
+    host.start()
+    caller.answer()
+    assert (peer.mount / "file").read_text() == "the peer's"
+
+
 def another_holder_of_the_device(host):
     """As a daemon is that is stuck in the kernel as it dies."""
     keeper_device, pidfd_getfd = 3, 438

@@ -35,24 +35,27 @@ AttributeChanges to_changes(const struct stat& values, int which, WallTime now) 
   return changes;
 }
 
-Task<Status> truncate(Request request, FileId file, uint64_t size, uint64_t file_handle) {
+Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
   if (file_handle) {
     Opening& opening = request.opening(file_handle);
     CO_TRY(co_await check_truncate_is_meant(request, opening, size));
     Status truncated = co_await opening.handle->truncate(size);
     co_return co_await end_change(opening, truncated);
   }
-  auto volume = co_await request.volume();
-  CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file));
-  Status truncated = co_await handle->truncate(size);
-  Status closed = co_await handle->close();
+  CO_ASSIGN(Opening* const opening, co_await request.open({}));
+  // Once the lease has been given up, another host may write.
+  const bool is_done = request.note.commit.state == CommitNote::State::won;
+  Status truncated;
+  if (!is_done) truncated = co_await opening->handle->truncate(size);
+  if (truncated) note_win(&request.note.commit);
+  Status closed = co_await request.filesystem.files.close(*opening);
   co_return truncated ? closed : truncated;
 }
 
 Task<Status> set_attributes(Request request, fuse_ino_t inode, struct stat values, int which,
                             fuse_file_info info) {
   if (which & FUSE_SET_ATTR_SIZE) {
-    CO_TRY(co_await truncate(request, file_id(inode), values.st_size, info.fh));
+    CO_TRY(co_await truncate(request, values.st_size, info.fh));
     request.filesystem.sizes.of(inode).note_truncate(values.st_size);
   }
   AttributeChanges changes = to_changes(values, which, request.filesystem.host.loop().wall_time());

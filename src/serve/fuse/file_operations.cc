@@ -26,24 +26,18 @@ class Stopwatch {
 };
 
 Task<Status> open(Request request, fuse_ino_t inode, fuse_file_info info) {
-  if (Opening* inherited = request.filesystem.files.find_opening({request.id})) {
-    co_return co_await request.reply_opened(*inherited);
-  }
-  auto volume = co_await request.volume();
-  CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file_id(inode)));
+  CO_ASSIGN(Opening* const opening,
+            co_await request.open({.is_synchronous = bool(info.flags & O_DSYNC)}));
   if (info.flags & O_TRUNC) {
-    Status truncated = co_await handle->truncate(0);
-    if (truncated && (info.flags & O_DSYNC)) truncated = co_await handle->sync();
+    Status truncated = co_await opening->handle->truncate(0);
+    truncated = co_await end_change(*opening, truncated);
     if (!truncated) {
-      (void)co_await handle->close();
+      (void)co_await request.filesystem.files.close(*opening);
       co_return truncated;
     }
     request.filesystem.sizes.of(inode).note_truncate(0);
   }
-  Opening& opening = request.filesystem.files.add({request.id}, volume, std::move(handle),
-                                                  {.is_synchronous = bool(info.flags & O_DSYNC)});
-  if (info.flags & O_TRUNC) ++opening.changes;
-  co_return co_await request.reply_opened(opening);
+  co_return co_await request.reply_opened(*opening);
 }
 
 Task<> read(Request request, Opening& opening, uint64_t offset, size_t size,

@@ -68,6 +68,13 @@ Task<std::shared_ptr<Volume>> Request::volume() const {
   co_return host.volume();
 }
 
+Task<Result<Opening*>> Request::open(Marks marks) const {
+  if (Opening* inherited = filesystem.files.find_opening({id})) co_return inherited;
+  const std::shared_ptr<Volume> present = co_await volume();
+  CO_ASSIGN(std::unique_ptr<Handle> handle, co_await present->open(file_id(inode)));
+  co_return &filesystem.files.add({id}, present, std::move(handle), marks);
+}
+
 Status Request::reply_errno(int number) const {
   fuse_reply_err(raw, number);
   return ok();

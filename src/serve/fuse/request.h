@@ -52,6 +52,9 @@ class Request {
         note(filesystem.incoming->note) {}
 
   Opening& opening(uint64_t file_handle) const { return filesystem.files.at({file_handle}); }
+  // This request's own opening of its file, which an earlier daemon may have made. What is done
+  // through it keeps its lease across a restart and fails after a takeover, so it can be repeated.
+  Task<Result<Opening*>> open(Marks marks) const;
   // Whether an earlier daemon has made the change that this asks for.
   Task<Result<bool>> is_done(Volume& volume) const { return volume.was_committed(note.commit); }
 
