@@ -199,3 +199,4 @@
 | A mount waited two minutes if a takeover silently aborted its first command and the array answered its probes with conflicts | the simulation, seed 1000002021 | A path with no key yet gives such a command 15 s |
 | A rename whose compare-and-write had lost to another request of the same daemon, such as a create in the directory being renamed, counted as made after a kill. It returned success and renamed nothing | reading | The note has the checksum of the very record that was sent |
 | A restarted daemon repeated a `truncate()` or an `O_TRUNC` although its lease had lapsed, even after a takeover, and cut off what a peer had written since | reading | Both go through a kept opening, which keeps its lease or fails |
+| A resume freed the old incarnation under a process that was waiting for a lock, and the daemon crashed | reading | The waiter keeps it alive |

@@ -313,6 +313,23 @@ def test_waiters_for_a_lock_go_on_waiting_and_can_be_interrupted(new_lab, start_
     assert patient.answer() is None
 
 
+def test_a_waiter_for_a_lock_outlives_a_resume(new_lab, start_program, monkeypatch):
+    monkeypatch.setenv("MALLOC_PERTURB_", "165")  # so that a use of the freed Volume crashes
+    lab = new_lab(hosts=2)
+    host, peer = lab.hosts
+    holder = start_program(host).do(QEMU)
+    waiter = start_program(host).do("image = os.open('image', os.O_RDWR)")
+    waiter.begin("set_lock(image, fcntl.F_WRLCK, 101, 1, fcntl.F_OFD_SETLKW)")
+    lab.atsfs("evict", peer.mount, host.name)
+    host.wait_for_rejoin()
+    lab.atsfs("resume", host.mount)
+    reader = start_program(peer).do("image = os.open('image', 0); set_lock(image, fcntl.F_RDLCK, 0, 150)")
+    holder.do("os.close(image)")
+    assert not waiter.has_answered(0.5)
+    reader.do("os.close(image)")
+    assert waiter.answer() is None
+
+
 def test_after_a_takeover_old_files_fail_and_new_ones_work(new_lab, start_program):
     lab = new_lab(hosts=2)
     host, peer = lab.hosts

@@ -233,6 +233,8 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
   running.add(lock.user);
   Result<int> answer;
   if (wait) {
+    // A resume may move the opening on while this waits, and `locks` points into its Volume.
+    const std::shared_ptr<Volume> volume = opening.volume;
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
     answer = co_await wait_for_lock(request, opening, lock, *locks);
     if (!locks->is_settled()) (void)co_await locks->settle();  // gives up its place in line
