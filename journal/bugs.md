@@ -200,3 +200,4 @@
 | A rename whose compare-and-write had lost to another request of the same daemon, such as a create in the directory being renamed, counted as made after a kill. It returned success and renamed nothing | reading | The note has the checksum of the very record that was sent |
 | A restarted daemon repeated a `truncate()` or an `O_TRUNC` although its lease had lapsed, even after a takeover, and cut off what a peer had written since | reading | Both go through a kept opening, which keeps its lease or fails |
 | A resume freed the old incarnation under a process that was waiting for a lock, and the daemon crashed | reading | The waiter keeps it alive |
+| A kill between the two steps that recorded a refused truncate made the next daemon trust the kernel's old size, and cut off a peer's data | reading | It is one step |

@@ -7,6 +7,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "serve/fuse/kernel_size.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -43,6 +44,18 @@ TEST_F(Records, ShelvesAreApartAndWhatIsErasedStaysSo) {
   first.erase(Shelf::locks, 8);
   const std::vector<std::pair<uint64_t, int>> left{{7, 2}};
   EXPECT_EQ(KeptRecords(memory()).all<int>(Shelf::locks), left);
+}
+
+TEST_F(Records, ARefusedTruncateIsKeptInOneStep) {
+  KeptRecords records(memory());
+  KernelSize size(records, 7);
+  const uint64_t& log_end = memory().as<uint64_t>();
+  size.note_answer(4);
+  const uint64_t one_step = log_end;
+  size.note_refused_truncate(8);
+  EXPECT_EQ(log_end, 2 * one_step);
+  KeptRecords inherited(memory());
+  EXPECT_TRUE(KernelSizes(inherited).of(7).is_outdated());
 }
 
 TEST_F(Records, AKillLeavesEveryStepUpToSomePoint) {

@@ -55,10 +55,10 @@ class KernelSize {
   }
 
   // An answer with attributes has carried this size.
-  void note_answer(uint64_t size) {
+  void note_answer(uint64_t size, bool is_outdated = false) {
     for (Guess& guess : guesses_) guess.is_likely = false;
     add({size, true});
-    outdated_ = false;
+    outdated_ = is_outdated;
     ++answers_;
     save();
   }
@@ -69,17 +69,14 @@ class KernelSize {
     save();
   }
   // The kernel takes the outcome of a truncate over any answer. A raise may land after it.
-  void note_truncate(uint64_t size) {
+  void note_truncate(uint64_t size, bool is_outdated = false) {
     guesses_.clear();
     if (auto raised = std::exchange(raised_to_, std::nullopt)) add({*raised, false});
-    note_answer(size);
+    note_answer(size, is_outdated);
   }
-  // The kernel has shown that it has this size, by trying to truncate the file to it.
-  void note_refused_truncate(uint64_t size) {
-    note_truncate(size);
-    outdated_ = true;
-    save();
-  }
+  // The kernel has shown that it has this size, by trying to truncate the file to it. It is kept in
+  // one step, or the next daemon might take that size for the true one, and let the truncate pass.
+  void note_refused_truncate(uint64_t size) { note_truncate(size, /*is_outdated=*/true); }
   // A change that reached this far has succeeded, by the kernel's own reckoning of offsets.
   void note_growth(uint64_t end) {
     if (std::ranges::none_of(guesses_, [&](Guess guess) { return guess.size < end; })) return;
