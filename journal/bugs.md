@@ -201,3 +201,4 @@
 | A restarted daemon repeated a `truncate()` or an `O_TRUNC` although its lease had lapsed, even after a takeover, and cut off what a peer had written since | reading | Both go through a kept opening, which keeps its lease or fails |
 | A resume freed the old incarnation under a process that was waiting for a lock, and the daemon crashed | reading | The waiter keeps it alive |
 | A kill between the two steps that recorded a refused truncate made the next daemon trust the kernel's old size, and cut off a peer's data | reading | It is one step |
+| A resume that came while an export's guest was reconnecting had its handle replaced by one with no lease. The guest ran on, and another host could lock its image | reading | The resumed handle stays |

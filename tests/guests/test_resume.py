@@ -5,6 +5,7 @@ import errno
 import fcntl
 import json
 import os
+import signal
 import subprocess
 
 import pytest
@@ -164,6 +165,27 @@ def test_held_requests_outlast_a_restart_and_so_does_a_suspended_file(make_fleet
     for machine in machines:
         machine.qmp("cont")
         machine.wait_for_progress().finish_load()
+
+
+def test_a_guest_that_is_resumed_while_it_reconnects_keeps_its_image(make_fleet):
+    fleet = make_fleet()
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    fleet.create_image(VHOST)
+    machine = fleet.wake(host, VHOST, export_options=["--hold"])
+    machine.run(WRITE.format("first"))
+    evict_and_rejoin(lab)
+    wait_until_stopped(machine)
+    machine.process.send_signal(signal.SIGSTOP)
+    host.kill_daemon(RESTART).start()
+    lease = lab.json("inspect", lab.url, "lease", "/disk")["records"][0]["sector"]
+    stall = lab.san.fault("stall", host=host.name, op="read", sectors=f"{lease}+1", count=1)
+    machine.process.send_signal(signal.SIGCONT)
+    lab.san.wait_until_held()
+    assert resume(lab, host.mount)[0] == 0
+    lab.san.clear(stall)
+    machine.run("dd if=/dev/vda count=1 iflag=direct | grep -q first")
+    with pytest.raises(BlockingIOError):
+        lock_as_qemu(peer.mount / "disk")
 
 
 def test_held_requests_end_with_their_guest(make_fleet):

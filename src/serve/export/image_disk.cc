@@ -124,7 +124,12 @@ Task<Status> ImageDisk::open() {
   if (hold_ && hold_->volume().is_fenced() && !record_.is_holding()) co_await close();
   if (hold_) co_return ok();
   if (!record_.token || !record_.refusal.empty()) {
-    CO_ASSIGN(hold_, co_await ImageHold::open(host_, record_.options.file));
+    CO_ASSIGN(auto opened, co_await ImageHold::open(host_, record_.options.file));
+    if (hold_) {
+      co_await opened->close();  // a resume has come meanwhile, and its handle has the lease
+    } else {
+      hold_ = std::move(opened);
+    }
     co_return ok();
   }
   std::unique_ptr<ImageHold> restored = restore_hold();
