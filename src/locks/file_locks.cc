@@ -205,7 +205,15 @@ Task<Result<std::optional<LockedRange>>> FileLocks::find_guest(LockedRange wante
 }
 
 Task<Status> FileLocks::check_guest_is_welcome(ByteRange byte) {
-  const auto holder = co_await find_remote_holder({byte});
+  auto holder = co_await find_remote_holder({byte});
+  // QEMU's lock is shared, so one host at most stands in its way.
+  if (holder && *holder && guard("guest_needs_a_silent_locker")) {
+    CO_ASSIGN(const Roster roster, roster_of(record_.record()));
+    const auto rival = roster.find_holder(session_.self(), {byte});
+    CO_ASSIGN(const bool has_ended,
+              co_await registry_.need_and_await(rival ? rival->host : Incarnation{}));
+    if (has_ended) holder = co_await find_remote_holder({byte});
+  }
   // Nobody can have a lock from a damaged record.
   if (!failed_with(holder, Code::damaged)) CO_TRY(holder);
   if (!holder || !*holder || !guard("guest_meets_a_remote_lock")) co_return ok();
@@ -215,7 +223,12 @@ Task<Status> FileLocks::check_guest_is_welcome(ByteRange byte) {
 // The second look decides. The first keeps a waiter's attempts out of the record, where a
 // migration's target would meet them.
 Task<Result<bool>> FileLocks::claim_unless_a_guest_has_it(const ByteLock& wanted, Waiter* waiter) {
-  CO_ASSIGN(const std::optional<LockedRange> guest, co_await find_guest(wanted.lock()));
+  std::optional<LockedRange> guest;
+  {
+    auto admitted = co_await traffic_.admit();
+    CO_ASSIGN(guest, co_await find_remote_guest(image_->context(), image_->id(), wanted.lock(),
+                                                Asks::to_lock));
+  }
   if (!guest) {
     CO_ASSIGN(const bool granted, co_await claim(wanted, waiter));
     if (!granted) co_return false;

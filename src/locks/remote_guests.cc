@@ -11,10 +11,17 @@ namespace {
 constexpr LockedRange writers_lock{qemu_writes}, readers_lock{qemu_forbids_writers};
 constexpr int max_attempts = 8;
 
+Task<Status> need(Registry& registry, Incarnation host, Asks asks) {
+  if (asks == Asks::to_lock && guard("lock_needs_a_silent_guest")) {
+    CO_TRY(co_await registry.need_and_await(host));
+  }
+  co_return ok();
+}
+
 }  // namespace
 
 Task<Result<std::optional<LockedRange>>> find_remote_guest(ImageContext& context, FileId file,
-                                                           LockedRange wanted) {
+                                                           LockedRange wanted, Asks asks) {
   const bool meets_writer = wanted.conflicts_with(writers_lock);
   const bool meets_readers = wanted.conflicts_with(readers_lock);
   if (!(meets_writer || meets_readers) || !guard("lock_meets_a_remote_guest")) {
@@ -35,9 +42,14 @@ Task<Result<std::optional<LockedRange>>> find_remote_guest(ImageContext& context
     if (lease.writer == ended_writer && lease.readers == ended_readers) co_return std::nullopt;
 
     CO_TRY(co_await context.registry.refresh(lease.writer));
+    CO_TRY(co_await need(context.registry, lease.writer, asks));
     if (!context.registry.has_ended(lease.writer)) co_return writers_lock;
     if (!is_all_zeros(lease.readers)) CO_TRY(co_await context.registry.refresh());
-    if (find_other_reader(lease, context.registry, self)) co_return readers_lock;
+    for (Incarnation needed;
+         const auto reader = find_other_reader(lease, context.registry, self);) {
+      if (std::exchange(needed, reader->host) == reader->host) co_return readers_lock;
+      CO_TRY(co_await need(context.registry, needed, asks));
+    }
     ended_writer = lease.writer;
     ended_readers = lease.readers;
   }

@@ -12,9 +12,13 @@
 
 namespace atsfs {
 
+// Whoever asks for the lock needs a silent guest's host. Whoever only looks does not.
+enum class Asks { to_look, to_lock };
+
 // One that conflicts with `wanted`. It costs nothing unless that is exclusive and covers such a
 // byte.
 Task<Result<std::optional<LockedRange>>> find_remote_guest(ImageContext& context, FileId file,
-                                                           LockedRange wanted);
+                                                           LockedRange wanted,
+                                                           Asks asks = Asks::to_look);
 
 }  // namespace atsfs

@@ -196,6 +196,34 @@ SCENARIO(whoever_needs_a_lock_has_it_after_the_grace) {
   }
 }
 
+SCENARIO(a_lock_of_a_whole_image_needs_its_silent_guest) {
+  for (Access access : {Access::exclusive, Access::shared}) {
+    Silence stage(seed, 2);
+    stage.close(stage.create(0, "image"));
+    stage.must(stage.open(0, "image").set_access(access));
+    Locker tool(stage, 1, stage.open(1, "image"));
+    stage.crash();
+    stage.require_served(40s, [&] { return tool.lock(whole_file); });
+    stage.must(tool.unlock_all());
+    stage.finish();
+  }
+}
+
+SCENARIO(a_guest_needs_the_silent_locker_of_its_image) {
+  Silence stage(seed, 2);
+  Locker tool(stage, 0, stage.create(0, "image"));
+  stage.must(tool.lock(whole_file));
+  CheckedFile& image = stage.open(1, "image");
+  stage.must(image.set_access(Access::exclusive));
+  stage.crash();
+  {
+    const auto locks = stage.life(1).volume().locks(image.handle(), std::make_shared<ByteLocks>());
+    const Asking asking = stage.referee.asking(stage.life(1));
+    stage.require_served(40s, [&] { return locks->check_guest_is_welcome(qemu_writes); });
+  }
+  stage.finish();
+}
+
 SCENARIO(whoever_is_short_of_space_has_it_after_the_grace) {
   for (Duration asked : {5s, 40s}) {
     Silence stage(seed, 2);
