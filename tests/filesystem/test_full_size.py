@@ -55,7 +55,7 @@ class Tenant:
 def test_48_hosts_hold_6000_images_while_40_grow(make_lab):
     _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))
-    lab = make_lab(hosts=HOSTS, size="200T", latency="200us")
+    lab = make_lab(hosts=HOSTS, size="200T", latency="200us", stale_window="15s")
     together = threading.Barrier(HOSTS)
     tenants = [Tenant(host, together) for host in lab.hosts]
     with ThreadPoolExecutor(HOSTS) as threads:

@@ -93,7 +93,8 @@ def main():
 
     started = time.monotonic()
     with (tempfile.TemporaryDirectory() as directory,
-          Lab(Path(directory, "lab"), hosts=3, size="200T", latency=options.latency) as lab,
+          Lab(Path(directory, "lab"), hosts=3, size="200T", latency=options.latency,
+              stale_window="15s") as lab,
           Fleet(lab, directory) as fleet, ThreadPoolExecutor(len(DISKS)) as pool):
         each = -(-options.migrations // len(DISKS))
         journeys = {str(disk): pool.submit(travel, fleet, disk, each) for disk in DISKS}

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import itertools
 import multiprocessing
 import os
@@ -75,6 +76,12 @@ class Load:
                 for number in range(self.writes[writer] - self.PLACES, self.writes[writer]):
                     data = self.content(number)
                     assert os.pread(image.fileno(), len(data), number % self.PLACES * MIB) == data
+
+
+@pytest.fixture
+def make_lab(make_lab):
+    """No host here needs the other, so under the default window a silence would go unpunished."""
+    return functools.partial(make_lab, stale_window="15s")
 
 
 @contextlib.contextmanager
@@ -192,7 +199,7 @@ def test_a_login_at_another_portal_group_proves_no_old_write_dead(make_lab, remo
             lab.san.wait_until_held()
             relay.array_port = second
             lab.san.fault("drop", host="h0")
-            wait_until(lambda: writing.done() or "portal group 2" in host.log.read_text(), "a login")
+            wait_until(lambda: writing.done() or "portal group 2" in host.log_text(), "a login")
         finally:
             lab.san.clear()
             relay.array_port = first
@@ -218,7 +225,7 @@ def test_chap_takes_its_secret_from_a_file_and_shows_it_nowhere(tmp_path):
             host.start()
             san.fault("drop", host="h0")
             (host.mount / "file").write_text("logged in again")
-            shown = [atsfs("status", host.mount, "--json").stdout, host.log.read_text()]
+            shown = [atsfs("status", host.mount, "--json").stdout, host.log_text()]
             shown += [Path(f"/proc/{host.pid}/{name}").read_text()
                       for name in ("cmdline", "environ", "mounts")]
             assert all(shown) and not any(secret in text for text in shown)
