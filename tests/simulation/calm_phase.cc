@@ -226,7 +226,9 @@ void run_calm_phase(Referee& referee, CalmOptions options, const std::function<b
   std::vector<Found> files = phase.verify_files();
   if (options.fill) phase.fill();
   if (options.delete_everything) phase.remove(files);
-  phase.await_frees(phase.reclaim_deadline(), options.delete_everything);
+  // No host is silent any more, so a window longer than the grace excuses nothing.
+  const auto [grace, window] = referee.cluster().options().format.deadlines();
+  phase.await_frees(phase.reclaim_deadline() - (window - grace), options.delete_everything);
   phase.unmount_all();
 }
 

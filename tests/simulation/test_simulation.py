@@ -1,5 +1,7 @@
 """The shipping core under virtual time: random seeds, directed scenarios and crash points."""
 
+import re
+
 import pytest
 from campaign import CORES, run_campaign
 from simulator import BROKEN_PROMISE, ROOT, attempt, program, rare_paths_of, run
@@ -55,7 +57,10 @@ def test_a_seed_gives_the_same_run_in_another_process_and_build():
 
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_scenario(name):
-    run("scenario", name, "--count", 3)
+    """With every seed in which a mutation may go red, or its red would show nothing."""
+    mutations = (ROOT / "tests/simulation/mutations.toml").read_text()
+    counts = re.findall(rf"scenario {name} --count (\d+)", mutations)
+    run("scenario", name, "--count", max([3, *map(int, counts)]))
 
 
 def test_the_same_checker_catches_timed_fencing_beyond_its_delay():
