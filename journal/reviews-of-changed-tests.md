@@ -1,0 +1,57 @@
+# The fault tests that changed with the two deadlines, the keeper and resuming
+
+Someone who wrote none of it asked of each changed test: is it as strict as before, in limits, timing, workload and
+seeds? The history checker has a review of its own.
+
+**The tests that lost most were not changed at all.** A lab with no options used to take a silent host over after 15 s.
+Now it waits 120 s unless somebody needs that host. So a test that only asserts "nobody was fenced" grew looser, and
+no diff showed it. When a default changes, read the tests that rely on it.
+
+## Looser, and tightened again
+
+| Test | What it had lost |
+|---|---|
+| `test_every_path_down_for_90_seconds_costs_only_time`, and the rest of its file | 90 s had become shorter than the window, so it could not have seen an eviction (P8). It has its 15 s again. |
+| The 48 hosts of `test_full_size.py`, the migration campaign | A heartbeat starved for up to 120 s would have passed. They have 15 s again. |
+| The simulation's last wait for frees | It grew with the window, by up to 105 s, though no host is silent by then. It is timed from the grace. |
+| Two mutations that got 16 seeds | Their scenarios ran only 3 seeds with the guard in place, so a red in the others would have shown nothing. They now run all 16. Both mutations are red in the first seed today. |
+| The search for the CHAP secret in the log | It read the file while the log's thread could still be writing. It uses `log_text()`. |
+
+## Looser, for a reason
+
+| Test | Verdict |
+|---|---|
+| A private `mmap` reads the file | Dropped with the feature, and so a loss for users, which the table in docs/filesystem.md shows. The tests now require `SIGBUS`, and never old bytes. |
+| `test_a_large_append_keeps_its_order` | With io_uring after a peer's write it accepts one `EBUSY`. The file must then be untouched, and the retry must succeed in order. |
+| The checker of leases and heirs | A drained life's leases are excused once its heir has been recovered. That is right for those that were adopted, and a little wide for the others, which `claims_wait_for_replay` still covers. |
+| The simulation's first deadline after the faults | It is P5's, so it follows the window, also in a run where no host is left dead. A new check holds refusals to the grace. |
+
+## As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| Labs and scenarios that gained `grace=` or `stale_window = 15s` | Both deadlines are the old window. P8, P9 and the fencing times in the referee follow the grace. |
+| The random seeds | Two in five have one deadline and the old lengths of faults. All have a larger workload, so no seed is the run that it was. The floor of 500 takeovers in 1,000 seeds stands. |
+| The 90 s stalls, simulated and on real processes | The same faults and assertions, with both deadlines at 15 s, so they still see a takeover and its refused writes. New tests have the defaults. |
+| `Cache.WritesThatCannotBeResentFence`, `test_no_flush_vouches_for_a_write_that_the_array_would_not_take_again` | As strict. A full array no longer fences, so they use a medium error. The full array has a new test, in which no flush may succeed for ten minutes. Nothing tests that wait on real processes. |
+| `OldJoiner`, `OldScene` | They use format 1's magic, and the joiner passes over a slot that it cannot decode, as the old daemon does. The race now runs with both kinds of fencing. |
+| `conversion_fences_hosts` | Closed slots now stop a joiner without it. Its mutation rightly moved to what it alone prevents: a stalled conversion that writes again. |
+| `--new-lun` | It skips a wait that is new, on LUNs that are new. `Reformat` tests the wait. |
+| `Host.kill()`, and the kills in the kernel's tests | They kill the keeper too, which is what a kill used to mean. `SIGUSR2` is excused as a cause of death, and only tests send it. |
+| `log_text()` | As strict: it waits until the log's thread sleeps. |
+| Exports and late targets after the single verdict | No test with guests lost an assertion. Three guards were renamed or merged. The late target's mutation now runs on the mount only, and `restart_checks_writes` in a scenario with a reader, since a second rule stops a writer. |
+| Asynchronous appends by AIO | Stricter: they must succeed in the right place, where they used to be refused. |
+| The watcher of names, the trap of a reused map block, `test_draining.py`, `qualify`'s lying array, the conversion's cuts under sanitizers | Stricter. |
+
+## Found beside them
+
+1. **A guest and a lock of its whole image were no need for each other.** With a grace of 3 s and a window of 20 s,
+   each was refused for 20 s after the other's host had died. The two rules were written at the same time. Mended: 2.9 s.
+2. **A dead host's deleted but open file gives `ENOSPC` until the window** (20.4 s in that lab). Nothing on the disk says
+   that the host has space to give back, so the volume counts as full, and no need is stated. The cure is to let
+   `may_space_return()` count every host that is past its grace. Its price is that a volume which really is full ends the guests of
+   every stalled host. Not mended.
+3. **An export's owner can keep a killed daemon from ending.** It passes a descriptor of a FUSE file whose server does
+   not answer. Closing that waits beyond the reach of `SIGKILL`. The daemon serves on, but at its next restart that thread
+   keeps the host's lock, so no successor can start. Shown with a paused mount as the server. Not mended: a stranger's
+   descriptors must be received by another process, or by a thread with a table of its own.
