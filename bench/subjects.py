@@ -197,21 +197,22 @@ class Atsfs(Subject):
 
     def start_hosts(self):
         setting, options = self.setting, self.options
+        self.programs = options.baseline_programs if self.name == "baseline" else options.programs
+        usage = subprocess.check_output([self.programs / "atsfs", "format", "--help"], text=True)
+        deadline = "grace" if "--grace" in usage else "stale_window"  # atsfs 0.1 had only one
         self.lab = self.enter_context(
             Lab(
                 self.directory,
                 1 if setting.one_daemon else setting.hosts,
                 options.size,
-                grace=setting.grace,
                 latency=setting.latency,
                 cache=setting.cache,
                 format_options=options.format_option,
                 mount_options=options.mount_option,
                 san_options={"audit": "off", **setting.array_options},
-                bin_directory=options.baseline_programs
-                if self.name == "baseline"
-                else options.programs,
+                bin_directory=self.programs,
                 before_mount=self.age if setting.percent_full else None,
+                **{deadline: setting.grace},
             )
         )
 
@@ -219,7 +220,7 @@ class Atsfs(Subject):
         images = (50 if self.options.quick else 6000) + SPARE_IMAGES
         subprocess.run(
             [
-                self.options.programs / "atsfs-age",
+                self.programs / "atsfs-age",  # which knows that version's format
                 lab.url,
                 f"--images={images}",
                 f"--fill={self.setting.percent_full}",
