@@ -111,7 +111,7 @@ def parse_options():
 def baseline_programs(baseline):
     if Path(baseline).is_dir():
         return Path(baseline).resolve()
-    return built_from(baseline)
+    return built_from(baseline, ["atsfs", "atsfs-age"])
 
 
 def measure(options):

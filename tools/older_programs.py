@@ -6,8 +6,8 @@ import subprocess
 from processes import ROOT
 
 
-def built_from(revision):
-    """Returns the directory of the program. Any number of processes may ask at once."""
+def built_from(revision, programs=("atsfs",)):
+    """Returns the directory of the programs. Any number of processes may ask at once."""
     commit = subprocess.check_output(
         ["git", "rev-parse", f"{revision}^{{commit}}"], cwd=ROOT, text=True
     ).strip()
@@ -20,5 +20,5 @@ def built_from(revision):
             subprocess.run(["tar", "-x", "-C", tree], input=archive, check=True)
             (tree / ".unpacked").touch()
         # Other tests' daemons have heartbeats to keep.
-        subprocess.run(["nice", "-n", "15", tree / "dev", "build", "release", "atsfs"], check=True)
+        subprocess.run(["nice", "-n", "15", tree / "dev", "build", "release", *programs], check=True)
     return tree / "build" / "bin"
