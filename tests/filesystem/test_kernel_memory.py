@@ -171,12 +171,14 @@ def test_a_write_by_io_uring_that_may_be_an_append_is_refused(kernel, file, rout
     with kernel.open(file.name, "<>") as call:
         overwrite(file, b"B" * 4 * MiB, 8)
         assert call("write", route, 8, 3, "numbered") == "EBUSY"
-        assert call("write", route, 8, "CC") == "EBUSY"
+        # It works only if the daemon has just told the kernel of the new size, as it does unasked.
+        appended = {"EBUSY": b"", "2": b"XX"}[call("write", route, 0, "XX", "append")]
         # As a migration's target does. It may then write at the old size.
         call("stat", "sync", 0, "-")
+        assert file.read_bytes()[:12] == b"AAAAAAAABBBB"
         assert call("write", route, 8, "CC") == "2"
         assert call("write", route, 0, "DD", "append") == "2"
-    assert file.read_bytes() == b"AAAAAAAACC" + b"B" * (4 * MiB - 2) + b"DD"
+    assert file.read_bytes() == b"AAAAAAAACC" + b"B" * (4 * MiB - 2) + appended + b"DD"
     assert "call fstat() and try again" in kernel.log()
 
 
