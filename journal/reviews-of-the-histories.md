@@ -10,7 +10,7 @@ one fact is doctored, but for the mapping of a tool's message.
 |---|---|
 | `may_fail_the_host`: any failed command | **Too wide.** One failed read excused every later error of every handle that was open, and let a third host into a handoff. Now the audit log must show a failed flush or a lost session. Otherwise only requests that overlap the fault may fail. |
 | `may_fail_the_host`: a full array and a lost session | **Removed.** The documents now say that a resend waits. |
-| ENOSPC while the array is full | Sound in time and host. It also excused reads, and no longer does. |
+| ENOSPC while the array is full | Sound in time and host. It also excused plain reads, and no longer does. |
 | A tool's ENOSPC is recorded as such | Sound for `cp`, but a full volume could then refuse a handoff or an export. Those, and `close`, must now work. A tool's own words for a full array are recognised too. |
 | The audit: a reset completes a preemption | Stricter than before, and right to count only keys preempted before the reset began. But with no reset at all it saw nothing. Now a write under a preempted key is red if the recoverer has had a second, and has begun none. That has gone red only on a doctored record. |
 | The audit: a late `drained` of a key that its host has registered again | Sound. It concerns only a host's own preemptions. |
@@ -39,6 +39,7 @@ their commits are approximate.
 | 73000 to 73023, a few kinds of fault only | near 29f1d54 | 24 | 651 | 5 (c), 3 (d), 1 (e), 1 (f) |
 | 74000 to 74015 | near 0d5b90c | 16 | 459 | 1 (d) |
 | 75000 to 75023, 75124 to 75147; two thirds with a few kinds only | 2e9708b | 48 | 1,484 | none, though (d) was not yet fixed |
+| 76200 to 76271, the last round; in eight the only fault of a host was a full array | 6e1ef76 | 72 | 2,263 | 2 (g), 1 (h), 6 more (i) |
 
 The void runs filled their machine's memory: without WRITE SAME, a full LUN takes its whole size.
 
@@ -52,3 +53,9 @@ The void runs filled their machine's memory: without WRITE SAME, a full LUN take
 - **(e) The system went beyond its documents.** A `setxattr` failed with EIO when its daemon died and a peer changed the same file.
   They allowed that only for names. They now allow it for extended attributes too, and so does the checker.
 - **(f) The checker was wrong.** It did not know a tool's words for a full array.
+- **(g) The system is wrong, and this is open.** An array that is full at a migration's switchover costs the source's
+  guest its disk for good. It is the twin of (d), for the release. Seeds 76249 and 76255.
+- **(h) Open.** A plain read failed with ENOSPC while the array was full, after a `close` of that file had failed. The
+  letter of P7 allows it, but a read should need no space. Seed 76267.
+- **(i) The checker was wrong,** in a rule of this review: a read by `copy_file_range` does write. With that mended the
+  same six records pass. None was run again.

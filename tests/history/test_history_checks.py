@@ -253,7 +253,7 @@ def full_array_refuses_a_read(story, doctored):
     story.add("inspector", "capacity", result=1000 * MIB)
     image = story.holder("h0")
     story.fault("run_out_of_space", "h0", 2)
-    image.do("read" if doctored else "discard", error="ENOSPC")
+    image.do("read", target="pread" if doctored else "copy", error="ENOSPC")
 
 
 @STORIES.of("P7", space.check_space)
