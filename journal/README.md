@@ -55,6 +55,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 ## Speed
 
 - [The baseline](baseline.md)
+- [What format 2 and the new checks cost the number](cost-of-format-2.md)
 - [A zeroed pool, or a bitmap of written sectors](pool-or-bitmap.md)
 - [A pool that runs dry](dry-pool.md)
 - [Where a failover's time goes, and who feels it](failover-time.md)

@@ -194,7 +194,7 @@
 | Between the recovery of its predecessor and taking its leases again, a restarted daemon could lose a running guest's image to a peer | a peer that asks all the while | The claims are adopted before they are void |
 | A restart took the lease of a handle that had only written as if QEMU had locked it, so other hosts were refused locks that nobody held | reading | It is taken back as a change would take it |
 | A descriptor whose file a peer had deleted gave `EIO` after a restart, in place of `ESTALE` | the independent check on real processes | It stays stale |
-| An array that was full for a second, just as an export claimed its image, cost that guest its disk for good | the histories' errands | A claim waits for room as a write does, and outlasts failed commands |
+| An array that was full for a second, just as an export claimed its image or handed it over, cost that guest its disk for good | the histories' errands | Both wait for room as a write does, and outlast failed commands |
 | A guest that reconnected to the same daemon waited for the end of that very life | the test of hostile guests | A handle waits only for an earlier life ([resume.md](resume.md)) |
 | A mount waited two minutes if a takeover silently aborted its first command and the array answered its probes with conflicts | the simulation, seed 1000002021 | A path with no key yet gives such a command 15 s |
 | A rename whose compare-and-write had lost to another request of the same daemon, such as a create in the directory being renamed, counted as made after a kill. It returned success and renamed nothing | reading | The note has the checksum of the very record that was sent |

@@ -152,6 +152,25 @@ def test_an_export_outlasts_an_array_that_refuses_its_claim_for_a_moment(make_fl
     assert machine.export()["state"] == "serving"
 
 
+def test_a_migration_outlasts_an_array_that_is_full_at_its_switchover(make_fleet):
+    fleet = make_fleet()
+    (host, peer), san = fleet.lab.hosts, fleet.lab.san
+    fleet.create_image(VHOST)
+    source = fleet.wake(host, VHOST)
+    source.run("echo kept | dd of=/dev/vda bs=512 conv=sync oflag=direct")
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    target = fleet.target(peer, VHOST)
+    lease = fleet.lab.json("inspect", None, "lease", "/disk")["records"][0]
+    refusal = san.fault("no-space", host=host.name, op="compare_and_write", sectors=lease["sector"])
+    source.begin_migration(target)
+    wait_until(lambda: source.export()["state"] == "dead"
+               or san.counters()[host.name]["compare_and_write"]["failed"] > 10, "its releases")
+    san.clear(refusal)
+    target.wait_for_migration("completed")
+    target.run("dd if=/dev/vda count=1 iflag=direct | grep -q kept")
+    assert source.export()["state"] == "released"
+
+
 @both_paths
 def test_resize_reaches_the_running_guest(make_fleet, disk):
     fleet = make_fleet(hosts=1)

@@ -67,6 +67,7 @@ class ImageDisk final : public Disk {
   Task<Status> note_running_on();
   Task<Status> leave_note(std::string value);
   Task<Status> end_tenure();
+  Task<Status> release_patiently();
   void refuse(const Error& reason);
   void die(const Error& reason);
   void save();

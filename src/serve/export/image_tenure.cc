@@ -9,9 +9,10 @@ namespace {
 
 // Errors that pass should not cost a guest its lease, which it might not get back.
 constexpr Duration note_patience = 2s;
+constexpr Duration release_retry_interval = 100ms;
 
 // A refusal is for good, so whatever may pass is waited out first.
-Duration patience_for_claim(Code failure, const ExportOptions& options) {
+Duration patience_for(Code failure, const ExportOptions& options) {
   switch (failure) {
     case Code::no_space:
       return patience_for_space;
@@ -54,7 +55,7 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
     co_return true;
   }
   Code code = status.error().code;
-  if (leaving_ || waited < patience_for_claim(code, record_.options)) co_return false;
+  if (leaving_ || waited < patience_for(code, record_.options)) co_return false;
   if (code == Code::fenced) {
     die(status.error());
   } else {
@@ -125,7 +126,7 @@ Task<Disk::Stop> ImageDisk::hand_over() {
   Status status = co_await end_tenure();
   const WriteMark mark = hold_->handle().write_mark();
   if (status && has_run_on_) (void)co_await leave_note(handed_over_at(mark));
-  if (status) status = co_await hold_->release();
+  if (status) status = co_await release_patiently();
   if (!status) {
     die(status.error());
     co_return std::nullopt;
@@ -133,6 +134,19 @@ Task<Disk::Stop> ImageDisk::hand_over() {
   last_hand_over_ = host_.loop().now() - started;
   spdlog::info("{}: handed over in {}", name(), format_duration(last_hand_over_));
   co_return stamp_of_hand_over(mark.count);
+}
+
+// QEMU waits for us meanwhile, so the target does not begin its own wait for the lease.
+Task<Status> ImageDisk::release_patiently() {
+  const Instant started = host_.loop().now();
+  for (;;) {
+    const Status status = co_await hold_->release();
+    if (status || leaving_ || failed_with(status, Code::fenced) ||
+        host_.loop().now() - started >= patience_for(status.error().code, record_.options)) {
+      co_return status;
+    }
+    co_await host_.loop().sleep(release_retry_interval);
+  }
 }
 
 // QEMU sends no flush at a switchover, and the next host could not vouch for our writes.
