@@ -59,3 +59,11 @@ The void runs filled their machine's memory: without WRITE SAME, a full LUN take
   letter of P7 allows it, but a read should need no space. Seed 76267.
 - **(i) The checker was wrong,** in a rule of this review: a read by `copy_file_range` does write. With that mended the
   same six records pass. None was run again.
+
+## A second reader, on what this review itself loosened
+
+- A failed `close` now publishes nothing only if it failed for want of space. Any failure was too wide.
+- The excuse for an extended attribute that is left in doubt by a restart is withdrawn. That run was rightly red, and the system has not been mended.
+- The check for a takeover that nobody needed is skipped in runs with errands, so those runs do not check that rule. It should excuse only a fence that an errand of the recoverer overlaps.
+- The campaign of 200 kills passes on exports only because it avoids two moments ([keeper.md](keeper.md)). In full, it fails there.
+- Also open: a plain read got `ENOSPC` from a full thin array, just after a `close` of that file had failed (seed 76267).

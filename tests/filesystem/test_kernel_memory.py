@@ -169,6 +169,10 @@ def test_a_write_by_io_uring_that_may_be_an_append_is_refused(kernel, file, rout
     assert file.read_bytes() == b"AAAA"
     file.write_bytes(b"AAAAAAAA")
     with kernel.open(file.name, "<>") as call:
+        shrink(file)
+        assert call("write", route, 8, "CC") == "EBUSY"
+    file.write_bytes(b"AAAAAAAA")
+    with kernel.open(file.name, "<>") as call:
         overwrite(file, b"B" * 4 * MiB, 8)
         assert call("write", route, 8, 3, "numbered") == "EBUSY"
         # It works only if the daemon has just told the kernel of the new size, as it does unasked.

@@ -73,10 +73,10 @@ def restart_fails_a_change_that_nobody_disturbed(guests, errands, doctored):
 
 
 @STORIES.of("P8", checks.check_errors)
-def restart_fails_a_change_of_owner(guests, errands, doctored):
+def restart_fails_a_change_of_an_attribute(guests, errands, doctored):
     guests.settings.keepers = 1
     guests.fault("kill", "h0", 1)
-    errands.add("h0", "set", 2, target="owner" if doctored else "xattr", error="EIO")
+    errands.add("h0", "set", 2, target="xattr", error="EIO" if doctored else "")
     errands.wait(-1)
     errands.add("h1", "set", target="xattr")
 

@@ -61,7 +61,9 @@ class Handle:
         """When close() returned, if the client had been given no reason to doubt its writes."""
         if any(entry.error and entry.error not in REFUSALS for entry in self.requests):
             return NEVER
-        closes = (entry for entry in self.requests if entry.kind == "close" and entry.ok)
+        closes = (
+            entry for entry in self.requests if entry.kind == "close" and entry.error != "ENOSPC"
+        )
         return next((entry.end for entry in closes), NEVER)
 
     @functools.cached_property

@@ -176,7 +176,7 @@ def met_a_rename(entry, renames):
 
 def is_in_doubt(history, entry, errands):
     """Its daemon died during the change, and another host then changed that very file."""
-    return (entry.kind in NAMING or (entry.kind, entry.target) == ("set", "xattr")) and any(
+    return entry.kind in NAMING and any(
         other.host != entry.host
         and other.ok
         and os.path.basename(other.path) == os.path.basename(entry.path)
