@@ -52,14 +52,18 @@ def connect(path):
     return connection
 
 
-def threads_closing(pid):
-    """The names of its threads that are waiting for a socket to linger."""
+def threads(pid, waiting_in=""):
+    """The names of those whose place in the kernel matches. Some come and go at any moment."""
     names = []
     for thread in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(OSError):
-            if re.search("sk_stream_wait_close|wait_woken", (thread / "wchan").read_text()):
+            if re.search(waiting_in, (thread / "wchan").read_text()):
                 names.append((thread / "comm").read_text().strip())
     return names
+
+
+def threads_closing(pid):
+    return threads(pid, "sk_stream_wait_close|wait_woken")
 
 
 @contextlib.contextmanager
@@ -175,8 +179,7 @@ def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, w
         assert "lo" not in flags[1].split(), "the guest's memory must stay free to be swapped"
         own, whole = cpu(), all_cpu()
     wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the guest to be missed")
-    wait_until(lambda: "disposal" not in [(thread / "comm").read_text().strip() for thread in
-                                          Path(f"/proc/{host.pid}/task").iterdir()], "the freeing")
+    wait_until(lambda: "disposal" not in threads(host.pid), "the freeing")
     own, whole = cpu() - own, all_cpu() - whole
     assert (own < whole / 2) == (not without_guard), (own, whole)
 
@@ -200,22 +203,18 @@ def test_a_full_pipe_on_stderr_costs_only_lines(make_lab, without_guard):
     wait_until(lambda: b"is mounted" in drain(reader), "its first lines")
     os.write(writer, bytes(4096))
 
-    def is_blocked(thread):
-        return "pipe_write" in (thread / "wchan").read_text()
-
     def drop_its_connection():
         logins = sum(event["event"] == "login" for event in lab.san.audit())
         lab.san.fault("drop", host="h0")
         return lambda: sum(event["event"] == "login" for event in lab.san.audit()) > logins
 
     has_logged_in = drop_its_connection()
-    threads = list(Path(f"/proc/{host.pid}/task").iterdir())
-    blocked = wait_until(lambda: list(filter(is_blocked, threads)), "a line to be logged")
-    assert (blocked[0].name == str(host.pid)) == bool(without_guard)
+    blocked = wait_until(lambda: threads(host.pid, "pipe_write"), "a line to be logged")
+    assert blocked == (["atsfs"] if without_guard else ["log"])
     if not without_guard:
         wait_until(has_logged_in, "a new login")
         (mount / "file").write_text("written meanwhile")
-        assert is_blocked(blocked[0])
+        assert threads(host.pid, "pipe_write") == blocked
         host.process.terminate()
         assert host.process.wait(60) == 0  # with the pipe still full
     os.close(reader), os.close(writer)
