@@ -78,3 +78,8 @@ one process on the host, which asks the daemon every 2 s. That question costs th
   in that very life, and waited for it. An existing test of hostile guests hung.
 - The checker that every refusal has a cause first failed on hosts that came back with a new local disk. They have no saved
   writes to compare, so the refusal was right and the checker was wrong.
+
+## Still open
+
+Of 48,500 new seeds at 116cae8, one is red. In seed 1008002123 a guest is refused its resume as if the file had been written,
+and the checker sees no such write. The refusal errs on the safe side, but its cause has not been traced.
