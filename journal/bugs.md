@@ -203,3 +203,4 @@
 | A kill between the two steps that recorded a refused truncate made the next daemon trust the kernel's old size, and cut off a peer's data | reading | It is one step |
 | A resume that came while an export's guest was reconnecting had its handle replaced by one with no lease. The guest ran on, and another host could lock its image | reading | The resumed handle stays |
 | A lock of a whole image was no need for a dead guest's host, nor a guest for a dead locker's, so each was refused until the stale window | reading | Both state their need, and wait for the takeover |
+| A guest that read holes on many queues kept the thread, and a neighbour's read took up to 7.4 s | outside review | A guest has one ration for each turn of the loop, and a long read of holes yields between blocks |

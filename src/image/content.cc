@@ -18,8 +18,11 @@ Task<Status> in_parallel(Runtime& runtime, uint64_t offset, Buffers buffers, uin
   for (uint64_t done = 0; done < length;) {
     uint64_t count = std::min(length - done, block_bytes - (offset + done) % block_bytes);
     co_await group.wait_until_fewer_than(max_commands_per_image);
+    const size_t running = group.running();
     group.spawn(piece(offset + done, slices.emplace_back(slice(buffers, done, count))));
     done += count;
+    // A hole is filled at once, and one request for many must not keep the thread (P12).
+    if (group.running() == running && count == block_bytes) co_await runtime.yield();
   }
   co_return co_await group.join();
 }

@@ -14,6 +14,7 @@ HOOKS = ROOT / "build-hooks"
 # The test, and the expectation in it that must fail. Two are assertions of the test's own disk, and
 # for one the crash is what the guard prevents.
 UNIT_TESTS = {
+    "guest_is_rationed": ("*DoNotKeepTheThread", "most_in_a_turn"),
     "guest_requests_are_bounded": ("*BoundsWhatOneGuestHasRunning", "disk_.running"),
     "guest_writes_are_logged": ("*LogsEveryPageThatItWrites", "client.is_logged(place)"),
     "half_answered_request_is_not_repeated": ("InflightTable.*", "table->recover(shown, 8)"),

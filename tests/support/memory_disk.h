@@ -17,7 +17,7 @@ class MemoryDisk final : public vhost::Disk {
   Bytes content;
   bool read_only = false, write_through = false, claimable = true, claimed = false;
   std::optional<Code> failure;
-  uint32_t syncs = 0, writes = 0, running = 0;
+  uint32_t syncs = 0, reads = 0, writes = 0, running = 0;
   std::optional<ZeroMode> last_zero_mode;
   std::optional<vhost::RingState> rings_at_claim;
 
@@ -53,6 +53,7 @@ class MemoryDisk final : public vhost::Disk {
   Task<Status> read(uint64_t offset, Buffers into) override {
     CO_ASSIGN(std::span part, co_await reach(offset, total_bytes(into)));
     scatter(part, into);
+    ++reads;
     co_return ok();
   }
   Task<Status> write(uint64_t offset, Buffers from) override {

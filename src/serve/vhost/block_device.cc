@@ -11,6 +11,7 @@ using Kind = BlockRequest::Kind;
 
 constexpr uint32_t max_running_requests = 256;
 constexpr uint64_t max_running_bytes = 32 * MiB;
+constexpr uint64_t max_copy_bytes = MiB;
 constexpr uint64_t zeroing_weight_bytes = 2 * MiB;
 constexpr Duration space_retry_interval = 500ms;
 constexpr Duration complaint_interval = 10s;
@@ -70,16 +71,25 @@ Task<Status> BlockDevice::attempt(const BlockRequest& request) {
 
 // The array's connection is shared by all guests, and must never meet a page that has vanished.
 Task<Status> BlockDevice::transfer_by_copy(const BlockRequest& request) {
-  Bytes copy(request.bytes);
+  for (uint64_t done = 0; done < request.bytes; done += max_copy_bytes) {
+    if (done > 0) co_await loop.yield();
+    const auto part = slice(request.data, done, std::min(max_copy_bytes, request.bytes - done));
+    CO_TRY(co_await transfer_part_by_copy(request.kind, request.offset + done, part));
+  }
+  co_return ok();
+}
+
+Task<Status> BlockDevice::transfer_part_by_copy(Kind kind, uint64_t offset, Buffers part) {
+  Bytes copy(total_bytes(part));
   iovec piece = as_iovec(copy);
-  if (request.kind == Kind::read) {
-    CO_TRY(co_await disk.read(request.offset, {&piece, 1}));
-    scatter(copy, request.data);
+  if (kind == Kind::read) {
+    CO_TRY(co_await disk.read(offset, {&piece, 1}));
+    scatter(copy, part);
     co_return ok();
   }
-  gather(request.data, copy);
+  gather(part, copy);
   if (memory.is_lost()) co_return fail(Code::invalid, "the guest's memory file has shrunk");
-  co_return co_await disk.write(request.offset, {&piece, 1});
+  co_return co_await disk.write(offset, {&piece, 1});
 }
 
 Task<Status> BlockDevice::identify(const BlockRequest& request) {

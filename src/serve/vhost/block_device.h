@@ -4,6 +4,7 @@
 #include "base/event_loop.h"
 #include "base/signal.h"
 #include "serve/vhost/block_request.h"
+#include "serve/vhost/ration.h"
 
 namespace atsfs::vhost {
 
@@ -34,11 +35,13 @@ class BlockDevice {
   uint64_t features = 0;
   bool claimed = false;  // no request is taken until it is
   bool jammed = false;   // its QEMU made an interrupt block, and gets no more
+  Ration ration{loop};
   Signal changed{loop};  // something that a queue may be waiting for
 
  private:
   Task<Status> attempt(const BlockRequest& request);
   Task<Status> transfer_by_copy(const BlockRequest& request);
+  Task<Status> transfer_part_by_copy(BlockRequest::Kind kind, uint64_t offset, Buffers part);
   Task<Status> identify(const BlockRequest& request);
   Task<Status> wait_for_space(const BlockRequest& request, Status status);
   bool must_sync_after(const BlockRequest& request) const;

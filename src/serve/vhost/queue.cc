@@ -5,12 +5,6 @@
 #include "base/hooks.h"
 
 namespace atsfs::vhost {
-namespace {
-
-// Reads of holes end without waiting, so the bound on running requests would never stop a batch.
-constexpr uint64_t max_batch_bytes = 4 * MiB;
-
-}  // namespace
 
 Status Queue::set_kick(Descriptor kick) {
   ATSFS_ASSERT(!is_started());
@@ -65,6 +59,8 @@ Task<> Queue::watch_ring() {
       co_await device_.changed.wait();
       continue;
     }
+    auto turn = co_await device_.ration.take_turn();
+    if (stopping_ || !may_take()) continue;
     // No sooner, or the dirty log could miss it.
     if (!std::exchange(marked, true)) mark_running(device_.memory, setup);
     taking_ = true;
@@ -75,6 +71,9 @@ Task<> Queue::watch_ring() {
       device_.complain("a ring is out of use until the guest resets it", emptied.error());
       co_return;
     }
+    if (!device_.ration.is_left()) co_await device_.ration.renew();
+    turn.reset();
+    if (stopping_) break;
     if (*emptied) {
       co_await wait_for_request();
     } else {
@@ -106,16 +105,15 @@ Task<> Queue::wait_for_request() {
 }
 
 Result<bool> Queue::take_batch() {
-  uint64_t bytes = 0;
   for (uint32_t left = pace_.next_batch(); left > 0; --left) {
-    if (bytes >= max_batch_bytes || !device_.has_room()) break;
+    if (!device_.ration.is_left() || !device_.has_room()) break;
     if (spare_chains_.empty()) spare_chains_.push_back(std::make_unique<Chain>());
     ASSIGN(bool taken, ring_->take(*spare_chains_.back()));
     if (!taken) return true;
     std::unique_ptr<Chain> chain = std::move(spare_chains_.back());
     spare_chains_.pop_back();
     BlockRequest request = parse_request(*chain, device_.disk);
-    bytes += request.bytes;
+    device_.ration.spend(request.bytes);
     tasks_.spawn(serve(std::move(chain), request));
   }
   return ring_->is_empty();

@@ -280,6 +280,25 @@ TEST_F(SessionTest, BoundsWhatOneGuestHasRunning) {
   EXPECT_EQ(wait_for_successes(1024).size(), 1024);
 }
 
+TEST_F(SessionTest, ManyQueuesOfRequestsThatNeverWaitDoNotKeepTheThread) {
+  constexpr uint32_t queues = 64;
+  on_server([&] { disk_.claimable = false; });  // so that every queue wakes in the same turn
+  VhostClient& client = connect({.queues = queues, .depth = 1});
+  for (uint32_t slot = 0; slot < queues; ++slot) client.submit(read_of(slot, 0, MiB));
+  client.kick();
+
+  uint32_t most_in_a_turn = 0, seen = 0;
+  std::function<void()> look = [&] {
+    most_in_a_turn = std::max(most_in_a_turn, disk_.reads - seen);
+    seen = disk_.reads;
+    if (seen < queues) asio::post(loop_.context(), look);
+  };
+  on_server([&] { disk_.claimable = true, look(); });
+  EXPECT_EQ(wait_for_successes(queues).size(), queues);
+  wait_until([&] { return seen == queues; });
+  EXPECT_LE(most_in_a_turn, 2);
+}
+
 TEST_F(SessionTest, ABrokenRingLeavesTheOthersRunning) {
   std::vector<vring_desc> hostile = {{.len = 1, .flags = VRING_DESC_F_NEXT, .next = 0},
                                      {.len = 1, .flags = VRING_DESC_F_NEXT, .next = 60'000},
