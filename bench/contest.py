@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from subjects import SUBJECTS, Setting, in_parallel
 
-OURS = ("baseline", "atsfs")
+OURS = ("baseline", "previous", "atsfs")
 EVERYONE = ("direct", "thick", "qcow2", *OURS)
 SETTLING_SECONDS = 1  # for the work that starting leaves behind
 
@@ -45,8 +45,12 @@ class Contest:
     def scaled(self, full, quick):
         return quick if self.options.quick else full
 
+    def chosen(self, works):
+        """Those of a scenario's works that the command line asks for."""
+        return [work for work in works if work in (self.options.works or works)]
+
     @contextmanager
-    def subjects(self, names, **setting):
+    def subjects(self, names, settling_seconds=SETTLING_SECONDS, **setting):
         setting = Setting(self.front_end, self.latency, **setting)
         scratch = self.options.scratch / "subjects"
         scratch.mkdir()
@@ -59,21 +63,30 @@ class Contest:
             stack.callback(in_parallel, lambda subject: subject.close(), subjects)
             self.say(f"starting {', '.join(names)}")
             in_parallel(lambda subject: subject.start(), subjects)
-            time.sleep(self.scaled(SETTLING_SECONDS, 0))
+            time.sleep(self.scaled(settling_seconds, 0))
             yield subjects
 
     def turns(self, subjects):
         """The order is reversed in every other round, so that a drift favours nobody."""
-        for self.round in range(self.options.rounds):
-            yield from subjects[:: -1 if self.round % 2 else 1]
+        for _ in self.rounds():
+            yield from self.in_order(subjects)
 
-    def measure(self, subject, streams_by_host, seconds, meanwhile=None, doomed=()):
-        """Sends the traffic and then reads back what it wrote, except on `doomed` hosts."""
+    def rounds(self):
+        for self.round in range(self.options.rounds):
+            yield self.round
+
+    def in_order(self, subjects):
+        return subjects[:: -1 if self.round % 2 else 1]
+
+    def measure(self, subject, streams_by_host, seconds, meanwhile=None, doomed=(), quitting=()):
+        """Sends the traffic and then reads back what it wrote, on the hosts that are still there."""
         hosts = streams_by_host.keys() - doomed
         before = subject.counters(hosts)
-        traffic = subject.crowd.run(streams_by_host, seconds, self.round, meanwhile, doomed)
+        traffic = subject.crowd.run(
+            streams_by_host, seconds, self.round, meanwhile, doomed, quitting
+        )
         counters = {name: value - before[name] for name, value in subject.counters(hosts).items()}
-        complaints = subject.crowd.verify(hosts)
+        complaints = subject.crowd.verify(hosts - set(quitting))
         complaints += [stream.first_error() for stream in traffic.values() if stream.wrong()]
         if complaints and subject.name in OURS:
             raise WrongAnswer(f"{self.title}: {subject.name}: {complaints[0]}")

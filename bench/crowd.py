@@ -41,6 +41,7 @@ class Crowd(ExitStack):
         super().__init__()
         self.program = program
         self.processes = {}
+        self.sees_write_cache = False  # if not, no guest sends a flush
 
     def open(self, plans):
         """Takes {host number: the first line of bench/load/main.cc}. Replaces earlier guests."""
@@ -54,19 +55,22 @@ class Crowd(ExitStack):
         for host, answer in self._receive(plans).items():
             if answer["error"]:
                 raise RuntimeError(f"the guests of host {host} cannot start: {answer['error']}")
+            self.sees_write_cache |= answer["write_cache"]
 
     def dismiss(self, host):
         if process := self.processes.pop(host, None):
             process.kill()
             process.communicate()
 
-    def run(self, streams_by_host, seconds, seed, meanwhile=None, doomed=()):
-        """Takes {host: {name: StreamPlan}}, and returns {name: Traffic} of those not doomed."""
+    def run(self, streams_by_host, seconds, seed, meanwhile=None, doomed=(), quitting=()):
+        """Takes {host: {name: StreamPlan}}, and returns {name: Traffic} of those not doomed.
+        Those that are quitting exit when the time is up, with their requests in flight."""
         start_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME) + START_DELAY_NS
         step = {"start_ns": start_ns, "seconds": seconds}
         self._send(
             {
-                host: {**step, "seed": seed * 1000 + host, "streams": streams}
+                host: step
+                | {"seed": seed * 1000 + host, "streams": streams, "abandon": host in quitting}
                 for host, streams in streams_by_host.items()
             }
         )

@@ -7,13 +7,14 @@ from statistics import median
 
 from targets import TARGETS
 
-COLUMNS = ["atsfs", "baseline", "direct", "thick", "qcow2"]
+COLUMNS = ["atsfs", "previous", "baseline", "direct", "thick", "qcow2"]
 HEADINGS = ["Work", "Setting", "atsfs", "Ratio", "Target", "Verdict", *COLUMNS[1:]]
 COLOURS = {
     "direct": "#999999",
     "thick": "#0072b2",
     "qcow2": "#e69f00",
     "baseline": "#8fd3bd",
+    "previous": "#4db896",
     "atsfs": "#009e73",
 }
 PERCENTILES = {"p50_ms": "median, ms", "p99_ms": "p99, ms", "p999_ms": "p99.9, ms"}
@@ -23,6 +24,11 @@ PLOTS = {  # by scenario: each panel's figure and title
         name: f"{name.replace('_', ' ')}/s" for name in ("reads", "overwrites", "first_writes")
     },
     "growth": {f"rate_{hosts}": f"first writes/s, hosts: {hosts}" for hosts in (1, 16, 48)},
+    "host": {
+        "reads_8": "reads/s, 8 guests",
+        "overwrites_8": "overwrites/s",
+        "growth": "growth, MiB/s",
+    },
     "fleet": PERCENTILES,
     "neighbour": {
         "alone_p99_ms": "p99 alone, ms",
@@ -55,7 +61,9 @@ def ratios(target, by_subject):
     """To another subject in the same round, or to the median of another figure of ours, so that a
     round in which that figure was disturbed neither excuses nor condemns."""
     ours = by_subject["atsfs"]
-    if target.against in ours:
+    if callable(target.against):
+        others = target.against(by_subject, target.figure)
+    elif target.against in ours:
         others = repeat(median(ours[target.against]))
     else:
         others = by_subject.get(target.against, {}).get(target.figure, [])
@@ -70,14 +78,19 @@ def judgement(target, values):
     return [f"{'>=' if target.more_is_better else '<='} {target.bound}", verdict]
 
 
+def judged_values(target, setting, by_subject):
+    """What the target's bound is on, if it applies here and was measured."""
+    ours = by_subject.get("atsfs", {}).get(target.figure)
+    if not ours or target.only_with not in setting:
+        return []
+    return ratios(target, by_subject) if target.against else ours
+
+
 def row(target, setting, by_subject):
     values = {name: by_subject.get(name, {}).get(target.figure) for name in COLUMNS}
-    if not values["atsfs"] or target.only_with not in setting:
+    if not (judged := judged_values(target, setting, by_subject)):
         return None
-    judged = ratios(target, by_subject) if target.against else values["atsfs"]
-    if not judged:
-        return None
-    ratio = f"{cell(target, judged)} of {target.against.split('_')[0]}" if target.against else ""
+    ratio = f"{cell(target, judged)} of {target.against_name}" if target.against else ""
     cells = [cell(target, values[name]) for name in COLUMNS]
     return [target.title, setting, cells[0], ratio, *judgement(target, judged), *cells[1:]]
 
@@ -95,6 +108,38 @@ def table(figures):
     return "\n".join(
         [*lines, "", "Each cell is the median of the rounds (and the worst).", *flaws(figures)]
     )
+
+
+def brief_table(figures):
+    """The median of every figure, and our ratios. A missed target has an exclamation mark."""
+    lines = []
+    for title, by_subject in figures.items():
+        names = [name for name in COLUMNS if name in by_subject]
+        measured = dict.fromkeys(figure for name in names for figure in by_subject[name])
+        rows = [[title, *names]]
+        for figure in (each for each in measured if each not in ("missed", "wrong_answers")):
+            values = [by_subject[name].get(figure) for name in names]
+            rows.append([figure, *(brief_number(median(each)) if each else "" for each in values)])
+        widths = [max(map(len, column)) for column in zip(*rows)]
+        for cells in rows if names else []:
+            verdicts = brief_verdicts(title, cells[0], by_subject)
+            lines.append(" ".join([*map(str.ljust, cells, widths), *verdicts]).rstrip())
+    return "\n".join([*lines, *flaws(figures)])
+
+
+def brief_number(value):
+    return f"{value / 1000:.3g}k" if 10_000 <= value < 999_500 else number(value)
+
+
+def brief_verdicts(title, figure, by_subject):
+    scenario, setting = title.split(" ", 1)
+    for target in TARGETS:
+        if (target.scenario, target.figure) != (scenario, figure):
+            continue
+        if judged := judged_values(target, setting, by_subject):
+            missed = target.bound is not None and not target.is_met_by(median(judged))
+            ratio = f"{median(judged):.2f}x{target.against_name}" if target.against else ""
+            yield ratio + "!" * missed
 
 
 def flaws(figures):

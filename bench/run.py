@@ -18,6 +18,7 @@ sys.path.append(str(ROOT / "tools"))
 import report
 import scenarios_fleet
 import scenarios_growth
+import scenarios_host
 import scenarios_image
 import scenarios_tails
 from contest import Contest
@@ -25,6 +26,8 @@ from older_programs import built_from
 from subjects import SUBJECTS
 
 FRONT_ENDS, LATENCIES = ["fuse", "vhost"], ["200us", "1ms"]
+WORKS = [*scenarios_host.HOST_WORKS]
+OLDER = ["baseline", "previous"]
 
 # By name: the scenario, and the front ends and latencies that can make a difference to it.
 SCENARIOS = {
@@ -35,6 +38,7 @@ SCENARIOS = {
     "one-image": (scenarios_image.one_image, FRONT_ENDS, LATENCIES),
     "pinned": (scenarios_image.one_image_pinned, ["vhost"], LATENCIES),
     "sequential": (scenarios_image.sequential, FRONT_ENDS, LATENCIES),
+    "host": (scenarios_host.host, FRONT_ENDS, LATENCIES),
     "fleet": (scenarios_fleet.calm_fleet, FRONT_ENDS, LATENCIES),
     "failures": (scenarios_fleet.failures, FRONT_ENDS, LATENCIES),
     "handoff": (scenarios_fleet.handoff, FRONT_ENDS, ["200us"]),
@@ -81,10 +85,15 @@ def parse_options():
     add("--front-ends", type=some_of(FRONT_ENDS), default=FRONT_ENDS)
     add("--latencies", type=some_of(LATENCIES), default=LATENCIES)
     add("--subjects", type=some_of(SUBJECTS), default=list(SUBJECTS))
+    add("--works", type=some_of(WORKS), help=f"a part of a scenario: {', '.join(WORKS)}")
+    add("--guests", type=some_of(list(map(str, scenarios_host.GUEST_COUNTS))), help="of `host`")
     add("--rounds", type=int)
+    add("--brief", action="store_true", help="end with a short table of medians, and draw no plots")
+    add("--write-cache", action="store_true", help="every guest switches its write cache on")
     add(
         "--baseline", metavar="COMMIT|DIRECTORY", help="also measure this commit, or these programs"
     )
+    add("--previous", metavar="COMMIT|DIRECTORY", help="and a second one")
     add("--format-option", action="append", default=[], help="for atsfs format; may be repeated")
     add("--mount-option", action="append", default=[], help="for atsfs mount; may be repeated")
     add(
@@ -101,6 +110,7 @@ def parse_options():
     options = parser.parse_args()
     if options.every_scenario:
         options.scenarios = list(SCENARIOS)
+    options.guests = list(map(int, options.guests or []))
     options.rounds = options.rounds or (1 if options.quick else 5)
     options.size = "1T" if options.quick else "200T"
     options.programs = Path(os.environ.get("ATSFS_BIN", ROOT / "build" / "bin"))
@@ -108,19 +118,19 @@ def parse_options():
     return options
 
 
-def baseline_programs(baseline):
-    if Path(baseline).is_dir():
-        return Path(baseline).resolve()
-    return built_from(baseline, ["atsfs", "atsfs-age"])
+def programs_of(source):
+    if Path(source).is_dir():
+        return Path(source).resolve()
+    return built_from(source, ["atsfs", "atsfs-age"])
 
 
 def measure(options):
     if os.geteuid() != 0:
         sys.exit("The benchmark mounts thousands of files and tunes FUSE for QEMU. Run it as root.")
-    if options.baseline:
-        options.baseline_programs = baseline_programs(options.baseline)
-    else:
-        options.subjects = [name for name in options.subjects if name != "baseline"]
+    sources = {name: getattr(options, name) for name in OLDER}
+    options.older_programs = {name: programs_of(each) for name, each in sources.items() if each}
+    options.subjects = [name for name in options.subjects if name not in OLDER]
+    options.subjects += options.older_programs
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("ended by a signal"))
@@ -162,6 +172,8 @@ def main():
         figures = measure(options)
     table = report.table(figures)
     (options.output / "table.md").write_text(table + "\n")
+    if options.brief:
+        return print(report.brief_table(figures))
     report.plot(figures, options.output)
     print(f"{table}\nThe figures, this table and the plots are in {options.output}.")
 

@@ -5,6 +5,7 @@ from functools import partial
 
 from contest import OURS
 from guests import Guests
+from subjects import WHOLE_BLOCKS
 
 GIB, TIB = 1 << 30, 1 << 40
 BEAT_SECONDS = 1
@@ -14,8 +15,8 @@ SLOW_ZEROING_RATES, CAPPED_ZEROING_RATES = (250, 4000, 8000), (1000, 1800)
 # Three guests on one host, each a process with an image of its own.
 NEIGHBOURS = {
     "hosts": 3,
-    "one_daemon": True,
-    "whole_blocks_on": 2,
+    "daemons": 1,
+    "peculiar": {2: WHOLE_BLOCKS},
     "working_blocks": 32,
     "pages_per_working_block": 32,
 }

@@ -15,8 +15,6 @@ FUSE_REQUESTS_IN_FLIGHT = 256  # the kernel's default of 12 would cap the depth
 # ordered write, and the cache holds every table.
 QCOW2_FORMAT = {"cluster-size": 128 * 1024, "extended-l2": True, "lazy-refcounts": True}
 QCOW2_OPEN = {"l2-cache-size": 1 << 30, "cache-clean-interval": 0}
-# The array has no cache to lose, so no flush is sent to it. atsfs sends none either.
-PROTECTED_CACHE = {"cache": {"direct": True, "no-flush": True}}
 
 
 def expose_fuse_settings():
@@ -25,8 +23,13 @@ def expose_fuse_settings():
 
 
 class StorageDaemon:
-    def __init__(self, io_thread):
+    def __init__(self, io_thread, cache):
         self.mounts = []
+        # An array with no cache to lose is sent no flush. atsfs sends it none either.
+        self.manner = {
+            "cache": {"direct": True, "no-flush": cache == "protected"},
+            "discard": "unmap",
+        }
         self.thread = {"iothread": "io", "fixed-iothread": True} if io_thread else {}
         ours, theirs = socket.socketpair()
         with ours, theirs:
@@ -64,7 +67,7 @@ class StorageDaemon:
                 "lun": int(lun),
                 "header-digest": "none",
                 "initiator-name": f"iqn.2027-01.dev.atsfs:{name}",
-                **PROTECTED_CACHE,
+                **self.manner,
             },
         )
 
@@ -77,7 +80,7 @@ class StorageDaemon:
                 "file": "lun",
                 "offset": offset,
                 "size": size,
-                **PROTECTED_CACHE,
+                **self.manner,
             },
         )
 
@@ -93,11 +96,12 @@ class StorageDaemon:
         self._call("job-dismiss", {"id": "create"})
         self._call("blockdev-add", {**qcow2, "node-name": "image", **QCOW2_OPEN})
 
-    def export(self, front_end, path):
+    def export(self, front_end, path, queues):
         export = {"id": f"export{path.name}", "node-name": "image", "writable": True, **self.thread}
         if front_end == "vhost":
-            address = {"type": "unix", "path": str(path)}
-            self._call("block-export-add", {**export, "type": "vhost-user-blk", "addr": address})
+            # It reports no write cache, until the guest switches that on.
+            export |= {"addr": {"type": "unix", "path": str(path)}, "num-queues": queues}
+            self._call("block-export-add", {**export, "type": "vhost-user-blk"})
             return
         path.touch()
         self._call("block-export-add", {**export, "type": "fuse", "mountpoint": str(path)})

@@ -24,6 +24,7 @@ LARGEST_IMAGE = "image-0000.raw"  # fully mapped by atsfs-age
 SPARE_IMAGES = 126
 FRESH_MARGIN = 30
 IMAGES_PER_DAEMON = {"fuse": 32, "vhost": 63}  # of QEMU's, in the fleet
+WHOLE_BLOCKS = {"pages_per_working_block": 1, "working_page_bytes": MIB}  # for Setting.peculiar
 
 
 @dataclass(frozen=True)
@@ -37,8 +38,9 @@ class Setting:
     working_blocks: int = 4  # in each image
     pages_per_working_block: int = 8
     fresh_blocks: int = 0  # in a host's first image; the nth gets 1/n, as it does of the traffic
-    whole_blocks_on: int | None = None  # this host's guests read and overwrite a MiB at a time
-    one_daemon: bool = False  # atsfs only: the guests of all "hosts" are on the same one
+    peculiar: dict = field(default_factory=dict)  # by host: changes to its images' plans
+    daemons: int | None = None  # atsfs only: the guests of any further "hosts" are on the first
+    cold_maps: bool = False  # atsfs only: whenever guests start, their images are new to the host
     sequential: bool = False
     percent_full: int = 0  # atsfs only: the volume is aged, and the images are among its old ones
     grace: str = "15s"
@@ -48,6 +50,9 @@ class Setting:
     @property
     def image_bytes(self):
         return (self.working_blocks + self.fresh_blocks) * MIB
+
+    def fresh_blocks_of(self, index):
+        return min(self.fresh_blocks, self.fresh_blocks // (index + 1) + FRESH_MARGIN)
 
 
 def image_name(number):
@@ -92,26 +97,29 @@ class Subject(ExitStack):
     def counters(self, hosts):
         """Sums over the servers on `hosts`."""
         total = Counter()
-        for host in hosts:
+        for host in set(map(self.server_of, hosts)):
             total.update(self.counters_of(host))
         return total
+
+    def server_of(self, host):
+        return host
 
     def counters_of(self, host):
         return {}
 
     def _guests_plan(self, host):
-        images, whole = [], host == self.setting.whole_blocks_on
-        fresh = self.setting.fresh_blocks
+        images = []
         for index in range(self.setting.images):
             number = host * self.setting.images + index
             images.append(
                 {
                     "id": self.openings << 32 | number,
                     "working_blocks": self.setting.working_blocks,
-                    "pages_per_working_block": 1 if whole else self.setting.pages_per_working_block,
-                    "working_page_bytes": MIB if whole else 4096,
-                    "fresh_blocks": min(fresh, fresh // (index + 1) + FRESH_MARGIN),
+                    "pages_per_working_block": self.setting.pages_per_working_block,
+                    "fresh_blocks": self.setting.fresh_blocks_of(index),
                     "sequential": self.setting.sequential,
+                    "switch_cache_on": self.options.write_cache,
+                    **self.setting.peculiar.get(host, {}),
                     **self.provide_image(host, number),
                 }
             )
@@ -171,15 +179,21 @@ class Thick(Direct):
         count = math.ceil(self.setting.images / sharing)
         place, turn = divmod(index, count)  # dealt in turn, so that busy images do not share
         if place == 0:
-            daemons.append(StorageDaemon(io_thread=self.front_end == "vhost" and sharing == 1))
+            io_thread = self.front_end == "vhost" and sharing == 1
+            daemons.append(StorageDaemon(io_thread, self.setting.cache))
             daemons[turn].log_in(self.url, f"h{host}:{turn}")
             size = sharing * self.setting.image_bytes
             self.add_node(daemons[turn], (host * count + turn) * size, size)
         # FUSE exports cannot share a session, so those images share a file.
         path = self.directory / f"{host}-{turn if self.front_end == 'fuse' else index}"
         if not path.exists():
-            daemons[turn].export(self.front_end, path)
-        return {"address": str(path), "start": place * self.setting.image_bytes}
+            queues = self.setting.peculiar.get(host, {}).get("queues", 1)
+            daemons[turn].export(self.front_end, path, queues)
+        return {
+            "address": str(path),
+            "start": place * self.setting.image_bytes,
+            "switch_cache_on": self.options.write_cache or self.setting.cache == "volatile",
+        }
 
 
 class Qcow2(Thick):
@@ -193,17 +207,17 @@ class StockQcow2(Thick):
 
 
 class Atsfs(Subject):
-    """Under the name "baseline", it runs the programs of an earlier commit."""
+    """Under the names "baseline" and "previous", it runs the programs of an earlier commit."""
 
     def start_hosts(self):
         setting, options = self.setting, self.options
-        self.programs = options.baseline_programs if self.name == "baseline" else options.programs
+        self.programs = options.older_programs.get(self.name, options.programs)
         usage = subprocess.check_output([self.programs / "atsfs", "format", "--help"], text=True)
         deadline = "grace" if "--grace" in usage else "stale_window"  # atsfs 0.1 had only one
         self.lab = self.enter_context(
             Lab(
                 self.directory,
-                1 if setting.one_daemon else setting.hosts,
+                setting.daemons or setting.hosts,
                 options.size,
                 latency=setting.latency,
                 cache=setting.cache,
@@ -232,8 +246,11 @@ class Atsfs(Subject):
     def array_and_server(self):
         return [self.lab.san.pid, self.host(0).pid]
 
+    def server_of(self, host):
+        return host if host < len(self.lab.hosts) else 0
+
     def host(self, number):
-        return self.lab.hosts[0 if self.setting.one_daemon else number]
+        return self.lab.hosts[self.server_of(number)]
 
     def counters_of(self, host):
         host = self.host(host)
@@ -263,9 +280,25 @@ class Atsfs(Subject):
         return socket
 
     def provide_image(self, host, number):
+        if self.setting.cold_maps:
+            return self.provide_cold_image(host, number)
         image = image_name(number)
         self.lengthen(image, host, self.setting.image_bytes)  # in case its holes are too few
         return {"address": self.offer(image, host), "holes_of": str(self.path(image, host))}
+
+    def provide_cold_image(self, host, number):
+        """Another host finds holes all over it, so that its own host has read none of its map."""
+        setting, scout = self.setting, (host + 1) % self.setting.hosts
+        image = image_name((self.openings - 1) * setting.hosts * setting.images + number)
+        self.lengthen(image, scout, setting.image_bytes)
+        wanted = setting.fresh_blocks_of(number % setting.images)
+        holes = [setting.working_blocks - 1]
+        with open(self.path(image, scout), "rb", buffering=0) as file:
+            old_blocks = (os.fstat(file.fileno()).st_size - setting.image_bytes) // MIB
+            for index in range(wanted):
+                block = max(holes[-1] + 1, index * old_blocks // wanted)
+                holes.append(os.lseek(file.fileno(), block * MIB, os.SEEK_HOLE) // MIB)
+        return {"address": self.offer(image, host), "fresh_at": holes[1:]}
 
 
 SUBJECTS = {
@@ -274,5 +307,6 @@ SUBJECTS = {
     "qcow2": Qcow2,
     "stock-qcow2": StockQcow2,
     "baseline": Atsfs,
+    "previous": Atsfs,
     "atsfs": Atsfs,
 }

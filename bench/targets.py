@@ -1,8 +1,12 @@
 """What atsfs should achieve, one row of the table each. The number comes first."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import repeat
+from statistics import median
 
+from scenarios_host import GUEST_COUNTS, QUEUES, SMALL_WORKS
 from scenarios_tails import CAPPED_ZEROING_RATES, SLOW_ZEROING_RATES
 
 
@@ -11,16 +15,45 @@ class Target:
     scenario: str
     title: str
     figure: str
-    against: str = ""  # a subject, or another figure of ours; the bound is then on the ratio
+    # A subject, another figure of ours, or a function. The bound is then on the ratio.
+    against: str | Callable = ""
     bound: float | None = None
     more_is_better: bool = False
-    only_with: str = ""  # one front end
+    only_with: str = ""  # one front end, or a front end and a latency
+
+    @property
+    def against_name(self):
+        return self.against.__name__ if callable(self.against) else self.against.split("_")[0]
 
     def is_met_by(self, value):
         return value >= self.bound if self.more_is_better else value <= self.bound
 
 
 cost, rate = Target, partial(Target, more_is_better=True)
+
+
+def one_queue(by_subject, figure):
+    """The best that any of our versions makes of it, so that slowing one queue gains nothing."""
+    single = figure.removesuffix(str(QUEUES)) + "1"
+    versions = [by_subject[name] for name in ("atsfs", "previous") if name in by_subject]
+    return repeat(max(median(figures[single]) for figures in versions))
+
+
+def host_targets():
+    for work in SMALL_WORKS:
+        for guests in GUEST_COUNTS:
+            title, figure = f"One host, guests: {guests}, {work.replace('_', ' ')}", f"{work}_{guests}"
+            yield rate("host", f"{title}, requests/s", figure, "thick", 1)
+            if guests >= 8:
+                yield rate("host", f"{title}, requests/s", figure, "direct", 0.9, only_with="vhost")
+            yield cost("host", f"{title}, CPU us for each", f"{figure}_cpu_us", "thick", 0.6)
+    for figure, work in {"large_reads": "1 MiB reads", "growth": "sequential growth"}.items():
+        title = f"One host, guests: 8, {work}, MiB/s"
+        yield rate("host", title, figure, "direct", 0.9, only_with="vhost")
+        yield rate("host", title, figure, "thick", 1, only_with="fuse")
+    for work in ("reads", "overwrites"):
+        title = f"One image with {QUEUES} queues, {work}/s"
+        yield rate("host", title, f"{work}_queues_{QUEUES}", one_queue, 2.5)
 
 
 def zeroing_targets(scenario, array, paces):
@@ -31,8 +64,11 @@ def zeroing_targets(scenario, array, paces):
 
 
 TARGETS = [
-    cost("storm", "The number: first write + fsync, p99 ms", "p99_ms", "thick", 1.25),
-    cost("storm", "The number, against the bare LUN", "p99_ms", "direct"),
+    cost("storm", "The number: first write + fsync, p99 ms", "p99_ms", "thick", 1.05),
+    *(
+        cost("storm", "The number, against the bare LUN", "p99_ms", "direct", bound, only_with=setting)
+        for setting, bound in {"fuse": None, "vhost 200us": 1.5, "vhost 1ms": 1.2}.items()
+    ),
     cost("storm", "Storm, p99.9 ms", "p999_ms", "thick", 2),
     cost("storm", "Storm, bystanders' p99 ms", "bystander_p99_ms", "thick", 1.1),
     rate("storm", "Storm, regions claimed", "claims", bound=1),
@@ -50,9 +86,10 @@ TARGETS = [
     rate("one-image", "One image, reads/s", "reads", "direct", 0.9, only_with="vhost"),
     rate("one-image", "One image, overwrites/s", "overwrites", "thick", 1),
     rate("one-image", "One image, overwrites/s", "overwrites", "direct", 0.9, only_with="vhost"),
-    rate("one-image", "One image, first writes/s", "first_writes", "thick", 0.9),
+    rate("one-image", "One image, first writes/s", "first_writes", "thick", 1),
     rate("one-image", "One image, first writes/s", "first_writes", "qcow2", 3),
     rate("one-image", "One image, first writes/s", "first_writes", "stock-qcow2"),
+    *host_targets(),
     rate("pinned", "One image, pinned, reads/s", "reads", "thick", 1),
     rate("pinned", "One image, pinned, reads/s", "reads", "direct", 0.9),
     rate("pinned", "One image, pinned, overwrites/s", "overwrites", "thick", 1),

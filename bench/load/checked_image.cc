@@ -12,9 +12,11 @@ namespace atsfs::bench {
 namespace {
 
 constexpr uint64_t pages_per_block = block_bytes / page_bytes;
-constexpr size_t untimed_depth = 16;
 // A prime above any number of blocks, so its multiples visit each block once.
 constexpr uint64_t scatter_step = 2'654'435'761;
+
+// Shallow for large requests, so that a server meets its first burst of them while it is timed.
+size_t untimed_depth(uint64_t request_bytes) { return divide_up(256 * KiB, request_bytes); }
 
 }  // namespace
 
@@ -30,7 +32,7 @@ CheckedImage::CheckedImage(Runtime& runtime, std::unique_ptr<Disk> disk, ImagePl
 Task<Status> CheckedImage::prepare() {
   TaskGroup writes(runtime_);
   for (Page& page : pages_) {
-    co_await writes.wait_until_fewer_than(untimed_depth);
+    co_await writes.wait_until_fewer_than(untimed_depth(plan_.working_page_bytes));
     writes.spawn(write_page(page));
   }
   CO_TRY(co_await writes.join());
@@ -39,6 +41,8 @@ Task<Status> CheckedImage::prepare() {
 }
 
 Status CheckedImage::find_fresh_blocks() {
+  fresh_blocks_ = plan_.fresh_at;
+  if (!fresh_blocks_.empty()) return ok();
   fresh_blocks_.resize(plan_.fresh_blocks);
   std::iota(fresh_blocks_.begin(), fresh_blocks_.end(), plan_.working_blocks);
   if (plan_.holes_of.empty()) return ok();
@@ -86,10 +90,28 @@ Task<Status> CheckedImage::first_write(uint64_t bytes) {
   co_return ok();
 }
 
+Task<Status> CheckedImage::flush() {
+  if (!has_write_cache()) co_return ok();
+  co_return co_await disk_->flush();
+}
+
+Task<Status> CheckedImage::read_blindly(uint64_t offset, uint64_t bytes) {
+  return disk_->read_blindly(plan_.start + offset, bytes);
+}
+
+Task<Status> CheckedImage::write_and_discard() {
+  ATSFS_ASSERT(!fresh_blocks_.empty());
+  uint64_t offset = fresh_blocks_[fresh_taken_++ % fresh_blocks_.size()] * block_bytes;
+  Pages data(page_bytes);
+  data.fill({plan_.id, offset, 1});
+  CO_TRY(co_await disk_->write(plan_.start + offset, data.bytes()));
+  co_return co_await disk_->discard(plan_.start + offset, block_bytes);
+}
+
 Task<Status> CheckedImage::verify() {
   TaskGroup reads(runtime_);
   for (Written range : std::exchange(unverified_, {})) {
-    co_await reads.wait_until_fewer_than(untimed_depth);
+    co_await reads.wait_until_fewer_than(untimed_depth(range.bytes));
     reads.spawn(expect(range, 1, 1));
     if (range.bytes != page_bytes) continue;
     uint64_t distance = (1 + scramble(range.offset) % (pages_per_block - 1)) * page_bytes;
@@ -97,7 +119,7 @@ Task<Status> CheckedImage::verify() {
   }
   for (Page& page : pages_) {
     if (!std::exchange(page.unverified, false)) continue;
-    co_await reads.wait_until_fewer_than(untimed_depth);
+    co_await reads.wait_until_fewer_than(untimed_depth(plan_.working_page_bytes));
     reads.spawn(read_page(page));
   }
   co_return co_await reads.join();

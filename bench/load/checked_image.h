@@ -21,7 +21,8 @@ struct ImagePlan {
   uint32_t pages_per_working_block = 0;
   uint64_t working_page_bytes = page_bytes;  // the size of its reads and overwrites
   uint32_t fresh_blocks = 0;                 // for first writes: the ones that follow, or else
-  std::string holes_of;                      // the first holes of this file, which is the image
+  std::string holes_of;                      // the first holes of this file, which is the image,
+  std::vector<uint32_t> fresh_at;            // or else these
   bool sequential = false;                   // the order in which they are taken
 };
 
@@ -36,7 +37,13 @@ class CheckedImage {
   Task<Status> read(double position);
   Task<Status> overwrite(double position);
   Task<Status> first_write(uint64_t bytes);
-  Task<Status> flush() { return disk_->flush(); }
+  // Like a Linux guest, it sends none to a disk that reports no write cache.
+  Task<Status> flush();
+  bool has_write_cache() const { return disk_->has_write_cache(); }
+
+  // For a bad neighbour, which makes no first writes. Only the status of these is checked.
+  Task<Status> read_blindly(uint64_t offset, uint64_t bytes);
+  Task<Status> write_and_discard();
 
   // Reads back whatever was written since the last call, and for each small first write a page
   // beside it, which must be zeros.

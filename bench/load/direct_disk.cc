@@ -17,6 +17,10 @@ class DirectDisk final : public Disk {
     co_return co_await device_.write({offset / sector_bytes}, {&buffer, 1}, Lane::data);
   }
   Task<Status> flush() override { return device_.flush(Lane::data); }
+  Task<Status> discard(uint64_t, uint64_t) override {
+    co_return fail(Code::invalid, "the bare LUN is sent no discards");
+  }
+  bool has_write_cache() const override { return device_.info().volatile_cache; }
 
  private:
   Device& device_;
@@ -26,7 +30,7 @@ class Session final : public FrontEnd {
  public:
   explicit Session(std::unique_ptr<Device> device) : device_(std::move(device)) {}
 
-  Task<Result<std::unique_ptr<Disk>>> open(std::string) override {
+  Task<Result<std::unique_ptr<Disk>>> open(DiskPlan) override {
     co_return std::make_unique<DirectDisk>(*device_);
   }
   Task<> close() override { return device_->close(); }

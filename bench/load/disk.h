@@ -8,8 +8,19 @@
 #include "base/event_loop.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "base/units.h"
 
 namespace atsfs::bench {
+
+inline constexpr uint64_t max_blind_bytes = 32 * MiB;
+
+struct DiskPlan {
+  std::string address;
+  // The rest is for vhost-user-blk.
+  uint16_t queues = 1;
+  uint16_t queue_depth = 128;
+  bool switch_cache_on = false;  // whatever the export reports
+};
 
 class Disk {
  public:
@@ -19,6 +30,11 @@ class Disk {
   virtual Task<Status> read(uint64_t offset, std::span<uint8_t> into) = 0;
   virtual Task<Status> write(uint64_t offset, std::span<const uint8_t> from) = 0;
   virtual Task<Status> flush() = 0;
+  virtual Task<Status> discard(uint64_t offset, uint64_t bytes) = 0;
+  // All of these share one buffer, so a guest can ask for far more than it has memory for.
+  virtual Task<Status> read_blindly(uint64_t offset, uint64_t bytes);
+
+  virtual bool has_write_cache() const = 0;
 };
 
 // One host's way to its disks. It outlives them.
@@ -26,7 +42,7 @@ class FrontEnd {
  public:
   virtual ~FrontEnd() = default;
 
-  virtual Task<Result<std::unique_ptr<Disk>>> open(std::string address) = 0;
+  virtual Task<Result<std::unique_ptr<Disk>>> open(DiskPlan plan) = 0;
   virtual Task<> close() { co_return; }
 };
 

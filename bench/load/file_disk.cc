@@ -40,7 +40,7 @@ class Ring final : public FrontEnd {
   }
   ~Ring() override { io_uring_queue_exit(&ring_); }
 
-  Task<Result<std::unique_ptr<Disk>>> open(std::string address) override;
+  Task<Result<std::unique_ptr<Disk>>> open(DiskPlan plan) override;
 
   io_uring_sqe* next_entry() {
     if (io_uring_sq_space_left(&ring_) == 0) io_uring_submit(&ring_);
@@ -114,6 +114,19 @@ class FileDisk final : public Disk {
     co_return flushed;
   }
 
+  Task<Status> discard(uint64_t offset, uint64_t bytes) override {
+    io_uring_sqe* entry = ring_.next_entry();
+    io_uring_prep_fallocate(entry, descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                            off_t(offset), off_t(bytes));
+    ++flushing_;  // a write waits for this too
+    Status discarded = co_await complete(entry, 0);
+    --flushing_;
+    co_return discarded;
+  }
+
+  // A file has no way to say otherwise.
+  bool has_write_cache() const override { return true; }
+
  private:
   Task<Status> complete(io_uring_sqe* entry, size_t expected) {
     int result = co_await Ring::Completion{{}, ring_, entry};
@@ -127,7 +140,8 @@ class FileDisk final : public Disk {
   unsigned& flushing_;
 };
 
-Task<Result<std::unique_ptr<Disk>>> Ring::open(std::string address) {
+Task<Result<std::unique_ptr<Disk>>> Ring::open(DiskPlan plan) {
+  const std::string& address = plan.address;
   int descriptor = ::open(address.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC);
   if (descriptor < 0) co_return fail(Code::io, "open {}: {}", address, std::strerror(errno));
   auto disk = std::make_unique<FileDisk>(*this, descriptor, flushes_by_file_[address]);

@@ -26,7 +26,18 @@ class MemoryDisk final : public Disk {
     if (flaw_ != dropping) pages_[offset].assign(from.begin(), from.end());
     co_return ok();
   }
-  Task<Status> flush() override { co_return ok(); }
+  Task<Status> flush() override {
+    ++flushes;
+    co_return ok();
+  }
+  Task<Status> discard(uint64_t offset, uint64_t bytes) override {
+    pages_.erase(pages_.lower_bound(offset), pages_.lower_bound(offset + bytes));
+    co_return ok();
+  }
+  bool has_write_cache() const override { return write_cache; }
+
+  bool write_cache = true;
+  int flushes = 0;
 
  private:
   // A stall takes the first 100 ms of each second.
@@ -71,6 +82,21 @@ TEST(Load, KeepsItsRateAndFindsNothingWrongWithAGoodDisk) {
   EXPECT_NEAR(tally.answered, 3000, 200);
   EXPECT_EQ(tally.missed + tally.slow, 0u);
   EXPECT_TRUE(tally.verified);
+}
+
+TEST(Load, FlushesOnlyADiskThatReportsAWriteCache) {
+  for (bool write_cache : {false, true}) {
+    VirtualTime world(1);
+    Flaw flaw = Flaw::none;
+    auto owned = std::make_unique<MemoryDisk>(world, flaw);
+    MemoryDisk& disk = *owned;
+    disk.write_cache = write_cache;
+    CheckedImage image(world, std::move(owned),
+                       {.working_blocks = 1, .pages_per_working_block = 1});
+    Stream stream(world, {&image}, {.depth = 1, .limit = 10, .overwrites = 1, .flushed = 1}, 1);
+    world.run(stream.run(world.now(), 1s));
+    EXPECT_EQ(disk.flushes, write_cache ? 10 : 0);
+  }
 }
 
 TEST(Load, ChargesAStallToEveryRequestThatWasDue) {

@@ -1,9 +1,12 @@
 // atsfs-load: the guests of one host. bench/crowd.py drives it, with one line of JSON on stdin for
 // each step and one on stdout in answer:
 //
-//   first   {"front_end", "url", "host", "images": [ImagePlan]}      opens them, writes working
-//   sets then    {"start_ns", "seconds", "seed", "streams": {name: StreamPlan}}    CLOCK_BOOTTIME
+//   first   {"front_end", "url", "host", "images": [DiskPlan and ImagePlan in one]}
+//   then    {"start_ns", "seconds", "seed", "abandon", "streams": {name: StreamPlan}}
 //   or      {"verify": true}
+//
+// The start is on CLOCK_BOOTTIME. With "abandon", it answers when the time is up, and exits with
+// its requests in flight.
 #include <malloc.h>
 
 #include <deque>
@@ -18,10 +21,13 @@ using nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ImagePlan, address, start, id, working_blocks,
                                                 pages_per_working_block, working_page_bytes,
-                                                fresh_blocks, holes_of, sequential)
+                                                fresh_blocks, holes_of, fresh_at, sequential)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskPlan, address, queues, queue_depth,
+                                                switch_cache_on)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StreamPlan, images, rate, burst, depth, limit,
-                                                reads, overwrites, first_writes, flushed,
-                                                first_write_bytes)
+                                                reads, overwrites, first_writes, blind_reads,
+                                                discards, flushed, first_write_bytes, blind_offset,
+                                                blind_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Second, count_by_nanoseconds, missed)
 
 namespace {
@@ -29,6 +35,13 @@ namespace {
 json describe(const Status& status) {
   return {{"wrong", int(failed_with(status, Code::damaged))},
           {"error", status ? "" : status.error().message}};
+}
+
+json describe(const StreamOutcome& outcome, Duration elapsed) {
+  return {{"seconds", outcome.seconds},
+          {"elapsed_ns", elapsed.count()},
+          {"wrong", outcome.wrong},
+          {"error", outcome.first_error}};
 }
 
 class Guests {
@@ -43,9 +56,9 @@ class Guests {
     } else {
       CO_ASSIGN(front_end_, co_await direct_front_end(loop_, plan["url"], plan["host"]));
     }
-    for (ImagePlan image : plan["images"]) {
-      CO_ASSIGN(auto disk, co_await front_end_->open(image.address));
-      images_.emplace_back(loop_, std::move(disk), image);
+    for (const json& image : plan["images"]) {
+      CO_ASSIGN(auto disk, co_await front_end_->open(image.get<DiskPlan>()));
+      images_.emplace_back(loop_, std::move(disk), image.get<ImagePlan>());
       CO_TRY(co_await images_.back().prepare());
     }
     co_return ok();
@@ -64,17 +77,25 @@ class Guests {
       Stream& stream = streams.try_emplace(name, loop_, images, plan, seed).first->second;
       running.spawn(stream.run(start, length));
     }
-    co_await running.wait_until_fewer_than(1);
 
     json answer = json::object();
+    if (step["abandon"]) {
+      co_await loop_.sleep(start + length - loop_.now());
+      for (auto& [name, stream] : streams) {
+        answer[name] = describe(stream.outcome(), loop_.now() - start);
+      }
+      std::cout << answer << std::endl;
+      std::_Exit(0);
+    }
+    co_await running.wait_until_fewer_than(1);
     for (auto& [name, stream] : streams) {
-      const StreamOutcome& outcome = stream.outcome();
-      answer[name] = {{"seconds", outcome.seconds},
-                      {"elapsed_ns", outcome.elapsed.count()},
-                      {"wrong", outcome.wrong},
-                      {"error", outcome.first_error}};
+      answer[name] = describe(stream.outcome(), stream.outcome().elapsed);
     }
     co_return answer;
+  }
+
+  bool sees_write_cache() const {
+    return std::ranges::any_of(images_, &CheckedImage::has_write_cache);
   }
 
   Task<Status> verify() {
@@ -109,6 +130,7 @@ int main() {
     json step = json::parse(line), answer;
     if (step.contains("front_end")) {
       answer = bench::describe(loop.run(guests.open(step)));
+      answer["write_cache"] = guests.sees_write_cache();
     } else if (step.contains("verify")) {
       answer = bench::describe(loop.run(guests.verify()));
     } else {

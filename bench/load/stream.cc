@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t max_in_flight = 4096;
 constexpr Duration burst_length = 200ms;
-enum Kind : size_t { read, overwrite, first_write };
+enum Kind : size_t { read, overwrite, first_write, blind_read, discard };
 
 uint64_t round_to_bucket(Duration latency) {
   auto nanoseconds = uint64_t(latency.count());
@@ -28,7 +28,8 @@ Stream::Stream(Runtime& runtime, std::vector<CheckedImage*> images, StreamPlan p
       plan_(std::move(plan)),
       random_(seed),
       pick_image_(zipf(images_.size())),
-      pick_kind_({plan_.reads, plan_.overwrites, plan_.first_writes}),
+      pick_kind_(
+          {plan_.reads, plan_.overwrites, plan_.first_writes, plan_.blind_reads, plan_.discards}),
       requests_(runtime) {}
 
 Task<> Stream::run(Instant start, Duration length) {
@@ -89,6 +90,9 @@ Task<Status> Stream::request() {
   bool flushed = fraction() < plan_.flushed;
 
   if (kind == read) co_return co_await image.read(position);
+  if (kind == blind_read)
+    co_return co_await image.read_blindly(plan_.blind_offset, plan_.blind_bytes);
+  if (kind == discard) CO_TRY(co_await image.write_and_discard());
   if (kind == overwrite) CO_TRY(co_await image.overwrite(position));
   if (kind == first_write) CO_TRY(co_await image.first_write(plan_.first_write_bytes));
   if (flushed) CO_TRY(co_await image.flush());

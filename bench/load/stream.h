@@ -19,10 +19,11 @@ struct StreamPlan {
   double rate = 0;             // requests a second, outside bursts
   double burst = 1;            // the rate is this many times higher for a part of each second
   uint32_t depth = 0;
-  uint64_t limit = 0;                                  // ends the stream early; 0 is none
-  double reads = 0, overwrites = 0, first_writes = 0;  // weights
+  uint64_t limit = 0;  // ends the stream early; 0 is none
+  double reads = 0, overwrites = 0, first_writes = 0, blind_reads = 0, discards = 0;  // weights
   double flushed = 0;  // the share of writes whose time includes a flush after them
   uint64_t first_write_bytes = page_bytes;
+  uint64_t blind_offset = 0, blind_bytes = page_bytes;
 };
 
 struct Second {

@@ -8,16 +8,17 @@
 namespace atsfs::bench {
 namespace {
 
-constexpr uint16_t queue_depth = 128;
-
 class VhostDisk final : public Disk {
  public:
-  VhostDisk(EventLoop& loop, std::unique_ptr<VhostClient> client)
+  VhostDisk(EventLoop& loop, std::unique_ptr<VhostClient> client, uint32_t slots, bool write_cache)
       : loop_(loop),
         client_(std::move(client)),
         interrupt_(loop.context(), dup(client_->completion_event())),
-        room_(loop, queue_depth) {
-    for (uint32_t slot = 0; slot < queue_depth; ++slot) free_slots_.push_back(slot);
+        room_(loop, slots),
+        waiting_(slots),
+        write_cache_(write_cache) {
+    // Neighbouring slots are on different queues, so a steady depth is spread evenly over them.
+    for (uint32_t slot = 0; slot < slots; ++slot) free_slots_.push_back(slot);
     watch();
   }
 
@@ -28,6 +29,13 @@ class VhostDisk final : public Disk {
     return perform({.type = VIRTIO_BLK_T_OUT, .offset = offset, .bytes = from.size()}, from, {});
   }
   Task<Status> flush() override { return perform({.type = VIRTIO_BLK_T_FLUSH}, {}, {}); }
+  Task<Status> discard(uint64_t offset, uint64_t bytes) override {
+    return perform({.type = VIRTIO_BLK_T_DISCARD, .offset = offset, .bytes = bytes}, {}, {});
+  }
+  Task<Status> read_blindly(uint64_t offset, uint64_t bytes) override {
+    return perform({.offset = offset, .bytes = bytes, .uses_common_buffer = true}, {}, {});
+  }
+  bool has_write_cache() const override { return write_cache_; }
 
  private:
   struct Completion : std::suspend_always {
@@ -85,7 +93,8 @@ class VhostDisk final : public Disk {
   asio::posix::stream_descriptor interrupt_;
   Semaphore room_;
   std::vector<uint32_t> free_slots_;
-  std::array<Completion*, queue_depth> waiting_{};
+  std::vector<Completion*> waiting_;  // by slot
+  const bool write_cache_;
   bool kick_posted_ = false;
 };
 
@@ -93,11 +102,14 @@ class Sockets final : public FrontEnd {
  public:
   explicit Sockets(EventLoop& loop) : loop_(loop) {}
 
-  Task<Result<std::unique_ptr<Disk>>> open(std::string address) override {
-    CO_ASSIGN(auto client, VhostClient::connect(address, {.depth = queue_depth}));
-    // Otherwise QEMU's server would flush after every write.
-    CO_TRY(client->set_write_cache(true));
-    co_return std::make_unique<VhostDisk>(loop_, std::move(client));
+  Task<Result<std::unique_ptr<Disk>>> open(DiskPlan plan) override {
+    VhostClientOptions options{
+        .queues = plan.queues, .depth = plan.queue_depth, .common_bytes = max_blind_bytes};
+    CO_ASSIGN(auto client, VhostClient::connect(plan.address, options));
+    if (plan.switch_cache_on) CO_TRY(client->set_write_cache(true));
+    CO_ASSIGN(bool write_cache, client->sees_write_cache());
+    co_return std::make_unique<VhostDisk>(loop_, std::move(client), plan.queues * plan.queue_depth,
+                                          write_cache);
   }
 
  private:

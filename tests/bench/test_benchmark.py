@@ -20,6 +20,7 @@ def run_benchmark(*arguments):
     [
         "storm,storm-99,round-trips,growth",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
+        "host",
         "neighbour,slow-fsync,heartbeat,checkpoints",
         "fleet,failures,handoff,restart,mount",
     ],
@@ -36,7 +37,7 @@ def test_quick_run_fills_in_the_table(scenarios, tmp_path):
 
 @pytest.mark.parametrize(
     "ours, verdict",
-    [([1, 1, 1.2], "met"), ([1, 1, 1.3], "met at the median"), ([1, 1.3, float("inf")], "MISSED")],
+    [([1, 1, 1.04], "met"), ([1, 1, 1.06], "met at the median"), ([1, 1.06, float("inf")], "MISSED")],
 )
 def test_verdict_on_the_number(ours, verdict, tmp_path):
     figures = {"storm fuse 1ms": {"atsfs": {"p99_ms": ours}, "thick": {"p99_ms": [1, 1, 1]}}}

@@ -196,6 +196,13 @@ Result<virtio_blk_config> VhostClient::config() {
   return answer;
 }
 
+Result<bool> VhostClient::sees_write_cache() {
+  if (!(features_ & bit(VIRTIO_BLK_F_CONFIG_WCE)))
+    return (features_ & bit(VIRTIO_BLK_F_FLUSH)) != 0;
+  ASSIGN(virtio_blk_config settings, config());
+  return settings.wce != 0;
+}
+
 Status VhostClient::set_write_cache(bool on) {
   ConfigWindow window{.offset = offsetof(virtio_blk_config, wce), .bytes = 1, .content = {on}};
   TRY(tell(Message::of(Verb::set_config, window, window.payload_bytes())));

@@ -21,6 +21,7 @@ struct VhostClientOptions {
   uint16_t queues = 1;
   uint16_t depth = 64;  // slots for each queue, at most 256. Slot n uses queue n % queues.
   uint64_t buffer_bytes = MiB;
+  uint64_t common_bytes = 0;  // a buffer that any number of requests may use at once
   uint64_t declined_features = 0;
   bool sealed_memory = true;
   bool start = true;  // false: like the target of a migration
@@ -32,6 +33,7 @@ struct VhostRequest {
   uint64_t offset = 0;
   uint64_t bytes = 0;
   uint32_t zeroing_flags = 0;
+  bool uses_common_buffer = false;
 };
 
 struct VhostCompletion {
@@ -58,6 +60,8 @@ class VhostClient {
   std::optional<uint8_t> perform(const VhostRequest& request, Duration limit = 60s);
 
   Result<virtio_blk_config> config();
+  // As a Linux guest decides it. Without a write cache, it sends no flush.
+  Result<bool> sees_write_cache();
   Status set_write_cache(bool on);
   // As QEMU does when the guest runs or pauses. With the dirty log on, a stop is a switchover.
   Status start();

@@ -1,5 +1,5 @@
 // The guest's half of the client. Its memory holds the rings, and then for each slot a page for
-// the header and status, and the buffer.
+// the header and status, and the buffer. The common buffer is last.
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
@@ -39,6 +39,7 @@ Status VhostClient::make_memory() {
   options_.buffer_bytes = round_up(options_.buffer_bytes, page_bytes);
   uint64_t bytes = options_.queues *
                    (3 * ring_part_bytes + options_.depth * (page_bytes + options_.buffer_bytes));
+  bytes += round_up(options_.common_bytes, page_bytes);
   if (options_.sealed_memory) {
     ASSIGN(memory_file_, make_memory_file("guest", bytes));
   } else {
@@ -86,6 +87,7 @@ void VhostClient::submit(const VhostRequest& request) {
   if (request.type == VIRTIO_BLK_T_DISCARD || request.type == VIRTIO_BLK_T_WRITE_ZEROES) {
     add(&page.range, sizeof page.range, VRING_DESC_F_NEXT);
   } else if (request.bytes > 0) {
+    if (request.uses_common_buffer) data = memory_.last(options_.common_bytes);
     ATSFS_ASSERT(request.bytes <= data.size());
     bool filled = request.type != VIRTIO_BLK_T_OUT;
     add(data.data(), request.bytes, VRING_DESC_F_NEXT | (filled ? VRING_DESC_F_WRITE : 0));
