@@ -204,3 +204,5 @@
 | A resume that came while an export's guest was reconnecting had its handle replaced by one with no lease. The guest ran on, and another host could lock its image | reading | The resumed handle stays |
 | A lock of a whole image was no need for a dead guest's host, nor a guest for a dead locker's, so each was refused until the stale window | reading | Both state their need, and wait for the takeover |
 | A guest that read holes on many queues kept the thread, and a neighbour's read took up to 7.4 s | outside review | A guest has one ration for each turn of the loop, and a long read of holes yields between blocks |
+| A restarted daemon repeated a `chmod`, `chown` or `utimes` over a peer's later one, with or without a takeover | reading | They commit under a note, like names |
+| After a takeover, a restarted daemon still made the changes that its predecessor had begun (P3) | reading | A request's note has its lineage, and it fails in any other |

@@ -43,6 +43,9 @@ has already sent. We need that too, or a killed waiter for a lock would wait on.
 | readdir | Positions are hashes of names, so no listing needs keeping. |
 | The rest | It can be repeated. |
 
+A note also has the lineage in which its request began. After a takeover, a change that was made is answered as made,
+and any other fails, as it would have in a daemon that had only stalled.
+
 Judging a change by its outcome ("the directory is there, so I made it") is simpler, and wrong: a peer may have
 made it during the pause, and both would hold the lock. The stamp is exact unless the daemon died with the commit on
 its way *and* the record has been written twice since. Then the answer is `EIO`.

@@ -108,13 +108,15 @@ Task<Result<Attributes>> FileAttributes::get(FileId file) {
   co_return combine(file, records.inode, known);
 }
 
-Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges changes) {
+Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges changes,
+                                                CommitNote* note) {
   CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
   Extents known;
   if (changes.modified) {
     CO_ASSIGN(known, co_await extents_if_sound(file, records.inode.kind));
   }
-  Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index));
+  const Sector address = context_.geometry().inode(file.index);
+  Claim<InodeRecord> inode(session_, address);
   CO_TRY(co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
     if (next.generation != file.generation) return fail(file_is_gone());
     next.ownership = {changes.mode.value_or(next.ownership.mode) & 07777,
@@ -126,8 +128,10 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
       next.modified_basis = known.written_at;
     }
     next.changed = session_.runtime().wall_time();
+    note_attempt(note, describe_attempt(session_, file, address, inode.version(), next));
     return Decision::write;
   }));
+  note_win(note);
   co_return co_await describe(file, inode.record());
 }
 

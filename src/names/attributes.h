@@ -16,7 +16,7 @@ class FileAttributes {
   // When the inode has just been read. This succeeds whatever the state of the map, or a damaged
   // file could not be looked up to be deleted. So only get() may answer a stat.
   Task<Result<Attributes>> describe(FileId file, InodeRecord inode);
-  Task<Result<Attributes>> change(FileId file, AttributeChanges changes);
+  Task<Result<Attributes>> change(FileId file, AttributeChanges changes, CommitNote* note);
 
   Task<Result<std::string>> get_xattr(FileId file, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);

@@ -1,4 +1,4 @@
-// Whether an earlier incarnation of this host made a change to a name or an extended attribute.
+// Whether an earlier incarnation of this host made a change to a name or an attribute.
 #pragma once
 
 #include "claim/claim.h"

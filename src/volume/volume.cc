@@ -210,8 +210,9 @@ Task<Result<Attributes>> Volume::lookup(FileId directory, std::string name) {
 
 Task<Result<Attributes>> Volume::attributes(FileId file) { return parts_->attributes.get(file); }
 
-Task<Result<Attributes>> Volume::change_attributes(FileId file, AttributeChanges changes) {
-  return parts_->attributes.change(file, changes);
+Task<Result<Attributes>> Volume::change_attributes(FileId file, AttributeChanges changes,
+                                                   CommitNote* note) {
+  return parts_->attributes.change(file, changes, note);
 }
 
 Task<Result<std::vector<DirectoryEntry>>> Volume::list(FileId directory) {

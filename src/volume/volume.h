@@ -101,7 +101,8 @@ class Volume {
   // attributes() says that it is not known.
   Task<Result<Attributes>> lookup(FileId directory, std::string name);
   Task<Result<Attributes>> attributes(FileId file);
-  Task<Result<Attributes>> change_attributes(FileId file, AttributeChanges changes);
+  Task<Result<Attributes>> change_attributes(FileId file, AttributeChanges changes,
+                                             CommitNote* note = nullptr);
   Task<Result<std::vector<DirectoryEntry>>> list(FileId directory);  // without "." and ".."
   Task<Result<FileId>> parent(FileId file);
   Task<Result<std::string>> path_of(FileId file);  // for people

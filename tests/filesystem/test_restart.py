@@ -162,6 +162,82 @@ def test_without_its_guard_a_change_is_made_twice(new_lab, start_program):
     assert "EEXIST" in answers_when_killed_at_each_step(lab, start_program(lab.hosts[0]), "mkdir", "reply")
 
 
+def hold_the_commit(lab, caller, step, where, record="inode"):
+    """Of a change to the file named `old`."""
+    records = lab.json("inspect", lab.url, record, "/old")["records"]
+    stall = lab.san.fault("stall", host=lab.hosts[0].name, op="compare_and_write", where=where,
+                          sectors=f"{records[0]['sector']}+{len(records)}", count=1)
+    caller.begin(step)
+    lab.san.wait_until_held()
+    return stall
+
+
+# A change, a peer's that undoes it, and what both change.
+SETTINGS = {
+    "chmod": ("os.chmod('old', 0o640)", lambda path: path.chmod(0o600), "st_mode"),
+    "chown": ("os.chown('old', 7, 7)", lambda path: os.chown(path, 0, 0), "st_uid"),
+    "utime": ("os.utime('old', (7, 7))", lambda path: os.utime(path, (9, 9)), "st_mtime"),
+}
+
+
+@pytest.mark.parametrize("taken_over", [False, True])
+@pytest.mark.parametrize("setting", SETTINGS)
+def test_a_setting_is_not_made_again_over_a_peers(new_lab, start_program, setting, taken_over):
+    lab = new_lab(hosts=2)
+    host, peer = lab.hosts
+    step, undo, field = SETTINGS[setting]
+    caller, path = start_program(host).do("os.mknod('old')"), peer.mount / "old"
+    before = getattr(path.stat(), field)
+    stall = hold_the_commit(lab, caller, step, "reply")
+    host.kill_daemon()
+    lab.san.fault("drop", host=host.name)
+    lab.san.clear(stall)
+    if taken_over:
+        lab.atsfs("evict", peer.mount, host.name)
+    assert getattr(path.stat(), field) != before
+    undo(path)
+    undone = getattr(path.stat(), field)
+    host.start()
+    caller.answer()
+    assert getattr(path.stat(), field) == undone
+
+
+def describe(directory):
+    return {path.name: (path.stat().st_mode, path.stat().st_size, os.listxattr(path))
+            for path in directory.iterdir()}
+
+
+UNSENT = ["os.mknod('new')", "os.mkdir('new')", "os.open('new', os.O_RDWR | os.O_CREAT)",
+          "os.rename('old', 'new')", "os.unlink('old')", "os.chmod('old', 0o640)",
+          "os.setxattr('old', 'user.b', b'')", "os.removexattr('old', 'user.a')",
+          "os.truncate('old', 0)", "os.open('old', os.O_RDWR | os.O_TRUNC)"]
+
+
+@pytest.mark.parametrize("without_guard", [None, "inherited_change_fails_after_a_takeover"])
+def test_no_inherited_change_is_made_after_a_takeover(new_lab, start_program, without_guard):
+    lab = new_lab(hosts=2, without_guard=without_guard)
+    host, peer = lab.hosts
+    places, callers = [peer.mount / str(number) for number in range(len(UNSENT))], []
+    for place in places:
+        place.mkdir()
+        (place / "old").write_text("data")
+        os.setxattr(place / "old", "user.a", b"")
+        callers.append(start_program(host).do(f"os.chdir('{place.name}')"))
+    before = [describe(place) for place in places]
+    files = lab.json("inspect", lab.url, "lease", "/")["records"][0]["sector"]
+    stall = lab.san.fault("stall", host=host.name, op="compare_and_write", sectors=f"{files}+{2**24}")
+    for caller, step in zip(callers, UNSENT):
+        caller.begin(step)
+        assert not caller.has_answered(0.2)
+    host.kill_daemon()
+    lab.atsfs("evict", peer.mount, host.name)
+    lab.san.clear(stall)
+    host.start()
+    answers = [caller.answer() for caller in callers]
+    is_refused = set(answers) == {"EIO"} and [describe(place) for place in places] == before
+    assert is_refused != bool(without_guard), answers
+
+
 def test_a_peers_directory_is_not_taken_for_our_own(new_lab, start_program):
     lab = new_lab(hosts=2)
     host, peer = lab.hosts

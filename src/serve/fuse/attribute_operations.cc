@@ -44,10 +44,9 @@ Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
   }
   CO_ASSIGN(Opening* const opening, co_await request.open({}));
   // Once the lease has been given up, another host may write.
-  const bool is_done = request.note.commit.state == CommitNote::State::won;
   Status truncated;
-  if (!is_done) truncated = co_await opening->handle->truncate(size);
-  if (truncated) note_win(&request.note.commit);
+  if (!request.note.has_truncated) truncated = co_await opening->handle->truncate(size);
+  if (truncated) store_in_order(request.note.has_truncated, true);
   Status closed = co_await request.filesystem.files.close(*opening);
   co_return truncated ? closed : truncated;
 }
@@ -63,7 +62,10 @@ Task<Status> set_attributes(Request request, fuse_ino_t inode, struct stat value
     co_return co_await get_attributes(request, inode, info);
   }
   auto volume = co_await request.volume();
-  CO_ASSIGN(Attributes attributes, co_await volume->change_attributes(file_id(inode), changes));
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (is_done) co_return co_await get_attributes(request, inode, info);
+  CO_ASSIGN(Attributes attributes,
+            co_await volume->change_attributes(file_id(inode), changes, &request.note.commit));
   co_return request.reply_attributes(attributes);
 }
 

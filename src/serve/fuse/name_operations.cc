@@ -26,8 +26,11 @@ Task<Result<Ownership>> new_ownership(Request request, Volume& volume, FileId di
 
 // What an earlier daemon has made for this request, if anything.
 Task<Result<std::optional<Attributes>>> find_made(Request request, Volume& volume) {
-  const Result<bool> is_done = co_await request.is_done(volume);
-  if (is_done == false) co_return std::nullopt;
+  const Result<bool> is_done = co_await volume.was_committed(request.note.commit);
+  if (is_done == false) {
+    CO_TRY(request.require_same_lineage(volume));
+    co_return std::nullopt;
+  }
   const Result<Attributes> made = co_await volume.attributes(request.note.commit.attempt.file);
   // Nobody else can have given it its first name.
   if (!made || !made->linked) CO_TRY(is_done);

@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 
+#include "base/hooks.h"
 #include "serve/fuse/caller.h"
 
 namespace atsfs::fuse {
@@ -71,8 +72,22 @@ Task<std::shared_ptr<Volume>> Request::volume() const {
 Task<Result<Opening*>> Request::open(Marks marks) const {
   if (Opening* inherited = filesystem.files.find_opening({id})) co_return inherited;
   const std::shared_ptr<Volume> present = co_await volume();
+  CO_TRY(require_same_lineage(*present));
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await present->open(file_id(inode)));
   co_return &filesystem.files.add({id}, present, std::move(handle), marks);
+}
+
+Task<Result<bool>> Request::is_done(Volume& volume) const {
+  CO_ASSIGN(const bool was_committed, co_await volume.was_committed(note.commit));
+  if (!was_committed) CO_TRY(require_same_lineage(volume));
+  co_return was_committed;
+}
+
+Status Request::require_same_lineage(const Volume& volume) const {
+  const uint64_t present = volume.lineage().breaks + 1;
+  if (note.lineage == 0) store_in_order(note.lineage, present);
+  if (note.lineage == present || !guard("inherited_change_fails_after_a_takeover")) return ok();
+  return fail(Code::io, "this host was taken over in the middle of this call; make it again");
 }
 
 Status Request::reply_errno(int number) const {

@@ -5,7 +5,8 @@
 // change any name, size or byte the next moment.
 //
 // A daemon may die at any point of an operation, and its successor then starts that again. So each
-// must be safe to repeat, if need be by what it has written in its note.
+// must be safe to repeat, if need be by what it has written in its note. One rule holds for every
+// change: if it was made it is not made again, and if it was not, a takeover has ended it (P3).
 #pragma once
 
 #include <fuse_lowlevel.h>
@@ -55,8 +56,10 @@ class Request {
   // This request's own opening of its file, which an earlier daemon may have made. What is done
   // through it keeps its lease across a restart and fails after a takeover, so it can be repeated.
   Task<Result<Opening*>> open(Marks marks) const;
-  // Whether an earlier daemon has made the change that this asks for.
-  Task<Result<bool>> is_done(Volume& volume) const { return volume.was_committed(note.commit); }
+  // Whether an earlier daemon has made the change that this asks for. If not, it may be made now.
+  Task<Result<bool>> is_done(Volume& volume) const;
+  // Fails if a peer has taken this host over since the first daemon to serve this request asked.
+  Status require_same_lineage(const Volume& volume) const;
 
   // The present incarnation. While the daemon is rejoining, this waits a little for the next.
   Task<std::shared_ptr<Volume>> volume() const;
