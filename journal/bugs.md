@@ -206,3 +206,7 @@
 | A guest that read holes on many queues kept the thread, and a neighbour's read took up to 7.4 s | outside review | A guest has one ration for each turn of the loop, and a long read of holes yields between blocks |
 | A restarted daemon repeated a `chmod`, `chown` or `utimes` over a peer's later one, with or without a takeover | reading | They commit under a note, like names |
 | After a takeover, a restarted daemon still made the changes that its predecessor had begun (P3) | reading | A request's note has its lineage, and it fails in any other |
+| A read or an open on the host whose release of that file had failed tried the release again, and so got `ENOSPC` from a full array | the histories, seed 76267 | Everything is checkpointed by then, so it reads through a view |
+| A dead host's deleted but open file kept others at `ENOSPC`, for blocks or for the file table, until the stale window | a review | Whoever is short needs every host that is past its grace ([two-deadlines.md](two-deadlines.md)) |
+| A plain read that waited for a silent writer held up QEMU's first read on that host, and so the takeover, until the stale window | reading | It waits in a line of its own |
+| Each stall of an observer restarted its count of a dead host's silence, so repeated stalls put off P5 for ever | reading | The window only pauses, and new graces are bounded |

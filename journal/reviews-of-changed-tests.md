@@ -50,7 +50,7 @@ no diff showed it. When a default changes, read the tests that rely on it.
 2. **A dead host's deleted but open file gives `ENOSPC` until the window** (20.4 s in that lab). Nothing on the disk says
    that the host has space to give back, so the volume counts as full, and no need is stated. The cure is to let
    `may_space_return()` count every host that is past its grace. Its price is that a volume which really is full ends the guests of
-   every stalled host. Not mended.
+   every stalled host. Mended since, at that price ([two-deadlines.md](two-deadlines.md)).
 3. **An export's owner can keep a killed daemon from ending.** It passes a descriptor of a FUSE file whose server does
    not answer. Closing that waits beyond the reach of `SIGKILL`. The daemon serves on, but at its next restart that thread
    keeps the host's lock, so no successor can start. Shown with a paused mount as the server. Not mended: a stranger's

@@ -55,7 +55,7 @@ The void runs filled their machine's memory: without WRITE SAME, a full LUN take
 - **(f) The checker was wrong.** It did not know a tool's words for a full array.
 - **(g) The system is wrong, and this is open.** An array that is full at a migration's switchover costs the source's
   guest its disk for good. It is the twin of (d), for the release. Seeds 76249 and 76255.
-- **(h) Open.** A plain read failed with ENOSPC while the array was full, after a `close` of that file had failed. The
+- **(h) The system was wrong, and has been mended.** A plain read failed with ENOSPC while the array was full, after a `close` of that file had failed. The
   letter of P7 allows it, but a read should need no space. Seed 76267.
 - **(i) The checker was wrong,** in a rule of this review: a read by `copy_file_range` does write. With that mended the
   same six records pass. None was run again.
@@ -66,4 +66,3 @@ The void runs filled their machine's memory: without WRITE SAME, a full LUN take
 - The excuse for an extended attribute that is left in doubt by a restart is withdrawn. That run was rightly red, and the system has not been mended.
 - The check for a takeover that nobody needed is skipped in runs with errands, so those runs do not check that rule. It should excuse only a fence that an errand of the recoverer overlaps.
 - The campaign of 200 kills passes on exports only because it avoids two moments ([keeper.md](keeper.md)). In full, it fails there.
-- Also open: a plain read got `ENOSPC` from a full thin array, just after a `close` of that file had failed (seed 76267).

@@ -55,3 +55,19 @@ volume could never have had a grace of less than eight of its first heartbeats.
 - The sweeper, waiting for a name that a silent host had locked, would have kept a request on its own host from stating its
   need. It now gives up.
 - The jobs of a dead recoverer waited for the next tick after its own takeover. They begin at once.
+- A dead host's deleted but open files hold blocks and places in the file table, and nothing in its slot says so. Others were
+  told `ENOSPC` until the window. A flag in the slot would be exact, but is a change of format; a scan of the file table for each
+  refusal is slow. So whoever is about to be refused needs every host that is past its grace. The price is that a volume which
+  really is full ends a host that has been stalled for longer than that.
+- Readers without a lease wait in one line, so that only one polls. One that waited for a silent writer kept QEMU's first read, and so its
+  need, behind it. Such readers now wait in a second line.
+
+## Stalls of the observer
+
+A stall of its own used to restart every count, so a host that stalled for 7 s once a minute never reached the window.
+
+| Option | Why not |
+|---|---|
+| Only pause the counts | A peer that entered a common stall a little sooner would have less than a grace to leave it (P8). |
+| Pause the window, and always restart the grace | Stalls less than a grace apart still put off every takeover for ever. |
+| **Pause the window, and restart the grace only for a peer that had been watched for less than one** | Chosen. A peer that was silent for a whole grace while we were well has not stalled together with us. At worst a need waits for two graces of the observer's good time. |

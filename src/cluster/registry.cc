@@ -64,7 +64,7 @@ bool Registry::is_past_its_grace(const Peer& peer) const {
 
 bool Registry::is_stale(const Peer& peer) const {
   const bool is_past_the_window =
-      peer.silent_ticks * session_.beat_interval() > session_.superblock().stale_window;
+      peer.watched_ticks * session_.beat_interval() > session_.superblock().stale_window;
   return is_past_its_grace(peer) &&
          (peer.is_needed || is_past_the_window || !guard("takeover_waits_for_a_need"));
 }
@@ -159,15 +159,24 @@ bool Registry::follows_a_reset() {
   return now < reset_felt_until_;
 }
 
+bool Registry::may_share_our_stall(const Peer& peer) const {
+  if (!guard("stalls_postpone_only_so_long")) return true;
+  return peer.watched_ticks * session_.beat_interval() < session_.superblock().grace() &&
+         guard("stall_gives_a_new_grace");
+}
+
 void Registry::tick(Punctuality punctuality) {
   const bool is_explained = follows_a_reset() && guard("resets_explain_silence");
   if (!guard("silence_counts_only_when_punctual")) punctuality = Punctuality::punctual;
   for (Peer& peer : peers_) {
-    // After a stall of our own the peer may be in the same one, and gets a whole new grace (P8).
-    if (std::exchange(peer.changed_since_tick, false) || punctuality == Punctuality::stalled) {
-      peer.silent_ticks = peer.unexplained_ticks = 0;
+    if (std::exchange(peer.changed_since_tick, false)) {
+      peer.watched_ticks = peer.silent_ticks = peer.unexplained_ticks = 0;
+      peer.is_needed = false;
+    } else if (punctuality == Punctuality::stalled) {
+      if (may_share_our_stall(peer)) peer.silent_ticks = peer.unexplained_ticks = 0;
       peer.is_needed = false;
     } else if (punctuality == Punctuality::punctual && peer.intact) {
+      ++peer.watched_ticks;
       ++peer.silent_ticks;
       peer.unexplained_ticks += !is_explained;
     }

@@ -6,6 +6,9 @@
 // A peer that has been silent for the grace is stale once somebody here needs it, and after the
 // stale window in any case. A need is not remembered: it counts only if the grace is over when it
 // is stated, so a waiter states it at every look, and one that has given up leaves nothing behind.
+//
+// A stall of our own gives a whole new grace to a peer that may be in the same one (P8). It gives
+// none to a peer that we had watched for a grace already, and it never restarts the window (P5).
 #pragma once
 
 #include <functional>
@@ -21,7 +24,8 @@ struct Peer {
   SlotRecord record;
   uint64_t version = 0;
   bool intact = false;             // the last read of it decoded
-  uint32_t silent_ticks = 0;       // our punctual heartbeats since we saw it change
+  uint32_t watched_ticks = 0;      // our punctual heartbeats since we saw it change
+  uint32_t silent_ticks = 0;       // those of them that count towards its grace
   uint32_t unexplained_ticks = 0;  // those of them that did not closely follow a reset of the LUN
   bool changed_since_tick = true;
   bool is_needed = false;  // after its grace, in this silence
@@ -73,6 +77,7 @@ class Registry {
  private:
   bool is_going_for_silence(Incarnation host) const;
   bool follows_a_reset();
+  bool may_share_our_stall(const Peer& peer) const;
   Task<Status> read_slots(uint32_t first, uint32_t count);
 
   Session& session_;

@@ -77,6 +77,7 @@ Finding Custody::finding() const {
 
 // Only what was read or written under this tenure is known to be durable.
 bool Custody::has_stored_root() const {
+  if (state_ == withdrawing) return drained_with_root_;
   return lease_.is_writer() && content_ && content_->tenure() == lease_.tenure() &&
          content_->map()->is_root_stored();
 }
@@ -232,7 +233,7 @@ void Custody::replace_content(const ChosenPage<RootPage>& root, Tenure tenure) {
 }
 
 void Custody::show_view(const ChosenPage<RootPage>& root, const LeaseRecord& basis) {
-  ATSFS_ASSERT(state_ == unleased);
+  ATSFS_ASSERT(is_viewed());
   replace_content(root, {});
   view_basis_ = basis;
 }
@@ -241,9 +242,9 @@ Task<Status> Custody::await_reading() {
   while (state_ == finishing && !guard("held_read_skips_the_release")) co_await moved_.wait();
   if (state_ == unleased || admission_.admits().reads) co_return ok();
   auto step = co_await steps_.acquire();
-  if (state_ == withdrawing) CO_TRY(co_await release());
+  if (state_ == withdrawing && !guard("read_passes_a_failed_release")) CO_TRY(co_await release());
   if (must_load_again()) co_await load();
-  co_return state_ == unleased ? ok() : usability();
+  co_return is_viewed() ? ok() : usability();
 }
 
 bool Custody::is_unsettled() const {
@@ -282,6 +283,8 @@ Task<Status> Custody::drain() {
     content_->map()->retire();
     if (lease_.is_foreground_writer() && is_usable(condition_)) users_.note_release(finding());
   }
+  drained_with_root_ = has_stored_root();
+  view_basis_ = lease_.record();
   move_to(withdrawing);
   co_return ok();
 }

@@ -25,10 +25,11 @@ class Custody {
   Status usability() const { return is_usable(condition_) ? ok() : fail(trouble_); }
   bool is_directory() const { return kind_ == FileKind::directory; }
   const Lease& lease() const { return lease_; }
-  // Null until something has been loaded. With no lease it is a view, or what the last lease left.
+  bool is_viewed() const { return reads_go_to_a_view(state_); }
+  // Null until something has been loaded. If is_viewed(), a view or what the last lease left.
   const std::shared_ptr<Content>& content() const { return content_; }
   // What the content was loaded under: our lease, or the record as it was before a view was read.
-  const LeaseRecord& basis() const { return lease_.is_held() ? lease_.record() : view_basis_; }
+  const LeaseRecord& basis() const { return is_viewed() ? view_basis_ : lease_.record(); }
   Finding finding() const;
   // Rises with each move, so a view can tell that no lease has come and gone.
   uint64_t moves() const { return moves_; }
@@ -48,7 +49,7 @@ class Custody {
   Task<Status> settle();
   // It has that to do, and is not doing it.
   bool is_unsettled() const;
-  // For a read that was not admitted. Returns once it would be, or there is no lease at all.
+  // For a read that was not admitted. Returns once it would be, or is_viewed(). It writes nothing.
   Task<Status> await_reading();
 
   void show_view(const ChosenPage<RootPage>& root, const LeaseRecord& basis);
@@ -99,6 +100,7 @@ class Custody {
   FileKind kind_ = FileKind::regular;
   std::shared_ptr<Content> content_;
   LeaseRecord view_basis_;
+  bool drained_with_root_ = false;  // for the withdrawal, in which a view may replace the content
   Admission admission_;
   Semaphore steps_;
   Semaphore contenders_;  // they wait in line, so that only one polls the array

@@ -59,7 +59,7 @@ Task<Status> Image::refresh() {
   for (int attempt = 0; attempt < max_refresh_attempts; ++attempt) {
     const Status readable = co_await custody_.await_reading();
     if (custody_.is_directory()) co_return fail(Code::is_directory, "a directory");
-    if (!readable || custody_.state() != ImageState::unleased) co_return readable;
+    if (!readable || !custody_.is_viewed()) co_return readable;
     CO_ASSIGN(const bool is_shown, co_await views_.refresh());
     if (is_shown) co_return ok();
   }
@@ -68,7 +68,7 @@ Task<Status> Image::refresh() {
 
 Tenure Image::writers_tenure() const {
   const Lease& lease = custody_.lease();
-  if (lease.is_held()) return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
+  if (!custody_.is_viewed()) return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
   const LeaseRecord& seen = custody_.basis();
   return seen.writer && !seen.background ? seen.tenure : Tenure{};
 }

@@ -59,6 +59,11 @@ constexpr bool is_usable(Condition condition) {
   return condition == Condition::sound || condition == Condition::orphan;
 }
 
+// A withdrawal can fail for as long as the array is full, but everything has been checkpointed.
+constexpr bool reads_go_to_a_view(ImageState state) {
+  return state == ImageState::unleased || state == ImageState::withdrawing;
+}
+
 struct Admits {
   bool reads = false, changes = false, frees = false;
 };

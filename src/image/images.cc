@@ -1,5 +1,7 @@
 #include "image/images.h"
 
+#include "base/hooks.h"
+
 namespace atsfs {
 namespace {
 
@@ -59,9 +61,7 @@ Task<Result<std::unique_ptr<Handle>>> Images::create() {
     if (context_.has_passed(deadline)) {
       co_return fail(Code::not_ready, "the file table is full, and files are still being deleted");
     }
-    for (const Peer& peer : context_.registry.peers()) {
-      if (peer.record.bulletin.tidying) context_.registry.need(peer.incarnation());
-    }
+    if (guard("full_file_table_is_a_need")) context_.registry.need_everyone();
     CO_TRY(co_await session.sleep(session.beat_interval() / 8));
     CO_TRY(co_await context_.registry.refresh());
     more_to_come =

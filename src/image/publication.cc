@@ -32,7 +32,8 @@ bool may_have_unpublished_changes(ImageContext& context, const LeaseRecord& leas
          !context.registry.has_ended(lease.writer) && guard("reader_waits_for_writers_journal");
 }
 
-Task<Result<Published>> wait_until_published(ImageContext& context, FileId file, ByteRange wanted) {
+Task<Result<Published>> wait_until_published(ImageContext& context, FileId file, ByteRange wanted,
+                                             IfSilent if_silent) {
   Session& session = context.session;
   Registry& registry = context.registry;
   CO_ASSIGN(const FileRecords first, co_await read_file(session, file));
@@ -52,6 +53,7 @@ Task<Result<Published>> wait_until_published(ImageContext& context, FileId file,
     if (registry.peer(writer.slot).silent_ticks > 0 && !std::exchange(has_looked, true)) {
       CO_ASSIGN(const bool suffices, co_await is_published(context, file, writer, wanted));
       if (suffices) co_return Published::what_is_wanted;
+      if (if_silent == IfSilent::give_up) co_return Published::not_yet;
     }
     reached("reader_waited_for_writer");
     CO_TRY(co_await backoff.pause());

@@ -15,7 +15,10 @@ namespace atsfs {
 bool may_have_unpublished_changes(ImageContext& context, const LeaseRecord& lease);
 
 // Of what had been acknowledged before the wait, and for a map that is loaded after it.
-enum class Published { all, what_is_wanted };
-Task<Result<Published>> wait_until_published(ImageContext& context, FileId file, ByteRange wanted);
+enum class Published { all, what_is_wanted, not_yet };
+// What to do when a silent writer has changed the wanted bytes. Only giving up leads to not_yet.
+enum class IfSilent { give_up, wait };
+Task<Result<Published>> wait_until_published(ImageContext& context, FileId file, ByteRange wanted,
+                                             IfSilent if_silent);
 
 }  // namespace atsfs

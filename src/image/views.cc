@@ -21,7 +21,8 @@ Views::Views(ImageContext& context, FileId id, Custody& custody)
       session_(context.session),
       id_(id),
       custody_(custody),
-      waiting_(session_.runtime()) {}
+      waiting_(session_.runtime()),
+      held_up_(session_.runtime()) {}
 
 void Views::expire() {
   if (guard("view_from_before_a_lock_is_not_kept")) expired_ = tickets_;
@@ -31,25 +32,29 @@ void Views::expire() {
 Task<Result<std::optional<View>>> Views::get(ByteRange wanted) {
   const Instant asked = session_.runtime().now();
   auto needs_loading = [&] {
-    return custody_.state() == ImageState::unleased &&
-           (asked >= expires_ || custody_.moves() != moves_when_shown_);
+    return custody_.is_viewed() && (asked >= expires_ || custody_.moves() != moves_when_shown_);
   };
-  Semaphore::Permit only_one;
-  if (needs_loading()) only_one = co_await waiting_.acquire();
-  if (needs_loading()) {
+  for (IfSilent if_silent : {IfSilent::give_up, IfSilent::wait}) {
+    if (!needs_loading()) break;
+    const bool steps_aside = if_silent == IfSilent::wait && guard("held_up_reader_steps_aside");
+    auto only_one = co_await (steps_aside ? held_up_ : waiting_).acquire();
+    if (!needs_loading()) break;
     const Start began = start();
-    CO_ASSIGN(const Published published, co_await wait_until_published(context_, id_, wanted));
+    CO_ASSIGN(const Published published,
+              co_await wait_until_published(context_, id_, wanted, if_silent));
+    if (published == Published::not_yet) continue;
     const bool serves_others = published == Published::all || !guard("partial_view_is_not_kept");
     CO_ASSIGN(const bool is_shown,
               co_await load(serves_others ? std::optional(began) : std::nullopt));
     if (!is_shown) co_return std::nullopt;
+    break;
   }
-  if (custody_.state() != ImageState::unleased) co_return std::nullopt;
+  if (!custody_.is_viewed()) co_return std::nullopt;
   co_return View{custody_.content(), custody_.basis()};
 }
 
 Task<Result<bool>> Views::load(std::optional<Start> published_since) {
-  if (custody_.state() != ImageState::unleased) co_return false;
+  if (!custody_.is_viewed()) co_return false;
   const Start began = start();
   const uint64_t moves = custody_.moves();
   CO_ASSIGN(FileRecords records, co_await read_file(session_, id_));

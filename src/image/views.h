@@ -46,6 +46,7 @@ class Views {
   uint64_t moves_when_shown_ = 0;
   Instant expires_;
   Semaphore waiting_;  // for the writer to publish: one does it for all
+  Semaphore held_up_;  // likewise for a silent writer, in a line that other reads can pass
 };
 
 }  // namespace atsfs

@@ -52,8 +52,11 @@ Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, F
       continue;
     }
     Registry& registry = context_.registry;
-    if (purpose == For::request && guard("name_is_a_need")) registry.need(holder);
-    if (purpose == For::background && registry.is_past_its_grace(registry.peer(holder.slot))) break;
+    if (purpose == For::request || !guard("sweep_is_no_need")) {
+      if (guard("name_is_a_need")) registry.need(holder);
+    } else if (registry.is_past_its_grace(registry.peer(holder.slot)) && guard("sweep_gives_way")) {
+      break;
+    }
     CO_TRY(co_await backoff.pause());
   }
   co_return fail(name_is_contended());

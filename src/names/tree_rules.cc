@@ -44,7 +44,7 @@ Task<Status> TreeRules::wait_for_remover(FileId directory) {
       co_return ok();
     }
     if (context_.has_passed(deadline)) co_return fail(name_is_contended());
-    context_.registry.need(lease->writer);
+    if (guard("remover_is_needed")) context_.registry.need(lease->writer);
     CO_TRY(co_await backoff.pause());
     // Its remover may keep the lease for as long as it likes, once the name is gone.
     CO_TRY(co_await read_linked_inode(directory));

@@ -1,5 +1,7 @@
 #include "space/search.h"
 
+#include "base/hooks.h"
+
 namespace atsfs {
 namespace {
 
@@ -67,7 +69,8 @@ bool is_any_peer_hungry(const Registry& registry, Incarnation self) {
 bool may_space_return(const Registry& registry, Incarnation self) {
   return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
     return (peer.is_live() && peer.slot != self.slot && peer.record.bulletin.tidying) ||
-           peer.record.state == SlotState::fencing || peer.record.sweep_due;
+           peer.record.state == SlotState::fencing || peer.record.sweep_due ||
+           (registry.is_past_its_grace(peer) && guard("silent_host_may_have_orphans"));
   });
 }
 

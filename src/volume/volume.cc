@@ -179,7 +179,7 @@ VolumeCounters Volume::counters() const {
   for (const Peer& peer : parts.registry.peers()) {
     if (!parts.registry.is_past_its_grace(peer)) continue;
     ++silent_hosts;
-    longest_silence = std::max(longest_silence, peer.silent_ticks * parts.session.beat_interval());
+    longest_silence = std::max(longest_silence, peer.watched_ticks * parts.session.beat_interval());
   }
   const Duration window = parts.session.superblock().stale_window;
   return {.first_writes = parts.context.first_writes,

@@ -1,4 +1,5 @@
 // Arrays that allocate their space on demand, and take it back or do not.
+#include "image/image.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/stage.h"
 
@@ -77,6 +78,33 @@ SCENARIO(an_array_with_room_again_refuses_nothing) {
     const auto& first_write = stage.begin(other.write(0, 100));
     stage.wait_until([&] { return overwrite && first_write; }, "both writes end");
     require(*overwrite && *first_write, "P7", "a write was refused after the array had room again");
+    stage.finish();
+  }
+}
+
+// The array refuses the compare-and-write that would give the lease back, or lower it.
+SCENARIO(a_read_needs_no_space_after_a_failed_release) {
+  enum Release { writer_closes, reader_closes, writer_becomes_a_reader };
+  for (Release release : {writer_closes, reader_closes, writer_becomes_a_reader}) {
+    Stage stage(small_cluster(seed, 2));
+    CheckedFile &holder = stage.create(0, "image"), &bystander = stage.open(0, "image");
+    stage.must(holder.set_access(Access::exclusive));
+    stage.populate(holder, 0, 2);
+    if (release == reader_closes) stage.must(holder.set_access(Access::shared));
+    const Sector lease = stage.cluster.geometry().lease(holder.id().index);
+    stage.faults.fail_commands({san::Effect::no_space, {.sectors = {{lease.value, 1}}}, 1s});
+    const Status released = stage.cluster.run(
+        holder.set_access(release == writer_becomes_a_reader ? Access::shared : Access::none));
+    require(failed_with(released, Code::no_space), "progress", "the fault missed the release");
+
+    stage.must(bystander.verify(), "P7");
+    stage.must(holder.verify(), "P7");
+    stage.must(stage.open(0, "image").verify(), "P7");
+    stage.cluster.run_for(3s);
+    const LeaseRecord record =
+        stage.must(read_file(holder.handle().image().context().session, holder.id())).lease;
+    require(!record.writer && record.has_root, "progress", "the release was never finished");
+    stage.must(holder.verify());
     stage.finish();
   }
 }

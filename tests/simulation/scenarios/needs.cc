@@ -1,0 +1,158 @@
+// Needs that are easily overlooked, and whatever could keep one from being heard.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/scenarios/silence.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+
+// The step lands, and the victim never learns of it.
+void crash_at_step(Silence& stage, uint64_t step, const Request& request) {
+  stage.shift_phase();
+  stage.tripwire.arm_for_step(stage.victim, step, [&](Life& life, auto& command) {
+    return stage.faults.hold(life, command.id, hold_reply, 1s);
+  });
+  stage.begin(request());
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the step is reached");
+  stage.cluster.run_for(10ms);
+  stage.faults.crash(stage.victim);
+}
+
+// Nothing in the victim's slot or regions shows that its end would free anything.
+SCENARIO(whoever_is_short_of_space_gets_a_dead_hosts_open_orphan) {
+  for (Duration asked : {5s, 40s}) {
+    Silence stage(seed, 2);
+    stage.referee.note_scarcity();
+    stage.populate(stage.create(0, "orphan"), 0, 8);
+    stage.must(stage.client(0).unlink(in_root("orphan")));
+    CheckedFile& filler = stage.create(1, "filler");
+    const uint64_t blocks = stage.cluster.geometry().data_blocks();
+    stage.populate(filler, 0, blocks - 8);
+    stage.cluster.run_for(5s);
+    const Request grow = [&] { return filler.write((blocks - 8) * block_bytes, KiB); };
+    require(failed_with(stage.cluster.run(grow()), Code::no_space), "P7", "the volume is not full");
+    stage.crash();
+    stage.require_served(asked, grow, 3s);  // a sweep and the freeing follow the takeover
+    stage.finish({});
+  }
+}
+
+SCENARIO(whoever_finds_the_file_table_full_needs_a_silent_host) {
+  for (Duration asked : {5s, 40s}) {
+    ClusterOptions options = with_defaults(seed, 2);
+    options.format.max_files = 4;
+    Silence stage(options);
+    stage.referee.note_scarcity();
+    stage.create(0, "orphan");
+    stage.must(stage.client(0).unlink(in_root("orphan")));
+    for (const char* name : {"one", "two"}) stage.create(1, name);
+    stage.cluster.run_for(5s);
+    const Request create = [&] {
+      return status_of(stage.client(1).make_directory(in_root("new")));
+    };
+    require(failed_with(stage.cluster.run(create()), Code::no_space), "P7",
+            "the table is not full");
+    stage.crash();
+    stage.require_served(asked, create, 3s);
+    stage.finish({});
+  }
+}
+
+// The victim has the directory's lease, and has not yet locked its name.
+SCENARIO(a_new_name_needs_the_silent_remover_of_its_directory) {
+  for (Duration asked : {5s, 40s}) {
+    Silence stage(seed, 2);
+    const Place place{stage.must(stage.client(0).make_directory(in_root("pool"))), "image"};
+    stage.cluster.run_for(2s);
+    crash_at_step(stage, 0, [&] { return stage.client(0).remove_directory(in_root("pool")); });
+    stage.require_served(asked, [&] { return status_of(stage.client(1).make_directory(place)); });
+    require(stage.victim.fate.deposed.has_come(), "progress", "the remover was not in the way");
+    stage.finish();
+  }
+}
+
+// The victim dies in a rename over a file. Some steps leave two files with that name, which the
+// sweep after a third host's end then tries to settle.
+SCENARIO(the_sweeper_is_no_need_and_holds_up_none) {
+  for (uint64_t step = 2; step < 6; ++step) {
+    for (Duration asked : {17s, 40s}) {
+      Silence stage(seed, 3);
+      for (const char* name : {"old", "new"}) stage.close(stage.create(0, name));
+      stage.cluster.run_for(2s);
+      crash_at_step(stage, step, [&] {
+        return stage.client(0).rename(in_root("new"), in_root("old"), RenameMode::replace);
+      });
+      stage.faults.crash(stage.life(2));
+      stage.must(stage.client(1).evict(stage.life(2)));
+      require(stage.now() < stage.victim.fate.last_beat + default_grace - 2s, "progress",
+              "the sweep began too late");
+
+      stage.run_until(stage.victim.fate.last_beat + asked);
+      require(!stage.victim.fate.deposed.has_come(), "P8", "the sweeper took a host over");
+      stage.require_served(asked, [&] { return stage.client(1).unlink(in_root("old")); });
+      stage.finish();
+    }
+  }
+}
+
+// QEMU reads the start of its image before it asks for the lease.
+SCENARIO(a_reader_that_waits_for_a_silent_writer_holds_up_no_guest) {
+  Silence stage(seed, 2);
+  CheckedFile& held = stage.create(0, "image");
+  stage.populate(held, 0, 1);
+  stage.shift_phase();
+  stage.populate(held, 1, 1);
+  stage.faults.crash(stage.victim);
+  CheckedFile &backup = stage.open(1, "image"), &guest = stage.open(1, "image");
+  const auto& first = stage.begin(backup.read(block_bytes, KiB));
+  const auto& second = stage.begin(backup.read(block_bytes + KiB, KiB));
+
+  stage.run_until(stage.victim.fate.last_beat + 40s);
+  require(!first && !second, "progress", "the readers did not have to wait");
+  const Duration asked = stage.now();
+  stage.must(guest.read(0, KiB));
+  stage.must(guest.set_access(Access::exclusive));
+  require(stage.now() <= asked + 1s, "P5", "a guest waited behind a plain reader");
+  stage.cluster.run_for(1s);
+  require(first && *first && second && *second, "progress", "the readers were left waiting");
+  stage.finish();
+}
+
+// Stalls host 1 for 7 s after each `gap`, until it has been well for `total`.
+void stall_the_observer_again_and_again(Silence& stage, Duration gap, Duration total) {
+  // It loses up to two heartbeats at the edges of each stall.
+  for (Duration well{}; well < total; well += gap - 2s) {
+    stage.cluster.run_for(gap);
+    stage.faults.stall(stage.life(1), hold_in_fabric, 7s);
+    stage.cluster.run_for(7s);
+  }
+}
+
+SCENARIO(stalls_of_the_observer_do_not_restart_the_window) {
+  for (Duration gap : {10s, 50s}) {
+    Silence stage(seed, 2);
+    stage.crash();
+    stall_the_observer_again_and_again(stage, gap, default_stale_window);
+    require(stage.victim.fate.deposed.has_come(), "P5", "stalls postponed a takeover for ever");
+    stage.finish();
+  }
+}
+
+// The victim enters the stall 10 s before its peer, and leaves it 13 s after.
+SCENARIO(a_stall_of_all_gives_a_whole_new_grace) {
+  Silence stage(seed, 2);
+  CheckedFile &image = stage.create(0, "image"), &wanted = stage.open(1, "image");
+  stage.shift_phase();
+  stage.faults.stall(stage.victim, hold_in_fabric, 53s);
+  stage.cluster.run_for(10s);
+  stage.faults.stall(stage.life(1), hold_in_fabric, 30s);
+  for (const Duration end = stage.now() + 50s; stage.now() < end;) {
+    require(!stage.cluster.run(wanted.write(0, KiB)), "P8", "a stall of all cost a host its image");
+  }
+  stage.must(image.write(0, KiB), "P8");
+  stage.finish();
+}
+
+}  // namespace
+}  // namespace atsfs::sim
