@@ -210,3 +210,4 @@
 | A dead host's deleted but open file kept others at `ENOSPC`, for blocks or for the file table, until the stale window | a review | Whoever is short needs every host that is past its grace ([two-deadlines.md](two-deadlines.md)) |
 | A plain read that waited for a silent writer held up QEMU's first read on that host, and so the takeover, until the stale window | reading | It waits in a line of its own |
 | Each stall of an observer restarted its count of a dead host's silence, so repeated stalls put off P5 for ever | reading | The window only pauses, and new graces are bounded |
+| An export's owner who sent a file of a hung FUSE mount kept the daemon from ever exiting, so its next restart ended every guest (P12) | reading | The porter, a process of its own, looks at descriptors before the daemon takes them (local-trouble.md) |

@@ -8,7 +8,7 @@ QEMU for 57 to 100 ms for each GiB of its memory. A full pipe on stderr would ha
 
 We had a list of descriptors that are safe to close: memory, eventfds and Unix sockets. It was wrong twice. The last
 reference to a memory file frees all of it, and a Unix socket closes whatever is queued in it, such as a TCP socket that lingers.
-So there is no list now: all that came from a front end goes to that export's `Disposal`.
+So all that came from a front end goes to that export's `Disposal`.
 
 | Option | Verdict |
 |---|---|
@@ -29,6 +29,26 @@ Descriptors are closed in more places than `close()`, and a test delivers a ling
 Two more come from reading the kernel, and have no test. Linux 6.1 collects sockets that any user has left in a cycle
 inside whoever next closes a Unix socket, so the control socket's connections go to a `Disposal` too. And one `munmap`
 holds up every thread that maps memory, so it goes in steps of 128 MiB.
+
+## A close that no signal ends
+
+A thread was not enough. Every `close()` of a file on a hung FUSE mount waits for its FLUSH, and not even SIGKILL ends that.
+The daemon went on, but it could not *die*: the stuck thread kept its lock, its ports and its keeper's connection, and
+its parent never heard of an exit. So the next restart ended every guest. By the kernel's design the last reference to
+such a file can block too, if the mount caches writes, and that may be a message that nobody has read.
+
+| Option | Verdict |
+|---|---|
+| The keeper does not wait for the old daemon's exit | systemd still does, and the lock is still held. |
+| A thread with a table of descriptors of its own | It frees the lock, but the process still never exits. |
+| A `vfork()` for each close | The daemon must close its own copy too. And a stuck child keeps every guest's memory mapped. |
+| A process that relays each connection | It works, but its death would disconnect every guest. |
+| **A porter, which looks first** | Chosen. It holds nothing between errands, so it may die at any time. |
+
+Only the last was built. The daemon peeks at each piece with no room for descriptors, which says whether there are any. If so, the porter
+peeks with room, and the daemon reads them only if all are eventfds, memory, or a back channel that can no longer receive. So a list
+of harmless kinds is back, but only of those whose close *ends*. Any other closes the connection. The porter also empties each
+connection and listener that we hang up, so the last reference to what was queued is dropped there.
 
 **What remains.** The daemon's thread still touches guest memory, so a page that is swapped out makes it wait for that page.
 

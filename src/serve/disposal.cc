@@ -20,6 +20,22 @@ constexpr size_t unmap_step_bytes = 128 * MiB;
 
 }  // namespace
 
+Porter* Disposal::porter() const {
+  const bool is_used =
+      guard("porter_takes_strangers_descriptors") && guard("strangers_things_go_on_a_thread");
+  return is_used ? porter_ : nullptr;
+}
+
+void Disposal::empty(int socket) {
+  if (!porter()) return;
+  // If that fails, the close empties it, which at least holds up no other thread.
+  if (Result<Errand> errand = porter()->empty(socket)) wait_for(std::move(*errand));
+}
+
+void Disposal::wait_for(Errand errand) {
+  add({[kept = std::make_shared<Errand>(std::move(errand))] { kept->wait_for_end(); }, 1});
+}
+
 void Disposal::close(int descriptor) {
   add({[descriptor] { ::close(descriptor); }, 1});
 }
@@ -46,7 +62,9 @@ void Disposal::add(Item item) {
   items_.push_back(std::move(item));
   if (has_thread_) return;
   try {
-    std::thread(&Disposal::work, shared_from_this()).detach();
+    std::thread thread(&Disposal::work, shared_from_this());
+    pthread_setname_np(thread.native_handle(), "disposal");
+    thread.detach();
     has_thread_ = true;
   } catch (const std::system_error&) {
     return;  // the machine is out of threads, and the next item tries again
@@ -54,7 +72,6 @@ void Disposal::add(Item item) {
 }
 
 void Disposal::work() {
-  pthread_setname_np(pthread_self(), "disposal");
   std::unique_lock lock(mutex_);
   while (!items_.empty()) {
     const Item item = items_.front();

@@ -13,15 +13,18 @@ import struct
 import subprocess
 import time
 from pathlib import Path
+from signal import SIGKILL
 
 import pytest
 from storage.kernel_host import KernelHost
 
 from lab import Host
-from processes import ROOT, program, wait_until
+from lab_host import RESTART
+from processes import ROOT, is_running, program, wait_until
 
 HOOKS = ROOT / "build-hooks" / "bin"
 GET_FEATURES, SET_MEMORY_TABLE, SET_BACK_CHANNEL = 1, 5, 21
+FUSE_WAIT = "request_wait_answer|fuse_(simple_request|chan_send)"
 
 
 def add_host(lab, without_guard=""):
@@ -62,8 +65,13 @@ def threads(pid, waiting_in=""):
     return names
 
 
-def threads_closing(pid):
-    return threads(pid, "sk_stream_wait_close|wait_woken")
+def threads_closing(host, waiting_in="sk_stream_wait_close|wait_woken"):
+    return [name for pid in (host.pid, *host.porters()) for name in threads(pid, waiting_in)]
+
+
+def pause(host):
+    host.pause()
+    wait_until(lambda: ") T" in Path(f"/proc/{host.pid}/stat").read_text(), "it to stop")
 
 
 @contextlib.contextmanager
@@ -123,20 +131,64 @@ def test_a_close_that_blocks_holds_up_nobody_else(make_lab, without_guard, deliv
     host = add_host(lab, without_guard)
     hostile, neighbours = export(lab, host.mount), export(lab, host.mount, "neighbour")
     with connect(hostile) as connection, lingering_socket() as bomb:
-        host.pause()  # so that the last reference is the daemon's
-        wait_until(lambda: ") T" in Path(f"/proc/{host.pid}/stat").read_text(), "it to stop")
+        pause(host)  # so that the last reference is the daemon's
         keeps_connection = deliver(connection, hostile, bomb)
         bomb.close()
         if not keeps_connection:
             connection.close()
         host.resume()
 
-        blocked = wait_until(lambda: threads_closing(host.pid), "the daemon to close it")
-        assert blocked == (["atsfs"] if without_guard else ["disposal"])
+        blocked = wait_until(lambda: threads_closing(host), "the daemon to close it")
+        assert blocked == (["atsfs"] if without_guard else ["atsfs-porter"])
         if not without_guard:
             connect(neighbours).close()
             (host.mount / "file").write_text("written meanwhile")
-            assert threads_closing(host.pid) == blocked
+            assert threads_closing(host) == blocked
+
+
+@pytest.mark.parametrize("without_guard, end", [
+    ("", SIGKILL), ("", RESTART), ("porter_takes_strangers_descriptors", SIGKILL)])
+def test_a_file_of_a_hung_mount_does_not_hold_up_a_restart(make_lab, without_guard, end):
+    """Every close() of it waits for that mount, and no signal ends the wait."""
+    lab = make_lab(hosts=0)
+    host = add_host(lab, without_guard)
+    hung = make_lab(hosts=1).hosts[0]
+    hostile, neighbours = export(lab, host.mount), export(lab, host.mount, "neighbour")
+    with connect(hostile) as connection, connect(neighbours):
+        pause(host)
+        with open(hung.mount / "bomb", "w") as bomb:
+            socket.send_fds(connection, [message(GET_FEATURES)], [bomb.fileno()])
+        pause(hung)
+        try:
+            host.resume()
+            blocked = wait_until(lambda: threads_closing(host, FUSE_WAIT), "a close that blocks")
+            porters = host.porters()
+            host.signal(end)
+            if without_guard:
+                wait_until(lambda: set(threads(host.pid)) == {"atsfs", "disposal"}, "the others to end")
+                wait_until(lambda: threads(host.pid, FUSE_WAIT) == ["disposal"], "it to wait on")
+                assert host.is_running()
+                return
+            host.wait_for_exit()
+            host.start()
+            (host.mount / "file").write_text("written meanwhile")
+            assert [name for pid in porters for name in threads(pid, FUSE_WAIT)] == blocked
+        finally:
+            hung.resume()
+    connect(neighbours).close()
+    wait_until(lambda: not any(map(is_running, porters)), "the old porter to end")
+
+
+def test_a_porter_that_dies_is_replaced(make_lab):
+    lab = make_lab(hosts=0)
+    host = add_host(lab)
+    with connect(export(lab, host.mount)) as connection, open(os.eventfd(0)) as event:
+        for _ in range(2):
+            socket.send_fds(connection, [message(GET_FEATURES)], [event.fileno()])
+            assert len(connection.recv(20)) == 20
+            (porter,) = host.porters()
+            os.kill(porter, SIGKILL)
+            wait_until(lambda: not is_running(porter) and len(threads(porter)) <= 1, "it to die")
 
 
 @pytest.mark.parametrize("without_guard", ["", "full_disposal_takes_no_more"])
@@ -145,12 +197,16 @@ def test_what_waits_to_be_closed_is_bounded(make_lab, without_guard):
     host = add_host(lab, without_guard)
     path = export(lab, host.mount)
     descriptors = lambda: len(os.listdir(f"/proc/{host.pid}/fd"))
-    with connect(path) as connection, lingering_socket() as bomb, open(os.devnull) as filler:
+    with lingering_socket() as bomb, contextlib.ExitStack() as stack:
+        with connect(path) as connection:
+            pause(host)
+            socket.send_fds(connection, [message(GET_FEATURES)], [bomb.fileno()])
+            bomb.close()
+            host.resume()
+            wait_until(lambda: threads_closing(host), "a close that blocks")
+        connection, filler = stack.enter_context(connect(path)), stack.enter_context(open(os.eventfd(0)))
         before = descriptors()
-        host.pause()
-        wait_until(lambda: ") T" in Path(f"/proc/{host.pid}/stat").read_text(), "it to stop")
-        socket.send_fds(connection, [message(GET_FEATURES)], [bomb.fileno()])
-        bomb.close()
+        pause(host)
         for _ in range(40):
             socket.send_fds(connection, [message(GET_FEATURES)], [filler.fileno()] * 8)
         host.resume()

@@ -33,7 +33,7 @@ class Export {
   MountPins::Pin pin_;
   EventLoop& loop_;
   ImageDisk disk_;
-  Listener listener_{loop_};
+  Listener listener_{loop_, &Porter::of_this_process()};
   std::optional<Session> session_;
   bool stopping_ = false;
   Signal stop_requested_{loop_};

@@ -1,6 +1,5 @@
 #include "serve/vhost/descriptor.h"
 
-#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -9,7 +8,6 @@
 #include <condition_variable>
 #include <csignal>
 #include <cstring>
-#include <filesystem>
 #include <thread>
 
 #include "base/units.h"
@@ -64,19 +62,9 @@ Descriptor::~Descriptor() {
   }
 }
 
-bool Descriptor::is_event() const {
-  std::error_code ignored;
-  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", number_), ignored) ==
-         "anon_inode:[eventfd]";
-}
-
-bool Descriptor::is_socket() const {
-  int domain = 0;
-  socklen_t bytes = sizeof domain;
-  return getsockopt(number_, SOL_SOCKET, SO_DOMAIN, &domain, &bytes) == 0 && domain == AF_UNIX;
-}
-
-bool Descriptor::is_memory() const { return fcntl(number_, F_GET_SEALS) >= 0; }
+bool Descriptor::is_event() const { return is_eventfd(number_); }
+bool Descriptor::is_socket() const { return is_unix_socket(number_); }
+bool Descriptor::is_memory() const { return is_memory_file(number_); }
 
 bool Descriptor::signal() const {
   thread_local WriteWatchdog watchdog;
@@ -99,6 +87,9 @@ Status adopt(asio::posix::stream_descriptor& stream, Descriptor descriptor) {
   return ok();
 }
 
-void hang_up(Descriptor socket) { shutdown(socket.number(), SHUT_RDWR); }
+void hang_up(Descriptor socket) {
+  shutdown(socket.number(), SHUT_RDWR);
+  if (socket.disposal()) socket.disposal()->empty(socket.number());
+}
 
 }  // namespace atsfs::vhost

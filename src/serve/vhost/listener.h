@@ -18,7 +18,8 @@ struct SocketOwner {
 
 class Listener {
  public:
-  explicit Listener(EventLoop& loop) : loop_(loop), socket_(loop.context()) {}
+  explicit Listener(EventLoop& loop, Porter* porter = nullptr)
+      : loop_(loop), socket_(loop.context()), disposal_(std::make_shared<Disposal>(porter)) {}
   ~Listener() { close(); }
 
   // Replaces a socket that nobody listens on, and nothing else.
@@ -31,8 +32,7 @@ class Listener {
   EventLoop& loop_;
   asio::posix::stream_descriptor socket_;
   std::filesystem::path path_;
-  std::shared_ptr<Disposal> disposal_ =
-      std::make_shared<Disposal>();  // for all that its callers bring
+  std::shared_ptr<Disposal> disposal_;  // for all that its callers bring
 };
 
 }  // namespace atsfs::vhost

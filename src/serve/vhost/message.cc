@@ -61,7 +61,32 @@ Result<std::optional<Message>> MessageReader::read(int socket) {
   }
 }
 
+Result<size_t> MessageReader::harmless_bytes(int socket, iovec into) {
+  // With no room for descriptors, a peek only says whether there are any.
+  msghdr envelope{.msg_iov = &into, .msg_iovlen = 1};
+  const ssize_t bytes = recvmsg(socket, &envelope, MSG_DONTWAIT | MSG_PEEK);
+  if (bytes < 0 && errno == EAGAIN) return 0;
+  if (bytes <= 0) return fail(Code::not_found, "the peer hung up");
+  if (!(envelope.msg_flags & MSG_CTRUNC)) return bytes;
+
+  if (!inspection_) {
+    ASSIGN(inspection_, disposal_->porter()->inspect(socket));
+  }
+  const std::optional<bool> is_harmless = inspection_->is_harmless();
+  if (!is_harmless) return 0;
+  Errand inspection = *std::exchange(inspection_, std::nullopt);
+  if (*is_harmless) return bytes;
+  disposal_->wait_for(std::move(inspection));
+  return fail(Code::invalid,
+              "a message came with a descriptor of a kind that is not taken. Guest memory must be "
+              "on tmpfs or hugetlbfs; use memory-backend-memfd,share=on");
+}
+
 Result<size_t> MessageReader::read_piece(int socket, iovec into) {
+  if (disposal_ && disposal_->porter()) {
+    ASSIGN(into.iov_len, harmless_bytes(socket, into));
+    if (into.iov_len == 0) return 0;
+  }
   Rights rights;
   msghdr envelope{
       .msg_iov = &into, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};

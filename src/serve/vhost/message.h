@@ -44,14 +44,22 @@ class MessageReader {
   // For the descriptors that come with the messages.
   explicit MessageReader(std::shared_ptr<Disposal> disposal = {})
       : disposal_(std::move(disposal)) {}
+  ~MessageReader() {
+    if (inspection_) disposal_->wait_for(std::move(*inspection_));
+  }
 
   // None if the rest has yet to arrive. Code::not_found once the peer has hung up.
   Result<std::optional<Message>> read(int socket);
+  // Then the socket is readable, but read() makes no progress.
+  bool waits_for_porter() const { return inspection_.has_value(); }
 
  private:
+  // How many bytes can be read `into` that with no harm from the descriptors among them.
+  Result<size_t> harmless_bytes(int socket, iovec into);
   Result<size_t> read_piece(int socket, iovec into);
 
   std::shared_ptr<Disposal> disposal_;
+  std::optional<Errand> inspection_;
   Message message_;
   size_t received_ = 0;
 };

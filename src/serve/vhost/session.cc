@@ -12,6 +12,7 @@ constexpr uint64_t offered_protocol_features = protocol_many_queues | protocol_s
                                                protocol_config | protocol_inflight;
 constexpr Duration claim_retry_interval = 20ms;
 constexpr Duration disposal_interval = 5ms;
+constexpr Duration porter_interval = 200us;  // about what an inspection takes
 constexpr Duration penalty_for_jamming = 2s;
 
 Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_kind)() const) {
@@ -73,6 +74,11 @@ Task<Status> Session::converse() {
       continue;
     }
     CO_ASSIGN(std::optional<Message> message, reader.read(socket_.native_handle()));
+    if (reader.waits_for_porter()) {
+      if (!is_connected()) break;
+      co_await device_.loop.sleep(porter_interval);
+      continue;
+    }
     if (!message) {
       co_await readable(socket_);
       continue;

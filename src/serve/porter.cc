@@ -1,0 +1,205 @@
+#include "serve/porter.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <future>
+#include <list>
+#include <vector>
+
+#include "base/units.h"
+
+namespace atsfs {
+namespace {
+
+// An errand is one of these bytes, with the stranger's socket and the pipe for the report.
+constexpr char inspection = 'i', emptying = 'e';
+using Numbers = std::array<int, 2>;
+
+constexpr size_t most_descriptors = 16;  // more than any message may have
+constexpr int errand_queue_bytes = 4 * MiB;
+
+struct Envelope {
+  Envelope() = default;
+  Envelope(const Envelope&) = delete;
+
+  char bytes[4 * KiB]{};
+  iovec text{bytes, sizeof bytes};
+  alignas(cmsghdr) char control[CMSG_SPACE(most_descriptors * sizeof(int))]{};
+  msghdr message{
+      .msg_iov = &text, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+
+  std::vector<FileDescriptor> take_descriptors() {
+    const cmsghdr* part = CMSG_FIRSTHDR(&message);
+    if (!part || part->cmsg_type != SCM_RIGHTS) return {};
+    const int* numbers = reinterpret_cast<const int*>(CMSG_DATA(part));
+    return {numbers, numbers + (part->cmsg_len - CMSG_LEN(0)) / sizeof(int)};
+  }
+};
+
+bool has_no_queued_descriptors(int socket) {
+  std::ifstream lines(fmt::format("/proc/self/fdinfo/{}", socket));
+  for (std::string line; std::getline(lines, line);) {
+    if (line == "scm_fds: 0") return true;
+  }
+  return false;
+}
+
+// The daemon only ever writes to a socket that it was sent, so nothing need reach it.
+bool seal(int socket) {
+  sockaddr peer;
+  socklen_t bytes = sizeof peer;
+  return getpeername(socket, &peer, &bytes) == 0 && shutdown(socket, SHUT_RD) == 0 &&
+         has_no_queued_descriptors(socket);
+}
+
+bool is_harmless(const FileDescriptor& descriptor) {
+  const int number = descriptor.number();
+  return is_eventfd(number) || is_memory_file(number) || (is_unix_socket(number) && seal(number));
+}
+
+void inspect(FileDescriptor socket, const FileDescriptor& report) {
+  Envelope envelope;
+  std::vector<FileDescriptor> copies;
+  if (recvmsg(socket.number(), &envelope.message, MSG_PEEK | MSG_DONTWAIT) > 0) {
+    copies = envelope.take_descriptors();
+  }
+  const char verdict = !copies.empty() && !(envelope.message.msg_flags & MSG_CTRUNC) &&
+                       std::ranges::all_of(copies, is_harmless);
+  if (verdict) copies.clear();  // the others are closed after the report, since that may never end
+  std::ignore = write(report.number(), &verdict, 1);
+}
+
+// With no room for them, a read drops the descriptors.
+void empty(FileDescriptor socket) {
+  shutdown(socket.number(), SHUT_RDWR);
+  while (FileDescriptor(accept(socket.number(), nullptr, nullptr))) continue;
+  char ignored[4 * KiB];
+  while (recv(socket.number(), ignored, sizeof ignored, MSG_DONTWAIT) > 0) continue;
+}
+
+void run_errand(char kind, FileDescriptor socket, FileDescriptor report) {
+  if (kind == inspection) inspect(std::move(socket), report);
+  if (kind == emptying) empty(std::move(socket));
+}
+
+// One with a thread that is stuck keeps its descriptors, so it never hangs up.
+bool has_been_killed(pid_t porter) {
+  std::error_code error;
+  std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", porter), error);
+  return error == std::errc::no_such_file_or_directory;
+}
+
+}  // namespace
+
+std::optional<bool> Errand::is_harmless() const {
+  pollfd event{report_.number(), POLLIN};
+  if (poll(&event, 1, 0) <= 0) return std::nullopt;
+  char verdict = false;  // if the porter has died
+  std::ignore = read(report_.number(), &verdict, 1);
+  return verdict;
+}
+
+void Errand::wait_for_end() const {
+  pollfd hang_up{report_.number(), 0};
+  TEMP_FAILURE_RETRY(poll(&hang_up, 1, -1));
+}
+
+Porter& Porter::of_this_process() {
+  static Porter porter;
+  return porter;
+}
+
+Result<Errand> Porter::inspect(int socket) { return send_on_errand(inspection, socket); }
+Result<Errand> Porter::empty(int socket) { return send_on_errand(emptying, socket); }
+
+Status Porter::start() {
+  if (child_ != 0) waitpid(std::exchange(child_, 0), nullptr, WNOHANG);
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) {
+    return fail_with_errno(Code::io, "cannot start the porter");
+  }
+  connection_ = FileDescriptor(ends[0]);
+  const FileDescriptor its(ends[1]);
+  for (int option : {SO_SNDBUF, SO_SNDBUFFORCE}) {  // the second is only for root
+    setsockopt(ends[0], SOL_SOCKET, option, &errand_queue_bytes, sizeof errand_queue_bytes);
+  }
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, its.number(), STDIN_FILENO);
+  for (int number : {STDOUT_FILENO, STDERR_FILENO}) {
+    posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_WRONLY, 0);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawn_file_actions_addchdir_np(&actions, "/");
+  const char* words[] = {"atsfs-porter", "porter", nullptr};
+  // This very program, even if an upgrade has replaced its file.
+  const int error =
+      posix_spawn(&child_, "/proc/self/exe", &actions, nullptr, const_cast<char**>(words), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return fail(Code::io, "cannot start the porter: {}", std::strerror(error));
+  return ok();
+}
+
+Result<Errand> Porter::send_on_errand(char kind, int socket) {
+  pollfd hang_up{connection_.number(), 0};
+  if (!connection_ || poll(&hang_up, 1, 0) > 0 || has_been_killed(child_)) TRY(start());
+
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) return fail_with_errno(Code::io, "cannot ask the porter");
+  FileDescriptor ours(ends[0]), its(ends[1]);
+  const Numbers numbers{socket, its.number()};
+  Envelope envelope;
+  envelope.text = {&kind, 1};
+  envelope.message.msg_controllen = CMSG_SPACE(sizeof numbers);
+  cmsghdr* part = CMSG_FIRSTHDR(&envelope.message);
+  *part = {CMSG_LEN(sizeof numbers), SOL_SOCKET, SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(part), &numbers, sizeof numbers);
+  if (sendmsg(connection_.number(), &envelope.message, MSG_DONTWAIT | MSG_NOSIGNAL) != 1) {
+    return fail_with_errno(Code::io, "cannot ask the porter");
+  }
+  return Errand(std::move(ours));
+}
+
+Status run_porter() {
+  if (!is_unix_socket(STDIN_FILENO))
+    return fail(Code::invalid, "only `atsfs mount` can start a porter");
+  // They are waited for at the end. To exit sooner would leave the sockets of the innocent open for
+  // as long as any thread is stuck.
+  std::list<std::future<void>> errands;
+  while (true) {
+    Envelope envelope;
+    if (TEMP_FAILURE_RETRY(recvmsg(STDIN_FILENO, &envelope.message, 0)) <= 0) return ok();
+    std::vector<FileDescriptor> given = envelope.take_descriptors();
+    if (given.size() != std::tuple_size_v<Numbers>) continue;  // out of descriptors: it has failed
+    errands.remove_if(
+        [](auto& errand) { return errand.wait_for(0s) == std::future_status::ready; });
+    errands.push_back(std::async(std::launch::async, run_errand, envelope.bytes[0],
+                                 std::move(given[0]), std::move(given[1])));
+  }
+}
+
+bool is_eventfd(int descriptor) {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), ignored) ==
+         "anon_inode:[eventfd]";
+}
+
+bool is_memory_file(int descriptor) { return fcntl(descriptor, F_GET_SEALS) >= 0; }
+
+bool is_unix_socket(int descriptor) {
+  int domain = 0;
+  socklen_t bytes = sizeof domain;
+  return getsockopt(descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &bytes) == 0 && domain == AF_UNIX;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,64 @@
+// The porter: a process that touches what strangers send, so that the daemon never has to.
+//
+// Every close() of a file on a hung FUSE mount blocks, and so can the last close() of a Unix socket
+// in which such a file is queued. No signal ends that wait. A process with a thread in it can
+// neither exit nor give up its other descriptors. See journal/local-trouble.md.
+//
+// Invariants:
+// - Nobody waits for the porter's exit, and it holds nothing but what its errands need.
+// - Each errand has a thread of its own. The caller bounds how many one stranger has.
+// - An errand that is stuck holds only things of the stranger who made it stick.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+
+namespace atsfs {
+
+// The daemon's end of one errand.
+class Errand {
+ public:
+  explicit Errand(FileDescriptor report) : report_(std::move(report)) {}
+
+  // Of an inspection, and only once. None while the porter is still looking.
+  std::optional<bool> is_harmless() const;
+  // For as long as a stranger likes.
+  void wait_for_end() const;
+
+ private:
+  FileDescriptor report_;  // a pipe, which the porter closes at the end
+};
+
+// Its process starts with the first errand, and again if it has died. No call blocks.
+class Porter {
+ public:
+  static Porter& of_this_process();
+
+  // Looks at the first descriptors that are queued in `socket`, and leaves them there. Eventfds,
+  // memory files and connected Unix sockets in which nothing can be queued are harmless.
+  Result<Errand> inspect(int socket);
+  // Shuts down a connection or a listener, and drops all that is queued in it. From now on nobody's
+  // close() of it can block.
+  Result<Errand> empty(int socket);
+
+ private:
+  Status start();
+  Result<Errand> send_on_errand(char kind, int socket);
+
+  FileDescriptor connection_;
+  pid_t child_ = 0;
+};
+
+// The whole life of that process. It ends when its daemon has gone and its errands are done.
+Status run_porter();
+
+// These ask only the kernel, never a filesystem.
+bool is_eventfd(int descriptor);
+bool is_memory_file(int descriptor);  // on tmpfs or hugetlbfs
+bool is_unix_socket(int descriptor);
+
+}  // namespace atsfs
