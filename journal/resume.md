@@ -64,6 +64,22 @@ Three rightful guests are still refused. One had a write in flight over an unflu
 recorded the doubt. One had its journal pages overwritten *and* its root rewritten by a tidier. One slept through two takeovers that
 both lost writes, or one that hit over 400 files. Saving every write before it is sent would mend the first, at a price on each write.
 
+## After a failed flush
+
+The comparison believes a read. But an array that has failed a flush may mark the data clean and go on serving it from
+its cache, as Linux's page cache does. And a host that knew of no cache has saved nothing, so there an empty comparison,
+or an empty resend, passed for proof. The simulation showed a guest going on without a write that it had been told of.
+
+| option | why not |
+|---|---|
+| an export that died of a flush is never resumed | it leaves the mount's guests, and neighbours whose writes the same flush covered |
+| every failed flush breaks the lineage | the next life of the host usually sends the writes again, and that is proof |
+| read back with FUA | it trusts the array at the very point where it has just failed |
+| **the device notes, beside the saved writes, what would still make up for it** | chosen: one word, `Remedy`, stored before anybody hears of the failure |
+
+A flush that failed for a *peer* is not known here. If the array drops this host's writes then, it has to tell every host
+([the fault model](../docs/guarantees.md)), and a host that is away finds them missing only if reads no longer show them.
+
 ## The libvirt hook
 
 libvirt calls no hook at an I/O error, and a guest whose export holds its requests is not even paused. The daemon could
@@ -78,8 +94,5 @@ one process on the host, which asks the daemon every 2 s. That question costs th
   in that very life, and waited for it. An existing test of hostile guests hung.
 - The checker that every refusal has a cause first failed on hosts that came back with a new local disk. They have no saved
   writes to compare, so the refusal was right and the checker was wrong.
-
-## Still open
-
-Of 48,500 new seeds at 116cae8, one is red. In seed 1008002123 a guest is refused its resume as if the file had been written,
-and the checker sees no such write. The refusal errs on the safe side, but its cause has not been traced.
+- Seed 1008002123 refused a reader "as written", and we suspected the verdict. The token was at fault: it noted what it saw when
+  its request *returned*, and by then an unmount had given the lease up again. It now looks while the lease is held.

@@ -9,6 +9,7 @@ namespace atsfs {
 namespace {
 
 constexpr size_t parallel_writes = 128;
+constexpr std::string_view flush_has_failed = "the array failed a flush of them";
 
 uint64_t place_of(const Session& session, const HostIdentity& identity) {
   std::string text =
@@ -32,6 +33,7 @@ Succession::Succession(Session& session, Registry& registry, LastingMemory* memo
 
 Task<Status> Succession::read_will(const HostIdentity& identity) {
   identity_ = identity;
+  if (memory_) session_.device().save_writes_in(memory_->writes);
   const std::optional<Will> found = memory_ ? memory_->will.load() : std::nullopt;
   if (!found || found->place != place_of(session_, identity_) ||
       !session_.geometry().has_slot(found->life())) {
@@ -89,6 +91,7 @@ Task<Status> Succession::inherit(Incarnation victim) {
 }
 
 Task<Status> Succession::send_saved_writes() {
+  if (memory_->writes.remedy() == Remedy::none) co_return fail(Code::io, "{}", flush_has_failed);
   CO_ASSIGN(const std::vector<Piece> saved, memory_->writes.read());
   if (saved.empty() || !guard("inherited_writes_are_sent")) co_return ok();
   reached("inherited_writes_sent");
@@ -127,7 +130,7 @@ Task<> Succession::begin(const FindLosses& find_losses) {
     if (session_.is_fenced()) co_return;
   }
   name_self();
-  if (memory_) session_.device().save_writes_in(memory_->writes);
+  if (memory_) memory_->writes.begin_saving();
 }
 
 Task<> Succession::give_up_writes(const FindLosses& find_losses) {
@@ -136,6 +139,11 @@ Task<> Succession::give_up_writes(const FindLosses& find_losses) {
   const Result<std::vector<FileIndex>> lost = co_await find_losses(will_.life(), *saved);
   if (session_.is_fenced()) co_return;  // the next life compares them
   if (!lost) co_return break_lineage(lost.error().message);
+  // Only now, for a flush may also have failed during the comparison.
+  const Remedy enough = saved->empty() ? Remedy::resend : Remedy::compare;
+  if (memory_->writes.remedy() > enough && guard("failed_flush_is_not_compared_away")) {
+    co_return break_lineage(flush_has_failed);
+  }
   break_lineage("a peer took it over", &*lost);
 }
 

@@ -124,10 +124,10 @@ class Device {
   virtual Task<Status> unmap(std::span<const Extent> extents, Lane lane) = 0;
   // Makes durable every write and zero that had returned, on any host, before this call.
   virtual Task<Status> flush(Lane lane) = 0;
-  // From now on a write or zero outside the recovery lane, once it has returned, is durable or in
-  // `saved`. None stays there once a flush that covers it has returned. A labelled one
-  // that a fence cuts off is saved too, as in doubt, if it may have landed on another that is
-  // there.
+  // From now on a failed flush is noted in `saved`. Once that is saving, a write or zero outside
+  // the recovery lane, when it returns, is durable or in it. None stays there once a flush that
+  // covers it has returned. A labelled one that a fence cuts off is saved too, as in doubt, if it
+  // may have landed on another that is there.
   virtual void save_writes_in(SavedWrites& saved) = 0;
 
   // True if it won, and then durably. False does not prove that it lost: an earlier copy whose

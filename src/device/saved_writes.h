@@ -4,6 +4,7 @@
 // - An entry is whole before the queue's end passes it, and its room is reused only after the
 //   queue's start has. So a kill leaves the queue as it was before a call, or as it is after.
 // - read() returns every entry as it was added, or fails.
+// - A failed flush is in the Remedy before anybody is told of it.
 #pragma once
 
 #include <vector>
@@ -25,6 +26,14 @@ struct Piece {
 // left out.
 std::vector<Piece> newest_content(std::span<const Piece> oldest_first);
 
+// What it takes to be sure that every write which was acknowledged is on the LUN, if no flush says
+// so.
+enum class Remedy : uint64_t {
+  compare,  // the saved writes with the LUN, or else send them again
+  resend,   // a flush has failed, so a read may show what the array will never write out
+  none,     // and some of the writes that it should have covered were not saved
+};
+
 class SavedWrites {
  public:
   using Position = Number<struct SavedPositionTag, uint64_t>;  // counts bytes, and never wraps
@@ -37,6 +46,12 @@ class SavedWrites {
   Result<std::vector<Piece>> read() const;
   // Whatever the memory holds. This comes before the first add().
   void clear();
+  // From here on the queue is this process's. Until then it is its predecessor's.
+  void begin_saving() { is_saving_ = true; }
+  bool is_saving() const { return is_saving_; }
+
+  Remedy remedy() const;
+  void set_remedy(Remedy remedy);
 
   // With no `data`, zeros. Nothing is returned if there is no room.
   std::optional<Piece> add(Extent extent, Buffers data, Label label = {}, bool is_in_doubt = false);
@@ -49,6 +64,7 @@ class SavedWrites {
   };
   struct Header;
 
+  std::atomic_ref<uint64_t> remedy_word() const;
   uint8_t* at(Position position) const { return &ring_[position.value % ring_.size()]; }
   Position next_lap(Position position) const;
   bool back(Position position, uint64_t bytes) const;
@@ -58,6 +74,7 @@ class SavedWrites {
   Lasting<Ends> lasting_ends_;
   std::span<uint8_t> ring_;
   Ends ends_;
+  bool is_saving_ = false;
 };
 
 }  // namespace atsfs

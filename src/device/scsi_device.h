@@ -98,6 +98,8 @@ class ScsiDevice final : public Device {
 
   const DeviceOptions options_;
   UnflushedLog unflushed_;
+  // Writes that were acknowledged while we knew of no cache, and how many a flush has covered.
+  uint64_t unlogged_ = 0, unlogged_and_flushed_ = 0;
   uint64_t disturbances_ = 0;
   bool resending_ = false, flushing_early_ = false;
   Signal caught_up_, abandoned_{runtime_};

@@ -9,15 +9,20 @@ namespace atsfs {
 
 Task<Status> ScsiDevice::flush(Lane lane) {
   if (!info().volatile_cache) co_return paths_.check_not_ended();
-  UnflushedLog::Mark covered = unflushed_.end();
+  const UnflushedLog::Mark covered = unflushed_.end();
+  const uint64_t unlogged = unlogged_;
   CO_ASSIGN(Reply reply, co_await run(scsi::synchronize_cache(), lane, Order::after_resent_writes));
   CO_TRY(judge_flush(reply));
-  unflushed_.forget_before(covered);
+  unflushed_.note_flush(covered);
+  unlogged_and_flushed_ = std::max(unlogged_and_flushed_, unlogged);
   co_return ok();
 }
 
 bool ScsiDevice::log(Extent extent, Buffers data, Lane lane, Label label) {
-  if (!info().volatile_cache) return true;
+  if (!info().volatile_cache) {
+    ++unlogged_;
+    return true;
+  }
   // Only a flush empties the log. If a later login said that there is no cache, none would come.
   if (guard("supposed_cache_is_kept")) lun_.rely_on_cache();
   // Once this host is drained, another may finish its recoveries, and others write there.
@@ -53,7 +58,16 @@ Task<> ScsiDevice::watch_for_a_cache() {
 
 Status ScsiDevice::judge_flush(const Reply& reply) {
   Status status = scsi::to_status(reply, "flush the array's cache");
-  if (!status) note_disturbance();  // the array may have dropped what it could not save
+  if (status) return status;
+  // The array may have dropped what it could not save.
+  const bool is_all_logged =
+      unlogged_ == unlogged_and_flushed_ || !guard("failed_flush_of_unlogged_writes_is_final");
+  unflushed_.note_failed_flush(is_all_logged);
+  if (!is_all_logged) {
+    abandon("the array may have lost writes: " + status.error().message);
+    return paths_.check_not_ended();
+  }
+  note_disturbance();
   return status;
 }
 

@@ -12,7 +12,7 @@ uint64_t UnflushedLog::cost(const Entry& entry) {
 }
 
 bool UnflushedLog::add(Extent extent, Buffers data, bool for_next_process, Label label) {
-  const bool to_be_saved = for_next_process && saved_;
+  const bool to_be_saved = for_next_process && is_saving();
   const std::optional<Piece> saved = to_be_saved ? saved_->add(extent, data, label) : std::nullopt;
   Entry& entry = entries_.emplace_back(saved.value_or(Piece{extent}));
   if (saved) {
@@ -27,18 +27,26 @@ bool UnflushedLog::add(Extent extent, Buffers data, bool for_next_process, Label
 }
 
 void UnflushedLog::note_doubt(Extent extent, Buffers data, Label label) {
-  if (!saved_ || label == Label{} || !touches(extent)) return;
+  if (!is_saving() || label == Label{} || !touches(extent)) return;
   (void)saved_->add(extent, data, label, /*is_in_doubt=*/true);
 }
 
-void UnflushedLog::forget_before(Mark mark) {
+// The array's cache is shared, so this also counts against the predecessor's writes.
+void UnflushedLog::note_failed_flush(bool is_complete) {
+  if (!saved_ || !(is_saving() || guard("successor_notes_failed_flushes"))) return;
+  const Remedy needed = is_complete || !is_saving() ? Remedy::resend : Remedy::none;
+  saved_->set_remedy(std::max(saved_->remedy(), needed));
+}
+
+void UnflushedLog::note_flush(Mark covered) {
   std::optional<SavedWrites::Position> saved_until;
-  for (; first_ < mark; ++first_) {
+  for (; first_ < covered; ++first_) {
     if (entries_.front().saved_until) saved_until = entries_.front().saved_until;
     memory_bytes_ -= cost(entries_.front());
     entries_.pop_front();
   }
   if (saved_until && guard("flushed_writes_are_not_inherited")) saved_->forget_before(*saved_until);
+  if (is_saving() && saved_->remedy() == Remedy::resend) saved_->set_remedy(Remedy::compare);
 }
 
 bool UnflushedLog::touches(Extent extent) const {

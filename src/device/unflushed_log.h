@@ -22,8 +22,12 @@ class UnflushedLog {
   // For a write that may or may not have landed. It is never sent again.
   void note_doubt(Extent extent, Buffers data, Label label);
 
+  // `is_complete` if the log has every write that this flush should have covered.
+  void note_failed_flush(bool is_complete);
+  // One that began after the log was last sent again.
+  void note_flush(Mark covered);
+
   Mark end() const { return first_ + entries_.size(); }
-  void forget_before(Mark mark);
 
   bool empty() const { return entries_.empty(); }
   uint64_t memory_bytes() const { return memory_bytes_; }
@@ -37,6 +41,7 @@ class UnflushedLog {
     std::unique_ptr<uint8_t[]> heap;
   };
   static uint64_t cost(const Entry& entry);
+  bool is_saving() const { return saved_ && saved_->is_saving(); }
 
   SavedWrites* saved_ = nullptr;
   std::deque<Entry> entries_;

@@ -238,7 +238,6 @@ Task<Status> Handle::set_access(Access access) {
     if (status) next.access = access;
     next.has_changed = user_->has_changed;
   });
-  if (status && access != Access::none) note_lease();
   co_return status;
 }
 

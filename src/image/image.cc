@@ -108,6 +108,10 @@ Task<Status> Image::set_access(User& user, Access access) {
   } else if (access != Access::none) {
     CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
     CO_TRY(co_await hold(user, purpose_of(user, access)));
+    // Now, for an unmount may have given the lease up again by the time that we return.
+    if (!user.is_suspended && guard("lease_is_witnessed_while_held")) {
+      user.amend([&](Token& next) { next = having_seen(next, finding()); });
+    }
   }
   user.access = access;
   co_return co_await custody_.settle();

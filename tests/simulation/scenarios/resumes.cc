@@ -13,6 +13,7 @@ using san::Operation;
 
 class Story : public Stage {
  public:
+  using Stage::Stage;
   explicit Story(uint64_t seed, size_t hosts = 2) : Stage(small_cluster(seed, hosts)) {}
 
   // On host 0, with two blocks that are checkpointed.
@@ -27,6 +28,7 @@ class Story : public Stage {
   // The daemon lives, but nothing more of it reaches the array, a checkpoint's flush included.
   void cut_off() { faults.stall(life(0), hold_in_fabric, 4 * window()); }
   void lose_the_cache() { faults.power_cut({san::PowerCut::Loss::everything}); }
+  void fail_flushes() { faults.fail_commands({medium_error, {"h0", {}, {Operation::flush}}}); }
   void await_takeover() { wait_for_recovery(life(0)); }
   void rejoin() {
     faults.heal();
@@ -222,10 +224,8 @@ SCENARIO(writes_that_are_compared_stay_on_the_lun) {
   story.end();
 }
 
-// Its journal page outlives the cache, and its data does not.
-SCENARIO(a_map_that_is_not_yet_replayed_excuses_nothing) {
-  Story story(seed);
-  Guest& guest = story.start_guest("image");
+// Returns where it went.
+Sector write_a_sector(Story& story, Guest& guest, uint64_t offset) {
   Sector data;
   story.tripwire.arm(
       [&](Life&, const san::CommandView& command) {
@@ -236,7 +236,15 @@ SCENARIO(a_map_that_is_not_yet_replayed_excuses_nothing) {
         data = {command.ranges.front().first};
         return san::Treatment{};
       });
-  story.must(guest.disk(0).write(4 * block_bytes, 512));
+  story.must(guest.disk(0).write(offset, 512));
+  return data;
+}
+
+// Its journal page outlives the cache, and its data does not.
+SCENARIO(a_map_that_is_not_yet_replayed_excuses_nothing) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  const Sector data = write_a_sector(story, guest, 4 * block_bytes);
   rejoin_during_the_takeover(story, is_flush);
   story.life(0).fate.saw_power_cut = true;
   story.cluster.array().poke(data, SectorBytes{});
@@ -288,6 +296,93 @@ SCENARIO(a_write_that_landed_as_it_failed_is_no_loss) {
   story.await_takeover();
   story.rejoin();
   require(second && !*second, "progress", "the second write did not fail");
+  story.require_resumed(guest);
+  story.end();
+}
+
+Guest& guest_whose_sync_failed(Story& story) {
+  Guest& guest = story.start_guest("image");
+  story.must(guest.disk(0).write(0, 2 * KiB));
+  story.fail_flushes();
+  require(!story.cluster.run(guest.disk(0).sync()), "progress", "the sync did not fail");
+  return guest;
+}
+
+// The array may still answer reads from a cache that it will never write out.
+SCENARIO(no_comparison_makes_up_for_a_failed_flush) {
+  Story story(seed);
+  Guest& guest = guest_whose_sync_failed(story);
+  story.await_takeover();
+  story.rejoin();
+  story.require_refused(guest, "lost writes");
+  story.end();
+}
+
+SCENARIO(no_comparison_makes_up_for_a_flush_that_failed_in_the_next_life) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  story.must(guest.disk(0).write(0, 2 * KiB));
+  story.faults.crash(story.life(0));
+  story.await_takeover();
+  story.fail_flushes();
+  Life& next = story.cluster.start(0);
+  story.wait_until([&] { return next.is_over(); }, "the next life's flush fails");
+  story.rejoin();
+  story.require_refused(guest, "lost writes");
+  story.end();
+}
+
+SCENARIO(writes_that_are_sent_again_make_up_for_a_failed_flush) {
+  Story story(seed);
+  Guest& guest = guest_whose_sync_failed(story);
+  story.lose_the_cache();
+  story.rejoin();
+  story.require_resumed(guest);
+  story.must(guest.disk(0).write(0, 2 * KiB));
+  story.take_over_and_rejoin();
+  story.require_resumed(guest);
+  story.end();
+}
+
+// The host kept no copy, for it knew of no cache.
+SCENARIO(nothing_makes_up_for_a_failed_flush_of_a_new_cache) {
+  ClusterOptions options = small_cluster(seed, 1);
+  options.array.volatile_cache = false;
+  Story story(options);
+  Guest& guest = story.start_guest("image");
+  story.faults.reconfigure({true, MiB, MiB, /*notice=*/false});
+  const Sector data = write_a_sector(story, guest, 4 * KiB);
+  story.fail_flushes();
+  story.wait_until([&] { return story.life(0).is_over(); }, "the flush fails");
+  story.life(0).fate.saw_power_cut = true;
+  story.cluster.array().poke(data, SectorBytes{});
+  story.rejoin();
+  story.require_refused(guest, "lost writes");
+  story.end();
+}
+
+// The unmount gives the lease up again before the request for it has returned.
+SCENARIO(a_reader_that_got_its_lease_during_an_unmount_carries_on) {
+  Story story(seed);
+  CheckedFile& base = story.create(1, "base");
+  const Sector lease = story.cluster.geometry().lease(base.id().index);
+  story.must(base.write(0, 512));
+  story.close(base);
+  Guest& guest = story.start_guest("overlay");
+  story.tripwire.arm(
+      [&](Life&, const san::CommandView& command) {
+        return command.operation == Operation::compare_and_write &&
+               command.ranges.front().first == lease.value;
+      },
+      0,
+      [&](Life& life, const san::CommandView& command) {
+        return story.faults.hold(life, command.id, hold_in_fabric, 100ms);
+      });
+  story.begin(guest.attach(story.client(0), in_root("base"), Access::shared));
+  story.wait_until([&] { return !story.tripwire.is_armed(); }, "it asks for the lease");
+  story.must(story.life(0).unmount());
+  require(guest.disks() == 2, "progress", "the reader did not get its lease");
+  story.mount(0);
   story.require_resumed(guest);
   story.end();
 }
