@@ -213,3 +213,4 @@
 | An export's owner who sent a file of a hung FUSE mount kept the daemon from ever exiting, so its next restart ended every guest (P12) | reading | The porter, a process of its own, looks at descriptors before the daemon takes them (local-trouble.md) |
 | After a failed flush, a guest was resumed because its writes read back, or went on because none had been saved, as the array's cache was new (P1) | reading, then scenarios | The failure is noted beside the saved writes. Only sending them all again makes up for it |
 | A reader that got its lease as its host unmounted was later refused, as if the file had been written since | seeded simulation | Its token sees the file while the lease is held |
+| An exported migration source that had handed over was refused after its host's takeover, although nobody had written | reading | It needs only the same LUN, and no write since |

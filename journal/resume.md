@@ -19,6 +19,10 @@ guess that its own first write had moved the count by exactly one became "the la
 We tried to keep one remembered tenure, and need two. A handle whose *host* let go may still write after another
 process of that host has: programs share a file. A *guest* that handed over may not, for that process may be its target.
 
+An exported guest that has handed over is asked nothing at a restart but whether the LUN is the same (`Occasion::comeback`). It has
+flushed and holds nothing, so a takeover cannot have cost it anything, and the question at its next run catches any writer.
+We first judged it as a restart, which refused it for good. The mount cannot know that whoever unlocked has flushed, so its handles still need a resume.
+
 A restored handle is never null. It is attached to the new incarnation at once and fails every request until it is woken,
 so no front end has a state in which a descriptor has no handle.
 

@@ -141,13 +141,18 @@ active proctype guest() {
   :: atomic { is_running && !is_suspended && life < MAX_LIVES ->
        life++; breaks++; is_suspended = true; lock_ended = has_lock;
        end_life(0, true); end_life(1, true) }
+  /* A guest that has handed over is taken over, and comes back with no question but MAY_RUN. */
+  :: atomic { !is_running && has_handed_over && !is_suspended && life < MAX_LIVES &&
+              holder[0] != HERE && holder[1] != HERE ->
+       life++; breaks++; is_suspended = true }
+  :: atomic { !is_running && is_suspended -> token_breaks = breaks; is_suspended = false }
   /* carry_on */
-  :: atomic { is_suspended && holder[0] == NOBODY && holder[1] == NOBODY &&
+  :: atomic { is_running && is_suspended && holder[0] == NOBODY && holder[1] == NOBODY &&
               MAY_CARRY_ON(0) && MAY_CARRY_ON(1) ->
        assert(token_breaks == breaks); /* P3: only a resume ends a takeover's errors */
        take(0, HERE); take(1, HERE); wake() }
   /* resume: a look, each lease, and the verdict again */
-  :: is_suspended ->
+  :: is_running && is_suspended ->
        atomic { if
        :: ALL(MAY_RESUME)
        :: else -> assert(HAS_CAUSE); break

@@ -53,6 +53,12 @@ Verdict judge_restart(const Token& token, const Finding& disk) {
   return Verdict::go_on;
 }
 
+// It had nothing that a takeover could cost it. Occasion::run will see to other writers.
+Verdict judge_comeback(const Token& token, const Finding& disk) {
+  ATSFS_ASSERT(token.has_handed_over && !token.needs_lease());
+  return token.lineage.history == disk.lineage.history ? Verdict::go_on : Verdict::writes_lost;
+}
+
 Verdict judge_resume(const Token& token, const Finding& disk) {
   if (token.lineage.history != disk.lineage.history) return Verdict::writes_lost;
   if (token.rival != disk.rival && guard("resume_checks_rivals")) return Verdict::held_by_rival;
@@ -77,6 +83,8 @@ Verdict judge(const Token& token, const Finding& disk, Occasion occasion) {
       return judge_run(token, disk);
     case Occasion::restart:
       return judge_restart(token, disk);
+    case Occasion::comeback:
+      return judge_comeback(token, disk);
     case Occasion::resume:
       return judge_resume(token, disk);
   }

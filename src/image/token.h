@@ -97,10 +97,12 @@ struct Finding {
 };
 
 enum class Occasion {
-  lease,    // this host has taken a lease on the file
-  run,      // the handle has its lease, and its guest is about to run
-  restart,  // the handle's daemon has been replaced
-  resume,   // the operator asks for it, after a fence
+  lease,     // this host has taken a lease on the file
+  run,       // the handle has its lease, and its guest is about to run
+  restart,   // the handle's daemon has been replaced
+  comeback,  // likewise, or its host was fenced, but only after its guest had flushed and handed
+             // over
+  resume,    // the operator asks for it, after a fence
 };
 
 enum class Verdict {

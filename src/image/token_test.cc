@@ -89,6 +89,21 @@ TEST(Token, ARestartNeedsTheLineageAndNoWritesButItsOwn) {
   EXPECT_EQ(verdict(fenced, 3, peer), Verdict::taken_over);
 }
 
+TEST(Token, AGuestThatHandedOverComesBackAfterATakeoverButRunsOnlyIfNobodyWrote) {
+  Token source = having_left(holder(), written(4, first_life));
+  source.access = Access::none;
+  source.has_run = source.has_handed_over = true;
+  source.seen_at_hand_over = {4};
+  Finding untouched = after_a_takeover(4, first_life), clone = untouched;
+  untouched.rival = {{99}, {5}};
+  ++clone.lineage.history;
+  EXPECT_EQ(judge(source, untouched, Occasion::comeback), Verdict::go_on);
+  EXPECT_EQ(judge(source, clone, Occasion::comeback), Verdict::writes_lost);
+  EXPECT_EQ(judge(source, untouched, Occasion::run), Verdict::go_on);
+  EXPECT_EQ(judge(source, after_a_takeover(5, peer), Occasion::run),
+            Verdict::written_since_hand_over);
+}
+
 TEST(Token, AResumeNeedsEverythingToBeAsItWas) {
   for (const Token& token : {holder(), reader()}) {
     const Finding untouched = after_a_takeover(3, peer);

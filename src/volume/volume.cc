@@ -243,8 +243,9 @@ std::unique_ptr<Handle> Volume::restore(const Token& token) {
   return std::make_unique<Handle>(parts_->image_for(token), token);
 }
 
-Task<Status> Volume::carry_on(Handle& handle) {
-  const auto refusal = co_await wake(parts_->membership, {&handle}, Occasion::restart, {});
+Task<Status> Volume::carry_on(Handle& handle, Occasion occasion) {
+  ATSFS_ASSERT(occasion == Occasion::restart || occasion == Occasion::comeback);
+  const auto refusal = co_await wake(parts_->membership, {&handle}, occasion, {});
   co_return refusal ? fail(refusal->error) : ok();
 }
 

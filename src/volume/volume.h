@@ -111,7 +111,7 @@ class Volume {
   // A suspended handle, from the token of an earlier incarnation of this host. No I/O.
   std::unique_ptr<Handle> restore(const Token& token);
   // Wakes such a handle after a restart, with its lease. If that fails, it stays suspended.
-  Task<Status> carry_on(Handle& handle);
+  Task<Status> carry_on(Handle& handle, Occasion occasion = Occasion::restart);
   // After a fence: brings one guest's suspended handles into this incarnation, at once, and then
   // wakes them all or none. None, if the caller knows an `obstacle`. Their last Volume must outlive
   // this call. `last_check` is made of each under its lease.

@@ -150,6 +150,59 @@ def test_unflushed_writes_of_a_killed_daemon_are_compared(make_fleet, is_lost):
         machine.run(f"{WRITE.format('later')} && {FLUSH}")
 
 
+@pytest.mark.parametrize("is_taken_over", [False, True])
+def test_a_failed_flush_is_resumed_only_if_the_writes_were_sent_again(make_fleet, is_taken_over):
+    fleet = make_fleet(cache="volatile")
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    fleet.create_image(VHOST)
+    machine = fleet.wake(host, VHOST)
+    machine.run(WRITE.format("earlier"))
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    machine.run(WRITE.format("unflushed"))
+    lab.san.fault("medium-error", host=host.name, op="flush")
+    assert machine.attempt(FLUSH)[0] != 0
+    host.kill()
+    lab.san.clear()
+    if is_taken_over:
+        lab.atsfs("evict", peer.mount, host.name)
+    else:
+        lab.san.fault("power-cut", lose="everything")
+    host.start()
+    assert machine.attempt(FLUSH)[0] != 0
+
+    done = lab.atsfs("resume", host.mount, check=False)
+    if is_taken_over:
+        assert done.returncode == 1 and "may have lost writes" in done.stdout
+        assert machine.attempt(FLUSH)[0] != 0
+    else:
+        assert done.returncode == 0, done.stdout
+        machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
+
+
+@pytest.mark.parametrize("peer_writes", [False, True])
+def test_a_source_that_has_handed_over_needs_no_resume(make_fleet, peer_writes):
+    fleet = make_fleet(cache="volatile")
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    fleet.create_image(VHOST)
+    source = fleet.wake(host, VHOST)
+    source.run(WRITE.format("first"))
+    source.migrate_to(target := fleet.target(peer, VHOST))
+    assert source.export()["state"] == "released"
+    if peer_writes:
+        target.run(WRITE.format("target"))
+    target.kill()
+    evict_and_rejoin(lab)
+    source.qmp("cont")
+    if peer_writes:
+        assert source.attempt(WRITE.format("second"))[0] != 0
+        assert "has been written" in source.export()["problem"]
+    else:
+        source.run("dd if=/dev/vda count=1 iflag=direct | grep -q first")
+        source.run(f"{WRITE.format('second')} && {FLUSH}")
+        host.restart()
+        source.run(f"{WRITE.format('third')} && {FLUSH}")
+
+
 def test_held_requests_outlast_a_restart_and_so_does_a_suspended_file(make_fleet):
     fleet = make_fleet()
     host, machines = fleet.lab.hosts[0], []

@@ -86,7 +86,10 @@ Task<> ImageDisk::connect(Process guest) {
 }
 
 Task<> ImageDisk::disconnect() {
-  if (hold_ && record_.is_holding()) (void)co_await end_tenure();
+  if (hold_ && record_.is_holding()) {
+    // Or the same guest could come back, as one that had flushed.
+    if (const Status ended = co_await end_tenure(); !ended) refuse(ended.error());
+  }
   co_await close();
   if (record_.token) record_.token->has_handed_over = true;
   record_.connected = false;
@@ -133,7 +136,8 @@ Task<Status> ImageDisk::open() {
     co_return ok();
   }
   std::unique_ptr<ImageHold> restored = restore_hold();
-  const Status woken = co_await restored->volume().carry_on(restored->handle());
+  const Occasion occasion = record_.is_holding() ? Occasion::restart : Occasion::comeback;
+  const Status woken = co_await restored->volume().carry_on(restored->handle(), occasion);
   if (woken) {
     hold_ = std::move(restored);
   } else {
