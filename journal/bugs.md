@@ -214,3 +214,4 @@
 | After a failed flush, a guest was resumed because its writes read back, or went on because none had been saved, as the array's cache was new (P1) | reading, then scenarios | The failure is noted beside the saved writes. Only sending them all again makes up for it |
 | A reader that got its lease as its host unmounted was later refused, as if the file had been written since | seeded simulation | Its token sees the file while the lease is held |
 | An exported migration source that had handed over was refused after its host's takeover, although nobody had written | reading | It needs only the same LUN, and no write since |
+| When needrestart restarted the unit together with iscsid or multipathd, the daemon stayed down until they were back, and after 20 s every guest ended | reading, then a real systemd | The unit is ordered after targets, not those services (keeper.md) |

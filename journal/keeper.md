@@ -24,6 +24,12 @@ would be the less used. My wrong guess was that SIGUSR2 would need no handler at
 switches over before QEMU has reconnected to its export needs settled rings, which the old `systemctl restart`
 gave it. So exports drain first, for 2 s at most. The mount does nothing.
 
+**needrestart** runs `systemctl restart` and so needs no override, which I had expected to write. But it names all services
+in one command, and systemd stops them in the reverse of their order before it starts any. While the unit was `After=iscsid.service`, the
+daemon stayed down until that had restarted, and a slow stop ended every guest. Now it is ordered after the targets
+that those services precede, which have jobs only at boot and at shutdown. A script in `restart.d` would have needed each instance's name,
+and an override would have left the old library in use. We read needrestart 3.6 and test its command, but do not run it.
+
 ## Requests in flight
 
 `FUSE_NOTIFY_RESEND` needs Linux 6.9, and would not say how far a request had come. So requests are read

@@ -26,7 +26,7 @@ Descriptors are closed in more places than `close()`, and a test delivers a ling
 - It also drops urgent data with its descriptors, unless `SO_OOBINLINE` is set.
 - Closing a connection drops those in messages that we never read, also if we turn it away.
 
-Two more come from reading the kernel, and have no test. Linux 6.1 collects sockets that any user has left in a cycle
+Two more come from reading the kernel, and have no test. Early releases of Linux 6.1 collect sockets that any user has left in a cycle
 inside whoever next closes a Unix socket, so the control socket's connections go to a `Disposal` too. And one `munmap`
 holds up every thread that maps memory, so it goes in steps of 128 MiB.
 
@@ -49,6 +49,13 @@ Only the last was built. The daemon peeks at each piece with no room for descrip
 peeks with room, and the daemon reads them only if all are eventfds, memory, or a back channel that can no longer receive. So a list
 of harmless kinds is back, but only of those whose close *ends*. Any other closes the connection. The porter also empties each
 connection and listener that we hang up, so the last reference to what was queued is dropped there.
+
+## The kernel's collector of sockets
+
+Could our own `close()` or `sendmsg()` be made to collect a cycle that holds a lingering socket? We tried it on Debian's
+6.1.197, with a linger of 4 s. A direct close took 4.11 s. Closing a Unix socket took 0.02 s, and so at most did a send,
+with or without a descriptor, while 17,000 were in flight. Each time a kernel worker lingered instead, since that release has the newer collector.
+With the older one, as we remember it, a send runs it too, and the daemon's thread sends to QEMU. Debian no longer offers such a kernel, so that is untested.
 
 **What remains.** The daemon's thread still touches guest memory, so a page that is swapped out makes it wait for that page.
 

@@ -29,6 +29,7 @@ def clean_root(tmp_path):
         "--dpkgopt=force-unsafe-io", f"--customize-hook=copy-in {package} /tmp",
         f"--customize-hook=chroot $1 apt-get install -y /tmp/{package.name}",
         "bookworm", root, *debian_sources())
+    shutil.copy(package, root / "root")
     yield root
     shutil.rmtree(root)
 
@@ -53,10 +54,20 @@ def check_fstab(clean_root, make_lab):
         mount /mnt
         echo hello >/mnt/greeting
         atsfs hosts /mnt
+        # An upgrade of the package leaves the daemon alone, and the new program inherits open files.
+        exec 7>>/mnt/log
+        before=$(grep -lsx atsfs /proc/[0-9]*/comm | cut -d/ -f3)
+        dpkg -i /root/atsfs_*.deb 7>&-
+        [[ $(readlink /proc/$before/exe) = *deleted* ]]
+        kill -USR2 $before
+        while [ -e /proc/$before/fd/0 ]; do :; done
+        echo upgraded >&7
+        exec 7>&-
         umount /mnt
         flock /run/atsfs/packaged-*/lock true
     """)
     assert "packaged" in hosts
+    assert (lab.hosts[0].mount / "log").read_text() == "upgraded\n"
     with open(lab.hosts[0].mount / "greeting", "r+") as greeting:
         assert greeting.read() == "hello\n"
         greeting.write("again")
