@@ -12,9 +12,16 @@ from pathlib import Path
 
 import pytest
 
+import lanes
 from lab import Lab, scratch_parent
 
 LOGS_SHOWN = 6  # with 48 hosts, all of them would bury the failure
+
+
+@pytest.hookimpl(tryfirst=True)  # before xdist reads the marks
+def pytest_collection_modifyitems(config, items):
+    if config.getoption("loadgroup", False):
+        lanes.arrange(items)
 
 
 @contextlib.contextmanager

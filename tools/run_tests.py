@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -16,17 +17,15 @@ CORES = len(os.sched_getaffinity(0))
 PYTEST = [sys.executable, "-m", "pytest"]
 
 
-def stages(report):
-    """Tests that fill the machine run apart from those whose daemons must keep a heartbeat."""
-    pytest = PYTEST + ["--junitxml", report, "--durations", "10"]
-    for build in ("build", "build-asan", "build-tsan"):
-        yield f"unit tests in {build}", [
-            "ctest", "--test-dir", build, "-j", str(CORES), "--timeout", "900",
-            "--output-on-failure", "--output-junit", report,
-        ]
-    yield "simulation, model and fuzzers", pytest + ["-m", "compute", "-n", str(max(1, CORES // 8))]
-    yield "real processes", pytest + ["-m", "not compute and not alone", "-n", str(max(1, CORES // 4))]
-    yield "real processes at full size", pytest + ["-m", "alone"]
+def ctest(build):
+    return ["ctest", "--test-dir", build, "-j", str(CORES), "--timeout", "900",
+            "--output-on-failure", "--output-junit"]
+
+
+def pytest(marks, workers=0):
+    """tests/lanes.py has the order in which the workers take them."""
+    sharing = ["-n", str(workers), "--dist", "loadgroup"] if workers else []
+    return [*PYTEST, "-m", marks, *sharing, "--durations", "10", "--junitxml"]
 
 
 def count(report):
@@ -41,22 +40,37 @@ def count(report):
     return passed, failed, skipped
 
 
+def run_stage(name, command, output=None):
+    """The command takes its report's path as a last word. Returns passed, failed and skipped."""
+    print(f"== {name}", file=output, flush=True)
+    started = time.monotonic()
+    with tempfile.TemporaryDirectory() as directory:
+        report = os.path.join(directory, "report.xml")
+        code = subprocess.run([*command, report], cwd=ROOT, stdout=output, stderr=output).returncode
+        passed, failed, skipped = count(report) if os.path.exists(report) else (0, 0, 0)
+    print(f"== {name}: {time.monotonic() - started:.0f} s", file=output, flush=True)
+    return passed, failed or int(code != 0), skipped
+
+
+def run_stages():
+    """Tests that fill the machine run apart from those whose daemons must keep a heartbeat."""
+    with ThreadPoolExecutor() as beside, tempfile.TemporaryFile("a+", errors="replace") as output:
+        # These have no deadlines, so they can have whatever cores the unit tests leave idle.
+        computing = beside.submit(run_stage, "simulation, model and fuzzers",
+                                  ["nice", "-n", "19", *pytest("compute", max(1, CORES // 8))], output)
+        for build in ("build", "build-asan", "build-tsan"):
+            yield run_stage(f"unit tests in {build}", ctest(build))
+        yield computing.result()
+        output.seek(0)
+        print(output.read(), end="", flush=True)
+    yield run_stage("real processes", pytest("not compute and not alone", max(1, CORES // 3)))
+    yield run_stage("real processes at full size", pytest("alone"))
+
+
 def main():
     if len(sys.argv) > 1:
         return subprocess.run(PYTEST + sys.argv[1:], cwd=ROOT).returncode
-    passed, failed, skipped = 0, 0, 0
-    with tempfile.TemporaryDirectory() as directory:
-        report = os.path.join(directory, "report.xml")
-        for name, command in stages(report):
-            print(f"== {name}", flush=True)
-            Path(report).unlink(missing_ok=True)
-            started = time.monotonic()
-            code = subprocess.run(command, cwd=ROOT).returncode
-            good, bad, left_out = count(report) if os.path.exists(report) else (0, 0, 0)
-            passed += good
-            failed += bad or int(code != 0)
-            skipped += left_out
-            print(f"== {name}: {time.monotonic() - started:.0f} s", flush=True)
+    passed, failed, skipped = map(sum, zip(*run_stages()))
     print(f"{passed} passed, {failed} failed, {skipped} skipped")
     return 1 if failed else 0
 

@@ -14,6 +14,8 @@ from history.users import BURST_WRITES, burst_times
 
 DEFAULTS = {"stale_window": 0, "region_size": ""}
 STALL_SECONDS = 90
+# These have a light load and the default grace, so they can run beside the others.
+mostly_waits = pytest.mark.xdist_group("long_stalls")
 
 
 @pytest.fixture
@@ -91,6 +93,7 @@ def test_random_faults_on_a_volume_that_keeps_running_full(run):
     assert history.tally["ENOSPC"] > 0
 
 
+@mostly_waits
 def test_a_host_stalls_for_90_seconds_with_writes_queued(run):
     """h0 stalls in the fabric and h1 inside the array. h2 is back before its queue is released."""
     faults = [
@@ -126,6 +129,7 @@ def test_a_host_stalls_for_90_seconds_with_writes_queued(run):
     ), "h2 was not back before its queue was released"
 
 
+@mostly_waits
 def test_all_hosts_stall_for_90_seconds(run):
     settings = Settings(hosts=6, seconds=STALL_SECONDS + 12, pace=0.01, **DEFAULTS)
     history = passed(run(settings, [Fault(3, "stall_all", EVERYONE, STALL_SECONDS)]))
