@@ -15,16 +15,17 @@ SWITCHOVER = "switchover"
 class ExportedImage(Image):
     can_resize = False
 
-    def __init__(self, mount, path, until, incoming=False, read_only=False):
+    def __init__(self, mount, path, until, incoming=False, read_only=False, hold=False):
         """The guest waits for a missing daemon until then. An incoming one waits for arrive()."""
         self.mount, self.path, self.file = mount, path, file_id(path)
         self._socket = f"{os.path.dirname(mount.mountpoint)}/{mount.recorder.new_id():x}.socket"
-        options = ["--socket", self._socket, *["--read-only"] * read_only]
+        options = ["--socket", self._socket, *["--read-only"] * read_only, *["--hold"] * hold]
         with mount.recorder.request("export", file=self.file, path=path) as answer:
             run_atsfs("export", f"{mount.mountpoint}/{path}", *options)
         self.handle = answer["id"]
         seconds = until - mount.recorder.clock.now()
         self._relay = relay.Relay(self._socket, seconds, incoming, sealed=self.handle % 3)
+        self.process = self._relay.process
         self._arriving, self._departed, self._ended = incoming, False, False
 
     def __exit__(self, *_):

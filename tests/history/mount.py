@@ -167,10 +167,25 @@ class Image(contextlib.AbstractContextManager):
             except BlockingIOError as error:
                 raise OSError(errno.EBUSY, "the way in which a lock is refused") from error
 
+    def exclude(self, call):
+        """Takes a lock that is none of QEMU's, by "flock" or "lockf"."""
+        with self._request("exclude", target=call):
+            self._set_lock(call, fcntl.LOCK_EX)
+
+    def admit(self, call):
+        with self._request("admit", target=call):
+            self._set_lock(call, fcntl.LOCK_UN)
+
     def hand_off(self, successor, *options):
         path = f"{self.mount.mountpoint}/{self.path}"
         with self._request("handoff", target=successor):
             run_atsfs("handoff", path, "--to", successor, *options)
+
+    def _set_lock(self, call, mode):
+        if call == "flock":
+            fcntl.flock(self.descriptor, mode)
+        else:
+            fcntl.lockf(self.descriptor, mode, 1)
 
     def _put(self, offset, data):
         with mmap.mmap(-1, len(data)) as aligned:

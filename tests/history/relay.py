@@ -23,6 +23,7 @@ class Relay:
         command = [program("atsfs-guest-relay"), socket, str(math.ceil(seconds))]
         command += ["incoming" if incoming else "running", "sealed" if sealed else "unsealed"]
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.process = self._process.pid
         self._turn, self._waiting, self._ended = threading.Lock(), {}, False
         self._free_slots = queue.LifoQueue()
         for slot in range(SLOTS):

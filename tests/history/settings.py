@@ -30,6 +30,7 @@ class Settings:
     tenants: int = option(0, "hosts that overwrite one place, which as many others wait to take")
     tours: int = option(0, "scribes, and as many migrants, that travel among one machine's hosts")
     trades: int = option(0, "couriers, and as many librarians and streamers, that travel likewise")
+    residents: int = option(0, "guests on each host that are resumed, in a run on one machine")
     ordeals: int = option(0, "long, wide or aimed faults, besides the random ones")
     keepers: int = option(0, "1 if a kill spares the keeper, so that open files carry over")
     growth_gib: int = option(0, "how much of its size the LUN gains only during the load")

@@ -41,7 +41,9 @@ class Traveller:
         return self.clock.now() > self.last_moment
 
     def mount(self, but=None):
-        host = self.choices.choice([name for name in self.settings.names if name != but])
+        return self.on(self.choices.choice([name for name in self.settings.names if name != but]))
+
+    def on(self, host):
         return Mount(self.recorder(host), f"{self.folder}/{host}/mnt")
 
     def somewhere(self, action, *arguments, until=0):
@@ -57,6 +59,12 @@ class Traveller:
             image.truncate(shape(image.file)[0])
             image.fsync()
         return image.path
+
+    def verify(self, mount, path):
+        with mount.open(path, os.O_RDWR) as image:
+            io = GuestIo(image, self.choices, 0)
+            io.take()
+            io.verify()
 
     def delete(self, mount, path):
         with contextlib.suppress(FileNotFoundError):
@@ -186,12 +194,6 @@ class Migrant(Traveller):
             answers = [pool.submit(request) for request in requests]
         for answer in answers:
             answer.result()
-
-    def verify(self, mount, path):
-        with mount.open(path, os.O_RDWR) as image:
-            io = GuestIo(image, self.choices, 0)
-            io.take()
-            io.verify()
 
 
 class Hog(Traveller):

@@ -6,10 +6,10 @@ import contextlib
 import os
 import time
 
-from history import tours
+from history import residents, tours
 from history.export import ExportedImage
 from history.guest_io import GuestIo
-from history.mount import Mount, run_atsfs
+from history.mount import run_atsfs
 from history.settings import KIB, MIB
 from history.stamps import SECTOR
 
@@ -20,9 +20,6 @@ EVICTED_SHARE = 0.2
 class Tradesman(tours.Traveller):
     def hosts(self, count):
         return self.choices.sample(self.settings.names, count)
-
-    def on(self, host):
-        return Mount(self.recorder(host), f"{self.folder}/{host}/mnt")
 
     def io(self, image):
         return GuestIo(image, self.choices, self.settings.pace)
@@ -166,4 +163,5 @@ class Streamer(Tradesman):
 
 
 def cast(settings):
-    return tours.cast(settings) + [Courier, Librarian, Streamer] * settings.trades
+    trades = [Courier, Librarian, Streamer] * settings.trades
+    return tours.cast(settings) + trades + residents.cast(settings)

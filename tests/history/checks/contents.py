@@ -67,8 +67,10 @@ class FileContents:
                 return "P1"
             if reader.leased and change.durable_at < reader.leased.end < read.start:
                 return "P4" if change.handle.handoff else "P1"
-        elif self.history.cache_losses.touching(change.entry.start, read.end):
-            return None
+        elif self.history.cache_losses.touching(
+            max(change.entry.start, reader.resumed_before(read)), read.end
+        ):
+            return None  # a resume vouches for what came before it
         if change.handle.closed_at < reader.opened.start:
             return "P10"
         return "P8" if reader is change.handle else None
@@ -175,14 +177,13 @@ class FileContents:
         return None if write.entry.ok else self._judge_late_arrival(read, write, first, limit)
 
     def _judge_late_arrival(self, read, write, first, limit):
-        """A write that failed may have landed, but not after the next holder has looked."""
+        """A write that failed may have landed, but not after the next holder has looked, nor its
+        own guest once it was resumed."""
         for earlier in self.reads_by_block[first // MIB]:
-            holder = self.history.handles[earlier.handle].taken
-            if not (
-                write.handle.taken
-                and write.handle.taken.end < holder.start
-                and earlier.end < read.start
-            ):
+            holder = self.history.handles[earlier.handle]
+            is_next = write.handle.taken and write.handle.taken.end < holder.taken.start
+            is_resumed = holder is write.handle and write.entry.end < holder.resumed_before(earlier)
+            if not (is_next or is_resumed) or earlier.end >= read.start:
                 continue
             for low, high, content in runs(earlier):
                 low, high = max(low, first), min(high, limit)

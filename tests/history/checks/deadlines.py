@@ -1,32 +1,63 @@
 """Between the grace and the stale window, a silent host is taken over exactly if it is needed."""
 
+import itertools
+
 from history.checks.history import AUDIT_LAG, ENDS_THE_DAEMON, Violation
+from history.errands.work import TOP
 
 NO_NEED = {"read", "fsync", "close", "open", "size", "list", "fetch", "attach"}
 NAMING = {"create", "rename", "unlink", "publish", "copy"}
+NAMING_ERRANDS = {"race", "clear", "build", "lodge", "demolish", "move", "hold"}
+CLAIMING_ERRANDS = {"append", "enter", "set"}
 HEARTBEATS_TO_SPARE = 3.0  # seconds
+
+
+def changes_a_name(entry):
+    is_draft = entry.kind == "reach" and entry.path.startswith(f"{TOP}/own/")
+    return entry.kind in NAMING | NAMING_ERRANDS or is_draft
+
+
+def only_looks(errand):
+    if errand.kind == "poke":
+        return errand.target in NO_NEED
+    return errand.kind in ("get", "walk", "section", "reach") and not changes_a_name(errand)
+
+
+def claim_of(errand):
+    """What of a file it keeps from other hosts. An attribute is apart from the lease and the locks."""
+    if errand.kind in CLAIMING_ERRANDS:
+        return errand.path, errand.kind == "set" and errand.target != "data"
+    return None
+
+
+def files_of(history, request):
+    if request.kind == "resume_guest":
+        return [history.handles[handle].opened.file for handle in history.disks[request.target]]
+    return [request.file]
 
 
 def may_need(history, request, victim, silent_since):
     """For space, for a file that the victim has had to do with, or for a name it may have locked."""
-    if request.kind in NO_NEED:
+    if request.kind in NO_NEED or only_looks(request):
         return False
     if history.settings.fill or any(
         victim in (entry.host, entry.target) and entry.start < request.end
-        for entry in history.by_file.get(request.file, ())
+        for file in files_of(history, request)
+        for entry in history.by_file.get(file, ())
     ):
         return True
-    return request.kind in NAMING and any(
-        entry.host == victim and entry.start < request.end and silent_since < entry.end
-        for kind in NAMING
-        for entry in history.by_kind[kind]
+    unfinished = (
+        entry
+        for entry in itertools.chain(history.errands, *(history.by_kind[kind] for kind in NAMING))
+        if entry.host == victim and entry.start < request.end and silent_since < entry.end
     )
+    if changes_a_name(request):
+        return any(map(changes_a_name, unfinished))
+    return claim_of(request) is not None and claim_of(request) in map(claim_of, unfinished)
 
 
 def check_early_takeovers(history):
     grace, window = history.settings.window, history.settings.last_deadline
-    if history.by_kind["errands"]:
-        return  # their needs are in another record
     for fence in history.fences if grace < window else ():
         victim, recoverer, since = fence.target, fence.result, fence.start - window - AUDIT_LAG
 
@@ -53,7 +84,7 @@ def check_early_takeovers(history):
             and entry.start < fence.end
             and max(began + grace / 2, fence.end - 2 * AUDIT_LAG) < entry.end
             and may_need(history, entry, victim, began - AUDIT_LAG)
-            for entry in history.entries
+            for entry in itertools.chain(history.entries, history.errands)
         ):
             yield Violation("P8", f"{recoverer} took {victim} over, and needed nothing", (fence,))
 

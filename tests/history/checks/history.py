@@ -7,6 +7,7 @@ import functools
 
 from history.checks.spans import Spans
 from history.record import NEVER, Entry
+from history.residents import RESUMED
 from history.schedule import EVERYONE
 
 AUDIT_LAG = 2.0  # a fence is recorded when the audit log is read, a little after it happened
@@ -32,6 +33,7 @@ class Violation:
 class Handle:
     opened: Entry
     requests: list = dataclasses.field(default_factory=list)
+    resumes: list = dataclasses.field(default_factory=list)  # each `atsfs resume` of its guest
 
     @functools.cached_property
     def taken(self):
@@ -70,14 +72,19 @@ class Handle:
     def _fsyncs(self):
         return [entry for entry in self.requests if entry.kind == "fsync" and entry.ok]
 
+    def resumed_before(self, entry):
+        """When the latest resume began that had succeeded by the start of that request."""
+        done = (each for each in self.resumes if each.result["state"] == RESUMED)
+        return max((each.start for each in done if each.end < entry.start), default=-NEVER)
+
     def durable_at(self, change):
         index = bisect.bisect_right(self._fsyncs, change.end, key=lambda fsync: fsync.start)
         return self._fsyncs[index].end if change.ok and index < len(self._fsyncs) else NEVER
 
 
 class History:
-    def __init__(self, settings, entries):
-        self.settings, self.entries = settings, entries
+    def __init__(self, settings, entries, errands=()):
+        self.settings, self.entries, self.errands = settings, entries, errands
         self.by_kind = collections.defaultdict(list)
         self.by_file = collections.defaultdict(list)
         self.handles = {}
@@ -90,6 +97,10 @@ class History:
                 self.handles[entry.id] = Handle(entry)
             elif entry.handle:
                 self.handles[entry.handle].requests.append(entry)
+        self.disks = {f"{boot.id:x}": boot.result for boot in self.by_kind["boot"]}  # as handles
+        for resume in (entry for entry in self.by_kind["resume_guest"] if entry.ok):
+            for handle in self.disks[resume.target]:
+                self.handles[handle].resumes.append(resume)
         # Tools that have ended leave their keys behind, and a host sweeps them away later.
         self.fences = [fence for fence in self.by_kind["fence"] if fence.target in settings.names]
         self.faults = self.by_kind["fault"]  # target: a host or EVERYONE; path: which fault

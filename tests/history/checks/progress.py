@@ -24,15 +24,20 @@ def saves(history):
     return found
 
 
-def outages(history, host, its_saves):
-    """From each event that costs a host its leases until it has opened and saved an image again."""
-    events = [
-        (fault.start, fault.end)
+def setbacks(history, host):
+    """The faults and fences that may cost a host its leases."""
+    return [
+        fault
         for fault in history.faults_of(host, EVERYONE)
         if fault.path in ENDS_THE_DAEMON | {"evict"} or history.may_fail_the_host(fault)
-    ]
-    events += [
-        (fence.start - AUDIT_LAG, fence.end) for fence in history.fences if fence.target == host
+    ] + [fence for fence in history.fences if fence.target == host]
+
+
+def outages(history, host, its_saves):
+    """From each setback of a host until it has opened and saved an image again."""
+    events = [
+        (event.start - AUDIT_LAG * (event.kind == "fence"), event.end)
+        for event in setbacks(history, host)
     ]
     return Spans(
         (start, next((saved for opened, saved in its_saves if opened > end), NEVER))

@@ -6,7 +6,7 @@ import gc
 from pathlib import Path
 
 from history import habits, record
-from history.checks import contents, deadlines, leases, names, progress, space, travel
+from history.checks import contents, deadlines, leases, names, progress, resumes, space, travel
 from history.checks.history import History, Violation
 from history.settings import Settings
 
@@ -73,6 +73,7 @@ CHECKS = [
     progress.check_evictions,
     progress.check_isolation,
     progress.check_progress,
+    *resumes.CHECKS,
     travel.check_stale_guests,
     travel.check_read_only_guests,
     travel.check_copies,
@@ -126,7 +127,8 @@ def judge(history):
 def judge_folder(folder):
     gc.disable()  # it would walk millions of entries again and again
     try:
-        verdict = judge(History(Settings.load(folder), record.load(folder)))
+        errands = record.load(Path(folder, record.ERRANDS))
+        verdict = judge(History(Settings.load(folder), record.load(folder), errands))
     finally:
         gc.enable()
     Path(folder, "verdict.txt").write_text(f"{verdict}\n")

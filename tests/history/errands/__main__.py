@@ -27,7 +27,6 @@ from history.mount import Mount, run_atsfs  # noqa: E402
 from history.settings import Settings  # noqa: E402
 from processes import program, wait_until  # noqa: E402
 
-RECORDS = "errands/apart"  # deeper than the guests' checks look
 SURVEY_SECONDS = 10
 IMAGE_PATH = re.compile(r"/(pool\d+|drafts|tours)/.+")
 
@@ -40,7 +39,7 @@ class PathNotingNemesis(nemesis.ArrayNemesis):
 
 
 def recorder_for(folder, host):
-    return record.Recorder(folder / RECORDS, host, Clock())
+    return record.Recorder(folder / record.ERRANDS, host, Clock())
 
 
 def survey(folder, url, stopped):
@@ -66,7 +65,6 @@ def load(settings, folder, array, hosts):
     """The errands have a process of their own: a fork would wait for their files in a stall."""
     runner = subprocess.Popen([sys.executable, "-B", HERE, "errands", folder])
     hosts.callback(runner.kill)
-    hosts.recorder.event("errands")
     stopped = threading.Event()
     hosts.callback(stopped.set)
     surveyor = threading.Thread(target=survey, args=(folder, array.url, stopped), daemon=True)
@@ -112,7 +110,7 @@ def run(settings, folder):
 def check(_, folder):
     gc.disable()
     judged = verdict.judge_folder(folder)
-    entries = record.load(folder / RECORDS)
+    entries = judged.history.errands
     by_kind = checks.grouped(entries, lambda entry: entry.kind)
     for each in checks.CHECKS:
         judged.violations += each(judged.history, by_kind)

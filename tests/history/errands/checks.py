@@ -23,6 +23,7 @@ ORDINARY = {
     "poke": {"EBUSY"},
     "race": {"EEXIST"},
     "build": {"EEXIST"},
+    "clear": {"ENOENT"},
     "lodge": {"ENOENT"},
     "demolish": {"ENOENT", "ENOTEMPTY"},
     "walk": {"ENOENT"},

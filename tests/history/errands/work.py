@@ -219,7 +219,7 @@ class Errands:
             ):
                 raise OSError(ctypes.get_errno(), "renameat2")
         if way == "rename":
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(FileNotFoundError), self.recorder.request("clear", path=draft):
                 os.unlink(draft, dir_fd=mount.root)
 
     def move(self, mount):
