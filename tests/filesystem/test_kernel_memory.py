@@ -168,10 +168,12 @@ def test_a_write_by_io_uring_that_may_be_an_append_is_refused(kernel, file, rout
         assert call("write", route, 0, 3, "append", "numbered") == "EBUSY"
     assert file.read_bytes() == b"AAAA"
     file.write_bytes(b"AAAAAAAA")
-    with kernel.open(file.name, "<>") as call:
-        shrink(file)
-        assert call("write", route, 8, "CC") == "EBUSY"
-    file.write_bytes(b"AAAAAAAA")
+    for change, left in ((shrink, b"AAAA"), (grow, b"AAAAAAAABBBBBBBB")):
+        with kernel.open(file.name, "<>") as call:
+            change(file)
+            assert call("write", route, 8, "CC") == "EBUSY"
+        assert file.read_bytes() == left
+        file.write_bytes(b"AAAAAAAA")
     with kernel.open(file.name, "<>") as call:
         overwrite(file, b"B" * 4 * MiB, 8)
         assert call("write", route, 8, 3, "numbered") == "EBUSY"

@@ -267,6 +267,8 @@ def test_a_full_pipe_on_stderr_costs_only_lines(make_lab, without_guard):
     has_logged_in = drop_its_connection()
     blocked = wait_until(lambda: threads(host.pid, "pipe_write"), "a line to be logged")
     assert blocked == (["atsfs"] if without_guard else ["log"])
+    own = Path(f"/proc/{host.pid}/task/{host.pid}/wchan")  # a thread without a name is "atsfs" too
+    assert ("pipe_write" in own.read_text()) == bool(without_guard)
     if not without_guard:
         wait_until(has_logged_in, "a new login")
         (mount / "file").write_text("written meanwhile")

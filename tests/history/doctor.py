@@ -30,6 +30,7 @@ class Story:
     def __init__(self, **settings):
         self.settings = Settings(**{"hosts": 2, "seconds": 200, "stale_window": 5, **settings})
         self.entries, self.time, self._ids = [], 0.0, itertools.count(1)
+        self.errands = []
 
     def add(self, host, kind, seconds=0.001, error="", **fields):
         entry = Entry(
@@ -44,6 +45,10 @@ class Story:
         self.entries.append(entry)
         self.time = entry.end
         return entry
+
+    def errand(self, host, kind, **fields):
+        self.add(host, kind, **fields)
+        self.errands.append(self.entries.pop())
 
     def wait(self, seconds):
         self.time += seconds
@@ -62,7 +67,8 @@ class Story:
         return opened
 
     def broken(self, check):
-        history = History(self.settings, sorted(self.entries, key=lambda entry: entry.start))
+        entries = sorted(self.entries, key=lambda entry: entry.start)
+        history = History(self.settings, entries, self.errands)
         return {violation.promise for violation in check(history)}
 
 

@@ -56,6 +56,23 @@ def crash_while_joining(at, hosts, choices, window):
         yield Fault(at + window * choices.uniform(0.03, 0.25), "kill", host, 0)
 
 
+def takeover_in_power_cut(at, hosts, choices, window):
+    """The array loses its cache while a host is silent, and a takeover comes before any resend."""
+    host = choices.choice(hosts)
+    yield Fault(at, "stall_flushes", EVERYONE, 0.15 * window)
+    yield Fault(at + 0.05 * window, choices.choice(["pause", "kill"]), host, 0.4 * window)
+    yield Fault(at + 0.1 * window, "power_cycle", EVERYONE, 0)
+    yield Fault(at + 0.2 * window, "evict", host, 0)
+
+
+def setback_while_resuming(at, hosts, choices, window):
+    """A second takeover, or a restart, at about the moment of the resumes after the first."""
+    host = choices.choice(hosts)
+    yield Fault(at, "evict", host, 0)
+    yield Fault(at + choices.uniform(0.2, 2), choices.choice(["evict", "kill", "drop"]), host, 0)
+
+
+WITH_THE_RESIDENTS = [takeover_in_power_cut, setback_while_resuming]  # as many each as of the others
 WITH_THE_TRADES = [crash_while_resending, crash_while_joining]  # one each for every four others
 WEIGHTS = {
     crash_in_flight: 40,
@@ -80,6 +97,7 @@ def all_faults(settings):
     choices, added = random.Random(f"ordeals {settings.seed}"), []
     kinds, last = deck(WEIGHTS, choices), settings.seconds - settings.calm
     aimed = WITH_THE_TRADES * (settings.ordeals // 4 if settings.trades else 0)
+    aimed += WITH_THE_RESIDENTS * (settings.ordeals if settings.residents else 0)
     for kind in [next(kinds) for _ in range(settings.ordeals)] + aimed:
         for _ in range(100):  # to find a time and hosts that earlier ordeals leave alone
             parts = list(kind(choices.uniform(1, last), settings.names, choices, settings.window))

@@ -81,6 +81,27 @@ def restart_fails_a_change_of_an_attribute(guests, errands, doctored):
     errands.add("h1", "set", target="xattr")
 
 
+@STORIES.of("P8", checks.check_errors)
+def restart_fails_a_change_of_owner(guests, errands, doctored):
+    guests.settings.keepers = 1
+    guests.fault("kill", "h0", 1)
+    errands.add("h0", "set", 2, target="owner", error="EIO" if doctored else "")
+    errands.wait(-1)
+    errands.add("h1", "set", target="xattr")
+
+
+@STORIES.of("ls", checks.check_rolls)
+def resumed_guest_is_not_listed(guests, errands, doctored):
+    image = guests.holder("h0")
+    boot = guests.add("h0", "boot", result=[image.entry.id])
+    guests.wait(1)
+    guests.add("h0", "resume_guest", target=f"{boot.id:x}", result={"state": "resumed"})
+    errands.wait(2 if doctored else 0.5)
+    errands.add("surveyor", "roll", result={image.entry.path: None})
+    guests.wait(2)
+    image.write()
+
+
 @STORIES.of("P10", checks.check_boxes)
 def directories_vanish_into_a_loop(guests, errands, doctored):
     errands.add("inspector", "stock", result={"boxes": work.BOXES[2 if doctored else 0 :]})

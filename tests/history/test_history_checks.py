@@ -279,6 +279,14 @@ def close_does_not_publish(story, doctored):
     story.open("h1").read(ZEROS)
 
 
+@STORIES.of("P10", contents.check_contents)
+def only_a_close_without_space_may_publish_nothing(story, doctored):
+    image = story.holder("h0")
+    image.write()
+    image.do("close", error="EAGAIN" if doctored else "ENOSPC")
+    story.open("h1").read(ZEROS)
+
+
 @STORIES.of("P3", verdict.check_resets)
 def no_reset_follows_a_preemption_that_aborts_nothing(story, doctored):
     story.settings.habits = "all"

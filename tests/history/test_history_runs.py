@@ -7,7 +7,9 @@ from pathlib import Path
 import pytest
 
 from history import one_machine
+from history.errands.checks import check_open_files
 from history.errands.exports import check_exports
+from history.residents import WAYS
 from history.schedule import EVERYONE, Fault, restart_in_power_cut
 from history.settings import Settings
 from history.users import BURST_WRITES, burst_times
@@ -44,7 +46,8 @@ def fenced_hosts(history):
 
 
 def test_random_faults_under_load(run):
-    history = passed(run(Settings(hosts=9, seed=1, seconds=60, fault_gap=1.5, exports=1)))
+    settings = Settings(hosts=9, seed=1, seconds=60, fault_gap=1.5, exports=1, residents=3)
+    history = passed(run(settings))
     assert len({fault.path for fault in history.faults}) >= 10
     for what in (
         "fences",
@@ -57,6 +60,7 @@ def test_random_faults_under_load(run):
         "sizes",
     ):
         assert history.tally[what] > 0, what
+    assert any(history.tally[f"guests resumed ({way})"] for way in WAYS)
 
 
 def test_random_faults_with_a_window_longer_than_the_grace(run):
@@ -131,8 +135,15 @@ def test_a_host_stalls_for_90_seconds_with_writes_queued(run):
 
 @mostly_waits
 def test_all_hosts_stall_for_90_seconds(run):
-    settings = Settings(hosts=6, seconds=STALL_SECONDS + 12, pace=0.01, **DEFAULTS)
-    history = passed(run(settings, [Fault(3, "stall_all", EVERYONE, STALL_SECONDS)]))
+    """Afterwards each daemon is killed twice under its keeper, which costs only time as well."""
+    settings = Settings(hosts=6, seconds=STALL_SECONDS + 12, pace=0.01, keepers=1, **DEFAULTS)
+    kills = [
+        Fault(STALL_SECONDS + 6 + turn / 4, "kill", host, 0)
+        for turn, host in enumerate(2 * settings.names)
+    ]
+    history = passed(run(settings, [Fault(3, "stall_all", EVERYONE, STALL_SECONDS), *kills]))
+    assert [str(violation) for violation in check_open_files(history, None)] == []
+    assert history.tally["kills that an open file outlived"] > 0
     assert not fenced_hosts(history)
     assert not history.tally["errors on a failed host"]
     assert {

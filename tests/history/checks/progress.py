@@ -103,11 +103,13 @@ def check_errors(history):
                 for fault in history.faults_of(entry.host)
             ):
                 yield Violation("progress", "a request was never answered", (entry,))
+        elif is_expected(history, entry):
+            continue
         elif known[entry.host].touching(since, entry.end):
             history.tally["errors on a failed host"] += 1
         elif history.met_failing_commands(entry):
             history.tally["errors from the array"] += 1
-        elif not is_expected(history, entry):
+        else:
             yield Violation(
                 "P8", "an error on a host that was neither killed nor taken over", (entry,)
             )

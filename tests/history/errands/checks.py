@@ -13,6 +13,7 @@ from history.errands.exports import check_exports
 from history.errands.work import BOXES, LEDGERS
 from history.mount import file_id
 from history.record import NEVER, NO_ANSWER
+from history.residents import RESUMED, UNANSWERED
 
 DEAD = {"EIO", "ENOTCONN", "ECONNABORTED"}  # the last is for a call in flight as the daemon ends
 PATH_FAILOVER = 5.0
@@ -276,12 +277,17 @@ def check_rolls(history, errands):
 
 
 def held_throughout(history, handle, roll):
-    """An export has no lease while its daemon restarts."""
+    """An export has no lease while its daemon restarts, nor has a guest that is yet to be resumed."""
     if not handle.taken or handle.taken.end > roll.start or handle.handoff:
         return False
     later = (e for e in handle.requests if e.kind == "write" and e.ok and e.start > roll.end)
     write = next(later, None)
-    return write and not any(
+    if not write or any(
+        each.result["state"] in (RESUMED, UNANSWERED) and roll.start < each.end and each.start < write.end
+        for each in handle.resumes
+    ):
+        return False
+    return not any(
         fault.path in ENDS_THE_DAEMON and fault.start < write.end and handle.taken.start < fault.end
         for fault in history.faults_of(handle.opened.host)
     )
