@@ -43,6 +43,19 @@ no diff showed it. When a default changes, read the tests that rely on it.
 | Asynchronous appends by AIO | Stricter: they must succeed in the right place, where they used to be refused. |
 | The watcher of names, the trap of a reused map block, `test_draining.py`, `qualify`'s lying array, the conversion's cuts under sanitizers | Stricter. |
 
+## The edits of 2d8ad82 and 116cae8
+
+These were a reviewer's own, so a third person read them.
+
+| Edit | Verdict |
+|---|---|
+| `closed_at`: only a `close` that fails with `ENOSPC` publishes nothing | Stricter than its parent, but only for `EBUSY` and `EAGAIN`: any other error had already ended the promise a line above. `ENOSPC` needs a full array during that very call. No story told the two versions apart, and now one does. |
+| No excuse for an extended attribute that a restart left in doubt | Stricter. |
+| Its story | Weaker. It replaced the story in which a change of *owner* fails, so an excuse for owners could have come back unseen. Both are there now. |
+| `test_a_write_by_io_uring_that_may_be_an_append_is_refused` | Stricter than its parent, and weaker than the test that it meant to restore. That one refused a small write after a peer had *grown* the file, and this one after a shrink. Nor did it look at the file afterwards. It now does both, and passed 40 times in a row on each kernel. |
+| `test_local_trouble.py`, the freeing of a guest's memory | As strict. It passes over only a thread that ends while it is read. |
+| `test_local_trouble.py`, the full pipe | Stricter with the guard: exactly one thread waits, and it is the log's. Weaker without it: any thread that has no name of its own is called `atsfs`, so it no longer showed that the *main* thread waits. It asks by the thread's id again. |
+
 ## Found beside them
 
 1. **A guest and a lock of its whole image were no need for each other.** With a grace of 3 s and a window of 20 s,

@@ -64,5 +64,4 @@ The void runs filled their machine's memory: without WRITE SAME, a full LUN take
 
 - A failed `close` now publishes nothing only if it failed for want of space. Any failure was too wide.
 - The excuse for an extended attribute that is left in doubt by a restart is withdrawn. That run was rightly red, and the system has not been mended.
-- The check for a takeover that nobody needed is skipped in runs with errands, so those runs do not check that rule. It should excuse only a fence that an errand of the recoverer overlaps.
 - The campaign of 200 kills passes on exports only because it avoids two moments ([keeper.md](keeper.md)). In full, it fails there.

@@ -35,6 +35,15 @@ def a_write_to_another_image_takes_a_host_over(story, doctored):
 
 
 @STORIES.of("P8", deadlines.check_early_takeovers)
+def a_writer_does_not_wait_for_the_grace(story, doctored):
+    story.holder("h0")
+    story.fault("pause", "h0", 20)
+    story.wait(3 if doctored else 4)
+    story.open("h1").write()
+    story.add("array", "fence", target="h0", result="h1")
+
+
+@STORIES.of("P8", deadlines.check_early_takeovers)
 def one_takeover_brings_on_another(story, doctored):
     story.fault("kill", "h2")
     story.add("array", "fence", target="h2", result="h1" if doctored else "h0")

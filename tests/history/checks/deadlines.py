@@ -4,12 +4,14 @@ import itertools
 
 from history.checks.history import AUDIT_LAG, ENDS_THE_DAEMON, Violation
 from history.errands.work import TOP
+from history.schedule import EVERYONE
 
 NO_NEED = {"read", "fsync", "close", "open", "size", "list", "fetch", "attach"}
 NAMING = {"create", "rename", "unlink", "publish", "copy"}
 NAMING_ERRANDS = {"race", "clear", "build", "lodge", "demolish", "move", "hold"}
 CLAIMING_ERRANDS = {"append", "enter", "set"}
 HEARTBEATS_TO_SPARE = 3.0  # seconds
+LAST_HEARTBEAT = 1.5  # a silence may begin this long before its fault
 
 
 def changes_a_name(entry):
@@ -79,7 +81,10 @@ def check_early_takeovers(history):
         if fence.end - began > window - HEARTBEATS_TO_SPARE:
             continue
         history.tally["takeovers before the window"] += 1
-        if not any(
+        first = min([began, *(fault.start for fault in recent(EVERYONE))])
+        if fence.end - first < grace - LAST_HEARTBEAT:
+            yield Violation("P8", f"{recoverer} took {victim} over before the grace", (fence,))
+        elif not any(
             entry.host == recoverer
             and entry.start < fence.end
             and max(began + grace / 2, fence.end - 2 * AUDIT_LAG) < entry.end
