@@ -13,6 +13,7 @@ int to_errno(Code code) {
     case Code::no_space:
       return ENOSPC;
     case Code::not_ready:
+    case Code::recalled:
       return EAGAIN;
     case Code::busy:
     case Code::superseded:

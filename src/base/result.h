@@ -18,6 +18,7 @@ enum class Code {
   damaged,       // metadata failed its checks
   no_space,      // the volume, a table or the array itself is full
   not_ready,     // a bounded wait ran out; trying again may work
+  recalled,      // likewise, for a step of a recovery that was given up: see Device::recall()
   busy,          // another host holds the file
   superseded,    // another host has written since this handle gave the image up
   stale,         // the file has been deleted

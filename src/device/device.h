@@ -97,13 +97,9 @@ struct Landmark {
 inline constexpr std::string_view lun_has_gone_back =
     "the LUN has gone back in time: it is a clone, or was rolled back";
 
-inline Error recalled() {
-  return {Code::not_ready, "the array did not answer one of its commands"};
-}
+inline Error recalled() { return {Code::recalled, "the array did not answer one of its commands"}; }
 
-inline bool was_recalled(const Status& status) {
-  return !status && status.error().message == recalled().message;
-}
+inline bool was_recalled(const Status& status) { return failed_with(status, Code::recalled); }
 
 class SavedWrites;
 
@@ -170,7 +166,7 @@ class Device {
 
   // Ends each session that has had a command for `age`, where a session can be ended. Commands are
   // then sent again as ever, but for those now in the recovery lane: once no copy of them is left,
-  // they fail with Code::not_ready.
+  // they fail with Code::recalled.
   virtual void recall(Duration age) = 0;
 
   // For timed fencing. After `time`, and until a call names a later one, nothing that changes the

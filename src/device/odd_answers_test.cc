@@ -198,5 +198,12 @@ TEST(Reconfiguring, ALowerLimitSplitsNewWritesAndResentOnes) {
   }
 }
 
+// A failed flush fences the host unless it was recalled, so no wording may decide that.
+TEST(Recall, IsKnownByItsCodeAndNotByItsWords) {
+  EXPECT_TRUE(was_recalled(fail(recalled().code, "cannot flush: {}", recalled().message)));
+  EXPECT_FALSE(was_recalled(fail(Code::not_ready, "{}", recalled().message)));
+  EXPECT_EQ(to_errno(recalled().code), EAGAIN);
+}
+
 }  // namespace
 }  // namespace atsfs

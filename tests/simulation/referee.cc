@@ -58,6 +58,7 @@ void Referee::check_outcome(Life& life, const Error* error, bool makes_a_file) {
       return require(!has_room || commands_may_fail_, "P7",
                      "{} was told that a volume with room is full: {}", name, error->message);
     case Code::not_ready:
+    case Code::recalled:
       return require(!is_roomy_ || is_disturbed_, "P7",
                      "{} was told to try again, with room and no fault: {}", name, error->message);
     case Code::io:

@@ -20,6 +20,7 @@ Duration patience_for(Code failure, const ExportOptions& options) {
     case Code::fenced:
     case Code::io:
     case Code::not_ready:
+    case Code::recalled:
       return options.wait;
     default:
       return 0s;

@@ -194,6 +194,26 @@ SCENARIO(a_reader_made_unawares_by_a_release_is_given_back) {
   stage.finish();
 }
 
+// Host 0 still counts the lease as its own, and must not answer from the map that went with it.
+SCENARIO(a_read_after_a_release_that_won_unawares_sees_the_next_writer) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& image = stage.create(0, "image");
+  stage.must(image.set_access(Access::exclusive));
+  stage.populate(image, 0, 2);
+  hide_next_claim(stage, {stage.cluster.geometry().lease(image.id().index).value, 1});
+  must_fail(stage, image.set_access(Access::none));
+  stage.cluster.intercept = [&, hide = stage.cluster.intercept](Life& life, auto& command) {
+    return &life == &stage.life(0) ? hide(life, command) : san::Treatment{};
+  };
+  CheckedFile& next = stage.open(1, "image");
+  stage.must(next.truncate(0));
+  stage.populate(next, 2, 2);
+  stage.close(next);
+  stage.cluster.intercept = nullptr;
+  stage.must(stage.open(0, "image").verify(), "P10");
+  stage.finish();
+}
+
 Task<Status> create_and_close(Client& client, Place place) {
   CO_ASSIGN(SharedFile file, co_await client.create(place));
   co_return co_await file->close();
