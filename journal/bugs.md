@@ -215,3 +215,5 @@
 | A reader that got its lease as its host unmounted was later refused, as if the file had been written since | seeded simulation | Its token sees the file while the lease is held |
 | An exported migration source that had handed over was refused after its host's takeover, although nobody had written | reading | It needs only the same LUN, and no write since |
 | When needrestart restarted the unit together with iscsid or multipathd, the daemon stayed down until they were back, and after 20 s every guest ended | reading, then a real systemd | The unit is ordered after targets, not those services (keeper.md) |
+| `setxattr` and `removexattr` failed with `EIO` across a restart, if a peer changed the same sector meanwhile | the history checker | Records keep receipts for their earlier versions |
+| A `chmod` or `setxattr` whose reply was lost with its path was repeated over a peer's later one | the test for receipts | The receipts show that it had won |

@@ -44,7 +44,7 @@ has already sent. We need that too, or a killed waiter for a lock would wait on.
 | Request | Why it takes effect once |
 |---|---|
 | open, create | The file handle is the request's number, so the table shows whether it was opened. |
-| A change of a name or attribute | Its note has the record's version from before the commit, and the checksum that the next version has if it won. |
+| A change of a name or attribute | Its note has the receipt that the record's next version gets if it won. |
 | An append | Its note has the offset that was chosen. |
 | readdir | Positions are hashes of names, so no listing needs keeping. |
 | The rest | It can be repeated. |
@@ -53,8 +53,20 @@ A note also has the lineage in which its request began. After a takeover, a chan
 and any other fails, as it would have in a daemon that had only stalled.
 
 Judging a change by its outcome ("the directory is there, so I made it") is simpler, and wrong: a peer may have
-made it during the pause, and both would hold the lock. The stamp is exact unless the daemon died with the commit on
-its way *and* the record has been written twice since. Then the answer is `EIO`.
+made it during the pause, and both would hold the lock.
+
+At first the note was compared with the record's stamp alone, and the answer was `EIO` once a peer had written the record
+too. The history checker met that on `setxattr`, and a `chmod` had no note at all.
+
+| Option | Against it |
+|---|---|
+| Compare the values | "I won and the peer put the old value back" looks like "I lost", and libvirt does put owners back. |
+| A lock round each change | Two more commands, and a dead host would hold up libvirt on another for the grace. |
+| A bit for each host in the record | 32 bytes, and a sector of attributes has 10 to spare. |
+| **Whoever replaces a version leaves a receipt for it** | A feature flag. Receipts take the room that is left, so they can run out, and then the answer is still `EIO`. |
+
+Receipts cost no command. One for each author is kept, so a busy peer cannot push ours out, and the fullest inode holds eight.
+They also tell a living daemon whose reply was lost, which used to repeat a `chmod` over a peer's.
 
 Killing the daemon at each compare-and-write of each change found one bug: a rename onto an open file, cut off
 after its commit, left that file to be freed under its reader.

@@ -2,7 +2,7 @@
 //
 // A miscompare does not prove a loss: an earlier copy of the command may have won, and a peer may
 // have written again since. So the record is read back, and a decision that is asked again must
-// recognise its own earlier success.
+// recognise its own earlier success, unless the record's receipts have shown it.
 //
 // One call at a time on a Claim. Two Claims of one host on one sector can produce the same bytes,
 // and both seem to win; callers that mind exclude each other in memory first.
@@ -58,10 +58,16 @@ class Claim : public ClaimedSector {
   const R& record() const { return stamped_.record; }
   const R* operator->() const { return &stamped_.record; }
   uint64_t version() const { return stamped_.stamp.version; }
+  // The receipt that `next` would get, if it were written now.
+  Receipt receipt_of(const R& next) const { return receipt_for(encode_next(next)); }
+  // Nothing if the record has been written since, and its receipts do not tell.
+  std::optional<bool> has_been(Receipt attempt) const {
+    return receipts_.has_been(attempt, receipt_for(bytes_));
+  }
 
   // Takes the copy from bytes that were read as part of a table.
   Status adopt(std::span<const uint8_t> bytes) {
-    ASSIGN(stamped_, decode<R>(bytes, session_.geometry(), address_));
+    ASSIGN(stamped_, decode<R>(bytes, session_.geometry(), address_, &receipts_));
     std::ranges::copy(bytes, bytes_.begin());
     return ok();
   }
@@ -73,11 +79,10 @@ class Claim : public ClaimedSector {
 
   // One attempt. Either way, record() is current afterwards.
   Task<Result<bool>> try_write(R next, Damage damage = Damage::fail) {
-    SectorBytes desired;
-    encode(next, session_.geometry(), address_, {version() + 1, session_.self()}, desired);
+    const SectorBytes desired = encode_next(next);
     CO_ASSIGN(SectorBytes now, co_await exchange(desired, damage));
     CO_TRY(adopt(now));
-    co_return now == desired;
+    co_return now == desired || (KeepsReceipts<R> && has_been(receipt_for(desired)) == true);
   }
 
   // Until it wins or `decide` stops: Result<Decision> decide(R& next), given a copy to change.
@@ -107,7 +112,19 @@ class Claim : public ClaimedSector {
  private:
   static constexpr int max_attempts = 1000;
 
+  SectorBytes encode_next(const R& next) const {
+    Receipts receipts = receipts_;
+    // Those that are there show that the feature is on, even if this host has not heard yet.
+    if (KeepsReceipts<R> && (session_.has(Feature::receipts) || !receipts.empty())) {
+      receipts.add(receipt_for(bytes_));
+    }
+    SectorBytes bytes;
+    encode(next, session_.geometry(), address_, {version() + 1, session_.self()}, bytes, receipts);
+    return bytes;
+  }
+
   Stamped<R> stamped_{};
+  Receipts receipts_;
 };
 
 }  // namespace atsfs

@@ -1,11 +1,11 @@
 // Lets a restarted daemon learn whether its predecessor made a change that commits with one
 // compare-and-write. The note lies in memory that outlives the process, and is written before the
-// command is sent and after it has won. In between, the record's next version shows if it has.
+// command is sent and after it has won. In between, the record's receipts show if it has.
 #pragma once
 
 #include <atomic>
 
-#include "base/files.h"
+#include "layout/receipts.h"
 
 namespace atsfs {
 
@@ -22,8 +22,7 @@ struct CommitNote {
   struct Attempt {
     FileId file;
     uint64_t xattr_sector = 0;  // the record, unless that is the file's inode
-    uint64_t version = 0;       // which the record has before
-    uint64_t checksum = 0;      // and after. Another request of the same daemon may have won
+    Receipt receipt;
   };
 
   State state = State::unsent;

@@ -24,6 +24,11 @@ std::optional<Envelope> open_envelope(std::span<const uint8_t> bytes) {
   return envelope;
 }
 
+Receipt receipt_for(std::span<const uint8_t> bytes) {
+  const Envelope envelope = open_envelope(bytes).value_or(Envelope{});
+  return {envelope.stamp.version, envelope.stamp.author, uint32_t(envelope.checksum)};
+}
+
 Magic magic_of(std::span<const uint8_t> bytes) {
   Envelope envelope;
   Decoder{bytes}(envelope);

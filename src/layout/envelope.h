@@ -7,6 +7,7 @@
 //   may_be_blank                 whether all zeros means R{}
 //   alternates_with              optionally, a kind that may lie in its place in the table of
 //                                directories, and of which it takes only the leading generation
+//   keeps_receipts               optionally, that Receipts follow its fields
 //   fields(codec, self)          see codec.h
 //   is_valid(geometry)           every index in it is in range, so its users need not check
 #pragma once
@@ -20,6 +21,7 @@
 #include "base/result.h"
 #include "layout/codec.h"
 #include "layout/geometry.h"
+#include "layout/receipts.h"
 
 namespace atsfs {
 
@@ -59,6 +61,12 @@ Result<Stamp> verify_envelope(std::span<const uint8_t> bytes, Magic magic, const
 Error damaged_record(const char* title, Sector address, const char* what);
 Error newer_record(const char* title, Sector address);
 
+// For the version that `bytes` hold, which may be blank.
+Receipt receipt_for(std::span<const uint8_t> bytes);
+
+template <typename R>
+concept KeepsReceipts = R::keeps_receipts;
+
 template <typename R>
 struct Stamped {
   R record;
@@ -76,12 +84,13 @@ bool fits_in_sector(const R& record) {
 // `bytes` is a whole sector or page.
 template <typename R>
 void encode(const R& record, const Geometry& geometry, Sector address, Stamp stamp,
-            std::span<uint8_t> bytes) {
+            std::span<uint8_t> bytes, const Receipts& receipts = {}) {
   ATSFS_ASSERT(record.is_valid(geometry));
   std::memset(bytes.data(), 0, bytes.size());
   const Envelope envelope{0, R::magic, geometry.volume_id, address, stamp};
   Encoder encoder(bytes);
   encoder(envelope, record);
+  if constexpr (KeepsReceipts<R>) receipts.store(encoder);
   ATSFS_ASSERT(encoder.fits());
   seal(bytes);
 }
@@ -89,8 +98,8 @@ void encode(const R& record, const Geometry& geometry, Sector address, Stamp sta
 // Code::unsupported for a record with more in it than this program knows. A newer atsfs wrote that,
 // and it must be left as it is.
 template <typename R>
-Result<Stamped<R>> decode(std::span<const uint8_t> bytes, const Geometry& geometry,
-                          Sector address) {
+Result<Stamped<R>> decode(std::span<const uint8_t> bytes, const Geometry& geometry, Sector address,
+                          Receipts* receipts = nullptr) {
   Stamped<R> result{};
   if (R::may_be_blank && is_all_zeros(bytes)) return result;
   if constexpr (requires { R::alternates_with; }) {
@@ -105,6 +114,10 @@ Result<Stamped<R>> decode(std::span<const uint8_t> bytes, const Geometry& geomet
   ASSIGN(result.stamp, verify_envelope(bytes, R::magic, R::title, geometry.volume_id, address));
   Decoder decoder(bytes.subspan(envelope_bytes));
   decoder(result.record);
+  if constexpr (KeepsReceipts<R>) {
+    Receipts found = Receipts::load(decoder);
+    if (receipts) *receipts = std::move(found);
+  }
   if (decoder.fits() && !is_all_zeros(decoder.rest()) && guard("unknown_fields_are_refused")) {
     return fail(newer_record(R::title, address));
   }

@@ -20,9 +20,10 @@ enum class Feature : uint8_t {
   locks,           // file locks exclude across hosts
   resume,          // a lease says when each of its last two hosts held it
   two_deadlines,   // the grace can be shorter than the stale window, and both can be changed
+  receipts,        // an inode or an xattr record says who wrote its earlier versions
 };
-inline constexpr std::array<std::string_view, 4> feature_names{"event_versions", "locks", "resume",
-                                                               "two_deadlines"};
+inline constexpr std::array<std::string_view, 5> feature_names{"event_versions", "locks", "resume",
+                                                               "two_deadlines", "receipts"};
 
 struct Features {
   uint32_t bits = 0;

@@ -88,6 +88,7 @@ struct InodeRecord {
   static constexpr Magic magic{'I', 'N', 'O', 'D'};
   static constexpr const char* title = "inode";
   static constexpr bool may_be_blank = false;
+  static constexpr bool keeps_receipts = true;
 
   uint32_t generation = 0;
   FileKind kind = FileKind::regular;
@@ -121,6 +122,7 @@ struct XattrRecord {
   static constexpr Magic magic{'X', 'A', 'T', 'R'};
   static constexpr const char* title = "xattr record";
   static constexpr bool may_be_blank = false;
+  static constexpr bool keeps_receipts = true;
 
   uint32_t generation = 0;
   std::vector<Xattr> xattrs;

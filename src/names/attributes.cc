@@ -1,7 +1,6 @@
 #include "names/attributes.h"
 
 #include "base/hooks.h"
-#include "names/commits.h"
 #include "redo/peer_journal.h"
 
 namespace atsfs {
@@ -115,8 +114,7 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
   if (changes.modified) {
     CO_ASSIGN(known, co_await extents_if_sound(file, records.inode.kind));
   }
-  const Sector address = context_.geometry().inode(file.index);
-  Claim<InodeRecord> inode(session_, address);
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index));
   CO_TRY(co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
     if (next.generation != file.generation) return fail(file_is_gone());
     next.ownership = {changes.mode.value_or(next.ownership.mode) & 07777,
@@ -128,7 +126,7 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
       next.modified_basis = known.written_at;
     }
     next.changed = session_.runtime().wall_time();
-    note_attempt(note, describe_attempt(session_, file, address, inode.version(), next));
+    note_attempt(note, {.file = file, .receipt = inode.receipt_of(next)});
     return Decision::write;
   }));
   note_win(note);
@@ -185,7 +183,7 @@ Task<Status> FileAttributes::set_xattr(FileId file, std::string name,
       return fail(Code::no_space,
                   "no room for this attribute; a name and value can take 450 bytes");
     }
-    note_attempt(note, describe_attempt(session_, file, address, claim.version(), next));
+    note_attempt(note, {file, address.value, claim.receipt_of(next)});
     return decision;
   });
   if (status) note_win(note);

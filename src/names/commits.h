@@ -6,20 +6,8 @@
 
 namespace atsfs {
 
-// The attempt to write `next` over `version` of the record at `address`.
-template <typename R>
-CommitNote::Attempt describe_attempt(Session& session, FileId file, Sector address,
-                                     uint64_t version, const R& next) {
-  SectorBytes bytes;
-  encode(next, session.geometry(), address, {version + 1, session.self()}, bytes);
-  return {.file = file,
-          .xattr_sector = address == session.geometry().inode(file.index) ? 0 : address.value,
-          .version = version,
-          .checksum = open_envelope(bytes)->checksum};
-}
-
 // The note's author has been recovered, so its command has landed or never will. Code::io if the
-// daemon died with that command on its way, and others have since written the record too often.
+// daemon died with that command on its way, and the record's receipts no longer reach back to it.
 Task<Result<bool>> was_committed(Session& session, CommitNote note);
 
 }  // namespace atsfs

@@ -1,6 +1,6 @@
 #include "names/name_changes.h"
 
-#include "names/commits.h"
+#include "claim/claim.h"
 
 namespace atsfs {
 
@@ -126,12 +126,11 @@ NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory,
   CO_ASSIGN(auto named, co_await index_.resolve(directory, entry));
   if (!named || named->id != seen.id) co_return false;
 
-  const Sector address = context_.geometry().inode(seen.id.index);
-  Claim<InodeRecord> inode(session_, address);
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(seen.id.index));
   Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
     next.linked = false;
     next.changed = session_.runtime().wall_time();
-    note_attempt(note, describe_attempt(session_, seen.id, address, inode.version(), next));
+    note_attempt(note, {.file = seen.id, .receipt = inode.receipt_of(next)});
     return Decision::write;
   });
   if (!unlinked) context_.tidy_queue.add(seen.id);  // it may have won, and the tidier will look
@@ -163,8 +162,7 @@ NameChanges::Outcome NameChanges::hold_victim(Attempt& attempt, const Named& nam
 }
 
 Task<Status> NameChanges::commit(const Move& move) {
-  const Sector address = context_.geometry().inode(move.file.index);
-  Claim<InodeRecord> inode(session_, address);
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(move.file.index));
   co_return co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
     const WallTime now = session_.runtime().wall_time();
     if (move.ownership && next.generation != move.file.generation) {
@@ -175,7 +173,7 @@ Task<Status> NameChanges::commit(const Move& move) {
     next.parent = move.directory;
     next.name = move.name;
     next.changed = now;
-    note_attempt(move.note, describe_attempt(session_, move.file, address, inode.version(), next));
+    note_attempt(move.note, {.file = move.file, .receipt = inode.receipt_of(next)});
     return Decision::write;
   });
 }

@@ -172,34 +172,77 @@ def hold_the_commit(lab, caller, step, where, record="inode"):
     return stall
 
 
-# A change, a peer's that undoes it, and what both change.
+def xattr_of(path):
+    return os.getxattr(path, "user.a") if os.listxattr(path) else None
+
+
+def give_xattr(path):
+    os.setxattr(path, "user.a", b"before")
+
+
+# A change, what it changes, and how a peer sets that to what it was before.
 SETTINGS = {
-    "chmod": ("os.chmod('old', 0o640)", lambda path: path.chmod(0o600), "st_mode"),
-    "chown": ("os.chown('old', 7, 7)", lambda path: os.chown(path, 0, 0), "st_uid"),
-    "utime": ("os.utime('old', (7, 7))", lambda path: os.utime(path, (9, 9)), "st_mtime"),
+    "chmod": ("os.chmod('old', 0o640)", lambda path: path.stat().st_mode, lambda path: path.chmod(0o600)),
+    "chown": ("os.chown('old', 7, 7)", lambda path: path.stat().st_uid, lambda path: os.chown(path, 0, 0)),
+    "utime": ("os.utime('old', (7, 7))", lambda path: path.stat().st_mtime, lambda path: os.utime(path, (9, 9))),
+    "xattr": ("os.setxattr('old', 'user.a', b'x')", xattr_of, give_xattr),
+    "xattr-replace": ("os.setxattr('old', 'user.a', b'x', os.XATTR_REPLACE)", xattr_of, give_xattr),
+    "xattr-create": ("os.setxattr('old', 'user.a', b'x', os.XATTR_CREATE)", xattr_of,
+                     lambda path: give_xattr(path) or os.removexattr(path, "user.a")),
+    "xattr-remove": ("os.removexattr('old', 'user.a')", xattr_of, give_xattr),
 }
 
 
-@pytest.mark.parametrize("taken_over", [False, True])
 @pytest.mark.parametrize("setting", SETTINGS)
-def test_a_setting_is_not_made_again_over_a_peers(new_lab, start_program, setting, taken_over):
+def test_a_setting_is_made_once_whatever_a_peer_sets_meanwhile(new_lab, start_program, setting):
+    """The peer leaves the same value whether the commit had won or not."""
     lab = new_lab(hosts=2)
     host, peer = lab.hosts
-    step, undo, field = SETTINGS[setting]
+    step, look, reset = SETTINGS[setting]
     caller, path = start_program(host).do("os.mknod('old')"), peer.mount / "old"
-    before = getattr(path.stat(), field)
-    stall = hold_the_commit(lab, caller, step, "reply")
-    host.kill_daemon()
-    lab.san.fault("drop", host=host.name)
-    lab.san.clear(stall)
-    if taken_over:
-        lab.atsfs("evict", peer.mount, host.name)
-    assert getattr(path.stat(), field) != before
-    undo(path)
-    undone = getattr(path.stat(), field)
-    host.start()
-    caller.answer()
-    assert getattr(path.stat(), field) == undone
+    record = "xattrs" if "xattr" in setting else "inode"
+    for where, trouble in [("fabric", "restart"), ("reply", "restart"), ("reply", "lost reply"),
+                           ("reply", "takeover")]:
+        reset(path)
+        before = look(path)
+        stall = hold_the_commit(lab, caller, step, where, record)
+        if trouble != "lost reply":
+            host.kill_daemon()
+        if trouble == "takeover":
+            lab.atsfs("evict", peer.mount, host.name)
+        assert (look(path) != before) == (where == "reply")
+        for _ in range(30):
+            reset(path)
+        lab.san.fault("drop", host=host.name)
+        lab.san.clear(stall)
+        if trouble != "lost reply":
+            host.start()
+        assert caller.answer() is None, (where, trouble)
+        assert (look(path) == before) == (where == "reply"), (where, trouble)
+    lab.stop_hosts()
+    lab.check()
+
+
+@pytest.mark.parametrize("where", ["fabric", "reply"])
+def test_a_rename_is_made_once_although_a_peer_changes_the_file(new_lab, start_program, where):
+    lab = new_lab(hosts=2)
+    host, peer = lab.hosts
+    caller = start_program(host).do("os.mknod('old')")
+    neighbour = start_program(peer).do("file = os.open('old', os.O_RDONLY)")
+    stall = hold_the_commit(lab, caller, "os.rename('old', 'new')", where)
+    neighbour.do("os.fchmod(file, 0o640); os.fchmod(file, 0o600)")
+    restart_while_held(lab, host, stall)
+    assert caller.answer() is None and caller.ask("os.listdir()") == ["new"]
+
+
+def test_with_no_room_for_receipts_a_change_in_doubt_fails(new_lab, start_program):
+    lab = new_lab(hosts=2)
+    host, peer = lab.hosts
+    caller = start_program(host).do("os.mknod('old')")
+    stall = hold_the_commit(lab, caller, "os.setxattr('old', 'user.a', b'x')", "reply", "xattrs")
+    os.setxattr(peer.mount / "old", "user.a", bytes(444))
+    restart_while_held(lab, host, stall)
+    assert caller.answer() == "EIO" and xattr_of(peer.mount / "old") == bytes(444)
 
 
 def describe(directory):

@@ -16,7 +16,7 @@ from older_programs import built_from
 from processes import ROOT, program, wait_until
 
 WITH_HOOKS = ROOT / "build-hooks/bin"
-AS_OLDER = {"ATSFS_LACKS_FEATURES": "event_versions,locks,resume,two_deadlines"}
+AS_OLDER = {"ATSFS_LACKS_FEATURES": "event_versions,locks,resume,two_deadlines,receipts"}
 SLOT_TABLE = "128+260"  # docs/format.md
 
 
@@ -215,7 +215,7 @@ def test_hosts_are_upgraded_one_at_a_time_under_load(make_lab, monkeypatch):
         with opened(hosts[0].mount / "lock") as first, fails_with(errno.ENOLCK):
             fcntl.flock(first, fcntl.LOCK_EX)
         upgraded = lab.atsfs("upgrade", hosts[1].mount).stdout
-        assert "Switched on: event_versions, locks, resume, two_deadlines" in upgraded
+        assert "Switched on: event_versions, locks, resume, two_deadlines, receipts" in upgraded
         assert listed("features_in_use") == listed("known_features")
         with opened(hosts[0].mount / "lock") as first, opened(hosts[2].mount / "lock") as second:
             fcntl.flock(first, fcntl.LOCK_EX)
