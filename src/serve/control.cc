@@ -1,16 +1,21 @@
 #include "serve/control.h"
 
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <asio/io_context.hpp>
 #include <asio/local/stream_protocol.hpp>
 #include <asio/read_until.hpp>
 #include <asio/write.hpp>
+#include <thread>
 
 #include "serve/mount_table.h"
 
 namespace atsfs {
 namespace {
+
+constexpr int max_attempts = 200;
+constexpr Duration gap_between_attempts = 20ms;
 
 // Returns the answer's line.
 Result<std::string> exchange(const MountEntry& mount, const std::string& question,
@@ -42,6 +47,14 @@ Result<std::string> exchange(const MountEntry& mount, const std::string& questio
               where, error.message());
 }
 
+Result<Json> parse_answer(const std::string& line) {
+  Json answer = Json::parse(line, nullptr, false);
+  if (answer.contains("result")) return std::move(answer["result"]);
+  ASSIGN(Code code, field<Code>(answer, "code"));
+  ASSIGN(std::string message, field<std::string>(answer, "error"));
+  return fail(Error{code, message});
+}
+
 }  // namespace
 
 std::string to_line(const Json& message) {
@@ -52,11 +65,22 @@ Result<Json> call_daemon(const std::filesystem::path& path, const Json& request,
                          std::optional<Duration> limit) {
   ASSIGN(MountEntry mount, find_mount(path));
   ASSIGN(std::string line, exchange(mount, to_line(request), limit));
-  Json answer = Json::parse(line, nullptr, false);
-  if (answer.contains("result")) return std::move(answer["result"]);
-  ASSIGN(Code code, field<Code>(answer, "code"));
-  ASSIGN(std::string message, field<std::string>(answer, "error"));
-  return fail(Error{code, message});
+  return parse_answer(line);
+}
+
+Result<Json> call_through_restarts(const std::filesystem::path& path, const Json& request) {
+  ASSIGN(MountEntry mount, find_mount(path));
+  for (int attempts = 1;; ++attempts) {
+    const Result<std::string> line = exchange(mount, to_line(request), std::nullopt);
+    if (line) return parse_answer(*line);
+    // This waits for the next daemon, and fails if the keeper has given up.
+    struct statfs unused;
+    if (line.error().code != Code::io || attempts == max_attempts ||
+        statfs(mount.mountpoint.c_str(), &unused) != 0) {
+      return fail(line.error());
+    }
+    std::this_thread::sleep_for(gap_between_attempts);
+  }
 }
 
 Result<uint64_t> file_at(const std::filesystem::path& path) {

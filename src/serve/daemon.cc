@@ -14,21 +14,16 @@ namespace {
 
 // Longer than the stalls that arrays are expected to have.
 constexpr Duration longest_shutdown = 100s;
-constexpr Duration longest_preparation = 2s;
-
-void die_for_restart() {
-  std::signal(SIGUSR2, SIG_DFL);
-  std::raise(SIGUSR2);
-}
 
 }  // namespace
 
-Daemon::Daemon(EventLoop& loop, DaemonOptions options)
+Daemon::Daemon(EventLoop& loop, DaemonOptions options, Deposited inherited)
     : loop_(loop),
       options_(std::move(options)),
       rejoiner_(loop, options_.device, options_.mount),
+      deposits_(loop, std::move(inherited)),
       control_(loop),
-      signals_(loop.context(), SIGTERM, SIGINT, SIGUSR2),
+      signals_(loop.context(), SIGTERM, SIGINT),
       stop_requested_(loop) {
   add_volume_commands(*this);
   add_command("resume", make_resume_command(*this, [this] {
@@ -39,6 +34,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options)
 }
 
 Task<Status> Daemon::run() {
+  std::signal(SIGUSR2, SIG_DFL);  // whoever started us may have ignored it
   watch_signals();
   std::vector<Bequest> estate;
   for (const auto& service : services_) service->list_estate(estate);
@@ -78,20 +74,9 @@ void Daemon::watch_signals() {
   signals_.async_wait([this](std::error_code cancelled, int number) {
     if (cancelled) return;
     watch_signals();
-    if (number == SIGUSR2) return making_way_.spawn(make_way());
     request_stop(strsignal(number));
     if (++signals_seen_ > 1) rejoiner_.abandon("the daemon was told twice to stop");
   });
-}
-
-Task<> Daemon::make_way() {
-  if (stopping_) co_return;
-  spdlog::info("making way for the next daemon");
-  loop_.schedule(longest_preparation, die_for_restart);
-  for (size_t index = 0; index < started_services_; ++index) {
-    co_await services_[index]->prepare_for_restart();
-  }
-  die_for_restart();
 }
 
 Task<Status> Daemon::start() {
@@ -120,6 +105,7 @@ Task<Status> Daemon::shut_down() {
   rejoiner_.stop_rejoining();
   TimerId deadline = loop_.schedule(
       longest_shutdown, [this] { rejoiner_.abandon("the array did not answer in time"); });
+  deposits_.stop_awaiting_keeper();
   co_await control_.stop();
   while (started_services_ > 0) co_await services_[--started_services_]->stop();
   Status left = co_await rejoiner_.leave();

@@ -1,8 +1,8 @@
 // One host's daemon for one volume. A single thread runs the core, the device and every front end.
 //
 // It comes up in the order: lock, volume, services, control socket. It goes down in reverse, and
-// gives everything back unless the array is out of reach. A restart gives nothing back: on SIGUSR2
-// the daemon kills itself, and its successor does what it would do after any crash.
+// gives everything back unless the array is out of reach. A restart gives nothing back: SIGUSR2
+// kills the daemon, and its successor does what it would do after any crash.
 #pragma once
 
 #include <asio/signal_set.hpp>
@@ -23,7 +23,7 @@ struct DaemonOptions {
 
 class Daemon final : public Host {
  public:
-  Daemon(EventLoop& loop, DaemonOptions options);
+  Daemon(EventLoop& loop, DaemonOptions options, Deposited inherited);
 
   // Services start in the order of their adding. One of them must mount the mountpoint.
   void add_service(std::unique_ptr<Service> service) { services_.push_back(std::move(service)); }
@@ -41,6 +41,7 @@ class Daemon final : public Host {
   const std::filesystem::path& run_directory() const override { return options_.run_directory; }
   Activity& activity() override { return activity_; }
   MountPins& mount_pins() override { return mount_pins_; }
+  Deposits& deposits() override { return deposits_; }
   std::shared_ptr<ByteLocks> locks(FileId file) override;
   void add_command(std::string name, ControlCommand command) override {
     control_.add_command(std::move(name), std::move(command));
@@ -48,7 +49,6 @@ class Daemon final : public Host {
 
  private:
   void watch_signals();
-  Task<> make_way();
   Task<Status> start();
   Task<Status> stay_joined();
   Task<Status> shut_down();
@@ -58,6 +58,7 @@ class Daemon final : public Host {
   Rejoiner rejoiner_;
   Activity activity_;
   MountPins mount_pins_;
+  Deposits deposits_;
   std::map<FileId, std::weak_ptr<ByteLocks>> locks_;
   ControlServer control_;
   std::vector<std::unique_ptr<Service>> services_;
@@ -66,7 +67,6 @@ class Daemon final : public Host {
   int signals_seen_ = 0;
   bool stopping_ = false;
   Signal stop_requested_;
-  TaskGroup making_way_{loop_};
 };
 
 // state, activity, handoff, evict and grow.

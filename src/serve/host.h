@@ -10,6 +10,7 @@
 #include "locks/byte_locks.h"
 #include "serve/activity.h"
 #include "serve/control.h"
+#include "serve/deposits.h"
 #include "serve/mount_pin.h"
 #include "volume/volume.h"
 
@@ -27,6 +28,7 @@ class Host {
   virtual const std::filesystem::path& run_directory() const = 0;
   virtual Activity& activity() = 0;
   virtual MountPins& mount_pins() = 0;
+  virtual Deposits& deposits() = 0;
   // Front ends share a host's leases, so they keep each other off an image through these locks.
   // A file's locks last for as long as anyone holds the pointer.
   virtual std::shared_ptr<ByteLocks> locks(FileId file) = 0;
@@ -59,9 +61,6 @@ class Service {
   // if start() succeeded, before the volume is unmounted. If it takes too long, the daemon fences
   // the volume, which ends every request.
   virtual Task<> stop() = 0;
-  // The daemon is about to kill itself for a restart. It waits a few seconds for this at most, and
-  // a real kill gives no warning, so nothing but comfort may depend on it.
-  virtual Task<> prepare_for_restart() { co_return; }
 
   virtual void note_fence() {}
   // They are valid until the next wait or, once attached, until their resume has ended.

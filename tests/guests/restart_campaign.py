@@ -17,7 +17,7 @@ from pathlib import Path
 
 from lab import Lab, scratch_parent
 from lab_host import RESTART
-from machines import MOUNT, VHOST, Disk, Fleet, Machine
+from machines import MOUNT, VHOST, Disk, Fleet
 
 DISKS = [MOUNT, Disk("blockdev", "qcow2", "auto-read-only=on"), VHOST]
 
@@ -32,8 +32,7 @@ class Campaign:
     def run(self, kills):
         self.fleet.create_image(self.disk)
         guest = self.fleet.wake(self.fleet.lab.hosts[0], self.disk).start_load()
-        travel = self.travel_on_exports if self.disk == VHOST else self.travel_on_mounts
-        travel(guest, lambda: self.tally["kills"] >= kills).finish_load()
+        self.travel(guest, kills).finish_load()
         self.fleet.lab.check()
 
     def kill(self, host):
@@ -41,18 +40,18 @@ class Campaign:
         self.tally.update({"kills": 1, "of them in mid-migration": int(self.is_migrating)})
         host.kill_daemon(self.random.choice([signal.SIGKILL, RESTART])).start()
 
-    def migrate(self, source, move):
+    def migrate(self, source):
         host = next(host for host in self.fleet.lab.hosts if host is not source.host)
         target = self.fleet.target(host, self.disk)
         self.is_migrating = True
-        move(source, target)
+        source.migrate_to(target)
         self.is_migrating = False
         self.tally["migrations"] += 1
         target.wait_for_progress()
         source.kill()
         return target
 
-    def travel_on_mounts(self, guest, is_over):
+    def travel(self, guest, kills):
         """Either daemon may die at any moment."""
         has_ended = threading.Event()
 
@@ -63,31 +62,11 @@ class Campaign:
         with ThreadPoolExecutor(1) as pool:
             killer = pool.submit(keep_killing)
             try:
-                while not is_over() and not killer.done():
-                    guest = self.migrate(guest, Machine.migrate_to)
+                while self.tally["kills"] < kills and not killer.done():
+                    guest = self.migrate(guest)
             finally:
                 has_ended.set()
             killer.result()
-        return guest
-
-    def travel_on_exports(self, guest, is_over):
-        """Only the daemon of the running guest dies, and never just before the switchover.
-        QEMU 7.2 cannot cope with the rest: see "Restarts and upgrades" in docs/guests.md."""
-
-        def kill_under(guest):
-            self.kill(guest.host)
-            guest.wait_for_progress()
-
-        def move(source, target):
-            source.begin_migration(target, bytes_per_second=10**6)
-            source.wait_for_migration("active")
-            kill_under(source)
-            source.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
-            target.wait_for_migration("completed")
-
-        while not is_over():
-            kill_under(guest)
-            guest = self.migrate(guest, move)
         return guest
 
 

@@ -21,10 +21,11 @@ namespace {
 constexpr int reply_patience_ms = 120'000;
 
 Result<Message> receive(int socket, int patience_ms) {
-  MessageReader reader;
   for (pollfd event{socket, POLLIN}; poll(&event, 1, patience_ms) != 0;) {
-    ASSIGN(std::optional<Message> message, reader.read(socket));
-    if (message) return std::move(*message);
+    ASSIGN(std::optional<Message> message, MessageReader().peek(socket));
+    if (!message) continue;
+    TRY(take_message(socket, *message));
+    return std::move(*message);
   }
   return fail(Code::not_ready, "the server did not reply");
 }

@@ -39,7 +39,7 @@ Result<int> run(Options options) {
 
   Json request = to_json(served);
   request["command"] = "export";
-  TRY(call_daemon(served.image, request));
+  TRY(call_through_restarts(served.image, request));
   say("{} is exported. Give QEMU shared memory, and:\n"
       "  -chardev socket,id=disk0,path={},reconnect=1 -device vhost-user-blk-pci,chardev=disk0\n",
       served.image, served.socket);

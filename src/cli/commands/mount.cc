@@ -78,7 +78,7 @@ Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMou
                             daemon_options.device.device.unflushed_limit_bytes));
   daemon_options.mount.memory = memory.get();
   EventLoop loop;
-  Daemon daemon(loop, daemon_options);
+  Daemon daemon(loop, daemon_options, mount.take_deposited());
   daemon.add_service(vhost::make_export_service(daemon));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(

@@ -15,42 +15,60 @@ constexpr Duration pause_after_turning_away = 100ms;
 Export::Export(Host& host, RecordFile file, ExportRecord record)
     : pins_(host.mount_pins()),
       loop_(host.loop()),
+      deposits_(host.deposits()),
+      owner_(hash_of_socket(record.options.socket)),
       disk_(host, std::move(file), std::move(record)) {}
 
 Task<Status> Export::start(Origin origin) {
-  const ExportOptions& options = disk_.record().options;
-  CO_TRY(listener_.listen(options.socket, options.owner));
+  CO_TRY(listen());
   if (origin == Origin::earlier_daemon) {
     co_await disk_.restore();
+    if (guard("connections_are_inherited")) inherit_session();
   } else {
     CO_TRY(co_await disk_.create());
   }
+  deposits_.put({owner_, KeptSession::listener},
+                FileDescriptor(listener_.copy_of_socket().release()), listener_.disposal());
   tasks_.spawn(accept_guests());
   tasks_.spawn(watch());
   co_return ok();
 }
 
+Status Export::listen() {
+  const ExportOptions& options = disk_.record().options;
+  Descriptor inherited(
+      deposits_.claim({owner_, KeptSession::listener}, listener_.disposal()).release(),
+      listener_.disposal());
+  if (listener_.inherit(options.socket, std::move(inherited))) return ok();
+  deposits_.withdraw({owner_, KeptSession::listener});
+  return listener_.listen(options.socket, options.owner);
+}
+
+// If that fails, QEMU is disconnected and comes back by itself, as when the keeper has died too.
+void Export::inherit_session() {
+  Descriptor socket;
+  auto kept = KeptSession::inherit(deposits_, owner_, listener_.disposal(), socket);
+  if (kept) {
+    const Process guest = Process::peer_of(socket);
+    // Its end may have come after another guest's turn, of which that keeper never heard.
+    if (socket.is_open_to_peer())
+      return visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
+  } else if (!failed_with(kept, Code::not_found)) {
+    spdlog::warn("{}: its guest must reconnect: {}", disk_.name(), kept.error().message);
+  }
+  if (socket) hang_up(std::move(socket));
+}
+
 Task<> Export::stop() {
-  co_await stop_serving();
-  co_await disk_.close();
-}
-
-// A migration may switch over before QEMU has reconnected. Its target needs settled rings.
-Task<> Export::prepare_for_restart() {
-  if (disk_.holds_requests())
-    co_return;  // the next daemon finds them in flight, and holds them too
-  co_await stop_serving();
-  (void)co_await disk_.pause();
-}
-
-Task<> Export::stop_serving() {
   stopping_ = true;
   stop_requested_.notify_all();
   disk_.begin_leaving();
   listener_.close();
+  deposits_.withdraw({owner_, KeptSession::listener});
   if (session_) session_->leave();
   co_await tasks_.wait_until_fewer_than(1);
   co_await visit_.wait_until_fewer_than(1);
+  co_await disk_.close();
 }
 
 // The last daemon's guest has yet to reconnect.
@@ -73,12 +91,20 @@ Task<> Export::accept_guests() {
     }
     if (is_awaiting_guest() && !returning) visit_.spawn(disk_.disconnect());
     co_await visit_.wait_until_fewer_than(1);
-    if (!stopping_) visit_.spawn(serve(std::move(socket), guest));
+    if (stopping_) break;
+    if (auto kept = KeptSession::begin(deposits_, owner_, socket)) {
+      visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
+    } else {
+      spdlog::error("{}: turned process {} away: {}", disk_.name(), guest.id, kept.error().message);
+      hang_up(std::move(socket));
+      co_await loop_.sleep(pause_after_turning_away);
+    }
+    co_await deposits_.catch_up();
   }
 }
 
-Task<> Export::serve(Descriptor socket, Process guest) {
-  session_.emplace(loop_, disk_, std::move(socket));
+Task<> Export::serve(Descriptor socket, std::unique_ptr<KeptSession> kept, Process guest) {
+  session_.emplace(loop_, disk_, std::move(socket), std::move(kept));
   pin_mount_for_guest();
   co_await disk_.connect(guest);
   co_await session_->run();

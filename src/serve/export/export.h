@@ -18,13 +18,12 @@ class Export {
   Task<Status> start(Origin origin);
   // Leaves the record for the next daemon.
   Task<> stop();
-  // Likewise, but the image stays held, for the next daemon to adopt.
-  Task<> prepare_for_restart();
 
  private:
-  Task<> stop_serving();
+  Status listen();
+  void inherit_session();
   Task<> accept_guests();
-  Task<> serve(Descriptor socket, Process guest);
+  Task<> serve(Descriptor socket, std::unique_ptr<KeptSession> kept, Process guest);
   Task<> watch();
   void pin_mount_for_guest();
   bool is_awaiting_guest() const;
@@ -32,6 +31,8 @@ class Export {
   MountPins& pins_;
   MountPins::Pin pin_;
   EventLoop& loop_;
+  Deposits& deposits_;
+  const uint64_t owner_;  // of its deposits
   ImageDisk disk_;
   Listener listener_{loop_, &Porter::of_this_process()};
   std::optional<Session> session_;

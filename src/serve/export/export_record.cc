@@ -37,6 +37,10 @@ Process Process::peer_of(const Descriptor& socket) {
 // One that we could never see, in another PID namespace, may be.
 bool Process::is_alive() const { return start_time(id) == started; }
 
+uint64_t hash_of_socket(const std::string& socket) {
+  return XXH3_64bits(socket.data(), socket.size());
+}
+
 Json to_json(const ExportOptions& options) {
   Json json = {{"inode", options.file.inode_number()},
                {"image", options.image},
@@ -71,7 +75,7 @@ std::vector<fs::path> RecordFile::list(const fs::path& directory) {
 }
 
 fs::path RecordFile::path_for(const fs::path& directory, const std::string& socket) {
-  return directory / fmt::format("{:016x}.json", XXH3_64bits(socket.data(), socket.size()));
+  return directory / fmt::format("{:016x}.json", hash_of_socket(socket));
 }
 
 Result<ExportRecord> RecordFile::load() const try {
@@ -82,6 +86,7 @@ Result<ExportRecord> RecordFile::load() const try {
       .guest = {json.at("guest").at(0), json.at("guest").at(1)},
       .connected = json.at("connected"),
       .arrival = {json.value("ran_on_at_arrival", ""), {json.value("holder_at_arrival", 0U)}},
+      .write_count = json.value("write_count", 0U),
       .refusal = json.at("refusal"),
       .dead = json.at("dead"),
       .resume_was_refused = json.value("resume_was_refused", false)};
@@ -104,6 +109,7 @@ Status RecordFile::save(const ExportRecord& record) const {
                {"connected", record.connected},
                {"ran_on_at_arrival", record.arrival.ran_on},
                {"holder_at_arrival", record.arrival.holder.value},
+               {"write_count", record.write_count},
                {"refusal", record.refusal},
                {"dead", record.dead},
                {"resume_was_refused", record.resume_was_refused}});

@@ -40,6 +40,7 @@ struct ExportRecord {
   bool connected = false;
   Arrival arrival;
   std::optional<Token> token;  // once its guest has run
+  uint32_t write_count = 0;    // the image's, when its guest last handed over
   std::string refusal;         // why every request of this guest fails
   bool dead = false;           // and of any other, until the image is exported anew or resumed
   bool resume_was_refused = false;
@@ -47,6 +48,7 @@ struct ExportRecord {
   bool is_holding() const { return token && !token->has_handed_over; }
 };
 
+uint64_t hash_of_socket(const std::string& socket);
 Json to_json(const ExportOptions& options);
 Result<ExportOptions> parse_options(const Json& json);
 

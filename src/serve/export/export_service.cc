@@ -37,6 +37,7 @@ class ExportService final : public Service {
       restoring.spawn(restore_or_drop(path));
     }
     co_await restoring.wait_until_fewer_than(1);
+    host_.deposits().withdraw_unclaimed();
 
     host_.add_command("export", std::bind_front(&ExportService::add, this));
     host_.add_command("unexport", std::bind_front(&ExportService::remove, this));
@@ -50,13 +51,6 @@ class ExportService final : public Service {
     for (auto& [socket, served] : exports_) stopping.spawn(served->stop());
     co_await stopping.wait_until_fewer_than(1);
     exports_.clear();
-  }
-
-  Task<> prepare_for_restart() override {
-    auto permit = co_await changing_.acquire();
-    TaskGroup settling(host_.loop());
-    for (auto& [socket, served] : exports_) settling.spawn(served->prepare_for_restart());
-    co_await settling.wait_until_fewer_than(1);
   }
 
   void note_fence() override {

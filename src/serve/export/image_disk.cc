@@ -54,6 +54,7 @@ Task<> ImageDisk::restore() {
          "the LUN is an older copy or another volume, or the run directory has lost a file"});
   }
   if (!record_.connected) co_return;
+  is_inherited_ = record_.token.has_value();
   if (!record_.guest.is_alive()) co_return co_await disconnect();
   // The last daemon knew only of its fence, and not what became of its writes.
   if (is_suspended() && !record_.resume_was_refused &&
@@ -74,7 +75,7 @@ Task<> ImageDisk::connect(Process guest) {
   if (is_new) {
     record_.guest = guest;
     record_.token.reset();
-    has_run_on_ = write_through_ = record_.resume_was_refused = false;
+    has_run_on_ = is_inherited_ = write_through_ = record_.resume_was_refused = false;
     flushed_changes_ = changes_;
     if (!record_.dead) record_.refusal.clear();
   }

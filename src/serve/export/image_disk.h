@@ -83,8 +83,9 @@ class ImageDisk final : public Disk {
   std::unique_ptr<ImageHold> hold_;
   std::shared_ptr<Activity::Meter> meter_;
   bool write_through_ = false;
-  std::string ran_on_;       // the note, as last read
-  bool has_run_on_ = false;  // this guest, after a stop
+  std::string ran_on_;         // the note, as last read
+  bool has_run_on_ = false;    // this guest, after a stop
+  bool is_inherited_ = false;  // this guest ran under an earlier daemon, and so may have run on
   bool leaving_ = false;
   Signal hold_may_end_{host_.loop()};
   uint64_t changes_ = 0, flushed_changes_ = 0;

@@ -121,12 +121,14 @@ Task<Disk::Stop> ImageDisk::pause() {
   co_return RingStamp::paused;
 }
 
+// If the guest no longer holds the image, the last daemon died in here, and we do the rest.
 Task<Disk::Stop> ImageDisk::hand_over() {
-  if (!record_.is_holding() || !record_.refusal.empty()) co_return std::nullopt;
+  if (!record_.token || !record_.refusal.empty()) co_return std::nullopt;
   Instant started = host_.loop().now();
-  Status status = co_await end_tenure();
-  const WriteMark mark = hold_->handle().write_mark();
-  if (status && has_run_on_) (void)co_await leave_note(handed_over_at(mark));
+  Task<Status> ending = record_.is_holding() ? end_tenure() : open();
+  Status status = co_await ending;
+  const WriteMark mark{record_.write_count};
+  if (status && (has_run_on_ || is_inherited_)) (void)co_await leave_note(handed_over_at(mark));
   if (status) status = co_await release_patiently();
   if (!status) {
     die(status.error());
@@ -155,6 +157,7 @@ Task<Status> ImageDisk::end_tenure() {
   if (has_unflushed_writes()) CO_TRY(co_await sync());
   hold_->handle().hand_over();
   record_.token = hold_->handle().token();
+  record_.write_count = hold_->handle().write_mark().count;
   save();
   co_return ok();
 }

@@ -14,6 +14,7 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <span>
 
 #include "serve/mount_table.h"
 
@@ -24,14 +25,16 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 // A keeper and a daemon may be of different versions, so what they say to each other never changes:
-// a keeper greets with one byte and its keepsakes, and any byte that it is sent dismisses it.
+// a keeper greets with one byte and its keepsakes, and any byte that it is sent dismisses it. If
+// its own byte is not 0, a note follows for each deposit, and then one with no descriptor.
 using Numbers = std::array<int, 3>;
 constexpr int patience_for_a_join = 6;
 constexpr int longest_answer_ms = 5000, tick_ms = 100;
 constexpr Duration gap_between_restarts = 500ms;
 
-// The descriptors that a keeper starts with, after the standard three.
-enum Given { device = 3, table, listener, own_daemon, last_keeper };
+// The descriptors that a keeper starts with, after the standard three. The ledger lists the ids of
+// the deposits.
+enum Given { device = 3, table, listener, own_daemon, last_keeper, channel, ledger, first_deposit };
 
 struct Greeting {
   Greeting() = default;
@@ -46,6 +49,14 @@ struct Greeting {
 
 FileDescriptor new_socket() {
   return FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+}
+
+Result<std::pair<FileDescriptor, FileDescriptor>> new_pair(int type) {
+  int ends[2];
+  if (socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, ends) != 0) {
+    return fail_with_errno(Code::io, "cannot start the mount's keeper");
+  }
+  return std::pair(FileDescriptor(ends[0]), FileDescriptor(ends[1]));
 }
 
 int call_with_address(auto call, const FileDescriptor& socket, const fs::path& path) {
@@ -72,14 +83,17 @@ Result<pid_t> spawn(const std::string& program, std::vector<std::string> words,
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   const int count = int(descriptors.size());
+  int error = 0;
   std::vector<FileDescriptor> copies;  // out of the way of the numbers that they are to have
   for (int number = 0; number < count; ++number) {
     if (descriptors[number] < 0) {
       posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_RDWR, 0);
-    } else {
-      copies.emplace_back(fcntl(descriptors[number], F_DUPFD_CLOEXEC, count));
-      posix_spawn_file_actions_adddup2(&actions, copies.back().number(), number);
+      continue;
     }
+    int source = descriptors[number];
+    if (source < count)
+      source = copies.emplace_back(fcntl(source, F_DUPFD_CLOEXEC, count)).number();
+    if (posix_spawn_file_actions_adddup2(&actions, source, number) != 0) error = EMFILE;
   }
   posix_spawn_file_actions_addclosefrom_np(&actions, count);
   posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
@@ -88,8 +102,8 @@ Result<pid_t> spawn(const std::string& program, std::vector<std::string> words,
   for (std::string& word : words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   pid_t child = 0;
-  const int error =
-      posix_spawn(&child, program.c_str(), &actions, nullptr, arguments.data(), environ);
+  if (error == 0)
+    error = posix_spawn(&child, program.c_str(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return fail(Code::io, "cannot start {}: {}", program, std::strerror(error));
   return child;
@@ -125,17 +139,38 @@ class Restarter {
   Clock::time_point next_attempt_;
 };
 
+void limit_waiting(const FileDescriptor& socket, int direction) {
+  const timeval limit{.tv_sec = longest_answer_ms / 1000};
+  setsockopt(socket.number(), SOL_SOCKET, direction, &limit, sizeof limit);
+}
+
+Deposited read_ledger() {
+  Deposited held;
+  DepositId id;
+  for (int number = first_deposit; read(ledger, &id, sizeof id) == sizeof id; ++number) {
+    held[id] = FileDescriptor(number);
+  }
+  return held;
+}
+
 // Nothing if the caller is a stranger, or has gone.
-FileDescriptor greet_caller() {
+FileDescriptor greet_caller(const Deposited& held) {
   FileDescriptor caller(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   const Numbers numbers{device, table, listener};
   Greeting greeting;
+  greeting.byte = 1;
   cmsghdr* part = CMSG_FIRSTHDR(&greeting.message);
   *part = {CMSG_LEN(sizeof numbers), SOL_SOCKET, SCM_RIGHTS};
   std::memcpy(CMSG_DATA(part), &numbers, sizeof numbers);
   const bool is_greeted = caller && peer_of(caller).uid == geteuid() &&
                           sendmsg(caller.number(), &greeting.message, MSG_NOSIGNAL) == 1;
-  return is_greeted ? std::move(caller) : FileDescriptor();
+  if (!is_greeted) return {};
+  limit_waiting(caller, SO_SNDTIMEO);
+  for (const auto& [id, descriptor] : held) {
+    if (!send_note(caller.number(), id, descriptor.number())) return caller;
+  }
+  send_note(caller.number(), {}, -1);
+  return caller;
 }
 
 bool is_dismissed_by(const FileDescriptor& daemon) {
@@ -152,7 +187,8 @@ void fail_every_request(const MountEntry& mount) {
 }
 
 // Until a daemon serves again, or the directory is unmounted. Fails if neither comes in time.
-Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>& mount) {
+Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>& mount,
+                          const Deposited& held) {
   const Clock::time_point limit = Clock::now() + patience_for_a_join * options.patience;
   Clock::time_point alone_since = Clock::now();
   Restarter restarter(options);
@@ -165,7 +201,7 @@ Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>
     if (events[0].revents) return ok();
     if (!events[1].revents) continue;
     if (successor && is_dismissed_by(successor)) return ok();
-    successor = successor ? FileDescriptor() : greet_caller();
+    successor = successor ? FileDescriptor() : greet_caller(held);
     alone_since = Clock::now();
   }
   if (mount) fail_every_request(*mount);
@@ -191,6 +227,12 @@ std::optional<Keeper> Keeper::find(const fs::path& socket, Keepsakes& keepsakes)
   if (!part || part->cmsg_len != CMSG_LEN(sizeof numbers)) return std::nullopt;
   std::memcpy(&numbers, CMSG_DATA(part), sizeof numbers);
   keepsakes = {FileDescriptor(numbers[0]), FileDescriptor(numbers[1]), FileDescriptor(numbers[2])};
+  limit_waiting(connection, SO_RCVTIMEO);
+  while (greeting.byte != 0) {
+    std::optional<DepositNote> note = receive_note(connection.number());
+    if (!note || !note->descriptor) break;
+    keepsakes.deposited[note->id] = std::move(note->descriptor);
+  }
   return Keeper(std::move(connection), 0);
 }
 
@@ -207,12 +249,29 @@ Result<FileDescriptor> Keeper::listen(const fs::path& socket) {
 }
 
 Result<Keeper> Keeper::start(const KeeperOptions& options, const Keepsakes& keepsakes,
-                             const std::optional<Keeper>& to_relieve) {
-  int ends[2];
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
+                             Deposits& deposits, const std::optional<Keeper>& to_relieve) {
+  ASSIGN(auto connection, new_pair(SOCK_STREAM));
+  ASSIGN(auto notes, new_pair(SOCK_SEQPACKET));
+  const FileDescriptor ids(memfd_create("atsfs-ledger", MFD_CLOEXEC));
+  std::vector<int> given{-1,
+                         -1,
+                         -1,
+                         keepsakes.device.number(),
+                         keepsakes.table.number(),
+                         keepsakes.listener.number(),
+                         connection.second.number(),
+                         to_relieve ? to_relieve->connection() : -1,
+                         notes.second.number(),
+                         ids.number()};
+  std::vector<DepositId> listed;
+  for (const auto& [id, descriptor] : deposits.list()) {
+    listed.push_back(id);
+    given.push_back(descriptor);
+  }
+  const std::span text = std::as_bytes(std::span(listed));
+  if (pwrite(ids.number(), text.data(), text.size(), 0) != ssize_t(text.size())) {
     return fail_with_errno(Code::io, "cannot start the mount's keeper");
   }
-  FileDescriptor ours(ends[0]), its(ends[1]);
   if (to_relieve && to_relieve->child_ != 0) waitpid(to_relieve->child_, nullptr, 0);  // it died
   std::vector<std::string> words{"atsfs-keeper", "keep", options.mountpoint,
                                  fmt::format("--patience={}us", options.patience / 1us)};
@@ -221,11 +280,9 @@ Result<Keeper> Keeper::start(const KeeperOptions& options, const Keepsakes& keep
     words.insert(words.end(), options.restart_command.begin(), options.restart_command.end());
   }
   // This very program, even if an upgrade has replaced its file.
-  ASSIGN(pid_t child, spawn("/proc/self/exe", words, "/",
-                            {-1, -1, -1, keepsakes.device.number(), keepsakes.table.number(),
-                             keepsakes.listener.number(), its.number(),
-                             to_relieve ? to_relieve->connection() : -1}));
-  return Keeper(std::move(ours), child);
+  ASSIGN(pid_t child, spawn("/proc/self/exe", words, "/", given));
+  deposits.attach(std::move(notes.first), child);
+  return Keeper(std::move(connection.first), child);
 }
 
 void Keeper::dismiss() {
@@ -245,8 +302,15 @@ Status run_keeper(const KeeperOptions& options) {
   close(last_keeper);
 
   const Result<MountEntry> mount = find_mount(options.mountpoint);
+  // Never destroyed: a last close can take long, and the mount must not wait for it.
+  static Deposited& held = *new Deposited(read_ledger());
+  pollfd events[] = {{own_daemon, POLLIN}, {channel, POLLIN}};
+  while (!events[0].revents) {
+    poll(events, std::size(events), -1);
+    if (!take_deposits(channel, held)) events[1].fd = -1;
+  }
   if (is_dismissed_by(FileDescriptor(dup(own_daemon)))) return ok();
-  return wait_for_successor(options, mount);
+  return wait_for_successor(options, mount, held);
 }
 
 }  // namespace atsfs::fuse

@@ -1,5 +1,6 @@
 // The keeper: a process that holds a mount while no daemon does. A mount lasts for as long as
-// anybody has its /dev/fuse open. The keeper never reads that, nor the table.
+// anybody has its /dev/fuse open. The keeper never reads that, nor the table. It also holds the
+// daemon's deposits, of which it knows only the ids.
 //
 // A daemon that serves starts a keeper of its own, which relieves the last one. So a keeper is
 // never older than its daemon, and its patience starts anew only when a daemon has served.
@@ -16,6 +17,7 @@
 #include "base/file_descriptor.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "serve/deposits.h"
 
 namespace atsfs::fuse {
 
@@ -34,6 +36,7 @@ struct Keepsakes {
   FileDescriptor device;    // /dev/fuse
   FileDescriptor table;     // see kept_mount.h
   FileDescriptor listener;  // where the next daemon asks for these
+  Deposited deposited;      // only on the way to a daemon, whose Deposits then has them
 };
 
 // A daemon's connection to a keeper. If it just closes, the keeper takes the daemon for dead.
@@ -43,7 +46,7 @@ class Keeper {
   static std::optional<Keeper> find(const std::filesystem::path& socket, Keepsakes& keepsakes);
   static Result<FileDescriptor> listen(const std::filesystem::path& socket);
   static Result<Keeper> start(const KeeperOptions& options, const Keepsakes& keepsakes,
-                              const std::optional<Keeper>& to_relieve);
+                              Deposits& deposits, const std::optional<Keeper>& to_relieve);
 
   // Readable once the keeper has gone.
   int connection() const { return connection_.number(); }

@@ -71,8 +71,8 @@ Status KeptMount::begin(int device) {
   return ok();
 }
 
-Result<int> KeptMount::start_keeper() {
-  ASSIGN(keeper_, Keeper::start(options_, keepsakes_, keeper_));
+Result<int> KeptMount::start_keeper(Deposits& deposits) {
+  ASSIGN(keeper_, Keeper::start(options_, keepsakes_, deposits, keeper_));
   return keeper_->connection();
 }
 

@@ -29,6 +29,7 @@ class KeptMount {
   const std::filesystem::path& mountpoint() const { return options_.mountpoint; }
   bool is_mounted() const { return bool(keepsakes_.device); }
   int device() const { return keepsakes_.device.number(); }
+  Deposited take_deposited() { return std::move(keepsakes_.deposited); }
   KeptRecords& records() { return table_->records; }
   KeptRequests& requests() { return table_->requests; }
 
@@ -37,7 +38,7 @@ class KeptMount {
   // The directory has just been mounted through `device`.
   Status begin(int device);
   // Once this daemon serves, and again if its keeper dies. Returns Keeper::connection().
-  Result<int> start_keeper();
+  Result<int> start_keeper(Deposits& deposits);
   // From here on the mount dies with this daemon.
   void dismiss_keeper();
   // Also closes the device, so that an unmount need not wait for any request.

@@ -1,5 +1,7 @@
 #include "serve/vhost/descriptor.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -62,9 +64,20 @@ Descriptor::~Descriptor() {
   }
 }
 
+Result<Descriptor> Descriptor::duplicate() const {
+  Descriptor copy(fcntl(number_, F_DUPFD_CLOEXEC, 0), disposal_);
+  if (!copy) return fail_with_errno(Code::io, "cannot copy a descriptor");
+  return copy;
+}
+
 bool Descriptor::is_event() const { return is_eventfd(number_); }
 bool Descriptor::is_socket() const { return is_unix_socket(number_); }
 bool Descriptor::is_memory() const { return is_memory_file(number_); }
+
+bool Descriptor::is_open_to_peer() const {
+  pollfd event{number_, POLLRDHUP};
+  return number_ >= 0 && poll(&event, 1, 0) == 0;
+}
 
 bool Descriptor::signal() const {
   thread_local WriteWatchdog watchdog;

@@ -30,8 +30,12 @@ class Descriptor {
   int release() { return std::exchange(number_, -1); }
   const std::shared_ptr<Disposal>& disposal() const { return disposal_; }
 
+  Result<Descriptor> duplicate() const;
+
   bool is_event() const;
   bool is_socket() const;
+  // For a socket: neither end has shut it down.
+  bool is_open_to_peer() const;
   // On tmpfs or hugetlbfs. A page fault on any other file could wait for anything, even for us.
   bool is_memory() const;
 

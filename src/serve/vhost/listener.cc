@@ -1,5 +1,6 @@
 #include "serve/vhost/listener.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -48,6 +49,18 @@ Status Listener::listen(const std::filesystem::path& path, std::optional<SocketO
   if (::listen(socket.number(), backlog) != 0)
     return fail_with_errno(Code::io, "cannot listen on a socket");
   return adopt(socket_, std::move(socket));
+}
+
+bool Listener::inherit(const std::filesystem::path& path, Descriptor socket) {
+  std::error_code ignored;
+  if (!socket.is_open_to_peer() || !is_socket(path, ignored)) return false;
+  if (!adopt(socket_, std::move(socket))) return false;
+  path_ = path;
+  return true;
+}
+
+Descriptor Listener::copy_of_socket() {
+  return Descriptor(fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0), disposal_);
 }
 
 Task<Descriptor> Listener::accept() {

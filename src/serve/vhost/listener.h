@@ -24,6 +24,10 @@ class Listener {
 
   // Replaces a socket that nobody listens on, and nothing else.
   Status listen(const std::filesystem::path& path, std::optional<SocketOwner> owner);
+  // Goes on with an earlier daemon's socket. False if that can no longer be reached.
+  bool inherit(const std::filesystem::path& path, Descriptor socket);
+  Descriptor copy_of_socket();
+  const std::shared_ptr<Disposal>& disposal() const { return disposal_; }
   // Invalid once the listener has been closed.
   Task<Descriptor> accept();
   void close();

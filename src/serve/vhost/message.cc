@@ -1,6 +1,8 @@
 #include "serve/vhost/message.h"
 
-#include <sys/socket.h>
+#include <sys/ioctl.h>
+
+#include <atomic>
 
 #include "base/assert.h"
 
@@ -14,13 +16,64 @@ struct alignas(cmsghdr) Rights {
   char bytes[CMSG_SPACE(max_descriptors * sizeof(int))] = {};
 };
 
+size_t waiting_bytes(int socket) {
+  int bytes = 0;
+  return ioctl(socket, FIONREAD, &bytes) == 0 ? bytes : 0;
+}
+
+struct Glimpse {
+  size_t bytes = 0;
+  bool left_descriptors = false;  // there are some for which `rights` had no room
+};
+
+Result<Glimpse> look(int socket, Message& into, size_t payload_bytes, Rights* rights = nullptr,
+                     const std::shared_ptr<Disposal>& disposal = {}) {
+  iovec pieces[] = {{&into.header, sizeof into.header}, {into.payload.data(), payload_bytes}};
+  msghdr envelope{.msg_iov = pieces,
+                  .msg_iovlen = std::size(pieces),
+                  .msg_control = rights,
+                  .msg_controllen = rights ? sizeof *rights : 0};
+  ssize_t bytes = recvmsg(socket, &envelope, MSG_PEEK | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (bytes < 0 && errno == EAGAIN) return Glimpse{};
+  if (bytes <= 0) return fail(Code::not_found, "the peer hung up");
+
+  for (cmsghdr* part = CMSG_FIRSTHDR(&envelope); part; part = CMSG_NXTHDR(&envelope, part)) {
+    if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
+    std::span numbers(reinterpret_cast<int*>(CMSG_DATA(part)),
+                      (part->cmsg_len - CMSG_LEN(0)) / sizeof(int));
+    for (int number : numbers) into.descriptors.emplace_back(number, disposal);
+  }
+  return Glimpse{size_t(bytes), bool(envelope.msg_flags & MSG_CTRUNC)};
+}
+
+// A peek ends with the piece that has descriptors, and can never get past it.
+std::unexpected<Error> cut_after_descriptors() {
+  return fail(Code::invalid, "descriptors came with only a part of their message");
+}
+
 }  // namespace
 
-Status send_message(int socket, const Message& message) {
+Result<Message> Message::duplicate() const {
+  Message copy{header, payload};
+  for (const Descriptor& descriptor : descriptors) {
+    ASSIGN(copy.descriptors.emplace_back(), descriptor.duplicate());
+  }
+  return copy;
+}
+
+void Receipts::clear() {
+  answer.msg_len = 0;
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // or the next message might seem answered
+  taking.msg_len = 0;
+}
+
+Status send_message(int socket, const Message& message, mmsghdr* receipt) {
   ATSFS_ASSERT(message.descriptors.size() <= max_regions);
   iovec pieces[] = {{const_cast<MessageHeader*>(&message.header), sizeof message.header},
                     as_iovec(std::span(message.payload).first(message.header.payload_bytes))};
-  msghdr envelope{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
+  mmsghdr unkept{};
+  if (!receipt) receipt = &unkept;
+  msghdr& envelope = receipt->msg_hdr = {.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
   Rights rights;
   if (size_t count = message.descriptors.size()) {
     envelope.msg_control = &rights;
@@ -32,78 +85,67 @@ Status send_message(int socket, const Message& message) {
     std::ranges::transform(message.descriptors, reinterpret_cast<int*>(CMSG_DATA(part)),
                            &Descriptor::number);
   }
-  ssize_t sent = sendmsg(socket, &envelope, MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (sent < 0) return fail_with_errno(Code::io, "cannot send a message");
-  if (uint64_t(sent) < total_bytes(pieces)) return fail(Code::io, "the peer is not reading");
+  if (sendmmsg(socket, receipt, 1, MSG_DONTWAIT | MSG_NOSIGNAL) != 1) {
+    return fail_with_errno(Code::io, "cannot send a message");
+  }
+  if (receipt->msg_len < total_bytes(pieces)) return fail(Code::io, "the peer is not reading");
   return ok();
 }
 
-Result<std::optional<Message>> MessageReader::read(int socket) {
-  constexpr size_t header_bytes = sizeof(MessageHeader);
-  while (true) {
-    iovec rest;
-    if (received_ < header_bytes) {
-      rest = {reinterpret_cast<uint8_t*>(&message_.header) + received_, header_bytes - received_};
-    } else if ((message_.header.flags & flag_version_mask) != flag_version ||
-               message_.header.payload_bytes > message_.payload.size()) {
-      return fail(Code::invalid, "the peer does not speak vhost-user");
-    } else {
-      size_t filled = received_ - header_bytes;
-      rest = {message_.payload.data() + filled, message_.header.payload_bytes - filled};
-    }
-    if (rest.iov_len == 0) {
-      received_ = 0;
-      return std::exchange(message_, {});
-    }
-    ASSIGN(size_t bytes, read_piece(socket, rest));
-    if (bytes == 0) return std::nullopt;
-    received_ += bytes;
+bool has_input(int socket) { return waiting_bytes(socket) > 0; }
+
+Result<std::optional<Message>> MessageReader::peek(int socket) {
+  Message message;
+  const size_t waiting = waiting_bytes(socket);
+  ASSIGN(Glimpse seen, look(socket, message, 0));
+  if (waiting < sizeof message.header) return std::nullopt;
+  if (seen.bytes < sizeof message.header) return cut_after_descriptors();
+  const MessageHeader header = message.header;
+  if ((header.flags & flag_version_mask) != flag_version ||
+      header.payload_bytes > message.payload.size()) {
+    return fail(Code::invalid, "the peer does not speak vhost-user");
   }
+  if (waiting < sizeof header + header.payload_bytes) return std::nullopt;
+  ASSIGN(seen, look(socket, message, header.payload_bytes));
+  if (seen.bytes < sizeof header + header.payload_bytes) return cut_after_descriptors();
+  if (!seen.left_descriptors) return message;
+
+  ASSIGN(const bool may_take, may_take_descriptors(socket));
+  if (!may_take) return std::nullopt;
+  Rights rights;
+  ASSIGN(seen, look(socket, message, header.payload_bytes, &rights, disposal_));
+  if (seen.left_descriptors || message.descriptors.size() > max_regions) {
+    return fail(Code::invalid, "a message came with too many descriptors");
+  }
+  return message;
 }
 
-Result<size_t> MessageReader::harmless_bytes(int socket, iovec into) {
-  // With no room for descriptors, a peek only says whether there are any.
-  msghdr envelope{.msg_iov = &into, .msg_iovlen = 1};
-  const ssize_t bytes = recvmsg(socket, &envelope, MSG_DONTWAIT | MSG_PEEK);
-  if (bytes < 0 && errno == EAGAIN) return 0;
-  if (bytes <= 0) return fail(Code::not_found, "the peer hung up");
-  if (!(envelope.msg_flags & MSG_CTRUNC)) return bytes;
-
+Result<bool> MessageReader::may_take_descriptors(int socket) {
+  if (!disposal_ || !disposal_->porter()) return true;
   if (!inspection_) {
     ASSIGN(inspection_, disposal_->porter()->inspect(socket));
   }
   const std::optional<bool> is_harmless = inspection_->is_harmless();
-  if (!is_harmless) return 0;
+  if (!is_harmless) return false;
   Errand inspection = *std::exchange(inspection_, std::nullopt);
-  if (*is_harmless) return bytes;
+  if (*is_harmless) return true;
   disposal_->wait_for(std::move(inspection));
   return fail(Code::invalid,
               "a message came with a descriptor of a kind that is not taken. Guest memory must be "
               "on tmpfs or hugetlbfs; use memory-backend-memfd,share=on");
 }
 
-Result<size_t> MessageReader::read_piece(int socket, iovec into) {
-  if (disposal_ && disposal_->porter()) {
-    ASSIGN(into.iov_len, harmless_bytes(socket, into));
-    if (into.iov_len == 0) return 0;
+Status take_message(int socket, const Message& message, mmsghdr* receipt) {
+  std::array<uint8_t, sizeof message.header + sizeof message.payload> unwanted;
+  iovec into{unwanted.data(), sizeof message.header + message.header.payload_bytes};
+  mmsghdr unkept{};
+  if (!receipt) receipt = &unkept;
+  receipt->msg_hdr = {.msg_iov = &into, .msg_iovlen = 1};
+  if (recvmmsg(socket, receipt, 1, MSG_DONTWAIT, nullptr) != 1 ||
+      receipt->msg_len != into.iov_len) {
+    return fail(Code::not_found, "the peer hung up");
   }
-  Rights rights;
-  msghdr envelope{
-      .msg_iov = &into, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
-  ssize_t bytes = recvmsg(socket, &envelope, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  if (bytes < 0 && errno == EAGAIN) return 0;
-  if (bytes <= 0) return fail(Code::not_found, "the peer hung up");
-
-  for (cmsghdr* part = CMSG_FIRSTHDR(&envelope); part; part = CMSG_NXTHDR(&envelope, part)) {
-    if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
-    std::span numbers(reinterpret_cast<int*>(CMSG_DATA(part)),
-                      (part->cmsg_len - CMSG_LEN(0)) / sizeof(int));
-    for (int number : numbers) message_.descriptors.emplace_back(number, disposal_);
-  }
-  if (envelope.msg_flags & MSG_CTRUNC || message_.descriptors.size() > max_regions) {
-    return fail(Code::invalid, "a message came with too many descriptors");
-  }
-  return bytes;
+  return ok();
 }
 
 }  // namespace atsfs::vhost

@@ -1,6 +1,8 @@
 // One vhost-user message, and how it crosses a Unix socket. No call here blocks.
 #pragma once
 
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <cstring>
 #include <optional>
@@ -33,12 +35,22 @@ struct Message {
     std::memcpy(&content, payload.data(), sizeof(T));
     return content;
   }
+
+  Result<Message> duplicate() const;
+};
+
+// The kernel sets a `msg_len` here within the call that moves the bytes, so no death comes between.
+struct Receipts {
+  mmsghdr answer{}, taking{};
+
+  bool is_answered_but_not_taken() const { return answer.msg_len != 0 && taking.msg_len == 0; }
+  void clear();
 };
 
 // Fails if the socket is full: a peer that follows the protocol never has two replies waiting.
-Status send_message(int socket, const Message& message);
+Status send_message(int socket, const Message& message, mmsghdr* receipt = nullptr);
 
-// Puts a message together from whatever pieces the socket gives.
+// Looks at messages without taking them off the socket.
 class MessageReader {
  public:
   // For the descriptors that come with the messages.
@@ -48,20 +60,24 @@ class MessageReader {
     if (inspection_) disposal_->wait_for(std::move(*inspection_));
   }
 
-  // None if the rest has yet to arrive. Code::not_found once the peer has hung up.
-  Result<std::optional<Message>> read(int socket);
-  // Then the socket is readable, but read() makes no progress.
+  // None if any of it has yet to arrive. Code::not_found once the peer has hung up.
+  // Linux lends a message that has no descriptors those of the next, if that has arrived.
+  Result<std::optional<Message>> peek(int socket);
+  // Then a whole message is there, but peek() does not give it yet.
   bool waits_for_porter() const { return inspection_.has_value(); }
 
  private:
-  // How many bytes can be read `into` that with no harm from the descriptors among them.
-  Result<size_t> harmless_bytes(int socket, iovec into);
-  Result<size_t> read_piece(int socket, iovec into);
+  // False while the porter is looking at the first descriptors in the socket.
+  Result<bool> may_take_descriptors(int socket);
 
   std::shared_ptr<Disposal> disposal_;
   std::optional<Errand> inspection_;
-  Message message_;
-  size_t received_ = 0;
 };
+
+// Whether any bytes are waiting.
+bool has_input(int socket);
+// Takes a peeked message off the socket. Its descriptors must still be open, or this would close
+// them.
+Status take_message(int socket, const Message& message, mmsghdr* receipt = nullptr);
 
 }  // namespace atsfs::vhost

@@ -25,6 +25,8 @@ class Queue {
   // A ring that the guest has broken counts as started, but serves nothing more.
   bool is_started() const { return ring_.has_value(); }
   Status start();
+  // See Ring::has_repeats(). A broken ring has none.
+  bool has_repeats() const { return ring_ && ring_->has_repeats() && tasks_.running() > 0; }
   // Takes no more requests. Call it on every queue that is to stop before waiting for any.
   void begin_stop();
   // Waits for the running requests. `setup` then says where to resume.

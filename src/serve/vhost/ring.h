@@ -33,6 +33,8 @@ class Ring {
   static Result<Ring> attach(const GuestMemory& memory, const RingSetup& setup);
 
   bool is_empty() const;
+  // Requests that an earlier daemon took and did not answer, and that we have yet to take.
+  bool has_repeats() const { return !repeats_.empty(); }
   // False if the ring is empty. After an error, the guest has broken the ring.
   Result<bool> take(Chain& chain);
   void answer(const Chain& chain, uint32_t written_bytes);

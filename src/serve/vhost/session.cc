@@ -13,6 +13,7 @@ constexpr uint64_t offered_protocol_features = protocol_many_queues | protocol_s
 constexpr Duration claim_retry_interval = 20ms;
 constexpr Duration disposal_interval = 5ms;
 constexpr Duration porter_interval = 200us;  // about what an inspection takes
+constexpr Duration fragment_interval = 20ms, repeats_interval = 1ms;
 constexpr Duration penalty_for_jamming = 2s;
 
 Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_kind)() const) {
@@ -25,16 +26,18 @@ Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_ki
 
 }  // namespace
 
-Session::Session(EventLoop& loop, Disk& disk, Descriptor socket)
-    : device_(loop, disk), disposal_(socket.disposal()) {
+Session::Session(EventLoop& loop, Disk& disk, Descriptor socket, std::unique_ptr<KeptSession> kept)
+    : device_(loop, disk), disposal_(socket.disposal()), kept_(std::move(kept)) {
   std::ignore = adopt(socket_, std::move(socket));  // a failure looks like a hang-up
 }
 
 Task<> Session::run() {
-  Status status = co_await converse();
+  Status status = co_await carry_on();
+  if (status) status = co_await converse();
   if (!status && !failed_with(status, Code::not_found)) {
     device_.complain("closing the connection", status.error());
   }
+  kept_->abandon();
   // QEMU must not see us go while we may still write to the guest's memory.
   co_await stop(started_queues());
   co_await claiming_.wait_until_fewer_than(1);
@@ -60,11 +63,28 @@ void Session::leave() {
 }
 
 void Session::announce_size() {
-  if (!back_channel_ || !shown_size_ || *shown_size_ == device_.disk.size()) return;
-  if (send_message(back_channel_.number(), {{.verb = config_changed}})) shown_size_.reset();
+  SessionState& state = kept_->state;
+  if (!back_channel_ || !state.has_shown_size || state.shown_size == device_.disk.size()) return;
+  if (send_message(back_channel_.number(), {{.verb = config_changed}})) {
+    state.has_shown_size = false;
+  }
+}
+
+// From where the last daemon was, if there was one.
+Task<Status> Session::carry_on() {
+  std::vector<Message> messages = kept_->take_story();
+  for (Message& message : messages) CO_TRY(co_await handle(message));
+  for (auto& [index, ring] : queues_) {
+    if (kept_->state.rings[index].stage == SessionState::Ring::Stage::unsettled) {
+      unsettled_.insert(&ring);
+    }
+  }
+  if (kept_->state.is_settling && guard("cut_off_settling_is_finished")) device_.claimed = true;
+  co_return ok();
 }
 
 Task<Status> Session::converse() {
+  const int socket = socket_.native_handle();
   MessageReader reader(disposal_);
   while (device_.phase() != BlockDevice::Phase::leaving) {
     if (disposal_ && disposal_->is_full()) {
@@ -73,29 +93,40 @@ Task<Status> Session::converse() {
       co_await device_.loop.sleep(disposal_interval);
       continue;
     }
-    CO_ASSIGN(std::optional<Message> message, reader.read(socket_.native_handle()));
-    if (reader.waits_for_porter()) {
-      if (!is_connected()) break;
-      co_await device_.loop.sleep(porter_interval);
-      continue;
-    }
-    if (!message) {
+    CO_ASSIGN(std::optional<Message> message, reader.peek(socket));
+    if (message) {
+      CO_TRY(co_await deal_with(*message));
+      co_await device_.loop.yield();
+    } else if (!has_input(socket)) {
       co_await readable(socket_);
-      continue;
+    } else {
+      // The socket stays readable meanwhile.
+      if (!is_connected()) break;
+      co_await device_.loop.sleep(reader.waits_for_porter() ? porter_interval : fragment_interval);
     }
-    CO_ASSIGN(Reply reply, co_await handle(*message));
+  }
+  co_return ok();
+}
+
+Task<Status> Session::deal_with(Message& message) {
+  Receipts& receipts = kept_->receipts();
+  if (!receipts.is_answered_but_not_taken() || !guard("answered_message_is_not_repeated")) {
+    receipts.clear();
+    CO_ASSIGN(Message copy, message.duplicate());
+    CO_ASSIGN(Reply reply, co_await handle(copy));
     // A request may have been left unanswered, which a reply to a stop would deny.
-    if (device_.phase() == BlockDevice::Phase::leaving) break;
-    if (!reply && message->header.flags & flag_wants_acknowledgement) {
-      reply = Message::of(message->header.verb, uint64_t(0));
+    if (device_.phase() == BlockDevice::Phase::leaving) co_return ok();
+    kept_->note(message);
+    co_await kept_->save();
+    if (!reply && message.header.flags & flag_wants_acknowledgement) {
+      reply = Message::of(message.header.verb, uint64_t(0));
     }
     if (reply) {
       reply->header.flags |= flag_reply;
-      CO_TRY(send_message(socket_.native_handle(), *reply));
+      CO_TRY(send_message(socket_.native_handle(), *reply, &receipts.answer));
     }
-    co_await device_.loop.yield();
   }
-  co_return ok();
+  co_return take_message(socket_.native_handle(), message, &receipts.taking);
 }
 
 Task<Result<Session::Reply>> Session::handle(Message& message) {
@@ -257,21 +288,40 @@ Task<> Session::stop(std::vector<Queue*> queues) {
 // last from the others. QEMU lets the target run only after this reply.
 Task<Result<Session::Reply>> Session::stop_ring(uint32_t index) {
   CO_ASSIGN(Queue * ring, queue(index));
+  if (guard("repeats_come_before_a_stop"))
+    co_await take_repeats(*ring, kept_->state.rings[index].is_enabled);
   co_await stop({ring});
+  kept_->note_stop(index, ring->setup.next_available);
   bool migrating = device_.memory.is_logging() || !guard("paused_guest_keeps_lease");
   if (started_queues().empty()) co_await settle(migrating);
   co_return Message::of(Verb::get_ring_base, RingNumber{index, ring->setup.next_available});
+}
+
+// The reply to a stop says that they were answered. QEMU may have disabled the ring by now.
+Task<> Session::take_repeats(Queue& ring, bool is_enabled) {
+  if (!ring.has_repeats()) co_return;
+  device_.set_phase(BlockDevice::Phase::draining);
+  ring.set_enabled(true);
+  while (ring.has_repeats() && device_.phase() != BlockDevice::Phase::leaving && is_connected()) {
+    co_await device_.loop.sleep(repeats_interval);
+  }
+  ring.set_enabled(is_enabled);
 }
 
 // Every ring has stopped.
 Task<> Session::settle(bool migrating) {
   co_await claiming_.wait_until_fewer_than(1);
   const std::set<Queue*> rings = std::exchange(unsettled_, {});
-  if (!std::exchange(device_.claimed, false)) co_return;
-  Task<Disk::Stop> stopping = migrating ? device_.disk.hand_over() : device_.disk.pause();
-  const Disk::Stop stamp = co_await stopping;
-  if (!stamp) co_return;
-  for (Queue* ring : rings) mark_settled(device_.memory, ring->setup, *stamp);
+  if (std::exchange(device_.claimed, false)) {
+    // From here on no daemon may start these rings again, for the image may have been let go.
+    kept_->state.is_settling = true;
+    co_await kept_->save();
+    Task<Disk::Stop> stopping = migrating ? device_.disk.hand_over() : device_.disk.pause();
+    if (const Disk::Stop stamp = co_await stopping) {
+      for (Queue* ring : rings) mark_settled(device_.memory, ring->setup, *stamp);
+    }
+  }
+  kept_->note_settled();
 }
 
 Result<Session::Reply> Session::get_config(ConfigWindow window) {
@@ -282,7 +332,8 @@ Result<Session::Reply> Session::get_config(ConfigWindow window) {
   std::array<uint8_t, max_config_bytes> whole{};
   std::memcpy(whole.data(), &config, sizeof config);
   std::copy_n(whole.begin() + window.offset, window.bytes, window.content.begin());
-  shown_size_ = device_.disk.size();
+  kept_->state.has_shown_size = true;
+  kept_->state.shown_size = device_.disk.size();
   return Message::of(Verb::get_config, window, window.payload_bytes());
 }
 

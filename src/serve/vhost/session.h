@@ -5,14 +5,15 @@
 #include <map>
 #include <set>
 
-#include "serve/vhost/message.h"
+#include "serve/vhost/kept_session.h"
 #include "serve/vhost/queue.h"
 
 namespace atsfs::vhost {
 
 class Session {
  public:
-  Session(EventLoop& loop, Disk& disk, Descriptor socket);
+  // It goes on from the state of `kept`, and keeps that up to date.
+  Session(EventLoop& loop, Disk& disk, Descriptor socket, std::unique_ptr<KeptSession> kept);
   ~Session() { close_socket(); }
 
   // Returns when the connection has ended and no request is running.
@@ -27,7 +28,9 @@ class Session {
   using Reply = std::optional<Message>;
 
   void close_socket();
+  Task<Status> carry_on();
   Task<Status> converse();
+  Task<Status> deal_with(Message& message);
   Task<Result<Reply>> handle(Message& message);
   Result<Reply> handle_at_once(Message& message);
   Status configure_ring(Message& message);
@@ -37,6 +40,7 @@ class Session {
   Task<Status> set_memory_table(Message& message);
   Task<Status> start_ring(Message& message);
   Task<Result<Reply>> stop_ring(uint32_t index);
+  Task<> take_repeats(Queue& ring, bool is_enabled);
   Status start(Queue& ring);
   Task<> stop(std::vector<Queue*> queues);
   Task<> claim_disk();
@@ -50,11 +54,11 @@ class Session {
   BlockDevice device_;
   const std::shared_ptr<Disposal> disposal_;
   asio::posix::stream_descriptor socket_{device_.loop.context()};
+  std::unique_ptr<KeptSession> kept_;
   Descriptor back_channel_;
   std::map<uint32_t, Queue> queues_;
   std::set<Queue*> unsettled_;  // started since the guest last stopped
   std::unique_ptr<Mapping> inflight_area_;
-  std::optional<uint64_t> shown_size_;
   TaskGroup claiming_{device_.loop};
 };
 

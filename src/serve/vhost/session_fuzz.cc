@@ -31,7 +31,10 @@ class Attack {
     ATSFS_ASSERT(ftruncate(memory_.number(), memory_bytes + 2 * margin_bytes) == 0);
     if (input.ConsumeBool()) fcntl(memory_.number(), F_ADD_SEALS, F_SEAL_SHRINK);
     disk_.read_only = input.ConsumeBool();
-    serving_.spawn(session_.emplace(loop_, disk_, Descriptor(ends[1])).run());
+    deposits_.stop_awaiting_keeper();
+    Descriptor served(ends[1]);
+    auto kept = KeptSession::begin(deposits_, 0, served).value();
+    serving_.spawn(session_.emplace(loop_, disk_, std::move(served), std::move(kept)).run());
   }
 
   void play() {
@@ -145,6 +148,7 @@ class Attack {
   uint16_t published_ = 0;
   bool margins_shared_ = false;
   MemoryDisk disk_{loop_, 16 * KiB};
+  Deposits deposits_{loop_, {}};
   std::optional<Session> session_;
   TaskGroup serving_{loop_};
 };

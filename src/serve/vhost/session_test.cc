@@ -29,6 +29,7 @@ VhostRequest read_of(uint32_t slot, uint64_t offset = 0, uint64_t bytes = 4 * Ki
 class SessionTest : public testing::Test {
  protected:
   SessionTest() {
+    deposits_.stop_awaiting_keeper();
     EXPECT_TRUE(listener_.listen(path_, std::nullopt));
     server_ = std::jthread([this] { loop_.run(serve()); });
   }
@@ -39,7 +40,8 @@ class SessionTest : public testing::Test {
 
   Task<> serve() {
     while (Descriptor socket = co_await listener_.accept()) {
-      co_await session_.emplace(loop_, disk_, std::move(socket)).run();
+      auto kept = KeptSession::begin(deposits_, 0, socket).value();
+      co_await session_.emplace(loop_, disk_, std::move(socket), std::move(kept)).run();
       session_.reset();
     }
   }
@@ -78,6 +80,7 @@ class SessionTest : public testing::Test {
   std::filesystem::path path_ = fmt::format("{}vhost-{}", testing::TempDir(), getpid());
   EventLoop loop_;
   MemoryDisk disk_{loop_, disk_bytes};
+  Deposits deposits_{loop_, {}};
   Listener listener_{loop_};
   std::optional<Session> session_;
   std::unique_ptr<VhostClient> client_;
@@ -210,6 +213,33 @@ TEST_F(SessionTest, NextSessionRepeatsExactlyTheUnansweredRequests) {
   EXPECT_THAT(wait_for_successes(3), testing::ElementsAre(3, 2, 4));
   ASSERT_TRUE(client.stop());
   EXPECT_EQ(on_server([&] { return disk_.writes; }), 5);
+}
+
+TEST_F(SessionTest, AStopWaitsForTheRequestsThatTheLastSessionLeft) {
+  on_server([&] { disk_.hold_from(0); });
+  VhostClient& client = connect();
+  client.submit(write_of(0));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  on_server([&] { session_->leave(), disk_.failure = Code::fenced, disk_.release(); });
+  wait_until([&] { return !session_; });
+  on_server([&] { disk_.failure.reset(), disk_.claimable = false; });
+  ASSERT_TRUE(client.reconnect());
+  on_server([&] { loop_.schedule(50ms, [&] { disk_.claimable = true; }); });
+  ASSERT_TRUE(client.stop());
+  EXPECT_EQ(client.collect().size(), 1);
+  wait_until([&] { return disk_.claimable; });
+}
+
+TEST_F(SessionTest, WaitsForTheRestOfAMessage) {
+  VhostClient& client = connect();
+  const MessageHeader header{.verb = Verb::set_owner, .payload_bytes = 1};
+  for (uint8_t byte : std::bit_cast<std::array<uint8_t, sizeof header>>(header)) {
+    ASSERT_EQ(write(client.socket(), &byte, 1), 1);
+    EXPECT_EQ(client.perform(read_of(0)), good);
+  }
+  ASSERT_EQ(write(client.socket(), "", 1), 1);
+  EXPECT_TRUE(client.config());
 }
 
 TEST_F(SessionTest, RingsAreSettledOnlyWhenEveryRequestWasAnswered) {
