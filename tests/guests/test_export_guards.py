@@ -20,6 +20,7 @@ UNIT_TESTS = {
     "half_answered_request_is_not_repeated": ("InflightTable.*", "table->recover(shown, 8)"),
     "inflight_requests_are_recovered": ("*NextSessionRepeats*", "wait_for_successes(3)"),
     "paused_guest_keeps_lease": ("*OnlyAStopWithTheDirtyLogOn*", "disk_.claimed"),
+    "repeats_come_before_a_stop": ("*AStopWaitsForTheRequests*", "client.collect().size()"),
     "request_is_within_disk": ("*RefusesRequestsOutsideTheDisk", "offset <= size()"),
     "shrunk_memory_is_replaced": ("*SurvivesMemoryThatShrinks*", "SIGBUS"),
     "unanswered_request_unsettles_ring": ("*RingsAreSettledOnly*", "state_at_claim()"),
@@ -28,6 +29,7 @@ UNIT_TESTS = {
 }
 
 GUEST_TESTS = {
+    "cut_off_settling_is_finished": "test_the_daemon_dies_within_a_hand_over and flushed",
     "export_checks_history": "test_an_idle_export_does_not_attach",
     "exports_are_adopted": "test_a_peer_that_keeps_asking",
     "hand_over_excuses_only_its_own_target": "has_handed_over_to_a_second and vhost",

@@ -62,7 +62,7 @@ def dying_at_every(call, hosts, directory):
         host.kill_daemon().start()
 
 
-@pytest.mark.parametrize("call", ["sendmmsg", "recvmmsg"], ids=["unanswered", "answered"])
+@pytest.mark.parametrize("call", ["sendmmsg", "recvmmsg"], ids=["before_the_answer", "after_the_answer"])
 def test_daemons_die_at_every_message_of_a_migration(make_fleet, tmp_path, call):
     fleet = make_fleet(stale_window="15s")
     source = loaded_guest(fleet)
@@ -74,8 +74,8 @@ def test_daemons_die_at_every_message_of_a_migration(make_fleet, tmp_path, call)
     target.wait_for_progress().finish_load()
 
 
-@pytest.mark.parametrize("round_trips", [0, 2, 4])
-def test_the_daemon_dies_within_a_hand_over(make_fleet, round_trips):
+@pytest.mark.parametrize("step", [0, 1, 2], ids=["flushed", "noted", "released"])
+def test_the_daemon_dies_within_a_hand_over(make_fleet, step):
     fleet = make_fleet(stale_window="15s")
     fleet.create_image(VHOST)
     source = fleet.wake(fleet.lab.hosts[0], VHOST)
@@ -83,17 +83,21 @@ def test_the_daemon_dies_within_a_hand_over(make_fleet, round_trips):
     source.run(READ)
     source.qmp("stop")  # so that its target needs the note that the hand-over leaves
     source.qmp("cont")
-    source.run("echo before | dd of=/dev/vda bs=512 conv=sync oflag=direct")
+    source.run("echo before | dd of=/dev/vda bs=512 conv=sync,fsync oflag=direct")
     records = list((source.host.run_directory / "exports").glob("*.json"))
     record, = (path for path in records if json.loads(path.read_text())["socket"] == str(source.socket))
-    fleet.lab.san.fault("delay", host="h0", by="20ms")
+    san = fleet.lab.san
+    stall = san.fault("stall", host="h0", op="compare_and_write")
     source.begin_migration(target)
-    deadline = time.monotonic() + 60
-    while not json.loads(record.read_text())["write_count"]:  # wait_until() looks too seldom
-        assert time.monotonic() < deadline
-        time.sleep(0.001)
-    time.sleep(0.02 * round_trips)
-    source.host.kill_daemon().start()
+    wait_until(lambda: json.loads(record.read_text())["write_count"], "the hand-over")
+    for _ in range(step):
+        time.sleep(0.1)  # or only a heartbeat might be held
+        for held in san.wait_until_held():
+            san.release(held["command"])
+    source.host.kill_daemon()
+    san.fault("drop", host="h0")
+    san.clear(stall)
+    source.host.start()
     target.wait_for_migration("completed")
     assert target.attempt(f"{READ} && grep -q before /block")[0] == 0
 

@@ -229,7 +229,7 @@ def test_a_guest_that_is_resumed_while_it_reconnects_keeps_its_image(make_fleet)
     evict_and_rejoin(lab)
     wait_until_stopped(machine)
     machine.process.send_signal(signal.SIGSTOP)
-    host.kill_daemon(RESTART).start()
+    host.restart()  # without its keeper, or QEMU would have no need to reconnect
     lease = lab.json("inspect", lab.url, "lease", "/disk")["records"][0]["sector"]
     stall = lab.san.fault("stall", host=host.name, op="read", sectors=f"{lease}+1", count=1)
     machine.process.send_signal(signal.SIGCONT)

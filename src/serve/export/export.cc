@@ -23,7 +23,7 @@ Task<Status> Export::start(Origin origin) {
   CO_TRY(listen());
   if (origin == Origin::earlier_daemon) {
     co_await disk_.restore();
-    if (guard("connections_are_inherited")) inherit_session();
+    inherit_session();
   } else {
     CO_TRY(co_await disk_.create());
   }

@@ -110,7 +110,7 @@ Task<Status> Session::converse() {
 
 Task<Status> Session::deal_with(Message& message) {
   Receipts& receipts = kept_->receipts();
-  if (!receipts.is_answered_but_not_taken() || !guard("answered_message_is_not_repeated")) {
+  if (!receipts.is_answered_but_not_taken()) {
     receipts.clear();
     CO_ASSIGN(Message copy, message.duplicate());
     CO_ASSIGN(Reply reply, co_await handle(copy));
