@@ -38,6 +38,16 @@ Result<std::optional<JournalPage>> decode_journal_page(std::span<const uint8_t> 
   return fail(has_unknown_change(bytes) ? newer_record(JournalPage::title, address) : page.error());
 }
 
+JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& geometry,
+                                   Incarnation owner, Sequence sequence) {
+  for (int copy : {0, 1}) {
+    if (copy == 1 && !guard("journal_has_a_second_copy")) break;
+    auto page = decode_journal_page(copies[copy], geometry, owner, sequence);
+    if (!page || *page) return {std::move(page), copy};
+  }
+  return {.page = std::nullopt, .is_unknown = copies[0].empty() || copies[1].empty()};
+}
+
 bool JournalRecord::is_valid(const Geometry& geometry) const {
   if (file.value >= geometry.files || logical >= logical_end) return false;
   switch (change) {
@@ -75,15 +85,13 @@ uint32_t JournalScan::pages_wanted() const {
   return geometry_.journal_run(next_, std::min(end - std::min(next_, end), pages_per_read));
 }
 
-Status JournalScan::take(const std::array<std::span<const uint8_t>, 2>& copies) {
+Status JournalScan::take(const JournalCopies& copies) {
   const Sequence sequence = std::exchange(next_, next_ + 1);
-  ASSIGN(auto page, decode_journal_page(copies[0], geometry_, owner_, sequence));
-  if (!page && guard("journal_has_a_second_copy")) {
-    ASSIGN(page, decode_journal_page(copies[1], geometry_, owner_, sequence));
-  }
+  JournalLookup found = look_up_journal_page(copies, geometry_, owner_, sequence);
+  ASSIGN(const auto page, std::move(found.page));
   if (!page) {
     // Not knowing is not the same as a gap: the records might be there.
-    if (!gap_ && (copies[0].empty() || copies[1].empty())) {
+    if (!gap_ && found.is_unknown) {
       return fail(Code::io, "the array cannot read the end of the journal");
     }
     gap_ = gap_.value_or(sequence);

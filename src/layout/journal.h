@@ -73,6 +73,20 @@ Result<std::optional<JournalPage>> decode_journal_page(std::span<const uint8_t> 
                                                        const Geometry& geometry, Incarnation owner,
                                                        Sequence sequence);
 
+// Every page is written twice. An empty span stands for a copy that could not be read.
+using JournalCopies = std::array<std::span<const uint8_t>, 2>;
+
+struct JournalLookup {
+  Result<std::optional<JournalPage>> page;  // as from decode_journal_page()
+  int copy = 0;                             // that gave the page or the error
+  bool is_unknown = false;  // no page was found, but it might be in a copy that could not be read
+};
+
+// The two-copy rule: the first copy that is that very page decides, and a page is absent only if
+// both were read and neither is.
+JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& geometry,
+                                   Incarnation owner, Sequence sequence);
+
 struct SequencedRecord {
   Sequence sequence;
   JournalRecord record;
@@ -85,9 +99,8 @@ class JournalScan {
       : geometry_(geometry), owner_(owner), tail_(tail), next_(tail), last_seen_(tail) {}
 
   Sequence next() const { return next_; }
-  uint32_t pages_wanted() const;  // from next() on, in a row; 0 when it is done
-  // Both copies of the page at next(). An empty span stands for one that could not be read.
-  Status take(const std::array<std::span<const uint8_t>, 2>& copies);
+  uint32_t pages_wanted() const;             // from next() on, in a row; 0 when it is done
+  Status take(const JournalCopies& copies);  // of the page at next()
 
   std::vector<SequencedRecord>& records() { return records_; }
 

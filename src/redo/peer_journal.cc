@@ -19,41 +19,53 @@ bool changes(const JournalRecord& record, ByteRange bytes) {
   return bytes.overlaps({first, first + blocks * block_bytes - 1});
 }
 
+Task<Result<Bytes>> read_pages(Session& session, Incarnation writer, Sequence first, uint32_t count,
+                               int copy) {
+  return session.read_table(session.geometry().journal(writer.slot, first, copy),
+                            count * page_sectors, Lane::metadata);
+}
+
+std::span<const uint8_t> page_at(std::span<const uint8_t> run, uint32_t index) {
+  const auto bytes = run.subspan(index * page_bytes, page_bytes);
+  return is_unreadable(bytes) ? std::span<const uint8_t>() : bytes;
+}
+
 Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file, ByteRange bytes,
                            Sequence tail) {
   const Geometry& geometry = session.geometry();
   const uint32_t capacity = geometry.journal_capacity;
   Scanned scanned{.gap = tail};
   // One copy is enough, until it lacks a page. Then the other is asked, from there on.
-  int copy = 0, copies_lacking = 0;
-  bool was_unreadable = false;
-  for (uint32_t stride = first_read_pages; scanned.gap - tail < capacity && copies_lacking < 2;) {
+  int copy = 0;
+  for (uint32_t stride = first_read_pages; scanned.gap - tail < capacity;) {
     const uint32_t count = geometry.journal_run(scanned.gap, stride);
-    CO_ASSIGN(Bytes run,
-              co_await session.read_table(geometry.journal(writer.slot, scanned.gap, copy),
-                                          count * page_sectors, Lane::metadata));
+    CO_ASSIGN(const Bytes run, co_await read_pages(session, writer, scanned.gap, count, copy));
     stride = std::min(2 * stride, max_read_pages);
     for (uint32_t step = 0; step < count; ++step) {
-      const auto sectors = sector_at(run, step * page_sectors, page_sectors);
-      CO_ASSIGN(const auto page, decode_journal_page(sectors, geometry, writer, scanned.gap));
-      if (!page) {
-        was_unreadable = is_unreadable(sectors) || (copies_lacking > 0 && was_unreadable);
-        ++copies_lacking;
-        copy = 1 - copy;
-        stride = 1;
-        break;
+      JournalCopies copies{page_at(run, step), {}};
+      JournalLookup found = look_up_journal_page(copies, geometry, writer, scanned.gap);
+      if (found.is_unknown) {
+        CO_ASSIGN(const Bytes other,
+                  co_await read_pages(session, writer, scanned.gap, 1, 1 - copy));
+        copies[1] = page_at(other, 0);
+        found = look_up_journal_page(copies, geometry, writer, scanned.gap);
       }
-      copies_lacking = 0;
+      if (found.is_unknown) {
+        co_return fail(Code::io, "the array cannot read the journal of this file's writer");
+      }
+      CO_ASSIGN(const auto page, std::move(found.page));
+      if (!page) co_return scanned;
       ++scanned.gap;
       for (const JournalRecord& record : page->records) {
         if (record.file != file || !changes(record, bytes)) continue;
         scanned.found.end = scanned.gap;
         if (record.change == Change::resize) scanned.found.last_resize = record;
       }
+      if (found.copy == 0) continue;
+      copy = 1 - copy;
+      stride = 2;
+      break;
     }
-  }
-  if (copies_lacking == 2 && was_unreadable) {
-    co_return fail(Code::io, "the array cannot read the journal of this file's writer");
   }
   co_return scanned;
 }

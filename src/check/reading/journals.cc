@@ -45,20 +45,13 @@ Task<Result<JournalRun>> JournalRun::read(const Reader& reader, SlotIndex slot, 
   co_return run;
 }
 
-std::array<std::span<const uint8_t>, 2> JournalRun::copies(uint32_t page) const {
-  std::array<std::span<const uint8_t>, 2> copies;
+JournalCopies JournalRun::copies(uint32_t page) const {
+  JournalCopies copies;
   for (int copy : {0, 1}) {
     const auto bytes = std::span(bytes_[copy]).subspan(page * page_bytes, page_bytes);
     if (!is_unreadable(bytes)) copies[copy] = bytes;
   }
   return copies;
-}
-
-Result<std::optional<JournalPage>> JournalRun::page(uint32_t index, const Geometry& geometry,
-                                                    Incarnation host, Sequence sequence) const {
-  const auto both = copies(index);
-  auto first = decode_journal_page(both[0], geometry, host, sequence);
-  return !first || *first ? first : decode_journal_page(both[1], geometry, host, sequence);
 }
 
 Task<Status> Journals::begin() {
@@ -128,7 +121,8 @@ Task<Status> Journals::catch_up(SlotIndex slot) {
     CO_ASSIGN(const auto run, co_await JournalRun::read(reader_, slot, cursor.next, count));
     for (uint32_t index = 0; index < count; ++index) {
       // find_damage() reports a page that makes no sense.
-      const auto page = run.page(index, geometry, host, cursor.next).value_or(std::nullopt);
+      const auto page = look_up_journal_page(run.copies(index), geometry, host, cursor.next)
+                            .page.value_or(std::nullopt);
       if (!page && cursor.next >= tail) co_return ok();
       if (!page) {
         reached("check_missed_journal_records");

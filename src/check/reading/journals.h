@@ -26,10 +26,7 @@ class JournalRun {
   static Task<Result<JournalRun>> read(const Reader& reader, SlotIndex slot, Sequence first,
                                        uint32_t pages);
 
-  std::array<std::span<const uint8_t>, 2> copies(uint32_t page) const;  // empty if unreadable
-  // decode_journal_page(), from either copy.
-  Result<std::optional<JournalPage>> page(uint32_t index, const Geometry& geometry,
-                                          Incarnation host, Sequence sequence) const;
+  JournalCopies copies(uint32_t page) const;
 
  private:
   std::array<Bytes, 2> bytes_;

@@ -1,6 +1,7 @@
 #include "check/views/inspect.h"
 
 #include <charconv>
+#include "check/reading/journals.h"
 
 #include "check/reading/catalog.h"
 #include "check/reading/maps.h"
@@ -64,18 +65,12 @@ Task<Result<Places>> journal_places(const Reader& reader, Incarnation host, Sequ
   const Geometry& geometry = reader.geometry();
   Places places;
   for (uint32_t step = 0; step < geometry.journal_capacity; ++step) {
-    const Sector address = geometry.journal(host.slot, tail + step);
-    const size_t before = places.size();
-    for (int copy = 0; copy < 2 && places.size() == before; ++copy) {
-      const Sector sector = geometry.journal(host.slot, tail + step, copy);
-      Bytes bytes(page_bytes);
-      CO_TRY(co_await read_sectors(reader.device(), sector, bytes));
-      auto envelope = open_envelope(bytes);
-      if (envelope && envelope->stamp == Stamp{tail.value + step, host}) {
-        places.push_back({JournalPage::magic, sector, address});
-      }
-    }
-    if (places.size() == before) break;
+    const Sequence sequence = tail + step;
+    CO_ASSIGN(const auto run, co_await JournalRun::read(reader, host.slot, sequence, 1));
+    const JournalLookup found = look_up_journal_page(run.copies(0), geometry, host, sequence);
+    if (found.page && !*found.page) break;  // one that makes no sense is shown too
+    places.push_back({JournalPage::magic, geometry.journal(host.slot, sequence, found.copy),
+                      geometry.journal(host.slot, sequence)});
   }
   co_return places;
 }
