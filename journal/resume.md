@@ -79,7 +79,7 @@ or an empty resend, passed for proof. The simulation showed a guest going on wit
 | an export that died of a flush is never resumed | it leaves the mount's guests, and neighbours whose writes the same flush covered |
 | every failed flush breaks the lineage | the next life of the host usually sends the writes again, and that is proof |
 | read back with FUA | it trusts the array at the very point where it has just failed |
-| **the device notes, beside the saved writes, what would still make up for it** | chosen: one word, `Remedy`, stored before anybody hears of the failure |
+| **the device notes, beside the saved writes, what would still make up for it** | chosen: one word, `Redress`, stored before anybody hears of the failure |
 
 A flush that failed for a *peer* is not known here. If the array drops this host's writes then, it has to tell every host
 ([the fault model](../docs/guarantees.md)), and a host that is away finds them missing only if reads no longer show them.

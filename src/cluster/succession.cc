@@ -91,7 +91,7 @@ Task<Status> Succession::inherit(Incarnation victim) {
 }
 
 Task<Status> Succession::send_saved_writes() {
-  if (memory_->writes.remedy() == Remedy::none) co_return fail(Code::io, "{}", flush_has_failed);
+  if (memory_->writes.redress() == Redress::none) co_return fail(Code::io, "{}", flush_has_failed);
   CO_ASSIGN(const std::vector<Piece> saved, memory_->writes.read());
   if (saved.empty() || !guard("inherited_writes_are_sent")) co_return ok();
   reached("inherited_writes_sent");
@@ -140,8 +140,8 @@ Task<> Succession::give_up_writes(const FindLosses& find_losses) {
   if (session_.is_fenced()) co_return;  // the next life compares them
   if (!lost) co_return break_lineage(lost.error().message);
   // Only now, for a flush may also have failed during the comparison.
-  const Remedy enough = saved->empty() ? Remedy::resend : Remedy::compare;
-  if (memory_->writes.remedy() > enough && guard("failed_flush_is_not_compared_away")) {
+  const Redress enough = saved->empty() ? Redress::resend : Redress::compare;
+  if (memory_->writes.redress() > enough && guard("failed_flush_is_not_compared_away")) {
     co_return break_lineage(flush_has_failed);
   }
   break_lineage("a peer took it over", &*lost);

@@ -5,7 +5,7 @@
 // predecessor was told of is on the LUN. Either it left in order, or its successor has sent those
 // writes again and flushed. No notice from the array is needed, and none is asked for. After a
 // peer's takeover they are only compared with the LUN, and the Losses say where a resume is safe.
-// That will not do once the array has failed a flush of them: see Remedy.
+// That will not do once the array has failed a flush of them: see Redress.
 //
 // Invariants:
 // - The writes are sent only to the LUN that the will describes, and only by the recoverer that the

@@ -101,21 +101,23 @@ Result<std::vector<Piece>> SavedWrites::read() const {
 
 void SavedWrites::clear() {
   lasting_ends_.store(ends_ = {});
-  set_remedy(Remedy::compare);
+  set_redress(Redress::compare);
   memory_.shrink();
 }
 
 // One word needs no checksum against a kill, and is zero where an earlier version left it alone.
-std::atomic_ref<uint64_t> SavedWrites::remedy_word() const {
+std::atomic_ref<uint64_t> SavedWrites::redress_word() const {
   constexpr uint64_t offset = bytes_left_to_owner + Lasting<Ends>::bytes;
   static_assert(offset + sizeof(uint64_t) <= LastingMemory::always_backed_bytes);
   return std::atomic_ref(*reinterpret_cast<uint64_t*>(&memory_.bytes()[offset]));
 }
 
-Remedy SavedWrites::remedy() const { return std::min(Remedy{remedy_word().load()}, Remedy::none); }
+Redress SavedWrites::redress() const {
+  return std::min(Redress{redress_word().load()}, Redress::none);
+}
 
-void SavedWrites::set_remedy(Remedy remedy) {
-  if (remedy != this->remedy()) remedy_word().store(std::to_underlying(remedy));
+void SavedWrites::set_redress(Redress redress) {
+  if (redress != this->redress()) redress_word().store(std::to_underlying(redress));
 }
 
 std::optional<Piece> SavedWrites::add(Extent extent, Buffers data, Label label, bool is_in_doubt) {

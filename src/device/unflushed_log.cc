@@ -34,8 +34,8 @@ void UnflushedLog::note_doubt(Extent extent, Buffers data, Label label) {
 // The array's cache is shared, so this also counts against the predecessor's writes.
 void UnflushedLog::note_failed_flush(bool is_complete) {
   if (!saved_ || !(is_saving() || guard("successor_notes_failed_flushes"))) return;
-  const Remedy needed = is_complete || !is_saving() ? Remedy::resend : Remedy::none;
-  saved_->set_remedy(std::max(saved_->remedy(), needed));
+  const Redress needed = is_complete || !is_saving() ? Redress::resend : Redress::none;
+  saved_->set_redress(std::max(saved_->redress(), needed));
 }
 
 void UnflushedLog::note_flush(Mark covered) {
@@ -46,7 +46,7 @@ void UnflushedLog::note_flush(Mark covered) {
     entries_.pop_front();
   }
   if (saved_until && guard("flushed_writes_are_not_inherited")) saved_->forget_before(*saved_until);
-  if (is_saving() && saved_->remedy() == Remedy::resend) saved_->set_remedy(Remedy::compare);
+  if (is_saving() && saved_->redress() == Redress::resend) saved_->set_redress(Redress::compare);
 }
 
 bool UnflushedLog::touches(Extent extent) const {
