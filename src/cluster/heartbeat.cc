@@ -7,6 +7,13 @@
 namespace atsfs {
 namespace {
 
+Punctuality judge(bool succeeded, Duration lateness, Duration interval, Duration grace) {
+  if (lateness > grace / 3) return Punctuality::stalled;
+  return succeeded && lateness <= interval ? Punctuality::punctual : Punctuality::late;
+}
+
+}  // namespace
+
 SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallTime now) {
   return {.state = SlotState::live,
           .number = last.number + 1,
@@ -18,15 +25,9 @@ SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallT
           .bulletin = {.used_at_tail = last.bulletin.used,
                        .used = last.bulletin.used,
                        .tidying = last.sweep_due},
-          .version = identity.version};
+          .version = identity.version,
+          .is_joining = true};
 }
-
-Punctuality judge(bool succeeded, Duration lateness, Duration interval, Duration grace) {
-  if (lateness > grace / 3) return Punctuality::stalled;
-  return succeeded && lateness <= interval ? Punctuality::punctual : Punctuality::late;
-}
-
-}  // namespace
 
 Heartbeat::Heartbeat(Session& session, Registry& registry, std::function<void()> on_rewritten)
     : session_(session),
@@ -36,22 +37,26 @@ Heartbeat::Heartbeat(Session& session, Registry& registry, std::function<void()>
       beaten_(session.runtime()),
       ticked_(session.runtime()) {}
 
-Task<Result<bool>> Heartbeat::join(const HostIdentity& identity) {
+Task<Result<bool>> Heartbeat::join(const HostIdentity& identity, Incarnation kept) {
   Runtime& runtime = session_.runtime();
   CO_TRY(co_await registry_.refresh());
   for (const Peer& peer : registry_.peers()) {
-    if (!peer.intact || !peer.record.is_reusable()) continue;
+    if (kept ? peer.slot != kept.slot : !peer.intact || !peer.record.is_reusable()) continue;
     slot_ = std::make_unique<Claim<SlotRecord>>(session_, session_.geometry().slot(peer.slot),
                                                 Lane::control);
     Instant sent = runtime.now();
     CO_TRY(co_await slot_->load_and_update([&](SlotRecord& next) {
+      if (kept) {
+        if (next.number != kept.number || next.state != SlotState::live) return Decision::leave;
+        next.paths = session_.device().propose_paths();
+        return Decision::write;
+      }
       if (!next.is_reusable() || next.number == UINT32_MAX) return Decision::leave;
       // We won unseen, and have been taken over. With timed fencing only the slot can tell us.
       if (next.key == identity.key.value && next.state == SlotState::recovered) {
         return Decision::leave;
       }
       next = next_life(next, identity, runtime.wall_time());
-      next.is_joining = true;
       next.known_features = session_.known_features();
       next.paths = session_.device().propose_paths();
       return Decision::write;

@@ -16,13 +16,17 @@ struct HostIdentity {
   std::string version;
 };
 
+// What a joiner makes of a slot whose `last` incarnation has ended.
+SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallTime now);
+
 class Heartbeat {
  public:
   // `on_rewritten` is called when a change of ours is durable, and in the registry.
   Heartbeat(Session& session, Registry& registry, std::function<void()> on_rewritten);
 
   // Takes the lowest free slot, or else a rescue slot, and starts beating. False if there is none.
-  Task<Result<bool>> join(const HostIdentity& identity);
+  // If this host has `kept` a slot for itself, it takes only that.
+  Task<Result<bool>> join(const HostIdentity& identity, Incarnation kept);
   // Until this has returned, the slot only asks for its name.
   Task<Status> take_name();
   // Voids this incarnation's claims. Nothing of it may be in flight, or left to replay.

@@ -14,12 +14,13 @@ constexpr int ticks_before_telling_of_a_wait = 3;
 
 }  // namespace
 
-Membership::Membership(Session& session, LastingMemory* memory, Replay replay)
+Membership::Membership(Session& session, LastingMemory* memory, Replay replay, Estate estate)
     : session_(session),
       registry_(session),
       succession_(session, registry_, memory),
       heartbeat_(session, registry_, [this] { succession_.note_own_slot(); }),
-      takeovers_(session, registry_, heartbeat_, succession_, std::move(replay)) {}
+      takeovers_(session, registry_, heartbeat_, succession_, std::move(replay),
+                 std::move(estate)) {}
 
 bool Membership::is_predecessor(const Peer& peer) const {
   return peer.record.name == identity_.name && peer.record.key != identity_.key.value &&
@@ -33,8 +34,9 @@ Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
 
   // In a crowd, each slot that comes free may go to another joiner.
   const uint32_t attempts = spare_join_attempts + session_.geometry().slot_count();
+  Incarnation kept;
   for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
-    CO_ASSIGN(bool joined, co_await heartbeat_.join(identity_));
+    CO_ASSIGN(bool joined, co_await heartbeat_.join(identity_, std::exchange(kept, {})));
     if (!joined) {
       CO_TRY(co_await free_a_rescue_slot());
       continue;
@@ -57,11 +59,12 @@ Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
     reached("joined_through_rescue_slot");
     Status freed = co_await wait_for_host_slot();
     co_await takeovers_.stop();
+    kept = co_await takeovers_.pass_to_next_life();
     co_await succession_.say_farewell();
     CO_TRY(co_await heartbeat_.leave());
     session_.become({});
     session_.confirm_until(Instant::max());
-    CO_TRY(freed);
+    if (!kept) CO_TRY(freed);
   }
   co_return fail(registry_full());
 }
@@ -145,6 +148,7 @@ Task<Status> Membership::wait_for_host_slot() {
   const std::vector<Peer> at_first = registry_.peers();
   const Duration deadline = heartbeat_.healthy_time() + session_.patience();
   while (heartbeat_.healthy_time() < deadline) {
+    if (takeovers_.has_next_life()) co_return ok();
     bool all_beating = true;
     Incarnation silent;  // one slot is enough
     for (const Peer& peer : std::span(registry_.peers()).first(session_.geometry().host_slots)) {

@@ -7,7 +7,7 @@ namespace atsfs {
 
 class Membership {
  public:
-  Membership(Session& session, LastingMemory* memory, Replay replay);
+  Membership(Session& session, LastingMemory* memory, Replay replay, Estate estate);
 
   Registry& registry() { return registry_; }
   Heartbeat& heartbeat() { return heartbeat_; }

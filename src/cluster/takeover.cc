@@ -4,10 +4,13 @@
 
 #include "base/hooks.h"
 #include "cluster/events.h"
+#include "layout/file.h"
 
 namespace atsfs {
 namespace {
 
+constexpr uint32_t lives_per_mark = 255;
+static_assert(reader_mark(1) == reader_mark(1 + lives_per_mark));
 constexpr int rest_ticks = 3;
 constexpr int looks_while_waiting = 24;
 constexpr uint32_t successors_head_start_ticks = 2;
@@ -45,12 +48,13 @@ Task<Status> preempt(Session& session, SlotRecord victim) {
 }  // namespace
 
 Takeovers::Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat,
-                     Succession& succession, Replay replay)
+                     Succession& succession, Replay replay, Estate estate)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),
       succession_(succession),
       replay_(std::move(replay)),
+      estate_(std::move(estate)),
       finished_(session.runtime()),
       tasks_(session.runtime()) {
   registry_.on_need([this] { begin_what_is_due(); });
@@ -132,6 +136,7 @@ bool Takeovers::should_be_deposed(const Peer& peer) const {
 
 bool Takeovers::needs_us(const Peer& peer) const {
   if (peer.slot == session_.self().slot || active_.contains(peer.slot)) return false;
+  if (peer.is_live() && peer.incarnation() == next_life_) return false;
   auto rest = rest_until_.find(peer.slot);
   if (rest != rest_until_.end() && heartbeat_.healthy_time() < rest->second) return false;
   if (peer.record.state != SlotState::fencing)
@@ -288,24 +293,59 @@ Task<Status> Takeovers::wait_until_mute(Slot& slot, Incarnation victim) {
   co_return ok();
 }
 
+Task<Result<Replayed>> Takeovers::replay(Incarnation victim, Sequence tail, bool is_restart) {
+  if (is_restart && !guard("claims_pass_after_the_replay")) co_await estate_.pass(victim, heir());
+  CO_ASSIGN(const Replayed replayed, co_await replay_(victim, tail));
+  if (is_restart) co_await estate_.pass(victim, heir());
+  co_return replayed;
+}
+
+// With timed fencing nothing would stop this life if a peer took the next one over.
+bool Takeovers::should_keep_slot(const SlotRecord& victim) const {
+  return heir().slot.value >= session_.geometry().host_slots && !estate_.is_empty &&
+         !session_.superblock().timed_fencing && victim.number < UINT32_MAX - lives_per_mark &&
+         guard("restart_keeps_the_last_slot");
+}
+
+// Its number gives it the same reader's mark as its predecessor.
+SlotRecord Takeovers::next_life_in(const SlotRecord& recovered) const {
+  const SlotRecord& own = registry_.peer(session_.self().slot).record;
+  SlotRecord next = next_life(recovered, {own.name, own.machine_id, Key{own.key}, own.version},
+                              session_.runtime().wall_time());
+  if (guard("kept_slot_keeps_its_readers")) next.number = recovered.number + lives_per_mark;
+  next.known_features = own.known_features;
+  next.paths = own.paths;
+  return next;
+}
+
+Task<Incarnation> Takeovers::pass_to_next_life() {
+  if (next_life_) co_await estate_.pass(session_.self(), next_life_);
+  co_return std::exchange(next_life_, {});
+}
+
 Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   ATSFS_ASSERT(slot->drained);
   const Incarnation self = session_.self();
   const bool has_journal = victim.slot.value < session_.geometry().host_slots;
-  if (slot->reason == TakeoverReason::restarted || !guard("only_a_restart_inherits")) {
-    CO_TRY(co_await succession_.inherit(victim));
+  const bool is_restart = slot->reason == TakeoverReason::restarted;
+  Semaphore::Permit turn;
+  if (is_restart && self.slot.value >= session_.geometry().host_slots) {
+    turn = co_await inheriting_.acquire();
   }
+  if (is_restart || !guard("only_a_restart_inherits")) CO_TRY(co_await succession_.inherit(victim));
   Replayed replayed;
   if (has_journal) {
     const uint64_t writes = session_.recovery_writes();
     Result<Replayed> outcome =
-        co_await session_.recallable(replay_(victim, slot->bulletin.journal_tail, slot->reason));
+        co_await session_.recallable(replay(victim, slot->bulletin.journal_tail, is_restart));
     // We are about to yield, and a write that is not flushed may be sent again at any time.
     if (!outcome && session_.recovery_writes() != writes && guard("yield_is_flushed")) {
       CO_TRY(co_await session_.barrier(Lane::recovery));
     }
     CO_ASSIGN(replayed, std::move(outcome));
     CO_TRY(co_await wait_until_mute(slot, victim));
+  } else if (is_restart && guard("rescue_slot_passes_its_claims_on")) {
+    co_await estate_.pass(victim, heir());
   }
   EventRecord event{.victim = victim,
                     .recoverer = self,
@@ -326,8 +366,14 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
     next.state = SlotState::recovered;
     next.sweep_due = has_journal;
     next.bulletin = {.used_at_tail = used, .used = used};
+    if (is_restart && has_journal && should_keep_slot(next)) next = next_life_in(next);
     return Decision::write;
   })));
+  if (self && slot->state == SlotState::live && slot->key == registry_.peer(self.slot).record.key) {
+    reached("restart_kept_its_slot");
+    next_life_ = {victim.slot, slot->number};
+    registry_.note(victim.slot, slot.record(), slot.version());
+  }
   ++completed_;
   spdlog::info("took over from {} in {}, replaying {} records", event.victim_name,
                format_duration(event.took), event.records_replayed);

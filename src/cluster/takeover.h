@@ -24,13 +24,19 @@ struct Replayed {
   uint64_t records = 0;
   int64_t used_change = 0;
 };
-using Replay =
-    std::function<Task<Result<Replayed>>(Incarnation victim, Sequence tail, TakeoverReason)>;
+using Replay = std::function<Task<Result<Replayed>>(Incarnation victim, Sequence tail)>;
+
+// What this host's last daemon had open. volume/adoption.h has the rules.
+struct Estate {
+  bool is_empty = true;
+  // From one life of this host to a later one, of which either may be in a rescue slot.
+  std::function<Task<>(Incarnation from, Incarnation to)> pass;
+};
 
 class Takeovers {
  public:
   Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat, Succession& succession,
-            Replay replay);
+            Replay replay, Estate estate);
 
   // Looks at the slots after every tick and every need, until stop().
   void start();
@@ -39,6 +45,12 @@ class Takeovers {
   // Takes the takeover of `victim` as far as this host may. For the reason `stale`, only if its
   // slot has not changed since the registry saw it.
   Task<Status> advance(Incarnation victim, TakeoverReason reason);
+
+  // A host in a rescue slot does not free its predecessor's slot, but puts its own next life there,
+  // since the readers' marks can go nowhere else. This passes the rest of the estate to that life,
+  // and returns it, or none. Only after stop().
+  Task<Incarnation> pass_to_next_life();
+  bool has_next_life() const { return bool(next_life_); }
 
   uint64_t completed() const { return completed_; }
 
@@ -66,6 +78,10 @@ class Takeovers {
   Task<> shut_out(SlotRecord victim, std::shared_ptr<std::optional<Status>> outcome);
   Task<Status> wait_until_mute(Slot& slot, Incarnation victim);
   Task<Status> recover(Slot& slot, Incarnation victim, Instant began);
+  Task<Result<Replayed>> replay(Incarnation victim, Sequence tail, bool is_restart);
+  Incarnation heir() const { return next_life_ ? next_life_ : session_.self(); }
+  bool should_keep_slot(const SlotRecord& victim) const;
+  SlotRecord next_life_in(const SlotRecord& recovered) const;
 
   Session& session_;
   Registry& registry_;
@@ -73,6 +89,9 @@ class Takeovers {
   Succession& succession_;
   Progress progress_{session_, registry_, heartbeat_};
   Replay replay_;
+  Estate estate_;
+  Semaphore inheriting_{session_.runtime()};  // so that the heir stays the same during a recovery
+  Incarnation next_life_;
   bool stopping_ = false;
   std::set<SlotIndex> active_;
   std::map<SlotIndex, Duration> rest_until_;  // after a failure, so that another host gets a turn

@@ -198,6 +198,13 @@ Task<Status> Custody::adopt() {
   co_return usability();
 }
 
+Task<Status> Custody::drop_stray_mark() {
+  auto step = co_await steps_.acquire();
+  if (lease_.is_reader()) co_return ok();
+  if (lease_.is_held()) co_return fail(Code::not_ready, "the file is being written; try again");
+  co_return co_await lease_.end_doubt();
+}
+
 // Follows the winning of a lease with no wait between. A failure becomes the condition.
 Task<> Custody::load(Condition if_unlinked) {
   move_to(loading);

@@ -45,6 +45,8 @@ class Custody {
   Task<Result<bool>> create(std::span<const uint8_t> lease_bytes);
   // Takes up the lease that an earlier life has passed to this one, if any.
   Task<Status> adopt();
+  // Takes this host's mark out of the record, unless it is a reader.
+  Task<Status> drop_stray_mark();
   // Gives up what nobody needs. A release that is due has begun by its first wait.
   Task<Status> settle();
   // It has that to do, and is not doing it.

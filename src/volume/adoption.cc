@@ -15,40 +15,39 @@ uint64_t carried_deadline(uint64_t deadline, const SlotRecord& from, const SlotR
 }
 
 // A background lease is left to lapse: the sweep finds its work.
-Task<Status> pass_lease(ImageContext& context, FileId file, Incarnation from) {
-  const Incarnation self = context.session.self();
+Task<Status> pass_lease(ImageContext& context, FileId file, Incarnation from, Incarnation to) {
+  const bool have_marks = std::max(from.slot, to.slot).value < context.geometry().host_slots;
   Claim<LeaseRecord> lease(context.session, context.geometry().lease(file.index), Lane::recovery);
   co_return co_await lease.load_and_update([&](LeaseRecord& next) {
     if (!is_generation(next, file)) return Decision::leave;
     const bool writes = next.writer == from && !next.background && guard("writer_is_adopted");
-    const bool reads =
-        next.readers[from.slot.value] == reader_mark(from.number) && guard("reader_is_adopted");
+    const bool reads = have_marks && next.readers[from.slot.value] == reader_mark(from.number) &&
+                       guard("reader_is_adopted");
     const bool is_named = next.successor == from && guard("handoff_name_is_adopted");
-    if (writes) next.writer = self;
+    if (writes) next.writer = to;
     if (reads) {
       next.readers[from.slot.value] = 0;
-      next.readers[self.slot.value] = reader_mark(self.number);
+      next.readers[to.slot.value] = reader_mark(to.number);
     }
     if (is_named) {
-      next.successor = self;
+      next.successor = to;
       next.successor_deadline =
           carried_deadline(next.successor_deadline, context.registry.peer(from.slot).record,
-                           context.registry.peer(self.slot).record);
+                           context.registry.peer(to.slot).record);
     }
     return writes || reads || is_named ? Decision::write : Decision::leave;
   });
 }
 
-Task<Status> pass_locks(Session& session, FileId file, Incarnation from) {
-  const Incarnation self = session.self();
+Task<Status> pass_locks(Session& session, FileId file, Incarnation from, Incarnation to) {
   Claim<LockRecord> record(session, session.geometry().directory(file.index), Lane::recovery);
   co_return co_await record.load_and_update([&](LockRecord& next) {
     const auto place = std::ranges::find(next.hosts, from);
     if (next.generation != file.generation || place == next.hosts.end() ||
-        std::ranges::count(next.hosts, self) > 0 || !guard("locks_are_adopted")) {
+        std::ranges::count(next.hosts, to) > 0 || !guard("locks_are_adopted")) {
       return Decision::leave;
     }
-    *place = self;
+    *place = to;
     return Decision::write;
   });
 }
@@ -83,15 +82,14 @@ Adoption::Adoption(ImageContext& context, Images& images, Locks& locks, Director
   }
 }
 
-Task<> Adoption::pass_claims_of(Incarnation predecessor) {
-  // A rescue slot can hold no claim.
-  if (has_joined_ || session_.self().slot.value >= context_.geometry().host_slots) co_return;
+Task<> Adoption::pass_claims(Incarnation from, Incarnation to) {
+  if (has_joined_) co_return;
   const auto entry = passing_.enter();
   TaskGroup group(session_.runtime());
   for (const auto& [file, heirloom] : heirlooms_) {
     co_await group.wait_until_fewer_than(parallel_claims);
-    group.spawn(pass_lease(context_, file, predecessor));
-    if (heirloom.locks) group.spawn(pass_locks(session_, file, predecessor));
+    group.spawn(pass_lease(context_, file, from, to));
+    if (heirloom.locks) group.spawn(pass_locks(session_, file, from, to));
   }
   if (const Status passed = co_await group.join(); !passed) {
     spdlog::warn("cannot adopt all that the last mount held: {}", passed.error().message);

@@ -23,7 +23,8 @@ class Adoption {
            std::span<const Bequest> estate);
 
   // While joining, after the replay of an earlier life. A claim that cannot be passed lapses.
-  Task<> pass_claims_of(Incarnation predecessor);
+  // A rescue slot holds them only in passing, and has no place for a reader's mark.
+  Task<> pass_claims(Incarnation from, Incarnation to);
   // After joining, and before the journal starts. Returns the sequence at which it must.
   Task<Sequence> take_up();
   Adopted find(FileId file) const;

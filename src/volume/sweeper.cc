@@ -11,8 +11,8 @@ constexpr Duration routine_period = 10min;
 
 }  // namespace
 
-Sweeper::Sweeper(ImageContext& context, Directories& directories)
-    : context_(context), session_(context.session), directories_(directories) {}
+Sweeper::Sweeper(ImageContext& context, Images& images, Directories& directories)
+    : context_(context), session_(context.session), images_(images), directories_(directories) {}
 
 void Sweeper::start() { session_.background().spawn(run(context_.heartbeat.inherited_sweep())); }
 
@@ -77,6 +77,8 @@ Task<Result<bool>> Sweeper::find_work() {
         Status settled = co_await directories_.settle(inode.parent, inode.name);
         complete &= settled.has_value();
       }
+      const Status dropped = co_await drop_stray_mark({first + step, lease.generation}, lease);
+      complete &= dropped.has_value();
       if (!context_.registry.has_ended(lease.writer)) continue;
       if (!inode.linked || lease.tidy_due || lease.writer) {
         context_.tidy_queue.add({first + step, lease.generation});
@@ -85,6 +87,17 @@ Task<Result<bool>> Sweeper::find_work() {
   }
   CO_TRY(session_.alive());
   co_return complete;
+}
+
+// A life that has its predecessor's mark also has it on files that it never adopted.
+Task<Status> Sweeper::drop_stray_mark(FileId file, const LeaseRecord& lease) {
+  const Incarnation self = session_.self();
+  if (lease.readers[self.slot.value] != reader_mark(self.number) ||
+      !guard("sweep_drops_stray_marks")) {
+    co_return ok();
+  }
+  const std::shared_ptr<Image> image = images_.get(file);
+  co_return co_await image->custody().drop_stray_mark();
 }
 
 Task<Status> Sweeper::clear_flag(Incarnation ended) {

@@ -9,7 +9,7 @@ namespace atsfs {
 
 class Sweeper {
  public:
-  Sweeper(ImageContext& context, Directories& directories);
+  Sweeper(ImageContext& context, Images& images, Directories& directories);
   void start();
   // The last sweep missed something, and is to be repeated.
   bool is_unfinished() const { return unfinished_; }
@@ -19,10 +19,12 @@ class Sweeper {
   // False if some records could not be read, or names settled.
   Task<Result<bool>> sweep();
   Task<Result<bool>> find_work();
+  Task<Status> drop_stray_mark(FileId file, const LeaseRecord& lease);
   Task<Status> clear_flag(Incarnation ended);
 
   ImageContext& context_;
   Session& session_;
+  Images& images_;
   Directories& directories_;
   bool unfinished_ = false;
 };

@@ -29,16 +29,18 @@ constexpr Duration tidying_before_unmount = 3s;
 struct Volume::Parts {
   Parts(Runtime& runtime, Device& device, VolumeDescription volume, const MountOptions& options)
       : session(runtime, device, std::move(volume), options.known_features),
-        membership(session, options.memory,
-                   [this](Incarnation victim, Sequence tail, TakeoverReason reason) {
-                     return recover(victim, tail, reason);
-                   }),
+        membership(
+            session, options.memory,
+            [this](Incarnation victim, Sequence tail) {
+              return replay_journal(session, victim, tail);
+            },
+            {options.estate.empty(),
+             [this](Incarnation from, Incarnation to) { return adoption.pass_claims(from, to); }}),
         pool(session, registry, heartbeat, regions, options.pool_blocks),
         context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)},
         adoption(context, images, locks, directories, options.estate) {}
 
   std::shared_ptr<Image> image_for(const Token& token);
-  Task<Result<Replayed>> recover(Incarnation victim, Sequence tail, TakeoverReason reason);
   Task<Status> join(HostIdentity identity);
   Task<> watch_superblock();
   Task<Status> give_everything_back();
@@ -57,7 +59,7 @@ struct Volume::Parts {
   FileAttributes attributes{context, images};
   Directories directories{context, images, attributes};
   Adoption adoption;
-  Sweeper sweeper{context, directories};
+  Sweeper sweeper{context, images, directories};
   Checkpointer checkpointer{context, images, regions};
   Signal never{session.runtime()};
 };
@@ -66,16 +68,6 @@ struct Volume::Parts {
 std::shared_ptr<Image> Volume::Parts::image_for(const Token& token) {
   const bool is_in_range = token.file.index.value < session.geometry().files;
   return images.get(is_in_range ? token.file : FileId{});
-}
-
-Task<Result<Replayed>> Volume::Parts::recover(Incarnation victim, Sequence tail,
-                                              TakeoverReason reason) {
-  const bool is_restart = reason == TakeoverReason::restarted;
-  if (is_restart && !guard("claims_pass_after_the_replay"))
-    co_await adoption.pass_claims_of(victim);
-  CO_ASSIGN(const Replayed replayed, co_await replay_journal(session, victim, tail));
-  if (is_restart) co_await adoption.pass_claims_of(victim);
-  co_return replayed;
 }
 
 Task<Status> Volume::Parts::join(HostIdentity identity) {

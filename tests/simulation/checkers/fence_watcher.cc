@@ -1,7 +1,5 @@
 #include "tests/simulation/checkers/fence_watcher.h"
 
-#include <set>
-
 #include "layout/superblock.h"
 #include "tests/simulation/checkers/trace.h"
 
@@ -44,6 +42,14 @@ void FenceWatcher::observe_tool(const san::CommandView& command) {
     array_.peek(address, now);
     const auto found = decode<SlotRecord>(now, geometry_, address);
     return !found || found->record.state != SlotState::live;
+  });
+  std::erase_if(occupants_, [&](const auto& entry) {
+    const Sector address = geometry_.slot(entry.first);
+    if (!command.ranges.front().overlaps({address.value, 1})) return false;
+    SectorBytes now;
+    array_.peek(address, now);
+    const auto found = decode<SlotRecord>(now, geometry_, address);
+    return found && found->record.is_reusable();
   });
 }
 
@@ -95,6 +101,13 @@ void FenceWatcher::require_a_need(Incarnation victim, const Fate& recoverer) con
           format_duration(now - silent.last_beat));
 }
 
+void FenceWatcher::vacate(SlotIndex index) {
+  const auto left = occupants_.extract(index);
+  if (!left) return;
+  left.mapped()->has_slot = std::ranges::any_of(
+      occupants_, [&](const auto& other) { return other.second == left.mapped(); });
+}
+
 void FenceWatcher::observe_slot(const SlotWrite& write) {
   const auto& [index, sender, bytes] = write;
   Fate& writer = *sender;
@@ -107,31 +120,46 @@ void FenceWatcher::observe_slot(const SlotWrite& write) {
   auto [entry, is_new] = owners_.emplace(Incarnation{index, slot.number}, &writer);
   Fate& owner = *entry->second;
   if (is_new) trace("{} is incarnation {}.{}", writer.name, index, slot.number);
+  auto reach = [&](Fate& life, Moment& moment, const char* what) {
+    if (moment.has_come()) return;
+    moment = timeline_.now();
+    trace("{} is {} by {}", life.name, what, writer.name);
+  };
+  // A restart can end a recovery by taking the slot, and then has its rescue slot too for a while.
+  if (const auto last = occupants_.find(index); is_new && last != occupants_.end()) {
+    Fate& predecessor = *last->second;
+    const auto job = recoverers_.find(index);
+    require(predecessor.shut_out.has_come() && job != recoverers_.end() && job->second &&
+                owners_.at(job->second) == &writer,
+            "P3", "{} took the slot of {} without recovering it", writer.name, predecessor.name);
+    recoverers_.erase(job);
+    reach(predecessor, predecessor.recovered, "recovered");
+    vacate(index);
+  }
   if (slot.state == SlotState::live) {
-    require(&owner == &writer && !owner.deposed.has_come(), "P3",
+    const bool has_lost_another =
+        !is_new && occupants_.contains(index) && !deposed_.contains(entry->first);
+    require(&owner == &writer && (!owner.deposed.has_come() || has_lost_another), "P3",
             "{} kept the slot of {} alive without owning it", writer.name, owner.name);
     owner.has_slot = true;
+    occupants_[index] = &owner;
     return;
   }
   if (slot.state == SlotState::left) {
     // The mark of a sweep may be cleared by others, later.
-    if (&owner == &writer) owner.has_slot = false;
+    if (&owner == &writer) vacate(index);
     return;
   }
-  auto reach = [&](Moment& moment, const char* what) {
-    if (moment.has_come()) return;
-    moment = timeline_.now();
-    trace("{} is {} by {}", owner.name, what, writer.name);
-  };
   if (!owner.deposed.has_come() && slot.reason == TakeoverReason::stale) {
     require_a_need(entry->first, writer);
   }
   recoverers_[index] = slot.state == SlotState::fencing ? slot.recoverer : Incarnation{};
-  reach(owner.deposed, "deposed");
-  if (slot.drained || slot.state == SlotState::recovered) reach(owner.shut_out, "shut out");
+  deposed_.insert(entry->first);
+  reach(owner, owner.deposed, "deposed");
+  if (slot.drained || slot.state == SlotState::recovered) reach(owner, owner.shut_out, "shut out");
   if (slot.state == SlotState::recovered) {
-    reach(owner.recovered, "recovered");
-    owner.has_slot = false;
+    reach(owner, owner.recovered, "recovered");
+    vacate(index);
   }
 }
 

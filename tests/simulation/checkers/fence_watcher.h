@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "layout/slot.h"
 #include "san/model/array.h"
@@ -35,6 +36,7 @@ class FenceWatcher {
   };
 
   void observe_slot(const SlotWrite& write);
+  void vacate(SlotIndex index);
   void require_a_need(Incarnation victim, const Fate& recoverer) const;
   void observe_name(SlotIndex index, const SlotRecord& slot);
 
@@ -43,6 +45,8 @@ class FenceWatcher {
   const Geometry& geometry_;
   Timeline& timeline_;
   std::map<Incarnation, Fate*> owners_;
+  std::set<Incarnation> deposed_;
+  std::map<SlotIndex, Fate*> occupants_;  // live, or being fenced
   std::map<SlotIndex, std::string> live_names_;
   std::map<SlotIndex, Incarnation> recoverers_;  // of the takeovers that are under way
   std::vector<SlotWrite> unflushed_;

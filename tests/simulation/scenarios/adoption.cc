@@ -12,10 +12,11 @@ using san::Operation;
 constexpr size_t home = 0, peer = 1, third = 2;
 constexpr LockedRange alone{every_byte, true};
 
-// Enough slots for lives that are killed while they start.
-ClusterOptions roomy_cluster(uint64_t seed, size_t hosts) {
+constexpr uint32_t roomy = 8;  // enough slots for lives that are killed while they start
+
+ClusterOptions cluster_with_slots(uint64_t seed, size_t hosts, uint32_t slots) {
   ClusterOptions options = small_cluster(seed, hosts);
-  options.format.max_hosts = 8;
+  options.format.max_hosts = slots;
   options.array.login_attention = false;
   fit_array(options, 16);
   return options;
@@ -24,7 +25,8 @@ ClusterOptions roomy_cluster(uint64_t seed, size_t hosts) {
 // Host 0 has one file of each kind, with writes that no flush has covered.
 class Household : public Stage {
  public:
-  explicit Household(uint64_t seed, size_t hosts = 2) : Stage(roomy_cluster(seed, hosts)) {
+  explicit Household(uint64_t seed, size_t hosts = 2, uint32_t slots = roomy)
+      : Stage(cluster_with_slots(seed, hosts, slots)) {
     CheckedFile& image = create(home, "image");
     must(image.set_access(Access::exclusive));
     populate(image, 0, 2);
@@ -176,11 +178,11 @@ SCENARIO(a_restart_keeps_its_leases_and_locks) {
 }
 
 // The successor is killed at each of its steps, and its own successor at every ninth.
-SCENARIO(an_adoption_may_be_killed_at_any_step) {
+void kill_an_adoption_at_every_step(uint64_t seed, uint32_t slots) {
   bool was_mounting = true;
   for (uint64_t step = 0; was_mounting; ++step) {
     for (uint64_t second = (step + seed) % 9; second < 54; second += 9) {
-      Household stage(seed);
+      Household stage(seed, 2, slots);
       stage.begin_asking();
       stage.kill();
       was_mounting = kill_at_step(stage, step, second % 2 == 0);
@@ -190,6 +192,25 @@ SCENARIO(an_adoption_may_be_killed_at_any_step) {
       stage.end();
     }
   }
+}
+
+SCENARIO(an_adoption_may_be_killed_at_any_step) { kill_an_adoption_at_every_step(seed, roomy); }
+
+SCENARIO(an_adoption_with_every_slot_taken_may_be_killed_at_any_step) {
+  kill_an_adoption_at_every_step(seed, 2);
+}
+
+SCENARIO(a_restart_with_every_slot_taken_keeps_only_what_is_open) {
+  Household stage(seed, 2, 2);
+  stage.close(stage.create(home, "forgotten"));
+  stage.must(stage.open(home, "forgotten").set_access(Access::shared));
+  stage.begin_asking();
+  stage.kill();
+  stage.mount(home);
+  stage.cluster.run_for(stage.window() / 4);
+  stage.must(stage.open(peer, "forgotten").write(0, KiB), "P5");
+  stage.carry_on();
+  stage.end();
 }
 
 // The root says how far the first life's journal was applied, which is no measure for the second's.
