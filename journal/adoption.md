@@ -63,9 +63,18 @@ lease cost no command afterwards.
 
 **Added later.** The heir now also looks up each image's name, to finish a rename over it that the kill cut short. That makes 137.
 
+## When every host slot is taken
+
+The successor then starts in a rescue slot, and at first adopted nothing. A spare slot would not help the volumes that exist,
+and claims that named a future life would stand for ever if it never came. So writers and locks pass to the rescue slot. The CAW that ends the
+recovery puts the successor's next life straight into the slot, and they pass to that before the rescue slot is left.
+
+A lease has no place for a rescue slot's reader. So the next life's number is 255 higher, which gives it the same mark, and
+readers need no passing. Its first sweep removes the marks on files that it did not adopt. Nothing changes in the format.
+
 ## What is not adopted
 
 - Nothing, if a peer got to the recovery first. If unflushed writes may be lost, the claims are passed and then given back before the mount returns.
-- Nothing, if every host slot is taken. The successor then recovers from a rescue slot, which can own nothing.
+- Nothing, if every host slot is taken and the volume has timed fencing. A host would have two slots for a moment, and no key would stop it if it lost one.
 - A claim whose CAW the array refuses. It lapses as before, and the front end is told so.
 - A handoff's name for a target that has not yet opened the image: no list leads to that lease.

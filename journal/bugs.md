@@ -217,3 +217,4 @@
 | When needrestart restarted the unit together with iscsid or multipathd, the daemon stayed down until they were back, and after 20 s every guest ended | reading, then a real systemd | The unit is ordered after targets, not those services (keeper.md) |
 | `setxattr` and `removexattr` failed with `EIO` across a restart, if a peer changed the same sector meanwhile | the history checker | Records keep receipts for their earlier versions |
 | A `chmod` or `setxattr` whose reply was lost with its path was repeated over a peer's later one | the test for receipts | The receipts show that it had won |
+| With every host slot taken, a restart adopted nothing, and its guests got errors | reading | The claims pass through the rescue slot, and the successor keeps its predecessor's slot |

@@ -418,6 +418,19 @@ def test_a_peer_that_keeps_asking_gets_neither_image_nor_lock(new_lab, start_pro
     rival.do("set_lock(image, fcntl.F_RDLCK, 101); set_lock(file, fcntl.F_WRLCK, 7)")
 
 
+def test_a_restart_carries_over_with_every_host_slot_taken(new_lab, start_program):
+    lab = new_lab(hosts=2, format_options=["--max-hosts", "2"])
+    host, peer = lab.hosts
+    holder, rival = start_program(host).do(HOLD), start_program(peer)
+    rival.begin(KEEP_ASKING)
+    kill_again_and_again(host, 5)
+    (peer.mount / "stop").touch()
+    assert rival.answer() == []
+    assert holder.ask("os.write(image, b'x'), os.write(file, b'x')") == (1, 1)
+    lab.stop_hosts()
+    lab.check()
+
+
 def test_waiters_for_a_lock_go_on_waiting_and_can_be_interrupted(new_lab, start_program):
     host = new_lab().hosts[0]
     holder, patient, hasty = start_program(host).do(HOLD), start_program(host), start_program(host)
