@@ -9,6 +9,7 @@ GUEST_COUNTS = (1, 4, 8, 16)
 DEPTH, DEEPEST = 32, 128
 LARGE_GUESTS, LARGE_DEPTH = 8, 8
 QUEUES = 4
+WORKING_BLOCKS, METADATA_MIB = 64, 256
 
 SMALL_WORKS = {
     "reads": {"reads": 1},
@@ -69,6 +70,13 @@ def host(contest):
             run_trials(contest, trials)
 
 
+def planned_mib(trials, guests):
+    """What the array will have to hold. It is slower once it has to find more memory."""
+    streams = [stream for trial in trials for stream in trial.streams]
+    written = sum(each.get("limit", 0) * each.get("first_write_bytes", 4096) for each in streams)
+    return written // MIB + guests * WORKING_BLOCKS + METADATA_MIB
+
+
 def run_trials(contest, trials):
     """Each round has new arrays and servers, since what they wrote stays in memory."""
     plans, casts = [], []
@@ -79,8 +87,9 @@ def run_trials(contest, trials):
     setting = {
         "hosts": len(plans),
         "daemons": 1,
+        "array_options": {"in_memory": f"{contest.scaled(planned_mib(trials, len(plans)), 1)}M"},
         "peculiar": dict(enumerate(plans)),
-        "working_blocks": contest.scaled(64, 8),
+        "working_blocks": contest.scaled(WORKING_BLOCKS, 8),
         "pages_per_working_block": 64,
         "fresh_blocks": spare_blocks + sum(trial.streams[0].get("limit", 0) for trial in trials),
     }

@@ -7,6 +7,7 @@
 
 #include "san/model/memory_store.h"
 #include "san/model/test_rig.h"
+#include "san/server/ram_store.h"
 #include "san/server/threaded_runtime.h"
 
 namespace atsfs::san::rig {
@@ -21,11 +22,10 @@ class FileStoreTest : public testing::Test {
   std::string directory = testing::TempDir() + "file_store_XXXXXX";
 };
 
-TEST_F(FileStoreTest, AgreesWithMemoryAcrossStripesRowsAndBands) {
-  constexpr uint64_t page = 8;
-  constexpr SectorRange everything{0, max_lun_bytes / sector_bytes};
-  std::unique_ptr<Store> files = open();
-  MemoryStore memory;
+constexpr SectorRange everything{0, max_lun_bytes / sector_bytes};
+
+// Changes come in multiples of `page` sectors, at the edges of stripes, rows and bands.
+void change_both(Store& tested, MemoryStore& memory, uint64_t page) {
   std::mt19937_64 random(1);
   for (int step = 0; step < 600; ++step) {
     uint64_t unit = std::array{16 * MiB, 256 * MiB, 128 * TiB}[random() % 3] / sector_bytes;
@@ -33,18 +33,31 @@ TEST_F(FileStoreTest, AgreesWithMemoryAcrossStripesRowsAndBands) {
     SectorRange range{first, (1 + random() % 16) * page};
     Bytes data = sectors_of(uint8_t(1 + step % 255), range.count), other(data.size());
     if (step % 50 == 49) range.count += unit;
-    for (Store* store : {files.get(), static_cast<Store*>(&memory)}) {
+    for (Store* store : {&tested, static_cast<Store*>(&memory)}) {
       if (step % 5 == 4) {
         for (SectorRange written : store->written_ranges(range)) ASSERT_TRUE(store->erase(written));
       } else {
         ASSERT_TRUE(store->write(first, data));
       }
     }
-    ASSERT_TRUE(files->read(first - 3, data) && memory.read(first - 3, other));
+    ASSERT_TRUE(tested.read(first - 3, data) && memory.read(first - 3, other));
     ASSERT_EQ(data, other);
   }
-  files.reset();
+}
+
+TEST_F(FileStoreTest, AgreesWithMemoryAcrossStripesRowsAndBands) {
+  MemoryStore memory;
+  change_both(*open(), memory, 8);
   EXPECT_EQ(open()->written_ranges(everything), memory.written_ranges(everything));
+}
+
+TEST(RamStore, AgreesWithMemoryOnWholePagesAndOnParts) {
+  for (uint64_t page : {8, 3, 700}) {
+    std::unique_ptr<RamStore> ram = RamStore::open(MiB).value();
+    MemoryStore memory;
+    change_both(*ram, memory, page);
+    EXPECT_EQ(ram->written_ranges(everything), memory.written_ranges(everything));
+  }
 }
 
 TEST(Syncer, ServesManyWaitersInFewRoundsAndRemembersAFailure) {

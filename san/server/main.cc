@@ -136,6 +136,8 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
   add_choice(serve, "--cache", options.array.volatile_cache,
              {{"volatile", true}, {"protected", false}},
              "Whether a power cut loses unflushed writes (default volatile)");
+  add_parsed(serve, "--in-memory", options.memory_bytes, parse_size,
+             "Keep the data in memory until the process ends, and have this much ready");
   add_choice(serve, "--audit", options.audit.level,
              {{"off", AuditLevel::off}, {"changes", AuditLevel::changes}, {"all", AuditLevel::all}},
              "What goes into SANDIR/audit.log (default changes)");

@@ -1,12 +1,14 @@
 #include "san/server/serve.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/file.h>
 
 #include <asio/signal_set.hpp>
 
 #include "san/server/control.h"
 #include "san/server/file_store.h"
+#include "san/server/ram_store.h"
 #include "san/server/state_files.h"
 #include "san/server/system_failure.h"
 #include "san/server/target.h"
@@ -48,11 +50,19 @@ Result<std::unique_ptr<AuditLog>> open_audit_log(const ServeOptions& options, Ru
   return std::make_unique<AuditLog>(std::move(file), options.audit, runtime);
 }
 
+Result<std::unique_ptr<Store>> open_store(const ServeOptions& options) {
+  if (options.memory_bytes) return RamStore::open(*options.memory_bytes);
+  return FileStore::open(options.directory, options.array.volatile_cache);
+}
+
 }  // namespace
 
 Status serve(ServeOptions options) {
   signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then a full disk like any other
   raise_descriptor_limit();
+  // Large commands' buffers are reused, rather than mapped and faulted in for each.
+  mallopt(M_MMAP_THRESHOLD, 16 * MiB);
+  mallopt(M_TRIM_THRESHOLD, 64 * MiB);
   EventLoop loop;
   ThreadedRuntime runtime(loop);
   asio::signal_set signals(loop.context(), SIGINT, SIGTERM);
@@ -61,7 +71,7 @@ Status serve(ServeOptions options) {
   ASSIGN(FileDescriptor lock, lock_directory(options.directory));
   TRY(settle_identity(options, runtime));
   ASSIGN(std::unique_ptr<AuditLog> audit, open_audit_log(options, runtime));
-  ASSIGN(auto store, FileStore::open(options.directory, options.array.volatile_cache));
+  ASSIGN(auto store, open_store(options));
   Array array(runtime, options.array, std::move(store));
   if (audit) array.audit([&](const AuditEvent& event) { audit->record(event); });
 

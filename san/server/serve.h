@@ -13,6 +13,7 @@ struct ServeOptions {
   std::filesystem::path directory;
   std::optional<uint64_t> bytes;  // what the directory says, or the array's default, if empty
   std::vector<std::string> listen{"127.0.0.1:3260"};
+  std::optional<uint64_t> memory_bytes;  // if given, the data is in memory and not in files
   Options array;
   TargetConfig target;
   AuditOptions audit;

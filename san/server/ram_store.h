@@ -1,0 +1,54 @@
+// A Store in this process's memory, for many threads. It is for measuring a host's ceiling: it
+// makes no system call for a request, and writers wait for each other only within one shard.
+//
+// Nothing survives the process, and memory that is erased is reused but not given back.
+//
+// Invariant: a page is in the shard of its MiB, and is touched only under that shard's lock.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "san/model/store.h"
+
+namespace atsfs::san {
+
+class RamStore final : public Store {
+ public:
+  static constexpr uint64_t max_bytes = 64 * GiB;
+
+  // The first `ready_bytes` that are written will not wait for the kernel to find memory.
+  static Result<std::unique_ptr<RamStore>> open(uint64_t ready_bytes);
+  ~RamStore() override;
+
+  Status read(uint64_t first, std::span<uint8_t> into) override;
+  Status write(uint64_t first, std::span<const uint8_t> from) override;
+  Status erase(SectorRange range) override;
+  std::vector<SectorRange> written_ranges(SectorRange within) override;
+
+ private:
+  static constexpr uint64_t page_sectors = 8, page_bytes = page_sectors * sector_bytes;
+  static constexpr uint64_t stripe_sectors = MiB / sector_bytes;
+  static constexpr uint64_t shard_count = 251;  // a prime, because strides are powers of two
+
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    std::map<uint64_t, uint8_t*> pages;  // by first sector
+    std::vector<uint8_t*> spare_pages;   // all zeros
+  };
+
+  explicit RamStore(uint8_t* memory) : memory_(memory) {}
+
+  template <typename Action>
+  void for_each_page(SectorRange range, Action action);
+  Status add_spare_pages(Shard& shard);
+
+  std::array<Shard, shard_count> shards_;
+  uint8_t* const memory_;
+  std::atomic<uint64_t> bytes_dealt_ = 0;  // to the shards
+};
+
+}  // namespace atsfs::san
