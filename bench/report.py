@@ -30,7 +30,7 @@ PLOTS = {  # by scenario: each panel's figure and title
         "growth": "growth, MiB/s",
     },
     "fleet": PERCENTILES,
-    "neighbour": {
+    "neighbours": {
         "alone_p99_ms": "p99 alone, ms",
         "flood_p99_ms": "beside small writes",
         "large_p99_ms": "beside large writes",
@@ -117,7 +117,9 @@ def brief_table(figures):
         names = [name for name in COLUMNS if name in by_subject]
         measured = dict.fromkeys(figure for name in names for figure in by_subject[name])
         rows = [[title, *names]]
-        for figure in (each for each in measured if each not in ("missed", "wrong_answers")):
+        for figure in measured:
+            if figure.endswith(("missed", "wrong_answers", "workers")):
+                continue
             values = [by_subject[name].get(figure) for name in names]
             rows.append([figure, *(brief_number(median(each)) if each else "" for each in values)])
         widths = [max(map(len, column)) for column in zip(*rows)]

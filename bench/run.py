@@ -20,19 +20,23 @@ import scenarios_fleet
 import scenarios_growth
 import scenarios_host
 import scenarios_image
+import scenarios_neighbours
 import scenarios_tails
 from contest import Contest
 from older_programs import built_from
 from subjects import SUBJECTS
 
 FRONT_ENDS, LATENCIES = ["fuse", "vhost"], ["200us", "1ms"]
-WORKS = [*scenarios_host.HOST_WORKS]
+WORKS = [*scenarios_host.HOST_WORKS, *scenarios_neighbours.NOISES]
 OLDER = ["baseline", "previous"]
 
 # By name: the scenario, and the front ends and latencies that can make a difference to it.
 SCENARIOS = {
     "storm": (scenarios_growth.storm, FRONT_ENDS, LATENCIES),
     "storm-99": (scenarios_growth.storm_99, FRONT_ENDS, LATENCIES),
+    "storm-busy": (scenarios_growth.storm_busy, FRONT_ENDS, LATENCIES),
+    "storm-cold": (scenarios_growth.storm_cold, FRONT_ENDS, LATENCIES),
+    "storm-volatile": (scenarios_growth.storm_volatile, FRONT_ENDS, LATENCIES),
     "round-trips": (scenarios_image.round_trips, FRONT_ENDS, ["20ms"]),
     "growth": (scenarios_growth.growth, FRONT_ENDS, LATENCIES),
     "one-image": (scenarios_image.one_image, FRONT_ENDS, LATENCIES),
@@ -44,7 +48,8 @@ SCENARIOS = {
     "handoff": (scenarios_fleet.handoff, FRONT_ENDS, ["200us"]),
     "restart": (scenarios_fleet.restart, ["fuse"], LATENCIES),
     "mount": (scenarios_fleet.mount_and_check, ["fuse"], LATENCIES),
-    "neighbour": (scenarios_tails.neighbour, FRONT_ENDS, LATENCIES),
+    "neighbours": (scenarios_neighbours.neighbours, FRONT_ENDS, LATENCIES),
+    "footprint": (scenarios_neighbours.footprint, FRONT_ENDS, LATENCIES),
     "slow-fsync": (scenarios_tails.slow_fsync, FRONT_ENDS, LATENCIES),
     "heartbeat": (scenarios_tails.heartbeat, FRONT_ENDS, LATENCIES),
     "checkpoints": (scenarios_tails.checkpoints, FRONT_ENDS, LATENCIES),
@@ -80,7 +85,7 @@ def parse_options():
         default=["storm", "one-image"],
         help="with commas (default: storm,one-image)",
     )
-    add("--all", dest="every_scenario", action="store_true", help="every scenario; about two hours")
+    add("--all", dest="every_scenario", action="store_true", help="every scenario; about three hours")
     add("--quick", action="store_true", help="three hosts and one round: shows only that it works")
     add("--front-ends", type=some_of(FRONT_ENDS), default=FRONT_ENDS)
     add("--latencies", type=some_of(LATENCIES), default=LATENCIES)

@@ -74,12 +74,10 @@ def footprint(fleet, subject, host):
                 os.pread(file.fileno(), 512, offset)
 
     in_parallel(read_through, fleet.images_of(host))
-    started, before = time.monotonic(), subject.counters([host])["cpu_seconds"]
-    time.sleep(2)
-    idle = (subject.counters([host])["cpu_seconds"] - before) / (time.monotonic() - started)
+    idle = subject.idle_percent(host, seconds=2)
     status = Path(f"/proc/{subject.lab.hosts[host].pid}/status").read_text()
     peak_kib = int(re.search(r"VmHWM:\s*(\d+)", status)[1])
-    return {"memory_mib": peak_kib / 1024, "idle_percent": 100 * idle}
+    return {"memory_mib": peak_kib / 1024, "idle_percent": idle}
 
 
 def failures(contest):

@@ -1,8 +1,11 @@
 """First writes: many hosts at once, on a volume that is aged and nearly full."""
 
-from contest import EVERYONE, OURS
+import time
+
+from contest import EVERYONE, OURS, SETTLING_SECONDS
 
 STORM_RATE = 250  # on each growing host: a quarter of a region a second, or 2.4 at 90% full
+BUSY_HOST_RATE = 1000
 BYSTANDER_RATE = 1000
 GROWING_IMAGES = 4
 
@@ -19,44 +22,94 @@ def claim_figures(counters):
         "claims": won,
         "lost_percent": 100 * lost / max(1, won + lost),
         "pool_waits": counters["pool_waits"],
+        "maps_read_kib": counters["map_cache_bytes"] / 1024,
     }
 
 
-def storm(contest, percent_full=90, names=EVERYONE):
+class Storm:
+    def __init__(self, contest):
+        self.hosts, growers, self.seconds = contest.scaled((48, 40, 4), (3, 2, 1))
+        bystanding = {
+            **growing(rate=BYSTANDER_RATE),
+            "first_writes": 0,
+            "reads": 1,
+            "overwrites": 3,
+            "flushed": 0.1,
+        }
+        self.streams = {
+            host: {"grow": growing(rate=STORM_RATE)} if host < growers else {"stand by": bystanding}
+            for host in range(self.hosts)
+        }
+        self.setting = {
+            "hosts": self.hosts,
+            "images": GROWING_IMAGES,
+            "fresh_blocks": STORM_RATE * self.seconds * contest.options.rounds,
+            "percent_full": 90,
+        }
+
+
+def storm(contest, names=EVERYONE, **changes):
     """40 of 48 hosts write and fsync new MiBs, while 8 only read and overwrite."""
-    hosts, growers, seconds = contest.scaled((48, 40, 4), (3, 2, 1))
-    bystanding = {
-        **growing(rate=BYSTANDER_RATE),
-        "first_writes": 0,
-        "reads": 1,
-        "overwrites": 3,
-        "flushed": 0.1,
-    }
-    streams = {
-        host: {"grow": growing(rate=STORM_RATE)} if host < growers else {"stand by": bystanding}
-        for host in range(hosts)
-    }
-    fresh_blocks = STORM_RATE * seconds * contest.options.rounds
-    with contest.subjects(
-        names,
-        hosts=hosts,
-        images=GROWING_IMAGES,
-        fresh_blocks=fresh_blocks,
-        percent_full=percent_full,
-    ) as subjects:
+    plan = Storm(contest)
+    with contest.subjects(names, **plan.setting | changes) as subjects:
         for subject in contest.turns(subjects):
-            measured = contest.measure(subject, streams, seconds)
+            if subject.setting.cold_maps and subject.name in OURS and contest.round > 0:
+                subject.start_guests(range(plan.hosts))
+                time.sleep(SETTLING_SECONDS)
+            measured = contest.measure(subject, plan.streams, plan.seconds)
             contest.record(
                 subject,
                 **measured.percentiles("grow"),
                 bystander_p99_ms=measured.p99("stand by"),
+                sends_flushes=subject.crowd.sees_write_cache,
                 **claim_figures(measured.counters),
             )
 
 
 def storm_99(contest):
     """The storm on a volume that is 99% full."""
-    storm(contest, percent_full=99, names=("thick", *OURS))
+    storm(contest, ("thick", *OURS), percent_full=99)
+
+
+def storm_cold(contest):
+    """The storm all over images that have just been opened, whose maps are not in memory."""
+    storm(contest, ("thick", *OURS), cold_maps=True)
+
+
+def storm_volatile(contest):
+    """The storm on an array with a volatile cache, where every fsync is a flush."""
+    storm(contest, ("direct", "thick", *OURS), cache="volatile")
+
+
+def storm_busy(contest):
+    """The storm, on a growing host that also serves 8 guests at half of the most that it can."""
+    # One machine has the cores for only one such host. It grows faster, so that it has a p99.
+    plan, lodgers = Storm(contest), contest.scaled(8, 2)
+    serving = {"images": [0], "reads": 1, "overwrites": 3}
+
+    def serve(**pace):
+        return {plan.hosts + guest: {"serve": serving | pace} for guest in range(lodgers)}
+
+    setting = plan.setting | {
+        "hosts": plan.hosts + lodgers,
+        "daemons": plan.hosts,
+        "working_blocks": contest.scaled(16, 4),
+        "pages_per_working_block": 16,
+        "fresh_blocks": plan.setting["fresh_blocks"] * BUSY_HOST_RATE // STORM_RATE,
+    }
+    watched = {0: {"busy grow": growing(rate=BUSY_HOST_RATE)}}
+    with contest.subjects(("thick", *OURS), **setting) as subjects:
+        for subject in contest.turns(subjects):
+            flat_out = contest.measure(subject, serve(depth=32), plan.seconds / 4)
+            ceiling = flat_out.traffic["serve"].rate()
+            streams = plan.streams | watched | serve(rate=ceiling / 2 / lodgers)
+            measured = contest.measure(subject, streams, plan.seconds)
+            contest.record(
+                subject,
+                **measured.percentiles("busy grow"),
+                served_rate=measured.traffic["serve"].rate(),
+                served_p99_ms=measured.p99("serve"),
+            )
 
 
 def growth(contest):

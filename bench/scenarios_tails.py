@@ -1,4 +1,4 @@
-"""What averages hide: neighbours, the heartbeat, checkpoints, trims and a pool that runs dry."""
+"""What averages hide: slow fsyncs, the heartbeat, checkpoints, trims and a pool that runs dry."""
 
 import time
 from functools import partial
@@ -22,25 +22,11 @@ NEIGHBOURS = {
 }
 TRICKLE = {"images": [0], "rate": 1000, "reads": 1, "overwrites": 3}
 OVERWRITES = {"images": [0], "overwrites": 1}
-QUIET = {0: {"quiet": {**TRICKLE, "flushed": 0.1}}}
 NOISES = {
     "flood": {1: {"flood": {**OVERWRITES, "depth": 128, "flushed": 0.01}}},
     "fsyncs": {1: {"fsyncs": {**OVERWRITES, "depth": 32, "flushed": 1}}},
     "large": {2: {"large": {**OVERWRITES, "depth": 32}}},
 }
-
-
-def neighbour(contest):
-    """A quiet image: alone, and beside a flood of small writes, of fsyncs, or of large writes."""
-    seconds = contest.scaled(1, 0.2)
-    with contest.subjects(("direct", "thick", *OURS), **NEIGHBOURS) as subjects:
-        for subject in contest.turns(subjects):
-            figures = {"alone_p99_ms": contest.measure(subject, QUIET, seconds).p99("quiet")}
-            for name, noise in NOISES.items():
-                measured = contest.measure(subject, QUIET | noise, seconds)
-                figures[f"{name}_p99_ms"] = measured.p99("quiet")
-                figures[f"{name}_rate"] = measured.traffic[name].rate()
-            contest.record(subject, **figures)
 
 
 def slow_fsync(contest):

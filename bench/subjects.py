@@ -101,6 +101,12 @@ class Subject(ExitStack):
             total.update(self.counters_of(host))
         return total
 
+    def idle_percent(self, host, seconds):
+        """Of a core, that its server takes over the next seconds."""
+        started, before = time.monotonic(), self.counters([host])["cpu_seconds"]
+        time.sleep(seconds)
+        return 100 * (self.counters([host])["cpu_seconds"] - before) / (time.monotonic() - started)
+
     def server_of(self, host):
         return host
 
@@ -291,7 +297,7 @@ class Atsfs(Subject):
         setting, scout = self.setting, (host + 1) % self.setting.hosts
         image = image_name((self.openings - 1) * setting.hosts * setting.images + number)
         self.lengthen(image, scout, setting.image_bytes)
-        wanted = setting.fresh_blocks_of(number % setting.images)
+        wanted = setting.fresh_blocks_of(number % setting.images) // self.options.rounds
         holes = [setting.working_blocks - 1]
         with open(self.path(image, scout), "rb", buffering=0) as file:
             old_blocks = (os.fstat(file.fileno()).st_size - setting.image_bytes) // MIB

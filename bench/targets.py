@@ -7,6 +7,7 @@ from itertools import repeat
 from statistics import median
 
 from scenarios_host import GUEST_COUNTS, QUEUES, SMALL_WORKS
+from scenarios_neighbours import MEMORY_MIB, MEMORY_MIB_PER_WORKER, NOISES
 from scenarios_tails import CAPPED_ZEROING_RATES, SLOW_ZEROING_RATES
 
 
@@ -37,6 +38,17 @@ def one_queue(by_subject, figure):
     single = figure.removesuffix(str(QUEUES)) + "1"
     versions = [by_subject[name] for name in ("atsfs", "previous") if name in by_subject]
     return repeat(max(median(figures[single]) for figures in versions))
+
+
+def fair(by_subject, figure):
+    """Twice our p99 alone, or thick's beside the same neighbour if that is higher."""
+    thick = by_subject.get("thick", {}).get(figure, [0])
+    return repeat(max(2 * median(by_subject["atsfs"]["alone_p99_ms"]), median(thick)))
+
+
+def budget(by_subject, figure):
+    workers = by_subject["atsfs"][figure.replace("memory_mib", "workers")]
+    return [MEMORY_MIB + MEMORY_MIB_PER_WORKER * count for count in workers]
 
 
 def host_targets():
@@ -76,6 +88,10 @@ TARGETS = [
     cost("storm-99", "Storm at 99% full, p99 ms", "p99_ms", "thick"),
     rate("storm-99", "Storm at 99% full, regions claimed", "claims"),
     cost("storm-99", "Storm at 99% full, % of claims lost", "lost_percent"),
+    cost("storm-busy", "The number on a half-busy host, p99 ms", "p99_ms", "thick", 1.25),
+    rate("storm-busy", "Its other guests, requests/s", "served_rate", "thick"),
+    cost("storm-cold", "The number with cold maps, p99 ms", "p99_ms", "thick", 1.25),
+    cost("storm-volatile", "The number with a volatile cache, p99 ms", "p99_ms", "thick", 1.25),
     cost("round-trips", "Commands in series for a first write", "commands_in_series", bound=1),
     cost("round-trips", "Writes that waited for a compare-and-write", "waited", bound=0),
     *(
@@ -117,10 +133,17 @@ TARGETS = [
     cost("mount", "Mount alone, s", "mount_s", bound=2),
     cost("mount", "48 mounts at once, s", "mount_all_s", bound=2),
     cost("mount", "Full check, s", "check_s", bound=60),
-    cost("neighbour", "A quiet image alone, p99 ms", "alone_p99_ms", "thick"),
-    cost("neighbour", "Beside 4 KiB writes at depth 128, p99 ms", "flood_p99_ms", "thick"),
-    cost("neighbour", "Beside 1 MiB writes at depth 32, p99 ms", "large_p99_ms", "thick"),
-    cost("neighbour", "Beside 32 threads that fsync, p99 ms", "fsyncs_p99_ms", "thick"),
+    cost("neighbours", "A quiet image alone, p99 ms", "alone_p99_ms", "thick"),
+    *(
+        cost("neighbours", f"Beside {noise.title}, p99 ms", f"{name}_p99_ms", fair, 1)
+        for name, noise in NOISES.items()
+    ),
+    *(
+        cost("neighbours", f"Beside {noise.title}, MiB", f"{name}_memory_mib", budget, 1)
+        for name, noise in NOISES.items()
+    ),
+    cost("footprint", "125 busy images, peak memory, MiB", "memory_mib", budget, 1),
+    cost("footprint", "125 idle images, % of a core", "idle_percent", bound=1),
     cost("slow-fsync", "Beside an fsync that takes 1 s, p99 ms", "p99_ms", "alone_p99_ms"),
     cost("heartbeat", "The latest heartbeat in a flood, ms late", "delay_ms"),
     cost("checkpoints", "With checkpoints and wraps, p99.9 ms", "p999_ms", "thick", 2),

@@ -21,12 +21,15 @@ def run_benchmark(*arguments):
         "storm,storm-99,round-trips,growth",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         "host",
-        "neighbour,slow-fsync,heartbeat,checkpoints",
+        "storm-busy,storm-cold,storm-volatile,footprint",
+        "neighbours --subjects atsfs",
+        "slow-fsync,heartbeat,checkpoints",
         "fleet,failures,handoff,restart,mount",
     ],
 )
 def test_quick_run_fills_in_the_table(scenarios, tmp_path):
-    run_benchmark(scenarios, "--quick", "--latencies", "200us", "--output", tmp_path)
+    scenarios, *options = scenarios.split()
+    run_benchmark(scenarios, *options, "--quick", "--latencies", "200us", "--output", tmp_path)
     figures = json.loads((tmp_path / "figures.json").read_text())
     assert {title.split()[0] for title in figures} == set(scenarios.split(","))
     for title, by_subject in figures.items():
