@@ -17,8 +17,8 @@ from processes import program  # noqa: E402
 from san import San  # noqa: E402
 
 SESSIONS = (1, 4, 8, 16)
-# The small spans put several sessions in each 16 MiB, as atsfs does with its guests' blocks.
-SMALL, LARGE = ["--depth=128", "--span-mib=4"], ["--depth=8", f"--bytes={1 << 20}"]
+# The small spans put all sessions in one 16 MiB, as atsfs can do with its guests' blocks.
+SMALL, LARGE = ["--depth=128", "--span-mib=1"], ["--depth=8", f"--bytes={1 << 20}"]
 LOADS = {  # the arguments of iscsi-load, and the goal in requests a second
     "4 KiB reads": (["--workload=read", *SMALL], 500_000),
     "4 KiB writes": (["--workload=write", *SMALL], 500_000),

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 BENCH = Path(__file__).resolve().parents[2] / "bench"
+SECOND_LANE = pytest.mark.xdist_group("benchmark_of_one_host")
 
 
 def run_benchmark(*arguments):
@@ -20,10 +21,8 @@ def run_benchmark(*arguments):
     [
         "storm,storm-99,round-trips,growth",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
-        "host",
-        "storm-busy,storm-cold,storm-volatile,footprint",
-        "neighbours --subjects atsfs",
-        "slow-fsync,heartbeat,checkpoints",
+        pytest.param("host,storm-busy,storm-cold,storm-volatile,checkpoints", marks=SECOND_LANE),
+        pytest.param("neighbours,footprint,slow-fsync,heartbeat --subjects atsfs", marks=SECOND_LANE),
         "fleet,failures,handoff,restart,mount",
     ],
 )
