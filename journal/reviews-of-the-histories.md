@@ -65,3 +65,23 @@ The void runs filled their machine's memory: without WRITE SAME, a full LUN take
 - A failed `close` now publishes nothing only if it failed for want of space. Any failure was too wide.
 - The excuse for an extended attribute that is left in doubt by a restart is withdrawn. That run was rightly red, and the system has not been mended.
 - The campaign of 200 kills passes on exports only because it avoids two moments ([keeper.md](keeper.md)). In full, it fails there.
+
+## Resumes
+
+Until now no client of the histories was ever resumed. [Residents](../tests/history/README.md#how-it-works) are. `atsfs resume` knows a guest by
+its process, so each is a process, and names one image: resuming the mountpoint would revive handles that other checks need to stay failed.
+
+Random faults alone never cost a guest an unflushed write in 15 runs, so two ordeals aim at that and at the resume itself. With them, the
+daemon was run without each of three guards in turn, at seed 91206. Each run went red: `resume_checks_rivals` with 6 violations,
+`ended_lock_is_not_resumed` with 2, and `resume_checks_losses` with 10 wrong reads.
+
+Seeds 91100 to 91114, 91200 to 91214 and 91300 to 91317 had 6 hosts, 18 residents and 70 s of load. Half had errands, and more than half keepers.
+The last 18 were at 7a126ee, and the others just before it. None showed a wrong resume or a wrong byte.
+
+- **The system was wrong** in seed 91309. A rightful refusal blamed "a host that is no longer mounted" for a rival that had
+  rejoined 0.2 s before. The next one named it.
+- **The checker was wrong** in five runs. It wanted `atsfs ls` to name a holder for a guest that was waiting for its resume. The same records now pass.
+- **The test's guest was wrong** in a run of CI. Started with no connection, it waited 120 s for room in a socket that it did not have.
+
+The check for a takeover that nobody needed now covers runs with errands. An errand is a need only if the victim was using the same lease,
+lock or attribute at its silence, or both were changing names. No need excuses a takeover before the grace.

@@ -68,7 +68,7 @@ bool VhostClient::is_connected() const {
 Status VhostClient::tell(Message message, int descriptor) {
   if (descriptor >= 0) message.descriptors.emplace_back(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
   pollfd room{socket(), POLLOUT};  // the messages for many queues can fill the socket
-  poll(&room, 1, reply_patience_ms);
+  if (socket_) poll(&room, 1, reply_patience_ms);
   return send_message(socket(), message);
 }
 

@@ -11,7 +11,7 @@ from history.residents import REFUSED, RESUMED, SUSPENDED, UNANSWERED
 
 TRANSFERS = CHANGES | {"read", "fsync"}
 HEARTBEATS_TO_SPARE = 2.0  # seconds
-NAMED_HOST = re.compile(r"(\S+) has held")
+NAMED_HOST = re.compile(r": (\S+) has held")
 
 
 class Guest:
