@@ -1,5 +1,6 @@
 """status, hosts, ls, events, inspect and check, as an operator runs them on real processes."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -128,6 +129,23 @@ def test_inspect_finds_every_kind_of_record(make_lab):
     assert lab.json("inspect", lab.url, "sector", block * 2048)["records"][0]["state"] == "not a record"
     assert "'atsfs ls' lists them" in lab.atsfs("inspect", lab.url, "lease", "b", check=False).stderr
     assert "name one of these" in lab.atsfs("inspect", lab.url, "nonsense", check=False).stderr
+
+
+def test_inspect_finds_a_journal_page_in_its_second_copy(make_lab):
+    lab = make_lab(hosts=1)
+    host = lab.hosts[0]
+    image = write_image(host, "a.raw")
+    lab.san.fault("stall", host=host.name, op="compare_and_write")  # so its tail stays put
+    os.ftruncate(image, 2 << 30)
+    host.kill()
+    with contextlib.suppress(OSError):
+        os.close(image)
+
+    before = lab.json("inspect", lab.url, "journal", host.name)["records"]
+    destroy(lab, "journal", host.name)
+    after = lab.json("inspect", lab.url, "journal", host.name)["records"]
+    assert after[0]["sector"] != before[0]["sector"] and after[0]["state"] == "intact"
+    assert [page["fields"] for page in after] == [page["fields"] for page in before]
 
 
 def test_status_follows_a_death_and_a_takeover(make_lab):
