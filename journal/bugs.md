@@ -218,3 +218,4 @@
 | `setxattr` and `removexattr` failed with `EIO` across a restart, if a peer changed the same sector meanwhile | the history checker | Records keep receipts for their earlier versions |
 | A `chmod` or `setxattr` whose reply was lost with its path was repeated over a peer's later one | the test for receipts | The receipts show that it had won |
 | With every host slot taken, a restart adopted nothing, and its guests got errors | reading | The claims pass through the rescue slot, and the successor keeps its predecessor's slot |
+| A read failed with `EIO` while a restarting host had the file's lease in a rescue slot (P8) | seeded simulation | Such a writer has nothing unpublished |

@@ -74,6 +74,8 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
 
 Task<Result<Unpublished>> find_unpublished(Session& session, Registry& registry, Incarnation writer,
                                            FileIndex file, ByteRange bytes) {
+  // A rescue slot has a lease only in passing, after the replay, and writes nothing.
+  if (writer.slot.value >= session.geometry().host_slots) co_return Unpublished{};
   const Peer& peer = registry.peer(writer.slot);
   // Pages are overwritten only below the tail, so a gap that it has not passed is the real end.
   // What was acknowledged before this call is within a lap of the tail, which bounds the retries.
@@ -82,8 +84,7 @@ Task<Result<Unpublished>> find_unpublished(Session& session, Registry& registry,
   for (;;) {
     CO_TRY(co_await registry.refresh(writer));
     if (registry.has_ended(writer)) co_return Unpublished{};
-    if (!peer.intact || peer.incarnation() != writer ||
-        writer.slot.value >= session.geometry().host_slots) {
+    if (!peer.intact || peer.incarnation() != writer) {
       co_return fail(Code::io, "cannot read the slot of this file's writer; run 'atsfs check'");
     }
     const Sequence tail = peer.record.bulletin.journal_tail;
