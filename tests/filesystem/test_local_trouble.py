@@ -16,6 +16,7 @@ from pathlib import Path
 from signal import SIGKILL
 
 import pytest
+from hung_mount import hung_mount
 from storage.kernel_host import KernelHost
 
 from lab import Host
@@ -24,6 +25,7 @@ from processes import ROOT, is_running, program, wait_until
 
 HOOKS = ROOT / "build-hooks" / "bin"
 GET_FEATURES, SET_MEMORY_TABLE, SET_BACK_CHANNEL = 1, 5, 21
+WRITEBACK_WAIT = "folio_wait|fuse_|request_wait_answer|inode_wait|inode_sleep"
 FUSE_WAIT = "request_wait_answer|fuse_(simple_request|chan_send)"
 
 
@@ -177,6 +179,26 @@ def test_a_file_of_a_hung_mount_does_not_hold_up_a_restart(make_lab, without_gua
             hung.resume()
     connect(neighbours).close()
     wait_until(lambda: not any(map(is_running, porters)), "the old porter to end")
+
+
+@pytest.mark.parametrize("deliver", [
+    inside_a_back_channel, among_too_many, on_a_connection_that_is_turned_away])
+def test_a_file_that_is_unread_at_a_crash_does_not_hold_up_the_restart(make_lab, deliver):
+    """Its last reference is in one of the dying daemon's sockets."""
+    lab = make_lab(hosts=0)
+    host = add_host(lab)
+    hostile, neighbours = export(lab, host.mount), export(lab, host.mount, "neighbour")
+    with hung_mount(lab.directory / "hung") as (path, hang), connect(hostile) as connection:
+        pause(host)
+        with open(path, "r+b") as bomb:
+            deliver(connection, hostile, bomb)
+        hang()
+        host.kill_daemon().start()
+        blocked = wait_until(lambda: threads_closing(host, WRITEBACK_WAIT), "a close that blocks")
+        assert set(blocked) == {"atsfs-porter"}
+        host.kill_daemon(RESTART).start()
+        connect(neighbours).close()
+        (host.mount / "file").write_text("written meanwhile")
 
 
 def test_a_porter_that_dies_is_replaced(make_lab):
