@@ -34,8 +34,8 @@ holds up every thread that maps memory, so it goes in steps of 128 MiB.
 
 A thread was not enough. Every `close()` of a file on a hung FUSE mount waits for its FLUSH, and not even SIGKILL ends that.
 The daemon went on, but it could not *die*: the stuck thread kept its lock, its ports and its keeper's connection, and
-its parent never heard of an exit. So the next restart ended every guest. By the kernel's design the last reference to
-such a file can block too, if the mount caches writes, and that may be a message that nobody has read.
+its parent never heard of an exit. So the next restart ended every guest. Dropping the last reference to
+such a file blocks too, if the mount caches writes, and that may be a message that nobody has read.
 
 | Option | Verdict |
 |---|---|
@@ -48,7 +48,8 @@ such a file can block too, if the mount caches writes, and that may be a message
 Only the last was built. The daemon peeks at each piece with no room for descriptors, which says whether there are any. If so, the porter
 peeks with room, and the daemon reads them only if all are eventfds, memory, or a back channel that can no longer receive. So a list
 of harmless kinds is back, but only of those whose close *ends*. Any other closes the connection. The porter also empties each
-connection and listener that we hang up, so the last reference to what was queued is dropped there.
+connection and listener that we hang up, so the last reference to what was queued is dropped there. At a crash the keeper's copies of those sockets
+keep the dying daemon from dropping it. That leaves the instant between accepting a connection and depositing it.
 
 ## The kernel's collector of sockets
 

@@ -90,10 +90,14 @@ FileDescriptor Deposits::claim(DepositId id, std::shared_ptr<Disposal> disposal)
   return FileDescriptor(fcntl(found->second->descriptor.number(), F_DUPFD_CLOEXEC, 0));
 }
 
-void Deposits::withdraw_unclaimed() {
+void Deposits::withdraw_unclaimed(Porter& porter) {
   std::vector<DepositId> unclaimed;
   for (const auto& [id, item] : items_) {
-    if (!item->disposal) unclaimed.push_back(id);
+    if (item->disposal) continue;
+    unclaimed.push_back(id);
+    item->disposal = std::make_shared<Disposal>(&porter);
+    if (const int number = item->descriptor.number(); is_unix_socket(number))
+      item->disposal->empty(number);
   }
   for (DepositId id : unclaimed) withdraw(id);
 }

@@ -50,7 +50,7 @@ class Deposits {
   void withdraw(DepositId id);
   // A copy of it, or nothing. An inherited deposit is from now on let go through `disposal`.
   FileDescriptor claim(DepositId id, std::shared_ptr<Disposal> disposal);
-  void withdraw_unclaimed();
+  void withdraw_unclaimed(Porter& porter);
   // Until every note has been sent to a keeper, or there is none to be had for now.
   Task<> catch_up();
 

@@ -201,6 +201,29 @@ def test_a_file_that_is_unread_at_a_crash_does_not_hold_up_the_restart(make_lab,
         (host.mount / "file").write_text("written meanwhile")
 
 
+def test_nor_does_one_on_a_connection_that_waits_for_the_last_guest_to_end(make_lab):
+    lab = make_lab(hosts=0)
+    host = add_host(lab)
+    hostile = export(lab, host.mount)
+    with hung_mount(lab.directory / "hung") as (path, hang), socket.socket(socket.AF_UNIX) as second:
+        lab.san.fault("stall", host=host.name)
+        with socket.socket(socket.AF_UNIX) as first:
+            first.connect(str(hostile))
+            wait_until(lambda: host.call("exports")[0]["state"] == "connected", "the first guest")
+        second.connect(str(hostile))
+        with open(path, "r+b") as bomb:
+            socket.send_fds(second, [message(GET_FEATURES)], [bomb.fileno()])
+        hang()
+        for _ in range(10):  # each takes the daemon a turn of its loop, as accepting does
+            host.state()
+        host.kill_daemon()
+        lab.san.clear()
+        host.start()
+        blocked = wait_until(lambda: threads_closing(host, WRITEBACK_WAIT), "a close that blocks")
+        assert set(blocked) == {"atsfs-porter"}
+        host.kill_daemon().start()
+
+
 def test_a_porter_that_dies_is_replaced(make_lab):
     lab = make_lab(hosts=0)
     host = add_host(lab)

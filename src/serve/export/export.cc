@@ -90,8 +90,13 @@ Task<> Export::accept_guests() {
       continue;
     }
     if (is_awaiting_guest() && !returning) visit_.spawn(disk_.disconnect());
+    // Or a crash meanwhile would make the last close, of whatever it has been sent.
+    const DepositId newcomer{owner_, KeptSession::newcomer};
+    deposits_.put(newcomer, FileDescriptor(socket.duplicate().value_or(Descriptor()).release()),
+                  socket.disposal());
     co_await visit_.wait_until_fewer_than(1);
-    if (stopping_) break;
+    deposits_.withdraw(newcomer);
+    if (stopping_) co_return hang_up(std::move(socket));
     if (auto kept = KeptSession::begin(deposits_, owner_, socket)) {
       visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
     } else {

@@ -37,7 +37,7 @@ class ExportService final : public Service {
       restoring.spawn(restore_or_drop(path));
     }
     co_await restoring.wait_until_fewer_than(1);
-    host_.deposits().withdraw_unclaimed();
+    host_.deposits().withdraw_unclaimed(Porter::of_this_process());
 
     host_.add_command("export", std::bind_front(&ExportService::add, this));
     host_.add_command("unexport", std::bind_front(&ExportService::remove, this));

@@ -49,7 +49,7 @@ struct SessionState {
 class KeptSession {
  public:
   // The serials of an export's deposits. Those that a SessionState names come after these.
-  enum Fixed : uint64_t { listener = 1, connection, state_file, last_fixed = state_file };
+  enum Fixed : uint64_t { listener = 1, connection, state_file, newcomer, last_fixed = newcomer };
 
   static Result<std::unique_ptr<KeptSession>> begin(Deposits& deposits, uint64_t owner,
                                                     const Descriptor& socket);
