@@ -33,6 +33,24 @@ void EventLoop::run_ready() {
   running_.clear();
 }
 
+void EventLoop::send(std::coroutine_handle<> coroutine) {
+  {
+    std::scoped_lock lock(arrivals_mutex_);
+    arrivals_.push_back(coroutine);
+    if (arrivals_.size() > 1) return;
+  }
+  asio::post(context_, [this] { run_arrivals(); });
+}
+
+void EventLoop::run_arrivals() {
+  {
+    std::scoped_lock lock(arrivals_mutex_);
+    running_.swap(arrivals_);
+  }
+  for (std::coroutine_handle<> coroutine : running_) coroutine.resume();
+  running_.clear();
+}
+
 TimerId EventLoop::schedule(Duration delay, std::function<void()> action) {
   Instant due = now() + delay;
   TimerId timer = ++last_timer_;

@@ -4,6 +4,7 @@
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <map>
+#include <mutex>
 #include <random>
 #include <unordered_map>
 #include <vector>
@@ -35,6 +36,7 @@ class EventLoop final : public Runtime {
   WallTime wall_time() override;
   uint64_t random() override { return random_(); }
   void post(std::coroutine_handle<> coroutine) override;
+  void send(std::coroutine_handle<> coroutine) override;
   TimerId schedule(Duration delay, std::function<void()> action) override;
   void cancel(TimerId timer) override;
 
@@ -47,11 +49,14 @@ class EventLoop final : public Runtime {
   void run_until_done(Task<> task);
   void run_next();
   void run_ready();
+  void run_arrivals();
   void fire_timers();
   void arm_alarm();
 
   asio::io_context context_{1};
   std::vector<std::coroutine_handle<>> ready_, running_;
+  std::mutex arrivals_mutex_;
+  std::vector<std::coroutine_handle<>> arrivals_;  // from other threads
   Lookout lookout_;
   std::mt19937_64 random_ = seeded_generator();
 

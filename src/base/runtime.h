@@ -25,6 +25,9 @@ class Runtime {
   // Resumes `coroutine` after whatever was posted before it, and never from inside this call.
   virtual void post(std::coroutine_handle<> coroutine) = 0;
 
+  // The same, and the only call that another thread may make. See threads.h.
+  virtual void send(std::coroutine_handle<> coroutine) { post(coroutine); }
+
   virtual TimerId schedule(Duration delay, std::function<void()> action) = 0;
   // After this the action does not run. A timer that has fired may be cancelled too.
   virtual void cancel(TimerId timer) = 0;
@@ -34,6 +37,15 @@ class Runtime {
     struct Awaiter : std::suspend_always {
       Runtime& runtime;
       void await_suspend(std::coroutine_handle<> self) { runtime.post(self); }
+    };
+    return Awaiter{{}, *this};
+  }
+
+  // co_await runtime.enter(): goes on in that Runtime's thread.
+  auto enter() {
+    struct Awaiter : std::suspend_always {
+      Runtime& runtime;
+      void await_suspend(std::coroutine_handle<> self) { runtime.send(self); }
     };
     return Awaiter{{}, *this};
   }

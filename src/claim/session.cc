@@ -61,6 +61,7 @@ std::unexpected<Error> Session::fence(std::string reason) {
   if (!fenced_) {
     spdlog::debug("incarnation {}.{} ends: {}", self_.slot, self_.number, reason);
     fenced_ = Error{Code::fenced, reason};
+    may_answer_until_ = Instant::min();
     device_.abandon(std::move(reason));
     for (Signal* signal : waits_) signal->notify_all();
   }
@@ -76,6 +77,7 @@ void Session::note_heartbeat(Instant sent) {
 
 void Session::confirm_until(Instant time) {
   confirmed_until_ = time;
+  if (!fenced_) may_answer_until_ = std::min(confirmed_until_, claims_held_until_);
   // The device retries and resends by itself, and the array would take that from a fenced host.
   if (superblock().timed_fencing && guard("overdue_host_holds_resends"))
     device_.hold_changes_after(time);
@@ -135,9 +137,10 @@ Task<Status> Session::if_grown_to(Sector sector, Task<Status> change) {
                  "a map names sector {}, past the end of the volume; run 'atsfs check'", sector);
 }
 
-Task<Status> Session::read(Sector first, Buffers into, Lane lane) {
+Task<Status> Session::read(Sector first, Buffers into, Route route) {
+  const Lane lane = route.lane;
   if (superblock().timed_fencing && lane != Lane::control) return read_aside(first, into, lane);
-  return send(device_.read(first, into, lane), lane);
+  return send(device_.read(first, into, route), lane);
 }
 
 // With no key to lose, a late read can meet a block that has gone to another file (P6). And `into`
@@ -156,9 +159,9 @@ Task<Status> Session::read(Sector first, std::span<uint8_t> into, Lane lane) {
   co_return co_await read(first, Buffers(&piece, 1), lane);
 }
 
-Task<Status> Session::write(Sector first, Buffers from, Lane lane, Label label) {
-  recovery_writes_ += lane == Lane::recovery;
-  return within_volume(first, send(device_.write(first, from, lane, label), lane));
+Task<Status> Session::write(Sector first, Buffers from, Route route, Label label) {
+  recovery_writes_ += route.lane == Lane::recovery;
+  return within_volume(first, send(device_.write(first, from, route, label), route.lane));
 }
 
 Task<Status> Session::write(Sector first, std::span<const uint8_t> from, Lane lane, Label label) {

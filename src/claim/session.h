@@ -8,6 +8,7 @@
 //   could vouch for it.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <optional>
 
@@ -69,14 +70,16 @@ class Session {
   // late and the request has sent none of its own.
   Task<Status> vouch_for(Instant asked);
   bool is_vouched_for(Instant asked) const { return asked <= claims_held_until_; }
+  // For workers: the host is confirmed at that time, and a request made then is vouched for.
+  bool may_answer_at(Instant time) const { return time <= may_answer_until_.load(); }
 
   // These end early, with the failure, when the session is fenced.
   Task<Status> wait(Signal& signal, std::optional<Duration> limit = std::nullopt);
   Task<Status> sleep(Duration delay) { return wait(never_, delay); }
 
-  Task<Status> read(Sector first, Buffers into, Lane lane);
+  Task<Status> read(Sector first, Buffers into, Route route);
   Task<Status> read(Sector first, std::span<uint8_t> into, Lane lane);
-  Task<Status> write(Sector first, Buffers from, Lane lane, Label label = {});
+  Task<Status> write(Sector first, Buffers from, Route route, Label label = {});
   Task<Status> write(Sector first, std::span<const uint8_t> from, Lane lane, Label label = {});
   Task<Status> zero(std::span<const Extent> extents, Lane lane, Label label = {});
   Task<Status> unmap(std::span<const Extent> extents, Lane lane);
@@ -134,6 +137,7 @@ class Session {
   std::optional<Error> fenced_;
   Instant confirmed_until_ = Instant::max();
   Instant claims_held_until_ = Instant::min();
+  std::atomic<Instant> may_answer_until_ = Instant::min();
   Unanswered recovery_steps_;
   uint64_t recovery_writes_ = 0;
   uint32_t replays_ = 0;

@@ -22,6 +22,7 @@
 #include "base/runtime.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "device/channel.h"
 
 namespace atsfs {
 
@@ -43,6 +44,13 @@ enum class Lane {
   data,        // guest I/O
   background,  // zeroing, checkpoints, scans
   recovery,    // for a dead host: only this incarnation may send it again, and see recall()
+};
+
+struct Route {
+  Route(Lane its_lane, ThreadId worker = the_core) : lane(its_lane), via(worker) {}  // NOLINT
+
+  Lane lane;
+  ThreadId via;  // whose session should carry it, if that is up
 };
 
 // Whose data a write is. It means nothing to a Device, and is saved with the write. 0 is nobody's.
@@ -112,8 +120,8 @@ class Device {
   virtual Task<Status> refresh_info() = 0;  // after the LUN was enlarged
 
   // Whole sectors, any number of them, at any alignment in memory.
-  virtual Task<Status> read(Sector first, Buffers into, Lane lane) = 0;
-  virtual Task<Status> write(Sector first, Buffers from, Lane lane, Label label = {}) = 0;
+  virtual Task<Status> read(Sector first, Buffers into, Route route) = 0;
+  virtual Task<Status> write(Sector first, Buffers from, Route route, Label label = {}) = 0;
   // Like a write of zeros, by the cheapest means that this LUN can be trusted with.
   virtual Task<Status> zero(std::span<const Extent> extents, Lane lane, Label label = {}) = 0;
   // Tells a thin array that it may take the space back. The sectors may then hold anything.
@@ -172,6 +180,12 @@ class Device {
   // For timed fencing. After `time`, and until a call names a later one, nothing that changes the
   // LUN is sent outside the control lane, for the first time or again.
   virtual void hold_changes_after(Instant time) = 0;
+
+  // Each worker has a Channel, which is there for as long as the Device. Any thread may ask.
+  virtual size_t workers() const { return 0; }
+  virtual Channel& channel(ThreadId) { std::unreachable(); }
+  // Has that Channel opened, and kept open. Only once there is a key, if there is to be one.
+  virtual ChannelState want_channel(ThreadId) { std::unreachable(); }
 
   // Fails every waiting and later call with Code::fenced and `reason`. Buffers of those calls are
   // not touched once they have returned.

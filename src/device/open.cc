@@ -102,6 +102,30 @@ Result<std::vector<std::unique_ptr<Path>>> make_kernel_paths(EventLoop& loop,
   return paths;
 }
 
+// One for each URL, and then so many more, through the same portals in turn.
+Result<std::vector<IscsiLogin>> make_logins(EventLoop& loop, const OpenOptions& options,
+                                            size_t more) {
+  ASSIGN(std::string secret, read_secret(options.chap_secret_file));
+  ASSIGN(Identity identity, identity_of(loop, options));
+  std::vector<std::string> urls;
+  std::istringstream text(options.url);
+  for (std::string url; std::getline(text, url, ',');) urls.push_back(url);
+  std::vector<IscsiLogin> logins;
+  for (size_t index = 0; !urls.empty() && index < urls.size() + more; ++index) {
+    ASSIGN(IscsiLogin login, parse_iscsi_url(urls[index % urls.size()]));
+    login.initiator = initiator_name(options, identity.number, index);
+    // Daemons for two LUNs of one target must not end each other's sessions.
+    login.session_id = identity.number + uint64_t(login.lun) * max_paths + index;
+    login.seat = identity.seat;
+    login.chap_secret = secret;
+    if (login.chap_user.empty()) {
+      login.chap_user = options.initiator_name.empty() ? login.initiator : options.initiator_name;
+    }
+    logins.push_back(std::move(login));
+  }
+  return logins;
+}
+
 using Paths = std::vector<std::unique_ptr<Path>>;
 
 void disconnect_all(const Paths& paths) {
@@ -157,33 +181,29 @@ bool is_kernel_device(std::string_view text) {
 }
 
 Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options) {
-  ASSIGN(std::string secret, read_secret(options.chap_secret_file));
-  ASSIGN(Identity identity, identity_of(loop, options));
+  ASSIGN(std::vector<IscsiLogin> logins, make_logins(loop, options, 0));
   std::vector<std::unique_ptr<Path>> paths;
-  std::istringstream urls(options.url);
-  for (std::string url; std::getline(urls, url, ',');) {
-    ASSIGN(IscsiLogin login, parse_iscsi_url(url));
-    login.initiator = initiator_name(options, identity.number, paths.size());
-    // Daemons for two LUNs of one target must not end each other's sessions.
-    login.session_id = identity.number + uint64_t(login.lun) * max_paths + paths.size();
-    login.seat = identity.seat;
-    login.chap_secret = secret;
-    if (login.chap_user.empty()) {
-      login.chap_user = options.initiator_name.empty() ? login.initiator : options.initiator_name;
-    }
+  for (IscsiLogin& login : logins)
     paths.push_back(std::make_unique<IscsiPath>(loop, std::move(login)));
-  }
   return paths;
 }
 
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options) {
   std::vector<std::unique_ptr<Path>> paths;
+  std::vector<WorkerPath> workers;
   if (is_kernel_device(options.url)) {
     CO_ASSIGN(paths, make_kernel_paths(loop, options));
   } else {
-    CO_ASSIGN(paths, make_paths(loop, options));
+    CO_ASSIGN(std::vector<IscsiLogin> logins, make_logins(loop, options, options.workers.size()));
+    auto login = logins.begin();
+    while (paths.size() + options.workers.size() < logins.size()) {
+      paths.push_back(std::make_unique<IscsiPath>(loop, std::move(*login++)));
+    }
+    for (EventLoop* worker : options.workers) {
+      workers.push_back({worker, std::make_unique<IscsiPath>(*worker, std::move(*login++))});
+    }
   }
-  co_return co_await open_paths(loop, std::move(paths), options.device);
+  co_return co_await open_paths(loop, std::move(paths), options.device, std::move(workers));
 }
 
 }  // namespace atsfs

@@ -7,7 +7,7 @@
 
 #include "base/runtime.h"
 #include "device/device.h"
-#include "device/scsi/path.h"
+#include "device/scsi/remote_path.h"
 
 namespace atsfs {
 
@@ -26,6 +26,7 @@ struct DeviceOptions {
 // connects; the others join when they can.
 Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
                                                  std::vector<std::unique_ptr<Path>> paths,
-                                                 DeviceOptions options = {});
+                                                 DeviceOptions options = {},
+                                                 std::vector<WorkerPath> workers = {});
 
 }  // namespace atsfs

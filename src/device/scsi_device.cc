@@ -16,11 +16,17 @@ constexpr size_t max_commands_per_request = 8;
 
 Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
                                                  std::vector<std::unique_ptr<Path>> paths,
-                                                 DeviceOptions options) {
+                                                 DeviceOptions options,
+                                                 std::vector<WorkerPath> workers) {
   if (paths.empty() || paths.size() > max_paths) {
     co_return fail(Code::invalid, "give from 1 to {} paths to the LUN", max_paths);
   }
-  auto device = std::make_unique<ScsiDevice>(runtime, std::move(paths), options);
+  if (paths.size() + workers.size() > max_paths) {
+    co_return fail(Code::invalid, "paths and workers can be {} in all; use fewer workers",
+                   max_paths);
+  }
+  auto device =
+      std::make_unique<ScsiDevice>(runtime, std::move(paths), std::move(workers), options);
   Status status = co_await device->open();
   if (status) co_return std::move(device);
   co_await device->close();
@@ -29,21 +35,26 @@ Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
 
 // Together the later lanes stay below 128 commands on a path, the command window of most arrays.
 ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
-                       DeviceOptions options)
+                       std::vector<WorkerPath> workers, DeviceOptions options)
     : runtime_(runtime),
       budgets_{{{runtime, {UINT64_MAX, UINT64_MAX}},
                 {runtime, {32 * paths.size(), 4 * MiB * paths.size()}},
                 {runtime, {72 * paths.size(), 16 * MiB * paths.size()}},
                 {runtime, {16, 4 * MiB}}}},
-      paths_(runtime, std::move(paths), lun_, options.failover_after,
+      paths_(runtime, std::move(paths), std::move(workers), lun_, options.failover_after,
              [this] { note_disturbance(); }),
       options_(options),
       caught_up_(runtime),
-      tasks_(runtime) {}
+      tasks_(runtime) {
+  while (worker_budgets_.size() < paths_.workers()) {
+    worker_budgets_.emplace_back(runtime, Load{72, 16 * MiB});
+  }
+}
 
 Task<Status> ScsiDevice::open() {
   CO_TRY(co_await paths_.open());
   tasks_.spawn(watch_for_a_cache());
+  if (workers() > 0) tasks_.spawn(keep_lending());
   co_return ok();
 }
 
@@ -78,20 +89,26 @@ Task<Result<std::vector<Key>>> ScsiDevice::registered_keys() {
   co_return std::vector(owners.begin(), owners.end());
 }
 
-Task<Result<Reply>> ScsiDevice::run(const Command& command, std::optional<Lane> lane, Order order) {
-  if (!lane) co_return co_await paths_.send(command, Lane::data);
-  Budget& budget = budgets_[size_t(lane == Lane::recovery ? Lane::metadata : *lane)];
+Budget& ScsiDevice::budget_of(Route route) {
+  if (route.via != the_core) return worker_budgets_.at(route.via.value - 1);
+  return budgets_[size_t(route.lane == Lane::recovery ? Lane::metadata : route.lane)];
+}
+
+Task<Result<Reply>> ScsiDevice::run(const Command& command, std::optional<Route> route,
+                                    Order order) {
+  if (!route) co_return co_await paths_.send(command, Lane::data);
+  Budget& budget = budget_of(*route);
   uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
   const uint64_t recalls = paths_.recalls();
   if (!budget.try_take(bytes)) co_await budget.take(bytes);
   for (;;) {
     while (resending_ && order != Order::any) co_await caught_up_.wait();
     uint64_t disturbances = disturbances_;
-    if (paths_.is_recalled(*lane, recalls)) {
+    if (paths_.is_recalled(route->lane, recalls)) {
       budget.give_back(bytes);
       co_return fail(recalled());
     }
-    Result<Reply> reply = co_await paths_.send(command, *lane);
+    Result<Reply> reply = co_await paths_.send(command, *route);
     if (!reply || disturbances == disturbances_ || order == Order::any) {
       budget.give_back(bytes);
       co_return reply;
@@ -113,73 +130,73 @@ bool ScsiDevice::is_too_long(const Reply& reply, Buffers buffers) {
          lun_.lower_after_transfer(total_bytes(buffers) / sector_bytes);
 }
 
-Task<Status> ScsiDevice::read(Sector first, Buffers into, Lane lane) {
-  if (fits_one_command(into)) return read_once(first, into, lane);
-  return transfer_in_parts(Direction::read, first, into, lane);
+Task<Status> ScsiDevice::read(Sector first, Buffers into, Route route) {
+  if (fits_one_command(into)) return read_once(first, into, route);
+  return transfer_in_parts(Direction::read, first, into, route);
 }
 
-Task<Status> ScsiDevice::write(Sector first, Buffers from, Lane lane, Label label) {
-  if (fits_one_command(from)) return write_once(first, from, lane, label);
-  return transfer_in_parts(Direction::write, first, from, lane, label);
+Task<Status> ScsiDevice::write(Sector first, Buffers from, Route route, Label label) {
+  if (fits_one_command(from)) return write_once(first, from, route, label);
+  return transfer_in_parts(Direction::write, first, from, route, label);
 }
 
 Task<Status> ScsiDevice::transfer_in_parts(Direction direction, Sector first, Buffers buffers,
-                                           Lane lane, Label label) {
+                                           Route route, Label label) {
   uint64_t bytes = total_bytes(buffers), most = lun_.traits().max_transfer_sectors * sector_bytes;
   TaskGroup parts(runtime_);
   for (uint64_t done = 0; done < bytes; done += most) {
     co_await parts.wait_until_fewer_than(max_commands_per_request);
     parts.spawn(transfer_part(direction, first + done / sector_bytes,
-                              slice(buffers, done, std::min(most, bytes - done)), lane, label));
+                              slice(buffers, done, std::min(most, bytes - done)), route, label));
   }
   CO_TRY(co_await parts.join());
   co_return paths_.check_not_ended();
 }
 
 Task<Status> ScsiDevice::transfer_part(Direction direction, Sector first, std::vector<iovec> part,
-                                       Lane lane, Label label) {
+                                       Route route, Label label) {
   // More pieces than one system call takes go through a single buffer.
   Bytes joined(part.size() > IOV_MAX ? total_bytes(part) : 0);
   iovec whole = as_iovec(joined);
   Buffers buffers = joined.empty() ? Buffers(part) : Buffers(&whole, 1);
   if (direction == Direction::write) {
     if (!joined.empty()) gather(part, joined);
-    co_return co_await write_once(first, buffers, lane, label);
+    co_return co_await write_once(first, buffers, route, label);
   }
-  CO_TRY(co_await read_once(first, buffers, lane));
+  CO_TRY(co_await read_once(first, buffers, route));
   if (!joined.empty()) scatter(joined, part);
   co_return ok();
 }
 
-Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Lane lane) {
+Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Route route) {
   bool may_overtake =
-      lane == Lane::control && !unflushed_.touches({first, total_bytes(into) / sector_bytes});
+      route.lane == Lane::control && !unflushed_.touches({first, total_bytes(into) / sector_bytes});
   Order order = may_overtake || !guard("reads_wait_for_resent_writes") ? Order::any
                                                                        : Order::after_resent_writes;
   for (;;) {
     uint64_t disturbances = disturbances_;
-    CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), lane, order));
-    if (is_too_long(reply, into)) co_return co_await read(first, into, lane);
+    CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), route, order));
+    if (is_too_long(reply, into)) co_return co_await read(first, into, route);
     CO_TRY(scsi::to_status(reply, "read from the LUN"));
     // Without FUA a peer's claim shows before it is durable, and a slot that has been believed
     // must never go back.
     bool may_go_back = info().volatile_cache && !lun_.traits().force_unit_access;
-    if (lane != Lane::control || !may_go_back) co_return ok();
-    CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), lane, Order::any));
+    if (route.lane != Lane::control || !may_go_back) co_return ok();
+    CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), route, Order::any));
     CO_TRY(judge_flush(reply));
     if (disturbances == disturbances_) co_return ok();
   }
 }
 
-Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Lane lane, Label label) {
+Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Route route, Label label) {
   const Extent extent{first, total_bytes(from) / sector_bytes};
-  if (log_is_full()) CO_TRY(co_await make_room_in_log(lane));
-  Result<Reply> answer = co_await run(scsi::write(first, from), lane, Order::after_resent_writes);
+  if (log_is_full()) CO_TRY(co_await make_room_in_log(route.lane));
+  Result<Reply> answer = co_await run(scsi::write(first, from), route, Order::after_resent_writes);
   if (failed_with(answer, Code::fenced)) unflushed_.note_doubt(extent, from, label);
   CO_ASSIGN(Reply reply, std::move(answer));
-  if (is_too_long(reply, from)) co_return co_await write(first, from, lane, label);
+  if (is_too_long(reply, from)) co_return co_await write(first, from, route, label);
   CO_TRY(scsi::to_status(reply, "write to the LUN"));
-  if (!log(extent, from, lane, label)) CO_TRY(co_await flush(lane));
+  if (!log(extent, from, route.lane, label)) CO_TRY(co_await flush(route.lane));
   co_return ok();
 }
 

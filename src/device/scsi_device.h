@@ -5,9 +5,11 @@
 // - A read, write or flush counts only if nothing disturbed the array between its sending and its
 //   reply. Otherwise it is sent again, after the unflushed writes have been.
 // - So the log of unflushed writes does not change while they are being sent again.
+// - Workers have their sessions on loan only between disturbances, and not during a resend.
 #pragma once
 
 #include <array>
+#include <deque>
 
 #include "base/budget.h"
 #include "device/paths/path_set.h"
@@ -19,15 +21,16 @@ namespace atsfs {
 
 class ScsiDevice final : public Device {
  public:
-  ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, DeviceOptions options);
+  ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
+             std::vector<WorkerPath> workers, DeviceOptions options);
   Task<Status> open();
 
   const DeviceInfo& info() const override { return lun_.info(); }
   std::vector<PathState> paths() const override { return paths_.states(); }
   Task<Status> refresh_info() override;
 
-  Task<Status> read(Sector first, Buffers into, Lane lane) override;
-  Task<Status> write(Sector first, Buffers from, Lane lane, Label label = {}) override;
+  Task<Status> read(Sector first, Buffers into, Route route) override;
+  Task<Status> write(Sector first, Buffers from, Route route, Label label = {}) override;
   Task<Status> zero(std::span<const Extent> extents, Lane lane, Label label = {}) override;
   Task<Status> unmap(std::span<const Extent> extents, Lane lane) override;
   Task<Status> flush(Lane lane) override;
@@ -56,6 +59,9 @@ class ScsiDevice final : public Device {
   void set_landmark(Landmark landmark) override { lun_.set_landmark(std::move(landmark)); }
   void recall(Duration age) override { paths_.recall(age); }
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
+  size_t workers() const override { return worker_budgets_.size(); }
+  Channel& channel(ThreadId worker) override { return paths_.channel(worker); }
+  ChannelState want_channel(ThreadId worker) override { return paths_.want_channel(worker); }
   void abandon(std::string reason) override;
   Task<> close() override;
 
@@ -65,17 +71,18 @@ class ScsiDevice final : public Device {
 
   bool fits_one_command(Buffers buffers) const;
   bool is_too_long(const Reply& reply, Buffers buffers);
-  Task<Status> transfer_in_parts(Direction direction, Sector first, Buffers buffers, Lane lane,
+  Task<Status> transfer_in_parts(Direction direction, Sector first, Buffers buffers, Route route,
                                  Label label = {});
-  Task<Status> transfer_part(Direction direction, Sector first, std::vector<iovec> part, Lane lane,
-                             Label label);
-  Task<Status> read_once(Sector first, Buffers into, Lane lane);
-  Task<Status> write_once(Sector first, Buffers from, Lane lane, Label label);
+  Task<Status> transfer_part(Direction direction, Sector first, std::vector<iovec> part,
+                             Route route, Label label);
+  Task<Status> read_once(Sector first, Buffers into, Route route);
+  Task<Status> write_once(Sector first, Buffers from, Route route, Label label);
   // With no lane, these are part of a resend: they wait for nothing and are not logged.
   Task<Status> zero_extents(std::span<const Extent> extents, std::optional<Lane> lane,
                             Label label = {});
   Task<Status> zero_once(Extent extent, std::optional<Lane> lane, Label label);
-  Task<Result<Reply>> run(const Command& command, std::optional<Lane> lane, Order order);
+  Task<Result<Reply>> run(const Command& command, std::optional<Route> route, Order order);
+  Budget& budget_of(Route route);
 
   // scsi_device_cache.cc
   // False if only a flush can keep it.
@@ -83,6 +90,8 @@ class ScsiDevice final : public Device {
   Task<> watch_for_a_cache();
   Status judge_flush(const Reply& reply);
   void note_disturbance();
+  Task<> keep_lending();
+  void review_loans();
   Task<> resend_unflushed();
   Task<Status> resend_all();
   Task<Status> resend(Piece piece);
@@ -93,6 +102,7 @@ class ScsiDevice final : public Device {
 
   Runtime& runtime_;
   std::array<Budget, 4> budgets_;  // by lane, so that none waits here behind another
+  std::deque<Budget> worker_budgets_;
   KnownLun lun_;
   PathSet paths_;
 
@@ -101,6 +111,7 @@ class ScsiDevice final : public Device {
   // Writes that were acknowledged while we knew of no cache, and how many a flush has covered.
   uint64_t unlogged_ = 0, unlogged_and_flushed_ = 0;
   uint64_t disturbances_ = 0;
+  bool workers_may_write_ = false;
   bool resending_ = false, flushing_early_ = false;
   Signal caught_up_, abandoned_{runtime_};
   TaskGroup tasks_;

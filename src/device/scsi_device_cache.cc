@@ -49,6 +49,7 @@ Task<> ScsiDevice::watch_for_a_cache() {
     traits.apply_caching(command.received(*reply));
     lun_.adopt(traits);
   }
+  review_loans();
   if (!has_skipped_flushes || !paths_.check_not_ended()) co_return;
   spdlog::warn("the array has switched its write cache on; flushes are sent from now on");
   if (Status flushed = co_await flush(Lane::metadata); !flushed) {
@@ -74,9 +75,28 @@ Status ScsiDevice::judge_flush(const Reply& reply) {
 void ScsiDevice::note_disturbance() {
   if (!guard("lost_writes_are_resent")) return;
   disturbances_ += info().volatile_cache;
-  if (resending_ || unflushed_.empty()) return;
-  resending_ = true;
-  tasks_.spawn(resend_unflushed());
+  if (info().volatile_cache && guard("disturbance_recalls_loans")) paths_.recall_loans();
+  if (!resending_ && !unflushed_.empty()) {
+    resending_ = true;
+    tasks_.spawn(resend_unflushed());
+  }
+  review_loans();
+}
+
+Task<> ScsiDevice::keep_lending() {
+  while (paths_.check_not_ended()) {
+    review_loans();
+    co_await paths_.changed().wait();
+  }
+}
+
+void ScsiDevice::review_loans() {
+  const bool with_writes = !info().volatile_cache || !guard("worker_writes_need_a_protected_cache");
+  // We cannot know whether they have written, and none of it is in the log.
+  if (!with_writes && std::exchange(workers_may_write_, false)) ++unlogged_;
+  if (resending_ && guard("no_loan_during_a_resend")) return paths_.recall_loans();
+  const bool has_lent = paths_.lend(lun_.traits().max_transfer_sectors * sector_bytes, with_writes);
+  workers_may_write_ |= has_lent && with_writes;
 }
 
 Task<> ScsiDevice::resend_unflushed() {
@@ -104,6 +124,7 @@ Task<> ScsiDevice::resend_unflushed() {
                         status.error().message));
   }
   resending_ = false;
+  review_loans();
   caught_up_.notify_all();
 }
 

@@ -3,20 +3,30 @@
 namespace atsfs {
 namespace {
 
-Sector sector_of(Block block, uint64_t offset) {
-  return first_sector(block) + offset % block_bytes / sector_bytes;
-}
+// A smaller one costs the core less to send than to pass to a worker and get back.
+constexpr uint64_t least_bytes_for_a_worker = 32 * KiB;
 
 }  // namespace
 
-BlockIo::BlockIo(Session& session, Neighbours& neighbours, FileIndex file)
-    : session_(session), label_(label_of(file)), share_(neighbours, file) {}
+BlockIo::BlockIo(ImageContext& context, FileIndex file)
+    : session_(context.session),
+      label_(label_of(file)),
+      share_(context.neighbours, file),
+      workers_share_(context.through_workers, file) {}
+
+ThreadId BlockIo::carrier_of(uint64_t offset, uint64_t length) const {
+  const bool is_worth_it =
+      thread_ != the_core && length >= least_bytes_for_a_worker && is_whole_sectors(offset, length);
+  return is_worth_it && session_.device().channel(thread_).takes_reads(0) ? thread_ : the_core;
+}
 
 Task<Status> BlockIo::read(Block block, uint64_t offset, Buffers into) {
   const Sector first = sector_of(block, offset);
   const uint64_t length = total_bytes(into);
-  auto turn = co_await share_.take(length);
-  if (is_whole_sectors(offset, length)) co_return co_await session_.read(first, into, Lane::data);
+  const ThreadId carrier = carrier_of(offset, length);
+  auto turn = co_await share_of(carrier).take(length);
+  if (is_whole_sectors(offset, length))
+    co_return co_await session_.read(first, into, {Lane::data, carrier});
 
   const uint64_t head = offset % sector_bytes;
   Bytes sectors(round_up(head + length, sector_bytes));
@@ -27,10 +37,11 @@ Task<Status> BlockIo::read(Block block, uint64_t offset, Buffers into) {
 
 Task<Status> BlockIo::write(Block block, uint64_t offset, Buffers from) {
   const Sector first = sector_of(block, offset);
-  auto turn = co_await share_.take(total_bytes(from));
+  const ThreadId carrier = carrier_of(offset, total_bytes(from));
+  auto turn = co_await share_of(carrier).take(total_bytes(from));
   Status status;
   if (is_whole_sectors(offset, total_bytes(from))) {
-    status = co_await session_.write(first, from, Lane::data, label_);
+    status = co_await session_.write(first, from, {Lane::data, carrier}, label_);
   } else {
     status = co_await write_part_of_sectors(first, offset % sector_bytes, from);
   }

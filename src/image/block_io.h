@@ -4,8 +4,7 @@
 // exclusively if it changes part of one.
 #pragma once
 
-#include "claim/session.h"
-#include "image/fair_share.h"
+#include "image/context.h"
 
 namespace atsfs {
 
@@ -13,12 +12,19 @@ inline bool is_whole_sectors(uint64_t offset, uint64_t length) {
   return (offset | length) % sector_bytes == 0;
 }
 
+inline Sector sector_of(Block block, uint64_t offset) {
+  return first_sector(block) + offset % block_bytes / sector_bytes;
+}
+
 inline Label label_of(FileIndex file) { return {file.value + 1}; }
 inline FileIndex file_of(Label label) { return {label.value - 1}; }
 
 class BlockIo {
  public:
-  BlockIo(Session& session, Neighbours& neighbours, FileIndex file);
+  BlockIo(ImageContext& context, FileIndex file);
+
+  // Large transfers then use that worker's session, so that it does the copying.
+  void set_thread(ThreadId thread) { thread_ = thread; }
 
   Task<Status> read(Block block, uint64_t offset, Buffers into);
   Task<Status> write(Block block, uint64_t offset, Buffers from);
@@ -31,12 +37,15 @@ class BlockIo {
   bool take_flush_due() { return std::exchange(flush_due_, false); }
 
  private:
+  ThreadId carrier_of(uint64_t offset, uint64_t length) const;
+  FairShare& share_of(ThreadId carrier) { return carrier == the_core ? share_ : workers_share_; }
   Task<Status> write_part_of_sectors(Sector first, uint64_t head, Buffers from);
   Task<Status> zero_sectors(std::span<const Extent> extents);
 
   Session& session_;
   const Label label_;
-  FairShare share_;
+  FairShare share_, workers_share_;
+  ThreadId thread_;
   bool flush_due_ = false;
 };
 

@@ -78,6 +78,22 @@ std::span<const MapEntry> BlockMap::entries(LogicalBlock first) {
   return std::span(leaf.stored.page.entries).subspan(offset_in_leaf(first), count);
 }
 
+std::optional<MapEntry> BlockMap::peek(LogicalBlock logical, uint64_t end) {
+  std::scoped_lock lock(mutex_);
+  return peek_locked(logical, end);
+}
+
+std::optional<MapEntry> BlockMap::peek_locked(LogicalBlock logical, uint64_t end) {
+  if (end > root_.size) return std::nullopt;
+  if (is_direct(logical)) return root_.entries[logical.value];
+  auto found = leaves_.find(leaf_of(logical));
+  if (found == leaves_.end()) {
+    return is_blank(leaf_of(logical)) ? std::optional(MapEntry{}) : std::nullopt;
+  }
+  found->second.was_peeked = true;
+  return found->second.stored.page.entries[offset_in_leaf(logical)];
+}
+
 Task<Status> BlockMap::load(LogicalBlock logical, Lane lane) {
   while (!is_loaded(logical)) {
     // One read of a run at a time, or a slow one could bring back a leaf that has changed since.
@@ -110,6 +126,7 @@ Task<Status> BlockMap::read_run(LeafIndex first, LeafIndex wanted, Lane lane) {
   Status status;
   for (LeafIndex index : missing) {
     auto page = copies.choose<LeafPage>(index - first, session_.geometry(), root_.file);
+    std::scoped_lock lock(mutex_);
     if (!page) {
       if (index == wanted) status = fail(page.error());
     } else if (page->version == LeafPage::first_version && page->page.entries == no_entries &&
@@ -124,11 +141,19 @@ Task<Status> BlockMap::read_run(LeafIndex first, LeafIndex wanted, Lane lane) {
 }
 
 void BlockMap::make_room(uint64_t leaves) {
-  while (cache_.leaves_ + leaves > cache_.limit_ && !cache_.evictable_.empty()) {
+  MapCache::Evictable& line = cache_.evictable_;
+  size_t reprieves = line.size();
+  while (cache_.leaves_ + leaves > cache_.limit_ && !line.empty()) {
+    auto [map, index] = line.front();
+    std::scoped_lock lock(map->mutex_);
+    if (reprieves > 0 && std::exchange(map->leaves_.at(index).was_peeked, false)) {
+      --reprieves;
+      line.splice(line.end(), line, line.begin());
+      continue;
+    }
     reached("map_leaf_evicted");
-    auto [map, index] = cache_.evictable_.front();
     map->leaves_.erase(index);
-    cache_.evictable_.pop_front();
+    line.pop_front();
     --cache_.leaves_;
   }
 }
@@ -152,7 +177,6 @@ std::span<MapEntry> BlockMap::entries_to_change(LogicalBlock first) {
   const LeafIndex index = leaf_of(first);
   if (!root_.has_leaf(index)) add_group_of(index);
   if (!leaves_.contains(index)) {
-    make_room(1);
     ++cache_.leaves_;
     leaves_[index].stored = {.page = {.file = root_.file}, .version = LeafPage::first_version};
     blank_[stretch_of(index)].reset(offset_in_stretch(index));
@@ -170,6 +194,11 @@ bool BlockMap::changes_entries(const JournalRecord& record) {
 
 void BlockMap::apply(const JournalRecord& record, bool in_root) {
   root_changed_ = true;
+  if (changes_entries(record) && !is_direct(record.logical) &&
+      !leaves_.contains(leaf_of(record.logical))) {
+    make_room(1);
+  }
+  std::scoped_lock lock(mutex_);
   if (changes_entries(record)) apply_to_entries(record);
   if (!in_root) apply_to_root(record);
 }

@@ -38,9 +38,9 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
     : context_(context),
       session_(context.session),
       map_(std::make_shared<JournalledMap>(context, root, tenure)),
-      io_(session_, context.neighbours, root.page.file.index),
+      io_(context, root.page.file.index),
       discards_(context, *map_, io_),
-      ranges_(session_.runtime()),
+      ranges_(session_.runtime(), [this] { shortcuts_.recall_all(); }),
       touching_(session_.runtime()),
       appending_(session_.runtime()),
       is_marked_as_changed_(root.page.unclean && root.page.last_writers_tenure == tenure &&
@@ -141,7 +141,7 @@ Task<Status> Content::write_what_fits(uint64_t offset, Buffers from, Starved& st
   auto ticket = co_await locking;
   CO_TRY(check_extension(offset + length));
 
-  written_at_ = session_.runtime().wall_time();
+  note_write(session_.runtime().wall_time());
   if (is_within_block(offset, length)) co_return co_await write_piece(offset, from, starved);
   auto piece = [&](uint64_t at, Buffers part) { return write_piece(at, part, starved); };
   co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
@@ -259,7 +259,7 @@ Task<Status> Content::sync() {
 Task<Status> Content::publish() {
   // Even an overwrite changes the root, so that the checkpoint and its flush are never skipped.
   const bool flush_due = io_.take_flush_due() && guard("release_flushes_every_write");
-  if (flush_due || written_at_ > root().written_at) map_->amend_root().written_at = written_at();
+  if (flush_due || written_at() > root().written_at) map_->amend_root().written_at = written_at();
   if (!map_->needs_checkpoint()) co_return ok();
   co_return co_await JournalledMap::checkpoint({map_}, Lane::metadata);
 }

@@ -13,6 +13,7 @@
 #include "image/discards.h"
 #include "image/handle.h"
 #include "image/range_lock.h"
+#include "image/shortcuts.h"
 
 namespace atsfs {
 
@@ -24,7 +25,19 @@ class Content {
   Discards& discards() { return discards_; }
   const RootPage& root() const { return map_->root(); }
   Tenure tenure() const { return map_->tenure(); }
-  WallTime written_at() const { return std::max(root().written_at, written_at_); }
+  WallTime written_at() const { return std::max(root().written_at, written_at_.load()); }
+
+  Shortcuts& shortcuts() { return shortcuts_; }
+  // What a Shortcut holds in place of a lock for each request.
+  std::optional<RangeLock::Ticket> try_share_everything() { return ranges_.try_share_everything(); }
+  void note_write(WallTime time) {
+    written_at_.store(time, std::memory_order_relaxed);
+  }  // any thread
+  // For a Shortcut's write that its worker could not finish.
+  Task<Status> rewrite(Block block, uint64_t offset, Buffers from) {
+    return io_.write(block, offset, from);
+  }
+  void set_thread(ThreadId thread) { io_.set_thread(thread); }  // of the latest request
 
   // Before a tenure's first change.
   bool is_touched() const { return touched_; }
@@ -85,9 +98,10 @@ class Content {
   const std::shared_ptr<JournalledMap> map_;  // a checkpoint or a read-ahead can outlive us
   BlockIo io_;
   Discards discards_;
+  Shortcuts shortcuts_;
   RangeLock ranges_;
   Semaphore touching_, appending_;
-  WallTime written_at_;
+  std::atomic<WallTime> written_at_;
   bool touched_ = false, is_marked_as_changed_, scrub_due_;
 };
 

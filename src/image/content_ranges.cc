@@ -55,7 +55,7 @@ Task<Status> Content::truncate(uint64_t size) {
   auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
   CO_TRY(check_extension(size));
   CO_TRY(co_await map_->prepare_step());
-  written_at_ = session_.runtime().wall_time();
+  note_write(session_.runtime().wall_time());
   const bool grows = size > root().size;
   if (size != root().size) map_->commit({.change = Change::resize, .value = size});
   if (grows || root().mapped_end <= block_at(size)) co_return co_await map_->written();
@@ -92,7 +92,7 @@ Task<Status> Content::clear_beyond_end() {
 Task<Status> Content::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
   CO_TRY(check_range(offset, length));
   if (length == 0) co_return ok();
-  written_at_ = session_.runtime().wall_time();
+  note_write(session_.runtime().wall_time());
   const uint64_t end = offset + length;
   if (mode == ZeroMode::reserve) {
     CO_TRY(co_await zero_in_place(offset, end));

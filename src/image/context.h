@@ -10,6 +10,14 @@
 
 namespace atsfs {
 
+inline std::deque<Neighbours> neighbours_on_workers(Device& device) {
+  std::deque<Neighbours> each;
+  for (ThreadId worker{1}; each.size() < device.workers(); ++worker) {
+    each.emplace_back(device.channel(worker).runtime(), 1);
+  }
+  return each;
+}
+
 struct ImageContext {
   Session& session;
   Registry& registry;
@@ -19,6 +27,9 @@ struct ImageContext {
   MapCache cache;
   TidyQueue tidy_queue{session, heartbeat};
   Neighbours neighbours{session.runtime(), session.device().paths().size()};
+  // The core's commands that go through a worker's session, and each worker's own, on its thread.
+  Neighbours through_workers{session.runtime(), std::max<size_t>(session.device().workers(), 1)};
+  std::deque<Neighbours> on_workers = neighbours_on_workers(session.device());
   Semaphore reading_ahead{session.runtime()};
   HostTag host;  // these two are known once it has joined
   Lineage lineage;

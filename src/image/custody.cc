@@ -49,14 +49,19 @@ void Custody::move_to(ImageState next) {
   ATSFS_ASSERT(lease_.is_held() == (next != unleased));
   state_ = next;
   ++moves_;
-  admission_.set(admitted_in(state_, condition_));
+  review_admission();
   moved_.notify_all();
+}
+
+void Custody::review_admission() {
+  admission_.set(admitted_in(state_, condition_));
+  if (content_) content_->shortcuts().recall_all();
 }
 
 void Custody::set_condition(Condition condition, Error trouble) {
   condition_ = condition;
   trouble_ = std::move(trouble);
-  admission_.set(admitted_in(state_, condition_));
+  review_admission();
 }
 
 ImageState Custody::state_under_lease() const {

@@ -72,6 +72,7 @@ class Custody {
 
  private:
   void move_to(ImageState next);
+  void review_admission();
   void set_condition(Condition condition, Error trouble = {});
   ImageState state_under_lease() const;
   bool has_stored_root() const;

@@ -155,6 +155,13 @@ void Handle::hand_over() {
   });
 }
 
+std::shared_ptr<Shortcut> Handle::shortcut() { return image_->shortcut(*user_); }
+void Handle::recall_shortcut() { image_->recall_shortcut(*user_); }
+
+void Handle::set_thread(ThreadId thread) {
+  if (image_->content()) image_->content()->set_thread(thread);
+}
+
 Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {
   // Bytes read without a lease may turn out to be another file's, so the caller must not see them.
   Bytes unchecked;
@@ -226,6 +233,7 @@ Task<Result<uint64_t>> Handle::seek_hole(uint64_t offset) {
 Task<Status> Handle::set_access(Access access) {
   auto permit = co_await waking_.acquire();
   if (access < token().access) {
+    recall_shortcut();
     user_->amend([&](Token& next) {
       next.access = access;
       next.has_changed = false;

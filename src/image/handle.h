@@ -18,12 +18,13 @@
 #include "base/files.h"
 #include "base/result.h"
 #include "base/semaphore.h"
-#include "base/task.h"
+#include "base/threads.h"
 #include "image/token.h"
 
 namespace atsfs {
 
 class Image;
+class Shortcut;
 struct User;
 
 enum class ZeroMode {
@@ -57,6 +58,13 @@ class Handle {
   // write_mark() is this tenure's.
   Task<Status> prepare_change();
   bool can_change_at_once() const;
+
+  // For workers: see shortcut.h. It may be null, and is the same one until that is recalled, so ask
+  // after each request that a worker has had to bring here.
+  std::shared_ptr<Shortcut> shortcut();
+  void recall_shortcut();
+  // Says which thread the next request has come from, so that its session may carry the data.
+  void set_thread(ThreadId thread);
 
   // Any offset, length and alignment. A read is short only at the end of the file.
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);

@@ -18,6 +18,16 @@ Purpose purpose_of(const User& user, Access access) {
   return user.is_suspended && user.token.access != access ? Purpose::write : Purpose::lock;
 }
 
+// Holds for the workers what each of their requests would hold on the core.
+Task<> lend(std::shared_ptr<Image>, std::shared_ptr<Content>, std::shared_ptr<Shortcut> shortcut,
+            std::optional<Pass> pass, std::optional<RangeLock::Ticket> share) {
+  if (!guard("discard_waits_for_workers")) share.reset();
+  if (!guard("release_waits_for_workers")) pass.reset();
+  co_await shortcut->returned();
+  share.reset();
+  pass.reset();
+}
+
 }  // namespace
 
 Image::Image(ImageContext& context, FileId id)
@@ -45,6 +55,35 @@ std::optional<Pass> Image::try_change(const User& user) {
     return std::nullopt;
   }
   return custody_.admit(&Admits::changes, Admission::Counts::as_a_change);
+}
+
+std::shared_ptr<Shortcut> Image::shortcut(const User& user) {
+  // With no key to lose, only the core can tell whether a command is still in time.
+  if (session_.device().workers() == 0 || session_.superblock().timed_fencing || user.is_suspended)
+    return nullptr;
+  std::optional<Pass> pass = user.token.has_changed ? try_change(user) : std::nullopt;
+  const auto reach = pass ? Shortcut::Reach::reads_and_writes : Shortcut::Reach::reads;
+  if (!pass) pass = try_read();
+  if (!pass) return nullptr;
+
+  std::shared_ptr<Shortcut> shortcut = content()->shortcuts().of(user);
+  if (shortcut && shortcut->reach() == reach && shortcut->knows_the_volume()) return shortcut;
+  std::optional<RangeLock::Ticket> share = content()->try_share_everything();
+  if (!share) return nullptr;
+  shortcut = std::make_shared<Shortcut>(context_, *content(), reach);
+  content()->shortcuts().replace(user, shortcut);
+  session_.background().spawn(
+      lend(shared_from_this(), content(), shortcut, std::move(pass), std::move(share)));
+  return shortcut;
+}
+
+void Image::recall_shortcut(const User& user) {
+  if (content()) content()->shortcuts().recall(user);
+}
+
+void Image::remove_user(const User& user) {
+  recall_shortcut(user);
+  users_.remove(user);
 }
 
 Task<Result<std::optional<View>>> Image::view(ByteRange wanted) {
@@ -104,6 +143,7 @@ Task<Result<Pass>> Image::begin_change(User& user) {
 Task<Status> Image::set_access(User& user, Access access) {
   CO_TRY(co_await session_.confirmed());
   if (access < user.access) {
+    recall_shortcut(user);
     user.has_changed = false;
   } else if (access != Access::none) {
     CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
@@ -129,6 +169,7 @@ Task<Status> Image::publish() {
 
 Task<Status> Image::end_turn() {
   users_.end_turns();
+  if (content()) content()->shortcuts().recall_all();
   CO_TRY(co_await custody_.settle());
   co_return co_await publish();  // a user that takes no turns may keep the lease
 }
@@ -156,6 +197,7 @@ Task<Status> Image::hand_off(Incarnation successor, bool now) {
   CO_TRY(co_await custody_.name_successor(successor, with_release));
   if (!with_release || users_.any_has(Access::exclusive)) co_return ok();
   users_.forget_changes();
+  if (content()) content()->shortcuts().recall_all();
   co_return co_await custody_.settle();
 }
 

@@ -10,7 +10,7 @@
 
 namespace atsfs {
 
-class Image {
+class Image : public std::enable_shared_from_this<Image> {
  public:
   Image(ImageContext& context, FileId id);
 
@@ -26,11 +26,15 @@ class Image {
 
   User& add_user() { return users_.add(); }
   // Does no I/O; Custody::settle() gives up what is no longer needed.
-  void remove_user(const User& user) { users_.remove(user); }
+  void remove_user(const User& user);
 
   // The fast path, which never waits.
   std::optional<Pass> try_read();
   std::optional<Pass> try_change(const User& user);
+
+  // For as much as the fast path would let `user` do now. It may be null.
+  std::shared_ptr<Shortcut> shortcut(const User& user);
+  void recall_shortcut(const User& user);
 
   // For a read that has no Pass. Nothing if it should ask for one again.
   Task<Result<std::optional<View>>> view(ByteRange wanted);

@@ -55,8 +55,37 @@ void JournalledMap::commit(JournalRecord record, HeldRegion* region) {
   record.file_tenure = tenure_;
   if (region) record.region_tenure = region->tenure();
   last_record_ = context_.journal.append(record);
+  note_unsettled(record);
   apply(record);
   if (region) region->apply(record, last_record_);
+}
+
+void JournalledMap::note_unsettled(const JournalRecord& record) {
+  std::scoped_lock lock(mutex_);
+  while (!unsettled_.empty() && context_.journal.is_written(unsettled_.front().until)) {
+    unsettled_.pop_front();
+  }
+  if (record.change == Change::resize) {
+    unsettled_.push_back({last_record_, {uint32_t(root().size / block_bytes)}, logical_end});
+  } else if (record.change == Change::map || record.change == Change::revive) {
+    unsettled_.push_back({last_record_, record.logical, record.logical + 1});
+  }
+}
+
+std::optional<Block> JournalledMap::peek_settled(LogicalBlock logical, uint64_t end) {
+  constexpr size_t most_to_search = 256;
+  const Sequence written = context_.journal.written_end_for_workers();
+  std::scoped_lock lock(mutex_);
+  const std::optional<MapEntry> entry = peek_locked(logical, end);
+  if (!entry || !entry->is_live()) return std::nullopt;
+  size_t searched = 0;
+  for (auto next = unsettled_.rbegin(); next != unsettled_.rend() && next->until > written;
+       ++next) {
+    const bool is_about_it =
+        next->first <= logical && logical < next->end && guard("worker_waits_for_mapping");
+    if (is_about_it || ++searched == most_to_search) return std::nullopt;
+  }
+  return entry->block();
 }
 
 Task<Status> JournalledMap::checkpoint(std::vector<std::shared_ptr<JournalledMap>> maps,

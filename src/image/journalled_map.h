@@ -6,6 +6,8 @@
 // - Pages reach the disk only after the records that they reflect are durable.
 #pragma once
 
+#include <deque>
+
 #include "image/context.h"
 
 namespace atsfs {
@@ -29,18 +31,28 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   // Returns once every record of this file so far is on the device.
   Task<Status> written() { return context_.journal.written(last_record_); }
 
+  // For any thread. As peek(), but only a live block that no unwritten record is about.
+  std::optional<Block> peek_settled(LogicalBlock logical, uint64_t end);
+
   // The maps share their flushes. Only one caller at a time may pass more than one.
   static Task<Status> checkpoint(std::vector<std::shared_ptr<JournalledMap>> maps, Lane lane);
   // The tenure is over.
   void retire() { retired_ = true; }
 
  private:
+  struct Unsettled {
+    Sequence until;
+    LogicalBlock first, end;
+  };
+
+  void note_unsettled(const JournalRecord& record);
   bool has_room() const;
   Task<> read_ahead(std::shared_ptr<JournalledMap> self);
 
   ImageContext& context_;
   const Tenure tenure_;
   Sequence last_record_;
+  std::deque<Unsettled> unsettled_;  // oldest first, under the lock
   bool is_written_to_ = false, read_ahead_begun_ = false, retired_ = false;
   Semaphore checkpointing_;
 };

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <list>
 
 #include "base/signal.h"
@@ -34,8 +35,14 @@ class RangeLock {
     Position range_;
   };
 
-  explicit RangeLock(Runtime& runtime) : released_(runtime) {}
+  // `on_exclusive` is called as each exclusive request arrives.
+  RangeLock(Runtime& runtime, std::function<void()> on_exclusive)
+      : on_exclusive_(std::move(on_exclusive)), released_(runtime) {}
 
+  std::optional<Ticket> try_share_everything() {
+    if (exclusive_count_ > 0) return std::nullopt;
+    return Ticket(*this, ranges_.insert(ranges_.end(), {0, UINT64_MAX, false}));
+  }
   Task<Ticket> shared(uint64_t begin, uint64_t end) { return acquire({begin, end, false}); }
   Task<Ticket> exclusive(uint64_t begin, uint64_t end) { return acquire({begin, end, true}); }
 
@@ -43,6 +50,7 @@ class RangeLock {
   Task<Ticket> acquire(Range range) {
     const Position position = ranges_.insert(ranges_.end(), range);
     exclusive_count_ += range.exclusive;
+    if (range.exclusive) on_exclusive_();
     while (must_wait(position)) co_await released_.wait();
     co_return Ticket(*this, position);
   }
@@ -61,6 +69,7 @@ class RangeLock {
     released_.notify_all();
   }
 
+  const std::function<void()> on_exclusive_;
   std::list<Range> ranges_;  // granted and waiting, oldest first
   size_t exclusive_count_ = 0;
   Signal released_;

@@ -120,6 +120,9 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
     unwritten_.pop_front();
     refusal_.reset();
   }
+  shown_written_end_ = written_end_;
+  // A guest that sees no cache sends no flush, and a worker tells us of none.
+  if (!session_.device().info().volatile_cache) note_durable(written_end_);
   progress_.notify_all();
   if (sent_end_ < end()) sendable_.notify_all();
 }

@@ -15,12 +15,24 @@ namespace {
 // Longer than the stalls that arrays are expected to have.
 constexpr Duration longest_shutdown = 100s;
 
+size_t count_workers(const DaemonOptions& options) {
+  if (is_kernel_device(options.device.url)) return 0;
+  return options.workers.value_or(
+      Workers::default_count(1 + std::ranges::count(options.device.url, ',')));
+}
+
+OpenOptions with_workers(OpenOptions device, Workers& workers) {
+  device.workers = workers.loops();
+  return device;
+}
+
 }  // namespace
 
 Daemon::Daemon(EventLoop& loop, DaemonOptions options, Deposited inherited)
     : loop_(loop),
       options_(std::move(options)),
-      rejoiner_(loop, options_.device, options_.mount),
+      workers_(loop, count_workers(options_)),
+      rejoiner_(loop, with_workers(options_.device, workers_), options_.mount),
       deposits_(loop, std::move(inherited)),
       control_(loop),
       signals_(loop.context(), SIGTERM, SIGINT),

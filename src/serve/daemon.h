@@ -1,4 +1,5 @@
-// One host's daemon for one volume. A single thread runs the core, the device and every front end.
+// One host's daemon for one volume. One thread runs the core, and serves guests while they are
+// quiet. Workers take over the busy ones.
 //
 // It comes up in the order: lock, volume, services, control socket. It goes down in reverse, and
 // gives everything back unless the array is out of reach. A restart gives nothing back: SIGUSR2
@@ -18,6 +19,7 @@ struct DaemonOptions {
   OpenOptions device;
   MountOptions mount;  // with the machine id of a HostLock that is held
   std::filesystem::path mountpoint, run_directory;
+  std::optional<size_t> workers;  // by default, as the machine suggests
   std::function<void()> on_ready;
 };
 
@@ -37,6 +39,7 @@ class Daemon final : public Host {
   Json state();
 
   EventLoop& loop() override { return loop_; }
+  Workers& workers() override { return workers_; }
   std::shared_ptr<Volume> volume() override { return rejoiner_.volume(); }
   const std::filesystem::path& run_directory() const override { return options_.run_directory; }
   Activity& activity() override { return activity_; }
@@ -55,6 +58,7 @@ class Daemon final : public Host {
 
   EventLoop& loop_;
   DaemonOptions options_;
+  Workers workers_;
   Rejoiner rejoiner_;
   Activity activity_;
   MountPins mount_pins_;

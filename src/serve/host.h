@@ -1,5 +1,5 @@
 // What a front end, such as FUSE or vhost-user-blk, sees of the daemon that it runs in.
-// All of it belongs to the thread of the event loop.
+// All of it belongs to the core's thread.
 #pragma once
 
 #include <filesystem>
@@ -12,6 +12,7 @@
 #include "serve/control.h"
 #include "serve/deposits.h"
 #include "serve/mount_pin.h"
+#include "serve/workers.h"
 #include "volume/volume.h"
 
 namespace atsfs {
@@ -21,6 +22,7 @@ class Host {
   virtual ~Host() = default;
 
   virtual EventLoop& loop() = 0;
+  virtual Workers& workers() = 0;
   // The present incarnation. Never null, but fenced while the daemon is rejoining. Keep the pointer
   // for as long as a request or a Handle uses it; Volume::wait_until_fenced() tells of its end.
   virtual std::shared_ptr<Volume> volume() = 0;

@@ -104,6 +104,16 @@ Task<Status> Volume::Parts::give_everything_back() {
 Volume::Volume(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Volume::~Volume() { ATSFS_ASSERT(is_fenced()); }
 
+ChannelState Volume::enlist(ThreadId worker) {
+  Session& session = parts_->session;
+  if (worker.value > session.device().workers() || session.superblock().timed_fencing) {
+    return ChannelState::unavailable;
+  }
+  const ChannelState state = session.device().want_channel(worker);
+  if (state == ChannelState::unannounced) parts_->heartbeat.announce_soon();
+  return state;
+}
+
 Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& device,
                                                     MountOptions options) {
   if (options.host_name.empty() || options.host_name.size() > max_host_name_bytes) {

@@ -88,6 +88,9 @@ class Volume {
   bool is_fenced() const;
   std::string why_fenced() const;  // only once it is
 
+  // Has a session opened for that worker, and says how far it is. Ask again until it is open.
+  ChannelState enlist(ThreadId worker);
+
   Incarnation incarnation() const;
   Lineage lineage() const;
   // Of a file in the estate, until end_adoption(), which gives back what no handle needs.

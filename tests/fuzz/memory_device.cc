@@ -31,7 +31,7 @@ Task<Status> MemoryDevice::reach(Extent extent) {
   co_return ok();
 }
 
-Task<Status> MemoryDevice::read(Sector first, Buffers into, Lane) {
+Task<Status> MemoryDevice::read(Sector first, Buffers into, Route) {
   CO_TRY(co_await reach({first, total_bytes(into) / sector_bytes}));
   if (into.size() == 1) {
     lun_.read(first, {static_cast<uint8_t*>(into[0].iov_base), into[0].iov_len});
@@ -43,7 +43,7 @@ Task<Status> MemoryDevice::read(Sector first, Buffers into, Lane) {
   co_return ok();
 }
 
-Task<Status> MemoryDevice::write(Sector first, Buffers from, Lane, Label) {
+Task<Status> MemoryDevice::write(Sector first, Buffers from, Route, Label) {
   Bytes bytes(total_bytes(from));
   gather(from, bytes);
   const Extent extent{first, bytes.size() / sector_bytes};

@@ -34,8 +34,8 @@ class MemoryDevice final : public Device {
   const DeviceInfo& info() const override { return info_; }
   std::vector<PathState> paths() const override { return {{"memory", true}}; }
   Task<Status> refresh_info() override { return reach({}); }
-  Task<Status> read(Sector first, Buffers into, Lane) override;
-  Task<Status> write(Sector first, Buffers from, Lane, Label) override;
+  Task<Status> read(Sector first, Buffers into, Route) override;
+  Task<Status> write(Sector first, Buffers from, Route, Label) override;
   Task<Status> zero(std::span<const Extent> extents, Lane, Label) override;
   Task<Status> unmap(std::span<const Extent>, Lane) override { return reach({}); }
   Task<Status> flush(Lane) override { return reach({}); }

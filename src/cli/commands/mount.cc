@@ -30,6 +30,7 @@ struct Options {
   std::string subtype = "atsfs";
   bool background = false, verbose = false;
   MountOptions mount;
+  std::optional<size_t> workers;
   fuse::KeeperOptions keeper;
 };
 
@@ -108,6 +109,7 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   if (!mount->is_mounted()) TRY(mount->prepare());
   daemon.mountpoint = mount->mountpoint();
   daemon.mount = options.mount;
+  daemon.workers = options.workers;
   daemon.mount.machine_id = lock->machine_id();
   return serve(options, daemon, *mount);
 }
@@ -152,6 +154,9 @@ Action define(CLI::App& app) {
       ->check(CLI::IsMember({"atsfs", "glusterfs"}));
   add_size_option(app, "--map-cache", options->mount.map_cache_bytes,
                   "Memory for block maps (128M)");
+  app.add_option("--workers", options->workers,
+                 "The most threads, each with an iSCSI session, for busy guests (by the cores)")
+      ->check(CLI::Range(size_t(0), max_paths - 1));
   app.add_option("--pool-blocks", options->mount.pool_blocks,
                  "Zeroed blocks of 1 MiB to keep ready (by the size of the volume)");
   app.add_option(

@@ -23,6 +23,9 @@ class Announcement {
 
   // The least that a path must be, if it has a key, to carry `command`.
   Standing needed_for(const Command& command) const;
+  Standing needed_for_changes() const {
+    return slot_ ? Standing::announced : Standing::established;
+  }
 
  private:
   Links& links_;

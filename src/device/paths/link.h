@@ -5,11 +5,9 @@
 #include <memory>
 #include <optional>
 
-#include "device/scsi/path.h"
+#include "device/paths/session_loan.h"
 
 namespace atsfs {
-
-using Session = Number<struct SessionTag, uint64_t>;  // counts a path's logins, from 1
 
 // How far a path has come with its key.
 enum class Standing : uint8_t {
@@ -27,6 +25,11 @@ struct Link {
 
   std::unique_ptr<Path> path;
   size_t index;
+
+  // A worker's path carries only guests' data, and is brought up only once it is wanted.
+  RemotePath* remote = nullptr;
+  std::unique_ptr<SessionLoan> loan;
+  bool is_wanted = true;
 
   Session session;
   Session dead_through;  // no command of this session or an earlier one can land
@@ -51,6 +54,7 @@ struct Link {
   // For spreading load and noticing stalls.
   uint32_t outstanding = 0;
   std::map<uint64_t, uint32_t> outstanding_by_tick;
+  std::optional<uint64_t> workers_oldest_tick;  // of the commands sent under the loan
   uint64_t answered_at_tick = 0, noticed_at_tick = 0;
   uint32_t silent_ticks = 0;  // in a row, in which it held commands and answered none
 };

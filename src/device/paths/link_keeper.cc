@@ -36,13 +36,13 @@ Error path_error(const Link& link) {
 
 Task<Status> LinkKeeper::wait_until_open() {
   Instant deadline = runtime_.now() + open_limit;
-  while (!links_.choose() && std::ranges::any_of(links_.all(), may_yet_open) &&
+  while (!links_.choose() && std::ranges::any_of(links_.of_core(), may_yet_open) &&
          runtime_.now() < deadline) {
     co_await links_.changed().wait_for(deadline - runtime_.now());
   }
   if (!links_.choose()) co_return fail(path_error(links_.all().front()));
   co_await links_.wait_for_stragglers(std::vector<uint64_t>(links_.count()));
-  for (const Link& link : links_.all()) {
+  for (const Link& link : links_.of_core()) {
     if (is_unfit(link)) co_return fail(path_error(link));
     if (!link.usable) spdlog::warn("going on without {}", path_error(link).message);
   }
@@ -53,7 +53,7 @@ Task<Status> LinkKeeper::wait_until_open() {
 Task<> LinkKeeper::keep_usable(Link& link) {
   Duration pause = first_retry;
   while (!links_.have_ended()) {
-    if (link.usable) {
+    if (link.usable || !link.is_wanted) {
       co_await links_.changed().wait();
       continue;
     }
@@ -70,7 +70,8 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     ++link.attempts;
     links_.changed().notify_all();
     if (status) {
-      if (opened_ && link.session != before) spdlog::info("path {} is up", link.path->name());
+      if (opened_ && link.session != before && (!link.remote || link.attempts > 1))
+        spdlog::info("path {} is up", link.path->name());
       pause = first_retry;
       links_.put_to_use(link);
     } else {

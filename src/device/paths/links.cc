@@ -14,16 +14,23 @@ constexpr Duration straggler_limit = 1s;
 
 }  // namespace
 
-Links::Links(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, KnownLun& lun,
-             std::function<void()> disturbed)
-    : runtime_(runtime), lun_(lun), disturbed_(std::move(disturbed)) {
+Links::Links(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
+             std::vector<WorkerPath> workers, KnownLun& lun, std::function<void()> disturbed)
+    : runtime_(runtime), lun_(lun), disturbed_(std::move(disturbed)), core_links_(paths.size()) {
   for (auto& path : paths) links_.emplace_back(std::move(path), links_.size());
+  for (WorkerPath& worker : workers) {
+    auto path = std::make_unique<RemotePath>(runtime, std::move(worker));
+    RemotePath* const remote = path.get();
+    Link& link = links_.emplace_back(std::move(path), links_.size());
+    link.remote = remote;
+    link.is_wanted = false;
+  }
 }
 
 std::vector<PathState> Links::states() const {
   std::vector<PathState> states;
-  states.reserve(links_.size());
-  for (const Link& link : links_) {
+  states.reserve(core_links_);
+  for (const Link& link : std::span(links_).first(core_links_)) {
     states.push_back({link.path->name(), link.usable && link.path->is_connected()});
   }
   return states;
@@ -33,8 +40,8 @@ std::vector<PathState> Links::states() const {
 Link* Links::choose(Standing needed) {
   auto load = [](const Link& link) { return std::pair(link.silent_ticks, link.outstanding); };
   Link* best = nullptr;
-  for (size_t i = 0; i < links_.size(); ++i) {
-    Link& link = links_[(next_link_ + i) % links_.size()];
+  for (size_t i = 0; i < core_links_; ++i) {
+    Link& link = links_[(next_link_ + i) % core_links_];
     if (link.is_established() && link.standing < needed) continue;
     if (link.usable && link.holds == 0 && (!best || load(link) < load(*best))) best = &link;
   }
@@ -52,7 +59,9 @@ Task<Result<Link*>> Links::wait_for_usable() {
 
 Task<> Links::wait_for_stragglers(std::vector<uint64_t> attempts_before) {
   Instant deadline = runtime_.now() + straggler_limit;
-  auto straggles = [&](const Link& link) { return link.attempts == attempts_before[link.index]; };
+  auto straggles = [&](const Link& link) {
+    return link.is_wanted && link.attempts == attempts_before[link.index];
+  };
   while (!ended_ && std::ranges::any_of(links_, straggles) && runtime_.now() < deadline) {
     co_await changed_.wait_for(deadline - runtime_.now());
   }
@@ -64,11 +73,12 @@ Task<Reply> Links::execute(Link& link, const Command& command) {
   ++outstanding_in_tick, ++link.outstanding;
   Reply reply = co_await link.path->execute(command);
   --outstanding_in_tick, --link.outstanding;
+  note_reply(link, session, reply);
+  co_return reply;
+}
 
-  if (reply.outcome == Outcome::lost) {
-    drop(link, session, "the connection was lost");
-    co_return reply;
-  }
+void Links::note_reply(Link& link, Session session, const Reply& reply) {
+  if (reply.outcome == Outcome::lost) return drop(link, session, "the connection was lost");
   link.answered_at_tick = tick_;
   link.silent_ticks = 0;
   if (scsi::is_power_on_notice(reply)) suspect_lost_cache();
@@ -85,7 +95,11 @@ Task<Reply> Links::execute(Link& link, const Command& command) {
     drop(link, session, scsi::to_status(reply, "use it").error().message);
   }
   if (lun_.info().volatile_cache && link.path->may_have_missed_a_notice()) suspect_lost_cache();
-  co_return reply;
+}
+
+void Links::advance_tick() {
+  ++tick_;
+  for (Link& link : of_workers()) link.loan->set_tick(tick_);
 }
 
 void Links::put_to_use(Link& link) {
@@ -107,6 +121,7 @@ void Links::note_reset() {
 void Links::drop(Link& link, Session session, std::string_view why) {
   bool logging_in = !link.usable && !link.path->is_connected();
   if (link.session != session || logging_in) return;
+  if (link.loan) link.loan->recall();
   link.path->disconnect();
   if (!std::exchange(link.usable, false)) return;
   spdlog::warn("path {} is down: {}", link.path->name(), why);
@@ -119,6 +134,7 @@ void Links::end(std::string reason) {
   ended_ = Error{Code::fenced, std::move(reason)};
   for (Link& link : links_) {
     link.usable = false;
+    if (link.loan) link.loan->recall();
     link.path->retire();
   }
   changed_.notify_all();

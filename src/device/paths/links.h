@@ -17,19 +17,24 @@ namespace atsfs {
 
 class Links {
  public:
-  Links(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, KnownLun& lun,
-        std::function<void()> disturbed);
+  Links(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, std::vector<WorkerPath> workers,
+        KnownLun& lun, std::function<void()> disturbed);
 
   std::span<Link> all() { return links_; }
   size_t count() const { return links_.size(); }
+  std::span<Link> of_core() { return all().first(core_links_); }
+  std::span<Link> of_workers() { return all().subspan(core_links_); }
+  Link& of(ThreadId worker) { return links_.at(core_links_ + worker.value - 1); }
   std::vector<PathState> states() const;
 
-  // A path that has no key, where there is none to have, is as good as any.
+  // One of the core's. A path that has no key, where there is none to have, is as good as any.
   Link* choose(Standing needed = Standing::established);
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
   Task<Reply> execute(Link& link, const Command& command);
+  // For a command that a worker has sent; execute() does it by itself.
+  void note_reply(Link& link, Session session, const Reply& reply);
 
   void suspect_lost_cache();
   void note_reset();  // by anyone
@@ -48,13 +53,14 @@ class Links {
 
   // The StallWatch's clock, by which commands and replies are dated.
   uint64_t tick() const { return tick_; }
-  void advance_tick() { ++tick_; }
+  void advance_tick();
 
  private:
   Runtime& runtime_;
   KnownLun& lun_;
   const std::function<void()> disturbed_;
   std::vector<Link> links_;  // never resized
+  const size_t core_links_;
   size_t next_link_ = 0;
   uint64_t tick_ = 1;
   std::optional<Error> ended_;

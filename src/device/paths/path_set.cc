@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "device/paths/path_keys.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
@@ -25,15 +26,21 @@ bool has_failed_in_array(const Reply& reply) {
 
 }  // namespace
 
-PathSet::PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, KnownLun& lun,
-                 Duration failover_after, std::function<void()> disturbed)
+PathSet::PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
+                 std::vector<WorkerPath> workers, KnownLun& lun, Duration failover_after,
+                 std::function<void()> disturbed)
     : runtime_(runtime),
-      links_(runtime, std::move(paths), lun, std::move(disturbed)),
+      links_(runtime, std::move(paths), std::move(workers), lun, std::move(disturbed)),
       tasks_(runtime),
       registration_(runtime, links_),
       resetter_(runtime, links_, lun),
       keeper_(runtime, links_, lun, registration_),
-      watch_(links_, tasks_, failover_after) {}
+      watch_(links_, tasks_, failover_after) {
+  for (Link& link : links_.of_workers()) {
+    link.loan = std::make_unique<SessionLoan>(
+        runtime, *link.remote, std::bind_front(&PathSet::settle, this, std::ref(link)));
+  }
+}
 
 Task<Status> PathSet::open() {
   for (Link& link : links_.all()) tasks_.spawn(keeper_.keep_usable(link));
@@ -41,7 +48,73 @@ Task<Status> PathSet::open() {
   co_return co_await keeper_.wait_until_open();
 }
 
-Task<> PathSet::join() { (void)co_await tasks_.join(); }
+Task<> PathSet::join() {
+  (void)co_await tasks_.join();
+  for (Link& link : links_.of_workers()) co_await link.remote->close();
+}
+
+ChannelState PathSet::want_channel(ThreadId worker) {
+  Link& link = links_.of(worker);
+  if (!std::exchange(link.is_wanted, true)) links_.changed().notify_all();
+  if (may_carry_changes(link)) return ChannelState::open;
+  if (link.usable) return ChannelState::unannounced;
+  return link.last_attempt && !links_.have_ended() ? ChannelState::opening
+                                                   : ChannelState::unavailable;
+}
+
+bool PathSet::may_carry_changes(const Link& link) const {
+  return link.usable &&
+         (!link.is_established() || link.standing >= announcement_.needed_for_changes() ||
+          !guard("workers_path_is_announced_first"));
+}
+
+bool PathSet::lend(uint64_t max_bytes, bool with_writes) {
+  bool has_lent = false;
+  for (Link& link : links_.of_workers()) {
+    if (!may_carry_changes(link)) {
+      link.loan->recall();
+      continue;
+    }
+    link.changed_in = link.session;
+    link.loan->lend({link.session, max_bytes, with_writes});
+    has_lent = true;
+  }
+  return has_lent;
+}
+
+void PathSet::recall_loans() {
+  for (Link& link : links_.of_workers()) link.loan->recall();
+}
+
+// As send() would, but the sending again is left to the caller.
+Task<> PathSet::settle(Link& link, const Command& command, Reply reply, Session session) {
+  if (links_.have_ended()) co_return;
+  links_.note_reply(link, session, reply);
+  if (reply.outcome == Outcome::reservation_conflict && link.session == session) {
+    registration_.note_key_missing(link);
+  }
+  if (reply.outcome == Outcome::lost && scsi::changes_state(command) && !links_.have_ended() &&
+      guard("workers_resend_waits_for_old_copy")) {
+    co_await wait_until_dead(link, session);
+  }
+}
+
+Task<> PathSet::replace_workers_keys_of(Key predecessor, const std::vector<uint64_t>& present) {
+  std::vector<uint64_t> attempts(links_.count(), UINT64_MAX);
+  for (Link& link : links_.of_workers()) {
+    if (link.is_wanted || !std::ranges::count(present, path_key(predecessor, link.index))) continue;
+    attempts[link.index] = link.attempts;
+    link.is_wanted = true;
+    links_.changed().notify_all();
+  }
+  co_await links_.wait_for_stragglers(attempts);
+}
+
+Link* PathSet::choose(const Command& command, Route route) {
+  if (route.via != the_core && may_carry_changes(links_.of(route.via)))
+    return &links_.of(route.via);
+  return links_.choose(announcement_.needed_for(command));
+}
 
 void PathSet::hold_changes_after(Instant time) {
   changes_held_after_ = time;
@@ -63,13 +136,14 @@ bool PathSet::must_hold(const Command& command, Lane lane) const {
          runtime_.now() > *changes_held_after_;
 }
 
-Task<Result<Reply>> PathSet::send(const Command& command, Lane lane) {
+Task<Result<Reply>> PathSet::send(const Command& command, Route route) {
+  const Lane lane = route.lane;
   const uint64_t recalls = recalls_;
   uint32_t failures = 0;
   for (uint32_t attempt = 0;; ++attempt) {
     if (is_recalled(lane, recalls)) co_return fail(recalled());
     Link* link = nullptr;
-    while (must_hold(command, lane) || !(link = links_.choose(announcement_.needed_for(command)))) {
+    while (must_hold(command, lane) || !(link = choose(command, route))) {
       CO_TRY(links_.check_not_ended());
       co_await links_.changed().wait();
     }
@@ -123,7 +197,7 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
 }
 
 Task<> PathSet::wait_until_dead(Link& link, Session session) {
-  if (link.burying < session && links_.count() > 1) {
+  if (link.burying < session && (link.remote || links_.of_core().size() > 1)) {
     link.burying = session;
     tasks_.spawn(bury(link, session));
   }

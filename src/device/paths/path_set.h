@@ -17,8 +17,9 @@ namespace atsfs {
 class PathSet {
  public:
   // `disturbed` is as for Links.
-  PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, KnownLun& lun,
-          Duration failover_after, std::function<void()> disturbed);
+  PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
+          std::vector<WorkerPath> workers, KnownLun& lun, Duration failover_after,
+          std::function<void()> disturbed);
 
   Task<Status> open();
   void end(std::string reason) { links_.end(std::move(reason)); }
@@ -31,7 +32,7 @@ class PathSet {
   Resetter& resetter() { return resetter_; }
 
   // The reply is the command's result: all that can be waited out or retried has been.
-  Task<Result<Reply>> send(const Command& command, Lane lane = Lane::control);
+  Task<Result<Reply>> send(const Command& command, Route route = Lane::control);
   void recall(Duration age);
   uint64_t recalls() const { return recalls_; }
   bool is_recalled(Lane lane, uint64_t recalls_before) const;
@@ -39,7 +40,20 @@ class PathSet {
   // Also notices if one of ours is missing.
   Task<Result<std::vector<uint64_t>>> read_keys();
 
+  size_t workers() { return links_.of_workers().size(); }
+  Channel& channel(ThreadId worker) { return *links_.of(worker).loan; }
+  ChannelState want_channel(ThreadId worker);
+  // Lends each worker its session, if that may carry changes. False if none may.
+  bool lend(uint64_t max_bytes, bool with_writes);
+  void recall_loans();
+  Signal& changed() { return links_.changed(); }
+  // Gives our workers' paths the chance to replace these keys, which is gentler than a preemption.
+  Task<> replace_workers_keys_of(Key predecessor, const std::vector<uint64_t>& present);
+
  private:
+  bool may_carry_changes(const Link& link) const;
+  Link* choose(const Command& command, Route route);
+  Task<> settle(Link& link, const Command& command, Reply reply, Session session);
   bool must_hold(const Command& command, Lane lane) const;
   Task<> wait_until_dead(Link& link, Session session);
   Task<> bury(Link& link, Session session);

@@ -81,6 +81,11 @@ Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key vict
   constexpr int max_rounds = 32;
   for (int round = 0; round < max_rounds; ++round) {
     CO_ASSIGN(auto present, co_await paths.read_keys());
+    if (round == 0 && std::ranges::any_of(paths.registration().replaced_keys(), is_victims) &&
+        std::ranges::any_of(present, is_victims) && paths.workers() > 0) {
+      co_await paths.replace_workers_keys_of(victim, present);
+      CO_ASSIGN(present, co_await paths.read_keys());
+    }
     bool once_is_enough = round > 0 && !guard("preempt_reads_keys_again");
     if (std::ranges::none_of(present, is_victims) || once_is_enough) {
       const PathBits preempted = paths_among(drained, victim);

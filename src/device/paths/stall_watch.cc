@@ -19,6 +19,7 @@ Task<> StallWatch::run() {
   while (!links_.have_ended()) {
     co_await links_.pause(1s);
     for (Link& link : links_.all()) {
+      if (link.loan) hear_from_worker(link);
       if (link.usable) inspect(link);
       // The commands that bring a path up can be dropped in silence too.
       auto& [session, since] = coming_up[link.index];
@@ -32,18 +33,29 @@ Task<> StallWatch::run() {
         tasks_.spawn(probe(link));
       }
     }
-    if (std::ranges::all_of(links_.all(), &Link::usable)) patience_used = 0;
+    auto is_well = [](const Link& link) { return link.usable || !link.is_wanted; };
+    if (std::ranges::all_of(links_.all(), is_well)) patience_used = 0;
     links_.advance_tick();
   }
 }
 
+void StallWatch::hear_from_worker(Link& link) {
+  const SessionLoan::Report report = link.loan->report();
+  link.workers_oldest_tick = report.oldest_tick;
+  if (!report.has_answered) return;
+  link.answered_at_tick = links_.tick();
+  link.silent_ticks = 0;
+}
+
 uint64_t StallWatch::age_of_oldest_command(Link& link) const {
   std::erase_if(link.outstanding_by_tick, [](const auto& entry) { return entry.second == 0; });
-  return link.outstanding == 0 ? 0 : links_.tick() - link.outstanding_by_tick.begin()->first;
+  const uint64_t oldest =
+      link.outstanding == 0 ? links_.tick() : link.outstanding_by_tick.begin()->first;
+  return links_.tick() - std::min(oldest, link.workers_oldest_tick.value_or(oldest));
 }
 
 void StallWatch::drop_holders_of_older_than(Duration age) {
-  for (Link& link : links_.all()) {
+  for (Link& link : links_.of_core()) {
     if (link.usable && link.path->can_end_commands() && age_of_oldest_command(link) * 1s >= age) {
       links_.drop(link, link.session, "a takeover is waiting for a command that does not end");
     }
@@ -76,7 +88,7 @@ void StallWatch::inspect(Link& link) {
   }
   // An array may end commands in silence, and say so only in reply to the next one.
   bool overdue = oldest > 0 && guard("overdue_commands_prompt_a_probe");
-  if (overdue || (quiet && links_.count() > 1)) tasks_.spawn(probe(link));
+  if (overdue || (quiet && (link.remote || links_.of_core().size() > 1))) tasks_.spawn(probe(link));
 }
 
 Task<> StallWatch::probe(Link& link) {

@@ -20,6 +20,7 @@ class StallWatch {
 
  private:
   uint64_t age_of_oldest_command(Link& link) const;  // in ticks
+  void hear_from_worker(Link& link);
   void inspect(Link& link);
   Task<> probe(Link& link);
 

@@ -1,0 +1,82 @@
+#include "device/paths/session_loan.h"
+
+#include <climits>
+
+#include "base/hooks.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+
+void SessionLoan::lend(const Terms& terms) {
+  std::scoped_lock lock(mutex_);
+  loan_ += std::exchange(terms_, terms) != terms;
+}
+
+void SessionLoan::recall() {
+  std::scoped_lock lock(mutex_);
+  terms_.reset();
+  ++loan_;
+}
+
+SessionLoan::Report SessionLoan::report() {
+  std::scoped_lock lock(mutex_);
+  std::erase_if(outstanding_by_tick_, [](const auto& entry) { return entry.second == 0; });
+  Report report{.has_answered = std::exchange(has_answered_, false)};
+  if (!outstanding_by_tick_.empty()) report.oldest_tick = outstanding_by_tick_.begin()->first;
+  return report;
+}
+
+void SessionLoan::set_tick(uint64_t tick) {
+  std::scoped_lock lock(mutex_);
+  tick_ = tick;
+}
+
+bool SessionLoan::allows(uint64_t bytes, bool is_write) const {
+  return terms_ && bytes <= terms_->max_bytes && (terms_->includes_writes || !is_write);
+}
+
+bool SessionLoan::takes_reads(uint64_t bytes) const {
+  std::scoped_lock lock(mutex_);
+  return allows(bytes, false);
+}
+
+bool SessionLoan::takes_writes(uint64_t bytes) const {
+  std::scoped_lock lock(mutex_);
+  return allows(bytes, true);
+}
+
+Task<bool> SessionLoan::read(Sector first, Buffers into) { return send(scsi::read(first, into)); }
+
+Task<bool> SessionLoan::write(Sector first, Buffers from) { return send(scsi::write(first, from)); }
+
+std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command) {
+  const bool is_write = !command.data_out.empty();
+  const Buffers data = is_write ? command.data_out : command.data_in;
+  const uint64_t bytes = total_bytes(data);
+  std::scoped_lock lock(mutex_);
+  if (data.size() > IOV_MAX || !allows(bytes, is_write)) return std::nullopt;
+  ++outstanding_by_tick_[tick_];
+  return Sending{loan_, tick_, terms_->session};
+}
+
+bool SessionLoan::end(const Sending& sending, const Reply& reply) {
+  std::scoped_lock lock(mutex_);
+  --outstanding_by_tick_[sending.tick];
+  has_answered_ |= reply.outcome != Outcome::lost;
+  return sending.loan == loan_ || !guard("reply_needs_the_same_loan");
+}
+
+Task<bool> SessionLoan::send(Command command) {
+  const std::optional<Sending> sending = begin(command);
+  if (!sending) co_return false;
+  const Reply reply = co_await path_.on_worker().execute(command);
+  const bool loan_stands = end(*sending, reply);
+  if (reply.outcome == Outcome::good) co_return loan_stands;
+  reached("worker_met_trouble");
+  if (guard("core_settles_a_workers_command")) {
+    co_await run_on(core_, runtime(), [&] { return settle_(command, reply, sending->session); });
+  }
+  co_return false;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,76 @@
+// The Channel that ships: the core lends a worker the use of one of its Links, for one session and
+// for as long as nothing disturbs the array. Both threads use it.
+//
+// Invariants:
+// - A command counts only if the loan under which it was sent still stands when its reply comes.
+// - Any reply but a good one goes to the core, and the caller waits until that has settled it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "device/channel.h"
+#include "device/scsi/remote_path.h"
+
+namespace atsfs {
+
+using Session = Number<struct SessionTag, uint64_t>;  // counts a path's logins, from 1
+
+class SessionLoan final : public Channel {
+ public:
+  struct Terms {
+    Session session;
+    uint64_t max_bytes = 0;
+    bool includes_writes = false;
+
+    bool operator==(const Terms&) const = default;
+  };
+  // Runs on the core, and returns once no copy of the command can land.
+  using Settle = std::function<Task<>(const Command&, Reply, Session)>;
+  // For the StallWatch, which cannot see the worker's commands.
+  struct Report {
+    bool has_answered = false;  // since the last report
+    std::optional<uint64_t> oldest_tick;
+  };
+
+  SessionLoan(Runtime& core, RemotePath& path, Settle settle)
+      : core_(core), path_(path), settle_(std::move(settle)) {}
+
+  // From the core. Lending on the present terms changes nothing.
+  void lend(const Terms& terms);
+  void recall();
+  Report report();
+  void set_tick(uint64_t tick);
+
+  Runtime& runtime() const override { return path_.worker(); }
+  bool takes_reads(uint64_t bytes) const override;
+  bool takes_writes(uint64_t bytes) const override;
+  Task<bool> read(Sector first, Buffers into) override;
+  Task<bool> write(Sector first, Buffers from) override;
+
+ private:
+  struct Sending {
+    uint64_t loan, tick;
+    Session session;
+  };
+
+  bool allows(uint64_t bytes, bool is_write) const;  // under the lock
+  std::optional<Sending> begin(const Command& command);
+  bool end(const Sending& sending, const Reply& reply);
+  Task<bool> send(Command command);
+
+  Runtime& core_;
+  RemotePath& path_;
+  const Settle settle_;
+
+  mutable std::mutex mutex_;
+  std::optional<Terms> terms_;
+  uint64_t loan_ = 0;  // rises whenever the terms change
+  uint64_t tick_ = 1;
+  std::map<uint64_t, uint32_t> outstanding_by_tick_;
+  bool has_answered_ = false;
+};
+
+}  // namespace atsfs

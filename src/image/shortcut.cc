@@ -1,0 +1,120 @@
+#include "image/shortcut.h"
+
+#include "base/hooks.h"
+#include "image/content.h"
+
+namespace atsfs {
+namespace {
+
+bool is_one_plain_command(uint64_t offset, uint64_t length) {
+  return length > 0 && is_whole_sectors(offset, length) && offset < max_file_bytes &&
+         length <= block_bytes - offset % block_bytes;
+}
+
+}  // namespace
+
+Shortcut::Shortcut(ImageContext& context, Content& content, Reach reach)
+    : context_(context),
+      content_(content),
+      reach_(reach),
+      file_(content.root().file.index),
+      volume_end_(context.geometry().end()),
+      lines_(context.session.device().workers()),
+      recall_(context.session.runtime()) {}
+
+Channel& Shortcut::channel(ThreadId worker) const {
+  return context_.session.device().channel(worker);
+}
+
+FairShare& Shortcut::line(ThreadId worker) {
+  std::unique_ptr<FairShare>& line = lines_.at(worker.value - 1);
+  if (!line) line = std::make_unique<FairShare>(context_.on_workers.at(worker.value - 1), file_);
+  return *line;
+}
+
+Shortcut::Entry Shortcut::enter(ThreadId worker) {
+  uint64_t state = state_.load(std::memory_order_relaxed);
+  do {
+    if (state & recalled) return nullptr;
+  } while (!state_.compare_exchange_weak(state, state + 1, std::memory_order_acquire));
+  Entry entry(this);
+  const bool may_answer = context_.session.may_answer_at(channel(worker).runtime().now()) ||
+                          !guard("worker_needs_a_recent_heartbeat");
+  return may_answer ? std::move(entry) : nullptr;
+}
+
+void Shortcut::leave() {
+  if (state_.fetch_sub(1, std::memory_order_acq_rel) != (recalled | 1)) return;
+  context_.session.runtime().send(waiting_core_);
+}
+
+std::optional<Sector> Shortcut::sector_at(Block block, uint64_t offset) const {
+  const Sector sector = sector_of(block, offset);
+  return sector < volume_end_ ? std::optional(sector) : std::nullopt;
+}
+
+Task<bool> Shortcut::read(ThreadId worker, uint64_t offset, Buffers into) {
+  const uint64_t length = total_bytes(into);
+  const Entry entry = is_one_plain_command(offset, length) ? enter(worker) : nullptr;
+  if (!entry) co_return false;
+  const std::optional<MapEntry> found = content_.map()->peek(block_at(offset), offset + length);
+  if (!found) co_return false;
+  if (!found->is_live()) {
+    fill_with_zeros(into);
+    co_return true;
+  }
+  const std::optional<Sector> first = sector_at(found->block(), offset);
+  if (!first || !channel(worker).takes_reads(length)) co_return false;
+  const auto turn = co_await line(worker).take(length);
+  co_return co_await channel(worker).read(*first, into);
+}
+
+Task<bool> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
+  const uint64_t length = total_bytes(from);
+  const bool is_plain = reach_ == Reach::reads_and_writes && is_one_plain_command(offset, length);
+  const Entry entry = is_plain ? enter(worker) : nullptr;
+  if (!entry || !channel(worker).takes_writes(length)) co_return false;
+  const std::optional<Block> block =
+      content_.map()->peek_settled(block_at(offset), offset + length);
+  const std::optional<Sector> first = block ? sector_at(*block, offset) : std::nullopt;
+  if (!first) co_return false;
+
+  Runtime& here = channel(worker).runtime();
+  content_.note_write(here.wall_time());
+  auto turn = co_await line(worker).take(length);
+  if (co_await channel(worker).write(*first, from)) co_return true;
+  turn.reset();
+  // It may have landed, so it must not be refused later for want of the lease that it has now.
+  const Status status = co_await run_on(context_.session.runtime(), here,
+                                        [&] { return content_.rewrite(*block, offset, from); });
+  co_return status.has_value();
+}
+
+// The array has no cache to lose, and whatever has been acknowledged is on it.
+bool Shortcut::sync(ThreadId worker) {
+  const Entry entry = enter(worker);
+  return entry && channel(worker).takes_writes(0);
+}
+
+bool Shortcut::knows_the_volume() const { return volume_end_ == context_.geometry().end(); }
+
+void Shortcut::recall() {
+  state_.fetch_or(recalled, std::memory_order_relaxed);
+  recall_.notify_all();
+}
+
+Task<> Shortcut::returned() {
+  struct Emptied : std::suspend_always {
+    Shortcut& shortcut;
+    void await_suspend(std::coroutine_handle<> self) {
+      shortcut.waiting_core_ = self;
+      shortcut.leave();
+    }
+  };
+  while (is_open() && co_await context_.session.wait(recall_)) {
+  }
+  recall();
+  co_await Emptied{{}, *this};
+}
+
+}  // namespace atsfs

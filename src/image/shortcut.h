@@ -1,0 +1,78 @@
+// One handle's reads and overwrites, as a worker serves them without the core. Every thread uses
+// it. See journal/workers.md.
+//
+// It is one long request in the core's eyes: it holds a Pass and a share of every byte. Whatever
+// needs either of those to end recalls it, and then waits as it would for any other request.
+//
+// Invariants:
+// - A call does the whole request and returns true, or else the request must go to the Handle. So
+//   every error, wait and decision is the core's.
+// - It changes no metadata, and writes only to a block whose records are on the device.
+// - Once recalled it takes nothing more, for good. The core has it back when nobody is inside.
+#pragma once
+
+#include <atomic>
+#include <coroutine>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/buffers.h"
+#include "base/threads.h"
+#include "image/fair_share.h"
+#include "layout/geometry.h"
+
+namespace atsfs {
+
+class Channel;
+class Content;
+struct ImageContext;
+
+class Shortcut {
+ public:
+  enum class Reach { reads, reads_and_writes };
+
+  Shortcut(ImageContext& context, Content& content, Reach reach);
+
+  // From the thread of `worker`.
+  Task<bool> read(ThreadId worker, uint64_t offset, Buffers into);
+  Task<bool> write(ThreadId worker, uint64_t offset, Buffers from);
+  bool sync(ThreadId worker);
+
+  // From any thread.
+  bool is_open() const { return !(state_.load(std::memory_order_relaxed) & recalled); }
+  Reach reach() const { return reach_; }
+
+  // From the core.
+  bool knows_the_volume() const;  // else it has grown
+  void recall();
+  // Returns when it has been recalled or the host fenced, and nobody is inside.
+  Task<> returned();
+
+ private:
+  struct Leave {
+    void operator()(Shortcut* shortcut) const { shortcut->leave(); }
+  };
+  using Entry = std::unique_ptr<Shortcut, Leave>;
+  static constexpr uint64_t recalled = uint64_t(1) << 63;
+
+  Entry enter(ThreadId worker);
+  void leave();
+  Channel& channel(ThreadId worker) const;
+  FairShare& line(ThreadId worker);
+  std::optional<Sector> sector_at(Block block, uint64_t offset) const;
+
+  // What these refer to may be gone for whoever is not inside.
+  ImageContext& context_;
+  Content& content_;
+
+  const Reach reach_;
+  const FileIndex file_;
+  const Sector volume_end_;
+  std::vector<std::unique_ptr<FairShare>> lines_;  // each is its worker's
+  Signal recall_;
+  std::coroutine_handle<> waiting_core_;
+  std::atomic<uint64_t> state_ = 1;  // `recalled`, and those inside; the core is, until it waits
+};
+
+}  // namespace atsfs

@@ -1,0 +1,40 @@
+// The threads that carry busy guests' requests, each with a loop of its own. They outlive every
+// incarnation. One that has nothing to do sleeps, and has no session.
+#pragma once
+
+#include <deque>
+#include <thread>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/threads.h"
+
+namespace atsfs {
+
+class Workers {
+ public:
+  // As many as are worth having on this machine, beside so many paths of the core's.
+  static size_t default_count(size_t paths);
+
+  Workers(EventLoop& core, size_t count);
+  // Nothing may be running on them.
+  ~Workers();
+
+  size_t count() const { return workers_.size(); }
+  EventLoop& loop(ThreadId thread);  // the core's too
+  std::vector<EventLoop*> loops();   // of the workers, in order
+
+ private:
+  struct Worker {
+    Task<> stay();
+
+    EventLoop loop;
+    Signal dismissed{loop};
+    std::jthread thread;
+  };
+
+  EventLoop& core_;
+  std::deque<Worker> workers_;
+};
+
+}  // namespace atsfs
