@@ -63,7 +63,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Region size, and how far ahead to claim](region-size.md)
 - [A second round trip, hidden in first writes](second-round-trip.md)
 - [Threads on the data path](data-path-threads.md)
-| [workers.md](workers.md) | How one host uses all of its cores |
+- [One host, all of its cores](workers.md)
 - [Requests in convoy](convoys.md)
 - [Staying awake after an answer](staying-awake.md)
 - [A flood and its neighbours](floods.md)

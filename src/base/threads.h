@@ -13,6 +13,7 @@ namespace atsfs {
 
 using ThreadId = Number<struct ThreadTag, uint8_t>;  // workers count from 1
 inline constexpr ThreadId the_core{};
+inline constexpr size_t max_threads = 16;
 
 // From `here`, makes and runs a Task on `there`, and comes back with its result. Calls from one
 // thread to another begin in the order of their making.

@@ -20,11 +20,39 @@ void LatencyHistogram::add(Duration took) {
   ++counts[std::min<size_t>(std::bit_width(steps), bounded_buckets)];
 }
 
-void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took, bool succeeded) {
-  auto index = size_t(operation);
-  tallies_[index].add(bytes, took, succeeded);
-  activity_.totals_[index].add(bytes, took, succeeded);
-  activity_.latencies_[index].add(took);
+void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took, bool succeeded,
+                             ThreadId thread) {
+  const auto index = size_t(operation);
+  {
+    std::scoped_lock lock(mutex_);
+    tallies_[index].add(bytes, took, succeeded);
+  }
+  Share& share = activity_.by_thread_.at(thread.value);
+  std::scoped_lock lock(share.mutex);
+  share.totals.tallies[index].add(bytes, took, succeeded);
+  share.totals.latencies[index].add(took);
+}
+
+ByOperation<Tally> Activity::Meter::tallies() const {
+  std::scoped_lock lock(mutex_);
+  return tallies_;
+}
+
+Activity::Totals Activity::totals() const {
+  Totals sum;
+  for (const Share& share : by_thread_) {
+    std::scoped_lock lock(share.mutex);
+    for (size_t index = 0; index < operation_names.size(); ++index) {
+      const Tally& part = share.totals.tallies[index];
+      Tally& tally = sum.tallies[index];
+      tally = {tally.requests + part.requests, tally.failures + part.failures,
+               tally.bytes + part.bytes, tally.time + part.time};
+      auto& counts = sum.latencies[index].counts;
+      std::ranges::transform(counts, share.totals.latencies[index].counts, counts.begin(),
+                             std::plus());
+    }
+  }
+  return sum;
 }
 
 std::shared_ptr<Activity::Meter> Activity::meter(FileId file) {

@@ -1,12 +1,15 @@
-// Counts and times guests' requests, for `atsfs top` and the metrics. Recording is a few additions.
+// Counts and times guests' requests, for `atsfs top` and the metrics. Recording is a few additions,
+// and any thread may do it. All else is the core's, the end of a Meter too.
 #pragma once
 
 #include <array>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string_view>
 
 #include "base/files.h"
+#include "base/threads.h"
 
 namespace atsfs {
 
@@ -43,25 +46,33 @@ class Activity {
     Meter(const Meter&) = delete;
     ~Meter() { activity_.meters_.erase(file_); }
 
-    void record(Operation operation, uint64_t bytes, Duration took, bool succeeded);
-    const ByOperation<Tally>& tallies() const { return tallies_; }
+    void record(Operation operation, uint64_t bytes, Duration took, bool succeeded,
+                ThreadId thread = the_core);
+    ByOperation<Tally> tallies() const;
 
    private:
     Activity& activity_;
     FileId file_;
+    mutable std::mutex mutex_;
     ByOperation<Tally> tallies_;
   };
 
   std::shared_ptr<Meter> meter(FileId file);
 
   const std::map<FileId, std::weak_ptr<Meter>>& meters() const { return meters_; }
-  const ByOperation<Tally>& totals() const { return totals_; }
-  const ByOperation<LatencyHistogram>& latencies() const { return latencies_; }
+  struct Totals {
+    ByOperation<Tally> tallies;
+    ByOperation<LatencyHistogram> latencies;
+  };
+  Totals totals() const;
 
  private:
   std::map<FileId, std::weak_ptr<Meter>> meters_;
-  ByOperation<Tally> totals_;
-  ByOperation<LatencyHistogram> latencies_;
+  struct Share {
+    mutable std::mutex mutex;
+    Totals totals;
+  };
+  std::array<Share, max_threads> by_thread_;
 };
 
 }  // namespace atsfs

@@ -31,7 +31,7 @@ TEST(Activity, TotalsOutliveAnImage) {
     meter->record(Operation::write, 4096, 1ms, true);
     meter->record(Operation::write, 4096, 1ms, false);
   }
-  const Tally& writes = activity.totals()[size_t(Operation::write)];
+  const Tally writes = activity.totals().tallies[size_t(Operation::write)];
   EXPECT_TRUE(activity.meters().empty());
   EXPECT_EQ(std::tuple(writes.requests, writes.failures, writes.bytes), std::tuple(2, 1, 4096));
 }

@@ -31,7 +31,7 @@ OpenOptions with_workers(OpenOptions device, Workers& workers) {
 Daemon::Daemon(EventLoop& loop, DaemonOptions options, Deposited inherited)
     : loop_(loop),
       options_(std::move(options)),
-      workers_(loop, count_workers(options_)),
+      workers_(loop, count_workers(options_), options_.use_of_workers),
       rejoiner_(loop, with_workers(options_.device, workers_), options_.mount),
       deposits_(loop, std::move(inherited)),
       control_(loop),

@@ -20,6 +20,7 @@ struct DaemonOptions {
   MountOptions mount;  // with the machine id of a HostLock that is held
   std::filesystem::path mountpoint, run_directory;
   std::optional<size_t> workers;  // by default, as the machine suggests
+  Workers::Use use_of_workers = Workers::Use::when_busy;
   std::function<void()> on_ready;
 };
 

@@ -47,13 +47,14 @@ Families request_families(const Activity& activity) {
                      MetricType::Counter};
   MetricFamily failures{"atsfs_request_failures_total", "Requests that failed",
                         MetricType::Counter};
+  const Activity::Totals totals = activity.totals();
   for (size_t operation = 0; operation < operation_names.size(); ++operation) {
-    const Tally& tally = activity.totals()[operation];
+    const Tally& tally = totals.tallies[operation];
     auto add_to = [&](MetricFamily& family) -> ClientMetric& {
       family.metric.push_back({.label = {{"operation", std::string(operation_names[operation])}}});
       return family.metric.back();
     };
-    add_to(times).histogram = to_histogram(activity.latencies()[operation], tally);
+    add_to(times).histogram = to_histogram(totals.latencies[operation], tally);
     add_to(bytes).counter.value = double(tally.bytes);
     add_to(failures).counter.value = double(tally.failures);
   }

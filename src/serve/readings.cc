@@ -43,6 +43,7 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner) {
       level("open_images", counters.open_images, "Files that are open on this host"),
       level("volume_bytes", space.total_bytes, "Size of the volume"),
       level("volume_used_bytes", space.used_bytes, "Space in use on the whole volume"),
+      level("workers", rejoiner.device().workers(), "Threads that can take over busy guests"),
       level("paths", paths.size(), "Paths to the LUN"),
       level("usable_paths", std::ranges::count(paths, true, &PathState::usable),
             "Paths to the LUN that work"),

@@ -13,7 +13,7 @@ Task<Result<Json>> activity(Daemon* daemon, Json) {
   for (const auto& [file, meter] : daemon->activity().meters()) {
     Json image = {{"inode", file.inode_number()}};
     for (size_t operation = 0; operation < operation_names.size(); ++operation) {
-      const Tally& tally = meter.lock()->tallies()[operation];
+      const Tally tally = meter.lock()->tallies()[operation];
       image[std::string(operation_names[operation])] = {{"requests", tally.requests},
                                                         {"bytes", tally.bytes},
                                                         {"nanoseconds", tally.time.count()}};

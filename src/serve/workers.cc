@@ -16,7 +16,7 @@ size_t Workers::default_count(size_t paths) {
       {CPU_COUNT(&cores) / cores_for_each, most, max_paths - std::min(paths, max_paths)});
 }
 
-Workers::Workers(EventLoop& core, size_t count) : core_(core), workers_(count) {
+Workers::Workers(EventLoop& core, size_t count, Use use) : core_(core), use_(use), workers_(count) {
   for (size_t number = 1; Worker & worker : workers_) {
     worker.thread = std::jthread([&worker] { worker.loop.run(worker.stay()); });
     pthread_setname_np(worker.thread.native_handle(), fmt::format("worker {}", number++).c_str());

@@ -16,11 +16,17 @@ class Workers {
   // As many as are worth having on this machine, beside so many paths of the core's.
   static size_t default_count(size_t paths);
 
-  Workers(EventLoop& core, size_t count);
+  enum class Use {
+    when_busy,
+    always,  // for tests, whose guests are seldom busy
+  };
+
+  Workers(EventLoop& core, size_t count, Use use);
   // Nothing may be running on them.
   ~Workers();
 
   size_t count() const { return workers_.size(); }
+  bool is_eager() const { return use_ == Use::always; }
   EventLoop& loop(ThreadId thread);  // the core's too
   std::vector<EventLoop*> loops();   // of the workers, in order
 
@@ -34,6 +40,7 @@ class Workers {
   };
 
   EventLoop& core_;
+  const Use use_;
   std::deque<Worker> workers_;
 };
 

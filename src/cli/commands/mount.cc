@@ -31,6 +31,7 @@ struct Options {
   bool background = false, verbose = false;
   MountOptions mount;
   std::optional<size_t> workers;
+  bool eager_workers = false;
   fuse::KeeperOptions keeper;
 };
 
@@ -110,6 +111,7 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   daemon.mountpoint = mount->mountpoint();
   daemon.mount = options.mount;
   daemon.workers = options.workers;
+  if (options.eager_workers) daemon.use_of_workers = Workers::Use::always;
   daemon.mount.machine_id = lock->machine_id();
   return serve(options, daemon, *mount);
 }
@@ -157,6 +159,9 @@ Action define(CLI::App& app) {
   app.add_option("--workers", options->workers,
                  "The most threads, each with an iSCSI session, for busy guests (by the cores)")
       ->check(CLI::Range(size_t(0), max_paths - 1));
+  app.add_flag("--eager-workers", options->eager_workers,
+               "For testing: use the workers for every guest, busy or not")
+      ->envname("ATSFS_EAGER_WORKERS");
   app.add_option("--pool-blocks", options->mount.pool_blocks,
                  "Zeroed blocks of 1 MiB to keep ready (by the size of the volume)");
   app.add_option(
