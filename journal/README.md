@@ -24,6 +24,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [How a restarted daemon knows that its predecessor is dead](proof-of-a-dead-predecessor.md)
 - [A restarted daemon adopts its claims](adoption.md)
 - [The mount outlives its daemon](keeper.md)
+- [Exports outlive their daemon](kept-exports.md)
 - [One verdict, and resuming after a takeover](resume.md)
 
 ## The device

@@ -219,3 +219,6 @@
 | A `chmod` or `setxattr` whose reply was lost with its path was repeated over a peer's later one | the test for receipts | The receipts show that it had won |
 | With every host slot taken, a restart adopted nothing, and its guests got errors | reading | The claims pass through the rescue slot, and the successor keeps its predecessor's slot |
 | A read failed with `EIO` while a restarting host had the file's lease in a rescue slot (P8) | seeded simulation | Such a writer has nothing unpublished |
+| A guest on an export was refused at its target if its daemon crashed just before the switchover, and hung at the second restart if the first came while its disk was not running | the campaign of 200 kills | The keeper holds the connection, so QEMU sees no disconnection (kept-exports.md) |
+| A ring that was stopped soon after a restart was reported as stopped, with the last daemon's requests still unanswered | reading | A stop first runs those requests (`repeats_come_before_a_stop`) |
+| `atsfs export` failed if the daemon was restarting, and so did the migration that needed it | reading | It asks the next daemon |

@@ -20,9 +20,7 @@ other settings still finds the keeper, and ends the old mount at once.
 While a daemon lives the keeper does not poll `/dev/fuse`, since the kernel would wake it for every request.
 
 **A planned restart is a kill.** An orderly hand-over would be a second path, and the one that crashes need
-would be the less used. My wrong guess was that SIGUSR2 would need no handler at all. A migration that
-switches over before QEMU has reconnected to its export needs settled rings, which the old `systemctl restart`
-gave it. So exports drain first, for 2 s at most. The mount does nothing.
+would be the less used. SIGUSR2 has no handler.
 
 **needrestart** runs `systemctl restart` and so needs no override, which I had expected to write. But it names all services
 in one command, and systemd stops them in the reverse of their order before it starts any. While the unit was `After=iscsid.service`, the
@@ -89,21 +87,4 @@ No difference shows through the noise. A read now copies its 80 bytes, and looks
 | 128 KiB overwrites | 75 (59-85) | 68 (57-90) |
 | 1 MiB overwrites | 584 (556-604) | 587 (494-661) |
 
-`tests/guests/restart_campaign.py` had no error and no wrong block:
-
-| Disk | Kills and restarts | Of them in mid-migration | Migrations |
-|---|---|---|---|
-| raw, on the mount | 201 | 118 | 51 |
-| qcow2, on the mount | 206 | 118 | 51 |
-| raw, exported, with the limits below | 200 | 100 | 100 |
-
-## What exports cannot do
-
-The first campaign killed any daemon at any time, and on exports it failed in two ways. Both are QEMU 7.2's.
-
-- A switchover while QEMU is disconnected after a *kill* drops the requests in flight, so the target is refused. That was known.
-- A guest hung at a restart, in 4 runs of 4. Where the logs were kept, its QEMU had lost its daemon before, as a waiting
-  target or while it started its rings. `vhost_user_async_close_bh` puts QEMU's handlers back only if the device was running.
-
-The campaign now spares exports both. A keeper that also held exports' sockets and guests' memory would cure
-them, since QEMU would never be disconnected. It was not built.
+The campaign of 200 kills is in [the entry on exports](kept-exports.md#what-was-shown).

@@ -5,6 +5,7 @@ import pytest
 from history.checks.history import History
 from history.doctor import FILE, Stories, Story
 from history.errands import checks, work
+from history.export import SWITCHOVER
 
 STORIES = Stories()
 
@@ -199,6 +200,14 @@ def export_dies_of_less_than_a_window(guests, errands, doctored):
     disk = guests.holder("h0", "export")
     guests.fault("kill", "h0", 3.9 if doctored else 4.1)
     disk.write(error="EIO", seconds=5)
+
+
+@STORIES.of("restart", checks.check_exports)
+def switchover_fails_although_the_keeper_was_spared(guests, errands, doctored):
+    guests.settings.keepers = int(doctored)
+    disk = guests.holder("h0", "export")
+    guests.fault("kill", "h0")
+    disk.do("fsync", target=SWITCHOVER, error="EIO")
 
 
 @STORIES.of("restart", checks.check_exports)

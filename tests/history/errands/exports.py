@@ -44,9 +44,11 @@ def check_exports(history, _):
         start, end = handle.leased.end, (failure or requests[-1]).end
         faults = [f for f in history.faults_of(host) if f.start < end and start < f.end]
         restarts = [fault for fault in faults if fault.path in ENDS_THE_DAEMON]
+        # Only then is a guest disconnected, and could switch over without its daemon.
+        cuts = [f for f in restarts if not (history.settings.keepers and f.path == "kill")]
         if not failure:
             history.tally["restarts that a guest outlived"] += len(restarts)
-        elif failure.target == SWITCHOVER and any(failure.start < f.end + window for f in restarts):
+        elif failure.target == SWITCHOVER and any(failure.start < f.end + window for f in cuts):
             history.tally["switchovers that met a restart"] += 1
         elif failure.error == "ENOTCONN" and not any(fault.path == "abandon" for fault in faults):
             yield Violation("restart", "a guest found no export to go back to", (failure, *faults))
