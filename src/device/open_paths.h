@@ -17,7 +17,7 @@ struct DeviceOptions {
   // How long a path may hold commands without answering any, while another path could take them.
   Duration failover_after = 4s;
   // On a LUN with a volatile cache, the most unflushed data to keep for sending again.
-  uint64_t unflushed_limit_bytes = 64 * MiB;
+  uint64_t unflushed_limit_bytes = 32 * MiB;
   // The paths carry the key of another program on this machine, so register_key() leaves them be.
   bool borrows_key = false;
 };

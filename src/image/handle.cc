@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "image/image.h"
+#include "image/late_buffer.h"
 
 namespace atsfs {
 namespace {
@@ -19,7 +20,8 @@ Error suspended(const User& user) {
 
 // Runs `ask(content, is_leased)` until its answer is known to be true.
 template <typename Ask>
-Task<Result<uint64_t>> answer(Handle& handle, ByteRange wanted, Ask ask) {
+Task<Result<uint64_t>> answer(Handle& handle, ByteRange wanted, Ask ask,
+                              LateBuffer* buffer = nullptr) {
   if (handle.user().is_suspended) co_return fail(suspended(handle.user()));
   Image& image = handle.image();
   Session& session = image.context().session;
@@ -36,8 +38,18 @@ Task<Result<uint64_t>> answer(Handle& handle, ByteRange wanted, Ask ask) {
     Result<uint64_t> result = co_await ask(*view->content, false);
     CO_ASSIGN(bool is_true, co_await image.views().is_still_true(*view));
     if (is_true) co_return result;
+    if (buffer) buffer->drop();
   }
   co_return fail(view_keeps_changing());
+}
+
+Task<Result<uint64_t>> take_and_read(Content& content, uint64_t offset, LateBuffer& into) {
+  const iovec memory = co_await into.take();
+  co_return co_await content.read(offset, {&memory, 1});
+}
+
+ByteRange range_of_read(uint64_t offset, uint64_t length) {
+  return {offset, offset + std::max<uint64_t>(length, 1) - 1};
 }
 
 // Runs `apply(content)` under the writer lease.
@@ -171,10 +183,15 @@ Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {
     bounce = as_iovec(unchecked);
     return content.read(offset, is_leased ? into : Buffers(&bounce, 1));
   };
-  const ByteRange wanted{offset, offset + std::max<uint64_t>(total_bytes(into), 1) - 1};
+  const ByteRange wanted = range_of_read(offset, total_bytes(into));
   CO_ASSIGN(uint64_t length, co_await answer(*this, wanted, ask));
   if (!unchecked.empty()) scatter(std::span(unchecked).first(length), slice(into, 0, length));
   co_return length;
+}
+
+Task<Result<uint64_t>> Handle::read(uint64_t offset, LateBuffer& into) {
+  auto ask = [=, &into](Content& content, bool) { return take_and_read(content, offset, into); };
+  return answer(*this, range_of_read(offset, into.size()), ask, &into);
 }
 
 Task<Status> Handle::prepare_change() {

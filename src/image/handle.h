@@ -25,6 +25,7 @@ namespace atsfs {
 
 class Image;
 class Shortcut;
+class LateBuffer;
 struct User;
 
 enum class ZeroMode {
@@ -68,6 +69,7 @@ class Handle {
 
   // Any offset, length and alignment. A read is short only at the end of the file.
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
+  Task<Result<uint64_t>> read(uint64_t offset, LateBuffer& into);
   Task<Status> write(uint64_t offset, Buffers from);
   // Writes at the end of the file as the holder of the lease knows it, and returns that offset.
   Task<Result<uint64_t>> append(Buffers from);

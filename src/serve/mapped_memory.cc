@@ -13,6 +13,8 @@ namespace atsfs {
 Result<std::unique_ptr<MappedMemory>> MappedMemory::open(const std::filesystem::path& path,
                                                          uint64_t bytes) {
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  // An earlier version's may be larger, and what it has left there is laid out by that size.
+  bytes = std::max<off_t>(off_t(bytes), lseek(file.number(), 0, SEEK_END));
   void* start = MAP_FAILED;
   if (file && ftruncate(file.number(), off_t(bytes)) == 0 &&
       fallocate(file.number(), 0, 0, always_backed_bytes) == 0) {

@@ -31,7 +31,7 @@ struct MountOptions {
   // The caller vouches that no other daemon with this name is running on this machine, which lets
   // it recover its predecessor without waiting.
   uint64_t machine_id = 0;
-  uint64_t map_cache_bytes = 128 * MiB;
+  uint64_t map_cache_bytes = 24 * MiB;
   uint32_t pool_blocks = 0;  // zeroed blocks to keep ready at rest; 0 chooses
   // The operator has confirmed that no host kept running while the array had no reservation.
   bool restore_reservation = false;
@@ -61,6 +61,7 @@ struct VolumeCounters {
   Duration until_takeover{};  // of the first of those, if nobody needs it
   uint64_t pool_blocks = 0, owned_regions = 0, blocks_waiting_to_be_freed = 0;
   uint64_t journal_used_bytes = 0, journal_bytes = 0, map_cache_bytes = 0, open_images = 0;
+  uint64_t data_commands = 0;  // of all images, at the array or in line for it
 };
 
 enum class HandoffMode {

@@ -6,33 +6,54 @@
 
 namespace atsfs::fuse {
 
-BufferPool::~BufferPool() {
-  for (Shelf* shelf : {&small_, &large_}) {
-    for (uint8_t* data : shelf->idle) munmap(data, shelf->mapped_bytes);
-  }
-}
-
-BufferPool::Buffer BufferPool::take(uint64_t bytes) {
+BufferPool::Buffer::Buffer(BufferPool& pool, uint64_t party, uint64_t bytes)
+    : LateBuffer(bytes),
+      pool_(pool),
+      party_(party),
+      mapped_bytes_(std::bit_ceil(std::max(bytes, smallest_bytes))) {
   ATSFS_ASSERT(bytes <= max_request_bytes);
-  Shelf& shelf = bytes <= max_small_request_bytes ? small_ : large_;
-  if (!shelf.idle.empty()) {
-    Buffer buffer(shelf.idle.back(), {&shelf});
-    shelf.idle.pop_back();
-    return buffer;
-  }
-  void* memory =
-      mmap(nullptr, shelf.mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  ATSFS_ASSERT(memory != MAP_FAILED);
-  madvise(memory, shelf.mapped_bytes, MADV_NOHUGEPAGE);
-  return Buffer(static_cast<uint8_t*>(memory), {&shelf});
 }
 
-void BufferPool::Return::operator()(uint8_t* data) const {
-  if (shelf->idle.size() < shelf->max_idle) {
-    shelf->idle.push_back(data);
-  } else {
-    munmap(data, shelf->mapped_bytes);
+Task<iovec> BufferPool::Buffer::take() {
+  ATSFS_ASSERT(!data_);
+  place_ = co_await pool_.room_.enter(party_, mapped_bytes_);
+  data_ = pool_.find_or_map(mapped_bytes_);
+  co_return iovec{data_, size()};
+}
+
+void BufferPool::Buffer::drop() {
+  if (data_) pool_.idle(mapped_bytes_).push_back(std::exchange(data_, nullptr));
+  place_.reset();
+}
+
+BufferPool::BufferPool(Runtime& runtime, uint64_t bytes)
+    : size_(bytes), room_(runtime, bytes, max_request_bytes) {}
+
+BufferPool::~BufferPool() { unmap_idle_until(0); }
+
+uint8_t* BufferPool::find_or_map(uint64_t bytes) {
+  if (std::vector<uint8_t*>& shelf = idle(bytes); !shelf.empty()) {
+    uint8_t* warmest = shelf.back();
+    shelf.pop_back();
+    return warmest;
   }
+  unmap_idle_until(size_ - bytes);
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ATSFS_ASSERT(memory != MAP_FAILED);
+  madvise(memory, bytes, MADV_NOHUGEPAGE);
+  mapped_bytes_ += bytes;
+  return static_cast<uint8_t*>(memory);
+}
+
+void BufferPool::unmap_idle_until(uint64_t mapped_bytes) {
+  for (uint64_t bytes = max_request_bytes; bytes >= smallest_bytes; bytes /= 2) {
+    for (auto& shelf = idle(bytes); mapped_bytes_ > mapped_bytes && !shelf.empty();) {
+      munmap(shelf.back(), bytes);
+      shelf.pop_back();
+      mapped_bytes_ -= bytes;
+    }
+  }
+  ATSFS_ASSERT(mapped_bytes_ <= mapped_bytes);
 }
 
 }  // namespace atsfs::fuse

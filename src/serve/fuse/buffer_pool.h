@@ -1,43 +1,58 @@
-// Memory for what is read. A read is answered from the very buffer that the device filled.
+// Memory for what is read. A read is answered from the very buffer that the device filled. One
+// thread uses it.
 //
-// Small requests have buffers of their own. Otherwise they would push out the large ones whose
-// pages are present, and faults treble the cost of a copy from the kernel. See journal/floods.md.
+// Each size has buffers of its own. Otherwise small requests would push out the large buffers whose
+// pages are present, and faults treble the cost of a copy. See journal/floods.md.
+//
+// Invariant: the buffers, idle ones included, take no more than the pool's size.
 #pragma once
 
-#include <cstdint>
-#include <memory>
+#include <array>
+#include <bit>
 #include <vector>
 
 #include "base/units.h"
+#include "image/late_buffer.h"
+#include "serve/fair_room.h"
 
 namespace atsfs::fuse {
 
 inline constexpr uint64_t max_request_bytes = MiB;
-inline constexpr uint64_t max_small_request_bytes = 32 * KiB;
 
 class BufferPool {
-  struct Shelf {
-    size_t mapped_bytes, max_idle;
-    std::vector<uint8_t*> idle;
-  };
-  struct Return {
-    Shelf* shelf;
-    void operator()(uint8_t* data) const;
-  };
-
  public:
-  // Points at page-aligned memory.
-  using Buffer = std::unique_ptr<uint8_t, Return>;
+  // Page-aligned. It waits for its memory in the line of `party`.
+  class Buffer final : public LateBuffer {
+   public:
+    Buffer(BufferPool& pool, uint64_t party, uint64_t bytes);
+    Buffer(const Buffer&) = delete;
+    ~Buffer() { drop(); }
 
-  BufferPool() = default;
-  BufferPool(const BufferPool&) = delete;
+    Task<iovec> take() override;
+    void drop() override;
+    uint8_t* data() const { return data_; }
+
+   private:
+    BufferPool& pool_;
+    const uint64_t party_, mapped_bytes_;
+    FairRoom::Place place_;
+    uint8_t* data_ = nullptr;
+  };
+
+  BufferPool(Runtime& runtime, uint64_t bytes);
   ~BufferPool();
 
-  Buffer take(uint64_t bytes = max_request_bytes);
-
  private:
-  Shelf small_{.mapped_bytes = max_small_request_bytes, .max_idle = 512};
-  Shelf large_{.mapped_bytes = max_request_bytes, .max_idle = 128};
+  static constexpr uint64_t smallest_bytes = 4 * KiB;
+
+  std::vector<uint8_t*>& idle(uint64_t bytes) { return idle_[std::countr_zero(bytes)]; }
+  uint8_t* find_or_map(uint64_t bytes);
+  void unmap_idle_until(uint64_t mapped_bytes);
+
+  const uint64_t size_;
+  FairRoom room_;
+  uint64_t mapped_bytes_ = 0;
+  std::array<std::vector<uint8_t*>, std::bit_width(max_request_bytes)> idle_;
 };
 
 }  // namespace atsfs::fuse

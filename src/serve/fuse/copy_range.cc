@@ -13,10 +13,10 @@ constexpr Duration longest_call = 2s;
 constexpr uint64_t most_bytes_per_call = 2 * GiB;
 
 Task<Status> copy_piece(BufferPool& buffers, RangeCopy copy, uint64_t skip, uint64_t length) {
-  BufferPool::Buffer buffer = buffers.take();
-  iovec memory{buffer.get(), length};
-  CO_ASSIGN(memory.iov_len, co_await copy.from.read(copy.from_offset + skip, {&memory, 1}));
-  if (memory.iov_len < length) co_return fail(Code::not_ready, "the source shrank during a copy");
+  BufferPool::Buffer buffer(buffers, copy.party, length);
+  CO_ASSIGN(const uint64_t found, co_await copy.from.read(copy.from_offset + skip, buffer));
+  if (found < length) co_return fail(Code::not_ready, "the source shrank during a copy");
+  const iovec memory{buffer.data(), length};
   co_return co_await copy.to.write(copy.to_offset + skip, {&memory, 1});
 }
 

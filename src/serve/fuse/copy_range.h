@@ -12,6 +12,7 @@ struct RangeCopy {
   uint64_t from_offset;
   Handle& to;
   uint64_t to_offset;
+  uint64_t party;  // in whose line it waits for buffers
 };
 
 // Returns how much it copied. That is less than `length` at the end of the source, after a failure

@@ -43,12 +43,11 @@ Task<Status> open(Request request, fuse_ino_t inode, fuse_file_info info) {
 Task<> read(Request request, Opening& opening, uint64_t offset, size_t size,
             [[maybe_unused]] KeptRequests::Kept kept) {
   Stopwatch stopwatch(request, opening);
-  BufferPool::Buffer buffer = request.filesystem.buffers.take(size);
-  iovec memory{buffer.get(), size};
-  Result<uint64_t> length = co_await opening.handle->read(offset, {&memory, 1});
+  BufferPool::Buffer buffer(request.filesystem.read_buffers, request.party.key(), size);
+  Result<uint64_t> length = co_await opening.handle->read(offset, buffer);
   stopwatch.stop(Operation::read, length.value_or(0), length.has_value());
   if (!length) co_return request.reply_error(length.error());
-  fuse_reply_buf(request.raw, reinterpret_cast<const char*>(buffer.get()), *length);
+  fuse_reply_buf(request.raw, reinterpret_cast<const char*>(buffer.data()), *length);
 }
 
 // `memory` lies in `kept`.
@@ -137,8 +136,8 @@ Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info
                   fuse_ino_t to_inode, off_t to_offset, fuse_file_info to, size_t length, int) {
   Filesystem& filesystem = request.filesystem;
   RangeCopy range{*request.opening(from.fh).handle, uint64_t(from_offset),
-                  *request.opening(to.fh).handle, uint64_t(to_offset)};
-  auto copied = co_await copy_range(filesystem.host.loop(), filesystem.buffers, range, length);
+                  *request.opening(to.fh).handle, uint64_t(to_offset), request.party.key()};
+  auto copied = co_await copy_range(filesystem.host.loop(), filesystem.copy_buffers, range, length);
   const Status outcome = copied ? ok() : fail(copied.error());
   CO_TRY(co_await end_change(request.opening(to.fh), outcome));
   if (*copied > 0) filesystem.sizes.of(to_inode).note_growth(to_offset + *copied);

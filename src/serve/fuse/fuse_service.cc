@@ -9,13 +9,12 @@
 #include <cstring>
 
 #include "serve/completion.h"
+#include "serve/fuse/kernel_window.h"
 #include "serve/fuse/request.h"
 
 namespace atsfs::fuse {
 namespace {
 
-// The kernel's default of 12 would be shared by the asynchronous I/O of every guest on the host.
-constexpr unsigned max_background_requests = 4096;
 // Then the device and the heartbeat get their turn.
 constexpr int max_requests_per_turn = 64;
 // A request that kills every daemon must not hold up the rest for ever.
@@ -28,8 +27,29 @@ void negotiate(void*, fuse_conn_info* connection) {
       (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
        FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_AUTO_INVAL_DATA);
   connection->max_write = max_request_bytes;
-  connection->max_background = connection->congestion_threshold = max_background_requests;
+  connection->max_background = connection->congestion_threshold = KernelWindow::widest;
   connection->time_gran = 1;
+}
+
+// The rest have no answer, or give something back, or are never sent again if they fail.
+bool may_be_refused(uint32_t opcode) {
+  constexpr std::array others{FUSE_FORGET,     FUSE_BATCH_FORGET, FUSE_INTERRUPT, FUSE_RELEASE,
+                              FUSE_RELEASEDIR, FUSE_FLUSH,        FUSE_SETLK,     FUSE_SETLKW,
+                              FUSE_INIT,       FUSE_DESTROY};
+  return std::ranges::count(others, opcode) == 0;
+}
+
+// One user may run every guest, so a guest's disk counts by itself. So do root's files.
+Party party_of(const fuse_in_header& header, OpenFiles& files) {
+  const Party user{Party::Kind::user, header.uid};
+  if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE) return user;
+  static_assert(offsetof(fuse_read_in, fh) == offsetof(fuse_write_in, fh));
+  const uint64_t handle = reinterpret_cast<const fuse_read_in*>(&header + 1)->fh;
+  const Party file{Party::Kind::file, header.nodeid};
+  const Opening* opening = files.find_opening({handle});
+  if (opening && opening->access() == Access::exclusive) return file;
+  if (header.uid != 0) return user;
+  return header.opcode == FUSE_WRITE ? file : Party{Party::Kind::opening, handle};
 }
 
 // libfuse would write to stderr itself, and that can block.
@@ -91,6 +111,10 @@ class FuseService final : public Service {
     CO_TRY(begin_session());
     co_await filesystem_->files.carry_on();
     filesystem_->size_refresher.start(mount_.device());
+    if (const Status controlled = window_.take_control(mount_.device_number()); !controlled) {
+      spdlog::warn("a flood of requests can delay other files for longer: {}; mount as root",
+                   controlled.error().message);
+    }
     serve_inherited_requests();
     // Only now, or the keeper's patience would never run out with daemons that die before this.
     (void)read_some_requests();
@@ -159,7 +183,9 @@ class FuseService final : public Service {
     for (auto [id, byte] : mount_.records().all<uint8_t>(Shelf::greeting)) greeting.push_back(byte);
     if (!greeting.empty()) process(greeting.data(), greeting.size());
 
-    std::vector<KeptRequests::Kept> requests = mount_.requests().inherit(mount_.device());
+    std::vector<KeptRequests::Kept> requests = mount_.requests().inherit(
+        mount_.device(),
+        [this](const fuse_in_header& header) { return party_of(header, filesystem_->files); });
     if (!greeting.empty())
       spdlog::info("going on with {} open files and {} requests", filesystem_->files.ids().size(),
                    requests.size());
@@ -170,9 +196,13 @@ class FuseService final : public Service {
       }
       spdlog::error("{} daemons have died over a request of type {}, so it fails", max_inheritances,
                     request->header.opcode);
-      const fuse_out_header failure{sizeof failure, -EIO, request->header.unique};
-      std::ignore = ::write(mount_.device(), &failure, sizeof failure);
+      fail_unserved(request, EIO);
     }
+  }
+
+  void fail_unserved(const KeptRequests::Kept& request, int error) {
+    const fuse_out_header failure{sizeof failure, -error, request->header.unique};
+    std::ignore = ::write(mount_.device(), &failure, sizeof failure);
   }
 
   Task<> keep_a_keeper() {
@@ -196,7 +226,8 @@ class FuseService final : public Service {
       co_await completion([&](auto done) { descriptor_.async_wait(descriptor_.wait_read, done); });
       if (filesystem_->stopping) co_return;
       const int error = read_some_requests();
-      if (error == ENOBUFS) co_await host_.loop().sleep(1ms);
+      window_.follow(mount_.requests().backlog().requests());
+      if (error == ENOBUFS) co_await wait_for_room();
       // ENOENT is a request that was interrupted before we had it.
       if (error == 0 || error == EAGAIN || error == EINTR || error == ENOENT || error == ENOBUFS)
         continue;
@@ -205,15 +236,38 @@ class FuseService final : public Service {
     }
   }
 
+  Task<> wait_for_room() {
+    const Instant now = host_.loop().now();
+    const VolumeCounters counters = host_.volume()->counters();
+    mount_.requests().backlog().note_standstill(now, now - counters.heartbeat_age,
+                                                counters.data_commands > 0);
+    co_await host_.loop().sleep(1ms);
+  }
+
   // Returns an errno, or 0.
   int read_some_requests() {
     for (int count = 0; count < max_requests_per_turn; ++count) {
       if (!mount_.requests().has_room()) return ENOBUFS;
       KeptRequests::Kept request = mount_.requests().read(mount_.device());
       if (!request) return errno;
-      dispatch(std::move(request));
+      if (mount_.requests().backlog().refuses(request.get_deleter().party) &&
+          may_be_refused(request->header.opcode)) {
+        refuse(request);
+      } else {
+        dispatch(std::move(request));
+      }
     }
     return 0;
+  }
+
+  void refuse(const KeptRequests::Kept& request) {
+    const Error excess{
+        Code::not_ready,
+        fmt::format(
+            "user {} has too many requests waiting, so more are refused; lower the queue depth",
+            request->header.uid)};
+    filesystem_->failures.report(excess, file_id(request->header.nodeid));
+    fail_unserved(request, to_errno(excess.code));
   }
 
   void dispatch(KeptRequests::Kept request) {
@@ -237,6 +291,7 @@ class FuseService final : public Service {
   KeptMount& mount_;
   FuseOptions options_;
   std::optional<Filesystem> filesystem_;
+  KernelWindow window_;
   fuse_session* session_ = nullptr;
   asio::posix::stream_descriptor descriptor_, keeper_;  // both are the KeptMount's
   TaskGroup tasks_;

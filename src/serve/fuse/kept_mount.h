@@ -30,6 +30,7 @@ class KeptMount {
   bool is_mounted() const { return bool(keepsakes_.device); }
   int device() const { return keepsakes_.device.number(); }
   Deposited take_deposited() { return std::move(keepsakes_.deposited); }
+  const std::string& device_number() const { return entry_.device_number; }
   KeptRecords& records() { return table_->records; }
   KeptRequests& requests() { return table_->requests; }
 

@@ -1,5 +1,6 @@
 #include "serve/fuse/kept_requests.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -14,8 +15,11 @@ namespace {
 using Buffer = KeptRequests::Buffer;
 static_assert(sizeof(Buffer) == max_request_bytes + 8 * KiB);
 
-bool is_small(const Buffer& request) {
-  return request.header.len <= Buffer::write_header_bytes + max_small_request_bytes;
+constexpr uint64_t max_small_bytes = 4 * KiB + 32 * KiB;
+constexpr uint64_t requests_worth_a_trim = 2048;
+
+uint64_t needed_bytes(const Buffer& request) {
+  return round_up(offsetof(Buffer, header) + request.header.len, 4 * KiB);
 }
 
 // This is the answer to an interrupt of the request, and says "send that again". The kernel looks
@@ -28,16 +32,18 @@ bool is_awaited(int device, uint64_t request) {
          !guard("answered_request_is_not_repeated");
 }
 
-Buffer* pop(std::vector<Buffer*>& buffers) {
-  Buffer* last = buffers.back();
-  buffers.pop_back();
+template <typename T>
+T pop(std::vector<T>& stack) {
+  T last = stack.back();
+  stack.pop_back();
   return last;
 }
 
 }  // namespace
 
-std::vector<KeptRequests::Kept> KeptRequests::inherit(int device) {
+std::vector<KeptRequests::Kept> KeptRequests::inherit(int device, FindParty find_party) {
   ATSFS_ASSERT(!landing_);
+  find_party_ = std::move(find_party);
   std::map<uint64_t, Buffer*> awaited;  // a request that was being copied is there twice
   for (uint64_t index = buffers_ever_used(); index-- > 0;) {
     Buffer& buffer = buffer_at(index);
@@ -47,7 +53,11 @@ std::vector<KeptRequests::Kept> KeptRequests::inherit(int device) {
   }
   landing_ = take_whole();
   std::vector<Kept> requests;
-  for (auto [unique, buffer] : awaited) requests.push_back(hold(*buffer, false));
+  for (auto [unique, buffer] : awaited) {
+    const uint64_t used = needed_bytes(*buffer);
+    if (used < sizeof(Buffer)) memory_of(*buffer).part(used, sizeof(Buffer) - used).erase();
+    requests.push_back(hold({buffer, used}));
+  }
   return requests;
 }
 
@@ -56,44 +66,69 @@ KeptRequests::Kept KeptRequests::read(int device) {
   if (::read(device, &landing_->header, sizeof landing_->header + sizeof landing_->body) < 0) {
     return nullptr;
   }
-  // A large write is served from the very buffer that the kernel filled.
-  const bool can_replace = !idle_whole_.empty() || whole_ < max_whole;
-  if (is_small(*landing_) || !can_replace) return copy_of(*landing_);
-  return hold(*std::exchange(landing_, take_whole()), true);
+  // A large write is served from the very buffer that the kernel filled, unless that would leave
+  // much of it unused while memory is short.
+  const uint64_t used = needed_bytes(*landing_);
+  const bool is_worth_it = used > max_request_bytes / 2 || backlog_.bytes() < max_bytes_ / 2;
+  if (used <= max_small_bytes || !is_worth_it) return copy_of(*landing_);
+  return hold({std::exchange(landing_, take_whole()), sizeof(Buffer)});
 }
 
 KeptRequests::Kept KeptRequests::copy_of(Buffer& request) {
-  Buffer& copy = *(idle_small_.empty() ? take_blank() : pop(idle_small_));
+  Pages pages = idle_small_.empty() ? Pages{take_blank(), 0} : take_idle(idle_small_);
+  pages.present_bytes = std::max(pages.present_bytes, needed_bytes(request));
+  Buffer& copy = *pages.buffer;
   fuse_in_header header = request.header;
   const uint32_t length = std::exchange(header.len, 0);
   copy.header = header;
   std::memcpy(copy.body, request.body, length - sizeof header);
   store_in_order(copy.header.len, length);
   store_in_order(request.header.len, 0u);
-  return hold(copy, false);
+  return hold(pages);
 }
 
-KeptRequests::Kept KeptRequests::hold(Buffer& buffer, bool is_whole) {
-  ++in_use_;
-  return Kept(&buffer, {this, is_whole});
+KeptRequests::Kept KeptRequests::hold(Pages pages) {
+  const Party party = find_party_(pages.buffer->header);
+  backlog_.add(party, pages.present_bytes + Backlog::heap_bytes_per_request);
+  most_requests_ = std::max(most_requests_, backlog_.requests());
+  shed_idle();
+  return Kept(pages.buffer, {this, pages.present_bytes, party});
 }
 
-void KeptRequests::give_back(Buffer& buffer, bool is_whole) {
-  --in_use_;
-  const bool stays = is_whole ? idle_whole_.size() < max_idle_whole
-                              : idle_small_.size() < max_idle_small && is_small(buffer);
-  store_in_order(buffer.header.len, 0u);
-  buffer.note = {};
-  if (stays) return (is_whole ? idle_whole_ : idle_small_).push_back(&buffer);
-  whole_ -= is_whole;
-  erase(buffer);
+void KeptRequests::give_back(Pages pages, Party party) {
+  backlog_.remove(party, pages.present_bytes + Backlog::heap_bytes_per_request);
+  // The allocator would keep what a flood's coroutines took, and the next flood may need it here.
+  if (most_requests_ - backlog_.requests() >= std::max(requests_worth_a_trim, most_requests_ / 2)) {
+    malloc_trim(0);
+    most_requests_ = backlog_.requests();
+  }
+  const bool is_whole = pages.present_bytes == sizeof(Buffer);
+  const bool stays =
+      is_whole ? idle_whole_.size() < max_idle_whole
+               : idle_small_.size() < max_idle_small && pages.present_bytes <= max_small_bytes;
+  store_in_order(pages.buffer->header.len, 0u);
+  pages.buffer->note = {};
+  if (!stays) return erase(*pages.buffer);
+  (is_whole ? idle_whole_ : idle_small_).push_back(pages);
+  idle_bytes_ += pages.present_bytes;
+}
+
+KeptRequests::Pages KeptRequests::take_idle(std::vector<Pages>& idle) {
+  idle_bytes_ -= idle.back().present_bytes;
+  return pop(idle);
+}
+
+// The last request may pass the limit, and its buffer should be warm for the next one too.
+void KeptRequests::shed_idle() {
+  while (idle_bytes_ > 0 && backlog_.bytes() + idle_bytes_ > max_bytes_ + 2 * sizeof(Buffer)) {
+    erase(*take_idle(idle_whole_.empty() ? idle_small_ : idle_whole_).buffer);
+  }
 }
 
 Buffer* KeptRequests::take_whole() {
-  if (!idle_whole_.empty()) return pop(idle_whole_);
+  if (!idle_whole_.empty()) return take_idle(idle_whole_).buffer;
   Buffer* buffer = take_blank();
   memory_of(*buffer).fault_in();
-  ++whole_;
   return buffer;
 }
 

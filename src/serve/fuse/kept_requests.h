@@ -8,14 +8,17 @@
 // - Every page of the buffer that the kernel fills is present. If read() had to fault one in as the
 //   daemon was killed, the kernel would fail the request.
 // - Only the kernel knows whether a request has been answered, so a successor asks it.
+// - Idle buffers keep their pages only in the room that the backlog leaves.
 #pragma once
 
 #include <linux/fuse.h>
 
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "claim/commit_note.h"
+#include "serve/fuse/backlog.h"
 #include "serve/fuse/buffer_pool.h"
 #include "serve/fuse/shared_memory.h"
 
@@ -43,41 +46,58 @@ class KeptRequests {
   };
   struct Return {
     KeptRequests* owner;
-    bool is_whole;  // every page is present
-    void operator()(Buffer* buffer) const { owner->give_back(*buffer, is_whole); }
+    uint64_t present_bytes;  // from the start of the buffer
+    Party party;
+    void operator()(Buffer* buffer) const { owner->give_back({buffer, present_bytes}, party); }
   };
   using Kept = std::unique_ptr<Buffer, Return>;
+  using FindParty = std::function<Party(const fuse_in_header&)>;
 
   static constexpr uint64_t max_buffers = 32768;
   static constexpr uint64_t bytes = 4 * KiB + max_buffers * sizeof(Buffer);
 
-  explicit KeptRequests(SharedMemory memory) : memory_(memory) {}
+  explicit KeptRequests(SharedMemory memory, Backlog::Limits limits = {})
+      : memory_(memory), max_bytes_(limits.bytes), backlog_(limits) {}
   KeptRequests(const KeptRequests&) = delete;
 
   // Once, before the first read: what earlier daemons left unanswered, in the order of its coming.
-  std::vector<Kept> inherit(int device);
-  bool has_room() const { return in_use_ + spare_buffers < max_buffers; }
+  std::vector<Kept> inherit(int device, FindParty find_party);
+  bool has_room() const {
+    return backlog_.has_room() && backlog_.requests() + spare_buffers < max_buffers;
+  }
   // Null, with errno set, if the kernel gave none.
   Kept read(int device);
+  Backlog& backlog() { return backlog_; }
 
  private:
-  static constexpr size_t max_whole = 256, max_idle_whole = 128, max_idle_small = 512;
+  struct Pages {
+    Buffer* buffer;
+    uint64_t present_bytes;
+  };
+
+  static constexpr size_t max_idle_whole = 128, max_idle_small = 512;
   static constexpr size_t spare_buffers = max_idle_whole + max_idle_small + 2;
 
   uint64_t& buffers_ever_used() const { return memory_.as<uint64_t>(); }
   SharedMemory memory_of(const Buffer& buffer) const;
   Buffer& buffer_at(uint64_t index) const;
-  Kept hold(Buffer& buffer, bool is_whole);
+  Kept hold(Pages pages);
   Buffer* take_blank();
   Buffer* take_whole();
   Kept copy_of(Buffer& request);
-  void give_back(Buffer& buffer, bool is_whole);
+  void give_back(Pages pages, Party party);
+  Pages take_idle(std::vector<Pages>& idle);
+  void shed_idle();
   void erase(Buffer& buffer);
 
   SharedMemory memory_;
+  const uint64_t max_bytes_;
+  Backlog backlog_;
+  FindParty find_party_;
   Buffer* landing_ = nullptr;  // where the kernel puts the next request
-  std::vector<Buffer*> blank_, idle_small_, idle_whole_;
-  size_t in_use_ = 0, whole_ = 0;
+  std::vector<Buffer*> blank_;
+  std::vector<Pages> idle_small_, idle_whole_;
+  uint64_t idle_bytes_ = 0, most_requests_ = 0;  // the most since the heap was last trimmed
 };
 
 }  // namespace atsfs::fuse

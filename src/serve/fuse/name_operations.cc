@@ -162,36 +162,39 @@ void open_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
 }
 
 void release_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
-  Request(raw).filesystem.listings.erase(info->fh);
+  Request(raw).filesystem.listings.drop(info->fh);
   fuse_reply_err(raw, 0);
 }
 
 // By the position that follows each. That comes from its name alone, so a pass over a directory can
 // go on in another daemon's listing.
-Task<Result<std::map<off_t, DirectoryEntry>>> list_with_dots(Volume& volume, FileId directory) {
+Task<Result<Listings::Listing>> list_with_dots(Volume& volume, FileId directory) {
   CO_ASSIGN(auto entries, co_await volume.list(directory));
   FileId parent = directory;
   if (directory != root_directory) {
     CO_ASSIGN(parent, co_await volume.parent(directory));
   }
-  std::map<off_t, DirectoryEntry> listing{{1, {".", directory, FileKind::directory}},
-                                          {2, {"..", parent, FileKind::directory}}};
-  for (const DirectoryEntry& entry : entries) {
+  Listings::Listing listing{{1, {".", directory, FileKind::directory}},
+                            {2, {"..", parent, FileKind::directory}}};
+  for (DirectoryEntry& entry : entries) {
     auto position = off_t(XXH3_64bits(entry.name.data(), entry.name.size()) >> 2);
-    while (!listing.emplace(++position, entry).second) continue;
+    while (!listing.try_emplace(++position, std::move(entry)).second) continue;
   }
   co_return listing;
 }
 
-// One pass over a directory reads one listing, so no name is missed or repeated on the way.
+// No name that stays in the directory is missed or repeated in one pass over it.
 Task<Status> read_directory(Request request, fuse_ino_t inode, size_t size, off_t offset,
                             fuse_file_info info) {
-  auto& listings = request.filesystem.listings;
-  if (offset == 0 || !listings.contains(info.fh)) {
+  Listings& listings = request.filesystem.listings;
+  if (offset == 0 || !listings.find(info.fh, offset)) {
+    const uint32_t user = fuse_req_ctx(request.raw)->uid;
     auto volume = co_await request.volume();
-    CO_ASSIGN(listings[info.fh], co_await list_with_dots(*volume, file_id(inode)));
+    const FairRoom::Place turn = co_await listings.wait_for_turn(user);
+    CO_ASSIGN(Listings::Listing listing, co_await list_with_dots(*volume, file_id(inode)));
+    listings.keep(info.fh, user, offset, std::move(listing));
   }
-  const std::map<off_t, DirectoryEntry>& entries = listings[info.fh];
+  const Listings::Listing& entries = *listings.find(info.fh, offset);
   std::vector<char> answer(size);
   size_t used = 0;
   for (auto next = entries.upper_bound(offset); next != entries.end(); ++next) {

@@ -17,6 +17,7 @@
 #include "serve/fuse/failure_log.h"
 #include "serve/fuse/kept_requests.h"
 #include "serve/fuse/kernel_size.h"
+#include "serve/fuse/listings.h"
 #include "serve/fuse/open_files.h"
 #include "serve/fuse/size_refresher.h"
 
@@ -26,19 +27,23 @@ namespace atsfs::fuse {
 struct Filesystem {
   Filesystem(Host& daemon, KeptRecords& kept)
       : host(daemon),
+        read_buffers(daemon.loop(), 12 * MiB),
+        copy_buffers(daemon.loop(), 4 * MiB),
         files(daemon, kept),
         sizes(kept),
         failures(daemon.loop()),
+        listings(daemon.loop()),
         requests(daemon.loop()) {}
 
   Host& host;
-  BufferPool buffers;
+  BufferPool read_buffers;
+  BufferPool copy_buffers;  // apart, because a copy may hold one while it waits for space or a peer
   KeptRequests::Kept incoming;  // is being dispatched; an operation that waits takes it along
   OpenFiles files;
   KernelSizes sizes;
   SizeRefresher size_refresher{host, files, sizes};
   FailureLog failures;
-  std::map<uint64_t, std::map<off_t, DirectoryEntry>> listings;  // by file handle
+  Listings listings;
   TaskGroup requests;
   bool stopping = false;
 };
@@ -50,6 +55,7 @@ class Request {
         raw(request),
         inode(filesystem.incoming->header.nodeid),
         id(filesystem.incoming->header.unique),
+        party(filesystem.incoming.get_deleter().party),
         note(filesystem.incoming->note) {}
 
   Opening& opening(uint64_t file_handle) const { return filesystem.files.at({file_handle}); }
@@ -79,6 +85,7 @@ class Request {
   fuse_req_t raw;
   fuse_ino_t inode;
   uint64_t id;  // never used twice on one mount, so it serves as the handle of what it opens
+  Party party;
   RequestNote& note;
 };
 

@@ -1,0 +1,202 @@
+"""P9 and P12: a flood of requests takes bounded memory, and stops no other image.
+
+A neighbour is served while the flood still waits, so no test here needs a time limit.
+"""
+
+import contextlib
+import errno
+import os
+import re
+import time
+from pathlib import Path
+
+import pytest
+
+from floods import READ, WRITE, Caller, flood, read_first_entries
+from mounted import NOBODY, GiB, KiB, MiB, allocated, fallocate, opened, pattern
+from processes import wait_until
+
+# What the map cache and the unflushed log may add is left out: these loads fill neither.
+MOST_MEMORY = (256 - 38 - 32) * MiB
+LONG_WINDOW = {"stale_window": "120s", "grace": "100s"}
+
+
+def memory(host, line="VmHWM"):
+    status = Path(f"/proc/{host.pid}/status").read_text()
+    return int(re.search(line + r":\s+(\d+)", status)[1]) * KiB
+
+
+def make_images(directory, count, name="image"):
+    paths = [directory / f"{name}{index}" for index in range(count)]
+    for path in paths:
+        with opened(path) as image:
+            os.fchmod(image, 0o666)
+            os.pwrite(image, pattern(name, 4 * KiB), 0)
+            os.ftruncate(image, GiB)
+    return paths
+
+
+def assert_neighbour_is_served(path):
+    for kind, size in (WRITE, 4 * KiB), (READ, MiB):
+        with Caller(flood(kind, [path], 32, size)) as neighbour:
+            neighbour.step()
+            assert neighbour.step() == {size: 32}
+
+
+@pytest.mark.parametrize("files", [1, 125])
+def test_a_user_who_can_only_read_takes_little_memory(make_lab, files):
+    host = make_lab(hosts=1, cache="protected", latency="1ms").hosts[0]
+    paths = make_images(host.mount, files)
+    with Caller(flood(READ, paths, 500 // files, MiB), NOBODY) as reader:
+        reader.step()
+        assert reader.step() == {MiB: 500}
+    assert memory(host) < 64 * MiB
+
+
+def test_large_writes_wait_in_the_kernel(make_lab):
+    host = make_lab(hosts=1, cache="protected", latency="1ms").hosts[0]
+    with Caller(flood(WRITE, make_images(host.mount, 1), 400, MiB)) as writer:
+        writer.step()
+        assert writer.step() == {MiB: 400}
+    assert memory(host) < MOST_MEMORY
+
+
+def test_many_copies_take_little_memory(make_lab):
+    lab = make_lab(hosts=1, cache="protected")
+    mount, data = lab.hosts[0].mount, pattern("source", 8 * MiB)
+    (mount / "source").write_bytes(data)
+    targets = make_images(mount, 12)
+
+    def copy(path):
+        source, target = os.open(mount / "source", os.O_RDONLY), os.open(path, os.O_RDWR)
+        os.pwrite(target, b"takes the lease", 0)
+        yield
+        yield os.copy_file_range(source, target, len(data))
+
+    with contextlib.ExitStack() as stack:
+        copiers = [stack.enter_context(Caller(copy(path))) for path in targets]
+        lab.san.fault("stall", op="write", seconds=1)
+        for copier in copiers:
+            copier.begin()
+        assert [copier.answer() for copier in copiers] == [len(data)] * len(targets)
+    assert memory(lab.hosts[0]) < 64 * MiB
+    for path in targets:
+        with opened(path) as target:
+            assert os.read(target, len(data)) == data
+
+
+def test_open_directories_take_little_memory_and_lose_no_name(make_lab):
+    host = make_lab(hosts=1, cache="protected").hosts[0]
+    names = {f"{index:0200}" for index in range(300)}
+    for name in names:
+        os.mknod(host.mount / name)
+
+    def hoard():
+        yield
+        for _ in range(300):
+            read_first_entries(os.open(host.mount, os.O_RDONLY))
+        yield
+
+    before = memory(host, "VmRSS")
+    with Caller(hoard()) as hoarder, os.scandir(host.mount) as entries:
+        seen = [next(entries).name]
+        hoarder.step()
+        assert memory(host, "VmRSS") - before < 8 * MiB
+        seen += [entry.name for entry in entries]
+    assert sorted(seen) == sorted(names)
+
+
+def fill(path):
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+    yield
+    with contextlib.suppress(OSError):
+        for offset in range(0, 2 * GiB, 8 * MiB):
+            fallocate(descriptor, 0, offset, 8 * MiB)
+    yield
+
+
+@contextlib.contextmanager
+def last_space_with_a_stalled_peer(lab):
+    host, peer = lab.hosts
+    make_images(peer.mount, 1, "peers")
+    with Caller(fill(host.mount / "filler")) as filler:
+        peer.pause()
+        try:
+            filler.begin()
+            sizes = [None]
+
+            def has_stopped_growing():
+                time.sleep(0.5)
+                sizes.append(allocated(host.mount / "filler"))
+                return sizes[-1] == sizes[-2] > 0
+
+            wait_until(has_stopped_growing, "this host's space to run out")
+            yield
+        finally:
+            peer.resume()
+        filler.answer()
+
+
+@pytest.mark.parametrize("files, depth, size, user, is_refused", [
+    (90, 128, 4 * KiB, 0, False),
+    (1, 128, MiB, 0, False),
+    (1, 34000, 4 * KiB, 0, True),
+    (1, 300, MiB, 0, True),
+    (30, 10, MiB, NOBODY, True),
+])
+def test_writes_that_wait_for_space_stop_no_other_image(
+    make_lab, files, depth, size, user, is_refused
+):
+    lab = make_lab(hosts=2, size="1G", cache="protected", **LONG_WINDOW)
+    host = lab.hosts[0]
+    paths, (quiet,) = make_images(host.mount, files), make_images(host.mount, 1, "quiet")
+    with Caller(flood(WRITE, paths, depth, size, offset=MiB), user) as flooder:
+        with last_space_with_a_stalled_peer(lab):
+            flooder.step()
+            flooder.begin()
+            assert_neighbour_is_served(quiet)
+            assert not flooder.has_answered()
+        outcomes = flooder.answer()
+    assert outcomes.keys() - {size, -errno.ENOSPC} == ({-errno.EAGAIN} if is_refused else set())
+    assert memory(host) < MOST_MEMORY
+
+
+def test_reads_that_wait_for_a_peer_hold_no_buffer(make_lab):
+    lab = make_lab(hosts=2, cache="protected", **LONG_WINDOW)
+    host, peer = lab.hosts
+    paths, (quiet,) = make_images(host.mount, 40), make_images(host.mount, 1, "quiet")
+
+    def write_and_stall():
+        descriptors = [os.open(peer.mount / path.name, os.O_RDWR) for path in paths]
+        for descriptor in descriptors:
+            os.pwrite(descriptor, b"takes the lease", 0)
+        yield
+        for descriptor in descriptors:
+            os.pwrite(descriptor, b"is not published", MiB)
+        peer.pause()
+        yield
+
+    with Caller(flood(READ, paths, 128, MiB, offset=MiB)) as reader:
+        with Caller(write_and_stall()) as writer:
+            try:
+                writer.step()
+                reader.step()
+                reader.begin()
+                assert_neighbour_is_served(quiet)
+                assert memory(host) < 96 * MiB
+            finally:
+                peer.resume()
+        assert reader.answer() == {MiB: 40 * 128}
+
+
+@pytest.mark.parametrize("kind, files, depth, size", [
+    (WRITE, 125, 128, 4 * KiB), (READ, 125, 128, 16 * KiB), (WRITE, 1, 300, MiB),
+])
+def test_guests_wait_out_a_stall_with_no_error(make_lab, kind, files, depth, size):
+    lab = make_lab(hosts=1, cache="protected", **LONG_WINDOW)
+    host = lab.hosts[0]
+    with Caller(flood(kind, make_images(host.mount, files), depth, size)) as guests:
+        guests.step()
+        lab.san.fault("stall", seconds=3)
+        assert guests.step() == {size: files * depth}
+    assert memory(host) < MOST_MEMORY
