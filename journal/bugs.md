@@ -222,3 +222,6 @@
 | A guest on an export was refused at its target if its daemon crashed just before the switchover, and hung at the second restart if the first came while its disk was not running | the campaign of 200 kills | The keeper holds the connection, so QEMU sees no disconnection (kept-exports.md) |
 | A ring that was stopped soon after a restart was reported as stopped, with the last daemon's requests still unanswered | reading | A stop first runs those requests (`repeats_come_before_a_stop`) |
 | `atsfs export` failed if the daemon was restarting, and so did the migration that needed it | reading | It asks the next daemon |
+| Asynchronous reads, writes and copies on the mount took memory without bound: 5.4 GiB for a user who could only read | outside review | [Each has a bound](request-memory.md), and a read has no buffer while it waits |
+| Every open directory kept a whole listing | outside review | Listings share 2 MiB, and one that was dropped is made again |
+| 4,096 requests that waited for space or a peer stopped every image on the mount | outside review | The kernel's limit follows what the daemon holds, and a flooder's excess is refused |

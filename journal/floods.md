@@ -77,7 +77,7 @@ worst round. All are in [floods-fuse.patch](floods-fuse.patch), against 207c288,
 **Chosen: two sizes of buffer.** Warm buffers are the cure, but warming all of them moves the stall to the
 small flood, and costs a MiB for each request in flight. Now requests of up to 32 KiB have a pool of their
 own, so a large one gets what the last large one left. A small write is copied once more for that, and the
-new pool may keep 16 MiB. 4522252 against b9b273f, a quiet machine, five runs of three rounds each, in turn:
+new pool could keep 16 MiB ([now less](request-memory.md)). 4522252 against b9b273f, a quiet machine, five runs of three rounds each, in turn:
 
 | Median (range) | before | after |
 |---|---|---|

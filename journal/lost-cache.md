@@ -10,7 +10,7 @@ believes in data that is gone. `Cache.AFlushNeverVouchesForLostWrites` shows it 
 | Fence at every lost connection | Safe, but a network blip would kill every guest, against P8. |
 | Fence or resend only at a power-on notice | The notice can be lost with a reply, and LIO turned out to send none. |
 | FUA on every write | Nothing to keep, but every write waits for the medium. |
-| Keep a copy until a flush, and resend at every doubt | Chosen. It costs one copy of each write and at most about 64 MiB, and nothing on a LUN without a volatile cache. |
+| Keep a copy until a flush, and resend at every doubt | Chosen. It costs one copy of each write and at most about 32 MiB, and nothing on a LUN without a volatile cache. |
 
 The alternatives were argued and not measured.
 

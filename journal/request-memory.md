@@ -1,0 +1,77 @@
+# The memory of requests on the mount
+
+**The problem.** An outside review showed three ways to break P9 and P12. A user who could only read took the daemon to
+5.4 GiB with asynchronous reads, since each had its buffer from the start. Every open directory kept a whole listing. And
+4,096 requests that waited for space used up the kernel's `max_background`, which is for the whole mount, so that
+every other image stopped.
+
+## The sum
+
+| Part | MiB | Bound by |
+|---|---|---|
+| The program and its libraries, which are locked | 28 | |
+| Requests that have been read, with their data, their coroutines, and idle buffers | 138 | `Backlog`, `KeptRequests` |
+| Map cache of 24, and a checkpoint's copy of half of it | 38 | `MapCache`; it was 128 |
+| Unflushed writes | 32 | `UnflushedLog`; it was 64 |
+| Buffers of reads; of copies | 12; 4 | `BufferPool` |
+| Listings | 2 | `Listings` |
+
+That is 254. The cache still maps some 6 TiB. A file `unflushed` that an earlier version made keeps its size, because its
+entries lie where that size put them.
+
+## Reads
+
+A read needs no memory until its turn comes, so it waits in a `FairRoom`: a line for each party, and whoever holds least
+goes next. The obvious place for that wait is the front end. But a read with no lease may then wait for a stalled writer with its buffer, and
+twelve such reads would stop all others. So the core asks for the buffer (`LateBuffer`), once it has a map to read by. The buffer is
+the daemon's own, which also saves such a read its second copy.
+
+The first `FairRoom` broke ties by a request's arrival. Its unit test showed a newcomer waiting 101 turns behind eight
+older floods. Ties now go by when the line was last served.
+
+## Writes
+
+The kernel has one queue, and the only way past a write is to take its data. 125 guests with 128 writes of a MiB have
+16 GiB. So "bounded memory", "no error" and "no delay to others" cannot all hold, and the question is what gives way when.
+
+| Option | Against it |
+|---|---|
+| Only stop reading | One file that waits for space stops the mount. |
+| Only refuse | QEMU hands `EAGAIN` to the guest unless it uses io_uring, and a slow array would be enough to cause it. |
+| Answer `ENOSPC`, or a short write, which QEMU takes for that | The guest pauses, but P7 says that this means a full volume. |
+| No `FUSE_CAP_ASYNC_DIO` | Every guest with native AIO has depth 1. |
+| Drop the data, and have it again by `FUSE_NOTIFY_RESEND` | It needs Linux 6.9, and resends every request of the mount. |
+| Spill to a local disk | The only one that keeps all three. But guests' data lands on the host's disk, and that disk can hang or fill. |
+| **Stop reading, and refuse only what no guest would send** | Below. |
+
+Only the last was built. The daemon stops reading at 136 MiB in all, or at 131 MiB of one party, which is more than 128 writes
+of a MiB. The data then waits in its caller's own pages. If for a second after a good heartbeat no image has a command at
+the array, the party is waiting for space or a peer. Then reading goes on, and that party's excess gets `EAGAIN`. So
+does a request beyond a file's 2,048th or a user's 16,384th, once half of the room is taken.
+
+A party is a file that QEMU has locked or that root writes, an opening that root reads, or else a user.
+
+## The kernel's limit
+
+It must be above what the daemon holds. But whatever it allows beyond that can stand in the kernel's queue before a neighbour's
+request: 32 GiB of writes, with a limit of 32,768. So `KernelWindow` sets it, through fusectl, to what the daemon holds plus 512,
+and at least 1,024. A daemon that is not root cannot, and says so.
+
+## Before and after
+
+The peak in MiB, in `tests/filesystem/test_floods.py` or a longer run of the same load:
+
+| Load | Before | After |
+|---|---|---|
+| 1,500 reads of a MiB | 1,493 | under 64 |
+| 5,120 such reads that wait for a stalled writer | 4,955 | under 96 |
+| 1,500 writes of a MiB | 1,518 | under 176 |
+| 12 copies during a stall | 123 | under 64 |
+
+## Still wrong
+
+- Several parties, none of them a flooder, can fill the room together while they wait for space: two guests with 70 writes of a
+  MiB each, or 100 with 128 of 4 KiB. They get no error, but the whole mount waits with them. A user who takes QEMU's locks on several files can do the same.
+- A neighbour waits behind up to 1,024 writes of a deep flood, which may be a GiB.
+- The two listings that are being made are not in the sum. One of 65,000 long names takes about 25 MiB for that moment.
+- Nor are open files, which only their users' limits bound, or the copies that exports make of memory that is not sealed.
