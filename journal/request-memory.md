@@ -55,7 +55,8 @@ A party is a file that QEMU has locked or that root writes, an opening that root
 
 It must be above what the daemon holds. But whatever it allows beyond that can stand in the kernel's queue before a neighbour's
 request: 32 GiB of writes, with a limit of 32,768. So `KernelWindow` sets it, through fusectl, to what the daemon holds plus 512,
-and at least 1,024. A daemon that is not root cannot, and says so.
+and at least 1,024. A daemon that is not root cannot, and says so. Our first version wrote the number with `pwrite`, which that
+file refuses, and a neighbour waited 9.8 s behind 6,000 writes.
 
 ## Before and after
 

@@ -53,11 +53,18 @@ def test_a_user_who_can_only_read_takes_little_memory(make_lab, files):
     assert memory(host) < 64 * MiB
 
 
-def test_large_writes_wait_in_the_kernel(make_lab):
-    host = make_lab(hosts=1, cache="protected", latency="1ms").hosts[0]
-    with Caller(flood(WRITE, make_images(host.mount, 1), 400, MiB)) as writer:
-        writer.step()
-        assert writer.step() == {MiB: 400}
+def test_a_deep_flood_of_writes_waits_in_its_caller(make_lab):
+    """Whatever the kernel had queued would stand before every neighbour's request."""
+    lab = make_lab(hosts=1, cache="protected")
+    host = lab.hosts[0]
+    with Caller(flood(WRITE, make_images(host.mount, 1), 1500, 600 * KiB)) as writer:
+        lab.san.fault("stall")
+        writer.begin()
+        has_submitted_all = writer.has_answered(1)
+        lab.san.clear()
+        writer.answer()
+        assert writer.step() == {600 * KiB: 1500}
+    assert not has_submitted_all
     assert memory(host) < MOST_MEMORY
 
 
@@ -158,6 +165,18 @@ def test_writes_that_wait_for_space_stop_no_other_image(
             assert not flooder.has_answered()
         outcomes = flooder.answer()
     assert outcomes.keys() - {size, -errno.ENOSPC} == ({-errno.EAGAIN} if is_refused else set())
+    assert memory(host) < MOST_MEMORY
+
+
+def test_guests_wait_out_a_lack_of_space_with_no_error(make_lab):
+    lab = make_lab(hosts=2, size="1G", cache="protected", **LONG_WINDOW)
+    host = lab.hosts[0]
+    with Caller(flood(WRITE, make_images(host.mount, 125), 128, 4 * KiB, offset=MiB)) as guests:
+        with last_space_with_a_stalled_peer(lab):
+            guests.begin()
+            time.sleep(3)  # longer than it takes to find a flooder
+        guests.answer()
+        assert guests.step().keys() <= {4 * KiB, -errno.ENOSPC}
     assert memory(host) < MOST_MEMORY
 
 

@@ -34,7 +34,7 @@ void KernelWindow::follow(uint64_t held_requests) {
   const uint64_t wanted = std::max(held_requests + unread_requests, narrowest);
   if (!setting_ || (wanted == narrowest && told_ == narrowest)) return;
   const std::string text = std::to_string(told_ = wanted);
-  std::ignore = pwrite(setting_.number(), text.data(), text.size(), 0);
+  std::ignore = write(setting_.number(), text.data(), text.size());
 }
 
 }  // namespace atsfs::fuse
