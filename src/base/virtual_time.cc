@@ -108,6 +108,11 @@ Instant VirtualHost::now() {
 
 void VirtualHost::post(std::coroutine_handle<> coroutine) { schedule(0s, coroutine); }
 
+void VirtualHost::send(std::coroutine_handle<> coroutine) {
+  last_arrival_ = std::max(last_arrival_, now() + (crossing_time_ ? crossing_time_() : 0s));
+  schedule(last_arrival_ - now(), coroutine);
+}
+
 TimerId VirtualHost::schedule(Duration delay, std::function<void()> action) {
   TimerId timer = timers_.add(now() + std::max(delay, Duration(0)), std::move(action));
   arm_alarm();

@@ -101,11 +101,14 @@ class VirtualHost final : public Runtime {
   void set_rate(double rate);  // this clock's seconds in one true second; above 0
   void jump_forward(Duration distance);
   void shift_wall_time(Duration distance) { wall_shift_ += distance; }
+  // How long what another thread sends takes to arrive. It still arrives in order.
+  void set_crossing_time(std::function<Duration()> draw) { crossing_time_ = std::move(draw); }
 
   Instant now() override;
   WallTime wall_time() override { return world_.wall_time() + wall_shift_; }
   uint64_t random() override { return world_.random(); }
   void post(std::coroutine_handle<> coroutine) override;
+  void send(std::coroutine_handle<> coroutine) override;
   TimerId schedule(Duration delay, std::function<void()> action) override;
   void cancel(TimerId timer) override { timers_.cancel(timer); }
 
@@ -118,6 +121,8 @@ class VirtualHost final : public Runtime {
   TimerId alarm_;
   Instant alarm_due_ = Instant::max();  // by the world's clock
   bool paused_ = false;
+  std::function<Duration()> crossing_time_;
+  Instant last_arrival_;
 
   // This clock read `own_anchor_` when the world's read `world_anchor_`.
   Instant own_anchor_, world_anchor_;

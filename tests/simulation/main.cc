@@ -36,11 +36,11 @@ void print(nlohmann::json line) {
   std::fflush(stdout);
 }
 
-void run_seeds(uint64_t first, uint64_t count, bool check_in_use) {
+void run_seeds(uint64_t first, uint64_t count, RunOptions options) {
   for (uint64_t seed = first; seed < first + count; ++seed) {
     set_run_label(fmt::format("seed {}", seed));
     alarm(run_time_limit);
-    RunSummary summary = run_seed(seed, check_in_use);
+    RunSummary summary = run_seed(seed, options);
     bool is_rerun = seed % rerun_one_in == 0 && trace_detail() == Detail::none;
     nlohmann::json line{{"seed", seed},
                         {"hosts", summary.hosts},
@@ -53,7 +53,7 @@ void run_seeds(uint64_t first, uint64_t count, bool check_in_use) {
 #ifdef ATSFS_TEST_HOOKS
       auto counts = reached_counts();
 #endif
-      require(run_seed(seed, check_in_use).fingerprint == summary.fingerprint, "determinism",
+      require(run_seed(seed, options).fingerprint == summary.fingerprint, "determinism",
               "a rerun differs");
 #ifdef ATSFS_TEST_HOOKS
       reached_counts() = counts;
@@ -90,7 +90,8 @@ int run(int argc, char** argv) {
   CLI::App app("Runs atsfs hosts against a simulated array, and checks every promise.");
   uint64_t seed = 1, count = 1;
   std::string name;
-  bool thorough = false, check_in_use = false;
+  bool thorough = false;
+  RunOptions options;
   app.require_subcommand(1)->fallthrough();
   app.add_option("--seed", seed, "The first seed");
   app.add_option("--count", count, "How many seeds");
@@ -99,9 +100,10 @@ int run(int argc, char** argv) {
       [](int64_t times) { set_trace_detail(times > 1 ? Detail::commands : Detail::requests); },
       "Print requests and faults; twice, the array's commands too");
 
-  app.add_subcommand("seeds", "Random load and faults")
-      ->callback([&] { run_seeds(seed, count, check_in_use); })
-      ->add_flag("--check-in-use", check_in_use, "Also run check all the while");
+  CLI::App* seeds = app.add_subcommand("seeds", "Random load and faults");
+  seeds->callback([&] { run_seeds(seed, count, options); });
+  seeds->add_flag("--check-in-use", options.check_in_use, "Also run check all the while");
+  seeds->add_flag("--without-workers", options.without_workers, "No host has any");
   app.add_subcommand("scenario", "One directed scenario")
       ->callback([&] { run_scenario(name, seed, count); })
       ->add_option("name", name)

@@ -91,6 +91,16 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   return options;
 }
 
+// From dice of their own, so that without workers a seed is the run that it was before there were
+// any.
+void draw_workers(ClusterOptions& options) {
+  Dice dice(options.seed * 5 + 2);
+  if (dice.one_in(2)) return;
+  options.workers = 3;
+  // Only then do they write.
+  if (dice.one_in(3)) options.array.volatile_cache = false;
+}
+
 WorkloadOptions draw_workload(Dice& dice, size_t hosts, Duration duration) {
   WorkloadOptions options;
   options.users_per_host = dice.between(1, 3);
@@ -131,10 +141,12 @@ Duration further_fencing(SimulatedCluster& cluster) {
 
 }  // namespace
 
-RunSummary run_seed(uint64_t seed, bool check_in_use) {
+RunSummary run_seed(uint64_t seed, RunOptions options) {
   Dice dice(~seed);
   bool is_tight = dice.one_in(3);
-  SimulatedCluster cluster(draw_cluster(seed, dice, is_tight));
+  ClusterOptions drawn = draw_cluster(seed, dice, is_tight);
+  if (!options.without_workers) draw_workers(drawn);
+  SimulatedCluster cluster(std::move(drawn));
   Referee referee(cluster);
   if (is_tight) referee.note_scarcity();
 
@@ -155,7 +167,7 @@ RunSummary run_seed(uint64_t seed, bool check_in_use) {
   Nemesis nemesis(referee, faults, workload, dice,
                   has_long_errors(seed) ? Nemesis::Errors::long_lasting : Nemesis::Errors::brief);
   std::optional<Inspector> inspector;
-  if (check_in_use) inspector.emplace(cluster, duration / 20);
+  if (options.check_in_use) inspector.emplace(cluster, duration / 20);
   nemesis.run(duration, fault_gap);
   faults.heal();
   inspector.reset();

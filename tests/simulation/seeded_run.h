@@ -28,7 +28,13 @@ struct RunSummary {
   uint64_t fingerprint = 0;
 };
 
-// Returns only if every promise was kept. With `check_in_use`, a seed is a different run.
-RunSummary run_seed(uint64_t seed, bool check_in_use = false);
+// Each of these makes a seed a different run.
+struct RunOptions {
+  bool check_in_use = false;
+  bool without_workers = false;  // else half of the seeds have some
+};
+
+// Returns only if every promise was kept.
+RunSummary run_seed(uint64_t seed, RunOptions options = {});
 
 }  // namespace atsfs::sim

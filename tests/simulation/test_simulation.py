@@ -46,6 +46,7 @@ def test_seeds_under_sanitizers():
 def test_seeds_that_once_failed():
     for seed in regression_seeds():
         run("seeds", "--seed", seed)
+        run("seeds", "--seed", seed, "--without-workers")
 
 
 def test_a_seed_gives_the_same_run_in_another_process_and_build():

@@ -15,6 +15,12 @@ std::unique_ptr<san::InProcessPath> make_path(Runtime& runtime, san::Array& arra
   return std::make_unique<san::InProcessPath>(runtime, array, nexus);
 }
 
+Machine::Machine(VirtualTime& world, uint64_t seed)
+    : runtime(world), scheduler(seed), longest_doze(scheduler.spread(10us, 3ms)) {
+  runtime.set_crossing_time(
+      [this] { return scheduler.one_in(2) ? 0s : scheduler.spread(1us, longest_doze); });
+}
+
 Life::Life(Machine& machine, san::Array& array, Timeline& timeline, std::string name)
     : fate{.name = std::move(name)},
       known_features(machine.mount.known_features),
@@ -23,7 +29,22 @@ Life::Life(Machine& machine, san::Array& array, Timeline& timeline, std::string 
       timeline_(timeline),
       stopping_(machine.runtime),
       running_(machine.runtime) {
+  for (ThreadId id{1}; id.value <= machine.workers; ++id) {
+    Runtime& worker =
+        workers_.emplace_back(runtime(), machine.scheduler.below(UINT64_MAX), machine.longest_doze);
+    workers_paths_.push_back(make_path(worker, array, machine.name, portal_of(id)));
+  }
   running_.spawn(run(array));
+}
+
+Runtime& Life::thread(ThreadId thread) {
+  if (thread == the_core) return runtime();
+  return worker(thread);
+}
+
+void Life::resume_all_threads() {
+  runtime().resume();
+  for (VirtualWorker& worker : workers_) worker.resume();
 }
 
 Task<> Life::run(san::Array& array) {
@@ -52,7 +73,12 @@ Task<Status> Life::mount(san::Array& array) {
     paths_.push_back(path.get());
     paths.push_back(std::move(path));
   }
-  auto device = co_await open_paths(runtime(), std::move(paths), machine_.device);
+  std::vector<WorkerPath> workers;
+  for (VirtualWorker& worker : workers_) {
+    workers.push_back(worker.own(*workers_paths_[workers.size()]));
+  }
+  auto device =
+      co_await open_paths(runtime(), std::move(paths), machine_.device, std::move(workers));
   if (!device) paths_.clear();
   CO_ASSIGN(device_, std::move(device));
   if (has_crashed_) device_->abandon("crashed");
@@ -85,9 +111,10 @@ void Life::crash() {
   trace("{} crashes", fate.name);
   fate.ended = std::min(fate.ended, timeline_.now());
   for (san::InProcessPath* path : paths_) path->crash();
+  for (const auto& path : workers_paths_) path->crash();
   if (device_) device_->abandon("crashed");
   stop("crashed");
-  runtime().resume();
+  resume_all_threads();
 }
 
 Task<Status> Life::unmount() {

@@ -1,6 +1,7 @@
 // One run of one host's daemon, from its login to its death: the shipping Device and Volume.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -8,6 +9,7 @@
 #include "device/open_paths.h"
 #include "san/in_process/in_process_path.h"
 #include "tests/simulation/checkers/verdict.h"
+#include "tests/simulation/cluster/virtual_worker.h"
 #include "tests/support/heap_memory.h"
 #include "volume/volume.h"
 
@@ -20,11 +22,14 @@ class Life;
 
 // What outlasts a restart.
 struct Machine {
-  explicit Machine(VirtualTime& world) : runtime(world) {}
+  Machine(VirtualTime& world, uint64_t seed);
 
-  VirtualHost runtime;
+  VirtualHost runtime;  // the core's thread
+  Dice scheduler;       // decides all that concerns workers, so a run without any is as it was
+  Duration longest_doze;
   std::string name;  // as the array knows it
   uint16_t paths = 1;
+  uint8_t workers = 0;  // of its next life
   DeviceOptions device;
   MountOptions mount;
   std::unique_ptr<HeapMemory> memory;  // its run directory
@@ -54,6 +59,12 @@ class Life {
   Volume& volume() { return *volume_; }
   Machine& machine() { return machine_; }
   VirtualHost& runtime() { return machine_.runtime; }
+  size_t workers() const { return workers_.size(); }
+  VirtualWorker& worker(ThreadId worker) { return workers_.at(worker.value - 1); }
+  Runtime& thread(ThreadId thread);
+  // Each worker has a portal to itself, so that a fault can be aimed at its session.
+  uint16_t portal_of(ThreadId worker) const { return machine_.paths + worker.value; }
+  void resume_all_threads();
 
   Fate fate;
   std::set<FileId> opened;            // at any time
@@ -69,6 +80,8 @@ class Life {
   Machine& machine_;
   Timeline& timeline_;
   std::vector<san::InProcessPath*> paths_;
+  std::deque<VirtualWorker> workers_;
+  std::vector<std::unique_ptr<san::InProcessPath>> workers_paths_;
   std::unique_ptr<Device> device_;
   std::unique_ptr<Volume> volume_;
   std::optional<Error> error_;

@@ -20,9 +20,10 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
       array_(world_, options_.array),
       latest_(options_.hosts) {
   for (size_t host = 0; host < options_.hosts; ++host) {
-    Machine& machine = machines_.emplace_back(world_);
+    Machine& machine = machines_.emplace_back(world_, options_.seed * 1021 + host);
     machine.name = fmt::format("h{}", host);
     machine.paths = options_.paths;
+    machine.workers = options_.workers;
     machine.device = options_.device;
     machine.mount = options_.mount;
     machine.mount.host_name = machine.name;

@@ -23,6 +23,7 @@ struct ClusterOptions {
   uint64_t seed = 1;
   size_t hosts = 2;
   uint16_t paths = 1;
+  uint8_t workers = 0;
   bool mount_all = true;
   bool qualified = true;  // if the array's preemption drains, the volume says so
   san::Options array{.bytes = 4 * GiB,

@@ -59,6 +59,15 @@ void Faults::pause(Life& life, Duration duration) {
   later(duration, [&life] { life.runtime().resume(); });
 }
 
+void Faults::pause_worker(Life& life, ThreadId worker, Duration duration) {
+  VirtualWorker& thread = life.worker(worker);
+  if (thread.is_paused() || life.is_over() || life.has_crashed()) return;
+  trace("worker {} of {} pauses for {}", worker.value, life.fate.name, format_duration(duration));
+  referee_.note_impaired(life, duration);
+  thread.pause();
+  later(duration, [&thread] { thread.resume(); });
+}
+
 void Faults::hinder(Life& life, san::Fault fault) {
   trace("{} meets fault {} for {} on portal {}", life.fate.name, int(fault.effect),
         format_duration(fault.duration.value()), fault.scope.portal.value_or(0));
@@ -191,6 +200,7 @@ void Faults::heal() {
   cancel_timers();
   clear_array();
   for (size_t host = 0; host < cluster_.hosts(); ++host) cluster_.machine(host).runtime.resume();
+  for (Life& life : cluster_.lives()) life.resume_all_threads();
   // A command that was let go, or whose abort has ended, may yet reach the place where it is held.
   Duration end = std::max({outage_ends_, aborts_end_, cluster_.world().elapsed()});
   while (cluster_.world().elapsed() <= end) {

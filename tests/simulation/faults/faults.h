@@ -12,6 +12,7 @@ class Faults {
 
   void crash(Life& life);
   void pause(Life& life, Duration duration);
+  void pause_worker(Life& life, ThreadId worker, Duration duration);
   // A fault that delays one host's commands for `duration`, or for a moment if it has a count.
   void hinder(Life& life, san::Fault fault);
   void stall(Life& life, san::Effect place, Duration duration);

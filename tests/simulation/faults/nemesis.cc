@@ -68,6 +68,10 @@ void Nemesis::start_some_version(size_t host) {
   for (FileId file : adopts ? last->opened : std::set<FileId>()) {
     machine.mount.estate.push_back({file, last->volume().lineage()});
   }
+  if (const uint8_t most = cluster_.options().workers;
+      most > 0 && (!cluster_.has_started(host) || dice_.one_in(4))) {
+    machine.workers = dice_.between(0, most);
+  }
   Life& life = cluster_.start(host);
   if (adopts) {
     last->fate.heirs.push_back(&life.fate);
@@ -105,7 +109,51 @@ void Nemesis::stick_a_command(Life& victim) {
   if (dice_.one_in(2)) evict(victim);
 }
 
+// At one of the next reads or writes that any worker's session carries.
+void Nemesis::aim_at_a_worker() {
+  auto is_a_workers = [](Life& life, const san::CommandView& command) {
+    const bool is_transfer =
+        command.operation == san::Operation::read || command.operation == san::Operation::write;
+    return is_transfer && command.nexus.portal > life.machine().paths;
+  };
+  auto act = [this](Life& life, const san::CommandView& command) {
+    if (dice_.one_in(2)) return strike_at(life, command);
+    const ThreadId worker{uint8_t(command.nexus.portal - life.machine().paths)};
+    faults_.later(dice_.spread(1us, 2ms), [this, &life, worker] {
+      if (!life.is_over()) strike_worker(life, worker);
+    });
+    return dice_.one_in(2) ? faults_.hold(life, command.id, some_place(), some_delay())
+                           : san::Treatment{};
+  };
+  tripwire_.arm(is_a_workers, dice_.spread(1, 16) - 1, act);
+}
+
+void Nemesis::strike_worker(Life& life, ThreadId worker) {
+  const uint16_t portal = life.portal_of(worker);
+  switch (dice_.below(6)) {
+    case 0:
+      return faults_.pause_worker(life, worker, some_duration());
+    case 1:
+      return faults_.drop_connections(life, portal);
+    case 2:
+      return reconfigure(life);
+    case 3:
+      return faults_.hinder(life, {dice_.pick({lose_reply, tear, busy, target_failure, notice,
+                                               short_transfer, recovered_error, abort_late}),
+                                   {.portal = portal},
+                                   2s,
+                                   dice_.between(1, 3)});
+    default:
+      return faults_.hinder(
+          life,
+          {dice_.pick({hold_in_fabric, hold_inside, hold_reply, standby, san::Effect::cut_off}),
+           {.portal = portal},
+           some_delay()});
+  }
+}
+
 void Nemesis::plan_fault() {
+  if (cluster_.options().workers > 0 && dice_.one_in(3)) return aim_at_a_worker();
   if (dice_.one_in(3)) return strike(some_life());
   auto act = [this](Life& life, const san::CommandView& command) {
     return strike_at(life, command);

@@ -35,6 +35,8 @@ class Nemesis {
   void plan_fault();
   san::Treatment strike_at(Life& life, const san::CommandView& command);
   void strike(Life& life);
+  void aim_at_a_worker();
+  void strike_worker(Life& life, ThreadId worker);
 
   void crash(Life& life);
   void crash_with_queue(Life& life);

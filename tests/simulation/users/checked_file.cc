@@ -37,6 +37,7 @@ CheckedFile::CheckedFile(Referee& referee, Life& life, std::unique_ptr<Handle> h
     : referee_(referee),
       life_(life),
       handle_(std::move(handle)),
+      front_end_(life, *handle_),
       id_(handle_->id()),
       history_(referee.file(id_)),
       opened_(opened),
@@ -63,11 +64,29 @@ Reader CheckedFile::reader(Moment began) {
   return who;
 }
 
+template <typename Request>
+Task<Status> CheckedFile::on_some_thread(Request request) {
+  const ThreadId thread = front_end_.choose_thread();
+  co_return co_await run_on(life_.thread(thread), life_.runtime(), [&] { return request(thread); });
+}
+
 Task<Status> CheckedFile::read(uint64_t offset, uint64_t length) {
+  return on_some_thread([=, this](ThreadId thread) { return read_on(thread, offset, length); });
+}
+
+Task<Status> CheckedFile::write(uint64_t offset, uint64_t length) {
+  return on_some_thread([=, this](ThreadId thread) { return write_on(thread, offset, length); });
+}
+
+Task<Status> CheckedFile::sync() {
+  return on_some_thread([this](ThreadId thread) { return sync_on(thread); });
+}
+
+Task<Status> CheckedFile::read_on(ThreadId thread, uint64_t offset, uint64_t length) {
   Bytes bytes(length, never_data);
   auto pieces = pieces_of(bytes, life_.runtime());
   Moment began = referee_.now();
-  Result<uint64_t> count = co_await handle_->read(offset, pieces);
+  Result<uint64_t> count = co_await front_end_.read(thread, offset, pieces);
   if (accept(error_of(count), fmt::format("read {}+{}", offset, length))) {
     Reader who = reader(began);
     history_.content.check_read(who, offset, length, std::span(bytes).first(*count));
@@ -146,12 +165,12 @@ Task<Status> CheckedFile::apply(Edit& edit, Task<Status> request) {
   co_return status;
 }
 
-Task<Status> CheckedFile::write(uint64_t offset, uint64_t length) {
+Task<Status> CheckedFile::write_on(ThreadId thread, uint64_t offset, uint64_t length) {
   uint64_t end = offset + length;
   Edit& edit = begin({.first = offset, .last = end, .size = end, .stamp = referee_.new_stamp()});
   Bytes bytes = data_of(edit, length);
   auto pieces = pieces_of(bytes, life_.runtime());
-  co_return co_await apply(edit, handle_->write(offset, pieces));
+  co_return co_await apply(edit, front_end_.write(thread, offset, pieces));
 }
 
 Task<Status> CheckedFile::append(uint64_t length) {
@@ -197,9 +216,9 @@ Task<Status> CheckedFile::reserve(uint64_t offset, uint64_t length, bool keep_si
   co_return co_await apply(edit, handle_->reserve(offset, length, keep_size));
 }
 
-Task<Status> CheckedFile::sync() {
+Task<Status> CheckedFile::sync_on(ThreadId thread) {
   Moment began = referee_.now();
-  Status status = co_await handle_->sync();
+  Status status = co_await front_end_.sync(thread);
   if (accept(error_of(status), "sync")) {
     require(sync_failed_ > began, "P1", "a sync of {} vouched for one that had failed",
             life_.fate.name);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tests/simulation/referee.h"
+#include "tests/simulation/users/front_end.h"
 
 namespace atsfs::sim {
 
@@ -20,6 +21,8 @@ class CheckedFile {
   Handle& handle() { return *handle_; }
   const FileHistory& history() const { return history_; }
   Access access() const { return access_; }
+  // For reads, writes and syncs from now on. Else the seed chooses for each.
+  void use_thread(ThreadId thread) { front_end_.fixed_thread = thread; }
 
   Task<Status> read(uint64_t offset, uint64_t length);
   Task<Status> seek_data(uint64_t offset);
@@ -49,6 +52,12 @@ class CheckedFile {
   void note_taking_turns();
 
  private:
+  // A request begins and ends on its thread, so that no crossing blurs its times.
+  template <typename Request>
+  Task<Status> on_some_thread(Request request);
+  Task<Status> read_on(ThreadId thread, uint64_t offset, uint64_t length);
+  Task<Status> write_on(ThreadId thread, uint64_t offset, uint64_t length);
+  Task<Status> sync_on(ThreadId thread);
   Task<Status> apply(Edit& edit, Task<Status> request);
   Task<Status> append_into(Edit& edit, Buffers from);
   Edit& begin(Edit edit);
@@ -64,6 +73,7 @@ class CheckedFile {
   Referee& referee_;
   Life& life_;
   std::unique_ptr<Handle> handle_;
+  FrontEnd front_end_;
   FileId id_;
   FileHistory& history_;
   Moment opened_;

@@ -122,7 +122,13 @@ Task<> Workload::make_request(Desk& desk) {
   } else {
     std::shared_ptr<OpenFile> file = dice_.pick_from(desk.files);
     used_.insert(file->file->id());
+    TaskGroup queues(desk.client.life().runtime());
+    if (desk.client.life().workers() > 0 && dice_.one_in(4)) {
+      for (uint64_t depth = dice_.between(1, 3); depth > 0; --depth) queues.spawn(keep_busy(*file));
+      co_await desk.client.life().runtime().sleep(dice_.spread(10us, 10ms));
+    }
     Status status = co_await (this->*kind.on_file)(desk, *file);
+    if (queues.running() > 0) co_await queues.wait_until_fewer_than(1);
     if (failed_with(status, Code::stale) || failed_with(status, Code::superseded) ||
         (failed_with(status, Code::busy) && dice_.one_in(2))) {
       std::erase(desk.files, file);
@@ -133,6 +139,22 @@ Task<> Workload::make_request(Desk& desk) {
     std::shared_ptr<OpenFile> oldest = std::move(desk.files.front());
     desk.files.erase(desk.files.begin());
     co_await put_away(std::move(oldest));
+  }
+}
+
+// What workers serve, beside some other request: whole sectors, again and again in one place.
+Task<> Workload::keep_busy(OpenFile& open) {
+  const uint64_t place = round_down(some_offset(open), sector_bytes);
+  const bool only_reads = open.file->access() == Access::shared || dice_.one_in(4);
+  Status status;
+  for (uint64_t count = dice_.between(2, 6); count > 0 && status; --count) {
+    const uint64_t offset = place + dice_.below(2) * sector_bytes, choice = dice_.below(8);
+    const uint64_t length = dice_.one_in(24) ? 32 * KiB : dice_.between(1, 3) * sector_bytes;
+    if (only_reads || choice < 3) {
+      status = co_await open.file->read(offset, length);
+    } else {
+      status = co_await (choice == 3 ? open.file->sync() : open.file->write(offset, length));
+    }
   }
 }
 

@@ -62,6 +62,7 @@ class Workload {
   Task<> reopen(const Life& dead, Life& heir);
   Task<> leave(Desk& desk);
   Task<> make_request(Desk& desk);
+  Task<> keep_busy(OpenFile& open);
   Task<> put_away(std::shared_ptr<OpenFile> file);
 
   Task<Status> read(Desk&, OpenFile&);
