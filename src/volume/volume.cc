@@ -104,6 +104,8 @@ Task<Status> Volume::Parts::give_everything_back() {
 Volume::Volume(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Volume::~Volume() { ATSFS_ASSERT(is_fenced()); }
 
+bool Volume::has_volatile_cache() const { return parts_->session.device().info().volatile_cache; }
+
 ChannelState Volume::enlist(ThreadId worker) {
   Session& session = parts_->session;
   if (worker.value > session.device().workers() || session.superblock().timed_fencing) {

@@ -92,6 +92,8 @@ class Volume {
   // Has a session opened for that worker, and says how far it is. Ask again until it is open.
   ChannelState enlist(ThreadId worker);
 
+  bool has_volatile_cache() const;  // the array
+
   Incarnation incarnation() const;
   Lineage lineage() const;
   // Of a file in the estate, until end_adoption(), which gives back what no handle needs.

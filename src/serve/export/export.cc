@@ -12,9 +12,10 @@ constexpr Duration pause_after_turning_away = 100ms;
 
 }  // namespace
 
-Export::Export(Host& host, RecordFile file, ExportRecord record)
+Export::Export(Host& host, Balancer& balancer, RecordFile file, ExportRecord record)
     : pins_(host.mount_pins()),
       loop_(host.loop()),
+      balancer_(balancer),
       deposits_(host.deposits()),
       owner_(hash_of_socket(record.options.socket)),
       disk_(host, std::move(file), std::move(record)) {}
@@ -109,7 +110,7 @@ Task<> Export::accept_guests() {
 }
 
 Task<> Export::serve(Descriptor socket, std::unique_ptr<KeptSession> kept, Process guest) {
-  session_.emplace(loop_, disk_, std::move(socket), std::move(kept));
+  session_.emplace(loop_, disk_, std::move(socket), std::move(kept), &balancer_);
   pin_mount_for_guest();
   co_await disk_.connect(guest);
   co_await session_->run();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "serve/export/image_disk.h"
+#include "serve/vhost/balancer.h"
 #include "serve/vhost/session.h"
 
 namespace atsfs::vhost {
@@ -10,7 +11,7 @@ class Export {
  public:
   enum class Origin { command, earlier_daemon };
 
-  Export(Host& host, RecordFile file, ExportRecord record);
+  Export(Host& host, Balancer& balancer, RecordFile file, ExportRecord record);
 
   ImageDisk& disk() { return disk_; }
   bool has_guest();
@@ -31,6 +32,7 @@ class Export {
   MountPins& pins_;
   MountPins::Pin pin_;
   EventLoop& loop_;
+  Balancer& balancer_;
   Deposits& deposits_;
   const uint64_t owner_;  // of its deposits
   ImageDisk disk_;

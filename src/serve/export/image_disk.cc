@@ -84,6 +84,7 @@ Task<> ImageDisk::connect(Process guest) {
   if (Status opened = co_await open()) (void)co_await learn_notes();
   if (is_new) record_.arrival = {ran_on_, hold_ ? hold_->handle().token().opened_during : Tenure{}};
   save();
+  if (is_new && hold_) co_await report_no_cache_if_true();
 }
 
 Task<> ImageDisk::disconnect() {
@@ -161,6 +162,7 @@ std::unique_ptr<ImageHold> ImageDisk::restore_hold() const {
 void ImageDisk::refuse(const Error& reason) {
   if (!record_.refusal.empty()) return;
   record_.refusal = reason.message;
+  if (hold_) hold_->handle().recall_shortcut();
   spdlog::error("{}: its guest {}: {}", name(),
                 holds_requests() ? "waits for 'atsfs resume'"
                 : is_suspended() ? "gets I/O errors until 'atsfs resume'"

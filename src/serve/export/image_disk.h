@@ -10,6 +10,7 @@
 #pragma once
 
 #include "serve/export/export_record.h"
+#include "serve/export/image_bypass.h"
 #include "serve/export/image_hold.h"
 #include "serve/export/image_notes.h"
 #include "serve/vhost/disk.h"
@@ -49,6 +50,8 @@ class ImageDisk final : public Disk {
   Task<bool> try_claim(Duration waited, RingMark rings) override;
   Task<Stop> pause() override;
   Task<Stop> hand_over() override;
+  std::shared_ptr<Bypass> bypass() override;
+  void set_thread(ThreadId thread) override;
   Task<Status> read(uint64_t offset, Buffers into) override;
   Task<Status> write(uint64_t offset, Buffers from) override;
   Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) override;
@@ -64,6 +67,7 @@ class ImageDisk final : public Disk {
   Task<Status> claim(RingMark rings);
   Task<Status> begin_tenure(RingMark rings);
   Task<Status> learn_notes();
+  Task<> report_no_cache_if_true();
   Task<Status> note_running_on();
   Task<Status> leave_note(std::string value);
   Task<Status> end_tenure();
@@ -82,6 +86,7 @@ class ImageDisk final : public Disk {
   ExportRecord record_;
   std::unique_ptr<ImageHold> hold_;
   std::shared_ptr<Activity::Meter> meter_;
+  std::shared_ptr<ImageBypass> bypass_;
   bool write_through_ = false;
   std::string ran_on_;         // the note, as last read
   bool has_run_on_ = false;    // this guest, after a stop

@@ -39,6 +39,20 @@ Task<Status> ImageDisk::serve(Operation operation, uint64_t bytes, Request reque
   }
 }
 
+std::shared_ptr<Bypass> ImageDisk::bypass() {
+  const bool is_serving = hold_ && record_.is_holding() && record_.refusal.empty();
+  std::shared_ptr<Shortcut> shortcut = is_serving ? hold_->handle().shortcut() : nullptr;
+  if (!shortcut) return bypass_ = nullptr;
+  if (!bypass_ || bypass_->shortcut() != shortcut) {
+    bypass_ = std::make_shared<ImageBypass>(std::move(shortcut), host_.workers(), *meter_);
+  }
+  return bypass_;
+}
+
+void ImageDisk::set_thread(ThreadId thread) {
+  if (hold_) hold_->handle().set_thread(thread);
+}
+
 Task<Status> ImageDisk::read(uint64_t offset, Buffers into) {
   return serve<uint64_t>(Operation::read, total_bytes(into),
                          [=](Handle& image) { return image.read(offset, into); });
@@ -57,6 +71,15 @@ Task<Status> ImageDisk::zero(uint64_t offset, uint64_t length, ZeroMode mode) {
 
 Task<Status> ImageDisk::sync() {
   return serve<void>(Operation::sync, 0, [](Handle& image) { return image.sync(); });
+}
+
+// Such a guest sends no flushes. The note comes first, because it goes on sending none after a
+// restart or a migration, when the array may have a cache.
+Task<> ImageDisk::report_no_cache_if_true() {
+  const std::shared_ptr<Volume> volume = host_.volume();
+  if (write_through_ || is_read_only() || volume->has_volatile_cache()) co_return;
+  const Status noted = co_await write_note(*volume, record_.options.file, write_through_note, "1");
+  write_through_ |= noted.has_value();
 }
 
 Task<Status> ImageDisk::set_write_through(bool on) {

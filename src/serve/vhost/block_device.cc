@@ -3,16 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "serve/vhost/balancer.h"
 
 namespace atsfs::vhost {
 namespace {
 
 using Kind = BlockRequest::Kind;
 
-constexpr uint32_t max_running_requests = 256;
-constexpr uint64_t max_running_bytes = 32 * MiB;
 constexpr uint64_t max_copy_bytes = MiB;
-constexpr uint64_t zeroing_weight_bytes = 2 * MiB;
 constexpr Duration space_retry_interval = 500ms;
 constexpr Duration complaint_interval = 10s;
 
@@ -22,9 +20,40 @@ bool lacks_space(const Status& status) {
 
 }  // namespace
 
-bool BlockDevice::has_room() const {
-  return (running_requests_ < max_running_requests && running_bytes_ < max_running_bytes) ||
-         !guard("guest_requests_are_bounded");
+BlockDevice::BlockDevice(EventLoop& event_loop, Disk& served, Balancer* its_balancer)
+    : loop(event_loop), disk(served), balancer(its_balancer) {
+  const size_t workers = balancer ? balancer->workers().count() : 0;
+  for (ThreadId thread; thread.value <= workers; ++thread) rations_.emplace_back(loop_of(thread));
+}
+
+EventLoop& BlockDevice::loop_of(ThreadId thread) const {
+  return thread == the_core ? loop : balancer->workers().loop(thread);
+}
+
+Task<bool> BlockDevice::try_bypass(const BlockRequest& request, ThreadId worker,
+                                   std::shared_ptr<Bypass> bypass) {
+  if (!bypass) co_return false;
+  if (request.kind == Kind::sync) co_return bypass->sync(worker);
+  const bool is_read = request.kind == Kind::read;
+  if ((!is_read && request.kind != Kind::write) || request.bytes > max_copy_bytes) co_return false;
+  if (may_lend_memory()) {
+    co_return co_await (is_read ? bypass->read(worker, request.offset, request.data)
+                                : bypass->write(worker, request.offset, request.data));
+  }
+  Bytes copy(request.bytes);
+  const iovec piece = as_iovec(copy);
+  if (!is_read) {
+    gather(request.data, copy);
+    if (memory.is_lost()) co_return false;
+    co_return co_await bypass->write(worker, request.offset, {&piece, 1});
+  }
+  const bool is_done = co_await bypass->read(worker, request.offset, {&piece, 1});
+  if (is_done) scatter(copy, request.data);
+  co_return is_done;
+}
+
+bool BlockDevice::may_lend_memory() const {
+  return memory.is_stable() || !guard("unsealed_memory_is_copied");
 }
 
 void BlockDevice::set_phase(Phase phase) {
@@ -32,19 +61,18 @@ void BlockDevice::set_phase(Phase phase) {
   phase_changed_.notify_all();
 }
 
-Task<std::optional<uint8_t>> BlockDevice::execute(const BlockRequest& request) {
+Task<std::optional<uint8_t>> BlockDevice::execute(const BlockRequest& request, ThreadId from) {
   if (request.kind == Kind::unsupported) co_return VIRTIO_BLK_S_UNSUPP;
   if (request.kind == Kind::malformed) co_return VIRTIO_BLK_S_IOERR;
+  // A worker's idea of the size may be old.
+  const bool has_place = request.kind != Kind::identify && request.kind != Kind::sync;
+  if (from != the_core && has_place && request.offset + request.bytes > disk.size())
+    co_return VIRTIO_BLK_S_IOERR;
 
-  uint64_t weight = request.kind == Kind::zero ? zeroing_weight_bytes : request.bytes;
-  ++running_requests_;
-  running_bytes_ += weight;
+  disk.set_thread(from);
   Status status = co_await attempt(request);
   if (lacks_space(status)) status = co_await wait_for_space(request, std::move(status));
   if (status && must_sync_after(request)) status = co_await disk.sync();
-  if (!has_room()) changed.notify_all();
-  --running_requests_;
-  running_bytes_ -= weight;
 
   if (status) co_return VIRTIO_BLK_S_OK;
   if (phase_ == Phase::leaving) co_return std::nullopt;
@@ -53,7 +81,7 @@ Task<std::optional<uint8_t>> BlockDevice::execute(const BlockRequest& request) {
 }
 
 Task<Status> BlockDevice::attempt(const BlockRequest& request) {
-  bool direct = memory.is_stable() || !guard("unsealed_memory_is_copied");
+  const bool direct = may_lend_memory();
   switch (request.kind) {
     case Kind::read:
       return direct ? disk.read(request.offset, request.data) : transfer_by_copy(request);

@@ -1,5 +1,9 @@
-// What the queues of one guest's disk share, and how one of its requests is carried out.
+// What the queues of one guest's disk share, and how one of its requests is carried out. It
+// is the core's, but a queue on a worker may read what only a message changes.
 #pragma once
+
+#include <atomic>
+#include <deque>
 
 #include "base/event_loop.h"
 #include "base/signal.h"
@@ -7,6 +11,14 @@
 #include "serve/vhost/ration.h"
 
 namespace atsfs::vhost {
+
+class Balancer;
+
+// What a queue takes along to a worker.
+struct DiskAccess {
+  DiskShape shape;
+  std::shared_ptr<Bypass> bypass;
+};
 
 class BlockDevice {
  public:
@@ -16,13 +28,21 @@ class BlockDevice {
     leaving,   // the daemon is stopping: a request that fails is left for the next daemon
   };
 
-  BlockDevice(EventLoop& event_loop, Disk& served) : loop(event_loop), disk(served) {}
+  // With no Balancer, its queues stay on the core.
+  BlockDevice(EventLoop& event_loop, Disk& served, Balancer* its_balancer);
 
   // The status for the guest, or none if the request must stay in flight.
-  Task<std::optional<uint8_t>> execute(const BlockRequest& request);
+  Task<std::optional<uint8_t>> execute(const BlockRequest& request, ThreadId from);
+  DiskShape shape() const { return {disk.size(), disk.is_read_only()}; }
+  DiskAccess access() { return {shape(), disk.bypass()}; }
 
-  // Bounds what one guest can have running, over all of its queues.
-  bool has_room() const;
+  // For any thread.
+  EventLoop& loop_of(ThreadId thread) const;
+  Ration& ration_on(ThreadId thread) { return rations_.at(thread.value); }
+  // False if the request must go to execute().
+  Task<bool> try_bypass(const BlockRequest& request, ThreadId worker,
+                        std::shared_ptr<Bypass> bypass);
+
   void set_phase(Phase phase);
   Phase phase() const { return phase_; }
   // Logs, but not so often that a guest could fill the log.
@@ -31,14 +51,15 @@ class BlockDevice {
 
   EventLoop& loop;
   Disk& disk;
+  Balancer* const balancer;
   GuestMemory memory;
   uint64_t features = 0;
-  bool claimed = false;  // no request is taken until it is
-  bool jammed = false;   // its QEMU made an interrupt block, and gets no more
-  Ration ration{loop};
-  Signal changed{loop};  // something that a queue may be waiting for
+  bool claimed = false;              // no request is taken until it is
+  std::atomic<bool> jammed = false;  // its QEMU made an interrupt block, and gets no more
+  Signal changed{loop};              // something that a queue may be waiting for
 
  private:
+  bool may_lend_memory() const;
   Task<Status> attempt(const BlockRequest& request);
   Task<Status> transfer_by_copy(const BlockRequest& request);
   Task<Status> transfer_part_by_copy(BlockRequest::Kind kind, uint64_t offset, Buffers part);
@@ -48,8 +69,7 @@ class BlockDevice {
 
   Phase phase_ = Phase::running;
   Signal phase_changed_{loop};
-  uint32_t running_requests_ = 0;
-  uint64_t running_bytes_ = 0;
+  std::deque<Ration> rations_;  // by thread, and each is its thread's
   std::optional<Instant> last_complaint_;
 };
 

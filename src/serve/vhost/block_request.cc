@@ -44,8 +44,8 @@ uint8_t* consume_last_byte(std::vector<iovec>& pieces) {
 }
 
 bool place(BlockRequest& request, uint64_t sector, uint64_t bytes, uint64_t limit,
-           const Disk& disk) {
-  uint64_t disk_sectors = disk.size() / sector_bytes;
+           const DiskShape& disk) {
+  uint64_t disk_sectors = disk.size / sector_bytes;
   bool inside = sector <= disk_sectors && bytes / sector_bytes <= disk_sectors - sector;
   if (!inside && guard("request_is_within_disk")) return false;
   if (bytes % sector_bytes != 0 || bytes > limit) return false;
@@ -54,7 +54,7 @@ bool place(BlockRequest& request, uint64_t sector, uint64_t bytes, uint64_t limi
   return true;
 }
 
-Kind parse_zeroing(BlockRequest& request, Chain& chain, bool discard, const Disk& disk) {
+Kind parse_zeroing(BlockRequest& request, Chain& chain, bool discard, const DiskShape& disk) {
   virtio_blk_discard_write_zeroes range;
   if (!consume(chain.readable, range)) return Kind::malformed;
   uint32_t known_flags = discard ? 0 : VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP;
@@ -62,10 +62,10 @@ Kind parse_zeroing(BlockRequest& request, Chain& chain, bool discard, const Disk
   request.zero_mode = discard || range.flags ? ZeroMode::punch : ZeroMode::reserve;
   bool valid = place(request, range.sector, range.num_sectors * sector_bytes,
                      discard ? max_discard_bytes : max_zeroes_bytes, disk);
-  return valid && !disk.is_read_only() ? Kind::zero : Kind::malformed;
+  return valid && !disk.is_read_only ? Kind::zero : Kind::malformed;
 }
 
-Kind parse_body(BlockRequest& request, Chain& chain, const Disk& disk) {
+Kind parse_body(BlockRequest& request, Chain& chain, const DiskShape& disk) {
   virtio_blk_outhdr header;
   if (!request.status || !consume(chain.readable, header)) return Kind::malformed;
   auto transfer = [&](Kind kind, Buffers data) {
@@ -77,7 +77,7 @@ Kind parse_body(BlockRequest& request, Chain& chain, const Disk& disk) {
     case VIRTIO_BLK_T_IN:
       return transfer(Kind::read, chain.writable);
     case VIRTIO_BLK_T_OUT:
-      return disk.is_read_only() ? Kind::malformed : transfer(Kind::write, chain.readable);
+      return disk.is_read_only ? Kind::malformed : transfer(Kind::write, chain.readable);
     case VIRTIO_BLK_T_FLUSH:
       return Kind::sync;
     case VIRTIO_BLK_T_GET_ID:
@@ -94,7 +94,7 @@ Kind parse_body(BlockRequest& request, Chain& chain, const Disk& disk) {
 
 }  // namespace
 
-BlockRequest parse_request(Chain& chain, const Disk& disk) {
+BlockRequest parse_request(Chain& chain, const DiskShape& disk) {
   BlockRequest request{.status = consume_last_byte(chain.writable)};
   request.kind = parse_body(request, chain, disk);
   return request;

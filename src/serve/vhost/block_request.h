@@ -17,12 +17,13 @@ struct BlockRequest {
   Buffers data;               // points into the chain
   uint8_t* status = nullptr;  // null if the guest left no room for one
 
+  uint64_t weight() const { return kind == Kind::zero ? 2 * MiB : bytes; }  // as if in bytes
   bool fills_data() const { return kind == Kind::read || kind == Kind::identify; }
 };
 
 // Strips the header and the status byte off `chain`. A request that comes back as anything but
 // malformed or unsupported is within every limit, and within the disk.
-BlockRequest parse_request(Chain& chain, const Disk& disk);
+BlockRequest parse_request(Chain& chain, const DiskShape& disk);
 
 uint64_t offered_features(const Disk& disk);
 virtio_blk_config block_config(const Disk& disk);

@@ -15,6 +15,23 @@ namespace atsfs::vhost {
 // QEMU cannot pause a guest for us, so on a full volume or array the guest waits instead.
 inline constexpr Duration patience_for_space = 10min;
 
+struct DiskShape {
+  uint64_t size = 0;
+  bool is_read_only = false;
+};
+
+// What a worker can do for a disk without the core: see image/shortcut.h. Any thread may hold one.
+// A write that it does is durable.
+class Bypass {
+ public:
+  virtual ~Bypass() = default;
+
+  virtual Task<bool> read(ThreadId worker, uint64_t offset, Buffers into) = 0;
+  virtual Task<bool> write(ThreadId worker, uint64_t offset, Buffers from) = 0;
+  virtual bool sync(ThreadId worker) = 0;
+};
+
+// All of it is the core's.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -36,6 +53,9 @@ class Disk {
   using Stop = std::optional<RingStamp>;
   virtual Task<Stop> pause() = 0;
   virtual Task<Stop> hand_over() = 0;
+
+  virtual std::shared_ptr<Bypass> bypass() { return nullptr; }
+  virtual void set_thread(ThreadId) {}  // that the next request has come from
 
   // Whole sectors within size().
   virtual Task<Status> read(uint64_t offset, Buffers into) = 0;

@@ -15,7 +15,9 @@
 namespace atsfs::vhost {
 namespace {
 
-thread_local std::vector<Mapping*> mappings;
+// The handler may take the lock, because no window is touched while that is held.
+std::mutex mappings_mutex;
+std::vector<Mapping*> mappings;
 struct sigaction earlier_action;
 
 // Huge pages can be punched out of a sealed file, with none left to replace them.
@@ -67,11 +69,15 @@ Mapping::Mapping(Descriptor file, std::span<uint8_t> whole, size_t page_bytes, F
     action.sa_flags = SA_SIGINFO;
     if (guard("shrunk_memory_is_replaced")) sigaction(SIGBUS, &action, &earlier_action);
   });
+  std::scoped_lock lock(mappings_mutex);
   mappings.push_back(this);
 }
 
 Mapping::~Mapping() {
-  std::erase(mappings, this);
+  {
+    std::scoped_lock lock(mappings_mutex);
+    std::erase(mappings, this);
+  }
   if (file_.disposal()) {
     file_.disposal()->unmap(whole_.data(), whole_.size(), page_bytes_);
   } else {
@@ -80,6 +86,7 @@ Mapping::~Mapping() {
 }
 
 void Mapping::on_bus_error(int signal, siginfo_t* information, void*) {
+  std::scoped_lock lock(mappings_mutex);
   for (Mapping* mapping : mappings) {
     std::span whole = mapping->whole_;
     if (uintptr_t(information->si_addr) - uintptr_t(whole.data()) >= whole.size()) continue;

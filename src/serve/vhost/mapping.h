@@ -4,9 +4,10 @@
 // Then the whole window turns into private zeros, and the access goes on. A system call would fail
 // with EFAULT instead, so only a stable window may be handed to the device.
 //
-// A Mapping is made, used and destroyed on one thread. Its file's Disposal does the unmapping.
+// Any thread may touch the window. Its file's Disposal does the unmapping.
 #pragma once
 
+#include <atomic>
 #include <csignal>
 #include <memory>
 #include <span>
@@ -36,7 +37,7 @@ class Mapping {
   std::span<uint8_t> whole_;  // from the start of the file, since an offset need not be aligned
   FileWindow window_;
   bool stable_;
-  volatile sig_atomic_t lost_ = false;
+  std::atomic<bool> lost_ = false;
 };
 
 // Zero-filled, and sealed against a change of size.

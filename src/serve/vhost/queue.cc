@@ -3,8 +3,58 @@
 #include <thread>
 
 #include "base/hooks.h"
+#include "serve/vhost/balancer.h"
 
 namespace atsfs::vhost {
+namespace {
+
+Duration work_of(const BlockRequest& request) {
+  constexpr Duration for_a_request = 5us, for_a_mebibyte = 250us;
+  return for_a_request + for_a_mebibyte * int64_t(request.weight()) / int64_t(MiB);
+}
+
+}  // namespace
+
+Queue::~Queue() {
+  if (device_.balancer) device_.balancer->forget(*this);
+}
+
+void Queue::move_to(ThreadId thread) {
+  if (destination_ == thread || (thread != the_core && (is_kept_at_home_ || !is_watched_))) return;
+  destination_ = thread;
+  calls_.spawn(call_away(thread_));
+}
+
+// If it has left `thread` meanwhile, it is awake, and looks at its destination before it rests.
+Task<> Queue::call_away(ThreadId thread) {
+  EventLoop& there = device_.loop_of(thread);
+  if (thread != the_core) co_await there.enter();
+  if (thread_ == thread) wake();
+  device_.ration_on(thread).room().notify_all();
+  if (thread != the_core) co_await device_.loop.enter();
+  device_.changed.notify_all();
+}
+
+Task<> Queue::keep_at_home() {
+  is_kept_at_home_ = true;
+  move_to(the_core);
+  while (thread_ != the_core) co_await came_home_.wait();
+  co_await calls_.wait_until_fewer_than(1);
+}
+
+Task<> Queue::travel_to(ThreadId thread) {
+  reached("queue_moved");
+  if (thread_ == the_core) access_ = device_.access();
+  const int kick = kick_.release();
+  EventLoop& there = device_.loop_of(thread);
+  kick_ = asio::posix::stream_descriptor(there.context());
+  std::error_code failure;
+  std::ignore = kick_.assign(kick, failure);
+  if (failure) close(kick);  // the ring then counts as broken
+  thread_ = thread;
+  co_await there.enter();
+  if (thread == the_core) came_home_.notify_all();
+}
 
 Status Queue::set_kick(Descriptor kick) {
   ATSFS_ASSERT(!is_started());
@@ -12,23 +62,27 @@ Status Queue::set_kick(Descriptor kick) {
 }
 
 void Queue::set_call(Descriptor call) {
+  ATSFS_ASSERT(thread_ == the_core);
   call_ = std::move(call);
   if (is_started()) interrupt();
 }
 
 void Queue::set_addresses(const RingAddresses& addresses) {
+  ATSFS_ASSERT(thread_ == the_core);
   setup.addresses = addresses;
   if (ring_) ring_->set_logged_address(addresses);
 }
 
 void Queue::set_enabled(bool enabled) {
+  ATSFS_ASSERT(thread_ == the_core);
   enabled_ = enabled;
   device_.changed.notify_all();
 }
 
 Status Queue::start() {
-  ATSFS_ASSERT(!is_started());
+  ATSFS_ASSERT(!is_started() && thread_ == the_core);
   ASSIGN(ring_, Ring::attach(device_.memory, setup));
+  is_started_ = true;
   stopping_ = false;
   interrupt();  // an earlier daemon may have died between an answer and its interrupt
   tasks_.spawn(watch_ring());
@@ -36,8 +90,10 @@ Status Queue::start() {
 }
 
 void Queue::begin_stop() {
+  ATSFS_ASSERT(is_kept_at_home_ && thread_ == the_core);
   stopping_ = true;
   wake();
+  device_.ration_on(the_core).room().notify_all();
   device_.changed.notify_all();
 }
 
@@ -46,53 +102,73 @@ Task<> Queue::finish_stop() {
   co_await tasks_.wait_until_fewer_than(1);
   if (ring_) setup.next_available = ring_->next_available();
   ring_.reset();
+  access_ = {};
+  is_started_ = false;
 }
 
-bool Queue::may_take() const {
+bool Queue::is_open() const {
   bool enabled = enabled_ || !(device_.features & feature_protocol);
-  return enabled && device_.claimed && device_.has_room() && !device_.memory.lacks_log();
+  return enabled && device_.claimed && !device_.memory.lacks_log();
 }
 
 Task<> Queue::watch_ring() {
-  for (bool marked = false; !stopping_;) {
-    if (!may_take()) {
+  is_watched_ = true;
+  while (!stopping_ && !is_open()) co_await device_.changed.wait();
+  // No sooner, or the dirty log could miss it.
+  if (!stopping_) mark_running(device_.memory, setup);
+  const Status status = co_await take_requests();
+  if (thread_ != the_core) co_await travel_to(the_core);
+  destination_ = the_core;
+  is_watched_ = false;
+  if (!status) device_.complain("a ring is out of use until the guest resets it", status.error());
+}
+
+Task<Status> Queue::take_requests() {
+  while (!stopping_) {
+    if (!kick_.is_open()) co_return fail(Code::io, "cannot watch its kick");
+    if (thread_ == the_core && !is_open()) {
+      destination_ = the_core;
       co_await device_.changed.wait();
       continue;
     }
-    auto turn = co_await device_.ration.take_turn();
-    if (stopping_ || !may_take()) continue;
-    // No sooner, or the dirty log could miss it.
-    if (!std::exchange(marked, true)) mark_running(device_.memory, setup);
+    if (const ThreadId destination = destination_; destination != thread_) {
+      co_await travel_to(destination);
+      continue;
+    }
+    Ration& ration = device_.ration_on(thread_);
+    if (!ration.has_room()) {
+      co_await ration.room().wait();
+      continue;
+    }
+    auto turn = co_await ration.take_turn();
+    if (stopping_ || !is_open()) continue;
     taking_ = true;
     Result<bool> emptied = take_batch();
     taking_ = false;
     interrupt_if_wanted();
-    if (!emptied) {
-      device_.complain("a ring is out of use until the guest resets it", emptied.error());
-      co_return;
-    }
-    if (!device_.ration.is_left()) co_await device_.ration.renew();
+    CO_TRY(emptied);
+    if (!ration.is_left()) co_await ration.renew();
     turn.reset();
-    if (stopping_) break;
-    if (*emptied) {
+    if (*emptied && !stopping_ && destination_ == thread_) {
       co_await wait_for_request();
     } else {
-      co_await device_.loop.yield();
+      co_await loop().yield();
     }
   }
+  co_return ok();
 }
 
 // It may return with the ring still empty.
 Task<> Queue::wait_for_request() {
-  EventLoop& loop = device_.loop;
+  EventLoop& here = loop();
   pace_.note_empty_ring();
   if (pace_.is_worth_looking()) {
     do {
-      Instant before = loop.now();
+      Instant before = here.now();
       std::this_thread::yield();  // whoever we are waiting for may need this core
-      co_await loop.yield();
-      pace_.note_look(loop.now() - before);
-    } while (pace_.may_look_again() && ring_->is_empty() && !stopping_);
+      co_await here.yield();
+      pace_.note_look(here.now() - before);
+    } while (pace_.may_look_again() && ring_->is_empty() && !stopping_ && destination_ == thread_);
   } else if (ring_->arm()) {
     pace_.note_sleep();
     asleep_ = true;
@@ -100,30 +176,50 @@ Task<> Queue::wait_for_request() {
     asleep_ = false;
     if (!woken) clear_event(kick_.native_handle());
   } else {
-    co_await loop.yield();
+    co_await here.yield();
   }
 }
 
 Result<bool> Queue::take_batch() {
-  for (uint32_t left = pace_.next_batch(); left > 0; --left) {
-    if (!device_.ration.is_left() || !device_.has_room()) break;
+  const ThreadId here = thread_;
+  Ration& ration = device_.ration_on(here);
+  for (uint32_t left = pace_.next_batch(); left > 0 && ration.is_left() && ration.has_room();
+       --left) {
     if (spare_chains_.empty()) spare_chains_.push_back(std::make_unique<Chain>());
     ASSIGN(bool taken, ring_->take(*spare_chains_.back()));
     if (!taken) return true;
     std::unique_ptr<Chain> chain = std::move(spare_chains_.back());
     spare_chains_.pop_back();
-    BlockRequest request = parse_request(*chain, device_.disk);
-    device_.ration.spend(request.bytes);
+    BlockRequest request =
+        parse_request(*chain, here == the_core ? device_.shape() : access_.shape);
+    ration.spend(request.weight());
+    work_.fetch_add(work_of(request).count(), std::memory_order_relaxed);
+    if (here == the_core && device_.balancer) device_.balancer->note_activity(*this);
     tasks_.spawn(serve(std::move(chain), request));
   }
   return ring_->is_empty();
 }
 
 Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
-  EventLoop& loop = device_.loop;
-  loop.lookout().note_request(loop.now());
-  std::optional<uint8_t> status = co_await device_.execute(request);
-  loop.lookout().note_answer(loop.now());
+  ThreadId here = thread_;
+  EventLoop& origin = loop();
+  origin.lookout().note_request(origin.now());
+  device_.ration_on(here).note_start(request.weight());
+  std::optional<uint8_t> status = VIRTIO_BLK_S_OK;
+  std::optional<DiskAccess> access;
+  if (here == the_core) {
+    status = co_await device_.execute(request, here);
+  } else if (!co_await device_.try_bypass(request, here, access_.bypass)) {
+    co_await device_.loop.enter();
+    status = co_await device_.execute(request, here);
+    access = device_.access();
+    co_await origin.enter();
+  }
+  origin.lookout().note_answer(origin.now());
+  device_.ration_on(here).note_end(request.weight());
+  while (here != thread_) co_await device_.loop_of(here = thread_).enter();
+
+  if (access) access_ = *std::move(access);
   if (status) {
     if (request.status) *request.status = *status;
     uint64_t data_bytes = request.fills_data() ? request.bytes : 0;
@@ -146,7 +242,7 @@ void Queue::interrupt_if_wanted() {
 }
 
 void Queue::interrupt() {
-  if (call_ && !device_.jammed) device_.jammed = !call_.signal();
+  if (call_ && !device_.jammed && !call_.signal()) device_.jammed = true;
 }
 
 }  // namespace atsfs::vhost

@@ -1,7 +1,14 @@
-// Runs the requests of one ring. A guest that keeps its ring full gets one batch for each turn of
-// the event loop, like everybody else.
+// Runs the requests of one ring, on the core or on a worker. A guest that keeps its ring full gets
+// one batch for each turn of that thread's loop, like everybody else.
+//
+// Invariants:
+// - The queue belongs to the thread that `thread_` names, and only that one passes it on. A request
+//   ends on the thread where it began, and then follows the queue to give its answer. So a move
+//   waits for no request.
+// - While it is away, nothing changes that it reads of the BlockDevice: see keep_at_home().
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/task_group.h"
@@ -13,6 +20,16 @@ namespace atsfs::vhost {
 class Queue {
  public:
   explicit Queue(BlockDevice& device) : device_(device) {}
+  ~Queue();
+
+  // For the Balancer. It ignores a move while it is kept at home.
+  void move_to(ThreadId thread);
+  ThreadId destination() const { return destination_; }
+  Duration take_work() { return Duration(work_.exchange(0)); }  // roughly, since the last call
+
+  // Brings it to the core until let_go(). Everything below is only for a queue that is kept so.
+  Task<> keep_at_home();
+  void let_go() { is_kept_at_home_ = false; }
 
   // Changes take effect at the next start.
   RingSetup setup;
@@ -23,19 +40,23 @@ class Queue {
   void set_enabled(bool enabled);
 
   // A ring that the guest has broken counts as started, but serves nothing more.
-  bool is_started() const { return ring_.has_value(); }
+  bool is_started() const { return is_started_; }
   Status start();
   // See Ring::has_repeats(). A broken ring has none.
-  bool has_repeats() const { return ring_ && ring_->has_repeats() && tasks_.running() > 0; }
+  bool has_repeats() const { return ring_ && ring_->has_repeats() && is_watched_; }
   // Takes no more requests. Call it on every queue that is to stop before waiting for any.
   void begin_stop();
   // Waits for the running requests. `setup` then says where to resume.
   Task<> finish_stop();
 
  private:
-  bool may_take() const;
+  EventLoop& loop() const { return device_.loop_of(thread_); }
+  bool is_open() const;
   Task<> watch_ring();
+  Task<Status> take_requests();
   Task<> wait_for_request();
+  Task<> travel_to(ThreadId thread);
+  Task<> call_away(ThreadId thread);
   Result<bool> take_batch();
   Task<> serve(std::unique_ptr<Chain> chain, BlockRequest request);
   void wake();
@@ -43,7 +64,17 @@ class Queue {
   void interrupt();
 
   BlockDevice& device_;
+  std::atomic<ThreadId> thread_, destination_;
+  std::atomic<Duration::rep> work_ = 0;
+
+  // The core's.
+  bool is_started_ = false, is_watched_ = false, is_kept_at_home_ = true;
+  Signal came_home_{device_.loop};
+  TaskGroup calls_{device_.loop};
+
+  // Its thread's.
   std::optional<Ring> ring_;
+  DiskAccess access_;  // as the core last gave it
   asio::posix::stream_descriptor kick_{device_.loop.context()};
   Descriptor call_;
   bool enabled_ = false;
@@ -52,7 +83,7 @@ class Queue {
   bool asleep_ = false;
   Pace pace_;
   std::vector<std::unique_ptr<Chain>> spare_chains_;
-  TaskGroup tasks_{device_.loop};
+  TaskGroup tasks_{device_.loop};  // it is waited for only at home
 };
 
 }  // namespace atsfs::vhost

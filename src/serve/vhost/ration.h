@@ -1,5 +1,5 @@
-// What one guest may start in one turn of a thread's loop, over all of its queues. A read of a hole
-// ends without waiting, so the bound on running requests would never stop it (P12).
+// What one guest may have of one thread, over all of its queues (P12): so much running, and so much
+// started in one turn of the loop. A read of a hole ends at once, so only the second stops it.
 //
 //   auto turn = co_await ration.take_turn();
 //   while (ration.is_left()) ration.spend(start_a_request());
@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "base/budget.h"
 #include "base/hooks.h"
 #include "base/semaphore.h"
 #include "base/task.h"
@@ -16,7 +17,18 @@ namespace atsfs::vhost {
 
 class Ration {
  public:
-  explicit Ration(Runtime& runtime) : runtime_(runtime), turn_(runtime) {}
+  explicit Ration(Runtime& runtime) : runtime_(runtime), turn_(runtime), room_(runtime) {}
+
+  bool has_room() const {
+    return (running_.commands < max_running.commands && running_.bytes < max_running.bytes) ||
+           !guard("guest_requests_are_bounded");
+  }
+  Signal& room() { return room_; }
+  void note_start(uint64_t bytes) { ++running_.commands, running_.bytes += bytes; }
+  void note_end(uint64_t bytes) {
+    --running_.commands, running_.bytes -= bytes;
+    if (has_room()) room_.notify_all();
+  }
 
   auto take_turn() { return turn_.acquire(); }  // the queues get theirs in order
 
@@ -31,9 +43,12 @@ class Ration {
 
  private:
   static constexpr uint64_t bytes_per_turn = MiB, least_request_bytes = 16 * KiB;
+  static constexpr Load max_running{256, 32 * MiB};
 
   Runtime& runtime_;
   Semaphore turn_;
+  Signal room_;
+  Load running_;
   uint64_t spent_ = 0;
 };
 

@@ -26,8 +26,9 @@ Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_ki
 
 }  // namespace
 
-Session::Session(EventLoop& loop, Disk& disk, Descriptor socket, std::unique_ptr<KeptSession> kept)
-    : device_(loop, disk), disposal_(socket.disposal()), kept_(std::move(kept)) {
+Session::Session(EventLoop& loop, Disk& disk, Descriptor socket, std::unique_ptr<KeptSession> kept,
+                 Balancer* balancer)
+    : device_(loop, disk, balancer), disposal_(socket.disposal()), kept_(std::move(kept)) {
   std::ignore = adopt(socket_, std::move(socket));  // a failure looks like a hang-up
 }
 
@@ -38,6 +39,7 @@ Task<> Session::run() {
     device_.complain("closing the connection", status.error());
   }
   kept_->abandon();
+  co_await keep_queues_at_home();
   // QEMU must not see us go while we may still write to the guest's memory.
   co_await stop(started_queues());
   co_await claiming_.wait_until_fewer_than(1);
@@ -46,6 +48,14 @@ Task<> Session::run() {
   close_socket();
   // Or it could come straight back, and hold the event loop again.
   if (device_.jammed) co_await device_.loop.sleep(penalty_for_jamming);
+}
+
+Task<> Session::keep_queues_at_home() {
+  for (auto& [index, ring] : queues_) co_await ring.keep_at_home();
+}
+
+void Session::let_queues_go() {
+  for (auto& [index, ring] : queues_) ring.let_go();
 }
 
 void Session::close_socket() {
@@ -86,6 +96,7 @@ Task<Status> Session::carry_on() {
 Task<Status> Session::converse() {
   const int socket = socket_.native_handle();
   MessageReader reader(disposal_);
+  let_queues_go();
   while (device_.phase() != BlockDevice::Phase::leaving) {
     if (disposal_ && disposal_->is_full()) {
       // Or a front end that has gone would keep its image.
@@ -95,7 +106,9 @@ Task<Status> Session::converse() {
     }
     CO_ASSIGN(std::optional<Message> message, reader.peek(socket));
     if (message) {
+      co_await keep_queues_at_home();
       CO_TRY(co_await deal_with(*message));
+      let_queues_go();
       co_await device_.loop.yield();
     } else if (!has_input(socket)) {
       co_await readable(socket_);

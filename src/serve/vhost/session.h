@@ -13,7 +13,8 @@ namespace atsfs::vhost {
 class Session {
  public:
   // It goes on from the state of `kept`, and keeps that up to date.
-  Session(EventLoop& loop, Disk& disk, Descriptor socket, std::unique_ptr<KeptSession> kept);
+  Session(EventLoop& loop, Disk& disk, Descriptor socket, std::unique_ptr<KeptSession> kept,
+          Balancer* balancer = nullptr);
   ~Session() { close_socket(); }
 
   // Returns when the connection has ended and no request is running.
@@ -28,6 +29,8 @@ class Session {
   using Reply = std::optional<Message>;
 
   void close_socket();
+  Task<> keep_queues_at_home();
+  void let_queues_go();
   Task<Status> carry_on();
   Task<Status> converse();
   Task<Status> deal_with(Message& message);
