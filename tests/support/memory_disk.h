@@ -17,6 +17,7 @@ class MemoryDisk final : public vhost::Disk {
   Bytes content;
   bool read_only = false, write_through = false, claimable = true, claimed = false;
   std::optional<Code> failure;
+  std::shared_ptr<vhost::Bypass> offered_bypass;
   uint32_t syncs = 0, reads = 0, writes = 0, running = 0;
   std::optional<ZeroMode> last_zero_mode;
   std::optional<vhost::RingState> rings_at_claim;
@@ -50,6 +51,7 @@ class MemoryDisk final : public vhost::Disk {
     return pause();
   }
 
+  std::shared_ptr<vhost::Bypass> bypass() override { return offered_bypass; }
   Task<Status> read(uint64_t offset, Buffers into) override {
     CO_ASSIGN(std::span part, co_await reach(offset, total_bytes(into)));
     scatter(part, into);

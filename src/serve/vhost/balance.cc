@@ -61,8 +61,8 @@ std::vector<ThreadId> balance(std::span<const QueueLoad> queues, const std::vect
 
   std::vector<size_t> busiest_first(queues.size());
   std::iota(busiest_first.begin(), busiest_first.end(), 0);
-  std::ranges::stable_sort(busiest_first, std::greater(),
-                           [&](size_t index) { return weight(queues[index]); });
+  std::ranges::sort(busiest_first, {},
+                    [&](size_t index) { return std::pair(-weight(queues[index]), index); });
   std::vector<ThreadId> threads(queues.size());
   for (size_t index : busiest_first) {
     const QueueLoad& queue = queues[index];

@@ -149,7 +149,7 @@ Task<Status> Queue::take_requests() {
     CO_TRY(emptied);
     if (!ration.is_left()) co_await ration.renew();
     turn.reset();
-    if (*emptied && !stopping_ && destination_ == thread_) {
+    if (*emptied && !stopping_ && !is_called_away()) {
       co_await wait_for_request();
     } else {
       co_await loop().yield();
@@ -168,7 +168,7 @@ Task<> Queue::wait_for_request() {
       std::this_thread::yield();  // whoever we are waiting for may need this core
       co_await here.yield();
       pace_.note_look(here.now() - before);
-    } while (pace_.may_look_again() && ring_->is_empty() && !stopping_ && destination_ == thread_);
+    } while (pace_.may_look_again() && ring_->is_empty() && !stopping_ && !is_called_away());
   } else if (ring_->arm()) {
     pace_.note_sleep();
     asleep_ = true;

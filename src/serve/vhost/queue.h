@@ -51,6 +51,7 @@ class Queue {
 
  private:
   EventLoop& loop() const { return device_.loop_of(thread_); }
+  bool is_called_away() const { return destination_.load() != thread_.load(); }
   bool is_open() const;
   Task<> watch_ring();
   Task<Status> take_requests();

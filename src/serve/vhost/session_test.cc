@@ -9,6 +9,7 @@
 #include <future>
 #include <thread>
 
+#include "serve/vhost/balancer.h"
 #include "serve/vhost/listener.h"
 #include "tests/support/memory_disk.h"
 #include "tests/support/vhost_client.h"
@@ -41,7 +42,8 @@ class SessionTest : public testing::Test {
   Task<> serve() {
     while (Descriptor socket = co_await listener_.accept()) {
       auto kept = KeptSession::begin(deposits_, 0, socket).value();
-      co_await session_.emplace(loop_, disk_, std::move(socket), std::move(kept)).run();
+      Balancer* const balancer = uses_workers_ ? &balancer_ : nullptr;
+      co_await session_.emplace(loop_, disk_, std::move(socket), std::move(kept), balancer).run();
       session_.reset();
     }
   }
@@ -80,6 +82,9 @@ class SessionTest : public testing::Test {
   std::filesystem::path path_ = fmt::format("{}vhost-{}", testing::TempDir(), getpid());
   EventLoop loop_;
   MemoryDisk disk_{loop_, disk_bytes};
+  bool uses_workers_ = false;
+  Workers workers_{loop_, 3, Workers::Use::always};
+  Balancer balancer_{workers_, [](ThreadId) { return ChannelState::open; }};
   Deposits deposits_{loop_, {}};
   Listener listener_{loop_};
   std::optional<Session> session_;
@@ -327,6 +332,72 @@ TEST_F(SessionTest, ManyQueuesOfRequestsThatNeverWaitDoNotKeepTheThread) {
   EXPECT_EQ(wait_for_successes(queues).size(), queues);
   wait_until([&] { return seen == queues; });
   EXPECT_LE(most_in_a_turn, 2);
+}
+
+// Reads every other page, from a disk that nobody writes.
+class HalfBypass final : public Bypass {
+ public:
+  explicit HalfBypass(const Bytes& content) : content_(content) {}
+
+  Task<bool> read(ThreadId worker, uint64_t offset, Buffers into) override {
+    if (offset / (4 * KiB) % 2) co_return false;
+    workers_seen |= 1 << worker.value;
+    scatter(std::span(content_).subspan(offset, total_bytes(into)), into);
+    co_return true;
+  }
+  Task<bool> write(ThreadId, uint64_t, Buffers) override { co_return false; }
+  bool sync(ThreadId) override { return false; }
+
+  std::atomic<uint32_t> workers_seen = 0;
+
+ private:
+  const Bytes& content_;
+};
+
+TEST_F(SessionTest, QueuesThatMoveBetweenThreadsAnswerEachRequestOnceAndRightly) {
+  constexpr uint32_t slots = 64, pages = disk_bytes / (4 * KiB), every_worker = 0b1110;
+  auto bypass = std::make_shared<HalfBypass>(disk_.content);
+  on_server([&] {
+    uses_workers_ = true;
+    disk_.offered_bypass = bypass;
+    for (uint64_t at = 0; at < disk_bytes; ++at) disk_.content[at] = uint8_t(at / (4 * KiB));
+  });
+  for (bool sealed : {true, false}) {
+    bypass->workers_seen = 0;
+    VhostClient& client = connect(
+        {.queues = 4, .depth = slots / 4, .buffer_bytes = 4 * KiB, .sealed_memory = sealed});
+    std::vector<uint32_t> page_of(slots);
+    uint32_t sent = 0;
+    auto send = [&](uint32_t slot) {
+      client.submit(read_of(slot, (page_of[slot] = sent++ % pages) * 4 * KiB));
+    };
+    for (uint32_t slot = 0; slot < slots; ++slot) send(slot);
+    for (uint32_t turn = 1; sent < 100'000 || bypass->workers_seen != every_worker; ++turn) {
+      client.kick();
+      const std::vector<VhostCompletion> batch = client.wait(60s);
+      ASSERT_FALSE(batch.empty());
+      for (auto [slot, status] : batch) {
+        ASSERT_EQ(status, good);
+        ASSERT_EQ(client.buffer(slot).back(), uint8_t(page_of[slot]));
+        send(slot);
+      }
+      if (turn % 1000 == 0) ASSERT_TRUE(client.config());
+      if (turn % 3000 == 0) ASSERT_TRUE(client.stop() && client.start());
+    }
+  }
+}
+
+TEST_F(SessionTest, AMessageIsAnsweredWhileAWorkersRequestsWait) {
+  auto bypass = std::make_shared<HalfBypass>(disk_.content);
+  on_server([&] { uses_workers_ = true, disk_.offered_bypass = bypass, disk_.hold_from(MiB); });
+  VhostClient& client = connect();
+  while (bypass->workers_seen == 0) ASSERT_EQ(client.perform(read_of(0)), good);
+  client.submit(write_of(1, MiB));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  EXPECT_TRUE(client.config());
+  on_server([&] { disk_.release(); });
+  EXPECT_THAT(wait_for_successes(1), testing::ElementsAre(1));
 }
 
 TEST_F(SessionTest, ABrokenRingLeavesTheOthersRunning) {
