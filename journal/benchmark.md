@@ -37,3 +37,36 @@ the fleet's load. atsfs takes 3.5, and thick 7, and twice that in the bursts. So
   without it, and is 0.83 with it. The machine changed too, so we do not know how much is which.
 - A drain through vhost-user-blk took 2.03 s, one image at a time. The row for four at a time was added
   after we had seen that, so both are reported.
+
+## Measuring one host
+
+The benchmark never asked what one host can do. `host`, `neighbours`, `footprint` and three more storms do. These are their first
+figures (when the daemon had one thread), through vhost-user-blk at 200 us on a quiet machine, from one to three rounds:
+
+| | atsfs | thick | direct |
+|---|---|---|---|
+| Reads a second, 1, 8 and 16 guests | 94,000, 91,000, 92,000 | 53,000, 318,000, 463,000 | 83,000, 479,000, 806,000 |
+| 1 MiB reads and growth, MiB/s | 1,990, 2,820 | 6,740, 5,860 | 7,780, 8,480 |
+| The number, ms, with fsyncs crossing only our front end | 1.53 | 1.13 | 0.69 |
+| With cold maps | 1.36 | 1.02 | |
+| With a volatile cache | 1.94 | 1.81 | 1.06 |
+| On a half-busy host | 3.47 | 1.66 | |
+| A quiet guest beside hole reads on 8 queues, ms | 10.5 | 1.4 | |
+| The same through FUSE, at depth 6,000 | 1,520 | 5.0 | |
+
+- **Flushes.** The guests used to switch the write cache on. They now believe the export, as Linux does. qemu-storage-daemon reports no
+  cache unless told otherwise, so on a volatile array its guest switches it on. Ours must report the truth by itself.
+- **The skewed mix** is the fleet's, and the nth guest has 1/n of the first one's depth, so that an even split of images is not an even split of work.
+- **Only one host of the storm is half-busy.** Forty would need millions of requests a second. Each subject serves half of its own
+  ceiling, measured just before, and the p99 is of that host alone.
+- **Cold maps.** Another host finds the holes, all over the image, and each round has new images. The hosts then read 32 MiB of maps in a
+  round; in the plain storm they read none.
+- **Each neighbour meets a new server**, and is the only one running. The deepest read into one shared buffer, so only their status is
+  checked, and they exit with their requests in flight. The quiet guest's answers are all checked.
+- **Four queues** are compared with the best single queue of `atsfs` and `previous`.
+
+**The array.** Sessions that write to the same 16 MiB queue for one file's lock, and atsfs puts its guests' blocks side by side where thick
+does not. So `host` keeps the LUN in the array's memory, for every subject. With 16 sessions on one such stretch that gave 797,000 writes a
+second against 570,000, and 9.2 GiB/s of reads against 8.6; with 8 sessions, small requests did not change. On an overloaded machine the files fell to
+146,000, which we first took for their true limit. The first version took its memory as it went, and spent 84% of a large write in
+page faults; it now has it ready. A LUN in memory was not tried for the other scenarios.
