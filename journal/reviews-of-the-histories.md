@@ -81,6 +81,7 @@ The last 18 were at 7a126ee, and the others just before it. None showed a wrong 
 - **The system was wrong** in seed 91309. A rightful refusal blamed "a host that is no longer mounted" for a rival that had
   rejoined 0.2 s before. The next one named it.
 - **The checker was wrong** in five runs. It wanted `atsfs ls` to name a holder for a guest that was waiting for its resume. The same records now pass.
+- **A resident was wrong** in seed 91404, one of eight more at a89ed51. Its very first write was held, as documented, and nobody ran `atsfs resume` for it. The same could befall its last fsync.
 - **The test's guest was wrong** in a run of CI. Started with no connection, it waited 120 s for room in a socket that it did not have.
 
 The check for a takeover that nobody needed now covers runs with errands. An errand is a need only if the victim was using the same lease,

@@ -26,6 +26,25 @@ PACE = 4  # times that of the other users
 PATIENCE = 1.0  # seconds until a request counts as held
 
 
+def ask_to_resume(image, process):
+    command = [program("atsfs"), "resume", f"{image.mount.mountpoint}/{image.path}", "--json"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    row = {"state": UNANSWERED, "problem": done.stderr[:300]}
+    with contextlib.suppress(ValueError, KeyError):
+        ours = (each for each in json.loads(done.stdout)["guests"] if each["process"] == process)
+        row = next(ours, {"state": UNLISTED})
+    return {"state": row["state"], "problem": row.get("problem") or ""}
+
+
+def attend(running, disk, settings, resume):
+    """An export that holds requests shows no error, so its operator acts on any delay."""
+    while concurrent.futures.wait([running], PATIENCE).not_done:
+        if disk.mount.recorder.clock.now() > settings.end + settings.reclaim_deadline:
+            disk.end()
+        else:
+            resume()
+
+
 class Guest:
     """Its disks, and an operator who tries to resume it whenever it fails or hangs."""
 
@@ -47,7 +66,7 @@ class Guest:
                 asked = len(self.answers)
                 if self.succeeds(processor.submit(self.work if looked == asked else self.look)):
                     if looked == asked and self.answers.count(RESUMED) >= resumes:
-                        return
+                        break
                     looked = asked
                 else:
                     time.sleep(self.choices.uniform(0, 0.6))
@@ -59,6 +78,8 @@ class Guest:
                 for io in self.disks:
                     self.succeeds(processor.submit(io.write))
                 self.resume()
+            for io in self.disks:
+                self.succeeds(processor.submit(io.image.fsync))
 
     def work(self):
         for io in self.disks:
@@ -74,12 +95,8 @@ class Guest:
 
     def succeeds(self, running):
         """Any error but EIO ends the guest."""
-        give_up = self.settings.end + self.settings.reclaim_deadline
-        while concurrent.futures.wait([running], PATIENCE).not_done:
-            if self.holds and self.mount.recorder.clock.now() > give_up:
-                self.disks[0].image.end()
-            elif self.holds:
-                self.resume()
+        if self.holds:
+            attend(running, self.disks[0].image, self.settings, self.resume)
         try:
             running.result()
         except OSError as error:
@@ -89,17 +106,10 @@ class Guest:
         return True
 
     def resume(self):
-        path = self.choices.choice(self.disks + self.base).image.path
-        command = [program("atsfs"), "resume", f"{self.mount.mountpoint}/{path}", "--json"]
+        image = self.choices.choice(self.disks + self.base).image
         with self.mount.recorder.request("resume_guest", target=f"{self.id:x}") as answer:
-            done = subprocess.run(command, capture_output=True, text=True)
-            row = {"state": UNANSWERED, "problem": done.stderr[:300]}
-            with contextlib.suppress(ValueError, KeyError):
-                rows = json.loads(done.stdout)["guests"]
-                ours = (each for each in rows if each["process"] == self.process)
-                row = next(ours, {"state": UNLISTED})
-            answer["result"] = {"state": row["state"], "problem": row.get("problem") or ""}
-        self.answers.append(row["state"])
+            answer["result"] = ask_to_resume(image, self.process)
+        self.answers.append(answer["result"]["state"])
 
 
 class Resident(Traveller):
@@ -135,15 +145,17 @@ class Resident(Traveller):
             way = self.choices.choice(["write", "lock", "share", None, None])
             rival = way and rivals.submit(self.rival, self.choices.choice(paths), way, ended)
             guest.run(self.stopped)
-            for io in guest.disks:
-                io.image.fsync()
         if rival:
             rival.result()
 
     def boot(self, stack, mount, paths):
         if self.way != "mount":
             disk = ExportedImage(mount, paths[0], self.settings.end, hold=self.way == "hold")
-            self.io(stack.enter_context(disk)).take()
+            with concurrent.futures.ThreadPoolExecutor(1) as processor:
+                first = processor.submit(self.io(stack.enter_context(disk)).take)
+                if self.way == "hold":  # even its first write may be held
+                    attend(first, disk, self.settings, lambda: ask_to_resume(disk, disk.process))
+            first.result()
             return Guest(self, mount, [disk], [], disk.process)
         caching = self.choices.choice([0, os.O_DIRECT])
         base = []
