@@ -225,3 +225,5 @@
 | Asynchronous reads, writes and copies on the mount took memory without bound: 5.4 GiB for a user who could only read | outside review | [Each has a bound](request-memory.md), and a read has no buffer while it waits |
 | Every open directory kept a whole listing | outside review | Listings share 2 MiB, and one that was dropped is made again |
 | 4,096 requests that waited for space or a peer stopped every image on the mount | outside review | The kernel's limit follows what the daemon holds, and a flooder's excess is refused |
+| An orphan was never freed if its host was taken over while its lease was in a rescue slot (P5) | seeded simulation | The takeover of a rescue slot asks for a sweep too |
+| A daemon that died between its farewell and leaving its slot, and whose successor died too, lost its lineage | killing a restart at every step | The will names the successor before the farewell is overwritten |

@@ -79,7 +79,11 @@ Task<bool> Succession::has_left_in_order(const SlotRecord& slot) {
 
 Task<Status> Succession::inherit(Incarnation victim) {
   auto turn = co_await settling_.acquire();
-  if (!owes_writes_ || victim != will_.life()) co_return ok();
+  if (victim != will_.life()) co_return ok();
+  if (!owes_writes_) {
+    name_self();  // it had said farewell, and this recovery's event will replace that
+    co_return ok();
+  }
   const Status sent = co_await send_saved_writes();
   CO_TRY(session_.alive());
   if (sent) {

@@ -294,9 +294,11 @@ Task<Status> Takeovers::wait_until_mute(Slot& slot, Incarnation victim) {
 }
 
 Task<Result<Replayed>> Takeovers::replay(Incarnation victim, Sequence tail, bool is_restart) {
-  if (is_restart && !guard("claims_pass_after_the_replay")) co_await estate_.pass(victim, heir());
+  const bool is_in_rescue_slot = heir().slot.value >= session_.geometry().host_slots;
+  const bool passes = is_restart && !(is_in_rescue_slot && session_.superblock().timed_fencing);
+  if (passes && !guard("claims_pass_after_the_replay")) co_await estate_.pass(victim, heir());
   CO_ASSIGN(const Replayed replayed, co_await replay_(victim, tail));
-  if (is_restart) co_await estate_.pass(victim, heir());
+  if (passes) co_await estate_.pass(victim, heir());
   co_return replayed;
 }
 
@@ -364,7 +366,7 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
     if (!is_fencing(next, victim) || next.recoverer != self) return Decision::leave;
     auto used = int64_t(uint64_t(next.bulletin.used_at_tail) + replayed.used_change);
     next.state = SlotState::recovered;
-    next.sweep_due = has_journal;
+    next.sweep_due = true;  // even a rescue slot may have held an orphan, in passing
     next.bulletin = {.used_at_tail = used, .used = used};
     if (is_restart && has_journal && should_keep_slot(next)) next = next_life_in(next);
     return Decision::write;
