@@ -121,7 +121,10 @@ Task<Sequence> Adoption::take_up() {
 Task<> Adoption::take_up_lease(FileId file, Heirloom& heirloom, bool keep) {
   auto keeper = std::make_unique<Handle>(images_.get(file));
   const Status adopted = co_await keeper->image().adopt(keeper->user());
-  if (!adopted || !keep) co_return co_await close(std::move(keeper));
+  // A kept slot keeps a reader's mark even if the writer beside it could not be passed.
+  const Lease& lease = keeper->image().custody().lease();
+  const bool has_lapsed = lease.record().writer && !lease.record().background && !lease.is_writer();
+  if (!adopted || !keep || has_lapsed) co_return co_await close(std::move(keeper));
   if (keeper->image().is_writer()) (void)co_await finish_replacement(keeper->image());
   heirloom.adopted.writer = keeper->image().is_writer();
   heirloom.adopted.reader = keeper->image().custody().lease().is_reader();
