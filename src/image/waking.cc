@@ -13,13 +13,15 @@ std::string name_of(ImageContext& context, HostTag host) {
   return "a host that is no longer mounted";
 }
 
-Status ask_verdict(Membership& membership, Handle& handle, Occasion occasion) {
+Task<Status> ask_verdict(Membership& membership, Handle& handle, Occasion occasion) {
   const Token& token = handle.token();
   Finding disk = handle.image().finding();
   disk.may_have_lost_writes = membership.losses().may_touch(token.file.index, token.lineage);
   const Verdict verdict = judge(token, disk, occasion);
-  if (verdict == Verdict::go_on) return ok();
-  return fail(explain(verdict, name_of(handle.image().context(), disk.rival.host)));
+  if (verdict == Verdict::go_on) co_return ok();
+  // The rival may have joined since our last heartbeat. If we cannot tell, the refusal stands.
+  if (guard("rival_is_named_from_fresh_slots")) (void)co_await handle.image().context().registry.refresh();
+  co_return fail(explain(verdict, name_of(handle.image().context(), disk.rival.host)));
 }
 
 Task<Status> look_first(Membership& membership, Handle& handle, Occasion occasion) {
@@ -42,7 +44,7 @@ Task<Status> look_first(Membership& membership, Handle& handle, Occasion occasio
   const Status refreshed = co_await image.refresh();
   handle.user().has_lost_its_file = failed_with(refreshed, Code::stale);
   CO_TRY(refreshed);
-  co_return ask_verdict(membership, handle, occasion);
+  co_return co_await ask_verdict(membership, handle, occasion);
 }
 
 Task<Status> take_back(Membership& membership, Handle& handle, Occasion occasion) {
@@ -51,7 +53,7 @@ Task<Status> take_back(Membership& membership, Handle& handle, Occasion occasion
   const Access access = token.needs_writer() ? Access::exclusive : Access::shared;
   CO_TRY(co_await handle.image().set_access(handle.user(), access));
   if (!guard("verdict_is_asked_under_the_lease")) co_return ok();
-  co_return ask_verdict(membership, handle, occasion);
+  co_return co_await ask_verdict(membership, handle, occasion);
 }
 
 void finish(Handle& handle) {

@@ -86,6 +86,21 @@ SCENARIO(a_guest_resumes_beside_one_that_was_started_elsewhere) {
   story.end();
 }
 
+SCENARIO(a_rival_that_has_only_just_joined_is_named) {
+  Story story(seed, 4);
+  for (size_t host : {2, 3}) story.must(story.life(host).unmount());
+  Guest& guest = story.start_guest("image");
+  story.take_over_and_rejoin();
+  story.must(story.life(1).unmount());
+  story.mount(2);  // in the slot of host 1, so that no slot has its name any more
+  story.must(story.life(2).unmount());
+  story.cluster.run_for(3s);
+  story.mount(1);
+  story.lock_and_let_go(1, "image");
+  story.require_refused(guest, "h1 has held");
+  story.end();
+}
+
 // Even if this host has had the lease again since.
 SCENARIO(a_guest_is_refused_if_its_image_was_only_held) {
   Story story(seed);
