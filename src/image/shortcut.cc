@@ -1,14 +1,17 @@
 #include "image/shortcut.h"
 
 #include "base/hooks.h"
-#include "image/content.h"
+#include "image/by_block.h"
 
 namespace atsfs {
 namespace {
 
-bool is_one_plain_command(uint64_t offset, uint64_t length) {
-  return length > 0 && is_whole_sectors(offset, length) && offset < max_file_bytes &&
-         length <= block_bytes - offset % block_bytes;
+bool is_plain(uint64_t offset, uint64_t length) {
+  return length > 0 && is_whole_sectors(offset, length) && check_range(offset, length);
+}
+
+Task<Status> as_status(Task<bool> attempt) {
+  co_return co_await attempt ? ok() : fail(Code::not_ready, "declined");
 }
 
 }  // namespace
@@ -55,8 +58,16 @@ std::optional<Sector> Shortcut::sector_at(Block block, uint64_t offset) const {
 
 Task<bool> Shortcut::read(ThreadId worker, uint64_t offset, Buffers into) {
   const uint64_t length = total_bytes(into);
-  const Entry entry = is_one_plain_command(offset, length) ? enter(worker) : nullptr;
+  const Entry entry = is_plain(offset, length) ? enter(worker) : nullptr;
   if (!entry) co_return false;
+  if (is_within_block(offset, length)) co_return co_await read_piece(worker, offset, into);
+  auto piece = [&](uint64_t at, Buffers part) { return as_status(read_piece(worker, at, part)); };
+  co_return (co_await in_parallel(channel(worker).runtime(), offset, into, length, piece))
+      .has_value();
+}
+
+Task<bool> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into) {
+  const uint64_t length = total_bytes(into);
   const std::optional<MapEntry> found = content_.map()->peek(block_at(offset), offset + length);
   if (!found) co_return false;
   if (!found->is_live()) {
@@ -69,24 +80,42 @@ Task<bool> Shortcut::read(ThreadId worker, uint64_t offset, Buffers into) {
   co_return co_await channel(worker).read(*first, into);
 }
 
-Task<bool> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
-  const uint64_t length = total_bytes(from);
-  const bool is_plain = reach_ == Reach::reads_and_writes && is_one_plain_command(offset, length);
-  const Entry entry = is_plain ? enter(worker) : nullptr;
-  if (!entry || !channel(worker).takes_writes(length)) co_return false;
-  const std::optional<Block> block =
-      content_.map()->peek_settled(block_at(offset), offset + length);
-  const std::optional<Sector> first = block ? sector_at(*block, offset) : std::nullopt;
-  if (!first) co_return false;
+std::optional<Block> Shortcut::block_to_overwrite(LogicalBlock logical, uint64_t end) const {
+  const std::optional<Block> block = content_.map()->peek_settled(logical, end);
+  return block && sector_at(*block, 0) ? block : std::nullopt;
+}
 
+Task<bool> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
+  const uint64_t length = total_bytes(from), end = offset + length;
+  const Entry entry =
+      reach_ == Reach::reads_and_writes && is_plain(offset, length) ? enter(worker) : nullptr;
+  if (!entry || !channel(worker).takes_writes(std::min(length, block_bytes))) co_return false;
+  if (is_within_block(offset, length)) {
+    const std::optional<Block> block = block_to_overwrite(block_at(offset), end);
+    co_return block&& co_await write_piece(worker, *block, offset, from);
+  }
+  std::vector<Block> blocks;  // all of them before any is written
+  for (LogicalBlock logical = block_at(offset); logical < block_after(end); ++logical) {
+    const std::optional<Block> block = block_to_overwrite(logical, end);
+    if (!block) co_return false;
+    blocks.push_back(*block);
+  }
+  auto piece = [&](uint64_t at, Buffers part) {
+    return as_status(write_piece(worker, blocks[block_at(at) - block_at(offset)], at, part));
+  };
+  co_return (co_await in_parallel(channel(worker).runtime(), offset, from, length, piece))
+      .has_value();
+}
+
+Task<bool> Shortcut::write_piece(ThreadId worker, Block block, uint64_t offset, Buffers from) {
   Runtime& here = channel(worker).runtime();
   content_.note_write(here.wall_time());
-  auto turn = co_await line(worker).take(length);
-  if (co_await channel(worker).write(*first, from)) co_return true;
+  auto turn = co_await line(worker).take(total_bytes(from));
+  if (co_await channel(worker).write(sector_of(block, offset), from)) co_return true;
   turn.reset();
   // It may have landed, so it must not be refused later for want of the lease that it has now.
   const Status status = co_await run_on(context_.session.runtime(), here,
-                                        [&] { return content_.rewrite(*block, offset, from); });
+                                        [&] { return content_.rewrite(block, offset, from); });
   co_return status.has_value();
 }
 

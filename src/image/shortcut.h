@@ -61,6 +61,9 @@ class Shortcut {
   Channel& channel(ThreadId worker) const;
   FairShare& line(ThreadId worker);
   std::optional<Sector> sector_at(Block block, uint64_t offset) const;
+  std::optional<Block> block_to_overwrite(LogicalBlock logical, uint64_t end) const;
+  Task<bool> read_piece(ThreadId worker, uint64_t offset, Buffers into);
+  Task<bool> write_piece(ThreadId worker, Block block, uint64_t offset, Buffers from);
 
   // What these refer to may be gone for whoever is not inside.
   ImageContext& context_;

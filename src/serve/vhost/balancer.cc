@@ -8,26 +8,34 @@ namespace atsfs::vhost {
 namespace {
 
 constexpr Duration weighing_interval = 20ms, time_to_fade = 500ms;
+constexpr Duration flood = 2ms, urgent_interval = 1ms;
 constexpr Duration pause_after_refusal = 1s;
 constexpr double idle = 1e-4;
 
 }  // namespace
 
-void Balancer::note_activity(Queue& queue) {
+void Balancer::note_activity(Queue& queue, Duration work) {
   if (workers_.count() == 0) return;
-  queues_.try_emplace(&queue);
-  if (timer_ == TimerId{}) schedule();
+  if (queues_.empty()) last_weighing_ = core_.now();
+  if (queues_.try_emplace(&queue).second) weigh_in(weighing_interval);
+  // A flood is not left among the quiet guests until then.
+  if (work >= flood) weigh_in(urgent_interval);
 }
 
-void Balancer::schedule() {
-  last_weighing_ = core_.now();
-  timer_ = core_.schedule(weighing_interval, [this] { weigh_and_move(); });
+void Balancer::weigh_in(Duration delay) {
+  const Instant time = last_weighing_ + delay;
+  if (time >= next_weighing_) return;
+  next_weighing_ = time;
+  core_.cancel(timer_);
+  timer_ = core_.schedule(time - core_.now(), [this] { weigh_and_move(); });
 }
 
 void Balancer::weigh_and_move() {
   const Instant now = core_.now();
-  const double seconds = in_seconds(now - last_weighing_);
-  const double fading = std::exp(-seconds / in_seconds(time_to_fade));
+  const Duration elapsed = now - std::exchange(last_weighing_, now);
+  const double fading = std::exp(-in_seconds(elapsed) / in_seconds(time_to_fade));
+  const double seconds =
+      in_seconds(std::max(elapsed, weighing_interval));  // one request is no flood
   std::vector<QueueLoad> loads;
   for (auto& [queue, load] : queues_) {
     load.thread = queue->destination();
@@ -44,19 +52,16 @@ void Balancer::weigh_and_move() {
   for (auto& [queue, load] : queues_) {
     const ThreadId wanted = *thread++;
     const ChannelState state = wanted == the_core ? ChannelState::open : enlist_(wanted);
-    if (state == ChannelState::unavailable)
-      shunned_until_[wanted.value - 1] = now + pause_after_refusal;
-    if (state == ChannelState::open) {
-      queue->move_to(wanted);
-    } else if (wanted == load.thread) {
-      queue->move_to(the_core);  // which has to do its requests anyway
-    }
+    // While a session opens, the worker still takes the ring and the holes off the core.
+    const bool is_available = state != ChannelState::unavailable;
+    if (!is_available) shunned_until_[wanted.value - 1] = now + pause_after_refusal;
+    queue->move_to(is_available ? wanted : the_core);
   }
   std::erase_if(queues_, [](const auto& entry) {
     return entry.first->destination() == the_core && entry.second.lately < idle;
   });
-  timer_ = {};
-  if (!queues_.empty()) schedule();
+  next_weighing_ = Instant::max();
+  if (!queues_.empty()) weigh_in(weighing_interval);
 }
 
 // So that tests meet moves too.

@@ -22,12 +22,13 @@ class Balancer {
   ~Balancer() { core_.cancel(timer_); }
 
   Workers& workers() const { return workers_; }
-  // A queue has taken requests on the core. It is weighed from now until it has long been idle.
-  void note_activity(Queue& queue);
+  // A queue has taken a request on the core, and so much work since it was last weighed. It is
+  // weighed from now until it has long been idle.
+  void note_activity(Queue& queue, Duration work);
   void forget(Queue& queue) { queues_.erase(&queue); }
 
  private:
-  void schedule();
+  void weigh_in(Duration delay);
   void weigh_and_move();
   std::vector<ThreadId> spread_at_random();
 
@@ -36,7 +37,7 @@ class Balancer {
   EventLoop& core_ = workers_.loop(the_core);
   std::map<Queue*, QueueLoad> queues_;
   std::vector<Instant> shunned_until_{workers_.count()};  // by worker
-  Instant last_weighing_;
+  Instant last_weighing_, next_weighing_ = Instant::max();
   TimerId timer_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 using Kind = BlockRequest::Kind;
 
-constexpr uint64_t max_copy_bytes = MiB;
+constexpr uint64_t max_copy_bytes = MiB, max_workers_copy_bytes = 4 * MiB;
 constexpr Duration space_retry_interval = 500ms;
 constexpr Duration complaint_interval = 10s;
 
@@ -35,11 +35,12 @@ Task<bool> BlockDevice::try_bypass(const BlockRequest& request, ThreadId worker,
   if (!bypass) co_return false;
   if (request.kind == Kind::sync) co_return bypass->sync(worker);
   const bool is_read = request.kind == Kind::read;
-  if ((!is_read && request.kind != Kind::write) || request.bytes > max_copy_bytes) co_return false;
+  if (!is_read && request.kind != Kind::write) co_return false;
   if (may_lend_memory()) {
     co_return co_await (is_read ? bypass->read(worker, request.offset, request.data)
                                 : bypass->write(worker, request.offset, request.data));
   }
+  if (request.bytes > max_workers_copy_bytes) co_return false;
   Bytes copy(request.bytes);
   const iovec piece = as_iovec(copy);
   if (!is_read) {

@@ -193,8 +193,8 @@ Result<bool> Queue::take_batch() {
     BlockRequest request =
         parse_request(*chain, here == the_core ? device_.shape() : access_.shape);
     ration.spend(request.weight());
-    work_.fetch_add(work_of(request).count(), std::memory_order_relaxed);
-    if (here == the_core && device_.balancer) device_.balancer->note_activity(*this);
+    const Duration work(work_ += work_of(request).count());
+    if (here == the_core && device_.balancer) device_.balancer->note_activity(*this, work);
     tasks_.spawn(serve(std::move(chain), request));
   }
   return ring_->is_empty();
