@@ -228,3 +228,4 @@
 | An orphan was never freed if its host was taken over while its lease was in a rescue slot (P5) | seeded simulation | The takeover of a rescue slot asks for a sweep too |
 | A daemon that died between its farewell and leaving its slot, and whose successor died too, lost its lineage | killing a restart at every step | The will names the successor before the farewell is overwritten |
 | A restart that kept its slot stayed a reader of a file whose writer lease it had failed to pass | seeded simulation | It gives up both |
+| A refused resume blamed "a host that is no longer mounted" for a rival that had joined since the last heartbeat | histories | The slots are read before the rival is named |

@@ -87,17 +87,16 @@ SCENARIO(a_guest_resumes_beside_one_that_was_started_elsewhere) {
 }
 
 SCENARIO(a_rival_that_has_only_just_joined_is_named) {
-  Story story(seed, 4);
-  for (size_t host : {2, 3}) story.must(story.life(host).unmount());
+  Story story(seed, 3);
+  // Host 0 will rejoin in the lowest free slot, and so wipe out that name if it is the rival's.
+  const auto slot_of = [&](size_t host) { return story.life(host).volume().incarnation().slot; };
+  const size_t rival = slot_of(1) < slot_of(2) ? 1 : 2;
+  story.must(story.life(rival).unmount());
   Guest& guest = story.start_guest("image");
   story.take_over_and_rejoin();
-  story.must(story.life(1).unmount());
-  story.mount(2);  // in the slot of host 1, so that no slot has its name any more
-  story.must(story.life(2).unmount());
-  story.cluster.run_for(3s);
-  story.mount(1);
-  story.lock_and_let_go(1, "image");
-  story.require_refused(guest, "h1 has held");
+  story.mount(rival);
+  story.lock_and_let_go(rival, "image");
+  story.require_refused(guest, fmt::format("h{} has held", rival));
   story.end();
 }
 
