@@ -229,3 +229,4 @@
 | A daemon that died between its farewell and leaving its slot, and whose successor died too, lost its lineage | killing a restart at every step | The will names the successor before the farewell is overwritten |
 | A restart that kept its slot stayed a reader of a file whose writer lease it had failed to pass | seeded simulation | It gives up both |
 | A refused resume blamed "a host that is no longer mounted" for a rival that had joined since the last heartbeat | histories | The slots are read before the rival is named |
+| Guests that together had 136 MiB of writes waiting for space or a peer stopped the whole mount | reading | [Those requests are set aside](request-memory.md#writes), in a further GiB |

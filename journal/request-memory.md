@@ -45,9 +45,16 @@ The kernel has one queue, and the only way past a write is to take its data. 125
 | **Stop reading, and refuse only what no guest would send** | Below. |
 
 Only the last was built. The daemon stops reading at 136 MiB in all, or at 131 MiB of one party, which is more than 128 writes
-of a MiB. The data then waits in its caller's own pages. If for a second after a good heartbeat no image has a command at
-the array, the party is waiting for space or a peer. Then reading goes on, and that party's excess gets `EAGAIN`. So
-does a request beyond a file's 2,048th or a user's 16,384th, once half of the room is taken.
+of a MiB. The data then waits in its caller's own pages. A request beyond a file's 2,048th or a user's 16,384th gets `EAGAIN`,
+once half of the room is taken.
+
+That is right only while waiting makes room. Our first version guessed when it would not: if for a second after a good heartbeat no
+image had a command at the array, a party with 131 MiB was taken to wait for space. That stopped the mount for a second or two, and for
+good if several parties shared the room, which broke P9. A promise outranks the memory target. So now, whenever there is no room, the
+daemon asks each file whether it waits for a peer or for space that no free region has, and sets those requests aside, in a further GiB.
+
+What is set aside can only be bounded by refusing. A party may have 131 MiB there, and at most four times what is still free, so the largest are
+refused first and a newcomer finds room. An overwrite is never refused for that, since it does not wait.
 
 A party is a file that QEMU has locked or that root writes, an opening that root reads, or else a user.
 
@@ -71,8 +78,7 @@ The peak in MiB, in `tests/filesystem/test_floods.py` or a longer run of the sam
 
 ## Still wrong
 
-- Several parties, none of them a flooder, can fill the room together while they wait for space: two guests with 70 writes of a
-  MiB each, or 100 with 128 of 4 KiB. They get no error, but the whole mount waits with them. A user who takes QEMU's locks on several files can do the same.
+- Seven guests with 128 writes of a MiB each, all waiting for space, get `EAGAIN` for some, sooner than P7's wait would give it.
 - A neighbour waits behind up to 1,024 writes of a deep flood, which may be a GiB.
 - The two listings that are being made are not in the sum. One of 65,000 long names takes about 25 MiB for that moment.
 - Nor are open files, which only their users' limits bound, or the copies that exports make of memory that is not sealed.

@@ -99,10 +99,23 @@ Task<Status> Content::write(uint64_t offset, Buffers from) {
   co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
 }
 
+bool Content::may_starve(uint64_t offset, uint64_t length) {
+  if (!is_host_hungry()) return false;
+  if (offset > root().size || length > root().size - offset) return true;
+  for (LogicalBlock logical = block_at(offset); logical < block_after(offset + length); ++logical) {
+    const auto entries = map_->entries(logical);
+    if (entries.empty() || !entries[0].is_live()) return true;
+  }
+  return false;
+}
+
 Task<Status> Content::retry_while_starved(LogicalBlock logical, Starved& starved, Attempt again) {
   const Duration deadline = context_.deadline(session_.patience());
   while (starved.erase(logical)) {
-    CO_TRY(co_await context_.pool.wait_for_block(deadline));
+    ++waiting_for_blocks_;
+    const Status supplied = co_await context_.pool.wait_for_block(deadline);
+    --waiting_for_blocks_;
+    CO_TRY(supplied);
     CO_TRY(co_await again());
   }
   co_return ok();

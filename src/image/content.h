@@ -39,6 +39,10 @@ class Content {
   }
   void set_thread(ThreadId thread) { io_.set_thread(thread); }  // of the latest request
 
+  // These two are about space that no free region has, and not about the pool's brief waits.
+  bool is_starved() const { return waiting_for_blocks_ > 0 && is_host_hungry(); }
+  bool may_starve(uint64_t offset, uint64_t length);
+
   // Before a tenure's first change.
   bool is_touched() const { return touched_; }
   Task<Status> touch();
@@ -63,6 +67,7 @@ class Content {
   Task<Status> discard_everything();
 
  private:
+  bool is_host_hungry() const { return context_.heartbeat.bulletin().hungry; }
   Task<Status> mark_as_changed();
   struct Mapped {
     Block block;
@@ -102,6 +107,7 @@ class Content {
   RangeLock ranges_;
   Semaphore touching_, appending_;
   std::atomic<WallTime> written_at_;
+  uint64_t waiting_for_blocks_ = 0;
   bool touched_ = false, is_marked_as_changed_, scrub_due_;
 };
 

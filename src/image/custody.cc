@@ -164,6 +164,7 @@ Task<Result<Lease::Attempt>> Custody::attempt(Purpose purpose, Readers readers) 
   const bool is_tidying = state_ == tidying;
   if (is_tidying && condition_ == Condition::deleted) co_return fail(trouble_);
   CO_ASSIGN(const Lease::Attempt outcome, co_await lease_.attempt(purpose));
+  met_obstacle_ = outcome.obstacle.has_value();
   if (!outcome.has_won) co_return outcome;
   if (!is_tidying) {
     co_await load();

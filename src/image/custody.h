@@ -42,6 +42,8 @@ class Custody {
   // Waits for other hosts until `deadline`. Before its next wait the caller must mark a user as
   // needing the lease, or else settle(). Success says nothing of the condition.
   Task<Status> take(Purpose purpose, Duration deadline, Readers readers = Readers::allow);
+  // Somebody waits in take(), and the last attempt found another host in the way.
+  bool is_contested() const { return met_obstacle_ && !contenders_.is_free(); }
   Task<Result<bool>> create(std::span<const uint8_t> lease_bytes);
   // Takes up the lease that an earlier life has passed to this one, if any.
   Task<Status> adopt();
@@ -104,6 +106,7 @@ class Custody {
   std::shared_ptr<Content> content_;
   LeaseRecord view_basis_;
   bool drained_with_root_ = false;  // for the withdrawal, in which a view may replace the content
+  bool met_obstacle_ = false;
   Admission admission_;
   Semaphore steps_;
   Semaphore contenders_;  // they wait in line, so that only one polls the array

@@ -33,7 +33,6 @@ FairShare::FairShare(Neighbours& neighbours, FileIndex file)
 
 Task<FairShare::Turn> FairShare::take(uint64_t bytes) {
   ++demand_.commands, demand_.bytes += bytes;
-  ++neighbours_.commands_;
   adjust_limit();
   if (!budget_.try_take(bytes)) co_await budget_.take(bytes);
   co_return Turn(this, {bytes});
@@ -41,7 +40,6 @@ Task<FairShare::Turn> FairShare::take(uint64_t bytes) {
 
 void FairShare::give_back(uint64_t bytes) {
   --demand_.commands, demand_.bytes -= bytes;
-  --neighbours_.commands_;
   adjust_limit();
   budget_.give_back(bytes);
 }

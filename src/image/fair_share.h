@@ -21,8 +21,6 @@ class Neighbours {
  public:
   Neighbours(Runtime& runtime, size_t paths) : runtime_(runtime), paths_(paths) {}
 
-  uint64_t commands() const { return commands_; }  // in flight and waiting
-
  private:
   friend class FairShare;
   // Notes that `file` is in use, and says how much it may have in flight.
@@ -31,7 +29,6 @@ class Neighbours {
   Runtime& runtime_;
   const size_t paths_;
   uint32_t busy_images_ = 0;
-  uint64_t commands_ = 0;
   std::optional<FileIndex> last_user_;
   Instant last_use_, shared_until_;
 };

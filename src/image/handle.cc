@@ -203,6 +203,15 @@ Task<Status> Handle::prepare_change() {
 
 bool Handle::can_change_at_once() const { return image_->try_change(*user_).has_value(); }
 
+bool Handle::is_held_up() const {
+  return image_->custody().is_contested() || image_->views().is_waiting() ||
+         (image_->content() && image_->content()->is_starved());
+}
+
+bool Handle::can_write_at_once(uint64_t offset, uint64_t length) const {
+  return user_ && can_change_at_once() && !image_->content()->may_starve(offset, length);
+}
+
 Task<Status> Handle::write(uint64_t offset, Buffers from) {
   return change<void>(*this, [=](Content& content) { return content.write(offset, from); });
 }

@@ -59,6 +59,10 @@ class Handle {
   // write_mark() is this tenure's.
   Task<Status> prepare_change();
   bool can_change_at_once() const;
+  // Some request to this file is waiting for another host, or for space that no free region has.
+  bool is_held_up() const;
+  // Such a write would wait for neither.
+  bool can_write_at_once(uint64_t offset, uint64_t length) const;
 
   // For workers: see shortcut.h. It may be null, and is the same one until that is recalled, so ask
   // after each request that a worker has had to bring here.

@@ -27,6 +27,7 @@ class Views {
   Task<Result<bool>> refresh() { return load(std::nullopt); }
   // Reads from now on need a view that was loaded from now on.
   void expire();
+  bool is_waiting() const { return !waiting_.is_free() || !held_up_.is_free(); }  // for the writer
 
  private:
   // Loads overlap, and each draws a ticket as it begins.

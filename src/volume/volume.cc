@@ -204,8 +204,7 @@ VolumeCounters Volume::counters() const {
           .journal_used_bytes = parts.journal.used_pages() * journal_bytes_per_page,
           .journal_bytes = parts.session.geometry().journal_capacity * journal_bytes_per_page,
           .map_cache_bytes = parts.context.cache.bytes(),
-          .open_images = parts.images.open_count(),
-          .data_commands = parts.context.neighbours.commands()};
+          .open_images = parts.images.open_count()};
 }
 
 Task<Result<Attributes>> Volume::lookup(FileId directory, std::string name) {

@@ -61,7 +61,6 @@ struct VolumeCounters {
   Duration until_takeover{};  // of the first of those, if nobody needs it
   uint64_t pool_blocks = 0, owned_regions = 0, blocks_waiting_to_be_freed = 0;
   uint64_t journal_used_bytes = 0, journal_bytes = 0, map_cache_bytes = 0, open_images = 0;
-  uint64_t data_commands = 0;  // of all images, at the array or in line for it
 };
 
 enum class HandoffMode {

@@ -168,16 +168,53 @@ def test_writes_that_wait_for_space_stop_no_other_image(
     assert memory(host) < MOST_MEMORY
 
 
-def test_guests_wait_out_a_lack_of_space_with_no_error(make_lab):
+@pytest.mark.parametrize("files, depth, size, most_waiting, is_refused", [
+    (125, 128, 4 * KiB, 125 * 128 * 11 * KiB, False),
+    (3, 100, MiB, 300 * (MiB + 11 * KiB), False),
+    (12, 100, MiB, GiB, True),
+])
+def test_guests_that_wait_for_space_together_stop_no_other_image(
+    make_lab, files, depth, size, most_waiting, is_refused
+):
     lab = make_lab(hosts=2, size="1G", cache="protected", **LONG_WINDOW)
     host = lab.hosts[0]
-    with Caller(flood(WRITE, make_images(host.mount, 125), 128, 4 * KiB, offset=MiB)) as guests:
+    paths, (quiet,) = make_images(host.mount, files), make_images(host.mount, 1, "quiet")
+    with Caller(flood(WRITE, paths, depth, size, offset=MiB)) as guests:
         with last_space_with_a_stalled_peer(lab):
+            guests.step()
             guests.begin()
-            time.sleep(3)  # longer than it takes to find a flooder
-        guests.answer()
-        assert guests.step().keys() <= {4 * KiB, -errno.ENOSPC}
-    assert memory(host) < MOST_MEMORY
+            time.sleep(3)  # no error comes of waiting, either
+            assert_neighbour_is_served(quiet)
+            assert not guests.has_answered()
+        outcomes = guests.answer()
+    assert outcomes.keys() - {size, -errno.ENOSPC} == ({-errno.EAGAIN} if is_refused else set())
+    assert memory(host) < MOST_MEMORY - 136 * MiB + most_waiting
+
+
+def test_writes_that_wait_for_a_peers_lease_stop_no_other_image(make_lab):
+    lab = make_lab(hosts=2, cache="protected", **LONG_WINDOW)
+    host, peer = lab.hosts
+    paths, (quiet,) = make_images(host.mount, 3), make_images(host.mount, 1, "quiet")
+
+    def hold():
+        descriptors = [os.open(peer.mount / path.name, os.O_RDWR) for path in paths]
+        for descriptor in descriptors:
+            os.pwrite(descriptor, b"takes the lease", 0)
+        yield
+        peer.pause()
+        yield
+
+    with Caller(flood(WRITE, paths, 100, MiB, offset=MiB)) as guests:
+        with Caller(hold()) as holder:
+            try:
+                holder.step()
+                guests.step()
+                guests.begin()
+                assert_neighbour_is_served(quiet)
+                assert not guests.has_answered()
+            finally:
+                peer.resume()
+        assert guests.answer().keys() <= {MiB, -errno.EBUSY}
 
 
 def test_reads_that_wait_for_a_peer_hold_no_buffer(make_lab):

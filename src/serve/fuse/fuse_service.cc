@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "serve/completion.h"
+#include "serve/fuse/held_up.h"
 #include "serve/fuse/kernel_window.h"
 #include "serve/fuse/request.h"
 
@@ -29,14 +30,6 @@ void negotiate(void*, fuse_conn_info* connection) {
   connection->max_write = max_request_bytes;
   connection->max_background = connection->congestion_threshold = KernelWindow::widest;
   connection->time_gran = 1;
-}
-
-// The rest have no answer, or give something back, or are never sent again if they fail.
-bool may_be_refused(uint32_t opcode) {
-  constexpr std::array others{FUSE_FORGET,     FUSE_BATCH_FORGET, FUSE_INTERRUPT, FUSE_RELEASE,
-                              FUSE_RELEASEDIR, FUSE_FLUSH,        FUSE_SETLK,     FUSE_SETLKW,
-                              FUSE_INIT,       FUSE_DESTROY};
-  return std::ranges::count(others, opcode) == 0;
 }
 
 // One user may run every guest, so a guest's disk counts by itself. So do root's files.
@@ -237,11 +230,9 @@ class FuseService final : public Service {
   }
 
   Task<> wait_for_room() {
-    const Instant now = host_.loop().now();
-    const VolumeCounters counters = host_.volume()->counters();
-    mount_.requests().backlog().note_standstill(now, now - counters.heartbeat_age,
-                                                counters.data_commands > 0);
-    co_await host_.loop().sleep(1ms);
+    mount_.requests().backlog().set_aside(
+        std::bind_front(is_held_up, std::ref(filesystem_->files)));
+    co_await host_.loop().sleep(mount_.requests().has_room() ? 0ms : 1ms);
   }
 
   // Returns an errno, or 0.
@@ -250,8 +241,8 @@ class FuseService final : public Service {
       if (!mount_.requests().has_room()) return ENOBUFS;
       KeptRequests::Kept request = mount_.requests().read(mount_.device());
       if (!request) return errno;
-      if (mount_.requests().backlog().refuses(request.get_deleter().party) &&
-          may_be_refused(request->header.opcode)) {
+      const auto verdict = mount_.requests().backlog().judge(request.get_deleter().entry);
+      if (must_refuse(filesystem_->files, request->header, verdict)) {
         refuse(request);
       } else {
         dispatch(std::move(request));

@@ -89,14 +89,15 @@ KeptRequests::Kept KeptRequests::copy_of(Buffer& request) {
 
 KeptRequests::Kept KeptRequests::hold(Pages pages) {
   const Party party = find_party_(pages.buffer->header);
-  backlog_.add(party, pages.present_bytes + Backlog::heap_bytes_per_request);
+  const Backlog::Entry entry = backlog_.add(party, pages.buffer->header.nodeid,
+                                            pages.present_bytes + Backlog::heap_bytes_per_request);
   most_requests_ = std::max(most_requests_, backlog_.requests());
   shed_idle();
-  return Kept(pages.buffer, {this, pages.present_bytes, party});
+  return Kept(pages.buffer, {this, pages.present_bytes, party, entry});
 }
 
-void KeptRequests::give_back(Pages pages, Party party) {
-  backlog_.remove(party, pages.present_bytes + Backlog::heap_bytes_per_request);
+void KeptRequests::give_back(Pages pages, const Backlog::Entry& entry) {
+  backlog_.remove(entry);
   // The allocator would keep what a flood's coroutines took, and the next flood may need it here.
   if (most_requests_ - backlog_.requests() >= std::max(requests_worth_a_trim, most_requests_ / 2)) {
     malloc_trim(0);

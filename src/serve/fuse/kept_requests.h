@@ -48,7 +48,8 @@ class KeptRequests {
     KeptRequests* owner;
     uint64_t present_bytes;  // from the start of the buffer
     Party party;
-    void operator()(Buffer* buffer) const { owner->give_back({buffer, present_bytes}, party); }
+    Backlog::Entry entry;
+    void operator()(Buffer* buffer) const { owner->give_back({buffer, present_bytes}, entry); }
   };
   using Kept = std::unique_ptr<Buffer, Return>;
   using FindParty = std::function<Party(const fuse_in_header&)>;
@@ -85,7 +86,7 @@ class KeptRequests {
   Buffer* take_blank();
   Buffer* take_whole();
   Kept copy_of(Buffer& request);
-  void give_back(Pages pages, Party party);
+  void give_back(Pages pages, const Backlog::Entry& entry);
   Pages take_idle(std::vector<Pages>& idle);
   void shed_idle();
   void erase(Buffer& buffer);

@@ -1,0 +1,38 @@
+#include "serve/fuse/held_up.h"
+
+#include <algorithm>
+#include <array>
+
+namespace atsfs::fuse {
+namespace {
+
+// The rest have no answer, or give something back, or are never sent again if they fail.
+bool may_be_refused(uint32_t opcode) {
+  constexpr std::array others{FUSE_FORGET,     FUSE_BATCH_FORGET, FUSE_INTERRUPT, FUSE_RELEASE,
+                              FUSE_RELEASEDIR, FUSE_FLUSH,        FUSE_SETLK,     FUSE_SETLKW,
+                              FUSE_INIT,       FUSE_DESTROY};
+  return std::ranges::count(others, opcode) == 0;
+}
+
+}  // namespace
+
+bool is_held_up(const OpenFiles& files, uint64_t inode) {
+  const OpenFile* file = files.find(FileId::from_inode_number(inode));
+  return file && std::ranges::any_of(file->openings, [](const Opening& opening) {
+           return opening.handle->is_held_up();
+         });
+}
+
+bool must_refuse(OpenFiles& files, const fuse_in_header& request, Backlog::Verdict verdict) {
+  if (verdict == Backlog::Verdict::welcome) return false;
+  if (verdict == Backlog::Verdict::excess) return may_be_refused(request.opcode);
+  if (request.opcode != FUSE_READ && request.opcode != FUSE_WRITE) return false;
+  static_assert(offsetof(fuse_read_in, fh) == offsetof(fuse_write_in, fh));
+  const auto& write = *reinterpret_cast<const fuse_write_in*>(&request + 1);
+  const Opening* opening = files.find_opening({write.fh});
+  if (!opening) return false;
+  if (request.opcode == FUSE_READ) return !opening->handle->is_leased();
+  return !opening->handle->can_write_at_once(write.offset, write.size);
+}
+
+}  // namespace atsfs::fuse

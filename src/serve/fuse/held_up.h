@@ -1,0 +1,15 @@
+// Tells the Backlog which requests wait for something other than the array. The core calls it.
+#pragma once
+
+#include <linux/fuse.h>
+
+#include "serve/fuse/backlog.h"
+#include "serve/fuse/open_files.h"
+
+namespace atsfs::fuse {
+
+bool is_held_up(const OpenFiles& files, uint64_t inode);
+// Short of Verdict::excess, a request that would not be held up is always served.
+bool must_refuse(OpenFiles& files, const fuse_in_header& request, Backlog::Verdict verdict);
+
+}  // namespace atsfs::fuse
