@@ -31,6 +31,7 @@ void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took,
   std::scoped_lock lock(share.mutex);
   share.totals.tallies[index].add(bytes, took, succeeded);
   share.totals.latencies[index].add(took);
+  share.totals.requests_on_workers += thread != the_core;
 }
 
 ByOperation<Tally> Activity::Meter::tallies() const {
@@ -42,6 +43,7 @@ Activity::Totals Activity::totals() const {
   Totals sum;
   for (const Share& share : by_thread_) {
     std::scoped_lock lock(share.mutex);
+    sum.requests_on_workers += share.totals.requests_on_workers;
     for (size_t index = 0; index < operation_names.size(); ++index) {
       const Tally& part = share.totals.tallies[index];
       Tally& tally = sum.tallies[index];

@@ -63,6 +63,7 @@ class Activity {
   struct Totals {
     ByOperation<Tally> tallies;
     ByOperation<LatencyHistogram> latencies;
+    uint64_t requests_on_workers = 0;  // that needed nothing of the core
   };
   Totals totals() const;
 

@@ -21,6 +21,7 @@ Task<Result<Json>> activity(Daemon* daemon, Json) {
     images.push_back(std::move(image));
   }
   co_return Json{{"nanoseconds", daemon->loop().now().time_since_epoch().count()},
+                 {"requests_on_workers", daemon->activity().totals().requests_on_workers},
                  {"images", images}};
 }
 
