@@ -105,6 +105,7 @@ Task<Status> InProcessPath::connect() {
   if (!connection->session && !connection->closed) co_await connection->login_ended.wait_for(5s);
   if (is_connected()) co_return ok();
   disconnect();
+  if (array_.is_out_of_sessions()) co_return fail(Code::busy, "the target is out of resources");
   co_return fail(Code::not_ready, "cannot log in");
 }
 
@@ -152,6 +153,11 @@ std::vector<std::unique_ptr<Path>> in_process_paths(Runtime& runtime, Array& arr
     paths.push_back(std::make_unique<InProcessPath>(runtime, array, std::move(nexus)));
   }
   return paths;
+}
+
+std::vector<std::unique_ptr<Path>> in_process_spares(Runtime& runtime, Array& array,
+                                                     const std::string& host, uint16_t count) {
+  return in_process_paths(runtime, array, host + ":spare", count);
 }
 
 }  // namespace atsfs::san

@@ -130,7 +130,10 @@ void Connection::read_mail() {
     switch (letter.about) {
       case Letter::About::login:
         session_ = letter.session;
-        if (!session_) login_answer_ = {LoginStatus::service_unavailable};
+        if (!session_) {
+          login_answer_ = {array_.is_out_of_sessions() ? LoginStatus::out_of_resources
+                                                       : LoginStatus::service_unavailable};
+        }
         answer_login();
         break;
       case Letter::About::command:

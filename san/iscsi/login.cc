@@ -96,6 +96,10 @@ LoginStatus Login::identify(const Keys& keys, Bytes& text) {
   if (negotiated_.discovery) return LoginStatus::success;
   if (!keys.contains("TargetName")) return LoginStatus::missing_parameter;
   if (value_of(keys, "TargetName") != config_.name) return LoginStatus::target_not_found;
+  if (!config_.admitted.empty() &&
+      std::ranges::count(config_.admitted, negotiated_.initiator) == 0) {
+    return LoginStatus::not_admitted;
+  }
   append_key(text, "TargetPortalGroupTag", std::to_string(portal_));
   return LoginStatus::success;
 }

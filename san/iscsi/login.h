@@ -14,7 +14,8 @@ inline constexpr uint32_t max_text_bytes = 64 * KiB;
 
 struct TargetConfig {
   std::string name = "iqn.2027-01.dev.atsfs:san";
-  std::vector<std::string> portals;  // ADDRESS:PORT; the first is portal 1
+  std::vector<std::string> portals;   // ADDRESS:PORT; the first is portal 1
+  std::vector<std::string> admitted;  // initiator names; if there are none, any is
   std::optional<Credentials> initiator_credentials, target_credentials;
   bool varied_manner = false;  // each connection draws a Manner of its own
 };
@@ -34,11 +35,13 @@ enum class LoginStatus : uint16_t {
   success = 0x0000,
   initiator_error = 0x0200,
   authentication_failed = 0x0201,
+  not_admitted = 0x0202,
   target_not_found = 0x0203,
   unsupported_version = 0x0205,
   missing_parameter = 0x0207,
   no_such_session = 0x020A,
   service_unavailable = 0x0301,
+  out_of_resources = 0x0302,
 };
 
 class Login {

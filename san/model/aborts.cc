@@ -182,12 +182,20 @@ void Engine::meddle(Management function) {
   once_drained(std::move(drain), [] {});
 }
 
+bool Engine::is_out_of_sessions() const {
+  auto is_connected = [](const auto& entry) { return entry.second->connected; };
+  return sessions.size() >= options.max_sessions &&
+         std::ranges::count_if(sessions, is_connected) >= options.max_sessions;
+}
+
 void Engine::login(Login request) {
   if (runtime.now() < powered_at_ ||
       faults.take(Effect::cut_off, request.nexus, last_session + 1)) {
     return request.done(nullptr);
   }
   auto earlier = sessions.find(request.nexus);
+  const bool replaces_one = earlier != sessions.end() && earlier->second->connected;
+  if (!replaces_one && is_out_of_sessions()) return request.done(nullptr);
   if (earlier == sessions.end()) return void(start_session(std::move(request)));
   Drain drain;
   disconnect(*earlier->second, true);

@@ -41,6 +41,11 @@ void Array::login(Nexus nexus, std::function<void(SessionHandle)> done,
   engine_->login({std::move(nexus), std::move(done), std::move(dropped)});
 }
 
+bool Array::is_out_of_sessions() const {
+  std::lock_guard lock(engine_->lock);
+  return engine_->is_out_of_sessions();
+}
+
 CommandId Array::submit(const SessionHandle& session, Request request, Completion done) {
   JobHandle job = new_job(*engine_, session, std::move(done));
   job->request = std::move(request);

@@ -48,6 +48,7 @@ class Engine {
     std::function<void(SessionHandle)> done;
     std::function<void()> dropped;
   };
+  bool is_out_of_sessions() const;
   void login(Login request);
   void disconnect(Session& session, bool tell_sender);
   void power_cut(const PowerCut& cut);

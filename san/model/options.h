@@ -47,7 +47,8 @@ struct Options {
 
   Reservations reservations = Reservations::by_nexus;
   uint32_t max_registrations = 4096;
-  bool compare_and_write = true;  // if false it is still advertised, as on tgt
+  uint32_t max_sessions = UINT32_MAX;  // that are connected; a login beyond them is refused
+  bool compare_and_write = true;       // if false it is still advertised, as on tgt
   // If false LBPRZ is 0, and UNMAP leaves the old data in place. As on Linux LIO, and against SBC,
   // so does WRITE SAME with its unmap bit.
   bool unmap_zeroes = true;

@@ -76,6 +76,7 @@ void add_personality(CLI::App& serve, Options& array) {
               {"none", Reservations::none}},
              "What a registration belongs to; name is as on Linux LIO (default nexus)");
   serve.add_option("--max-registrations", array.max_registrations)->capture_default_str();
+  serve.add_option("--max-sessions", array.max_sessions, "Refuse a login beyond so many");
   add_parsed(serve, "--zeroing-time", array.zeroing_per_mib, parse_duration,
              "Added time of UNMAP and WRITE SAME, for each MiB");
   add_parsed(serve, "--zeroing-rate", array.zeroing_bytes_per_second, parse_size,
@@ -151,6 +152,7 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
   add_parsed(serve, "--mutual-chap", options.target.target_credentials, parse_credentials,
              "USER:SECRET that the target proves when asked")
       ->envname("ATSFS_SAN_MUTUAL_CHAP");
+  serve.add_option("--admit", options.target.admitted, "Admit only these initiator names");
   serve.add_flag("--varied-manner", options.target.varied_manner,
                  "Each connection draws its iSCSI terms and ways at random");
   add_personality(serve, options.array);

@@ -7,6 +7,8 @@
 // - Writes are taken only while the array has no cache to lose, so none needs a flush.
 #pragma once
 
+#include <string>
+
 #include "base/buffers.h"
 #include "base/threads.h"
 
@@ -17,7 +19,13 @@ enum class ChannelState {
   opening,
   unannounced,  // it waits for a write of the host's slot
   open,
-  unavailable,  // its last login or registration failed
+  unavailable,  // it is down, the array has no room for it, or it is being given back
+};
+
+struct WorkerState {
+  std::string path;
+  ChannelState channel = ChannelState::unwanted;
+  std::string problem;  // why it is unavailable
 };
 
 class Channel {

@@ -184,8 +184,12 @@ class Device {
   // Each worker has a Channel, which is there for as long as the Device. Any thread may ask.
   virtual size_t workers() const { return 0; }
   virtual Channel& channel(ThreadId) { std::unreachable(); }
-  // Has that Channel opened, and kept open. Only once there is a key, if there is to be one.
+  // Has that Channel opened, and kept open for a minute more, if the array has room to spare. Only
+  // once there is a key, if there is to be one.
   virtual ChannelState want_channel(ThreadId) { std::unreachable(); }
+  virtual std::vector<WorkerState> worker_states() const { return {}; }
+  // Gives their sessions and keys back for good, as far as can be done in a moment.
+  virtual Task<> dismiss_workers() { co_return; }
 
   // Fails every waiting and later call with Code::fenced and `reason`. Buffers of those calls are
   // not touched once they have returned.

@@ -189,21 +189,26 @@ Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const Ope
 }
 
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options) {
-  std::vector<std::unique_ptr<Path>> paths;
+  Paths paths, spares;
   std::vector<WorkerPath> workers;
   if (is_kernel_device(options.url)) {
     CO_ASSIGN(paths, make_kernel_paths(loop, options));
   } else {
     CO_ASSIGN(std::vector<IscsiLogin> logins, make_logins(loop, options, options.workers.size()));
     auto login = logins.begin();
+    const std::string spare_name = logins.empty() ? "" : login->initiator + ":spare";
     while (paths.size() + options.workers.size() < logins.size()) {
+      IscsiLogin spare = *login;
+      spare.initiator = spare_name;
+      spares.push_back(std::make_unique<IscsiPath>(loop, std::move(spare)));
       paths.push_back(std::make_unique<IscsiPath>(loop, std::move(*login++)));
     }
     for (EventLoop* worker : options.workers) {
       workers.push_back({worker, std::make_unique<IscsiPath>(*worker, std::move(*login++))});
     }
   }
-  co_return co_await open_paths(loop, std::move(paths), options.device, std::move(workers));
+  co_return co_await open_paths(loop, std::move(paths), options.device, std::move(workers),
+                                std::move(spares));
 }
 
 }  // namespace atsfs

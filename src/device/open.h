@@ -30,8 +30,8 @@ struct OpenOptions {
   std::string chap_secret_file;
   // It will not write. On a kernel device it can then share the key of a daemon on this machine.
   bool read_only = false;
-  // Each gets an iSCSI session of its own, through the portals in turn, as a further path. A kernel
-  // device has none to give.
+  // Each gets an iSCSI session of its own, through the portals in turn, as a further path. The
+  // name with ":spare" tests for room. A kernel device has no sessions to give.
   std::vector<EventLoop*> workers;
   DeviceOptions device;
 };

@@ -23,10 +23,12 @@ struct DeviceOptions {
 };
 
 // `paths` are not yet connected, and all lead to one LUN. This fails at once if none of them
-// connects; the others join when they can.
+// connects; the others join when they can. Workers need `spares`: for each of `paths`, one through
+// the same port of the array under an identity of its own.
 Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
                                                  std::vector<std::unique_ptr<Path>> paths,
                                                  DeviceOptions options = {},
-                                                 std::vector<WorkerPath> workers = {});
+                                                 std::vector<WorkerPath> workers = {},
+                                                 std::vector<std::unique_ptr<Path>> spares = {});
 
 }  // namespace atsfs

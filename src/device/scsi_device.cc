@@ -17,7 +17,9 @@ constexpr size_t max_commands_per_request = 8;
 Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
                                                  std::vector<std::unique_ptr<Path>> paths,
                                                  DeviceOptions options,
-                                                 std::vector<WorkerPath> workers) {
+                                                 std::vector<WorkerPath> workers,
+                                                 std::vector<std::unique_ptr<Path>> spares) {
+  ATSFS_ASSERT(workers.empty() || spares.size() == paths.size());
   if (paths.empty() || paths.size() > max_paths) {
     co_return fail(Code::invalid, "give from 1 to {} paths to the LUN", max_paths);
   }
@@ -25,8 +27,8 @@ Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
     co_return fail(Code::invalid, "paths and workers can be {} in all; use fewer workers",
                    max_paths);
   }
-  auto device =
-      std::make_unique<ScsiDevice>(runtime, std::move(paths), std::move(workers), options);
+  auto device = std::make_unique<ScsiDevice>(runtime, std::move(paths), std::move(workers),
+                                             std::move(spares), options);
   Status status = co_await device->open();
   if (status) co_return std::move(device);
   co_await device->close();
@@ -35,7 +37,8 @@ Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
 
 // Together the later lanes stay below 128 commands on a path, the command window of most arrays.
 ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
-                       std::vector<WorkerPath> workers, DeviceOptions options)
+                       std::vector<WorkerPath> workers, std::vector<std::unique_ptr<Path>> spares,
+                       DeviceOptions options)
     : runtime_(runtime),
       budgets_{{{runtime, {UINT64_MAX, UINT64_MAX}},
                 {runtime, {32 * paths.size(), 4 * MiB * paths.size()}},
@@ -43,6 +46,7 @@ ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> path
                 {runtime, {16, 4 * MiB}}}},
       paths_(runtime, std::move(paths), std::move(workers), lun_, options.failover_after,
              [this] { note_disturbance(); }),
+      worker_sessions_(runtime, paths_, lun_, std::move(spares)),
       options_(options),
       caught_up_(runtime),
       tasks_(runtime) {
@@ -54,7 +58,9 @@ ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> path
 Task<Status> ScsiDevice::open() {
   CO_TRY(co_await paths_.open());
   tasks_.spawn(watch_for_a_cache());
-  if (workers() > 0) tasks_.spawn(keep_lending());
+  if (workers() == 0) co_return ok();
+  tasks_.spawn(keep_lending());
+  tasks_.spawn(worker_sessions_.run());
   co_return ok();
 }
 

@@ -14,6 +14,7 @@
 #include "base/budget.h"
 #include "device/paths/path_set.h"
 #include "device/paths/reservations.h"
+#include "device/paths/worker_sessions.h"
 #include "device/unflushed_log.h"
 #include "device/zeroing.h"
 
@@ -22,7 +23,8 @@ namespace atsfs {
 class ScsiDevice final : public Device {
  public:
   ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
-             std::vector<WorkerPath> workers, DeviceOptions options);
+             std::vector<WorkerPath> workers, std::vector<std::unique_ptr<Path>> spares,
+             DeviceOptions options);
   Task<Status> open();
 
   const DeviceInfo& info() const override { return lun_.info(); }
@@ -61,7 +63,9 @@ class ScsiDevice final : public Device {
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   size_t workers() const override { return worker_budgets_.size(); }
   Channel& channel(ThreadId worker) override { return paths_.channel(worker); }
-  ChannelState want_channel(ThreadId worker) override { return paths_.want_channel(worker); }
+  ChannelState want_channel(ThreadId worker) override { return worker_sessions_.want(worker); }
+  std::vector<WorkerState> worker_states() const override { return worker_sessions_.states(); }
+  Task<> dismiss_workers() override { return worker_sessions_.dismiss_all(); }
   void abandon(std::string reason) override;
   Task<> close() override;
 
@@ -105,6 +109,7 @@ class ScsiDevice final : public Device {
   std::deque<Budget> worker_budgets_;
   KnownLun lun_;
   PathSet paths_;
+  WorkerSessions worker_sessions_;
 
   const DeviceOptions options_;
   UnflushedLog unflushed_;

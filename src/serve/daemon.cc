@@ -21,6 +21,20 @@ size_t count_workers(const DaemonOptions& options) {
       Workers::default_count(1 + std::ranges::count(options.device.url, ',')));
 }
 
+const char* name_of(ChannelState state) {
+  switch (state) {
+    case ChannelState::unwanted:
+      return "idle";
+    case ChannelState::opening:
+    case ChannelState::unannounced:
+      return "opening";
+    case ChannelState::open:
+      return "open";
+    case ChannelState::unavailable:
+      return "refused";
+  }
+}
+
 OpenOptions with_workers(OpenOptions device, Workers& workers) {
   device.workers = workers.loops();
   return device;
@@ -140,6 +154,11 @@ Json Daemon::state() {
   for (const PathState& path : rejoiner_.device().paths()) {
     paths.push_back({{"name", path.name}, {"usable", path.usable}});
   }
+  Json workers = Json::array();
+  for (const WorkerState& worker : rejoiner_.device().worker_states()) {
+    workers.push_back(
+        {{"path", worker.path}, {"session", name_of(worker.channel)}, {"problem", worker.problem}});
+  }
   for (const Reading& reading : take_readings(rejoiner_)) {
     counters[reading.name] = reading.value;
   }
@@ -156,6 +175,7 @@ Json Daemon::state() {
           {"rejoins", rejoiner_.rejoins()},
           {"last_fence", rejoiner_.last_fence()},
           {"paths", paths},
+          {"workers", workers},
           {"counters", counters}};
 }
 

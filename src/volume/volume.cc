@@ -143,6 +143,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
 
 Task<Status> Volume::unmount() {
   Status status = co_await parts_->give_everything_back();
+  if (status) co_await parts_->session.device().dismiss_workers();
   co_await stop("the volume has been unmounted");
   co_return status;
 }

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <future>
+#include <set>
 
 #include "check/views/health.h"
 #include "cli/commands/host_list.h"
@@ -119,7 +120,22 @@ void print_host_summary(std::vector<check::HostView> hosts) {
   print_hosts(hosts);
 }
 
-void print(const VolumeStatus& status, const check::Reader& reader) {
+// A refusal costs only speed, and on some arrays it is the rule, so it does not count as ill
+// health.
+void print_workers(const Json& workers) {
+  if (workers.empty()) return;
+  std::map<std::string, size_t> counts;
+  std::set<std::string> problems;
+  for (const Json& worker : workers) {
+    ++counts[worker.value("session", "")];
+    if (!worker.value("problem", "").empty()) problems.insert(worker.value("problem", ""));
+  }
+  say("workers: {} on this host, {} with a session{}\n", workers.size(), counts["open"],
+      counts["refused"] > 0 ? fmt::format(", {} refused one", counts["refused"]) : "");
+  for (const std::string& problem : problems) say("         {}\n", printable(problem));
+}
+
+void print(const VolumeStatus& status, const check::Reader& reader, const Target& target) {
   const Superblock& superblock = reader.superblock();
   const uint64_t total = reader.geometry().data_blocks(), used = status.hosts.used_blocks;
   print_health(status.warnings);
@@ -141,6 +157,7 @@ void print(const VolumeStatus& status, const check::Reader& reader) {
       format_blocks(status.blocks_being_freed));
   say("files:   {}, and {}\n", status.files,
       counted(status.directories, "directory", "directories"));
+  if (target.daemon) print_workers(target.daemon->value("workers", Json::array()));
   print_host_summary(status.hosts.hosts);
 }
 
@@ -150,7 +167,7 @@ Task<Result<int>> show(const Options& options, const Target& target, const check
   if (options.json) {
     print_json(to_json(status, reader, target));
   } else {
-    print(status, reader);
+    print(status, reader, target);
   }
   co_return int(check::health_of(status.warnings));
 }

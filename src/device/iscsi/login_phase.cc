@@ -5,6 +5,7 @@ namespace {
 
 enum Stage : uint8_t { security_stage = 0, operational_stage = 1, full_feature_stage = 3 };
 constexpr uint8_t transit_flag = 0x80, continue_flag = 0x40;
+constexpr uint16_t too_many_connections = 0x0206, out_of_resources = 0x0302;
 constexpr uint32_t max_responses = 32;
 constexpr size_t max_text_bytes = 8 * KiB;  // in one PDU, either way
 
@@ -17,11 +18,11 @@ std::string describe_refusal(uint16_t status) {
     case 0x0203:
     case 0x0204:
       return "there is no such target";
-    case 0x0206:
+    case too_many_connections:
       return "the target has too many connections";
     case 0x0301:
       return "the target is out of service";
-    case 0x0302:
+    case out_of_resources:
       return "the target is out of resources";
     default:
       return fmt::format("the target refuses with status {:04X}", status);
@@ -59,7 +60,10 @@ Result<std::optional<LoginOutcome>> LoginPhase::receive(const Pdu& pdu) {
   }
   if (++responses_ > max_responses) return fail(Code::io, "the target never ends the login");
   const uint16_t status = header.bytes[36] << 8 | header.bytes[37];
-  if (status >> 8 > 1) return fail(Code::denied, "{}", describe_refusal(status));
+  if (status >> 8 > 1) {
+    const bool is_full = status == too_many_connections || status == out_of_resources;
+    return fail(is_full ? Code::busy : Code::denied, "{}", describe_refusal(status));
+  }
 
   expected_status_number_ = header[Field::status_number] + 1;
   partial_text_.insert(partial_text_.end(), pdu.data.begin(), pdu.data.end());

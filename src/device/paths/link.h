@@ -22,6 +22,10 @@ struct Link {
       : path(std::move(its_path)), index(its_index) {}
 
   bool is_established() const { return standing != Standing::keyless; }
+  // The array had no room for its session, or for its key.
+  bool lacks_a_place() const {
+    return failed_with(last_attempt, Code::busy) || failed_with(last_attempt, Code::no_space);
+  }
 
   std::unique_ptr<Path> path;
   size_t index;
@@ -30,6 +34,8 @@ struct Link {
   RemotePath* remote = nullptr;
   std::unique_ptr<SessionLoan> loan;
   bool is_wanted = true;
+  bool is_leaving = false;    // it takes no new command, because its session is being given back
+  bool is_coming_up = false;  // the LinkKeeper is making an attempt
 
   Session session;
   Session dead_through;  // no command of this session or an earlier one can land

@@ -35,9 +35,14 @@ Error path_error(const Link& link) {
 }  // namespace
 
 Task<Status> LinkKeeper::wait_until_open() {
-  Instant deadline = runtime_.now() + open_limit;
-  while (!links_.choose() && std::ranges::any_of(links_.of_core(), may_yet_open) &&
-         runtime_.now() < deadline) {
+  const Instant start = runtime_.now();
+  for (bool has_told = false; !links_.choose();) {
+    const auto crowded_out = std::ranges::find_if(links_.of_core(), &Link::lacks_a_place);
+    const bool awaits_a_place = crowded_out != links_.of_core().end();
+    const Instant deadline = start + (awaits_a_place ? wait_for_a_place : open_limit);
+    if (runtime_.now() >= deadline) break;
+    if (!awaits_a_place && std::ranges::none_of(links_.of_core(), may_yet_open)) break;
+    if (awaits_a_place && !std::exchange(has_told, true)) tell_of_wait_for_a_place(*crowded_out);
     co_await links_.changed().wait_for(deadline - runtime_.now());
   }
   if (!links_.choose()) co_return fail(path_error(links_.all().front()));
@@ -58,8 +63,12 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       continue;
     }
     Session before = link.session;
+    const bool was_keyed = link.is_established();
+    link.is_coming_up = true;
     Status status = co_await bring_up(link);
     if (status) status = co_await check_landmark(link);
+    link.is_coming_up = false;
+    links_.changed().notify_all();
     if (links_.have_ended()) break;
     if (status && registration_.key() && !link.is_established())
       continue;  // the key came meanwhile
@@ -68,14 +77,15 @@ Task<> LinkKeeper::keep_usable(Link& link) {
         link.last_attempt || status || status.error().code != link.last_attempt.error().code;
     link.last_attempt = status;
     ++link.attempts;
-    links_.changed().notify_all();
+    // WorkerSessions speaks for a worker's that is just beginning.
+    const bool is_worth_a_line = opened_ && (!link.remote || was_keyed);
     if (status) {
-      if (opened_ && link.session != before && (!link.remote || link.attempts > 1))
+      if (is_worth_a_line && link.session != before)
         spdlog::info("path {} is up", link.path->name());
       pause = first_retry;
       links_.put_to_use(link);
     } else {
-      if (opened_ && news && (registration_.is_complete() || !registration_.key())) {
+      if (is_worth_a_line && news && (registration_.is_complete() || !registration_.key())) {
         spdlog::warn("path {} stays down: {}", link.path->name(), status.error().message);
       }
       link.path->disconnect();

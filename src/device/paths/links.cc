@@ -108,6 +108,14 @@ void Links::put_to_use(Link& link) {
   disturbed_();
 }
 
+void Links::put_away(Link& link) {
+  ATSFS_ASSERT(link.remote && !link.is_wanted);
+  link.changed_in = std::min(link.changed_in, link.dead_through);
+  link.standing = Standing::keyless;
+  link.path->disconnect();
+  if (std::exchange(link.usable, false)) suspect_lost_cache();  // a notice may wait there unread
+}
+
 void Links::suspect_lost_cache() {
   if (!ended_) disturbed_();
 }

@@ -53,17 +53,8 @@ Task<> PathSet::join() {
   for (Link& link : links_.of_workers()) co_await link.remote->close();
 }
 
-ChannelState PathSet::want_channel(ThreadId worker) {
-  Link& link = links_.of(worker);
-  if (!std::exchange(link.is_wanted, true)) links_.changed().notify_all();
-  if (may_carry_changes(link)) return ChannelState::open;
-  if (link.usable) return ChannelState::unannounced;
-  return link.last_attempt && !links_.have_ended() ? ChannelState::opening
-                                                   : ChannelState::unavailable;
-}
-
 bool PathSet::may_carry_changes(const Link& link) const {
-  return link.usable &&
+  return link.usable && !link.is_leaving &&
          (!link.is_established() || link.standing >= announcement_.needed_for_changes() ||
           !guard("workers_path_is_announced_first"));
 }
@@ -102,7 +93,8 @@ Task<> PathSet::settle(Link& link, const Command& command, Reply reply, Session 
 Task<> PathSet::replace_workers_keys_of(Key predecessor, const std::vector<uint64_t>& present) {
   std::vector<uint64_t> attempts(links_.count(), UINT64_MAX);
   for (Link& link : links_.of_workers()) {
-    if (link.is_wanted || !std::ranges::count(present, path_key(predecessor, link.index))) continue;
+    if (link.is_wanted || link.is_leaving) continue;
+    if (std::ranges::count(present, path_key(predecessor, link.index)) == 0) continue;
     attempts[link.index] = link.attempts;
     link.is_wanted = true;
     links_.changed().notify_all();

@@ -27,6 +27,7 @@ class PathSet {
   Task<> join();
 
   std::vector<PathState> states() const { return links_.states(); }
+  Links& links() { return links_; }
   Registration& registration() { return registration_; }
   Announcement& announcement() { return announcement_; }
   Resetter& resetter() { return resetter_; }
@@ -42,7 +43,7 @@ class PathSet {
 
   size_t workers() { return links_.of_workers().size(); }
   Channel& channel(ThreadId worker) { return *links_.of(worker).loan; }
-  ChannelState want_channel(ThreadId worker);
+  bool may_carry_changes(const Link& link) const;
   // Lends each worker its session, if that may carry changes. False if none may.
   bool lend(uint64_t max_bytes, bool with_writes);
   void recall_loans();
@@ -51,7 +52,6 @@ class PathSet {
   Task<> replace_workers_keys_of(Key predecessor, const std::vector<uint64_t>& present);
 
  private:
-  bool may_carry_changes(const Link& link) const;
   Link* choose(const Command& command, Route route);
   Task<> settle(Link& link, const Command& command, Reply reply, Session session);
   bool must_hold(const Command& command, Lane lane) const;

@@ -1,5 +1,7 @@
 #include "device/paths/registration.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/hooks.h"
@@ -25,6 +27,11 @@ bool was_refused(const Link& link) {
 
 }  // namespace
 
+void tell_of_wait_for_a_place(const Link& link) {
+  spdlog::info("waiting up to {} for other hosts to make room: {}",
+               format_duration(wait_for_a_place), link.last_attempt.error().message);
+}
+
 uint64_t Registration::key_of(const Link& link) const {
   return key_ ? path_key(*key_, link.index) : 0;
 }
@@ -41,11 +48,19 @@ Task<Status> Registration::register_key(Key key) {
   }
   links_.changed().notify_all();
 
+  const Instant deadline = runtime_.now() + wait_for_a_place;
   auto refused = [&](const Link& link) {
-    return link.attempts != attempts[link.index] && was_refused(link);
+    const bool may_get_a_place =
+        link.lacks_a_place() && runtime_.now() < deadline && guard("joiner_waits_for_a_place");
+    return link.attempts != attempts[link.index] && was_refused(link) && !may_get_a_place;
   };
-  while (!links_.have_ended() && !links_.choose() && std::ranges::none_of(links_.all(), refused))
+  for (bool has_told = false;
+       !links_.have_ended() && !links_.choose() && std::ranges::none_of(links_.all(), refused);) {
+    const auto crowded_out = std::ranges::find_if(links_.all(), &Link::lacks_a_place);
+    if (crowded_out != links_.all().end() && !std::exchange(has_told, true))
+      tell_of_wait_for_a_place(*crowded_out);
     co_await links_.changed().wait();
+  }
   co_await links_.wait_for_stragglers(attempts);
   CO_TRY(links_.check_not_ended());
   if (auto refuser = std::ranges::find_if(links_.all(), refused);

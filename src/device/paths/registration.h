@@ -12,6 +12,10 @@
 
 namespace atsfs {
 
+// How long a host that joins waits for busy hosts to give back some of their workers' sessions.
+inline constexpr Duration wait_for_a_place = 45s;
+void tell_of_wait_for_a_place(const Link& link);
+
 class Registration {
  public:
   Registration(Runtime& runtime, Links& links) : runtime_(runtime), links_(links) {}

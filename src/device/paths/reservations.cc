@@ -70,6 +70,12 @@ Task<Status> unregister_unless_last(PathSet& paths) {
   co_return co_await paths.registration().unregister_key();
 }
 
+Task<> remove_idle_key(PathSet& paths, uint64_t key) {
+  ATSFS_ASSERT(owner_of(key) == paths.registration().key());
+  // A conflict means that it was not there. If it stays, the next look at the keys finds it.
+  (void)co_await paths.send(scsi::reservation_out(Action::preempt, 0, key));
+}
+
 Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used) {
   const std::optional<Key>& own_key = paths.registration().key();
   if (!own_key || victim == *own_key || victim.value == 0) {

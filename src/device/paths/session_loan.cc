@@ -1,5 +1,6 @@
 #include "device/paths/session_loan.h"
 
+#include <algorithm>
 #include <climits>
 
 #include "base/hooks.h"
@@ -24,6 +25,12 @@ SessionLoan::Report SessionLoan::report() {
   Report report{.has_answered = std::exchange(has_answered_, false)};
   if (!outstanding_by_tick_.empty()) report.oldest_tick = outstanding_by_tick_.begin()->first;
   return report;
+}
+
+bool SessionLoan::is_idle() const {
+  std::scoped_lock lock(mutex_);
+  auto is_zero = [](const auto& entry) { return entry.second == 0; };
+  return unsettled_ == 0 && std::ranges::all_of(outstanding_by_tick_, is_zero);
 }
 
 void SessionLoan::set_tick(uint64_t tick) {
@@ -62,6 +69,7 @@ std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command) {
 bool SessionLoan::end(const Sending& sending, const Reply& reply) {
   std::scoped_lock lock(mutex_);
   --outstanding_by_tick_[sending.tick];
+  unsettled_ += reply.outcome != Outcome::good;
   has_answered_ |= reply.outcome != Outcome::lost;
   return sending.loan == loan_ || !guard("reply_needs_the_same_loan");
 }
@@ -76,6 +84,8 @@ Task<bool> SessionLoan::send(Command command) {
   if (guard("core_settles_a_workers_command")) {
     co_await run_on(core_, runtime(), [&] { return settle_(command, reply, sending->session); });
   }
+  std::scoped_lock lock(mutex_);
+  --unsettled_;
   co_return false;
 }
 

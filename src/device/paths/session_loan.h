@@ -42,6 +42,7 @@ class SessionLoan final : public Channel {
   void lend(const Terms& terms);
   void recall();
   Report report();
+  bool is_idle() const;  // every command has ended, or has been settled
   void set_tick(uint64_t tick);
 
   Runtime& runtime() const override { return path_.worker(); }
@@ -70,6 +71,7 @@ class SessionLoan final : public Channel {
   uint64_t loan_ = 0;  // rises whenever the terms change
   uint64_t tick_ = 1;
   std::map<uint64_t, uint32_t> outstanding_by_tick_;
+  uint32_t unsettled_ = 0;
   bool has_answered_ = false;
 };
 

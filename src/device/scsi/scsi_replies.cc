@@ -43,8 +43,7 @@ Status sense_to_status(Sense sense, std::string_view action) {
       return fail(Code::no_space, "cannot {}: the array is out of space; give its pool more",
                   action);
     case no_room_for_registration:
-      return fail(Code::no_space, "cannot {}: the LUN has no room for another key; use fewer paths",
-                  action);
+      return fail(Code::no_space, "cannot {}: the LUN has no room for another key", action);
     case no_such_unit:
       return fail(Code::not_found, "cannot {}: the target shows this initiator no such LUN",
                   action);
