@@ -18,6 +18,11 @@ constexpr ThreadId first_worker{1};
 class Cluster : public DeviceRig {
  public:
   struct Host {
+    void beat() {
+      named = device->propose_paths();
+      device->note_announced({1}, named);
+    }
+
     size_t open_channels() const {
       return size_t(
           std::ranges::count(device->worker_states(), ChannelState::open, &WorkerState::channel));
@@ -74,7 +79,8 @@ class Cluster : public DeviceRig {
 
   uint64_t commands_of(const std::string& host) {
     uint64_t commands = 0;
-    for (const auto& counter : array.counters()[host]) commands += counter.commands;
+    san::Counters counters = array.counters();
+    for (const auto& counter : counters[host]) commands += counter.commands;
     return commands;
   }
 
@@ -86,10 +92,7 @@ class Cluster : public DeviceRig {
 
   Task<> live(Host& host) {
     for (uint64_t turn = 0; !has_ended_; ++turn) {
-      if (turn % 10 == 0 && host.beats) {
-        host.named = host.device->propose_paths();
-        host.device->note_announced({1}, host.named);
-      }
+      if (turn % 10 == 0 && host.beats) host.beat();
       for (uint8_t worker = 1; worker <= host.busy_workers; ++worker) {
         host.device->want_channel({worker});
       }
@@ -156,7 +159,16 @@ TEST(WorkerSessions, EveryHostMountsOnAnArrayWithAKeyForEach) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     EXPECT_TRUE(all_hosts_mount({.max_registrations = 48}, 48, seed));
   }
-  auto scenario = [] { return all_hosts_mount({.max_registrations = 12}, 12, 1); };
+}
+
+TEST(WorkerSessions, RoomIsMadeOnceAHostHasTakenTheLastPlace) {
+  auto scenario = [] {
+    Cluster cluster({.max_registrations = 5});
+    cluster.busy_host("alpha", 3);
+    cluster.world.run_for(3s);
+    EXPECT_TRUE(cluster.world.run(cluster.mount("beta", 0)));
+    return cluster.world.run(cluster.mount("gamma", 0)).has_value();
+  };
   expect_guarded("free_place_is_watched", scenario);
   expect_guarded("joiner_waits_for_a_place", scenario);
 }
@@ -226,7 +238,9 @@ TEST(WorkerSessions, OneThatHoldsAWriteStaysNamed) {
     cluster.world.run_for(59s);
     cluster.hold_next(Operation::write, Effect::hold_inside, "alpha");
     cluster.start(Cluster::write_on(victim, first_worker, 9, 1));
-    cluster.world.run_for(2500ms);
+    while (victim.open_channels() > 0) cluster.world.run_for(10ms);
+    victim.beat();
+    cluster.world.run_for(10ms);
     victim.device->abandon("it has died");
 
     auto outcome = cluster.start(peer.device->preempt(victim.key, victim.named));

@@ -99,6 +99,9 @@ void draw_workers(ClusterOptions& options) {
   options.workers = 3;
   // Only then do they write.
   if (dice.one_in(3)) options.array.volatile_cache = false;
+  // Room for every host, for the checkers' own look at the LUN, and for a few workers.
+  if (dice.one_in(3))
+    options.array.max_registrations = options.hosts * options.paths + dice.between(2, 5);
 }
 
 WorkloadOptions draw_workload(Dice& dice, size_t hosts, Duration duration) {

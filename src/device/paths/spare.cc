@@ -1,5 +1,7 @@
 #include "device/paths/spare.h"
 
+#include <algorithm>
+
 #include "device/paths/path_keys.h"
 #include "device/paths/reservations.h"
 #include "device/scsi/sessions.h"

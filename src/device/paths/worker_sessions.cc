@@ -285,6 +285,7 @@ void WorkerSessions::make_room(const Error& why) {
   for (Seat& seat : seats_ | std::views::reverse) {
     if (seat.stage != Stage::held || surplus == 0) continue;
     --surplus;
+    reached("workers_session_makes_room");
     seat.is_dismissed = true;
     refuse(seat, why);
   }

@@ -67,18 +67,21 @@ Task<> Life::run(san::Array& array) {
 
 Task<Status> Life::mount(san::Array& array) {
   if (has_crashed_) co_return fail(Code::fenced, "crashed");
-  std::vector<std::unique_ptr<Path>> paths;
+  std::vector<std::unique_ptr<Path>> paths, spares;
   for (uint16_t portal = 1; portal <= machine_.paths; ++portal) {
     auto path = make_path(runtime(), array, machine_.name, portal);
     paths_.push_back(path.get());
     paths.push_back(std::move(path));
+    auto spare = make_path(runtime(), array, machine_.name + ":spare", portal);
+    paths_.push_back(spare.get());
+    spares.push_back(std::move(spare));
   }
   std::vector<WorkerPath> workers;
   for (VirtualWorker& worker : workers_) {
     workers.push_back(worker.own(*workers_paths_[workers.size()]));
   }
-  auto device =
-      co_await open_paths(runtime(), std::move(paths), machine_.device, std::move(workers));
+  auto device = co_await open_paths(runtime(), std::move(paths), machine_.device,
+                                    std::move(workers), std::move(spares));
   if (!device) paths_.clear();
   CO_ASSIGN(device_, std::move(device));
   if (has_crashed_) device_->abandon("crashed");
