@@ -79,7 +79,7 @@ class Guests {
     }
 
     json answer = json::object();
-    if (step["abandon"]) {
+    if (step.value("abandon", false)) {
       co_await loop_.sleep(start + length - loop_.now());
       for (auto& [name, stream] : streams) {
         answer[name] = describe(stream.outcome(), loop_.now() - start);

@@ -9,6 +9,7 @@
 #include "base/hooks.h"
 #include "device/iscsi/iscsi_path.h"
 #include "device/kernel/kernel_path.h"
+#include "device/paths/registration.h"
 #include "device/scsi/lun_traits.h"
 
 namespace atsfs {
@@ -146,20 +147,8 @@ Task<Status> ask_identity(EventLoop& loop, Path& path, const Paths& all,
   co_return ok();
 }
 
-}  // namespace
-
-Task<Result<std::string>> identify_lun(EventLoop& loop, OpenOptions options) {
+Task<Result<std::string>> ask_any_path(EventLoop& loop, const Paths& paths) {
   constexpr Duration patience = 10s;
-  if (is_kernel_device(options.url)) {
-    CO_ASSIGN(const auto disks, find_kernel_disks(options.url));
-    co_return disks.at(0).wwid.empty() ? disks[0].address : disks[0].wwid;
-  }
-  // The daemon's own initiator name, which the array must admit, with an ISID that is not its own.
-  options.role = KeyKind::host;
-  options.machine_id = loop.random();
-  if (!options.initiator_name.empty()) options.host_name = std::to_string(loop.random());
-  CO_ASSIGN(const Paths paths, make_paths(loop, options));
-
   std::optional<LunIdentity> answer;
   const TimerId timer = loop.schedule(patience, [&] { disconnect_all(paths); });
   TaskGroup asking(loop);
@@ -170,6 +159,25 @@ Task<Result<std::string>> identify_lun(EventLoop& loop, OpenOptions options) {
     co_return status ? fail(Code::invalid, "give a path to the LUN") : fail(status.error());
   co_return answer->description +
       std::string(answer->designators.begin(), answer->designators.end());
+}
+
+}  // namespace
+
+Task<Result<std::string>> identify_lun(EventLoop& loop, OpenOptions options) {
+  if (is_kernel_device(options.url)) {
+    CO_ASSIGN(const auto disks, find_kernel_disks(options.url));
+    co_return disks.at(0).wwid.empty() ? disks[0].address : disks[0].wwid;
+  }
+  // The daemon's own initiator name, which the array must admit, with an ISID that is not its own.
+  options.role = KeyKind::host;
+  options.machine_id = loop.random();
+  if (!options.initiator_name.empty()) options.host_name = std::to_string(loop.random());
+  CO_ASSIGN(const Paths paths, make_paths(loop, options));
+
+  for (const Instant deadline = loop.now() + wait_for_a_place;; co_await loop.sleep(500ms)) {
+    Result<std::string> name = co_await ask_any_path(loop, paths);
+    if (!failed_with(name, Code::busy) || loop.now() >= deadline) co_return name;
+  }
 }
 
 bool is_device_url(std::string_view text) { return text.contains("://") || is_kernel_device(text); }

@@ -57,15 +57,16 @@ def keys_of(lab, host):
     return [key for key in lab.san.status()["registrations"] if key["host"] == host.name]
 
 
-@pytest.mark.parametrize("limit", ["max_registrations", "max_sessions"])
+# Room for six hosts and for `status`, and for the key that `format` leaves.
+@pytest.mark.parametrize("limit", [{"max_registrations": 8}, {"max_sessions": 7}], ids=str)
 def test_every_host_mounts_beside_a_busy_one(make_lab, limit):
-    lab = make_lab(hosts=1, cache="protected", mount_options=EAGER, san_options={limit: 7})
+    lab = make_lab(hosts=1, cache="protected", mount_options=EAGER, san_options=limit)
     busy = lab.hosts[0]
     with busy_guests(lab, busy):
         wait_until(lambda: busy.counters()["worker_sessions"] == 4, "all workers have sessions")
         for host in [lab.add_host(wait=False) for _ in range(5)]:
             host.wait_until_mounted()
-        status = lab.atsfs("status", busy.mount).stdout  # which takes the seventh place
+        status = lab.atsfs("status", busy.mount).stdout
         assert "refused one" in status and "no place is left for a host that joins" in status
         assert busy.counters()["refused_workers"] > 0
     assert busy.counters()["fences"] == 0

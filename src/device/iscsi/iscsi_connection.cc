@@ -126,6 +126,10 @@ void Connection::close(std::string_view why) {
 }
 
 void Connection::fail_with(const Error& error) {
+  if (error.code == Code::busy && !login_outcome_) {
+    login_outcome_ = fail(Code::busy, "cannot log in as {}: {}", login_.initiator, error.message);
+    login_ended_.notify_all();
+  }
   // The layers above know only that the connection was lost.
   if (state_ == State::working)
     spdlog::info("the session at {} ends: {}", login_.portal, error.message);

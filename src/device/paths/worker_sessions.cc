@@ -26,7 +26,7 @@ constexpr Duration dismissal_limit = 2s;
 constexpr size_t most_keys_listed = 4096;
 
 bool is_lack_of_room(const Error& error) {
-  return error.code == Code::no_space || error.code == Code::busy || error.code == Code::denied;
+  return error.code == Code::no_space || error.code == Code::busy;
 }
 
 size_t count_distinct(const std::vector<uint64_t>& keys) {
