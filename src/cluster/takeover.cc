@@ -366,7 +366,8 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
     if (!is_fencing(next, victim) || next.recoverer != self) return Decision::leave;
     auto used = int64_t(uint64_t(next.bulletin.used_at_tail) + replayed.used_change);
     next.state = SlotState::recovered;
-    next.sweep_due = true;  // even a rescue slot may have held an orphan, in passing
+    // Even a rescue slot may have held an orphan, in passing.
+    next.sweep_due = has_journal || guard("dead_rescuer_asks_for_a_sweep");
     next.bulletin = {.used_at_tail = used, .used = used};
     if (is_restart && has_journal && should_keep_slot(next)) next = next_life_in(next);
     return Decision::write;

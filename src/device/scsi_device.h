@@ -5,7 +5,8 @@
 // - A read, write or flush counts only if nothing disturbed the array between its sending and its
 //   reply. Otherwise it is sent again, after the unflushed writes have been.
 // - So the log of unflushed writes does not change while they are being sent again.
-// - Workers have their sessions on loan only between disturbances, and not during a resend.
+// - Workers have their sessions on loan except during a resend, and write only while the log is
+// empty.
 #pragma once
 
 #include <array>

@@ -23,6 +23,9 @@ bool ScsiDevice::log(Extent extent, Buffers data, Lane lane, Label label) {
     ++unlogged_;
     return true;
   }
+  // A login has only just told of the cache. A resend of this write would undo a worker's later
+  // one.
+  if (workers_may_write_ && guard("logged_write_ends_workers_writes")) review_loans();
   // Only a flush empties the log. If a later login said that there is no cache, none would come.
   if (guard("supposed_cache_is_kept")) lun_.rely_on_cache();
   // Once this host is drained, another may finish its recoveries, and others write there.
@@ -75,7 +78,6 @@ Status ScsiDevice::judge_flush(const Reply& reply) {
 void ScsiDevice::note_disturbance() {
   if (!guard("lost_writes_are_resent")) return;
   disturbances_ += info().volatile_cache;
-  if (info().volatile_cache && guard("disturbance_recalls_loans")) paths_.recall_loans();
   if (!resending_ && !unflushed_.empty()) {
     resending_ = true;
     tasks_.spawn(resend_unflushed());

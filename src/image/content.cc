@@ -16,7 +16,10 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
       map_(std::make_shared<JournalledMap>(context, root, tenure)),
       io_(context, root.page.file.index),
       discards_(context, *map_, io_),
-      ranges_(session_.runtime(), [this] { shortcuts_.recall_all(); }),
+      ranges_(session_.runtime(),
+              [this] {
+                if (guard("discard_recalls_shortcuts")) shortcuts_.recall_all();
+              }),
       touching_(session_.runtime()),
       appending_(session_.runtime()),
       is_marked_as_changed_(root.page.unclean && root.page.last_writers_tenure == tenure &&

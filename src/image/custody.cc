@@ -55,7 +55,7 @@ void Custody::move_to(ImageState next) {
 
 void Custody::review_admission() {
   admission_.set(admitted_in(state_, condition_));
-  if (content_) content_->shortcuts().recall_all();
+  if (content_ && guard("release_recalls_shortcuts")) content_->shortcuts().recall_all();
 }
 
 void Custody::set_condition(Condition condition, Error trouble) {

@@ -87,8 +87,9 @@ std::optional<Block> Shortcut::block_to_overwrite(LogicalBlock logical, uint64_t
 
 Task<bool> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
   const uint64_t length = total_bytes(from), end = offset + length;
-  const Entry entry =
-      reach_ == Reach::reads_and_writes && is_plain(offset, length) ? enter(worker) : nullptr;
+  const bool may_write =
+      reach_ == Reach::reads_and_writes || !guard("worker_writes_need_the_lease");
+  const Entry entry = may_write && is_plain(offset, length) ? enter(worker) : nullptr;
   if (!entry || !channel(worker).takes_writes(std::min(length, block_bytes))) co_return false;
   if (is_within_block(offset, length)) {
     const std::optional<Block> block = block_to_overwrite(block_at(offset), end);
@@ -114,6 +115,7 @@ Task<bool> Shortcut::write_piece(ThreadId worker, Block block, uint64_t offset, 
   if (co_await channel(worker).write(sector_of(block, offset), from)) co_return true;
   turn.reset();
   // It may have landed, so it must not be refused later for want of the lease that it has now.
+  if (!guard("doubtful_write_keeps_its_lease")) co_return false;
   const Status status = co_await run_on(context_.session.runtime(), here,
                                         [&] { return content_.rewrite(block, offset, from); });
   co_return status.has_value();

@@ -1,8 +1,9 @@
 // The Shortcuts of one Content that are open: at most one for each user. The core's alone.
 #pragma once
 
-#include <map>
+#include <algorithm>
 #include <memory>
+#include <vector>
 
 #include "image/shortcut.h"
 
@@ -13,22 +14,26 @@ struct User;
 class Shortcuts {
  public:
   std::shared_ptr<Shortcut> of(const User& user) const {
-    const auto found = open_.find(&user);
+    const auto found = std::ranges::find(open_, &user, &Entry::first);
     return found != open_.end() && found->second->is_open() ? found->second : nullptr;
   }
   void replace(const User& user, std::shared_ptr<Shortcut> shortcut) {
     recall(user);
-    open_[&user] = std::move(shortcut);
+    open_.emplace_back(&user, std::move(shortcut));
   }
   void recall(const User& user) {
-    if (auto node = open_.extract(&user)) node.mapped()->recall();
+    const auto found = std::ranges::find(open_, &user, &Entry::first);
+    if (found == open_.end()) return;
+    found->second->recall();
+    open_.erase(found);
   }
   void recall_all() {
     for (const auto& [user, shortcut] : std::exchange(open_, {})) shortcut->recall();
   }
 
  private:
-  std::map<const User*, std::shared_ptr<Shortcut>> open_;
+  using Entry = std::pair<const User*, std::shared_ptr<Shortcut>>;
+  std::vector<Entry> open_;  // oldest first: no address may decide the order of recalls
 };
 
 }  // namespace atsfs

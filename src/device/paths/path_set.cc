@@ -66,8 +66,8 @@ bool PathSet::lend(uint64_t max_bytes, bool with_writes) {
       link.loan->recall();
       continue;
     }
-    link.changed_in = link.session;
-    link.loan->lend({link.session, max_bytes, with_writes});
+    if (guard("lent_path_is_named_until_dead")) link.changed_in = link.session;
+    link.loan->lend({link.session, max_bytes, with_writes, link.remote->notices_heeded()});
     has_lent = true;
   }
   return has_lent;
@@ -80,6 +80,7 @@ void PathSet::recall_loans() {
 // As send() would, but the sending again is left to the caller.
 Task<> PathSet::settle(Link& link, const Command& command, Reply reply, Session session) {
   if (links_.have_ended()) co_return;
+  link.remote->heed(reply);
   links_.note_reply(link, session, reply);
   if (reply.outcome == Outcome::reservation_conflict && link.session == session) {
     registration_.note_key_missing(link);

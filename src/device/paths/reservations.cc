@@ -88,7 +88,8 @@ Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key vict
   for (int round = 0; round < max_rounds; ++round) {
     CO_ASSIGN(auto present, co_await paths.read_keys());
     if (round == 0 && std::ranges::any_of(paths.registration().replaced_keys(), is_victims) &&
-        std::ranges::any_of(present, is_victims) && paths.workers() > 0) {
+        std::ranges::any_of(present, is_victims) && paths.workers() > 0 &&
+        guard("restart_replaces_workers_keys")) {
       co_await paths.replace_workers_keys_of(victim, present);
       CO_ASSIGN(present, co_await paths.read_keys());
     }

@@ -38,8 +38,13 @@ void SessionLoan::set_tick(uint64_t tick) {
   tick_ = tick;
 }
 
+bool SessionLoan::stands() const {
+  return terms_ &&
+         (terms_->notices_heeded == path_.notices_heard() || !guard("notice_ends_the_loan"));
+}
+
 bool SessionLoan::allows(uint64_t bytes, bool is_write) const {
-  return terms_ && bytes <= terms_->max_bytes && (terms_->includes_writes || !is_write);
+  return stands() && bytes <= terms_->max_bytes && (terms_->includes_writes || !is_write);
 }
 
 bool SessionLoan::takes_reads(uint64_t bytes) const {
@@ -71,7 +76,7 @@ bool SessionLoan::end(const Sending& sending, const Reply& reply) {
   --outstanding_by_tick_[sending.tick];
   unsettled_ += reply.outcome != Outcome::good;
   has_answered_ |= reply.outcome != Outcome::lost;
-  return sending.loan == loan_ || !guard("reply_needs_the_same_loan");
+  return (sending.loan == loan_ && stands()) || !guard("reply_needs_the_same_loan");
 }
 
 Task<bool> SessionLoan::send(Command command) {
@@ -81,6 +86,7 @@ Task<bool> SessionLoan::send(Command command) {
   const bool loan_stands = end(*sending, reply);
   if (reply.outcome == Outcome::good) co_return loan_stands;
   reached("worker_met_trouble");
+  path_.hear(reply);
   if (guard("core_settles_a_workers_command")) {
     co_await run_on(core_, runtime(), [&] { return settle_(command, reply, sending->session); });
   }

@@ -3,6 +3,7 @@
 //
 // Invariants:
 // - A command counts only if the loan under which it was sent still stands when its reply comes.
+// - No loan stands while a notice is on its way from the worker to the core.
 // - Any reply but a good one goes to the core, and the caller waits until that has settled it.
 #pragma once
 
@@ -24,6 +25,7 @@ class SessionLoan final : public Channel {
     Session session;
     uint64_t max_bytes = 0;
     bool includes_writes = false;
+    uint64_t notices_heeded = 0;
 
     bool operator==(const Terms&) const = default;
   };
@@ -57,7 +59,10 @@ class SessionLoan final : public Channel {
     Session session;
   };
 
-  bool allows(uint64_t bytes, bool is_write) const;  // under the lock
+  // Under the lock.
+  bool stands() const;
+  bool allows(uint64_t bytes, bool is_write) const;
+
   std::optional<Sending> begin(const Command& command);
   bool end(const Sending& sending, const Reply& reply);
   Task<bool> send(Command command);

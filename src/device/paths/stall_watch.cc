@@ -19,7 +19,7 @@ Task<> StallWatch::run() {
   while (!links_.have_ended()) {
     co_await links_.pause(1s);
     for (Link& link : links_.all()) {
-      if (link.loan) hear_from_worker(link);
+      if (link.loan && guard("workers_commands_are_watched")) hear_from_worker(link);
       if (link.usable) inspect(link);
       // The commands that bring a path up can be dropped in silence too.
       auto& [session, since] = coming_up[link.index];

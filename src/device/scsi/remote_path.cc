@@ -1,8 +1,17 @@
 #include "device/scsi/remote_path.h"
 
 #include "base/threads.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
+namespace {
+
+// The core logs in again after each of these, and only then lends the path anew.
+bool is_grave_notice(const Reply& reply) {
+  return scsi::is_unit_attention(reply) && scsi::remedy_for(reply) == scsi::Remedy::reconnect;
+}
+
+}  // namespace
 
 RemotePath::RemotePath(Runtime& core, WorkerPath remote)
     : core_(core),
@@ -32,8 +41,20 @@ void RemotePath::disconnect() {
 Task<> RemotePath::disconnect_on_worker() { co_return path_->disconnect(); }
 
 Task<Reply> RemotePath::execute(const Command& command) {
-  return note(run_on(worker_, core_, [this, &command] { return path_->execute(command); }));
+  return note(run_on(worker_, core_, [this, &command] { return execute_on_worker(command); }));
 }
+
+Task<Reply> RemotePath::execute_on_worker(const Command& command) {
+  const Reply reply = co_await path_->execute(command);
+  hear(reply);
+  co_return reply;
+}
+
+void RemotePath::hear(const Reply& reply) {
+  if (is_grave_notice(reply)) ++notices_heard_;
+}
+
+void RemotePath::heed(const Reply& reply) { notices_heeded_ += is_grave_notice(reply); }
 
 Task<Reply> RemotePath::reset_unit() {
   return note(run_on(worker_, core_, [this] { return path_->reset_unit(); }));
@@ -46,6 +67,7 @@ Task<Reply> RemotePath::note(Task<Reply> call) {
   }
   const uint64_t login = logins_;
   const Reply reply = co_await call;
+  heed(reply);
   if (reply.outcome == Outcome::lost && login == logins_) disconnect();
   co_return reply;
 }

@@ -2,6 +2,7 @@
 // probes and buries a worker's session is the same as for any other.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/task_group.h"
@@ -21,6 +22,12 @@ class RemotePath final : public Path {
 
   Runtime& worker() const { return worker_; }
   Path& on_worker() const { return *path_; }
+  // A notice may mean that the array has lost its cache, and only one command is told. So from when
+  // the worker has heard one until the core has heeded it, no other reply can be believed.
+  void hear(const Reply& reply);  // on the worker
+  void heed(const Reply& reply);
+  uint64_t notices_heard() const { return notices_heard_; }  // on any thread
+  uint64_t notices_heeded() const { return notices_heeded_; }
   // After retire(). Lets the worker destroy the path.
   Task<> close();
 
@@ -35,6 +42,7 @@ class RemotePath final : public Path {
  private:
   enum class State { unused, connecting, connected, disconnected };
 
+  Task<Reply> execute_on_worker(const Command& command);
   Task<> disconnect_on_worker();
   Task<> destroy_on_worker();
   Task<Reply> note(Task<Reply> call);
@@ -45,6 +53,8 @@ class RemotePath final : public Path {
   const uint64_t max_transfer_bytes_;
   State state_ = State::unused;
   uint64_t logins_ = 0;
+  std::atomic<uint64_t> notices_heard_ = 0;
+  uint64_t notices_heeded_ = 0;
   TaskGroup disconnections_{core_};
 };
 

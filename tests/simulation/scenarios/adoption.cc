@@ -213,6 +213,43 @@ SCENARIO(a_restart_with_every_slot_taken_keeps_only_what_is_open) {
   stage.end();
 }
 
+// The peer sweeps after the first life while the orphan's lease is with the second's rescue slot.
+SCENARIO(an_orphan_is_freed_if_its_rescuer_dies) {
+  Household stage(seed, 2, 2);
+  Life& first = stage.life(home);
+  stage.kill();
+  Life& second = stage.cluster.start(home);
+  stage.wait_until([&] { return first.fate.shut_out.has_come(); }, "the first life is drained");
+  stage.cluster.run_for(1ms);
+  const Sector slot = stage.cluster.geometry().slot(first.volume().incarnation().slot);
+  hold_next(stage, second, Operation::compare_and_write, slot, hold_reply, 1h);
+  stage.wait_until([&] { return second.is_over() && !second.fate.has_slot; },
+                   "both slots are free");
+  stage.end();
+}
+
+// With timed fencing a restart keeps no slot, so whatever its rescue slot held would lapse unswept.
+SCENARIO(an_orphan_is_freed_if_its_rescuer_keeps_nothing) {
+  ClusterOptions options = cluster_with_slots(seed, 2, 2);
+  options.format.stale_window = 15s;
+  options.format.timed_fencing = true;
+  options.format.max_io_delay = 5s;
+  options.array.reservations = san::Reservations::none;
+  Stage stage(options);
+  CheckedFile& orphan = stage.create(home, "unlinked");
+  stage.populate(orphan, 0, 1);
+  stage.must(stage.client(home).unlink(in_root("unlinked")));
+  Life& first = stage.life(home);
+  stage.cluster.machine(home).mount.estate.push_back({orphan.id(), first.volume().lineage()});
+  stage.faults.crash(first);
+  Life& second = stage.cluster.start(home);
+  stage.wait_until([&] { return first.fate.recovered.has_come(); }, "the first life is recovered");
+  stage.faults.pause(second, stage.window() / 2);
+  stage.wait_until([&] { return second.is_serving(); }, "the second has mounted");
+  stage.cluster.run(second.volume().end_adoption());
+  stage.finish({});
+}
+
 // The root says how far the first life's journal was applied, which is no measure for the second's.
 SCENARIO(an_adopted_tenure_is_replayed_from_both_journals) {
   Household stage(seed);

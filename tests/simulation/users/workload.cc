@@ -142,9 +142,11 @@ Task<> Workload::make_request(Desk& desk) {
   }
 }
 
-// What workers serve, beside some other request: whole sectors, again and again in one place.
+// What workers serve, beside some other request: whole sectors, again and again in one place,
+// which may be where two blocks meet.
 Task<> Workload::keep_busy(OpenFile& open) {
-  const uint64_t place = round_down(some_offset(open), sector_bytes);
+  const uint64_t place = dice_.one_in(6) ? (some_block() + 1) * block_bytes - sector_bytes
+                                         : round_down(some_offset(open), sector_bytes);
   const bool only_reads = open.file->access() == Access::shared || dice_.one_in(4);
   Status status;
   for (uint64_t count = dice_.between(2, 6); count > 0 && status; --count) {

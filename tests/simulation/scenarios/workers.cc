@@ -1,0 +1,336 @@
+// A worker's request meets each thing that the core may do meanwhile.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+using san::Operation;
+
+constexpr ThreadId worker{1};
+constexpr uint64_t hole = block_bytes;
+constexpr san::PowerCut lose_everything{san::PowerCut::Loss::everything};
+
+ClusterOptions with_workers(uint64_t seed, uint8_t workers = 1) {
+  ClusterOptions options = small_cluster(seed, 2);
+  options.workers = workers;
+  options.array.volatile_cache = false;
+  return options;
+}
+
+ClusterOptions with_a_cache(uint64_t seed) {
+  ClusterOptions options = with_workers(seed);
+  options.array.volatile_cache = true;
+  return options;
+}
+
+// Host 0 has an image of two blocks with a hole between them.
+class Story : public Stage {
+ public:
+  explicit Story(ClusterOptions options)
+      : Stage(std::move(options)), host(life(0)), image(create(0, "image")) {
+    must(image.set_access(Access::exclusive));
+    populate(image, 0, 1);
+    populate(image, 2, 1);
+  }
+
+  void wait_for_channel(ThreadId thread, ChannelState state) {
+    wait_until([&] { return host.volume().enlist(thread) == state; }, "the worker has a session");
+  }
+  // The first request there goes to the core, and brings a Shortcut back.
+  void move_to(ThreadId thread, CheckedFile& file) {
+    wait_for_channel(thread, ChannelState::open);
+    file.use_thread(thread);
+    must(file.read(0, KiB));
+  }
+
+  // Begins a write, and holds it in the session of `thread`.
+  const std::optional<Status>& hold_write(san::Effect place, Duration duration,
+                                          ThreadId thread = worker) {
+    tripwire.arm(
+        [&](Life& sender, const san::CommandView& command) {
+          return &sender == &host && command.operation == Operation::write &&
+                 command.nexus.portal == host.portal_of(thread);
+        },
+        0,
+        [&](Life&, const san::CommandView& command) {
+          return faults.hold(host, command.id, place, duration);
+        });
+    const std::optional<Status>& written = begin(image.write(0, KiB));
+    wait_until([&] { return !tripwire.is_armed(); }, "the worker has sent its write");
+    cluster.run_for(1ms);
+    return written;
+  }
+
+  void wait_for(const std::optional<Status>& outcome) {
+    wait_until([&] { return outcome.has_value(); }, "a request has returned");
+  }
+  void cut_off_worker() {
+    faults.hinder(host, {cut_off, {.portal = host.portal_of(worker)}, 1min});
+  }
+  void switch_the_cache_on() { faults.reconfigure({true, MiB, MiB, /*notice=*/false}); }
+
+  uint64_t resets() {
+    uint64_t count = 0;
+    for (const auto& [name, counters] : cluster.array().counters()) {
+      count += counters[size_t(Operation::management)].commands;
+    }
+    return count;
+  }
+
+  Life& host;
+  CheckedFile& image;
+};
+
+SCENARIO(a_workers_write_never_lands_after_its_retry) {
+  Story story(with_workers(seed));
+  story.move_to(worker, story.image);
+  const auto& first = story.hold_write(hold_in_fabric, 900ms);
+  story.cut_off_worker();
+  story.wait_for(first);
+  story.must(story.image.write(0, KiB));
+  story.cluster.run_for(2s);
+  story.must(story.image.read(0, KiB));
+  story.finish();
+}
+
+SCENARIO(a_workers_forgotten_command_is_sent_again) {
+  Story story(with_workers(seed));
+  story.move_to(worker, story.image);
+  story.wait_for(story.hold_write(hold_in_fabric, 1h));
+  story.finish();
+}
+
+SCENARIO(a_workers_write_outlasts_the_loss_of_the_cache) {
+  Story story(with_a_cache(seed));
+  story.move_to(worker, story.image);
+  story.must(story.image.write(0, KiB));
+  story.faults.power_cut(lose_everything);
+  story.must(story.image.sync());
+  story.must(story.image.read(0, KiB));
+  story.finish();
+}
+
+// It lands after the flush with which the core greets the cache.
+SCENARIO(a_workers_write_that_straddles_a_new_cache_is_kept) {
+  Story story(with_workers(seed));
+  story.move_to(worker, story.image);
+  const auto& written = story.hold_write(hold_in_fabric, 2s);
+  story.switch_the_cache_on();
+  story.wait_for(written);
+  story.faults.power_cut(lose_everything);
+  story.must(story.image.sync());
+  story.must(story.image.read(0, KiB));
+  story.finish();
+}
+
+// A path that is coming up has told the core of the cache. Its arrival then causes a resend.
+SCENARIO(no_resend_undoes_a_workers_write) {
+  ClusterOptions options = with_workers(seed);
+  options.paths = 2;
+  Story story(options);
+  story.move_to(worker, story.image);
+  story.switch_the_cache_on();
+  story.faults.drop_connections(story.host, 2);
+  story.faults.hinder(story.host,
+                      {hold_in_fabric, {.portal = 2, .operations = {Operation::read}}, 200ms});
+  story.image.use_thread(the_core);
+  for (int path = 0; path < 2; ++path) story.begin(story.image.read(0, KiB));
+  story.cluster.run_for(20ms);
+  require(!story.cluster.array().held().empty(), "progress", "no path is coming up");
+  story.must(story.image.write(0, KiB));
+  story.image.use_thread(worker);
+  story.must(story.image.write(0, KiB));
+  story.cluster.run_for(2s);
+  story.must(story.image.read(0, KiB));
+  story.finish();
+}
+
+SCENARIO(a_worker_reads_nothing_until_lost_writes_are_back) {
+  ClusterOptions options = with_a_cache(seed);
+  options.format.stale_window = 15s;
+  Story story(options);
+  story.move_to(worker, story.image);
+  story.must(story.image.write(0, KiB));
+  story.faults.hinder(story.host, {hold_in_fabric, {.operations = {Operation::write}}, 1500ms});
+  story.faults.power_cut(lose_everything);
+  story.cluster.run_for(1200ms);
+  story.wait_for_channel(worker, ChannelState::open);
+  story.must(story.image.read(0, KiB));
+  story.finish();
+}
+
+// No array is known to drop its cache in a reset, but nothing promises that one will not.
+SCENARIO(a_worker_believes_no_reply_behind_a_notice) {
+  Story story(with_a_cache(seed));
+  story.move_to(worker, story.image);
+  Sector written;
+  story.tripwire.arm([](Life&, auto& command) { return command.operation == Operation::write; }, 0,
+                     [&](Life&, const san::CommandView& command) {
+                       written = {command.ranges.front().first};
+                       return san::Treatment{};
+                     });
+  story.must(story.image.write(4 * KiB, sector_bytes));
+  story.host.runtime().set_crossing_time([] { return 50ms; });
+  story.cluster.array().poke(written, SectorBytes{});
+  story.faults.meddle(san::Management::reset);
+  story.begin(story.image.read(0, KiB));
+  story.cluster.run_for(10ms);
+  story.must(story.image.read(4 * KiB, sector_bytes));
+  story.host.runtime().set_crossing_time(nullptr);
+  story.finish();
+}
+
+SCENARIO(a_worker_of_a_lost_host_answers_nothing_from_memory) {
+  Story story(with_workers(seed));
+  story.move_to(worker, story.image);
+  story.faults.stall(story.host, hold_in_fabric, 1h);
+  story.wait_for_recovery(story.host);
+  story.begin(story.image.read(hole, KiB));
+  story.begin(story.image.sync());
+  story.cluster.run_for(1s);
+  story.finish();
+}
+
+SCENARIO(a_workers_write_waits_for_the_mapping) {
+  Story story(with_workers(seed));
+  story.move_to(worker, story.image);
+  story.faults.hinder(story.host,
+                      {hold_in_fabric,
+                       {.operations = {Operation::write}, .sectors = story.faults.metadata_area()},
+                       1h});
+  for (uint64_t offset : {hole, hole + KiB}) {
+    story.begin(story.image.write(offset, KiB));
+    story.cluster.run_for(50ms);
+  }
+  story.begin(story.image.sync());
+  story.cluster.run_for(50ms);
+  story.faults.crash(story.host);
+  story.wait_for_recovery(story.host);
+  story.finish();
+}
+
+SCENARIO(a_reader_writes_nothing_through_a_worker) {
+  Story story(with_workers(seed));
+  story.must(story.image.set_access(Access::shared));
+  story.must(story.open(1, "image").set_access(Access::shared));
+  story.move_to(worker, story.image);
+  story.wait_for(story.begin(story.image.write(0, KiB)));
+  story.finish();
+}
+
+SCENARIO(a_block_is_not_reused_under_a_workers_write) {
+  Story story(with_workers(seed));
+  CheckedFile& other = story.create(0, "other");
+  other.use_thread(the_core);
+  story.referee.note_scarcity();
+  uint64_t end = 0;
+  while (story.cluster.run(other.write(end, 100))) end += block_bytes;
+  story.move_to(worker, story.image);
+  story.hold_write(hold_in_fabric, 10s);
+  const auto& discarded = story.begin(story.image.zero(0, block_bytes, ZeroMode::punch, true));
+  story.wait_for(discarded);
+  story.must(other.write(end, 100), "P7");
+  story.must(other.truncate(end + KiB));
+  story.cluster.run_for(10s);
+  story.must(other.read(end, KiB));
+  story.finish();
+}
+
+// Another handle keeps a Shortcut, and has no part in the release.
+SCENARIO(a_lease_is_not_released_under_a_workers_write) {
+  Story story(with_workers(seed));
+  story.move_to(worker, story.image);
+  story.move_to(worker, story.open(0, "image"));
+  const auto& written = story.hold_write(hold_in_fabric, 1s);
+  const auto& released = story.begin(story.image.set_access(Access::none));
+  story.must(story.open(1, "image").set_access(Access::exclusive));
+  require(story.cluster.array().held().empty(), "P4", "a lease moved ahead of a write under it");
+  story.wait_for(written);
+  story.wait_for(released);
+  story.finish();
+}
+
+// The write lands and its reply is lost. After the handoff it could only be refused.
+SCENARIO(a_workers_write_that_may_have_landed_is_not_refused) {
+  Story story(with_workers(seed));
+  story.must(story.image.set_access(Access::none));
+  story.must(story.image.write(0, KiB));
+  story.move_to(worker, story.image);
+  const auto& written = story.hold_write(hold_reply, 1h);
+  story.begin(story.client(0).handoff(story.image.id(), "h1", HandoffMode::release));
+  story.cluster.run_for(10ms);
+  story.cut_off_worker();
+  story.wait_for(written);
+  story.must(story.open(1, "image").read(0, KiB));
+  story.finish();
+}
+
+// The host preempts its worker's key, and dies while that abort is running. Only a slot that names
+// the path tells its recoverer that a key is missing.
+void die_while_burying_a_write(Story& story, Duration after) {
+  story.faults.hinder(story.host, {.effect = slow_abort,
+                                   .scope = {.portal = story.host.portal_of(worker)},
+                                   .duration = 1min,
+                                   .delay = 25s});
+  story.cut_off_worker();
+  story.cluster.run_for(after);
+  story.faults.crash(story.host);
+  story.wait_for_recovery(story.host);
+  story.finish();
+}
+
+SCENARIO(a_worker_changes_nothing_until_the_slot_names_its_path) {
+  Story story(with_workers(seed));
+  story.image.use_thread(worker);
+  story.must(story.image.read(0, KiB));
+  story.faults.hinder(story.host,
+                      {hold_in_fabric, {.operations = {Operation::compare_and_write}}, 1min});
+  story.faults.hinder(story.host,
+                      {hold_inside,
+                       {.portal = story.host.portal_of(worker), .operations = {Operation::write}},
+                       1min});
+  story.host.volume().enlist(worker);
+  story.cluster.run_for(100ms);
+  story.begin(story.image.write(0, KiB));
+  story.cluster.run_for(20ms);
+  die_while_burying_a_write(story, 1s);
+}
+
+SCENARIO(a_workers_path_is_named_until_its_writes_are_dead) {
+  Story story(with_workers(seed));
+  story.move_to(worker, story.image);
+  story.hold_write(hold_inside, 1min);
+  die_while_burying_a_write(story, 15s);
+}
+
+SCENARIO(a_takeover_drains_every_workers_session) {
+  Story story(with_workers(seed, 3));
+  for (ThreadId each{1}; each.value <= 3; ++each) story.move_to(each, story.image);
+  for (ThreadId each{1}; each.value <= 3; ++each) {
+    story.image.use_thread(each);
+    story.hold_write(each.value == 1 ? hold_in_fabric : hold_inside, 1h, each);
+  }
+  story.faults.pause(story.host, 1h);
+  story.wait_for_recovery(story.host);
+  require(story.resets() == 0, "P9", "the takeover reset the LUN");
+  story.finish();
+}
+
+// On a LUN whose preemptions are not known to drain, each would be followed by a reset.
+SCENARIO(a_restart_replaces_its_workers_keys_without_a_reset) {
+  ClusterOptions options = with_workers(seed, 3);
+  options.qualified = false;
+  Story story(options);
+  for (ThreadId each{1}; each.value <= 3; ++each) story.move_to(each, story.image);
+  story.hold_write(hold_in_fabric, 1h, {3});
+  story.faults.crash(story.host);
+  story.mount(0);
+  require(story.host.fate.recovered.has_come(), "P5", "a restart did not recover its predecessor");
+  require(story.resets() == 0, "P9", "a restart reset the LUN");
+  story.finish();
+}
+
+}  // namespace
+}  // namespace atsfs::sim
