@@ -230,3 +230,6 @@
 | A restart that kept its slot stayed a reader of a file whose writer lease it had failed to pass | seeded simulation | It gives up both |
 | A refused resume blamed "a host that is no longer mounted" for a rival that had joined since the last heartbeat | histories | The slots are read before the rival is named |
 | Guests that together had 136 MiB of writes waiting for space or a peer stopped the whole mount | reading | [Those requests are set aside](request-memory.md#writes), in a further GiB |
+| When a login told the core of a new write cache, workers went on writing until that path was up. Its arrival then sent the core's logged writes again, over their later ones (P1) | reading, then a scenario | The first logged write ends the workers' writes (`logged_write_ends_workers_writes`) |
+| While a reset's notice was on its way from a worker to the core, the worker believed the replies behind it, and could read what a lost cache had left (P1) | reading, then a scenario | The worker's own count of notices ends its loan (`notice_ends_the_loan`) |
+| Shortcuts were recalled in the order of their users' addresses, so a seed might not replay | reading | In the order of their making |

@@ -21,3 +21,12 @@ wait for any request. A disturbance of the array recalls the loans.
 
 A first write, and any write to an array with a volatile cache, is the core's: it changes the map or enters the log of unflushed writes.
 If it is large, its data still travels on the worker's session, so the core copies nothing into a socket.
+
+## What the simulation showed
+
+Random seeds found neither of the two bugs in the first version ([bugs.md](bugs.md)). Both were in the time that news takes to reach
+another thread: the core knew of a cache and a worker did not, or a worker knew of a reset and the core did not. Each window is a round
+trip wide and needs a rare fault, so every barrier has a scenario of its own in `tests/simulation/scenarios/workers.cc`.
+
+At first every disturbance recalled the loans. No scenario could make that matter: with unflushed writes a resend begins, which recalls
+them anyway, and without any there is nothing to lose. It is gone.

@@ -155,7 +155,8 @@ SCENARIO(a_worker_reads_nothing_until_lost_writes_are_back) {
   story.must(story.image.write(0, KiB));
   story.faults.hinder(story.host, {hold_in_fabric, {.operations = {Operation::write}}, 1500ms});
   story.faults.power_cut(lose_everything);
-  story.cluster.run_for(1200ms);
+  story.begin(story.image.read(0, KiB));  // which finds the session gone
+  story.cluster.run_for(100ms);
   story.wait_for_channel(worker, ChannelState::open);
   story.must(story.image.read(0, KiB));
   story.finish();
