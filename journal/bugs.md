@@ -233,3 +233,6 @@
 | When a login told the core of a new write cache, workers went on writing until that path was up. Its arrival then sent the core's logged writes again, over their later ones (P1) | reading, then a scenario | The first logged write ends the workers' writes (`logged_write_ends_workers_writes`) |
 | While a reset's notice was on its way from a worker to the core, the worker believed the replies behind it, and could read what a lost cache had left (P1) | reading, then a scenario | The worker's own count of notices ends its loan (`notice_ends_the_loan`) |
 | Shortcuts were recalled in the order of their users' addresses, so a seed might not replay | reading | In the order of their making |
+| A daemon that died between accepting an export's connection and depositing it made the last close, and a hung mount's file in it kept the daemon from exiting (P12) | known, then shown with strace | [The porter accepts](local-trouble.md), and holds the connection until it is deposited |
+| An inherited listener whose name had been removed was closed without being emptied. A hung mount's file in it kept the old keeper, and with it every guest's memory (P12) | review | It is hung up like any other |
+| Whoever listened at the path of a new export could send descriptors to the daemon's probe, which its own thread closed (P12) | review | The probe cannot receive |

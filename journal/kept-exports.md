@@ -65,4 +65,4 @@ My one bug was an order: the deposits that nobody had claimed were dropped befor
 
 An orderly stop, the death of both processes, a keeper that has given up, or a state of another version. A front end without an inflight
 area is disconnected too. QEMU's two faults remain for those, and [docs/guests.md](../docs/guests.md#the-fast-path) says so.
-A connection that is accepted and not yet deposited is lost as well, but a QEMU that is starting tries again.
+A connection that is accepted and not yet deposited is hung up as well, but a QEMU that is starting tries again.

@@ -49,7 +49,12 @@ Only the last was built. The daemon peeks at each piece with no room for descrip
 peeks with room, and the daemon reads them only if all are eventfds, memory, or a back channel that can no longer receive. So a list
 of harmless kinds is back, but only of those whose close *ends*. Any other closes the connection. The porter also empties each
 connection and listener that we hang up, so the last reference to what was queued is dropped there. At a crash the keeper's copies of those sockets
-keep the dying daemon from dropping it. That leaves the instant between accepting a connection and depositing it.
+keep the dying daemon from dropping it.
+
+That left the instant between accepting a connection and depositing it, which an owner who keeps calling can make common. So the porter
+accepts, and holds its copy until the deposit has been sent. If the daemon hangs up sooner, the porter empties the connection. The keeper could not
+accept in its place, since it must never be the one that sticks. A test has strace kill the daemon in that instant.
+What remains takes two deaths: the daemon's together with its keeper's, while such a file is unread.
 
 ## The kernel's collector of sockets
 

@@ -6,7 +6,8 @@
 #include <sys/socket.h>
 
 #include <csignal>
-#include <cstring>
+
+#include "serve/parcel.h"
 
 namespace atsfs {
 namespace {
@@ -17,16 +18,6 @@ constexpr size_t max_unconfirmed = 64;
 constexpr Duration look_interval = 1ms;
 constexpr uint32_t max_silent_looks = 5000;
 
-struct Envelope {
-  explicit Envelope(DepositId& id) : text{&id, sizeof id} {}
-  Envelope(const Envelope&) = delete;
-
-  iovec text;
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
-  msghdr message{
-      .msg_iov = &text, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-};
-
 bool has_hung_up(int socket) {
   pollfd event{socket, POLLRDHUP};
   return poll(&event, 1, 0) > 0;
@@ -35,29 +26,19 @@ bool has_hung_up(int socket) {
 }  // namespace
 
 bool send_note(int socket, DepositId id, int descriptor, int flags) {
-  Envelope envelope(id);
-  cmsghdr* part = CMSG_FIRSTHDR(&envelope.message);
-  *part = {CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(part), &descriptor, sizeof descriptor);
-  if (descriptor < 0) envelope.message.msg_controllen = 0;
-  return TEMP_FAILURE_RETRY(sendmsg(socket, &envelope.message, flags | MSG_NOSIGNAL)) == sizeof id;
+  return send_parcel(socket, {&id, sizeof id}, {descriptor}, flags);
 }
 
 std::optional<DepositNote> receive_note(int socket, int flags) {
   DepositId id;
-  Envelope envelope(id);
-  auto receive = [&] {
-    return TEMP_FAILURE_RETRY(recvmsg(socket, &envelope.message, flags | MSG_CMSG_CLOEXEC));
-  };
-  ssize_t bytes = receive();
+  Parcel parcel = receive_parcel(socket, {&id, sizeof id}, flags);
   // A peer that died with notes unread fails one call, though its own may still be waiting.
-  if (bytes < 0 && errno == ECONNRESET) bytes = receive();
-  if (bytes != sizeof id) return std::nullopt;
-  int descriptor = -1;
-  if (const cmsghdr* part = CMSG_FIRSTHDR(&envelope.message)) {
-    std::memcpy(&descriptor, CMSG_DATA(part), sizeof descriptor);
+  if (parcel.bytes < 0 && errno == ECONNRESET) {
+    parcel = receive_parcel(socket, {&id, sizeof id}, flags);
   }
-  return DepositNote{id, FileDescriptor(descriptor)};
+  if (parcel.bytes != sizeof id) return std::nullopt;
+  parcel.descriptors.resize(1);
+  return DepositNote{id, std::move(parcel.descriptors[0])};
 }
 
 Deposits::Item::~Item() {

@@ -7,7 +7,6 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -16,34 +15,15 @@
 #include <vector>
 
 #include "base/units.h"
+#include "serve/parcel.h"
 
 namespace atsfs {
 namespace {
 
-// An errand is one of these bytes, with the stranger's socket and the pipe for the report.
-constexpr char inspection = 'i', emptying = 'e';
-using Numbers = std::array<int, 2>;
+// An errand is one of these bytes, with the stranger's socket and the descriptor for the report.
+constexpr char inspection = 'i', acceptance = 'a', emptying = 'e';
 
-constexpr size_t most_descriptors = 16;  // more than any message may have
 constexpr int errand_queue_bytes = 4 * MiB;
-
-struct Envelope {
-  Envelope() = default;
-  Envelope(const Envelope&) = delete;
-
-  char bytes[4 * KiB]{};
-  iovec text{bytes, sizeof bytes};
-  alignas(cmsghdr) char control[CMSG_SPACE(most_descriptors * sizeof(int))]{};
-  msghdr message{
-      .msg_iov = &text, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-
-  std::vector<FileDescriptor> take_descriptors() {
-    const cmsghdr* part = CMSG_FIRSTHDR(&message);
-    if (!part || part->cmsg_type != SCM_RIGHTS) return {};
-    const int* numbers = reinterpret_cast<const int*>(CMSG_DATA(part));
-    return {numbers, numbers + (part->cmsg_len - CMSG_LEN(0)) / sizeof(int)};
-  }
-};
 
 bool has_no_queued_descriptors(int socket) {
   std::ifstream lines(fmt::format("/proc/self/fdinfo/{}", socket));
@@ -67,14 +47,11 @@ bool is_harmless(const FileDescriptor& descriptor) {
 }
 
 void inspect(FileDescriptor socket, const FileDescriptor& report) {
-  Envelope envelope;
-  std::vector<FileDescriptor> copies;
-  if (recvmsg(socket.number(), &envelope.message, MSG_PEEK | MSG_DONTWAIT) > 0) {
-    copies = envelope.take_descriptors();
-  }
-  const char verdict = !copies.empty() && !(envelope.message.msg_flags & MSG_CTRUNC) &&
-                       std::ranges::all_of(copies, is_harmless);
-  if (verdict) copies.clear();  // the others are closed after the report, since that may never end
+  char text[4 * KiB];
+  Parcel copies = receive_parcel(socket.number(), {text, sizeof text}, MSG_PEEK | MSG_DONTWAIT);
+  const char verdict = !copies.descriptors.empty() && !copies.lacks_descriptors &&
+                       std::ranges::all_of(copies.descriptors, is_harmless);
+  if (verdict) copies = {};  // the others are closed after the report, since that may never end
   std::ignore = write(report.number(), &verdict, 1);
 }
 
@@ -86,8 +63,18 @@ void empty(FileDescriptor socket) {
   while (recv(socket.number(), ignored, sizeof ignored, MSG_DONTWAIT) > 0) continue;
 }
 
+void escort(FileDescriptor listener, const FileDescriptor& report) {
+  FileDescriptor connection(accept(listener.number(), nullptr, nullptr));
+  listener = {};
+  char byte = 0;
+  const bool is_released = send_parcel(report.number(), {&byte, 1}, {connection.number()}) &&
+                           receive_parcel(report.number(), {&byte, 1}).bytes == 1;
+  if (connection && !is_released) empty(std::move(connection));
+}
+
 void run_errand(char kind, FileDescriptor socket, FileDescriptor report) {
   if (kind == inspection) inspect(std::move(socket), report);
+  if (kind == acceptance) escort(std::move(socket), report);
   if (kind == emptying) empty(std::move(socket));
 }
 
@@ -118,8 +105,12 @@ Porter& Porter::of_this_process() {
   return porter;
 }
 
-Result<Errand> Porter::inspect(int socket) { return send_on_errand(inspection, socket); }
-Result<Errand> Porter::empty(int socket) { return send_on_errand(emptying, socket); }
+Result<Errand> Porter::inspect(int socket) { return begin_errand(inspection, socket); }
+Result<Errand> Porter::empty(int socket) { return begin_errand(emptying, socket); }
+
+Status Porter::accept(int listener, int channel) {
+  return send_on_errand(acceptance, listener, channel);
+}
 
 Status Porter::start() {
   if (child_ != 0) waitpid(std::exchange(child_, 0), nullptr, WNOHANG);
@@ -150,23 +141,18 @@ Status Porter::start() {
   return ok();
 }
 
-Result<Errand> Porter::send_on_errand(char kind, int socket) {
+Status Porter::send_on_errand(char kind, int socket, int report) {
   pollfd hang_up{connection_.number(), 0};
   if (!connection_ || poll(&hang_up, 1, 0) > 0 || has_been_killed(child_)) TRY(start());
+  if (send_parcel(connection_.number(), {&kind, 1}, {socket, report}, MSG_DONTWAIT)) return ok();
+  return fail_with_errno(Code::io, "cannot ask the porter");
+}
 
+Result<Errand> Porter::begin_errand(char kind, int socket) {
   int ends[2];
   if (pipe2(ends, O_CLOEXEC) != 0) return fail_with_errno(Code::io, "cannot ask the porter");
   FileDescriptor ours(ends[0]), its(ends[1]);
-  const Numbers numbers{socket, its.number()};
-  Envelope envelope;
-  envelope.text = {&kind, 1};
-  envelope.message.msg_controllen = CMSG_SPACE(sizeof numbers);
-  cmsghdr* part = CMSG_FIRSTHDR(&envelope.message);
-  *part = {CMSG_LEN(sizeof numbers), SOL_SOCKET, SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(part), &numbers, sizeof numbers);
-  if (sendmsg(connection_.number(), &envelope.message, MSG_DONTWAIT | MSG_NOSIGNAL) != 1) {
-    return fail_with_errno(Code::io, "cannot ask the porter");
-  }
+  TRY(send_on_errand(kind, socket, its.number()));
   return Errand(std::move(ours));
 }
 
@@ -177,14 +163,15 @@ Status run_porter() {
   // as long as any thread is stuck.
   std::list<std::future<void>> errands;
   while (true) {
-    Envelope envelope;
-    if (TEMP_FAILURE_RETRY(recvmsg(STDIN_FILENO, &envelope.message, 0)) <= 0) return ok();
-    std::vector<FileDescriptor> given = envelope.take_descriptors();
-    if (given.size() != std::tuple_size_v<Numbers>) continue;  // out of descriptors: it has failed
+    char kind = 0;
+    Parcel parcel = receive_parcel(STDIN_FILENO, {&kind, 1});
+    if (parcel.bytes <= 0) return ok();
+    std::vector<FileDescriptor>& given = parcel.descriptors;
+    if (given.size() != 2) continue;  // out of descriptors: it has failed
     errands.remove_if(
         [](auto& errand) { return errand.wait_for(0s) == std::future_status::ready; });
-    errands.push_back(std::async(std::launch::async, run_errand, envelope.bytes[0],
-                                 std::move(given[0]), std::move(given[1])));
+    errands.push_back(
+        std::async(std::launch::async, run_errand, kind, std::move(given[0]), std::move(given[1])));
   }
 }
 

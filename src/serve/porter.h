@@ -41,13 +41,17 @@ class Porter {
   // Looks at the first descriptors that are queued in `socket`, and leaves them there. Eventfds,
   // memory files and connected Unix sockets in which nothing can be queued are harmless.
   Result<Errand> inspect(int socket);
+  // Answers on the socket `channel` with a parcel, which has a connection if anybody was calling.
+  // It holds that too until it is sent a byte, and empties it if `channel` is hung up instead.
+  Status accept(int listener, int channel);
   // Shuts down a connection or a listener, and drops all that is queued in it. From now on nobody's
   // close() of it can block.
   Result<Errand> empty(int socket);
 
  private:
   Status start();
-  Result<Errand> send_on_errand(char kind, int socket);
+  Status send_on_errand(char kind, int socket, int report);
+  Result<Errand> begin_errand(char kind, int socket);
 
   FileDescriptor connection_;
   pid_t child_ = 0;

@@ -5,6 +5,7 @@ A test shows that the daemon goes on while the trouble still lasts, and so needs
 
 import contextlib
 import fcntl
+import itertools
 import os
 import re
 import shutil
@@ -12,6 +13,7 @@ import socket
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from signal import SIGKILL
 
@@ -74,6 +76,19 @@ def threads_closing(host, waiting_in="sk_stream_wait_close|wait_woken"):
 def pause(host):
     host.pause()
     wait_until(lambda: ") T" in Path(f"/proc/{host.pid}/stat").read_text(), "it to stop")
+
+
+@contextlib.contextmanager
+def tampering(host, call, how):
+    """With the next such system call of the daemon's own thread."""
+    command = ["strace", "-qqo/dev/null", f"-p{host.pid}", f"--trace={call}", f"--inject={call}:{how}:when=1"]
+    with subprocess.Popen(command) as tracer:
+        try:
+            status = Path(f"/proc/{host.pid}/status")
+            wait_until(lambda: f"TracerPid:\t{tracer.pid}\n" in status.read_text(), "strace")
+            yield
+        finally:
+            tracer.kill()
 
 
 @contextlib.contextmanager
@@ -224,6 +239,62 @@ def test_nor_does_one_on_a_connection_that_waits_for_the_last_guest_to_end(make_
         host.kill_daemon().start()
 
 
+@pytest.mark.parametrize("without_guard", ["", "porter_accepts_callers"])
+def test_nor_does_one_on_a_connection_that_has_just_been_accepted(make_lab, without_guard):
+    lab = make_lab(hosts=0)
+    host = add_host(lab, without_guard)
+    hostile = export(lab, host.mount)
+    connect(export(lab, host.mount, "neighbour")).close()
+    processes = [host.pid, *wait_until(host.porters, "a porter")]
+    with hung_mount(lab.directory / "hung") as (path, hang):
+        pause(host)
+        with open(path, "r+b") as bomb:
+            on_a_connection_that_is_turned_away(None, hostile, bomb)
+        hang()
+        with tampering(host, "setsockopt", "signal=KILL"):  # the first thing that it does with one
+            host.resume()
+            blocked = wait_until(lambda: [pid for pid in processes if threads(pid, WRITEBACK_WAIT)],
+                                 "a close that blocks")
+        assert (host.pid in blocked) == bool(without_guard)
+        if not without_guard:
+            assert host.wait_for_exit() == -SIGKILL
+            host.start()
+            connect(hostile).close()
+
+
+def test_nor_does_one_in_a_listener_whose_name_has_been_removed(make_lab):
+    lab = make_lab(hosts=0)
+    host = add_host(lab)
+    hostile = export(lab, host.mount)
+    with hung_mount(lab.directory / "hung") as (path, hang):
+        (keeper,) = wait_until(host.keepers, "a keeper")
+        host.kill_daemon()
+        with open(path, "r+b") as bomb:
+            on_a_connection_that_is_turned_away(None, hostile, bomb)
+        hostile.unlink()
+        hang()
+        host.start()
+        wait_until(lambda: not is_running(keeper) or threads(keeper, WRITEBACK_WAIT), "its end")
+        assert not is_running(keeper), "it would keep the memory of every guest"
+        blocked = wait_until(lambda: threads_closing(host, WRITEBACK_WAIT), "a close that blocks")
+        assert set(blocked) == {"atsfs-porter"}
+        host.kill_daemon().start()
+        connect(hostile).close()
+
+
+def test_nothing_can_be_sent_to_the_daemon_when_it_asks_whether_a_socket_is_in_use(make_lab):
+    lab = make_lab(hosts=0)
+    host = add_host(lab)
+    (host.mount / "image").write_bytes(bytes(512))
+    path = str(lab.directory / "taken.sock")
+    with (socket.create_server(path, family=socket.AF_UNIX) as taken, ThreadPoolExecutor(1) as pool,
+          tampering(host, "connect", "delay_exit=1s")):
+        exporting = pool.submit(lab.atsfs, "export", host.mount / "image", "--socket", path, check=False)
+        with taken.accept()[0] as probe, pytest.raises(BrokenPipeError):
+            probe.send(b".")
+        assert "Address already in use" in exporting.result().stderr
+
+
 def test_a_porter_that_dies_is_replaced(make_lab):
     lab = make_lab(hosts=0)
     host = add_host(lab)
@@ -259,6 +330,28 @@ def test_what_waits_to_be_closed_is_bounded(make_lab, without_guard):
         for _ in range(100):  # each takes the daemon a turn of its loop, as a message does
             host.state()
         assert (descriptors() < before + 100) == (not without_guard)
+
+
+@pytest.mark.parametrize("without_guard", ["", "full_disposal_takes_no_more"])
+def test_so_are_the_closes_that_block_in_the_porter(make_lab, without_guard):
+    lab = make_lab(hosts=0)
+    host = add_host(lab, without_guard)
+    path, most = export(lab, host.mount), 64
+
+    def is_stuck(count):
+        """Each question takes the daemon a turn of its loop."""
+        turns = itertools.count() if without_guard or count == 1 else range(100)
+        return any(host.state() and len(threads_closing(host)) == count for _ in turns)
+
+    with contextlib.ExitStack() as stack:
+        for count in range(1, most + 2):
+            pause(host)
+            with stack.enter_context(lingering_socket()) as bomb:
+                on_a_connection_that_is_turned_away(None, path, bomb)
+            host.resume()
+            if not is_stuck(count):
+                break
+        assert (len(threads_closing(host)) <= most) == (not without_guard)
 
 
 @pytest.mark.parametrize("without_guard", ["", "strangers_things_go_on_a_thread"])

@@ -91,22 +91,29 @@ Task<> Export::accept_guests() {
       continue;
     }
     if (is_awaiting_guest() && !returning) visit_.spawn(disk_.disconnect());
-    // Or a crash meanwhile would make the last close, of whatever it has been sent.
-    const DepositId newcomer{owner_, KeptSession::newcomer};
-    deposits_.put(newcomer, FileDescriptor(socket.duplicate().value_or(Descriptor()).release()),
-                  socket.disposal());
-    co_await visit_.wait_until_fewer_than(1);
-    deposits_.withdraw(newcomer);
-    if (stopping_) co_return hang_up(std::move(socket));
-    if (auto kept = KeptSession::begin(deposits_, owner_, socket)) {
-      visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
-    } else {
-      spdlog::error("{}: turned process {} away: {}", disk_.name(), guest.id, kept.error().message);
-      hang_up(std::move(socket));
-      co_await loop_.sleep(pause_after_turning_away);
-    }
-    co_await deposits_.catch_up();
+    co_await admit(std::move(socket), guest);
   }
+}
+
+Task<> Export::admit(Descriptor socket, Process guest) {
+  // The porter or the keeper has a copy at every moment. Otherwise a crash would make the last
+  // close, of whatever the socket has been sent.
+  const DepositId newcomer{owner_, KeptSession::newcomer};
+  deposits_.put(newcomer, FileDescriptor(socket.duplicate().value_or(Descriptor()).release()),
+                socket.disposal());
+  co_await deposits_.catch_up();
+  listener_.release_escort();
+  co_await visit_.wait_until_fewer_than(1);
+  if (stopping_) {
+    hang_up(std::move(socket));
+    co_return deposits_.withdraw(newcomer);
+  }
+  auto kept = KeptSession::begin(deposits_, owner_, socket);
+  if (!kept) hang_up(std::move(socket));
+  deposits_.withdraw(newcomer);
+  if (kept) co_return visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
+  spdlog::error("{}: turned process {} away: {}", disk_.name(), guest.id, kept.error().message);
+  co_await loop_.sleep(pause_after_turning_away);
 }
 
 Task<> Export::serve(Descriptor socket, std::unique_ptr<KeptSession> kept, Process guest) {

@@ -24,6 +24,7 @@ class Export {
   Status listen();
   void inherit_session();
   Task<> accept_guests();
+  Task<> admit(Descriptor socket, Process guest);
   Task<> serve(Descriptor socket, std::unique_ptr<KeptSession> kept, Process guest);
   Task<> watch();
   void pin_mount_for_guest();

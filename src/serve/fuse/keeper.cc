@@ -11,12 +11,12 @@
 #include <sys/un.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <csignal>
 #include <cstring>
 #include <span>
 
 #include "serve/mount_table.h"
+#include "serve/parcel.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -27,7 +27,6 @@ using Clock = std::chrono::steady_clock;
 // A keeper and a daemon may be of different versions, so what they say to each other never changes:
 // a keeper greets with one byte and its keepsakes, and any byte that it is sent dismisses it. If
 // its own byte is not 0, a note follows for each deposit, and then one with no descriptor.
-using Numbers = std::array<int, 3>;
 constexpr int patience_for_a_join = 6;
 constexpr int longest_answer_ms = 5000, tick_ms = 100;
 constexpr Duration gap_between_restarts = 500ms;
@@ -35,17 +34,6 @@ constexpr Duration gap_between_restarts = 500ms;
 // The descriptors that a keeper starts with, after the standard three. The ledger lists the ids of
 // the deposits.
 enum Given { device = 3, table, listener, own_daemon, last_keeper, channel, ledger, first_deposit };
-
-struct Greeting {
-  Greeting() = default;
-  Greeting(const Greeting&) = delete;
-
-  char byte = 0;
-  iovec text{&byte, 1};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(Numbers))]{};
-  msghdr message{
-      .msg_iov = &text, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-};
 
 FileDescriptor new_socket() {
   return FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -156,14 +144,9 @@ Deposited read_ledger() {
 // Nothing if the caller is a stranger, or has gone.
 FileDescriptor greet_caller(const Deposited& held) {
   FileDescriptor caller(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
-  const Numbers numbers{device, table, listener};
-  Greeting greeting;
-  greeting.byte = 1;
-  cmsghdr* part = CMSG_FIRSTHDR(&greeting.message);
-  *part = {CMSG_LEN(sizeof numbers), SOL_SOCKET, SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(part), &numbers, sizeof numbers);
+  char byte = 1;
   const bool is_greeted = caller && peer_of(caller).uid == geteuid() &&
-                          sendmsg(caller.number(), &greeting.message, MSG_NOSIGNAL) == 1;
+                          send_parcel(caller.number(), {&byte, 1}, {device, table, listener});
   if (!is_greeted) return {};
   limit_waiting(caller, SO_SNDTIMEO);
   for (const auto& [id, descriptor] : held) {
@@ -216,19 +199,16 @@ Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>
 
 std::optional<Keeper> Keeper::find(const fs::path& socket, Keepsakes& keepsakes) {
   FileDescriptor connection = new_socket();
-  Greeting greeting;
   if (call_with_address(connect, connection, socket) != 0 ||
-      !becomes_readable(connection.number()) ||
-      recvmsg(connection.number(), &greeting.message, MSG_CMSG_CLOEXEC) != 1) {
+      !becomes_readable(connection.number())) {
     return std::nullopt;
   }
-  const cmsghdr* part = CMSG_FIRSTHDR(&greeting.message);
-  Numbers numbers;
-  if (!part || part->cmsg_len != CMSG_LEN(sizeof numbers)) return std::nullopt;
-  std::memcpy(&numbers, CMSG_DATA(part), sizeof numbers);
-  keepsakes = {FileDescriptor(numbers[0]), FileDescriptor(numbers[1]), FileDescriptor(numbers[2])};
+  char byte = 0;
+  std::vector<FileDescriptor> given = receive_parcel(connection.number(), {&byte, 1}).descriptors;
+  if (given.size() != 3) return std::nullopt;
+  keepsakes = {std::move(given[0]), std::move(given[1]), std::move(given[2])};
   limit_waiting(connection, SO_RCVTIMEO);
-  while (greeting.byte != 0) {
+  while (byte != 0) {
     std::optional<DepositNote> note = receive_note(connection.number());
     if (!note || !note->descriptor) break;
     keepsakes.deposited[note->id] = std::move(note->descriptor);

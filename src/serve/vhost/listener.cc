@@ -1,16 +1,22 @@
 #include "serve/vhost/listener.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
+
+#include "base/hooks.h"
+#include "serve/parcel.h"
 
 namespace atsfs::vhost {
 namespace {
 
 constexpr int backlog = 8;
 constexpr Duration pause_after_failure = 100ms;  // such as being short of descriptors
+constexpr Duration porter_interval = 200us;
+constexpr int max_looks_at_porter = 25'000;  // one that was killed may never hang up
 
 Descriptor make_socket() {
   return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
@@ -20,6 +26,7 @@ bool is_abandoned(const sockaddr_un& address) {
   struct stat status;
   if (lstat(address.sun_path, &status) != 0 || !S_ISSOCK(status.st_mode)) return false;
   Descriptor probe = make_socket();
+  shutdown(probe.number(), SHUT_RD);  // or a stranger who listens there could send us descriptors
   return connect(probe.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) !=
              0 &&
          errno == ECONNREFUSED;
@@ -53,7 +60,11 @@ Status Listener::listen(const std::filesystem::path& path, std::optional<SocketO
 
 bool Listener::inherit(const std::filesystem::path& path, Descriptor socket) {
   std::error_code ignored;
-  if (!socket.is_open_to_peer() || !is_socket(path, ignored)) return false;
+  if (!socket) return false;
+  if (!socket.is_open_to_peer() || !is_socket(path, ignored)) {
+    hang_up(std::move(socket));
+    return false;
+  }
   if (!adopt(socket_, std::move(socket))) return false;
   path_ = path;
   return true;
@@ -65,12 +76,11 @@ Descriptor Listener::copy_of_socket() {
 
 Task<Descriptor> Listener::accept() {
   while (socket_.is_open()) {
+    release_escort();
     std::error_code cancelled = co_await readable(socket_);
     if (cancelled || !socket_.is_open()) break;
-    Descriptor connection(disposal_->is_full()
-                              ? -1
-                              : accept4(socket_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC),
-                          disposal_);
+    Descriptor connection;
+    if (!disposal_->is_full()) connection = co_await take_caller();
     // Otherwise recvmsg() would skip urgent data, and close the descriptors that came with it.
     const int on = 1;
     if (connection &&
@@ -80,6 +90,35 @@ Task<Descriptor> Listener::accept() {
     co_await loop_.sleep(pause_after_failure);
   }
   co_return Descriptor();
+}
+
+// Through the porter, or a daemon that died before its keeper had a copy would make the last close.
+Task<Descriptor> Listener::take_caller() {
+  Porter* const porter = guard("porter_accepts_callers") ? disposal_->porter() : nullptr;
+  const int listener = socket_.native_handle();
+  if (!porter) co_return Descriptor(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC), disposal_);
+
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) co_return Descriptor();
+  Descriptor channel(ends[0], disposal_);
+  const Status asked = porter->accept(listener, Descriptor(ends[1], disposal_).number());
+  if (!asked) spdlog::error("{} takes no calls: {}", path_.native(), asked.error().message);
+  for (int look = 0; asked && socket_.is_open() && look < max_looks_at_porter; ++look) {
+    char byte = 0;
+    Parcel answer = receive_parcel(channel.number(), {&byte, 1}, MSG_DONTWAIT);
+    if (answer.bytes < 0 && errno == EAGAIN) {
+      co_await loop_.sleep(porter_interval);
+      continue;
+    }
+    if (answer.descriptors.empty()) break;
+    escort_ = std::move(channel);
+    co_return Descriptor(answer.descriptors[0].release(), disposal_);
+  }
+  co_return Descriptor();
+}
+
+void Listener::release_escort() {
+  if (escort_) send(std::exchange(escort_, {}).number(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 void Listener::close() {

@@ -28,15 +28,20 @@ class Listener {
   bool inherit(const std::filesystem::path& path, Descriptor socket);
   Descriptor copy_of_socket();
   const std::shared_ptr<Disposal>& disposal() const { return disposal_; }
-  // Invalid once the listener has been closed.
+  // Invalid once the listener has been closed. The porter holds the connection too, until the next
+  // call of either of these. By then it must have been hung up, or its deposit sent.
   Task<Descriptor> accept();
+  void release_escort();
   void close();
 
  private:
+  Task<Descriptor> take_caller();
+
   EventLoop& loop_;
   asio::posix::stream_descriptor socket_;
   std::filesystem::path path_;
   std::shared_ptr<Disposal> disposal_;  // for all that its callers bring
+  Descriptor escort_;  // the channel of the porter's errand that holds the latest connection
 };
 
 }  // namespace atsfs::vhost
