@@ -81,8 +81,15 @@ or an empty resend, passed for proof. The simulation showed a guest going on wit
 | read back with FUA | it trusts the array at the very point where it has just failed |
 | **the device notes, beside the saved writes, what would still make up for it** | chosen: one word, `Redress`, stored before anybody hears of the failure |
 
-A flush that failed for a *peer* is not known here. If the array drops this host's writes then, it has to tell every host
-([the fault model](../docs/guarantees.md)), and a host that is away finds them missing only if reads no longer show them.
+A flush that failed for a *peer* is not known here. So the comparison begins with a flush of its own, and once that has succeeded,
+whatever a read shows is on the medium. A write that the array dropped is then found missing (`a_flush_that_failed_for_a_peer_hides_no_loss`).
+That leaves an array which calls the later flush good, and goes on showing data that it will never write out. It lies about a flush,
+which is [outside the fault model](../docs/array-freedoms.md), and it deceives the hosts that never went away just as well. Nothing cheap helps:
+
+| option | why not |
+|---|---|
+| the peer notes its failed flush on the LUN | it fences itself at that reply, and may never come back |
+| write the compared data over itself, by compare-and-write | a command for each sector, with no lease, and no array is tested for doing that atomically against a new owner's plain write |
 
 ## The libvirt hook
 

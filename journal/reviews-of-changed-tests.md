@@ -66,5 +66,25 @@ These were a reviewer's own, so a third person read them.
    every stalled host. Mended since, at that price ([two-deadlines.md](two-deadlines.md)).
 3. **An export's owner can keep a killed daemon from ending.** It passes a descriptor of a FUSE file whose server does
    not answer. Closing that waits beyond the reach of `SIGKILL`. The daemon serves on, but at its next restart that thread
-   keeps the host's lock, so no successor can start. Shown with a paused mount as the server. Not mended: a stranger's
-   descriptors must be received by another process, or by a thread with a table of its own.
+   keeps the host's lock, so no successor can start. Shown with a paused mount as the server. Mended since, by
+   [the porter](local-trouble.md).
+
+## With the porter, kept exports and receipts
+
+A fresh reader again, for the changes from 6fe1109 to a18d652.
+
+| Test | Verdict |
+|---|---|
+| `test_what_waits_to_be_closed_is_bounded` | **Weaker.** Its limits are the same, but a close that blocks now piles up in the porter, where it did not look. `test_so_are_the_closes_that_block_in_the_porter` does. |
+| The rest of `test_local_trouble.py` | As strict: exactly one thread may block, of the daemon and its porter together. The full pipe is stricter. |
+| `restart_campaign.py` and its short form | Stricter. Exports get 20 kills for 4, of either daemon and at any moment. QEMU no longer reconnects in it, which `test_export_restart.py` still covers. |
+| The switchover during a planned restart | Replaced, and as strict. It had finished with no daemon, and now waits for the next, after either signal and with a request held. The old demand stands for an orderly stop, in `test_late_targets.py`. Only a sleep lets the new test reach the switchover, but `test_daemons_die_at_every_message_of_a_migration` cannot miss it. |
+| The guest that is resumed while it reconnects | As strict. Its keeper is killed too, or there would be no reconnection to race with. |
+| `test_systemd.py`, `test_package.py` | Stricter: each has one more restart under an open file. Systemd has only lost its console. |
+| `errands/exports.py` | Stricter: a kill that spares the keeper no longer excuses a failed switchover. |
+| The history's deadline rules | Stricter. Runs with errands were not judged at all, and no need excuses a takeover before the grace. The new needs are those of requests that the rule never saw. |
+| `contents.py`, `progress.py`, `errands/checks.py` | Stricter, or the same verdicts in another order. The one new excuse, in the roll of leases, is for guests that wait for a resume, and no run had any before. |
+| `test_history_runs.py` | The same seeds and limits, with resumes and kills added. |
+| `referee.cc` | The same: `recalled` used to be a `not_ready`, and has its rule. |
+| `fence_watcher.cc` | Looser for a reason: a life that holds two slots may keep one alive after it was deposed from the other. A slot's new life must now have recovered the old, which is new. |
+| Inherited requests (`test_restart.py`), the scenarios of adoption, deadlines and resumes | No line of `test_restart.py` was removed. The scenarios keep their steps and bounds, and adoption is also killed at every step with no slot free. |

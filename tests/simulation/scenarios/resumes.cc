@@ -346,6 +346,27 @@ SCENARIO(no_comparison_makes_up_for_a_flush_that_failed_in_the_next_life) {
   story.end();
 }
 
+// The host is away, and never hears of that flush. Its own, before it compares, is what counts.
+SCENARIO(a_flush_that_failed_for_a_peer_hides_no_loss) {
+  for (const bool is_dropped : {false, true}) {
+    Story story(seed);
+    Guest& guest = story.start_guest("image");
+    const Sector data = write_a_sector(story, guest, 4 * KiB);
+    story.faults.crash(story.life(0));
+    story.faults.fail_commands({medium_error, {"h1", {}, {Operation::flush}}});
+    story.wait_until([&] { return story.life(1).is_over(); }, "the peer's flush fails");
+    story.life(0).fate.saw_power_cut = is_dropped;
+    if (is_dropped) story.cluster.array().poke(data, SectorBytes{});
+    story.rejoin();
+    if (is_dropped) {
+      story.require_refused(guest, "lost writes");
+    } else {
+      story.require_resumed(guest);
+    }
+    story.end();
+  }
+}
+
 SCENARIO(writes_that_are_sent_again_make_up_for_a_failed_flush) {
   Story story(seed);
   Guest& guest = guest_whose_sync_failed(story);
