@@ -3,7 +3,8 @@
 import time
 
 import pytest
-from machines import BOTH_PATHS, IO_ERROR, Disk
+from machines import BOTH_PATHS, IO_ERROR, VHOST, Disk
+from test_resume import resume, wait_until_stopped
 
 SILENCE_SECONDS = 90
 WRITE = "dd if=/bin/busybox of=/dev/vda bs=64k count=1 seek={}0 oflag=direct conv=fsync"
@@ -41,6 +42,55 @@ def test_guests_outlive_90_seconds_of_silence_with_default_settings(make_fleet):
     assert lab.json("events")["events"] == []
     assert [host.state()["rejoins"] for host in lab.hosts] == [0] * len(lab.hosts)
     for guest in guests:
+        guest.kill()
+    lab.check()
+
+
+def test_neighbours_resume_after_90_seconds_in_which_a_guest_was_started_elsewhere(make_fleet):
+    """With default settings, so it is that start which has each silent host taken over."""
+    fleet = make_fleet(hosts=3)
+    lab = fleet.lab
+    *silent, healthy = lab.hosts
+
+    def start(host, disk, role):
+        image = fleet.create_image(disk, f"{host.name}-{disk}-{role}").name
+        return fleet.wake(host, disk, image, export_options=["--hold"]).start_load()
+
+    disks = (Disk("drive", stops=True), VHOST)
+    moved, staying = ([start(host, disk, role) for host in silent for disk in disks]
+                      for role in ("moved", "stays"))
+    for host, fault in zip(silent, ("stall", "cut-off")):
+        lab.san.fault(fault, host=host.name)
+    ends = time.monotonic() + SILENCE_SECONDS
+    time.sleep(20)
+    assert lab.json("events")["events"] == []
+    successors = [fleet.wake(healthy, old.disk, old.image) for old in moved]
+    for old, new in zip(moved, successors):
+        new.verify(old.synced())
+        new.run("blkdiscard /dev/vda")
+    time.sleep(max(0, ends - time.monotonic()))
+    for new in successors:
+        new.start_load()
+    lab.san.clear()
+
+    for host in silent:
+        host.wait_for_rejoin()
+    for guest in moved + staying:
+        wait_until_stopped(guest)
+    verdicts = {pid: guest for host in silent for pid, guest in resume(lab, host.mount)[1].items()}
+    for guest in staying:
+        assert verdicts[guest.process.pid]["state"] == "resumed", verdicts
+    for guest in moved:
+        assert verdicts[guest.process.pid]["state"] == "refused", verdicts
+        assert f"{healthy.name} has held" in verdicts[guest.process.pid]["problem"]
+    for guest in moved + staying:
+        guest.qmp("cont")
+    for guest in moved:
+        guest.wait_for(IO_ERROR) if guest.disk == VHOST else wait_until_stopped(guest)
+    for guest in staying + successors:
+        guest.wait_for_progress().finish_load()
+        assert not guest.said(IO_ERROR)
+    for guest in moved + staying + successors:
         guest.kill()
     lab.check()
 
