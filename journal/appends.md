@@ -19,7 +19,7 @@ cut off what a peer had written and closed. The request is the same as that of `
 A change goes where the kernel says, **unless that is a size which the kernel may have and the file has
 not**. Only then does it matter which system call it was, and `/proc/TID/syscall` tells us while the caller
 waits. For AIO we read the batch in the caller's memory, since `io_submit` waits for a write that extends the file. It cannot tell
-for io_uring. There a write that may be either is refused until `fstat` has corrected the kernel.
+for io_uring. There a write that may be either is refused.
 
 So a host that is alone with a file always obeys the kernel, and the pieces of its appends run in parallel.
 
@@ -56,11 +56,29 @@ the rule taken out. Reads, whose code was the same in both, took 8.7 against 8.1
   on kernels that have the flag. The price is `EBUSY` for an io_uring append in the half second after a peer's growth, or after a shrink.
 - A 32-bit caller was unknown. Its call numbers are unambiguous, because the 64-bit calls of those numbers neither write nor truncate.
 
-## What can still go wrong
+## An answer to `stat` proves nothing
 
-It needs io_uring, and another host to have changed the size while the file was open here. `RWF_APPEND` is taken for a plain
-write if the kernel placed it just before it took our answer to a `stat`. We then see an answer, and after it a write at the old size.
-A migrated guest that overwrites the cluster at its image's old size shows us the same two requests, so a refusal of one would be an I/O error for the other.
+We used to take a hidden write for a plain one once a `stat` had been told the true size. But the kernel may drop that answer, and may
+have placed an append just before it. A test holds such an append in a page fault for as long as it likes, and it overwrote a peer's data every time.
+A plain write after `fstat` shows us the same two requests, so one of the two has to be refused or misplaced.
+
+| Option | Against it |
+|---|---|
+| Believe the answer after some time | A page fault has no bound. |
+| Refuse at every size that the file once had | For good, and a guest would get an I/O error. |
+| Take the inode's lock ourselves, as a barrier | The daemon would have to open its own files, and `lseek` sends its `stat` under that lock. |
+| **Refuse, and drop the size on proof** | A program that calls `fstat` and writes at the old size by io_uring is refused once. |
+
+The proofs are these. A notice raises the kernel's size before it returns, and makes the kernel drop older answers.
+
+- **A write at that very size.** We send a notice before we answer it. If the kernel had that size, the write extended the file and
+  holds the inode's lock until our answer, so the next append is placed after the notice. If it had not, no append is placed there.
+- **The only open of the file**, also after a notice. No write can be under way.
+- **A truncate**, which holds the lock and whose outcome the kernel always takes. No notice lowers a size, so this is the proof after a
+  shrink. The kernel sends one by itself after a refused asynchronous write past its end.
+
+A host that is alone with a file is never refused, since whichever size its kernel has is right. Nor is a holder of QEMU's lock: QEMU never
+appends, and a migrated guest does overwrite the cluster at its image's old size.
 
 ## Durability
 

@@ -236,3 +236,6 @@
 | A daemon that died between accepting an export's connection and depositing it made the last close, and a hung mount's file in it kept the daemon from exiting (P12) | known, then shown with strace | [The porter accepts](local-trouble.md), and holds the connection until it is deposited |
 | An inherited listener whose name had been removed was closed without being emptied. A hung mount's file in it kept the old keeper, and with it every guest's memory (P12) | review | It is hung up like any other |
 | Whoever listened at the path of a new export could send descriptors to the daemon's probe, which its own thread closed (P12) | review | The probe cannot receive |
+| Two hosts that raced to create an extended attribute with one value, or to remove one, both succeeded | reading | Only a receipt shows who won. Without one the answer is `EIO` |
+| An append by io_uring that raced with a `stat` overwrote what a peer had appended | a review, then a test that holds the append in a page fault | An old size is dropped only on proof (appends.md) |
+| A holder of QEMU's lock got `EBUSY` for a write by io_uring at an old size, unless it had called `fstat` | the tests for the last | That lock says that it does not append |

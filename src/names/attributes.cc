@@ -8,18 +8,21 @@ namespace {
 
 Error no_such_xattr() { return {Code::no_attribute, "no such attribute"}; }
 
-// `retrying` means that an earlier attempt may have won.
-Result<Decision> edit_xattrs(std::vector<Xattr>& xattrs, const std::string& name,
-                             const std::optional<std::string>& value, XattrMode mode,
-                             bool retrying) {
+Error outcome_is_unknown() {
+  return {Code::io,
+          "other hosts changed this file's attributes at the same moment, and left no record of "
+          "who came first; look whether the change was made"};
+}
+
+Status edit_xattrs(std::vector<Xattr>& xattrs, const std::string& name,
+                   const std::optional<std::string>& value, XattrMode mode) {
   auto found = std::ranges::find(xattrs, name, &Xattr::name);
   const bool exists = found != xattrs.end();
-  if (retrying && (value ? exists && found->value == *value : !exists)) return Decision::leave;
   if (!exists && (!value || mode == XattrMode::replace)) return fail(no_such_xattr());
   if (exists && mode == XattrMode::create) return fail(Code::exists, "the attribute exists");
   if (exists) xattrs.erase(found);
   if (value) xattrs.push_back({name, *value});
-  return Decision::write;
+  return ok();
 }
 
 }  // namespace
@@ -173,18 +176,23 @@ Task<Status> FileAttributes::set_xattr(FileId file, std::string name,
   CO_TRY(co_await read_file(session_, file));
   const Sector address = xattr_address(context_.geometry(), file.index, name);
   Claim<XattrRecord> claim(session_, address);
-  bool retrying = false;
+  const bool has_condition = !value || mode != XattrMode::any;
+  std::optional<Receipt> attempt;
   Status status = co_await claim.load_and_update([&](XattrRecord& next) -> Result<Decision> {
     if (next.generation > file.generation) return fail(file_is_gone());
+    // Only a receipt shows who won. The value does not: a rival may have asked for the same.
+    const std::optional<bool> has_won = attempt ? claim.has_been(*attempt) : false;
+    if (has_won == true) return Decision::leave;
+    if (!has_won && has_condition) return fail(outcome_is_unknown());
     if (next.generation < file.generation) next = {file.generation};
-    ASSIGN(Decision decision,
-           edit_xattrs(next.xattrs, name, value, mode, std::exchange(retrying, true)));
+    TRY(edit_xattrs(next.xattrs, name, value, mode));
     if (!fits_in_sector(next)) {
       return fail(Code::no_space,
                   "no room for this attribute; a name and value can take 450 bytes");
     }
-    note_attempt(note, {file, address.value, claim.receipt_of(next)});
-    return decision;
+    attempt = claim.receipt_of(next);
+    note_attempt(note, {file, address.value, *attempt});
+    return Decision::write;
   });
   if (status) note_win(note);
   co_return status;

@@ -2,15 +2,20 @@
 // have no Python, and it never asks for the file's size, which would refresh the kernel's.
 //
 //   file-call FD read (sendfile|splice|mmap|aio|uring) OFFSET LENGTH [direct] [readahead]
-//   file-call FD write (sync|aio|uring|i386) OFFSET TEXT [append|noappend] [numbered] [unmapped]
+//   file-call FD write (sync|aio|uring|i386) OFFSET TEXT [append|noappend] [numbered]
+//                                                        [unmapped|late]
 //   file-call FD (truncate|stat|flock) sync SIZE -
 //
 // It prints what it read, or the call's result, or the name of its error. With `numbered`, TEXT is
 // a count of MiB, each filled with its number. With `unmapped`, the buffer's address is bad.
+// With `late`, it prints "placed" when the kernel reaches for the buffer, which it withholds until
+// its own input has ended.
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
+#include <linux/userfaultfd.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
@@ -23,6 +28,7 @@
 #include <cstring>
 #include <set>
 #include <string>
+#include <thread>
 
 namespace {
 
@@ -113,6 +119,27 @@ long by_i386([[maybe_unused]] Transfer transfer) {
   return int(result);
 }
 
+// A copy of `page`, whose first reader has to wait.
+void* withhold(const void* page) {
+  const size_t size = getpagesize();
+  void* copy = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const int faults = int(syscall(SYS_userfaultfd, 0));
+  uffdio_api api{.api = UFFD_API};
+  uffdio_register range{.range = {uintptr_t(copy), size}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+  require(ioctl(faults, UFFDIO_API, &api) == 0 && ioctl(faults, UFFDIO_REGISTER, &range) == 0,
+          "userfaultfd");
+  std::thread([=] {
+    uffd_msg fault;
+    require(read(faults, &fault, sizeof fault) > 0, "the wait for a fault");
+    std::puts("placed");
+    std::fflush(stdout);
+    while (std::getchar() != EOF) continue;
+    uffdio_copy supply{.dst = uintptr_t(copy), .src = uintptr_t(page), .len = size};
+    require(ioctl(faults, UFFDIO_COPY, &supply) == 0, "UFFDIO_COPY");
+  }).detach();
+  return copy;
+}
+
 long run(const std::string& route, Transfer transfer) {
   if (route == "aio") return by_aio(transfer);
   if (route == "uring") return by_uring(transfer);
@@ -146,6 +173,7 @@ int main(int count, char** words) {
   } else if (transfer.writes && access != PROT_NONE) {
     text.copy(bytes, length);
   }
+  if (options.contains("late")) transfer.memory.iov_base = withhold(bytes);
 
   // Older kernels serve a call asynchronously only with O_DIRECT.
   const std::string route = words[3];

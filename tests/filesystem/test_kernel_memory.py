@@ -2,6 +2,7 @@
 the file. Each test runs under this machine's kernel and under Debian 12's."""
 
 import contextlib
+import fcntl
 import itertools
 import os
 import select
@@ -15,7 +16,7 @@ from pathlib import Path
 import pytest
 from kernels import OldestKernel, ThisKernel
 
-from mounted import MiB, opened, run, succeeds
+from mounted import MiB, opened, run, set_lock, succeeds
 from processes import ROOT, program, wait_until
 
 READER_LAG = 2
@@ -188,6 +189,53 @@ def test_a_write_by_io_uring_that_may_be_an_append_is_refused(kernel, file, rout
     assert "call fstat() and try again" in kernel.log()
 
 
+def append_beside_a_stat(kernel, file, change):
+    """The kernel places the append, and cannot send it until it has fetched the data."""
+    with opened(kernel.directory / file.name) as descriptor:
+        words = [descriptor, "write", "uring", 0, "CC", "append", "late"]
+        with subprocess.Popen([program("file-call"), *map(str, words)], pass_fds=[descriptor],
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as writer:
+            assert writer.stdout.readline() == "placed\n"
+            change(file)
+            assert os.fstat(descriptor).st_size != 8
+            return writer.communicate()[0].strip(), file.read_bytes()
+
+
+@pytest.mark.parametrize("change, left", [(grow, b"AAAAAAAABBBBBBBB"), (shrink, b"AAAA")])
+def test_a_stat_does_not_disguise_an_append_by_io_uring(lab, file, change, left):
+    assert append_beside_a_stat(ThisKernel(lab.hosts[0]), file, change) == ("EBUSY", left)
+
+
+@pytest.mark.parametrize("change, result", [(grow, b"CCBBBBBB"), (shrink, b"CC")])
+def test_io_uring_is_refused_only_once_at_an_old_size(kernel, file, change, result):
+    with kernel.open(file.name, "<>") as call:
+        change(file)
+        call("stat", "sync", 0, "-")
+        assert [call("write", "uring", 8, "CC") for _ in range(2)] == ["EBUSY", "2"]
+    assert file.read_bytes()[8:] == result
+
+
+def test_io_uring_may_write_where_a_file_ended_before_it_was_opened(kernel, file):
+    with kernel.open(file.name, "<"):
+        pass
+    grow(file)
+    with kernel.open(file.name, "<>") as call:
+        assert call("write", "uring", 8, "CC") == "2"
+    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+
+
+@pytest.mark.parametrize("asks", [False, True], ids=["unaware", "after_stat"])
+@pytest.mark.parametrize("change, result", [(grow, b"CCBBBBBB"), (shrink, b"CC")])
+def test_a_guest_is_never_refused_at_an_old_size(lab, file, change, result, asks):
+    with opened(lab.hosts[0].mount / file.name) as descriptor:
+        change(file)
+        set_lock(descriptor, fcntl.F_RDLCK, 101)
+        if asks:
+            os.fstat(descriptor)
+        call = run(program("file-call"), descriptor, "write", "uring", 8, "CC", pass_fds=[descriptor])
+    assert (call.stdout, file.read_bytes()[8:]) == ("2\n", result)
+
+
 @pytest.mark.parametrize("route", ["sync", "aio", "uring"])
 @pytest.mark.parametrize("peer_writes", [False, True], ids=["alone", "after_a_peer"])
 def test_rwf_noappend_does_not_append(kernel, file, route, peer_writes):
@@ -309,6 +357,9 @@ def test_a_daemon_that_may_not_see_its_caller_refuses_what_is_in_doubt(make_lab,
             shrink(file)
             assert (call(*change), file.read_bytes()) == ("EBUSY", b"AAAA")
             call("stat", "sync", 0, "-")
+            if change == ("write", "sync", 8, "CC"):  # it may be an append that raced with the stat
+                assert (call(*change), file.read_bytes()) == ("EBUSY", b"AAAA")
+                assert call("truncate", "sync", 4, "-") == "0"
             assert call(*change) in ("0", "2")
         assert file.read_bytes() == result
 
@@ -469,6 +520,11 @@ def test_without_its_guard_a_stat_lets_the_kernel_cut_off_a_peers_data(without_g
         return fail_a_write_beside_a_stat(kernel, file, "aio") == b"AAAAAAAA"
 
     wait_until(is_cut_off, "the race")
+
+
+def test_without_its_guard_a_stat_disguises_an_append(without_guard):
+    kernel, file = without_guard("stat_does_not_vouch_for_a_write")
+    assert append_beside_a_stat(kernel, file, grow) == ("2", b"AAAAAAAACCBBBBBB")
 
 
 def test_without_its_guard_an_append_overtakes_itself(without_guard):

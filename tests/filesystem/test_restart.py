@@ -245,6 +245,28 @@ def test_with_no_room_for_receipts_a_change_in_doubt_fails(new_lab, start_progra
     assert caller.answer() == "EIO" and xattr_of(peer.mount / "old") == bytes(444)
 
 
+# A change that only one of two hosts can make, the state before it, and the loser's error.
+RACES = {
+    "create": ("os.setxattr('old', 'user.a', b'x', os.XATTR_CREATE)", "pass", "EEXIST"),
+    "remove": ("os.removexattr('old', 'user.a')", "os.setxattr('old', 'user.a', b'x')", "ENODATA"),
+}
+
+
+@pytest.mark.parametrize("race", RACES)
+@pytest.mark.parametrize("receipts_run_out", [False, True])
+def test_only_one_host_wins_a_race_for_an_attribute(new_lab, start_program, race, receipts_run_out):
+    lab = new_lab(hosts=2)
+    step, before, error = RACES[race]
+    loser, winner = map(start_program, lab.hosts)
+    loser.do(f"os.mknod('old'); {before}")
+    stall = hold_the_commit(lab, loser, step, "fabric", "xattrs")
+    winner.do(step)
+    if receipts_run_out:
+        winner.do(f"os.setxattr('old', 'user.a', bytes(444)); os.removexattr('old', 'user.a'); {before}; {step}")
+    lab.san.clear(stall)
+    assert loser.answer() == ("EIO" if receipts_run_out else error)
+
+
 def describe(directory):
     return {path.name: (path.stat().st_mode, path.stat().st_size, os.listxattr(path))
             for path in directory.iterdir()}

@@ -37,6 +37,9 @@ Task<Status> open(Request request, fuse_ino_t inode, fuse_file_info info) {
     }
     request.filesystem.sizes.of(inode).note_truncate(0);
   }
+  if ((info.flags & O_ACCMODE) != O_RDONLY) {
+    co_await request.filesystem.size_refresher.retire_sizes_before(*opening);
+  }
   co_return co_await request.reply_opened(*opening);
 }
 

@@ -5,6 +5,9 @@
 // We cannot know that size for sure, because the kernel drops or delays an answer that races with
 // another request. So we keep every size that it may have: there is one, unless the file has been
 // looked at while its size moved.
+//
+// Invariant: a size is dropped only by proof that the kernel has left it, and that no append which
+// was placed by it is still to come. An answer to stat is no such proof.
 #pragma once
 
 #include <algorithm>
@@ -33,7 +36,7 @@ class KernelSize {
     std::array<Guess, max_guesses> guesses;
     std::optional<uint64_t> raised_to;
     std::optional<WriteMark> compared_in;
-    bool outdated;
+    bool outdated, contested;
   };
   static_assert(sizeof(Saved) == 312, "raise table_version");
 
@@ -44,7 +47,8 @@ class KernelSize {
         guesses_(saved.guesses.begin(), saved.guesses.begin() + saved.guess_count),
         raised_to_(saved.raised_to),
         compared_in_(saved.compared_in),
-        outdated_(saved.outdated) {}
+        outdated_(saved.outdated),
+        contested_(saved.contested) {}
 
   // The kernel counts the answers that name an inode, and says how many when it drops that.
   void note_lookup() { ++lookups_; }
@@ -68,10 +72,15 @@ class KernelSize {
     raised_to_ = size;
     save();
   }
+  void note_raise_has_landed() {
+    raised_to_.reset();
+    save();
+  }
   // The kernel takes the outcome of a truncate over any answer. A raise may land after it.
   void note_truncate(uint64_t size, bool is_outdated = false) {
     guesses_.clear();
-    if (auto raised = std::exchange(raised_to_, std::nullopt)) add({*raised, false});
+    contested_ = is_outdated || raised_to_;
+    if (raised_to_) add({*std::exchange(raised_to_, std::nullopt), false});
     note_answer(size, is_outdated);
   }
   // The kernel has shown that it has this size, by trying to truncate the file to it. It is kept in
@@ -86,14 +95,24 @@ class KernelSize {
     }
     save();
   }
-  // A write has come at an earlier size, and was no append. Asking again would slow a guest.
-  void rule_out(uint64_t size) {
-    if (std::erase(guesses_, Guess{size, false}) > 0) save();
+  // For the sizes in [first, end), once the caller has the proof.
+  void rule_out(uint64_t first, uint64_t end) {
+    std::erase_if(guesses_, [&](Guess guess) { return guess.size >= first && guess.size < end; });
+    save();
+  }
+  // `true_size` is known under the lease.
+  void check_agreement(uint64_t true_size) {
+    if (!contested_ || may_differ_from(true_size)) return;
+    contested_ = false;
+    save();
   }
 
   bool may_be(uint64_t size) const { return std::ranges::count(guesses_, size, &Guess::size) > 0; }
   bool is_likely(uint64_t size) const {
     return std::ranges::count(guesses_, Guess{size, true}) > 0;
+  }
+  bool may_be_below(uint64_t size) const {
+    return std::ranges::any_of(guesses_, [&](Guess guess) { return guess.size < size; });
   }
   uint64_t latest() const { return guesses_.empty() ? 0 : guesses_.back().size; }
   uint64_t answers() const { return answers_; }
@@ -105,14 +124,19 @@ class KernelSize {
     outdated_ = guesses_.empty() || std::ranges::any_of(guesses_, [&](Guess guess) {
                   return guess.is_likely && guess.size != true_size;
                 });
+    contested_ = may_differ_from(true_size);
     save();
   }
   bool is_compared_in(WriteMark tenure) const { return compared_in_ == tenure; }
   bool is_outdated() const { return outdated_; }
+  // Otherwise only this host has moved the end, and whichever size the kernel has is right.
+  bool is_contested() const { return contested_; }
 
  private:
+  bool may_differ_from(uint64_t size) const { return guesses_.size() != 1 || !may_be(size); }
+
   void save() const {
-    Saved saved{lookups_, guesses_.size(), {}, raised_to_, compared_in_, outdated_};
+    Saved saved{lookups_, guesses_.size(), {}, raised_to_, compared_in_, outdated_, contested_};
     std::ranges::copy(guesses_, saved.guesses.begin());
     kept_.put(Shelf::sizes, inode_, saved);
   }
@@ -128,7 +152,7 @@ class KernelSize {
   std::vector<Guess> guesses_;  // the latest is last
   std::optional<uint64_t> raised_to_;
   std::optional<WriteMark> compared_in_;
-  bool outdated_ = false;
+  bool outdated_ = false, contested_ = false;
   uint64_t answers_ = 0;
 };
 

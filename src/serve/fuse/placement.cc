@@ -11,7 +11,7 @@ namespace {
 // Whether a write's offset is the kernel's size of the file.
 enum class Doubt {
   none,
-  slight,  // it is a size that the kernel has probably replaced, or that no other host has changed
+  slight,  // no other host has changed it, or a truncate names a size that was probably replaced
   grave,
 };
 
@@ -30,7 +30,11 @@ void settle(Request request, uint64_t offset, Buffers from) {
   store_in_order(request.note.placed_end, offset + total_bytes(from));
 }
 
+// In place of a write's end. The next daemon may no longer know of the size that it came at.
+constexpr uint64_t was_refused = UINT64_MAX;
+
 std::optional<uint64_t> settled_offset(Request request, Buffers from) {
+  if (request.note.placed_end == was_refused) return std::nullopt;
   if (request.note.placed_end == 0 || !guard("inherited_append_is_made_once")) return std::nullopt;
   return request.note.placed_end - total_bytes(from);
 }
@@ -38,7 +42,7 @@ std::optional<uint64_t> settled_offset(Request request, Buffers from) {
 Error size_is_outdated() {
   return {Code::superseded,
           "another host has changed the size of this file, and the kernel may have placed a change "
-          "by the old one; call fstat() and try again"};
+          "by the old one; call fstat() and try again, or ftruncate() if the file has shrunk"};
 }
 
 bool is_prepared(const Opening& opening, const KernelSize& size) {
@@ -58,11 +62,12 @@ Doubt doubt_on_arrival(const Opening& opening, const KernelSize& size, uint64_t 
   return size.is_likely(offset) && !is_current ? Doubt::grave : Doubt::slight;
 }
 
-Place choose_place(Call call, bool descriptor_appends, Doubt doubt) {
+Place choose_place(const Opening& opening, Call call, bool descriptor_appends, Doubt doubt) {
   if (call == Call::append) return Place::end;
   if (call == Call::no_append) return Place::offset;
   if (call == Call::write) return descriptor_appends ? Place::end : Place::offset;
   if (descriptor_appends) return kernel_has_no_append_flag() ? Place::unknown : Place::end;
+  if (opening.access() == Access::exclusive) return Place::offset;  // QEMU never appends
   return doubt == Doubt::grave ? Place::unknown : Place::offset;
 }
 
@@ -88,16 +93,21 @@ Task<Status> write_in_turn(Request request, Opening& opening, uint64_t offset, B
   if (std::exchange(queue.next_piece, std::nullopt) == offset) doubt = Doubt::grave;
   if (doubt != Doubt::none) queue.next_piece = offset + total_bytes(from);
   CO_TRY(prepared);
+  if (doubt == Doubt::slight && size.is_contested() && guard("stat_does_not_vouch_for_a_write")) {
+    doubt = Doubt::grave;
+  }
 
   if (!settled_offset(request, from) && doubt != Doubt::none && !is_true_end(opening, offset)) {
-    const Place place = choose_place(co_await call_behind(request, flags), flags & O_APPEND, doubt);
-    if (place == Place::unknown) co_return fail(size_is_outdated());
+    const Call call = co_await call_behind(request, flags);
+    const Place place = choose_place(opening, call, flags & O_APPEND, doubt);
+    if (place == Place::unknown) store_in_order(request.note.placed_end, was_refused);
     if (place == Place::end) {
       CO_TRY(co_await opening.handle->prepare_change());  // a turn may have ended meanwhile
       settle(request, opening.handle->size(), from);
     } else {
-      size.rule_out(offset);
+      co_await request.filesystem.size_refresher.retire_size_of_write(opening, offset);
     }
+    if (place == Place::unknown) co_return fail(size_is_outdated());
   }
   if (const uint64_t place = settled_offset(request, from).value_or(offset); place != offset) {
     co_return co_await opening.handle->write(place, from);
@@ -119,7 +129,11 @@ Task<Status> prepare_and_write(Opening& opening, KernelSize& size, uint64_t offs
 Task<Status> write_in_place(Request request, Opening& opening, uint64_t offset, Buffers from,
                             int flags) {
   KernelSize& size = kernel_size(request);
+  if (is_prepared(opening, size) && !opening.file.doubtful_writes.is_in_use()) {
+    size.check_agreement(opening.handle->size());
+  }
   Doubt doubt = doubt_on_arrival(opening, size, offset);
+  if (request.note.placed_end == was_refused) doubt = Doubt::grave;
   if (auto settled = settled_offset(request, from))
     doubt = settled == offset ? Doubt::none : Doubt::grave;
   if (doubt != Doubt::none || opening.file.doubtful_writes.is_in_use()) {

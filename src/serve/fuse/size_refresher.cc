@@ -86,6 +86,35 @@ Task<> SizeRefresher::raise(FileId file, uint64_t size) {
   being_raised_ = file;
   co_await notices_->send(file.inode_number(), size);
   being_raised_.reset();
+  sizes_.of(file.inode_number()).note_raise_has_landed();
+}
+
+Task<> SizeRefresher::retire_size_of_write(const Opening& opening, uint64_t offset) {
+  const Handle& handle = *opening.handle;
+  KernelSize& known = sizes_.of(handle.id().inode_number());
+  auto is_possible = [&] {
+    return !stopping_ && handle.is_leased() && offset < handle.size() && known.may_be(offset);
+  };
+  if (!is_possible()) co_return;
+  auto turn = co_await raising_.acquire();
+  if (!is_possible()) co_return;
+  co_await raise(handle.id(), handle.size());
+  known.rule_out(offset, offset + 1);
+}
+
+Task<> SizeRefresher::retire_sizes_before(const Opening& opening) {
+  const FileId file = opening.handle->id();
+  KernelSize& known = sizes_.of(file.inode_number());
+  auto is_possible = [&] {
+    return !stopping_ && known.may_be_below(known.latest()) &&
+           std::ranges::count(opening.file.openings, false, &Opening::closing) == 1;
+  };
+  if (!is_possible()) co_return;
+  auto turn = co_await raising_.acquire();
+  if (!is_possible()) co_return;
+  const uint64_t size = known.latest(), answers = known.answers();
+  co_await raise(file, size);
+  if (is_possible() && known.answers() == answers) known.rule_out(0, size);
 }
 
 Task<> SizeRefresher::wait_for_notice(FileId file) {

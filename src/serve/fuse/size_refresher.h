@@ -26,6 +26,14 @@ class SizeRefresher {
   // end.
   Task<> wait_for_notice(FileId file);
 
+  // Two proofs that an old size is behind us. Both raise the kernel's size, which it cannot drop.
+  //
+  // Before the answer to a write at `offset`, under the lease. If the kernel has that size, the
+  // write extends the file, and so holds the inode's lock, without which no append is placed.
+  Task<> retire_size_of_write(const Opening& opening, uint64_t offset);
+  // Before the answer to an open. If it is the file's only one, no write is under way.
+  Task<> retire_sizes_before(const Opening& opening);
+
  private:
   Task<> run();
   Task<std::optional<uint64_t>> find_size(FileId file);
