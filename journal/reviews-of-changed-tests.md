@@ -88,3 +88,6 @@ A fresh reader again, for the changes from 6fe1109 to a18d652.
 | `referee.cc` | The same: `recalled` used to be a `not_ready`, and has its rule. |
 | `fence_watcher.cc` | Looser for a reason: a life that holds two slots may keep one alive after it was deposed from the other. A slot's new life must now have recovered the old, which is new. |
 | Inherited requests (`test_restart.py`), the scenarios of adoption, deadlines and resumes | No line of `test_restart.py` was removed. The scenarios keep their steps and bounds, and adoption is also killed at every step with no slot free. |
+
+That reader changed one test. The freeing of a dead guest's memory failed under load, with 0.8 ms of CPU in all: it had measured before
+the keeper confirmed its close, and so before any freeing. With the keeper stopped for a second it failed in the same way. It now also waits for the daemon's last close, and asserts what it did.

@@ -73,6 +73,14 @@ def threads_closing(host, waiting_in="sk_stream_wait_close|wait_woken"):
     return [name for pid in (host.pid, *host.porters()) for name in threads(pid, waiting_in)]
 
 
+def has_open(pid, name):
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if name in os.readlink(link):
+                return True
+    return False
+
+
 def pause(host):
     host.pause()
     wait_until(lambda: ") T" in Path(f"/proc/{host.pid}/stat").read_text(), "it to stop")
@@ -373,6 +381,8 @@ def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, w
         assert "lo" not in flags[1].split(), "the guest's memory must stay free to be swapped"
         own, whole = cpu(), all_cpu()
     wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the guest to be missed")
+    # The daemon has a copy until its keeper has closed one.
+    wait_until(lambda: not has_open(host.pid, "guest-ram") and host.state(), "its last close")
     wait_until(lambda: "disposal" not in threads(host.pid), "the freeing")
     own, whole = cpu() - own, all_cpu() - whole
     assert (own < whole / 2) == (not without_guard), (own, whole)
