@@ -61,3 +61,16 @@ would have to be kept in the volume, like the one on draining, and was left for 
 ## What it costs
 
 An idle host pays nothing. A busy one pays a READ KEYS every 2 s, and a login and two changes of the reservation's keys every 30 s.
+
+## Sessions against speed
+
+**Not yet measured on a quiet machine.** Thousands of 4 KiB reads a second, for 16 guests on exports:
+
+```sh
+./dev bench host --front-ends vhost --works reads --guests 16 --subjects atsfs --brief --mount-option=--workers=N
+```
+
+| Workers, each with a session | 0 | 1 | 2 | 4 | 8 | 12 |
+|---|---|---|---|---|---|---|
+| 200 us array | TO BE MEASURED | | | | | |
+| 1 ms array | TO BE MEASURED | | | | | |

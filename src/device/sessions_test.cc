@@ -162,5 +162,43 @@ TEST(Identity, TheOrderOfALunsNamesDoesNotMatter) {
   rig.world.run((*device)->close());
 }
 
+// As LIO's user backstore: it fills all the room, past the answer's end with what its buffer last
+// held.
+class PaddingPath final : public Path {
+ public:
+  PaddingPath(std::unique_ptr<Path> path, uint8_t padding)
+      : path_(std::move(path)), padding_(padding) {}
+
+  std::string name() const override { return path_->name(); }
+  Task<Status> connect() override { return path_->connect(); }
+  void disconnect() override { path_->disconnect(); }
+  bool is_connected() const override { return path_->is_connected(); }
+  Task<Reply> reset_unit() override { return path_->reset_unit(); }
+
+  Task<Reply> execute(const Command& command) override {
+    scatter(Bytes(total_bytes(command.data_in), padding_), command.data_in);
+    Reply reply = co_await path_->execute(command);
+    reply.missing_bytes = 0;
+    co_return reply;
+  }
+
+ private:
+  const std::unique_ptr<Path> path_;
+  const uint8_t padding_;
+};
+
+TEST(Identity, WhatFollowsAPagesEndIsNoPartOfIt) {
+  expect_guarded("page_ends_where_it_says", [] {
+    DeviceRig rig;
+    auto paths = san::in_process_paths(rig.world, rig.array, "alpha", 2);
+    for (uint8_t padding = 1; auto& path : paths) {
+      path = std::make_unique<PaddingPath>(std::move(path), padding++);
+    }
+    auto device = rig.world.run(open_paths(rig.world, std::move(paths)));
+    if (device) rig.world.run((*device)->close());
+    return device.has_value();
+  });
+}
+
 }  // namespace
 }  // namespace atsfs

@@ -30,8 +30,12 @@ Task<Result<Bytes>> read_optional(Runtime& runtime, Path& path, const scsi::Owne
 Task<Result<Bytes>> read_whole_page(Runtime& runtime, Path& path, uint8_t code) {
   CO_ASSIGN(Bytes page, co_await read_optional(runtime, path, scsi::inquiry_page(code)));
   const auto length = uint16_t(std::min<uint64_t>(4 + get_number(page, 2, 2), UINT16_MAX));
-  if (page.empty() || page.size() >= length || !guard("long_page_is_read_whole")) co_return page;
-  co_return co_await read_optional(runtime, path, scsi::inquiry_page(code, length));
+  if (!page.empty() && page.size() < length && guard("long_page_is_read_whole")) {
+    CO_ASSIGN(page, co_await read_optional(runtime, path, scsi::inquiry_page(code, length)));
+  }
+  // A target may fill the rest of the room with whatever its buffer last held.
+  if (page.size() > length && guard("page_ends_where_it_says")) page.resize(length);
+  co_return page;
 }
 
 std::string text_at(std::span<const uint8_t> data, size_t offset, size_t length) {
@@ -173,9 +177,8 @@ Result<uint64_t> parse_capacity(std::span<const uint8_t> data) {
 
 Task<Result<LunTraits>> read_traits(Runtime& runtime, Path& path) {
   CO_ASSIGN(Bytes capacity, co_await read_optional(runtime, path, scsi::read_capacity()));
-  CO_ASSIGN(Bytes limits, co_await read_optional(runtime, path, scsi::inquiry_page(limits_page)));
-  CO_ASSIGN(Bytes provisioning,
-            co_await read_optional(runtime, path, scsi::inquiry_page(provisioning_page)));
+  CO_ASSIGN(Bytes limits, co_await read_whole_page(runtime, path, limits_page));
+  CO_ASSIGN(Bytes provisioning, co_await read_whole_page(runtime, path, provisioning_page));
   CO_ASSIGN(Bytes caching, co_await read_optional(runtime, path, scsi::read_caching_mode()));
 
   LunTraits traits;
