@@ -77,6 +77,8 @@ The proofs are these. A notice raises the kernel's size before it returns, and m
 - **A truncate**, which holds the lock and whose outcome the kernel always takes. No notice lowers a size, so this is the proof after a
   shrink. The kernel sends one by itself after a refused asynchronous write past its end.
 
+A slow `stat` could also bring a size from before our tenure, after we had compared the sizes. So under a lease an answer takes its size as it is sent.
+
 A host that is alone with a file is never refused, since whichever size its kernel has is right. Nor is a holder of QEMU's lock: QEMU never
 appends, and a migrated guest does overwrite the cluster at its image's old size.
 

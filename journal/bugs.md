@@ -240,3 +240,4 @@
 | An append by io_uring that raced with a `stat` overwrote what a peer had appended | a review, then a test that holds the append in a page fault | An old size is dropped only on proof (appends.md) |
 | A holder of QEMU's lock got `EBUSY` for a write by io_uring at an old size, unless it had called `fstat` | the tests for the last | That lock says that it does not append |
 | On LIO's user backstore, a path that logged in under load was refused as leading to another LUN: guests' data after the end of the page of names was read as more names | workers on LIO | A page ends at its own length |
+| A slow `stat` gave the kernel a size that a peer had since undone, and an append by io_uring went there | reading | Under a lease an answer takes its size as it is sent |

@@ -206,6 +206,32 @@ def test_a_stat_does_not_disguise_an_append_by_io_uring(lab, file, change, left)
     assert append_beside_a_stat(ThisKernel(lab.hosts[0]), file, change) == ("EBUSY", left)
 
 
+def test_a_slow_stat_does_not_give_the_kernel_a_size_from_before_the_lease(lab, file):
+    host = lab.hosts[0]
+    path = host.mount / file.name
+    root, last_copy = (copy["sector"] for copy in lab.json("inspect", lab.url, "root", f"/{file.name}")["records"])
+    with ThisKernel(host).open(file.name, "<>") as call, opened(path) as other, \
+            ThreadPoolExecutor(2) as threads:
+        reads = lab.san.fault("stall", host=host.name, op="read", where="reply",
+                              sectors=f"{root}+1", count=2)
+        lab.san.wait_until_held()  # the daemon's own look, so that it misses the growth
+        grow(file)
+        stat = threads.submit(os.fstat, other)
+        lab.san.wait_until_held(2)
+        os.truncate(file, 8)
+        set_lock(other, fcntl.F_RDLCK, 101)
+        # The kernel would drop the answer if this ended first.
+        writes = lab.san.fault("stall", host=host.name, op="write", where="reply",
+                               sectors=f"{last_copy + 8}+{2**30}")
+        write = threads.submit(call, "write", "uring", 0, "XX")
+        lab.san.wait_until_held(3)
+        lab.san.clear(reads)
+        stat.result()
+        lab.san.clear(writes)
+        assert (write.result(), call("write", "uring", 0, "CC", "append")) == ("2", "2")
+    assert file.read_bytes() == b"XXAAAAAACC"
+
+
 @pytest.mark.parametrize("change, result", [(grow, b"CCBBBBBB"), (shrink, b"CC")])
 def test_io_uring_is_refused_only_once_at_an_old_size(kernel, file, change, result):
     with kernel.open(file.name, "<>") as call:

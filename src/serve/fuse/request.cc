@@ -47,6 +47,18 @@ bool send(fuse_req_t request, const Answer& answer) {
   return fuse_reply_buf(request, reinterpret_cast<const char*>(&answer), sizeof answer) == 0;
 }
 
+// Sizes are compared once in a tenure, so none that was read before it may reach the kernel in it.
+Attributes with_present_size(const Filesystem& filesystem, Attributes attributes) {
+  const OpenFile* file = filesystem.files.find(attributes.id);
+  if (!file) return attributes;
+  for (const Opening& opening : file->openings) {
+    if (!opening.handle->is_leased()) continue;
+    attributes.size = opening.handle->size();
+    break;
+  }
+  return attributes;
+}
+
 void note_entry(Filesystem& filesystem, const Attributes& attributes) {
   filesystem.sizes.of(attributes.id.inode_number()).note_lookup();
   filesystem.sizes.of(attributes.id.inode_number()).note_answer(attributes.size);
@@ -100,13 +112,15 @@ void Request::reply_error(const Error& error, std::string_view name) const {
   fuse_reply_err(raw, to_errno(error.code));
 }
 
-Status Request::reply_entry(const Attributes& attributes) const {
+Status Request::reply_entry(const Attributes& found) const {
+  const Attributes attributes = with_present_size(filesystem, found);
   note_entry(filesystem, attributes);
   if (!send(raw, to_entry(attributes))) filesystem.sizes.forget(attributes.id.inode_number(), 1);
   return ok();
 }
 
-Status Request::reply_attributes(const Attributes& attributes) const {
+Status Request::reply_attributes(const Attributes& found) const {
+  const Attributes attributes = with_present_size(filesystem, found);
   filesystem.sizes.of(inode).note_answer(attributes.size);
   send(raw, fuse_attr_out{.attr = to_kernel(attributes)});
   return ok();

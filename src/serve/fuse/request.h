@@ -73,8 +73,8 @@ class Request {
   Status reply_errno(int number) const;
   Status reply_done() const { return reply_errno(0); }
   void reply_error(const Error& error, std::string_view name = "") const;
-  Status reply_entry(const Attributes& attributes) const;
-  Status reply_attributes(const Attributes& attributes) const;
+  Status reply_entry(const Attributes& found) const;
+  Status reply_attributes(const Attributes& found) const;
   // With the attributes of a file that was created. Closes the opening if the caller has gone.
   Task<Status> reply_opened(Opening& opening, const Attributes* created = nullptr) const;
 
