@@ -24,7 +24,7 @@ If it is large, its data still travels on the worker's session, so the core copi
 
 ## What the simulation showed
 
-Random seeds found neither of the two bugs in the first version ([bugs.md](bugs.md)). Both were in the time that news takes to reach
+Random seeds found that a login held up all I/O, but neither of the two ways to wrong data ([bugs.md](bugs.md)). Both were in the time that news takes to reach
 another thread: the core knew of a cache and a worker did not, or a worker knew of a reset and the core did not. Each window is a round
 trip wide and needs a rare fault, so every barrier has a scenario of its own in `tests/simulation/scenarios/workers.cc`.
 

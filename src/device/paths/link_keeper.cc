@@ -67,6 +67,12 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     link.is_coming_up = true;
     Status status = co_await bring_up(link);
     if (status) status = co_await check_landmark(link);
+    bool may_hide_a_loss = true;
+    if (status && link.remote && lun_.info().volatile_cache &&
+        guard("workers_login_disturbs_nothing")) {
+      may_hide_a_loss = !co_await is_cache_vouched_for();
+      if (!link.path->is_connected()) status = fail(Code::not_ready, "the connection was lost");
+    }
     link.is_coming_up = false;
     links_.changed().notify_all();
     if (links_.have_ended()) break;
@@ -83,7 +89,7 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       if (is_worth_a_line && link.session != before)
         spdlog::info("path {} is up", link.path->name());
       pause = first_retry;
-      links_.put_to_use(link);
+      links_.put_to_use(link, may_hide_a_loss);
     } else {
       if (is_worth_a_line && news && (registration_.is_complete() || !registration_.key())) {
         spdlog::warn("path {} stays down: {}", link.path->name(), status.error().message);
@@ -93,6 +99,16 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       pause = std::min(2 * pause, slowest_retry);
     }
   }
+}
+
+// A new session cannot tell whether the array lost its cache before the login. One of the core's
+// can, and asking is far cheaper than sending every unflushed write again while all I/O waits.
+Task<bool> LinkKeeper::is_cache_vouched_for() {
+  if (!guard("new_session_needs_word_of_the_cache")) co_return true;
+  Link* const witness = links_.choose();
+  if (!witness) co_return false;
+  const Reply reply = co_await links_.execute(*witness, scsi::test_unit_ready());
+  co_return reply.outcome == Outcome::good;
 }
 
 Task<Status> LinkKeeper::bring_up(Link& link) {
@@ -159,7 +175,8 @@ Task<Reply> LinkKeeper::hear_notices(Link& link) {
     if (reply.outcome == Outcome::reservation_conflict) {
       reply = co_await link.path->execute(scsi::read_reservation());
     }
-    if (scsi::is_power_on_notice(reply)) links_.suspect_lost_cache();
+    // Many arrays greet every new initiator so. For a worker's, the core's sessions are asked.
+    if (scsi::is_power_on_notice(reply) && !link.remote) links_.suspect_lost_cache();
     if (scsi::is_unit_attention(reply)) continue;
     if (scsi::remedy_for(reply) != scsi::Remedy::retry) break;
     co_await links_.pause(notices * 1ms);

@@ -19,6 +19,7 @@ class LinkKeeper {
 
  private:
   Task<Status> bring_up(Link& link);
+  Task<bool> is_cache_vouched_for();
   Task<Status> check_landmark(Link& link);
   Task<Status> log_in(Link& link);
   Task<Status> end_old_sessions(Link& link);

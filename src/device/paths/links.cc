@@ -102,10 +102,10 @@ void Links::advance_tick() {
   for (Link& link : of_workers()) link.loan->set_tick(tick_);
 }
 
-void Links::put_to_use(Link& link) {
+void Links::put_to_use(Link& link, bool may_hide_a_loss) {
   link.usable = true;
   link.silent_ticks = 0;
-  disturbed_();
+  if (may_hide_a_loss) disturbed_();
 }
 
 void Links::put_away(Link& link) {

@@ -162,6 +162,37 @@ SCENARIO(a_worker_reads_nothing_until_lost_writes_are_back) {
   story.finish();
 }
 
+SCENARIO(a_workers_login_has_no_write_sent_again) {
+  Story story(with_a_cache(seed));
+  story.cluster.run_for(2s);
+  story.must(story.image.write(0, KiB));
+  auto writes = [&] {
+    return story.cluster.array().counters()["h0"][size_t(Operation::write)].commands;
+  };
+  const uint64_t before = writes();
+  story.move_to(worker, story.image);
+  require(writes() == before, "P9", "all I/O waited for a resend, because a worker logged in");
+  story.finish();
+}
+
+// The core is idle, and has yet to find that its session is gone.
+SCENARIO(a_workers_new_session_reads_nothing_that_was_lost) {
+  ClusterOptions options = with_a_cache(seed);
+  options.format.stale_window = 15s;
+  Story story(options);
+  story.move_to(worker, story.image);
+  story.must(story.image.write(0, KiB));
+  const san::FaultId refusal = story.cluster.array().inject(
+      {.effect = cut_off, .scope = {.portal = story.host.portal_of(worker)}});
+  story.must(story.image.read(0, KiB));
+  story.cluster.run_for(10ms);
+  story.faults.power_cut(lose_everything);
+  story.cluster.array().clear(refusal);
+  story.wait_for_channel(worker, ChannelState::open);
+  story.must(story.image.read(0, KiB));
+  story.finish();
+}
+
 // No array is known to drop its cache in a reset, but nothing promises that one will not.
 SCENARIO(a_worker_believes_no_reply_behind_a_notice) {
   Story story(with_a_cache(seed));
