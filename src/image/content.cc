@@ -176,6 +176,32 @@ Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starve
   co_return ok();
 }
 
+std::optional<Placement> Content::try_place(uint64_t begin, uint64_t end) {
+  const LogicalBlock logical = block_at(begin);
+  if (session_.is_fenced() || end > root().size || !map_->can_step(logical)) return std::nullopt;
+  const MapEntry entry = map_->entries(logical)[0];
+  if (entry.is_live()) return Placement{entry.block(), map_->last_record()};
+  if (!entry.is_hole() || !map_->has_page(logical)) return std::nullopt;
+
+  const bool is_whole = begin == offset_of(logical) && end - begin >= block_bytes;
+  HeldRegion* region = is_whole && context_.pool.would_lend() ? nullptr : context_.pool.source();
+  if (!region) return std::nullopt;
+  reached("hole_mapped_for_a_worker");
+  const Block block = region->first_ready();
+  commit_new_block(logical, block, region, end);
+  context_.pool.note_taken();
+  ++context_.first_writes;
+  return Placement{block, map_->last_record()};
+}
+
+Task<Status> Content::rewrite(Block block, uint64_t offset, Buffers from) {
+  const Sequence needed = map_->last_record();
+  CO_TRY(co_await io_.write(block, offset, from));
+  if (guard("rewrite_waits_for_its_record")) CO_TRY(co_await context_.journal.written(needed));
+  // A guest that sees no cache sends no flush, and a new cache may be why the worker gave up.
+  co_return guard("rewrite_is_flushed") ? co_await sync() : ok();
+}
+
 Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
   const LogicalBlock logical = block_at(offset);
   auto is_hole = [&] { return map_->has_page(logical) && map_->entries(logical)[0].is_hole(); };

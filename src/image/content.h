@@ -33,10 +33,11 @@ class Content {
   void note_write(WallTime time) {
     written_at_.store(time, std::memory_order_relaxed);
   }  // any thread
-  // For a Shortcut's write that its worker could not finish.
-  Task<Status> rewrite(Block block, uint64_t offset, Buffers from) {
-    return io_.write(block, offset, from);
-  }
+  // Maps the first block of a Shortcut's write. Nothing if that would take a wait, or if write()
+  // would do better.
+  std::optional<Placement> try_place(uint64_t begin, uint64_t end);
+  // For a Shortcut's write that its worker could not finish. It is durable when this returns.
+  Task<Status> rewrite(Block block, uint64_t offset, Buffers from);
   void set_thread(ThreadId thread) { io_.set_thread(thread); }  // of the latest request
 
   // These two are about space that no free region has, and not about the pool's brief waits.

@@ -74,7 +74,7 @@ void JournalledMap::note_unsettled(const JournalRecord& record) {
 
 std::optional<Block> JournalledMap::peek_settled(LogicalBlock logical, uint64_t end) {
   constexpr size_t most_to_search = 256;
-  const Sequence written = context_.journal.written_end_for_workers();
+  const Sequence written = context_.journal.written_mark().get();
   std::scoped_lock lock(mutex_);
   const std::optional<MapEntry> entry = peek_locked(logical, end);
   if (!entry || !entry->is_live()) return std::nullopt;

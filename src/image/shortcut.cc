@@ -80,11 +80,6 @@ Task<bool> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into) 
   co_return co_await channel(worker).read(*first, into);
 }
 
-std::optional<Block> Shortcut::block_to_overwrite(LogicalBlock logical, uint64_t end) const {
-  const std::optional<Block> block = content_.map()->peek_settled(logical, end);
-  return block && sector_at(*block, 0) ? block : std::nullopt;
-}
-
 Task<bool> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
   const uint64_t length = total_bytes(from), end = offset + length;
   const bool may_write =
@@ -92,32 +87,53 @@ Task<bool> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
   const Entry entry = may_write && is_plain(offset, length) ? enter(worker) : nullptr;
   if (!entry || !channel(worker).takes_writes(std::min(length, block_bytes))) co_return false;
   if (is_within_block(offset, length)) {
-    const std::optional<Block> block = block_to_overwrite(block_at(offset), end);
-    co_return block&& co_await write_piece(worker, *block, offset, from);
+    const std::optional<Placement> placement = co_await place(worker, offset, end);
+    if (!placement) co_return false;
+    co_return co_await write_piece(worker, *placement, offset, from);
   }
-  std::vector<Block> blocks;  // all of them before any is written
-  for (LogicalBlock logical = block_at(offset); logical < block_after(end); ++logical) {
-    const std::optional<Block> block = block_to_overwrite(logical, end);
-    if (!block) co_return false;
-    blocks.push_back(*block);
+  std::vector<Placement> placements;  // all of them before any is written
+  for (uint64_t begin = offset; begin < end; begin = offset_of(block_at(begin) + 1)) {
+    const std::optional<Placement> placement = co_await place(worker, begin, end);
+    if (!placement) co_return false;
+    placements.push_back(*placement);
   }
   auto piece = [&](uint64_t at, Buffers part) {
-    return as_status(write_piece(worker, blocks[block_at(at) - block_at(offset)], at, part));
+    return as_status(write_piece(worker, placements[block_at(at) - block_at(offset)], at, part));
   };
   co_return (co_await in_parallel(channel(worker).runtime(), offset, from, length, piece))
       .has_value();
 }
 
-Task<bool> Shortcut::write_piece(ThreadId worker, Block block, uint64_t offset, Buffers from) {
+Task<std::optional<Placement>> Shortcut::place(ThreadId worker, uint64_t begin, uint64_t end) {
+  std::optional<Placement> placement;
+  if (const std::optional<Block> block = content_.map()->peek_settled(block_at(begin), end)) {
+    placement = {*block};
+  } else if (content_.map()->peek(block_at(begin), end)) {
+    co_await context_.session.runtime().enter();
+    placement = content_.try_place(begin, end);
+    co_await channel(worker).runtime().enter();
+  }
+  co_return placement&& sector_at(placement->block, 0) ? placement : std::nullopt;
+}
+
+Task<bool> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_t offset,
+                                 Buffers from) {
   Runtime& here = channel(worker).runtime();
   content_.note_write(here.wall_time());
   auto turn = co_await line(worker).take(total_bytes(from));
-  if (co_await channel(worker).write(sector_of(block, offset), from)) co_return true;
+  bool is_done = co_await channel(worker).write(sector_of(placement.block, offset), from);
   turn.reset();
+  if (is_done && placement.needed && guard("worker_waits_for_its_record")) {
+    is_done = co_await context_.journal.written_mark().reaches(*placement.needed, here);
+    // The array may have been given a cache since the data came back.
+    is_done &= channel(worker).takes_writes(0) || !guard("workers_record_is_in_no_cache");
+  }
+  if (is_done) co_return true;
   // It may have landed, so it must not be refused later for want of the lease that it has now.
   if (!guard("doubtful_write_keeps_its_lease")) co_return false;
-  const Status status = co_await run_on(context_.session.runtime(), here,
-                                        [&] { return content_.rewrite(block, offset, from); });
+  const Status status = co_await run_on(context_.session.runtime(), here, [&] {
+    return content_.rewrite(placement.block, offset, from);
+  });
   co_return status.has_value();
 }
 

@@ -1,5 +1,5 @@
-// One handle's reads and overwrites, as a worker serves them without the core. Every thread uses
-// it. See journal/workers.md.
+// One handle's reads and writes, as a worker serves them. Every thread uses it. See
+// journal/workers.md and journal/first-writes-on-workers.md.
 //
 // It is one long request in the core's eyes: it holds a Pass and a share of every byte. Whatever
 // needs either of those to end recalls it, and then waits as it would for any other request.
@@ -7,7 +7,8 @@
 // Invariants:
 // - A call does the whole request and returns true, or else the request must go to the Handle. So
 //   every error, wait and decision is the core's.
-// - It changes no metadata, and writes only to a block whose records are on the device.
+// - It changes no metadata, but asks the core to map a hole. The file's size stays as it is.
+// - A write that it has done is durable, and so are the records that lead to its block.
 // - Once recalled it takes nothing more, for good. The core has it back when nobody is inside.
 #pragma once
 
@@ -27,6 +28,12 @@ namespace atsfs {
 class Channel;
 class Content;
 struct ImageContext;
+
+// Where a write goes, and how far the journal must be written before that holds after a crash.
+struct Placement {
+  Block block;
+  std::optional<Sequence> needed;
+};
 
 class Shortcut {
  public:
@@ -61,9 +68,10 @@ class Shortcut {
   Channel& channel(ThreadId worker) const;
   FairShare& line(ThreadId worker);
   std::optional<Sector> sector_at(Block block, uint64_t offset) const;
-  std::optional<Block> block_to_overwrite(LogicalBlock logical, uint64_t end) const;
   Task<bool> read_piece(ThreadId worker, uint64_t offset, Buffers into);
-  Task<bool> write_piece(ThreadId worker, Block block, uint64_t offset, Buffers from);
+  // For the first block of a write from `begin` to `end`.
+  Task<std::optional<Placement>> place(ThreadId worker, uint64_t begin, uint64_t end);
+  Task<bool> write_piece(ThreadId worker, Placement placement, uint64_t offset, Buffers from);
 
   // What these refer to may be gone for whoever is not inside.
   ImageContext& context_;

@@ -27,6 +27,7 @@ Journal::Journal(Session& session, Heartbeat& heartbeat)
 
 Task<Status> Journal::start(Sequence first) {
   heartbeat_.bulletin().journal_tail = durable_end_ = written_end_ = sent_end_ = first;
+  written_mark_.raise_to(first);
   if (heartbeat_.announced().journal_tail != first) CO_TRY(co_await heartbeat_.announce());
   session_.background().spawn(send_batches());
   co_return session_.alive();
@@ -93,6 +94,7 @@ Task<> Journal::send_batches() {
       session_.background().spawn(write_batch(first, count));
     }
   }
+  if (guard("fence_wakes_waiting_workers")) written_mark_.close();
 }
 
 Task<> Journal::write_batch(Sequence first, uint32_t count) {
@@ -120,7 +122,7 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
     unwritten_.pop_front();
     refusal_.reset();
   }
-  shown_written_end_ = written_end_;
+  written_mark_.raise_to(written_end_);
   // A guest that sees no cache sends no flush, and a worker tells us of none.
   if (!session_.device().info().volatile_cache) note_durable(written_end_);
   progress_.notify_all();
@@ -143,6 +145,7 @@ Task<Status> Journal::write_copy(Sector first, const Bytes& bytes) {
     if (attempt >= quiet_attempts) {
       if (!refusal_ || refusal_->attempt < begun) refusal_ = {begun, status.error()};
       progress_.notify_all();
+      if (guard("refusal_wakes_waiting_workers")) written_mark_.dismiss_waiters();
     }
     CO_TRY(co_await backoff.pause());
   }

@@ -9,11 +9,11 @@
 // - Nothing may be checkpointed before the records that it reflects are durable.
 #pragma once
 
-#include <atomic>
 #include <deque>
 
 #include "cluster/heartbeat.h"
 #include "layout/journal.h"
+#include "redo/shared_mark.h"
 
 namespace atsfs {
 
@@ -34,7 +34,7 @@ class Journal {
   Sequence append(const JournalRecord& record);
 
   bool is_written(Sequence end) const { return end <= written_end_; }
-  Sequence written_end_for_workers() const { return shown_written_end_.load(); }
+  SharedMark& written_mark() { return written_mark_; }  // for any thread
   // Fails if the array refuses a write of the journal that was sent after this call. The records
   // stay queued, so they may yet land.
   Task<Status> written(Sequence end);
@@ -79,7 +79,7 @@ class Journal {
   Heartbeat& heartbeat_;
   std::deque<Unwritten> unwritten_;  // from written_end_ on
   Sequence durable_end_, written_end_, sent_end_;
-  std::atomic<Sequence> shown_written_end_;
+  SharedMark written_mark_;
   bool last_is_open_ = false, checkpoint_wanted_ = false;
   uint32_t batches_in_flight_ = 0;
   Attempt last_attempt_;

@@ -78,13 +78,18 @@ void Pool::note_taken() {
   }
 }
 
-// The ready blocks that are left are kept for small writes, which cannot do without.
 std::unique_ptr<Loan> Pool::lend() {
+  RegionPointer region = region_to_lend();
+  return region ? std::make_unique<Loan>(session_, regions_, std::move(region)) : nullptr;
+}
+
+// The ready blocks that are left are kept for small writes, which cannot do without.
+RegionPointer Pool::region_to_lend() const {
   if (stock_.ready > depth_.blocks() / 2) return nullptr;
   const bool famine = is_any_peer_hungry(registry_, session_.self());
   for (const auto& [index, region] : regions_.all()) {
     if (is_in_pool(*region) && region->is_worth_zeroing() && !should_give_back(*region, famine)) {
-      return std::make_unique<Loan>(session_, regions_, region);
+      return region;
     }
   }
   return nullptr;

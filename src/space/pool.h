@@ -29,6 +29,7 @@ class Pool {
   void note_taken();
   // For a write of a whole block. Null unless ready blocks are short and a dirty one is at hand.
   std::unique_ptr<Loan> lend();
+  bool would_lend() const { return region_to_lend() != nullptr; }
   // Returns when source() may succeed. `deadline` is in the heartbeat's healthy time.
   Task<Status> wait_for_block(Duration deadline);
 
@@ -44,6 +45,7 @@ class Pool {
     uint64_t held = 0, ready = 0;
   };
 
+  RegionPointer region_to_lend() const;
   Task<> run();
   void take_stock();
   void tend_regions();
