@@ -66,6 +66,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Threads on the data path](data-path-threads.md)
 - [One host, all of its cores](workers.md)
 - [Workers' sessions leave a place free for a host that joins](spare-place.md)
+- [First writes on workers](first-writes-on-workers.md)
 - [Requests in convoy](convoys.md)
 - [Staying awake after an answer](staying-awake.md)
 - [A flood and its neighbours](floods.md)

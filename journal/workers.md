@@ -19,8 +19,8 @@ own, to which a busy guest's queue moves. It does only what simply succeeds, and
 So there is one new barrier, the *recall*. A release, a discard, a truncate and a fence recall the shortcut, and then wait for it as they
 wait for any request. A disturbance of the array recalls the loans.
 
-A first write, and any write to an array with a volatile cache, is the core's: it changes the map or enters the log of unflushed writes.
-If it is large, its data still travels on the worker's session, so the core copies nothing into a socket.
+For [a first write](first-writes-on-workers.md) the core only maps the block. Any write to an array with a volatile cache is the core's,
+since it enters the log of unflushed writes. If it is large, its data still travels on the worker's session, so the core copies nothing into a socket.
 
 ## What the simulation showed
 
