@@ -72,6 +72,7 @@ Status RamStore::read(uint64_t first, std::span<uint8_t> into) {
 Status RamStore::write(uint64_t first, std::span<const uint8_t> from) {
   SectorRange range{first, from.size() / sector_bytes};
   for (uint64_t at = round_down(first, page_sectors); at < range.end(); at += page_sectors) {
+    if (!was_written(at)) was_written(at) = true;  // reading first keeps the cache line shared
     Shard& shard = shards_[at / stripe_sectors % shard_count];
     std::lock_guard lock(shard.mutex);
     auto page = shard.pages.lower_bound(at);
@@ -107,8 +108,15 @@ Status RamStore::erase(SectorRange range) {
 }
 
 std::vector<SectorRange> RamStore::written_ranges(SectorRange within) {
+  uint64_t first = within.first, end = within.end();
+  if (within.count / area_sectors < area_count) {
+    while (first < end && !was_written(first)) first = round_up(first + 1, area_sectors);
+    while (first < end && !was_written(end - 1)) end = round_down(end - 1, area_sectors);
+  }
+  if (first >= end) return {};
   std::vector<SectorRange> found, joined;
-  for_each_page(within, [&](Shard&, auto, SectorRange part) { found.push_back(part); });
+  for_each_page({first, end - first},
+                [&](Shard&, auto, SectorRange part) { found.push_back(part); });
   std::ranges::sort(found, {}, &SectorRange::first);
   for (SectorRange range : found) append_joined(joined, range);
   return joined;

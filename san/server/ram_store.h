@@ -33,6 +33,7 @@ class RamStore final : public Store {
   static constexpr uint64_t page_sectors = 8, page_bytes = page_sectors * sector_bytes;
   static constexpr uint64_t stripe_sectors = MiB / sector_bytes;
   static constexpr uint64_t shard_count = 251;  // a prime, because strides are powers of two
+  static constexpr uint64_t area_sectors = 64 * stripe_sectors, area_count = 1 << 22;
 
   struct alignas(64) Shard {
     std::mutex mutex;
@@ -44,9 +45,14 @@ class RamStore final : public Store {
 
   template <typename Action>
   void for_each_page(SectorRange range, Action action);
+  std::atomic<bool>& was_written(uint64_t sector) {
+    return written_areas_[sector / area_sectors % area_count];
+  }
   Status add_spare_pages(Shard& shard);
 
   std::array<Shard, shard_count> shards_;
+  // Or zeroing a GiB that was never used would search every shard, while its session waits.
+  std::array<std::atomic<bool>, area_count> written_areas_{};
   uint8_t* const memory_;
   std::atomic<uint64_t> bytes_dealt_ = 0;  // to the shards
 };
