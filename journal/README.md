@@ -65,6 +65,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A second round trip, hidden in first writes](second-round-trip.md)
 - [Threads on the data path](data-path-threads.md)
 - [One host, all of its cores](workers.md)
+- [Several readers of one mount](fuse-readers.md)
 - [Workers' sessions leave a place free for a host that joins](spare-place.md)
 - [First writes on workers](first-writes-on-workers.md)
 - [Requests in convoy](convoys.md)

@@ -1,5 +1,5 @@
 // The requests that have been read from the kernel and not yet answered, and whose they are. No
-// I/O. One thread uses it.
+// I/O. One thread at a time uses it.
 //
 // The kernel has one queue for all files, and the only way past a write is to take its data. So
 // there are two ways to bound memory: to stop reading, which delays everybody and fails nobody, and

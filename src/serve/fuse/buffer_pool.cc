@@ -29,7 +29,10 @@ void BufferPool::Buffer::drop() {
 BufferPool::BufferPool(Runtime& runtime, uint64_t bytes)
     : size_(bytes), room_(runtime, bytes, max_request_bytes) {}
 
-BufferPool::~BufferPool() { unmap_idle_until(0); }
+BufferPool::~BufferPool() {
+  drop_idle();
+  ATSFS_ASSERT(mapped_bytes_ == 0);
+}
 
 uint8_t* BufferPool::find_or_map(uint64_t bytes) {
   if (std::vector<uint8_t*>& shelf = idle(bytes); !shelf.empty()) {
@@ -38,6 +41,7 @@ uint8_t* BufferPool::find_or_map(uint64_t bytes) {
     return warmest;
   }
   unmap_idle_until(size_ - bytes);
+  ATSFS_ASSERT(mapped_bytes_ + bytes <= size_);
   void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   ATSFS_ASSERT(memory != MAP_FAILED);
   madvise(memory, bytes, MADV_NOHUGEPAGE);
@@ -53,7 +57,6 @@ void BufferPool::unmap_idle_until(uint64_t mapped_bytes) {
       mapped_bytes_ -= bytes;
     }
   }
-  ATSFS_ASSERT(mapped_bytes_ <= mapped_bytes);
 }
 
 }  // namespace atsfs::fuse

@@ -42,6 +42,8 @@ class BufferPool {
   BufferPool(Runtime& runtime, uint64_t bytes);
   ~BufferPool();
 
+  void drop_idle() { unmap_idle_until(0); }
+
  private:
   static constexpr uint64_t smallest_bytes = 4 * KiB;
 

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "serve/completion.h"
+#include "serve/fuse/crew.h"
 #include "serve/fuse/held_up.h"
 #include "serve/fuse/kernel_window.h"
 #include "serve/fuse/request.h"
@@ -16,8 +17,6 @@
 namespace atsfs::fuse {
 namespace {
 
-// Then the device and the heartbeat get their turn.
-constexpr int max_requests_per_turn = 64;
 // A request that kills every daemon must not hold up the rest for ever.
 constexpr uint64_t max_inheritances = 16;
 constexpr Duration gap_between_keepers = 200ms;
@@ -30,19 +29,6 @@ void negotiate(void*, fuse_conn_info* connection) {
   connection->max_write = max_request_bytes;
   connection->max_background = connection->congestion_threshold = KernelWindow::widest;
   connection->time_gran = 1;
-}
-
-// One user may run every guest, so a guest's disk counts by itself. So do root's files.
-Party party_of(const fuse_in_header& header, OpenFiles& files) {
-  const Party user{Party::Kind::user, header.uid};
-  if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE) return user;
-  static_assert(offsetof(fuse_read_in, fh) == offsetof(fuse_write_in, fh));
-  const uint64_t handle = reinterpret_cast<const fuse_read_in*>(&header + 1)->fh;
-  const Party file{Party::Kind::file, header.nodeid};
-  const Opening* opening = files.find_opening({handle});
-  if (opening && opening->access() == Access::exclusive) return file;
-  if (header.uid != 0) return user;
-  return header.opcode == FUSE_WRITE ? file : Party{Party::Kind::opening, handle};
 }
 
 // libfuse would write to stderr itself, and that can block.
@@ -76,13 +62,11 @@ class FuseService final : public Service {
         mount_(mount),
         options_(std::move(options)),
         filesystem_(std::in_place, host, mount.records()),
-        descriptor_(host.loop().context()),
         keeper_(host.loop().context()),
         tasks_(host.loop()) {}
 
   ~FuseService() override {
     if (!session_) return;
-    descriptor_.release();
     mount_.let_go();
     fuse_session_unmount(session_);  // does nothing for a mount that libfuse did not make
     fuse_session_destroy(session_);
@@ -109,21 +93,24 @@ class FuseService final : public Service {
                    controlled.error().message);
     }
     serve_inherited_requests();
+    intake_.emplace(*filesystem_, mount_.requests(), window_,
+                    std::bind_front(&FuseService::take, this));
+    crew_.emplace(host_, *intake_, std::bind_front(&FuseService::note_end, this));
+    co_await crew_->start();
     // Only now, or the keeper's patience would never run out with daemons that die before this.
-    (void)read_some_requests();
     tasks_.spawn(keep_a_keeper());
-    tasks_.spawn(read_requests());
     co_return ok();
   }
 
   Task<> stop() override {
     co_await filesystem_->size_refresher.stop();
     filesystem_->stopping = true;
-    descriptor_.cancel();
     if (keeper_.is_open()) keeper_.cancel();
+    co_await crew_->stop();
     (void)co_await tasks_.join();
     mount_.dismiss_keeper();
     filesystem_->files.wake_lock_waiters();
+    co_await crew_->join();
     (void)co_await filesystem_->requests.join();
     co_await filesystem_->files.close_all();
   }
@@ -165,8 +152,8 @@ class FuseService final : public Service {
                   mount_.mountpoint().string());
     }
     if (!mount_.is_mounted()) TRY(mount_.begin(fuse_session_fd(session_)));
-    descriptor_.assign(mount_.device());
-    descriptor_.non_blocking(true);
+    filesystem_->device = mount_.device();
+    ATSFS_ASSERT(fcntl(mount_.device(), F_SETFL, O_NONBLOCK) == 0);
     return ok();
   }
 
@@ -178,13 +165,13 @@ class FuseService final : public Service {
 
     std::vector<KeptRequests::Kept> requests = mount_.requests().inherit(
         mount_.device(),
-        [this](const fuse_in_header& header) { return party_of(header, filesystem_->files); });
+        [this](KeptRequests::Buffer& kept) { return party_of(kept, filesystem_->files.shared()); });
     if (!greeting.empty())
       spdlog::info("going on with {} open files and {} requests", filesystem_->files.ids().size(),
                    requests.size());
     for (KeptRequests::Kept& request : requests) {
       if (++request->note.inheritances <= max_inheritances) {
-        dispatch(std::move(request));
+        dispatch(std::move(request), the_core);
         continue;
       }
       spdlog::error("{} daemons have died over a request of type {}, so it fails", max_inheritances,
@@ -214,41 +201,17 @@ class FuseService final : public Service {
     }
   }
 
-  Task<> read_requests() {
-    while (!filesystem_->stopping) {
-      co_await completion([&](auto done) { descriptor_.async_wait(descriptor_.wait_read, done); });
-      if (filesystem_->stopping) co_return;
-      const int error = read_some_requests();
-      window_.follow(mount_.requests().backlog().requests());
-      if (error == ENOBUFS) co_await wait_for_room();
-      // ENOENT is a request that was interrupted before we had it.
-      if (error == 0 || error == EAGAIN || error == EINTR || error == ENOENT || error == ENOBUFS)
-        continue;
-      if (error != ENODEV) spdlog::error("cannot read /dev/fuse: {}", std::strerror(error));
-      co_return options_.on_unmounted();
-    }
+  void note_end(int error) {
+    if (error != ENODEV) spdlog::error("cannot read /dev/fuse: {}", std::strerror(error));
+    options_.on_unmounted();
   }
 
-  Task<> wait_for_room() {
-    mount_.requests().backlog().set_aside(
-        std::bind_front(is_held_up, std::ref(filesystem_->files)));
-    co_await host_.loop().sleep(mount_.requests().has_room() ? 0ms : 1ms);
-  }
-
-  // Returns an errno, or 0.
-  int read_some_requests() {
-    for (int count = 0; count < max_requests_per_turn; ++count) {
-      if (!mount_.requests().has_room()) return ENOBUFS;
-      KeptRequests::Kept request = mount_.requests().read(mount_.device());
-      if (!request) return errno;
-      const auto verdict = mount_.requests().backlog().judge(request.get_deleter().entry);
-      if (must_refuse(filesystem_->files, request->header, verdict)) {
-        refuse(request);
-      } else {
-        dispatch(std::move(request));
-      }
+  void take(Arrival arrival) {
+    KeptRequests::Kept& request = arrival.request;
+    if (must_refuse(filesystem_->files, request->header, request.get_deleter().verdict)) {
+      return refuse(request);
     }
-    return 0;
+    dispatch(std::move(request), arrival.reader);
   }
 
   void refuse(const KeptRequests::Kept& request) {
@@ -261,8 +224,18 @@ class FuseService final : public Service {
     fail_unserved(request, to_errno(excess.code));
   }
 
-  void dispatch(KeptRequests::Kept request) {
+  void dispatch(KeptRequests::Kept request, ThreadId reader) {
+    if (const std::optional<DataRequest> data = DataRequest::parse(*request)) {
+      return filesystem_->requests.spawn(
+          serve_on_core(*filesystem_, std::move(request), *data, reader));
+    }
     fuse_in_header& header = request->header;
+    // libfuse would keep any other for a request that it takes to be on the way.
+    if (header.opcode == FUSE_INTERRUPT &&
+        !filesystem_->interruptible.contains(
+            reinterpret_cast<const fuse_interrupt_in*>(request->body)->unique)) {
+      return;
+    }
     auto* bytes = reinterpret_cast<uint8_t*>(&header);
     // libfuse 3.14 does not know O_TMPFILE. It is laid out as a create whose name is "/".
     if (header.opcode == FUSE_TMPFILE) header.opcode = FUSE_CREATE;
@@ -284,7 +257,9 @@ class FuseService final : public Service {
   std::optional<Filesystem> filesystem_;
   KernelWindow window_;
   fuse_session* session_ = nullptr;
-  asio::posix::stream_descriptor descriptor_, keeper_;  // both are the KeptMount's
+  std::optional<Intake> intake_;
+  std::optional<Crew> crew_;
+  asio::posix::stream_descriptor keeper_;  // the KeptMount's
   TaskGroup tasks_;
 };
 

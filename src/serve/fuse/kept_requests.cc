@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <map>
@@ -32,6 +33,15 @@ bool is_awaited(int device, uint64_t request) {
          !guard("answered_request_is_not_repeated");
 }
 
+void move_request(Buffer& request, Buffer& copy) {
+  fuse_in_header header = request.header;
+  const uint32_t length = std::exchange(header.len, 0);
+  copy.header = header;
+  std::memcpy(copy.body, request.body, length - sizeof header);
+  store_in_order(copy.header.len, length);
+  store_in_order(request.header.len, 0u);
+}
+
 template <typename T>
 T pop(std::vector<T>& stack) {
   T last = stack.back();
@@ -42,8 +52,8 @@ T pop(std::vector<T>& stack) {
 }  // namespace
 
 std::vector<KeptRequests::Kept> KeptRequests::inherit(int device, FindParty find_party) {
-  ATSFS_ASSERT(!landing_);
-  find_party_ = std::move(find_party);
+  ATSFS_ASSERT(std::ranges::count(landings_, nullptr) == max_threads);
+  std::scoped_lock lock(mutex_);
   std::map<uint64_t, Buffer*> awaited;  // a request that was being copied is there twice
   for (uint64_t index = buffers_ever_used(); index-- > 0;) {
     Buffer& buffer = buffer_at(index);
@@ -51,53 +61,73 @@ std::vector<KeptRequests::Kept> KeptRequests::inherit(int device, FindParty find
                          awaited.emplace(buffer.header.unique, &buffer).second;
     if (!is_kept) erase(buffer);
   }
-  landing_ = take_whole();
   std::vector<Kept> requests;
   for (auto [unique, buffer] : awaited) {
     const uint64_t used = needed_bytes(*buffer);
     if (used < sizeof(Buffer)) memory_of(*buffer).part(used, sizeof(Buffer) - used).erase();
-    requests.push_back(hold({buffer, used}));
+    requests.push_back(hold({buffer, used}, find_party(*buffer), buffer->header.nodeid));
   }
   return requests;
 }
 
-KeptRequests::Kept KeptRequests::read(int device) {
-  ATSFS_ASSERT(has_room());
-  if (::read(device, &landing_->header, sizeof landing_->header + sizeof landing_->body) < 0) {
-    return nullptr;
-  }
+Buffer* KeptRequests::read(int device, ThreadId thread) {
+  Buffer*& landing = landings_.at(thread.value);
+  if (!landing) landing = take_whole();
+  const size_t room = sizeof landing->header + sizeof landing->body;
+  return ::read(device, &landing->header, room) < 0 ? nullptr : landing;
+}
+
+KeptRequests::Kept KeptRequests::keep(ThreadId thread, Party party) {
+  Buffer*& landing = landings_.at(thread.value);
+  const uint64_t used = needed_bytes(*landing), inode = landing->header.nodeid;
+  std::unique_lock lock(mutex_);
   // A large write is served from the very buffer that the kernel filled, unless that would leave
   // much of it unused while memory is short.
-  const uint64_t used = needed_bytes(*landing_);
   const bool is_worth_it = used > max_request_bytes / 2 || backlog_.bytes() < max_bytes_ / 2;
-  if (used <= max_small_bytes || !is_worth_it) return copy_of(*landing_);
-  return hold({std::exchange(landing_, take_whole()), sizeof(Buffer)});
-}
-
-KeptRequests::Kept KeptRequests::copy_of(Buffer& request) {
+  if (used > max_small_bytes && is_worth_it) {
+    Buffer* const next = idle_whole_.empty() ? nullptr : take_idle(idle_whole_).buffer;
+    return hold({std::exchange(landing, next), sizeof(Buffer)}, party, inode);
+  }
   Pages pages = idle_small_.empty() ? Pages{take_blank(), 0} : take_idle(idle_small_);
-  pages.present_bytes = std::max(pages.present_bytes, needed_bytes(request));
-  Buffer& copy = *pages.buffer;
-  fuse_in_header header = request.header;
-  const uint32_t length = std::exchange(header.len, 0);
-  copy.header = header;
-  std::memcpy(copy.body, request.body, length - sizeof header);
-  store_in_order(copy.header.len, length);
-  store_in_order(request.header.len, 0u);
-  return hold(pages);
+  pages.present_bytes = std::max(pages.present_bytes, used);
+  Kept copy = hold(pages, party, inode);
+  lock.unlock();
+  move_request(*landing, *copy);
+  return copy;
 }
 
-KeptRequests::Kept KeptRequests::hold(Pages pages) {
-  const Party party = find_party_(pages.buffer->header);
-  const Backlog::Entry entry = backlog_.add(party, pages.buffer->header.nodeid,
-                                            pages.present_bytes + Backlog::heap_bytes_per_request);
+void KeptRequests::drop_landing(ThreadId thread) {
+  std::scoped_lock lock(mutex_);
+  if (Buffer* landing = std::exchange(landings_.at(thread.value), nullptr)) erase(*landing);
+}
+
+void KeptRequests::set_aside(const std::function<bool(uint64_t inode)>& is_held_up) {
+  std::scoped_lock lock(mutex_);
+  backlog_.set_aside(is_held_up);
+  note_backlog();
+}
+
+KeptRequests::Kept KeptRequests::hold(Pages pages, Party party, uint64_t inode) {
+  const Backlog::Entry entry =
+      backlog_.add(party, inode, pages.present_bytes + Backlog::heap_bytes_per_request);
+  note_backlog();
   most_requests_ = std::max(most_requests_, backlog_.requests());
   shed_idle();
-  return Kept(pages.buffer, {this, pages.present_bytes, party, entry});
+  return Kept(pages.buffer, {this, pages.present_bytes, entry, backlog_.judge(entry)});
+}
+
+void KeptRequests::note_backlog() {
+  const bool has_room = backlog_.has_room() && backlog_.requests() + spare_buffers < max_buffers;
+  has_room_.store(has_room, std::memory_order_relaxed);
+  count_.store(backlog_.requests(), std::memory_order_relaxed);
 }
 
 void KeptRequests::give_back(Pages pages, const Backlog::Entry& entry) {
+  store_in_order(pages.buffer->header.len, 0u);
+  pages.buffer->note = {};
+  std::scoped_lock lock(mutex_);
   backlog_.remove(entry);
+  note_backlog();
   // The allocator would keep what a flood's coroutines took, and the next flood may need it here.
   if (most_requests_ - backlog_.requests() >= std::max(requests_worth_a_trim, most_requests_ / 2)) {
     malloc_trim(0);
@@ -107,8 +137,6 @@ void KeptRequests::give_back(Pages pages, const Backlog::Entry& entry) {
   const bool stays =
       is_whole ? idle_whole_.size() < max_idle_whole
                : idle_small_.size() < max_idle_small && pages.present_bytes <= max_small_bytes;
-  store_in_order(pages.buffer->header.len, 0u);
-  pages.buffer->note = {};
   if (!stays) return erase(*pages.buffer);
   (is_whole ? idle_whole_ : idle_small_).push_back(pages);
   idle_bytes_ += pages.present_bytes;
@@ -127,8 +155,10 @@ void KeptRequests::shed_idle() {
 }
 
 Buffer* KeptRequests::take_whole() {
+  std::unique_lock lock(mutex_);
   if (!idle_whole_.empty()) return take_idle(idle_whole_).buffer;
   Buffer* buffer = take_blank();
+  lock.unlock();
   memory_of(*buffer).fault_in();
   return buffer;
 }

@@ -1,7 +1,8 @@
 // The requests that the kernel is waiting for, in memory that outlives the process. The kernel
 // hands each one over only once, so it is read straight into that memory and stays until answered.
 //
-// Each request has a buffer to itself, and all that is known about it is in that buffer.
+// Each request has a buffer to itself, and all that is known about it is in that buffer. Any
+// thread may read requests and give them back.
 //
 // Invariants:
 // - A buffer holds a request while its header has a length. A free one has a blank note.
@@ -13,10 +14,13 @@
 
 #include <linux/fuse.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <vector>
 
+#include "base/threads.h"
 #include "claim/commit_note.h"
 #include "serve/fuse/backlog.h"
 #include "serve/fuse/buffer_pool.h"
@@ -47,12 +51,12 @@ class KeptRequests {
   struct Return {
     KeptRequests* owner;
     uint64_t present_bytes;  // from the start of the buffer
-    Party party;
     Backlog::Entry entry;
+    Backlog::Verdict verdict;  // as it came
     void operator()(Buffer* buffer) const { owner->give_back({buffer, present_bytes}, entry); }
   };
   using Kept = std::unique_ptr<Buffer, Return>;
-  using FindParty = std::function<Party(const fuse_in_header&)>;
+  using FindParty = std::function<Party(Buffer&)>;
 
   static constexpr uint64_t max_buffers = 32768;
   static constexpr uint64_t bytes = 4 * KiB + max_buffers * sizeof(Buffer);
@@ -63,12 +67,16 @@ class KeptRequests {
 
   // Once, before the first read: what earlier daemons left unanswered, in the order of its coming.
   std::vector<Kept> inherit(int device, FindParty find_party);
-  bool has_room() const {
-    return backlog_.has_room() && backlog_.requests() + spare_buffers < max_buffers;
-  }
-  // Null, with errno set, if the kernel gave none.
-  Kept read(int device);
-  Backlog& backlog() { return backlog_; }
+  // Each thread that finds room may add one request.
+  bool has_room() const { return has_room_.load(std::memory_order_relaxed); }
+  uint64_t count() const { return count_.load(std::memory_order_relaxed); }
+  // Null, with errno set, if the kernel gave none. Else keep() must follow, and may move it.
+  Buffer* read(int device, ThreadId thread);
+  Kept keep(ThreadId thread, Party party);
+  // For a thread that will not read for a while.
+  void drop_landing(ThreadId thread);
+  // See Backlog::set_aside.
+  void set_aside(const std::function<bool(uint64_t inode)>& is_held_up);
 
  private:
   struct Pages {
@@ -77,15 +85,16 @@ class KeptRequests {
   };
 
   static constexpr size_t max_idle_whole = 128, max_idle_small = 512;
-  static constexpr size_t spare_buffers = max_idle_whole + max_idle_small + 2;
+  static constexpr size_t spare_buffers = max_idle_whole + max_idle_small + 2 * max_threads;
 
   uint64_t& buffers_ever_used() const { return memory_.as<uint64_t>(); }
   SharedMemory memory_of(const Buffer& buffer) const;
   Buffer& buffer_at(uint64_t index) const;
-  Kept hold(Pages pages);
-  Buffer* take_blank();
   Buffer* take_whole();
-  Kept copy_of(Buffer& request);
+  // The rest are called under the lock, but for give_back().
+  Kept hold(Pages pages, Party party, uint64_t inode);
+  void note_backlog();
+  Buffer* take_blank();
   void give_back(Pages pages, const Backlog::Entry& entry);
   Pages take_idle(std::vector<Pages>& idle);
   void shed_idle();
@@ -93,9 +102,12 @@ class KeptRequests {
 
   SharedMemory memory_;
   const uint64_t max_bytes_;
+  std::array<Buffer*, max_threads> landings_{};  // where the kernel puts a thread's next request
+  std::atomic<bool> has_room_ = true;
+  std::atomic<uint64_t> count_ = 0;
+
+  std::mutex mutex_;
   Backlog backlog_;
-  FindParty find_party_;
-  Buffer* landing_ = nullptr;  // where the kernel puts the next request
   std::vector<Buffer*> blank_;
   std::vector<Pages> idle_small_, idle_whole_;
   uint64_t idle_bytes_ = 0, most_requests_ = 0;  // the most since the heap was last trimmed

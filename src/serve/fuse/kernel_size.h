@@ -18,6 +18,7 @@
 
 #include "image/handle.h"
 #include "serve/fuse/kept_records.h"
+#include "serve/fuse/shared_openings.h"
 
 namespace atsfs::fuse {
 
@@ -48,7 +49,11 @@ class KernelSize {
         raised_to_(saved.raised_to),
         compared_in_(saved.compared_in),
         outdated_(saved.outdated),
-        contested_(saved.contested) {}
+        contested_(saved.contested) {
+    note_least();
+  }
+  KernelSize(const KernelSize&) = delete;
+  ~KernelSize() { *least_ = 0; }
 
   // The kernel counts the answers that name an inode, and says how many when it drops that.
   void note_lookup() { ++lookups_; }
@@ -115,6 +120,7 @@ class KernelSize {
     return std::ranges::any_of(guesses_, [&](Guess guess) { return guess.size < size; });
   }
   uint64_t latest() const { return guesses_.empty() ? 0 : guesses_.back().size; }
+  LeastSize least() const { return least_; }
   uint64_t answers() const { return answers_; }
 
   // Only another host can outdate it, and so only between two of this host's tenures. `tenure` is
@@ -135,7 +141,12 @@ class KernelSize {
  private:
   bool may_differ_from(uint64_t size) const { return guesses_.size() != 1 || !may_be(size); }
 
+  void note_least() const {
+    *least_ = guesses_.empty() ? 0 : std::ranges::min(guesses_, {}, &Guess::size).size;
+  }
+
   void save() const {
+    note_least();
     Saved saved{lookups_, guesses_.size(), {}, raised_to_, compared_in_, outdated_, contested_};
     std::ranges::copy(guesses_, saved.guesses.begin());
     kept_.put(Shelf::sizes, inode_, saved);
@@ -154,6 +165,7 @@ class KernelSize {
   std::optional<WriteMark> compared_in_;
   bool outdated_ = false, contested_ = false;
   uint64_t answers_ = 0;
+  const std::shared_ptr<std::atomic<uint64_t>> least_ = std::make_shared<std::atomic<uint64_t>>();
 };
 
 // One for each inode that the kernel has, open or not: an open does not tell it the size again.

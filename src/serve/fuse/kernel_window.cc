@@ -33,6 +33,7 @@ void KernelWindow::follow(uint64_t held_requests) {
   constexpr uint64_t narrowest = 2 * unread_requests;
   const uint64_t wanted = std::max(held_requests + unread_requests, narrowest);
   if (!setting_ || (wanted == narrowest && told_ == narrowest)) return;
+  std::scoped_lock lock(telling_);
   const std::string text = std::to_string(told_ = wanted);
   std::ignore = write(setting_.number(), text.data(), text.size());
 }

@@ -6,6 +6,8 @@
 // kind, with a constant window for the second.
 #pragma once
 
+#include <atomic>
+#include <mutex>
 #include <string>
 
 #include "base/file_descriptor.h"
@@ -20,12 +22,13 @@ class KernelWindow {
 
   // It takes root. `device_number` is the mount's, like 0:53.
   Status take_control(const std::string& device_number);
-  // After requests have been read.
+  // After requests have been read, from any thread.
   void follow(uint64_t held_requests);
 
  private:
   FileDescriptor setting_;
-  uint64_t told_ = widest;
+  std::mutex telling_;
+  std::atomic<uint64_t> told_ = widest;
 };
 
 }  // namespace atsfs::fuse

@@ -92,10 +92,23 @@ Opening& OpenFiles::add(OpeningId id, std::shared_ptr<Volume> volume,
   return opening;
 }
 
-void OpenFiles::keep(const Opening& opening) {
+void OpenFiles::keep(Opening& opening) {
   if (opening.closing) return;
   kept_.put(Shelf::openings, opening.id().value,
             SavedOpening{save(opening.handle->token()), opening.marks});
+  update_shared(opening, opening.shared);
+}
+
+void OpenFiles::share(Opening& opening, LeastSize least_size) {
+  update_shared(opening,
+                {.shortcut = opening.handle->shortcut(), .least_size = std::move(least_size)});
+}
+
+void OpenFiles::update_shared(Opening& opening, SharedOpening shared) {
+  shared.is_guests_disk = opening.access() == Access::exclusive;
+  shared.meter = opening.file.meter.get();
+  shared.changes = &opening.changes;
+  if (shared != opening.shared) shared_.put(opening.id(), opening.shared = std::move(shared));
 }
 
 void OpenFiles::keep_locks(FileId file) {
@@ -115,6 +128,7 @@ Task<Status> OpenFiles::close(Opening& opening) {
   opening.closing = true;
   opening.closes_a_lease = opening.access() != Access::none;
   openings_.erase(opening.id().value);
+  shared_.erase(opening.id());
   kept_.erase(Shelf::openings, opening.id().value);
   const bool has_locked = opening.handle->takes_turns();
   file.locks->drop_opening(opening.id());

@@ -15,6 +15,7 @@
 #include "locks/file_locks.h"
 #include "serve/fuse/kept_records.h"
 #include "serve/fuse/lock_quota.h"
+#include "serve/fuse/shared_openings.h"
 #include "serve/host.h"
 
 namespace atsfs::fuse {
@@ -35,10 +36,11 @@ struct Opening {
   std::shared_ptr<Volume> volume;
   std::unique_ptr<Handle> handle;
   Marks marks;
-  uint64_t changes = 0;  // counts those that have ended, well or not
+  std::atomic<uint64_t> changes = 0;  // counts those that have ended, well or not
   uint64_t published_changes = 0;
   bool closing = false;
   bool closes_a_lease = false;
+  SharedOpening shared{};  // as the other threads have it
 
   Access access() const { return handle->token().access; }  // what its locks have obtained
   std::shared_ptr<FileLocks> cluster_locks() const;
@@ -89,7 +91,10 @@ class OpenFiles {
   Opening& add(OpeningId id, std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle,
                Marks marks);
   // After a change to its marks.
-  void keep(const Opening& opening);
+  void keep(Opening& opening);
+  // Lets workers serve it, as far as they may at present.
+  void share(Opening& opening, LeastSize least_size);
+  const SharedOpenings& shared() const { return shared_; }  // for any thread
   // Drops its locks at once, then its leases, then the Opening itself.
   Task<Status> close(Opening& opening);
   // Only when no request is running.
@@ -112,6 +117,7 @@ class OpenFiles {
     std::set<OpeningId> lock_holders;  // of locks that other hosts see
   };
 
+  void update_shared(Opening& opening, SharedOpening shared);
   void keep_locks(FileId file);
   Task<> wake(Opening& opening);
 
@@ -119,6 +125,7 @@ class OpenFiles {
   KeptRecords& kept_;
   std::map<FileId, Inherited> inherited_;  // until carry_on()
   LockQuota lock_quota_;
+  SharedOpenings shared_;
   std::map<FileId, OpenFile> files_;
   std::unordered_map<uint64_t, Opening*> openings_;  // but those that are closing
 };

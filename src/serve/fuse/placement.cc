@@ -20,8 +20,8 @@ enum class Place { offset, end, unknown };
 KernelSize& kernel_size(Request request) { return request.filesystem.sizes.of(request.inode); }
 
 Task<Call> call_behind(Request request, int flags = 0) {
-  const fuse_ctx* caller = fuse_req_ctx(request.raw);
-  return find_call(request.filesystem.host.loop(), caller->pid, caller->uid, request.inode,
+  const fuse_in_header& caller = request.header;
+  return find_call(request.filesystem.host.loop(), pid_t(caller.pid), caller.uid, request.inode,
                    (flags & O_DIRECT) && !(flags & O_APPEND));
 }
 
@@ -139,6 +139,11 @@ Task<Status> write_in_place(Request request, Opening& opening, uint64_t offset, 
   if (doubt != Doubt::none || opening.file.doubtful_writes.is_in_use()) {
     return write_in_turn(request, opening, offset, from, flags, doubt);
   }
+  return overwrite(request, opening, offset, from);
+}
+
+Task<Status> overwrite(Request request, Opening& opening, uint64_t offset, Buffers from) {
+  KernelSize& size = kernel_size(request);
   settle(request, offset, from);
   opening.file.doubtful_writes.note_start(offset + total_bytes(from));
   if (!is_prepared(opening, size)) return prepare_and_write(opening, size, offset, from);

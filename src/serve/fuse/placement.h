@@ -14,6 +14,10 @@ namespace atsfs::fuse {
 Task<Status> write_in_place(Request request, Opening& opening, uint64_t offset, Buffers from,
                             int flags);
 
+// For a write that ended below every size that the kernel could have when it came. It may be
+// started at any time, even between two pieces of an append.
+Task<Status> overwrite(Request request, Opening& opening, uint64_t offset, Buffers from);
+
 // After an asynchronous write past the end has failed, the kernel truncates the file to the size
 // that it has. This refuses that, if it would cut off what another host wrote.
 Task<Status> check_truncate_is_meant(Request request, Opening& opening, uint64_t size);

@@ -66,7 +66,9 @@ void note_entry(Filesystem& filesystem, const Attributes& attributes) {
 
 Task<> answer_failure(Request request, Task<Status> operation, std::string name,
                       [[maybe_unused]] KeptRequests::Kept kept) {
+  request.filesystem.interruptible.insert(request.id);
   Status status = co_await operation;
+  request.filesystem.interruptible.erase(request.id);
   if (!status) request.reply_error(status.error(), name);
 }
 

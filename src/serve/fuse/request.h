@@ -12,8 +12,10 @@
 #include <fuse_lowlevel.h>
 
 #include <string>
+#include <unordered_set>
 
 #include "serve/fuse/buffer_pool.h"
+#include "serve/fuse/demand.h"
 #include "serve/fuse/failure_log.h"
 #include "serve/fuse/kept_requests.h"
 #include "serve/fuse/kernel_size.h"
@@ -23,19 +25,23 @@
 
 namespace atsfs::fuse {
 
-// What all requests of one mount share.
+// What all requests of one mount share. It is the core's, but for what says otherwise.
 struct Filesystem {
+  static constexpr uint64_t read_buffer_bytes = 12 * MiB;  // for each thread
+
   Filesystem(Host& daemon, KeptRecords& kept)
       : host(daemon),
-        read_buffers(daemon.loop(), 12 * MiB),
+        read_buffers(daemon.loop(), read_buffer_bytes),
         copy_buffers(daemon.loop(), 4 * MiB),
         files(daemon, kept),
         sizes(kept),
         failures(daemon.loop()),
         listings(daemon.loop()),
+        demand(daemon.loop()),
         requests(daemon.loop()) {}
 
   Host& host;
+  int device = -1;  // /dev/fuse, from before the first request
   BufferPool read_buffers;
   BufferPool copy_buffers;  // apart, because a copy may hold one while it waits for space or a peer
   KeptRequests::Kept incoming;  // is being dispatched; an operation that waits takes it along
@@ -44,7 +50,9 @@ struct Filesystem {
   SizeRefresher size_refresher{host, files, sizes};
   FailureLog failures;
   Listings listings;
+  Demand demand;
   TaskGroup requests;
+  std::unordered_set<uint64_t> interruptible;  // the requests that libfuse has routed, and that run
   bool stopping = false;
 };
 
@@ -55,8 +63,16 @@ class Request {
         raw(request),
         inode(filesystem.incoming->header.nodeid),
         id(filesystem.incoming->header.unique),
-        party(filesystem.incoming.get_deleter().party),
+        party(filesystem.incoming.get_deleter().entry.party),
+        header(filesystem.incoming->header),
         note(filesystem.incoming->note) {}
+  // Of a DataRequest, which is not answered through this.
+  Request(Filesystem& mounted, KeptRequests::Buffer& kept)
+      : filesystem(mounted),
+        inode(kept.header.nodeid),
+        id(kept.header.unique),
+        header(kept.header),
+        note(kept.note) {}
 
   Opening& opening(uint64_t file_handle) const { return filesystem.files.at({file_handle}); }
   // This request's own opening of its file, which an earlier daemon may have made. What is done
@@ -82,10 +98,11 @@ class Request {
   void serve(Task<Status> operation, std::string name = "") const;
 
   Filesystem& filesystem;
-  fuse_req_t raw;
+  fuse_req_t raw = nullptr;
   fuse_ino_t inode;
   uint64_t id;  // never used twice on one mount, so it serves as the handle of what it opens
-  Party party;
+  Party party{};
+  const fuse_in_header& header;
   RequestNote& note;
 };
 

@@ -1,0 +1,161 @@
+#include "serve/fuse/data_request.h"
+
+#include <fcntl.h>
+
+#include "base/hooks.h"
+#include "serve/fuse/placement.h"
+
+namespace atsfs::fuse {
+namespace {
+
+// A smaller answer costs the core less to give than to pass to a worker.
+constexpr uint64_t least_bytes_for_a_worker = 32 * KiB;
+
+template <typename Body>
+const Body& body_of(const KeptRequests::Buffer& buffer) {
+  return *reinterpret_cast<const Body*>(buffer.body);
+}
+
+// It fails only if the mount has been aborted, and then nobody waits for it.
+void send(int device, uint64_t request, int error, std::span<const uint8_t> body) {
+  fuse_out_header header{uint32_t(sizeof header + body.size()), -error, request};
+  const iovec parts[] = {{&header, sizeof header},
+                         {const_cast<uint8_t*>(body.data()), body.size()}};
+  std::ignore = writev(device, parts, std::size(parts));
+}
+
+// The core's time with one request, after which its reader may serve the next ones itself.
+class Visit {
+ public:
+  Visit(Filesystem& filesystem, const DataRequest& request, ThreadId reader)
+      : opening(filesystem.files.at(request.opening)),
+        filesystem_(filesystem),
+        request_(request),
+        reader_(reader),
+        started_(filesystem.host.loop().now()) {
+    opening.handle->set_thread(reader);
+  }
+
+  void end(uint64_t bytes, const Status& outcome) {
+    const Duration took = filesystem_.host.loop().now() - started_;
+    const fuse_ino_t inode = request_.buffer.header.nodeid;
+    opening.file.meter->record(request_.operation, bytes, took, outcome.has_value());
+    if (!outcome) return filesystem_.failures.report(outcome.error(), file_id(inode));
+    filesystem_.demand.note_answer(the_core, bytes, took);
+    if (reader_ != the_core) filesystem_.files.share(opening, filesystem_.sizes.of(inode).least());
+  }
+
+  Opening& opening;
+
+ private:
+  Filesystem& filesystem_;
+  const DataRequest& request_;
+  const ThreadId reader_;
+  const Instant started_;
+};
+
+Task<Status> write(Filesystem& filesystem, const DataRequest& request, Opening& opening,
+                   Buffers from) {
+  const Request placed(filesystem, request.buffer);
+  if (!request.is_in_order) return overwrite(placed, opening, request.offset, from);
+  return write_in_place(placed, opening, request.offset, from, request.flags);
+}
+
+Task<> answer_read(int device, const DataRequest& request, std::span<const uint8_t> bytes) {
+  co_return request.answer(device, bytes);
+}
+
+Task<> read(Filesystem& filesystem, const DataRequest& request, Party party, ThreadId reader) {
+  if (request.would_fill_page_cache) {
+    // EINVAL is what makes a caller of sendfile fall back on read.
+    const Error refusal{Code::invalid,
+                        "a read through the page cache was refused; use read() in place of mmap, "
+                        "or O_DIRECT with sendfile and splice"};
+    filesystem.failures.report(refusal, file_id(request.buffer.header.nodeid));
+    co_return request.answer_error(filesystem.device, refusal.code);
+  }
+  Visit visit(filesystem, request, reader);
+  BufferPool::Buffer memory(filesystem.read_buffers, party.key(), request.bytes);
+  const Result<uint64_t> length = co_await visit.opening.handle->read(request.offset, memory);
+  visit.end(length.value_or(0), length ? ok() : fail(length.error()));
+  if (!length) co_return request.answer_error(filesystem.device, length.error().code);
+  const std::span<const uint8_t> bytes(memory.data(), *length);
+  if (bytes.size() < least_bytes_for_a_worker) co_return request.answer(filesystem.device, bytes);
+  co_await run_on(filesystem.host.workers().loop(reader), filesystem.host.loop(),
+                  [&] { return answer_read(filesystem.device, request, bytes); });
+}
+
+}  // namespace
+
+std::optional<DataRequest> DataRequest::parse(KeptRequests::Buffer& buffer) {
+  switch (buffer.header.opcode) {
+    case FUSE_READ: {
+      const auto& in = body_of<fuse_read_in>(buffer);
+      // The kernel names the reading process, except when it reads into its page cache: for a
+      // mapping, for readahead, and on some kernels for splice and sendfile. It would answer from
+      // those pages without asking us, however long we were stalled or fenced.
+      // See journal/page-cache.md.
+      const bool would_fill = in.lock_owner == 0 && guard("page_cache_stays_empty");
+      return DataRequest{buffer, Operation::read, {in.fh}, in.offset, in.size, 0, would_fill};
+    }
+    case FUSE_WRITE: {
+      const auto& in = body_of<fuse_write_in>(buffer);
+      return DataRequest{buffer, Operation::write, {in.fh}, in.offset, in.size, int(in.flags)};
+    }
+    case FUSE_FSYNC:
+      return DataRequest{buffer, Operation::sync, {body_of<fuse_fsync_in>(buffer).fh}};
+    default:
+      return std::nullopt;
+  }
+}
+
+bool DataRequest::needs_no_order(const SharedOpening& shared) const {
+  if (operation != Operation::write) return true;
+  return shared.least_size && (offset + bytes <= shared.least_size->load() ||
+                               !guard("worker_leaves_appends_to_the_core"));
+}
+
+// With direct_io, the kernel leaves O_DSYNC to us. It sets it for O_SYNC and RWF_DSYNC too.
+bool DataRequest::is_synchronous() const { return flags & O_DSYNC; }
+
+iovec DataRequest::data() const { return {buffer.body + sizeof(fuse_write_in), bytes}; }
+
+void DataRequest::answer(int device, std::span<const uint8_t> bytes_read) const {
+  const fuse_write_out written{.size = bytes};
+  const std::span count(reinterpret_cast<const uint8_t*>(&written), sizeof written);
+  send(device, buffer.header.unique, 0, operation == Operation::write ? count : bytes_read);
+}
+
+void DataRequest::answer_error(int device, Code code) const {
+  send(device, buffer.header.unique, to_errno(code), {});
+}
+
+Task<Status> write_or_sync(Filesystem& filesystem, const DataRequest& request, ThreadId reader) {
+  Visit visit(filesystem, request, reader);
+  Opening& opening = visit.opening;
+  const bool is_write = request.operation == Operation::write;
+  const uint64_t end = request.offset + request.bytes;
+  Status status;
+  if (is_write) {
+    const iovec data = request.data();
+    status = co_await write(filesystem, request, opening, {&data, 1});
+    opening.file.doubtful_writes.note_end(end);
+    ++opening.changes;
+  }
+  if (status && (!is_write || request.is_synchronous())) status = co_await opening.handle->sync();
+  if (status && is_write) filesystem.sizes.of(request.buffer.header.nodeid).note_growth(end);
+  visit.end(request.bytes, status);
+  co_return status;
+}
+
+Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
+                     ThreadId reader) {
+  if (request.operation == Operation::read) {
+    co_return co_await read(filesystem, request, kept.get_deleter().entry.party, reader);
+  }
+  const Status status = co_await write_or_sync(filesystem, request, reader);
+  if (!status) co_return request.answer_error(filesystem.device, status.error().code);
+  request.answer(filesystem.device);
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,45 @@
+// A read, a write or a sync: the guests' path. Any thread may serve one, so libfuse never sees it.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <optional>
+
+#include "base/result.h"
+#include "serve/fuse/kept_requests.h"
+#include "serve/fuse/shared_openings.h"
+
+namespace atsfs::fuse {
+
+struct Filesystem;
+
+struct DataRequest {
+  // Nothing if it is of another kind.
+  static std::optional<DataRequest> parse(KeptRequests::Buffer& buffer);
+
+  // It cannot be a piece of an append, so it may overtake any other request.
+  bool needs_no_order(const SharedOpening& shared) const;
+  bool is_synchronous() const;
+  iovec data() const;  // of a write
+
+  // Each request gets one of these, once.
+  void answer(int device, std::span<const uint8_t> bytes_read = {}) const;
+  void answer_error(int device, Code code) const;
+
+  KeptRequests::Buffer& buffer;
+  Operation operation;
+  OpeningId opening;
+  uint64_t offset = 0;
+  uint32_t bytes = 0;
+  int flags = 0;  // the descriptor's
+  bool would_fill_page_cache = false;
+  bool is_in_order = true;  // else it was found to need none
+};
+
+// These run on the core, for a request that the thread `reader` has read. A write that needs its
+// order must be started in that order. The first leaves the answer to its caller.
+Task<Status> write_or_sync(Filesystem& filesystem, const DataRequest& request, ThreadId reader);
+Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
+                     ThreadId reader);
+
+}  // namespace atsfs::fuse
