@@ -70,4 +70,13 @@ void print_table(const Table& table) {
   }
 }
 
+OrderedJson caps_to_json(Caps caps) {
+  auto or_null = [](uint64_t cap) { return cap ? OrderedJson(cap) : OrderedJson(); };
+  return {{"iops", or_null(caps.requests)}, {"bytes_per_second", or_null(caps.bytes)}};
+}
+
+std::string note_of_caps(Caps caps) {
+  return caps ? fmt::format("  (limited to {})", describe_caps(caps)) : "";
+}
+
 }  // namespace atsfs::cli

@@ -8,6 +8,7 @@
 #include "check/views/record_json.h"
 #include "cli/command.h"
 #include "cli/target.h"
+#include "layout/caps.h"
 
 namespace atsfs::cli {
 
@@ -36,5 +37,8 @@ std::string printable(std::string text);
 // The first row is the heading. Empty cells show as "-".
 using Table = std::vector<std::vector<std::string>>;
 void print_table(const Table& table);
+
+OrderedJson caps_to_json(Caps caps);
+std::string note_of_caps(Caps caps);  // to follow an image's name
 
 }  // namespace atsfs::cli

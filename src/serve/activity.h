@@ -10,6 +10,7 @@
 
 #include "base/files.h"
 #include "base/threads.h"
+#include "serve/limiter.h"
 
 namespace atsfs {
 
@@ -49,6 +50,8 @@ class Activity {
     void record(Operation operation, uint64_t bytes, Duration took, bool succeeded,
                 ThreadId thread = the_core);
     ByOperation<Tally> tallies() const;
+
+    Limiter limiter;
 
    private:
     Activity& activity_;

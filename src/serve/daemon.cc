@@ -110,6 +110,7 @@ Task<Status> Daemon::start() {
     CO_TRY(co_await service->start());
     ++started_services_;
   }
+  watching_caps_.spawn(cap_watch_.run());
   mount_pins_.note_mounted(options_.mountpoint);
   CO_ASSIGN(MountEntry mount, find_mount(options_.mountpoint));
   CO_TRY(make_own_directory(runtime_root(mount.owner)));
@@ -134,6 +135,8 @@ Task<Status> Daemon::shut_down() {
   deposits_.stop_awaiting_keeper();
   co_await control_.stop();
   while (started_services_ > 0) co_await services_[--started_services_]->stop();
+  cap_watch_.stop();
+  (void)co_await watching_caps_.join();
   Status left = co_await rejoiner_.leave();
   loop_.cancel(deadline);
   co_return left;

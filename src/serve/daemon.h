@@ -44,6 +44,7 @@ class Daemon final : public Host {
   std::shared_ptr<Volume> volume() override { return rejoiner_.volume(); }
   const std::filesystem::path& run_directory() const override { return options_.run_directory; }
   Activity& activity() override { return activity_; }
+  CapWatch& cap_watch() override { return cap_watch_; }
   MountPins& mount_pins() override { return mount_pins_; }
   Deposits& deposits() override { return deposits_; }
   std::shared_ptr<ByteLocks> locks(FileId file) override;
@@ -62,6 +63,8 @@ class Daemon final : public Host {
   Workers workers_;
   Rejoiner rejoiner_;
   Activity activity_;
+  CapWatch cap_watch_{*this, loop_};
+  TaskGroup watching_caps_{loop_};
   MountPins mount_pins_;
   Deposits deposits_;
   std::map<FileId, std::weak_ptr<ByteLocks>> locks_;
@@ -74,7 +77,7 @@ class Daemon final : public Host {
   Signal stop_requested_;
 };
 
-// state, activity, handoff, evict and grow.
+// state, activity, handoff, limit, evict and grow.
 void add_volume_commands(Daemon& daemon);
 
 }  // namespace atsfs

@@ -9,6 +9,7 @@
 #include "base/event_loop.h"
 #include "locks/byte_locks.h"
 #include "serve/activity.h"
+#include "serve/cap_watch.h"
 #include "serve/control.h"
 #include "serve/deposits.h"
 #include "serve/mount_pin.h"
@@ -29,6 +30,7 @@ class Host {
   // Private to this host name and volume on this machine. It outlasts the daemon, not a reboot.
   virtual const std::filesystem::path& run_directory() const = 0;
   virtual Activity& activity() = 0;
+  virtual CapWatch& cap_watch() = 0;
   virtual MountPins& mount_pins() = 0;
   virtual Deposits& deposits() = 0;
   // Front ends share a host's leases, so they keep each other off an image through these locks.

@@ -11,7 +11,8 @@ Task<Result<Json>> state(Daemon* daemon, Json) { co_return daemon->state(); }
 Task<Result<Json>> activity(Daemon* daemon, Json) {
   Json images = Json::array();
   for (const auto& [file, meter] : daemon->activity().meters()) {
-    Json image = {{"inode", file.inode_number()}};
+    Json image = {{"inode", file.inode_number()},
+                  {"caps", encode_caps(meter.lock()->limiter.caps())}};
     for (size_t operation = 0; operation < operation_names.size(); ++operation) {
       const Tally tally = meter.lock()->tallies()[operation];
       image[std::string(operation_names[operation])] = {{"requests", tally.requests},
@@ -69,6 +70,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("state", std::bind_front(state, &daemon));
   daemon.add_command("activity", std::bind_front(activity, &daemon));
   daemon.add_command("handoff", std::bind_front(handoff, &daemon));
+  daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
   daemon.add_command("evict", std::bind_front(evict, &daemon));
   daemon.add_command("grow", std::bind_front(grow, &daemon));
   daemon.add_command("upgrade", std::bind_front(upgrade, &daemon));

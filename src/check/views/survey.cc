@@ -97,6 +97,16 @@ Task<Status> add_sizes(const Reader& reader, bool has_root, Records records, Fil
   co_return ok();
 }
 
+Task<Status> add_caps(const Reader& reader, FileView& file) {
+  const Extent sector{xattr_address(reader.geometry(), file.id.index, caps_xattr), 1};
+  CO_ASSIGN(const auto found, co_await reader.table<XattrRecord>(sector));
+  if (!found[0] || found[0]->record.generation != file.id.generation) co_return ok();
+  for (const Xattr& xattr : found[0]->record.xattrs) {
+    if (xattr.name == caps_xattr) file.caps = decode_caps(xattr.value);
+  }
+  co_return ok();
+}
+
 }  // namespace
 
 Task<Result<HostSurvey>> survey_hosts(const Reader& reader) {
@@ -164,6 +174,11 @@ Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
   CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
   std::ranges::sort(files, {}, &FileView::path);
   co_return files;
+}
+
+Task<Status> survey_caps(const Reader& reader, std::vector<FileView>& files) {
+  IndexedWork work = [&](uint64_t position) { return add_caps(reader, files[position]); };
+  co_return co_await for_each_index(reader.runtime(), files.size(), work);
 }
 
 Task<Result<std::vector<EventRecord>>> survey_events(const Reader& reader) {

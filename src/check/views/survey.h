@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "check/reading/registry.h"
+#include "layout/caps.h"
 
 namespace atsfs::check {
 
@@ -41,10 +42,14 @@ struct FileView {
   std::string writer, successor;  // host names, or empty
   std::vector<std::string> readers;
   bool is_damaged = false;
+  Caps caps;  // only after survey_caps()
 };
 
 // Every file in use but the root, by path.
 Task<Result<std::vector<FileView>>> survey_files(const Reader& reader);
+
+// A record that cannot be read shows no caps. A check reports it.
+Task<Status> survey_caps(const Reader& reader, std::vector<FileView>& files);
 
 // The last few takeovers of each slot, oldest first.
 Task<Result<std::vector<EventRecord>>> survey_events(const Reader& reader);

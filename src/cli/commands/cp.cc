@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "base/hooks.h"
@@ -7,6 +8,7 @@
 #include "cli/source_watch.h"
 #include "cli/sparse_copy.h"
 #include "cli/staged_file.h"
+#include "layout/caps.h"
 #include "locks/byte_locks.h"
 
 namespace atsfs::cli {
@@ -50,6 +52,15 @@ Status check_replaceable(const fs::path& path) {
   const bool in_use = has_writing_guest(file);
   close(file);
   return in_use ? fail(being_written(path)) : ok();
+}
+
+// An image that is restored from a backup is still the same guest's disk. Only root sees the caps.
+Status inherit_caps(const fs::path& replaced, int copy) {
+  std::array<char, 512> text;
+  const ssize_t length = getxattr(replaced.c_str(), caps_xattr, text.data(), text.size());
+  if (length < 0 && (errno == ENODATA || errno == ENOENT || errno == EOPNOTSUPP)) return ok();
+  if (length >= 0 && fsetxattr(copy, caps_xattr, text.data(), length, 0) == 0) return ok();
+  return fail_with_errno(Code::io, "cannot keep the limit of {}", replaced.string());
 }
 
 void show_progress(CopyProgress progress, Duration elapsed) {
@@ -121,6 +132,7 @@ Result<int> run(const Options& options) {
   ASSIGN(fs::path to, choose_destination(options));
   ASSIGN(auto copy, StagedFile::create(to, status.st_mode & 0777));
   TRY(copy_consistently(from, copy->descriptor(), options));
+  if (options.force) TRY(inherit_caps(to, copy->descriptor()));
   if (options.force) TRY(check_replaceable(to));  // a guest may have started meanwhile
   TRY(copy->commit(options.force));
   return 0;

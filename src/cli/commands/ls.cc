@@ -35,6 +35,7 @@ OrderedJson to_json(const FileView& file) {
           {"holder", text_or_null(file.writer)},
           {"readers", file.readers},
           {"successor", text_or_null(file.successor)},
+          {"limit", caps_to_json(file.caps)},
           {"damaged", file.is_damaged}};
 }
 
@@ -43,7 +44,7 @@ std::vector<std::string> to_row(const FileView& file) {
   if (file.kind == FileKind::directory) return {"", "", "", file.path + "/" + note};
   if (file.is_damaged) return {"?", "?", describe_holder(file), file.path + note};
   return {format_size(file.size), format_blocks(file.live_blocks), describe_holder(file),
-          file.path};
+          file.path + note_of_caps(file.caps)};
 }
 
 Task<Result<int>> list_files(const Options& options, const check::Reader& reader) {
@@ -51,6 +52,7 @@ Task<Result<int>> list_files(const Options& options, const check::Reader& reader
   if (std::ranges::any_of(files, &FileView::is_damaged)) {  // one bad read is not damage
     CO_ASSIGN(files, co_await check::survey_files(reader));
   }
+  CO_TRY(co_await check::survey_caps(reader, files));
   OrderedJson list = OrderedJson::array();
   Table table{{"SIZE", "ALLOCATED", "HOLDER", "PATH"}};
   for (const FileView& file : files) {

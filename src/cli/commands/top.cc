@@ -5,7 +5,7 @@
 #include <map>
 #include <thread>
 
-#include "cli/command.h"
+#include "cli/report.h"
 #include "device/open.h"
 #include "serve/activity.h"
 #include "serve/control.h"
@@ -85,6 +85,7 @@ std::vector<Json> compare(Sample& before, const Sample& after, Names& names) {
     }
     if (requests == 0) continue;
     row["image"] = names.of(inode);
+    row["limit"] = caps_to_json(decode_caps(image.value("caps", "")));
     row["requests_per_second"] = requests;
     rows.push_back(std::move(row));
   }
@@ -101,6 +102,11 @@ std::string cells(const Json& rate, bool with_bytes) {
                      latency == 0s ? "-" : format_duration(latency));
 }
 
+Caps caps_from_json(const Json& limit) {
+  auto number = [](const Json& cap) { return cap.is_null() ? 0 : cap.get<uint64_t>(); };
+  return {number(limit.at("iops")), number(limit.at("bytes_per_second"))};
+}
+
 void print_table(const Options& options, size_t open_images, const std::vector<Json>& rows) {
   if (isatty(STDOUT_FILENO) && options.count != 1) say("\033[H\033[2J");
   say("{}: {} open on this host, {} in use. Latencies are means.\n\n", options.mountpoint,
@@ -109,7 +115,8 @@ void print_table(const Options& options, size_t open_images, const std::vector<J
       "WRITES/S", "WRITTEN", "LATENCY", "SYNCS/S", "LATENCY");
   for (const Json& row : std::span(rows).first(std::min<size_t>(rows.size(), options.rows))) {
     say("{}{}{}  {}\n", cells(row["read"], true), cells(row["write"], true),
-        cells(row["sync"], false), row.value("image", ""));
+        cells(row["sync"], false),
+        row.value("image", "") + note_of_caps(caps_from_json(row["limit"])));
   }
 }
 

@@ -50,6 +50,7 @@ class ImageDisk final : public Disk {
   Task<bool> try_claim(Duration waited, RingMark rings) override;
   Task<Stop> pause() override;
   Task<Stop> hand_over() override;
+  Limiter* limiter() override { return &meter_->limiter; }
   std::shared_ptr<Bypass> bypass() override;
   void set_thread(ThreadId thread) override;
   Task<Status> read(uint64_t offset, Buffers into) override;

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "base/task_group.h"
 #include "serve/export/image_disk.h"
 
 namespace atsfs::vhost {
@@ -87,8 +88,12 @@ Task<Status> ImageDisk::begin_tenure(RingMark rings) {
 }
 
 Task<Status> ImageDisk::learn_notes() {
-  CO_ASSIGN(ImageNotes notes,
-            co_await read_notes(host_.loop(), hold_->volume(), record_.options.file));
+  TaskGroup caps(host_.loop());
+  caps.spawn(host_.cap_watch().learn(record_.options.file));
+  Result<ImageNotes> read =
+      co_await read_notes(host_.loop(), hold_->volume(), record_.options.file);
+  (void)co_await caps.join();
+  CO_ASSIGN(const ImageNotes notes, std::move(read));
   // Only ever off: QEMU may already have shown the guest that it has no cache.
   write_through_ |= !notes.write_through.empty();
   ran_on_ = notes.ran_on;

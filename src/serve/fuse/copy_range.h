@@ -1,16 +1,14 @@
 // copy_file_range(2). A hole in the source becomes a hole in the destination.
 #pragma once
 
-#include "base/runtime.h"
-#include "image/handle.h"
-#include "serve/fuse/buffer_pool.h"
+#include "serve/fuse/request.h"
 
 namespace atsfs::fuse {
 
 struct RangeCopy {
-  Handle& from;
+  Opening& from;
   uint64_t from_offset;
-  Handle& to;
+  Opening& to;
   uint64_t to_offset;
   uint64_t party;  // in whose line it waits for buffers
 };
@@ -18,7 +16,6 @@ struct RangeCopy {
 // Returns how much it copied. That is less than `length` at the end of the source, after a failure
 // part of the way, after 2 GiB, and when a call has gone on for long: the kernel holds the file's
 // lock meanwhile.
-Task<Result<uint64_t>> copy_range(Runtime& runtime, BufferPool& buffers, RangeCopy copy,
-                                  uint64_t length);
+Task<Result<uint64_t>> copy_range(Filesystem& filesystem, RangeCopy copy, uint64_t length);
 
 }  // namespace atsfs::fuse

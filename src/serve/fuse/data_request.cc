@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/hooks.h"
+#include "serve/fuse/capped.h"
 #include "serve/fuse/placement.h"
 
 namespace atsfs::fuse {
@@ -74,15 +75,51 @@ Task<> read(Filesystem& filesystem, const DataRequest& request, Party party, Thr
     filesystem.failures.report(refusal, file_id(request.buffer.header.nodeid));
     co_return request.answer_error(filesystem.device, refusal.code);
   }
+  Opening& opening = filesystem.files.at(request.opening);
+  if (is_capped(opening)) co_await wait_for_cap(filesystem, opening, request.bytes);
   Visit visit(filesystem, request, reader);
   BufferPool::Buffer memory(filesystem.read_buffers, party.key(), request.bytes);
-  const Result<uint64_t> length = co_await visit.opening.handle->read(request.offset, memory);
+  const Result<uint64_t> length = co_await opening.handle->read(request.offset, memory);
   visit.end(length.value_or(0), length ? ok() : fail(length.error()));
   if (!length) co_return request.answer_error(filesystem.device, length.error().code);
   const std::span<const uint8_t> bytes(memory.data(), *length);
   if (bytes.size() < least_bytes_for_a_worker) co_return request.answer(filesystem.device, bytes);
   co_await run_on(filesystem.host.workers().loop(reader), filesystem.host.loop(),
                   [&] { return answer_read(filesystem.device, request, bytes); });
+}
+
+Task<Status> write_or_sync_now(Filesystem& filesystem, const DataRequest& request,
+                               ThreadId reader) {
+  Visit visit(filesystem, request, reader);
+  Opening& opening = visit.opening;
+  const bool is_write = request.operation == Operation::write;
+  const uint64_t end = request.offset + request.bytes;
+  Status status;
+  if (is_write) {
+    const iovec data = request.data();
+    status = co_await write(filesystem, request, opening, {&data, 1});
+    opening.file.doubtful_writes.note_end(end);
+    ++opening.changes;
+  }
+  if (status && (!is_write || request.is_synchronous())) status = co_await opening.handle->sync();
+  if (status && is_write) filesystem.sizes.of(request.buffer.header.nodeid).note_growth(end);
+  visit.end(request.bytes, status);
+  co_return status;
+}
+
+// A write that may be part of an append must be placed as it arrives, so its answer waits instead.
+// The kernel lets a file have only one append at a time.
+Task<Status> write_under_a_cap(Filesystem& filesystem, Opening& opening, DataRequest request,
+                               ThreadId reader) {
+  const KernelSize& size = filesystem.sizes.of(request.buffer.header.nodeid);
+  const bool may_move = size.may_be(request.offset) || opening.file.doubtful_writes.is_in_use() ||
+                        request.offset + request.bytes > opening.handle->size() ||
+                        request.buffer.note.placed_end != 0;
+  request.is_in_order &= may_move;
+  if (!request.is_in_order) co_await wait_for_cap(filesystem, opening, request.bytes);
+  const Status status = co_await write_or_sync_now(filesystem, request, reader);
+  if (request.is_in_order) co_await wait_for_cap(filesystem, opening, request.bytes);
+  co_return status;
 }
 
 }  // namespace
@@ -131,21 +168,11 @@ void DataRequest::answer_error(int device, Code code) const {
 }
 
 Task<Status> write_or_sync(Filesystem& filesystem, const DataRequest& request, ThreadId reader) {
-  Visit visit(filesystem, request, reader);
-  Opening& opening = visit.opening;
-  const bool is_write = request.operation == Operation::write;
-  const uint64_t end = request.offset + request.bytes;
-  Status status;
-  if (is_write) {
-    const iovec data = request.data();
-    status = co_await write(filesystem, request, opening, {&data, 1});
-    opening.file.doubtful_writes.note_end(end);
-    ++opening.changes;
+  Opening& opening = filesystem.files.at(request.opening);
+  if (request.operation == Operation::write && is_capped(opening)) {
+    return write_under_a_cap(filesystem, opening, request, reader);
   }
-  if (status && (!is_write || request.is_synchronous())) status = co_await opening.handle->sync();
-  if (status && is_write) filesystem.sizes.of(request.buffer.header.nodeid).note_growth(end);
-  visit.end(request.bytes, status);
-  co_return status;
+  return write_or_sync_now(filesystem, request, reader);
 }
 
 Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,

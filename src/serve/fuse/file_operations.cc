@@ -1,6 +1,7 @@
 // Opening files, and what is done to their data but for reads, writes and syncs (data_request.h).
 #include <fcntl.h>
 
+#include "serve/fuse/capped.h"
 #include "serve/fuse/copy_range.h"
 #include "serve/fuse/request.h"
 
@@ -55,6 +56,7 @@ Task<Status> release(Request request, fuse_ino_t, fuse_file_info info) {
 Task<Status> allocate(Request request, fuse_ino_t inode, int mode, off_t offset, off_t length,
                       fuse_file_info info) {
   Opening& opening = request.opening(info.fh);
+  if (is_capped(opening)) co_await wait_for_cap(request.filesystem, opening, 0);
   bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
   int action = mode & ~FALLOC_FL_KEEP_SIZE;
   Status status;
@@ -89,9 +91,9 @@ Task<Status> seek(Request request, fuse_ino_t, off_t offset, int whence, fuse_fi
 Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info from,
                   fuse_ino_t to_inode, off_t to_offset, fuse_file_info to, size_t length, int) {
   Filesystem& filesystem = request.filesystem;
-  RangeCopy range{*request.opening(from.fh).handle, uint64_t(from_offset),
-                  *request.opening(to.fh).handle, uint64_t(to_offset), request.party.key()};
-  auto copied = co_await copy_range(filesystem.host.loop(), filesystem.copy_buffers, range, length);
+  RangeCopy range{request.opening(from.fh), uint64_t(from_offset), request.opening(to.fh),
+                  uint64_t(to_offset), request.party.key()};
+  auto copied = co_await copy_range(filesystem, range, length);
   const Status outcome = copied ? ok() : fail(copied.error());
   CO_TRY(co_await end_change(request.opening(to.fh), outcome));
   if (*copied > 0) filesystem.sizes.of(to_inode).note_growth(to_offset + *copied);

@@ -18,6 +18,7 @@ bool may_be_refused(uint32_t opcode) {
 
 bool is_held_up(const OpenFiles& files, uint64_t inode) {
   const OpenFile* file = files.find(FileId::from_inode_number(inode));
+  if (file && !file->capped_line.is_free()) return true;
   return file && std::ranges::any_of(file->openings, [](const Opening& opening) {
            return opening.handle->is_held_up();
          });
@@ -31,6 +32,8 @@ bool must_refuse(OpenFiles& files, const fuse_in_header& request, Backlog::Verdi
   const auto& write = *reinterpret_cast<const fuse_write_in*>(&request + 1);
   const Opening* opening = files.find_opening({write.fh});
   if (!opening) return false;
+  // It is not its caller's fault that a capped file has so much waiting.
+  if (!opening->file.capped_line.is_free()) return verdict == Backlog::Verdict::crowded;
   if (request.opcode == FUSE_READ) return !opening->handle->is_leased();
   return !opening->handle->can_write_at_once(write.offset, write.size);
 }

@@ -68,7 +68,8 @@ struct OpenFile {
         charges(quota),
         lock_changes(host.loop()),
         changed(host.loop()),
-        doubtful_writes(host.loop()) {}
+        doubtful_writes(host.loop()),
+        capped_line(host.loop()) {}
   ~OpenFile() { locks->watch(nullptr); }
 
   std::list<Opening> openings;
@@ -78,6 +79,7 @@ struct OpenFile {
   Semaphore lock_changes;  // held while a change of locks waits for its lease
   Signal changed;          // a lock or an opening has gone
   WriteQueue doubtful_writes;
+  Semaphore capped_line;  // see capped.h
 };
 
 class OpenFiles {

@@ -139,7 +139,8 @@ Task<> Reader::serve(KeptRequests::Kept kept, DataRequest request, SharedOpening
 
 Task<> Reader::answer(KeptRequests::Kept kept, const DataRequest& request,
                       const SharedOpening& opening) {
-  if (opening.shortcut && opening.shortcut->is_open() && !request.would_fill_page_cache) {
+  if (opening.shortcut && opening.shortcut->is_open() && !request.would_fill_page_cache &&
+      !opening.meter->limiter.is_capped()) {
     if (co_await take_shortcut(request, kept.get_deleter().entry.party, opening)) co_return;
   }
   Filesystem& filesystem = intake_.filesystem;

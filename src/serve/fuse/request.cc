@@ -87,7 +87,12 @@ Task<Result<Opening*>> Request::open(Marks marks) const {
   if (Opening* inherited = filesystem.files.find_opening({id})) co_return inherited;
   const std::shared_ptr<Volume> present = co_await volume();
   CO_TRY(require_same_lineage(*present));
-  CO_ASSIGN(std::unique_ptr<Handle> handle, co_await present->open(file_id(inode)));
+  const auto keeps_the_caps = filesystem.host.activity().meter(file_id(inode));
+  TaskGroup caps(filesystem.host.loop());
+  caps.spawn(filesystem.host.cap_watch().learn(file_id(inode)));
+  Result<std::unique_ptr<Handle>> opened = co_await present->open(file_id(inode));
+  (void)co_await caps.join();
+  CO_ASSIGN(std::unique_ptr<Handle> handle, std::move(opened));
   co_return &filesystem.files.add({id}, present, std::move(handle), marks);
 }
 

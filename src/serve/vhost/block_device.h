@@ -51,6 +51,7 @@ class BlockDevice {
 
   EventLoop& loop;
   Disk& disk;
+  Limiter* const limiter = disk.limiter();
   Balancer* const balancer;
   GuestMemory memory;
   uint64_t features = 0;

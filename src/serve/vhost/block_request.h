@@ -18,6 +18,7 @@ struct BlockRequest {
   uint8_t* status = nullptr;  // null if the guest left no room for one
 
   uint64_t weight() const { return kind == Kind::zero ? 2 * MiB : bytes; }  // as if in bytes
+  bool moves_data() const { return kind == Kind::read || kind == Kind::write; }
   bool fills_data() const { return kind == Kind::read || kind == Kind::identify; }
 };
 

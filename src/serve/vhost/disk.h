@@ -8,6 +8,7 @@
 #include "base/buffers.h"
 #include "base/task.h"
 #include "image/handle.h"
+#include "serve/limiter.h"
 #include "serve/vhost/ring_state.h"
 
 namespace atsfs::vhost {
@@ -54,6 +55,7 @@ class Disk {
   virtual Task<Stop> pause() = 0;
   virtual Task<Stop> hand_over() = 0;
 
+  virtual Limiter* limiter() { return nullptr; }  // always the same, and for any thread
   virtual std::shared_ptr<Bypass> bypass() { return nullptr; }
   virtual void set_thread(ThreadId) {}  // that the next request has come from
 

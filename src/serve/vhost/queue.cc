@@ -30,7 +30,7 @@ Task<> Queue::call_away(ThreadId thread) {
   EventLoop& there = device_.loop_of(thread);
   if (thread != the_core) co_await there.enter();
   if (thread_ == thread) wake();
-  device_.ration_on(thread).room().notify_all();
+  device_.ration_on(thread).summon_queues();
   if (thread != the_core) co_await device_.loop.enter();
   device_.changed.notify_all();
 }
@@ -93,7 +93,7 @@ void Queue::begin_stop() {
   ATSFS_ASSERT(is_kept_at_home_ && thread_ == the_core);
   stopping_ = true;
   wake();
-  device_.ration_on(the_core).room().notify_all();
+  device_.ration_on(the_core).summon_queues();
   device_.changed.notify_all();
 }
 
@@ -116,6 +116,7 @@ Task<> Queue::watch_ring() {
   while (!stopping_ && !is_open()) co_await device_.changed.wait();
   // No sooner, or the dirty log could miss it.
   if (!stopping_) mark_running(device_.memory, setup);
+  if (is_capped()) debt_ = device_.limiter->whole_debt();
   const Status status = co_await take_requests();
   if (thread_ != the_core) co_await travel_to(the_core);
   destination_ = the_core;
@@ -140,6 +141,10 @@ Task<Status> Queue::take_requests() {
       co_await ration.room().wait();
       continue;
     }
+    if (const Duration wait = wait_for_cap(); wait > 0s) {
+      co_await ration.summons().wait_for(wait);
+      continue;
+    }
     auto turn = co_await ration.take_turn();
     if (stopping_ || !is_open()) continue;
     taking_ = true;
@@ -156,6 +161,17 @@ Task<Status> Queue::take_requests() {
     }
   }
   co_return ok();
+}
+
+void Queue::charge(const BlockRequest& request) {
+  if (!is_capped() || (!request.moves_data() && request.kind != BlockRequest::Kind::zero)) return;
+  debt_ = device_.limiter->charge(loop().now(), request.moves_data() ? request.bytes : 0);
+}
+
+// The requests wait in the ring, so a stop need not wait for them. It does wait for repeats.
+Duration Queue::wait_for_cap() const {
+  if (!is_capped() || ring_->has_repeats()) return 0s;
+  return device_.limiter->next_wait(debt_, loop().now());
 }
 
 // It may return with the ring still empty.
@@ -195,7 +211,9 @@ Result<bool> Queue::take_batch() {
     ration.spend(request.weight());
     const Duration work(work_ += work_of(request).count());
     if (here == the_core && device_.balancer) device_.balancer->note_activity(*this, work);
+    charge(request);
     tasks_.spawn(serve(std::move(chain), request));
+    if (wait_for_cap() > 0s) break;
   }
   return ring_->is_empty();
 }

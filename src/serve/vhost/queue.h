@@ -55,6 +55,9 @@ class Queue {
   bool is_open() const;
   Task<> watch_ring();
   Task<Status> take_requests();
+  bool is_capped() const { return device_.limiter && device_.limiter->is_capped(); }
+  void charge(const BlockRequest& request);
+  Duration wait_for_cap() const;
   Task<> wait_for_request();
   Task<> travel_to(ThreadId thread);
   Task<> call_away(ThreadId thread);
@@ -83,6 +86,7 @@ class Queue {
   bool taking_ = false;
   bool asleep_ = false;
   Pace pace_;
+  Limiter::Debt debt_;
   std::vector<std::unique_ptr<Chain>> spare_chains_;
   TaskGroup tasks_{device_.loop};  // it is waited for only at home
 };

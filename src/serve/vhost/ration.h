@@ -24,6 +24,9 @@ class Ration {
            !guard("guest_requests_are_bounded");
   }
   Signal& room() { return room_; }
+  // For a queue that waits for its image's cap. Only a stop or a move wakes it early.
+  Signal& summons() { return summons_; }
+  void summon_queues() { room_.notify_all(), summons_.notify_all(); }
   void note_start(uint64_t bytes) { ++running_.commands, running_.bytes += bytes; }
   void note_end(uint64_t bytes) {
     --running_.commands, running_.bytes -= bytes;
@@ -47,7 +50,7 @@ class Ration {
 
   Runtime& runtime_;
   Semaphore turn_;
-  Signal room_;
+  Signal room_, summons_{runtime_};
   Load running_;
   uint64_t spent_ = 0;
 };

@@ -1,0 +1,72 @@
+#include <charconv>
+
+#include "base/parsed_option.h"
+#include "cli/command.h"
+#include "cli/report.h"
+#include "layout/caps.h"
+#include "serve/control.h"
+
+namespace atsfs::cli {
+namespace {
+
+using Cap = std::optional<uint64_t>;  // nothing leaves it as it is
+
+struct Options {
+  std::string image;
+  Cap requests, bytes;
+  bool json = false;
+};
+
+Result<Cap> parse_requests(std::string_view text) {
+  if (text == "off") return 0;
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc() && end == text.end()) return number;
+  return fail(Code::invalid, "\"{}\" is neither a whole number nor \"off\"", text);
+}
+
+// Whoever gives a bare 100 means 100M, and would stop the guest.
+Result<Cap> parse_bytes(std::string_view text) {
+  if (text == "off") return 0;
+  ASSIGN(const uint64_t bytes, parse_size(text));
+  if (bytes == 0 || bytes >= 4 * KiB) return bytes;
+  return fail(Code::invalid, "the least is 4K a second; give a unit, as in 100M");
+}
+
+Result<int> run(const Options& options) {
+  ASSIGN(const uint64_t inode, file_at(options.image));
+  Json request{{"command", "limit"}, {"inode", inode}};
+  if (options.requests) request["iops"] = *options.requests;
+  if (options.bytes) request["bandwidth"] = *options.bytes;
+  ASSIGN(const Json answer, call_through_restarts(options.image, request));
+  Caps caps;
+  ASSIGN(caps.requests, field<uint64_t>(answer, "iops"));
+  ASSIGN(caps.bytes, field<uint64_t>(answer, "bandwidth"));
+  if (options.json) {
+    print_json(caps_to_json(caps));
+  } else if (caps) {
+    say("{} is limited to {}.\n", options.image, describe_caps(caps));
+  } else {
+    say("{} has no limit.\n", options.image);
+  }
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("IMAGE", options->image, "A file on a mounted volume")->required();
+  add_parsed(app, "--iops", options->requests, parse_requests, "Requests a second, or 0 or off")
+      ->type_name("N");
+  add_parsed(app, "--bandwidth", options->bytes, parse_bytes, "Bytes a second, or 0 or off")
+      ->type_name("SIZE");
+  app.add_flag("--json", options->json, "Print the caps as JSON");
+  add_examples(app, {"atsfs limit /srv/vms/web.raw --iops 2000 --bandwidth 100M",
+                     "atsfs limit /srv/vms/web.raw --iops off", "atsfs limit /srv/vms/web.raw"});
+  return [options] { return run(*options); };
+}
+
+const Command command("limit", "Cap an image's requests and bytes a second, or show its caps",
+                      define);
+
+}  // namespace
+}  // namespace atsfs::cli

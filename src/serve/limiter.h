@@ -1,0 +1,51 @@
+// One image's token buckets on this host, for all of its queues, handles and threads. It keeps the
+// accounts, and the front ends do the waiting. See journal/limits.md.
+//
+// A request is never too large to go: it leaves a debt, and its line takes no other until that is
+// paid. Debts are paid in the order of their making, so lines take turns.
+//
+// Invariants:
+// - In any span of time, lines that wait out their debts get what the caps allow for that span and
+//   for `burst`, and one request more each.
+// - A change of the caps forgives every debt.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/runtime.h"
+#include "layout/caps.h"
+
+namespace atsfs {
+
+class Limiter {
+ public:
+  static constexpr Duration burst = 100ms;
+  // Whoever waits looks again this often, in case the caps have changed.
+  static constexpr Duration longest_wait = 250ms;
+
+  struct Debt {
+    Instant paid_at;
+    uint64_t changes = 0;
+  };
+
+  // The only call that an image with no caps needs.
+  bool is_capped() const { return is_capped_.load(std::memory_order_relaxed); }
+  Caps caps() const;
+  void set(Caps caps);
+  uint64_t changes() const { return changes_; }
+
+  Debt charge(Instant now, uint64_t bytes);  // for one request
+  Debt whole_debt() const;
+  // Zero once it is paid.
+  Duration next_wait(Debt debt, Instant now) const;
+
+ private:
+  std::atomic<bool> is_capped_ = false;
+  std::atomic<uint64_t> changes_ = 0;
+  mutable std::mutex mutex_;
+  Caps caps_;
+  Instant requests_paid_at_ = Instant::min(), bytes_paid_at_ = Instant::min();
+};
+
+}  // namespace atsfs
