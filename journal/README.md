@@ -72,6 +72,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Staying awake after an answer](staying-awake.md)
 - [A flood and its neighbours](floods.md)
 - [The memory of requests on the mount](request-memory.md)
+- [Capping an image](limits.md)
 - [Corking libiscsi's socket](iscsi-batching.md), and then [an initiator of our own](own-initiator.md)
 - [How large a discard an export takes](discard-limit.md)
 - [At the limits of the format](beyond-48-hosts.md)

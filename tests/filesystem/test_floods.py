@@ -217,6 +217,22 @@ def test_writes_that_wait_for_a_peers_lease_stop_no_other_image(make_lab):
         assert guests.answer().keys() <= {MiB, -errno.EBUSY}
 
 
+def test_writes_that_wait_for_their_cap_stop_no_other_image(make_lab):
+    lab = make_lab(hosts=1, cache="protected")
+    mount = lab.hosts[0].mount
+    (capped,), (quiet,) = make_images(mount, 1), make_images(mount, 1, "quiet")
+    lab.atsfs("limit", capped, "--iops", 1)
+    with Caller(flood(WRITE, [capped], 300, MiB)) as guest:
+        try:
+            guest.step()
+            guest.begin()
+            assert_neighbour_is_served(quiet)
+            assert not guest.has_answered()
+        finally:
+            lab.atsfs("limit", capped, "--iops", "off")
+        assert guest.answer() == {MiB: 300}
+
+
 def test_reads_that_wait_for_a_peer_hold_no_buffer(make_lab):
     lab = make_lab(hosts=2, cache="protected", **LONG_WINDOW)
     host, peer = lab.hosts

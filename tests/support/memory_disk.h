@@ -18,6 +18,7 @@ class MemoryDisk final : public vhost::Disk {
   bool read_only = false, write_through = false, claimable = true, claimed = false;
   std::optional<Code> failure;
   std::shared_ptr<vhost::Bypass> offered_bypass;
+  Limiter caps;
   uint32_t syncs = 0, reads = 0, writes = 0, running = 0;
   std::optional<ZeroMode> last_zero_mode;
   std::optional<vhost::RingState> rings_at_claim;
@@ -29,6 +30,7 @@ class MemoryDisk final : public vhost::Disk {
   }
   void release() { hold_from(UINT64_MAX); }
 
+  Limiter* limiter() override { return &caps; }
   std::string name() const override { return "memory"; }
   std::string serial() const override { return "serial"; }
   uint64_t size() const override { return content.size(); }

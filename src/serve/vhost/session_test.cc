@@ -334,6 +334,23 @@ TEST_F(SessionTest, ManyQueuesOfRequestsThatNeverWaitDoNotKeepTheThread) {
   EXPECT_LE(most_in_a_turn, 2);
 }
 
+TEST_F(SessionTest, AStopLeavesCappedRequestsInTheRingAndForgivesNoDebt) {
+  for (bool uses_workers : {false, true}) {
+    client_.reset();
+    on_server([&] { uses_workers_ = uses_workers, disk_.reads = 0, disk_.caps.set({.bytes = 1}); });
+    VhostClient& client = connect();
+    for (uint32_t slot = 0; slot < 8; ++slot) client.submit(read_of(slot));
+    client.kick();
+    ASSERT_EQ(wait_for_successes(1).size(), 1u);
+    ASSERT_TRUE(client.stop());
+    ASSERT_TRUE(client.start());
+    EXPECT_TRUE(client.wait(300ms).empty());
+    EXPECT_EQ(on_server([&] { return disk_.reads; }), 1u);
+    disk_.caps.set({});
+    EXPECT_EQ(wait_for_successes(7).size(), 7u);
+  }
+}
+
 // Reads every other page, from a disk that nobody writes.
 class HalfBypass final : public Bypass {
  public:
