@@ -159,7 +159,7 @@ def test_waiting_requests_hold_up_neither_a_handoff_nor_an_unmount(make_lab):
     def use():
         file = os.open(image, os.O_RDWR)
         yield os.pwrite(file, bytes(512 * KiB), 0)  # an unaligned MiB would be two requests
-        yield len(os.pread(file, MiB, 0))
+        yield len(os.pread(file, 512 * KiB, 0))
 
     with Caller(use()) as guest:
         guest.begin()
@@ -169,7 +169,7 @@ def test_waiting_requests_hold_up_neither_a_handoff_nor_an_unmount(make_lab):
             os.pwrite(moved, b"the lease has moved", MiB)
         assert not guest.has_answered()
         host.stop()
-        assert guest.answer() == MiB
+        assert guest.answer() == 512 * KiB
 
 
 def test_it_is_shown_and_stays_with_the_image(pair, here, there):
