@@ -8,7 +8,17 @@ import traceback
 from history.clock import Clock
 from history.mount import file_id
 from history.record import Recorder
-from history.users import Grower, Guest, Heir, Reader, Roamer, Tenant, VirtualMachine
+from history.users import (
+    ExportedSprinter,
+    Grower,
+    Guest,
+    Heir,
+    Reader,
+    Roamer,
+    Sprinter,
+    Tenant,
+    VirtualMachine,
+)
 
 
 class Client:
@@ -36,6 +46,8 @@ class Client:
             users.append(Grower)
         if self.number < 2 * self.settings.tenants:
             users.append(Tenant if self.number < self.settings.tenants else Heir)
+        if self.number < self.settings.sprinters:
+            users += [Sprinter, ExportedSprinter]
         threads = [
             threading.Thread(target=self._live, args=(user(self, number),))
             for number, user in enumerate(users)

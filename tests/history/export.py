@@ -27,6 +27,7 @@ class ExportedImage(Image):
         self._relay = relay.Relay(self._socket, seconds, incoming, sealed=self.handle % 3)
         self.process = self._relay.process
         self._arriving, self._departed, self._ended = incoming, False, False
+        self._sees_cache = None  # until its driver has looked
 
     def __exit__(self, *_):
         if not self._ended:
@@ -35,12 +36,22 @@ class ExportedImage(Image):
     def end(self):
         recorder, self._ended = self.mount.recorder, True
         with recorder.request("unexport") if self._departed else self._request("close"):
-            self._relay.end()
+            if self._relay.end() == relay.CHANGED_READ:
+                recorder.event("changed_read", path=self.path)
             run_atsfs("unexport", self.mount.mountpoint, "--socket", self._socket)
 
     def fsync(self):
-        with self._request("fsync"):
-            self._relay.perform(relay.FLUSH)
+        """Like Linux, most guests send no flush to a disk that showed them no write cache."""
+        if self._sees_cache is not False or self.handle % 4 == 0:
+            with self._request("fsync"):
+                self._relay.perform(relay.FLUSH)
+
+    @contextlib.contextmanager
+    def sprinting(self, offset, length):
+        """The relay goes on until the guest ends."""
+        with self.mount.recorder.request("connect", path=self.path):
+            self._relay.perform(relay.SPRINT, offset, length)
+        yield
 
     def wait_until_connected(self):
         """QEMU has met its daemon before it can receive a migration."""
@@ -57,7 +68,10 @@ class ExportedImage(Image):
             self._departed = True
         return memory
 
-    def arrive(self, memory):
+    def arrive(self, memory, source=None):
+        """A driver that comes along with the memory does not look at the cache mode again."""
+        if source and memory:
+            self._believe(source._sees_cache)
         self._relay.perform(relay.RUN_GUEST, 0, len(memory), memory)
 
     def come_back(self):
@@ -65,6 +79,7 @@ class ExportedImage(Image):
         with self.mount.recorder.request("export", file=self.file, path=self.path) as answer:
             self._relay.perform(relay.RUN_GUEST)
         self.handle, self._departed = answer["id"], False
+        self._believe(self._sees_cache)
 
     def resume(self, memory=b""):
         """`cont` on a guest whose memory is older than the disk. Its write must be refused."""
@@ -95,7 +110,14 @@ class ExportedImage(Image):
             return "without a daemon"
         return next((row["state"] for row in rows if row["socket"] == self._socket), None)
 
+    def _believe(self, sees_cache):
+        self._sees_cache = sees_cache
+        if sees_cache is False:
+            self.mount.recorder.event("no_write_cache", result=self.handle)
+
     def _put(self, offset, data):
+        if self._sees_cache is None:
+            self._believe(self._relay.perform(relay.PROBE, 0, 1) != b"\0")
         arriving, self._arriving = self._arriving, False
         with self._refusal_as_busy(arriving):
             self._relay.perform(relay.WRITE, offset, len(data), data)

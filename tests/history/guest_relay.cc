@@ -7,15 +7,19 @@
 // Like QEMU, the relay connects again for as long as it takes, and expects those requests to
 // complete. Only when the run's SECONDS are over does it give up on a daemon that is not there.
 // A switchover returns the start of the guest's memory, with its rings, for the target to run with.
+// A probe returns whether the disk showed a write cache when the relay first connected. After a
+// sprint's order, further slots read its place over and over, and the relay ends if they differ.
 #include <poll.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstdio>
 #include <string>
 #include <thread>
 
+#include "tests/history/sprint.h"
 #include "tests/support/vhost_client.h"
 
 namespace atsfs {
@@ -27,9 +31,11 @@ struct Request {
   uint64_t type, slot, offset, bytes;
 };
 
-constexpr uint64_t run_guest = 100, switch_over = 101, greet = 102;  // beside virtio's types
+// Beside virtio's types.
+constexpr uint64_t run_guest = 100, switch_over = 101, greet = 102, probe = 103, sprint = 104;
 constexpr uint64_t largest_transfer = 2 * MiB;
-constexpr uint16_t queues = 2, depth = 16;
+constexpr uint16_t queues = 2, depth = 32;
+constexpr uint32_t client_slots = 32;  // the others are a sprint's
 
 bool read_exactly(void* place, size_t bytes) {
   for (size_t done = 0; done < bytes;) {
@@ -51,7 +57,7 @@ bool keep_trying(Clock::time_point limit, auto attempt) {
 
 class Relay {
  public:
-  explicit Relay(VhostClient& client) : client_(client) {}
+  Relay(VhostClient& client, bool sees_cache) : client_(client), sees_cache_(sees_cache) {}
 
   // False when there are no more requests.
   bool take_request() {
@@ -63,6 +69,13 @@ class Relay {
     to_return_.at(slot) = client_.buffer(slot).first(reads ? request.bytes : 0);
     if (request.type == greet) {
       answer({slot, VIRTIO_BLK_S_OK});  // requests are taken only once it has connected
+    } else if (request.type == probe) {
+      to_return_[slot] = {&sees_cache_, 1};
+      answer({slot, VIRTIO_BLK_S_OK});
+    } else if (request.type == sprint) {
+      lap_ = {.offset = request.offset, .bytes = request.bytes};
+      for (uint32_t runner = client_slots; runner < queues * depth; ++runner) run_lap(runner);
+      answer({slot, VIRTIO_BLK_S_OK});
     } else if (request.type == run_guest) {
       if (request.bytes > 0 && !take_memory(request.bytes)) return false;
       if (!client_.start()) client_.disconnect();  // the next connection starts it
@@ -79,6 +92,22 @@ class Relay {
     return true;
   }
 
+  // A sprint's slot that has had an error rests for good.
+  void complete(VhostCompletion done) {
+    if (done.slot < client_slots) return answer(done);
+    if (done.status != VIRTIO_BLK_S_OK) return;
+    track_.compare(client_.buffer(done.slot).first(lap_.bytes));
+    run_lap(done.slot);
+  }
+
+ private:
+  void run_lap(uint32_t slot) {
+    lap_.slot = slot;
+    std::ranges::fill(client_.buffer(slot).first(lap_.bytes), 0xee);
+    client_.submit(lap_);
+    client_.kick();
+  }
+
   void answer(VhostCompletion done) {
     std::fputc(done.slot, stdout);
     std::fputc(done.status, stdout);
@@ -88,7 +117,6 @@ class Relay {
     std::fflush(stdout);
   }
 
- private:
   bool take_memory(uint64_t bytes) {
     if (client_.buffer(0).data() > client_.memory().data() + bytes) return false;
     if (!read_exactly(client_.memory().data(), bytes)) return false;
@@ -101,18 +129,27 @@ class Relay {
   }
 
   VhostClient& client_;
-  std::array<std::span<uint8_t>, queues * depth> to_return_;
+  uint8_t sees_cache_;
+  std::array<std::span<uint8_t>, client_slots> to_return_;
+  VhostRequest lap_;
+  Track track_;
 };
 
 int relay(const char* socket, Clock::time_point limit, const VhostClientOptions& options) {
   std::unique_ptr<VhostClient> client;
+  bool sees_cache = true;
   auto connect = [&] {
-    if (auto connected = VhostClient::connect(socket, options)) client = std::move(*connected);
-    return client != nullptr;
+    auto connected = VhostClient::connect(socket, options);
+    if (!connected) return false;
+    auto seen = (*connected)->sees_write_cache();
+    if (!seen) return false;
+    client = std::move(*connected);
+    sees_cache = *seen;
+    return true;
   };
   if (!keep_trying(limit, connect)) return 1;
-  for (Relay relay(*client);;) {
-    for (VhostCompletion done : client->collect()) relay.answer(done);
+  for (Relay relay(*client, sees_cache);;) {
+    for (VhostCompletion done : client->collect()) relay.complete(done);
     pollfd events[] = {{STDIN_FILENO, POLLIN},
                        {client->completion_event(), POLLIN},
                        {client->socket(), POLLRDHUP}};

@@ -4,6 +4,7 @@ Each needs only the settings, the LUN's URL and a folder for its records, so the
 machine or on many.
 """
 
+import collections
 import contextlib
 import json
 import os
@@ -29,6 +30,7 @@ from san import San
 
 PULSE_SECONDS = 0.05
 OVERLOAD_SECONDS = 0.2
+COUNT_SECONDS = 0.5
 
 
 def watch_for_overload(recorder, hosts, stopped):
@@ -48,8 +50,8 @@ def watch_for_overload(recorder, hosts, stopped):
 class Daemon(Host):
     """A host that is started again when it ends, as a service manager would do."""
 
-    def __init__(self, name, url, folder):
-        super().__init__(name, url, Path(folder, name))
+    def __init__(self, name, url, folder, options):
+        super().__init__(name, url, Path(folder, name), options)
         self._turn, self._abandoned = threading.Lock(), False
 
     @contextlib.contextmanager
@@ -69,6 +71,16 @@ class Daemon(Host):
             self._abandoned = True
             self.kill()
 
+    def count_work(self, recorder, stopped):
+        """Notes what its workers have served since the last look. Each process counts from zero."""
+        counts = collections.Counter()
+        while not stopped.wait(COUNT_SECONDS):
+            with contextlib.suppress(OSError, RuntimeError, ValueError):
+                process, count = self.pid, self.call("activity")["requests_on_workers"]
+                if process == self.pid and count > counts[process]:
+                    recorder.event("on_workers", target=self.name, result=count - counts[process])
+                    counts[process] = count
+
     def supervise(self, recorder):
         if self._turn.acquire(blocking=False):
             if not self._abandoned and not self.is_running():
@@ -86,7 +98,7 @@ class HostMachine(contextlib.ExitStack):
         super().__init__()
         self.settings, self.folder = settings, Path(folder)
         self.recorder = Recorder(folder, "machine", Clock(settings.witness))
-        self.daemons = {name: Daemon(name, url, folder) for name in names}
+        self.daemons = {name: Daemon(name, url, folder, settings.mount_options) for name in names}
         self.nemesis = HostNemesis(settings, self.recorder, self.daemons)
         self._clients, self._stopped = {}, threading.Event()
 
@@ -95,6 +107,9 @@ class HostMachine(contextlib.ExitStack):
         for daemon in self.daemons.values():
             self.callback(daemon.remove)
             daemon.start(wait=False)
+            if daemon.name in self.settings.hosts_with_workers:
+                arguments = self.recorder, self._stopped
+                threading.Thread(target=daemon.count_work, args=arguments, daemon=True).start()
         supervisor = threading.Thread(target=self._supervise, daemon=True)
         supervisor.start()
         self.callback(supervisor.join)

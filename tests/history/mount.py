@@ -14,6 +14,7 @@ import struct
 import subprocess
 
 from history import stamps
+from history.relay import CHANGED_READ
 from processes import program
 
 KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 0x01, 0x02, 0x10
@@ -175,6 +176,20 @@ class Image(contextlib.AbstractContextManager):
     def admit(self, call):
         with self._request("admit", target=call):
             self._set_lock(call, fcntl.LOCK_UN)
+
+    @contextlib.contextmanager
+    def sprinting(self, offset, length):
+        """Meanwhile another process reads that place through this handle, as fast as it can."""
+        command = [program("atsfs-sprint"), *map(str, (self.descriptor, offset, length))]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=[self.descriptor]) as sprint:
+            try:
+                yield
+            finally:
+                sprint.stdin.close()
+                if sprint.wait() == CHANGED_READ:
+                    self.mount.recorder.event("changed_read", path=self.path)
+                elif sprint.returncode:
+                    self.mount.recorder.event("broken", result=f"a sprint ended with {sprint.returncode}")
 
     def hand_off(self, successor, *options):
         path = f"{self.mount.mountpoint}/{self.path}"

@@ -13,8 +13,9 @@ from processes import program
 
 REQUEST = struct.Struct("<QQQQ")
 READ, WRITE, FLUSH, DISCARD, WRITE_ZEROES = 0, 1, 4, 11, 13
-RUN_GUEST, SWITCH_OVER, GREET = 100, 101, 102
+RUN_GUEST, SWITCH_OVER, GREET, PROBE, SPRINT = 100, 101, 102, 103, 104
 SLOTS = 32
+CHANGED_READ = 3  # the exit code of a relay or a sprint
 MIGRATED_BYTES = 128 << 10
 
 
@@ -36,7 +37,7 @@ class Relay:
             self._process.stdin.close()
         self._listener.join()
         self._process.stdout.close()
-        self._process.wait()
+        return self._process.wait()
 
     def perform(self, kind, offset=0, length=0, data=b""):
         """EIO is the daemon's answer. ENOTCONN means that there was no daemon when the run ended."""
@@ -45,7 +46,7 @@ class Relay:
             with self._turn, contextlib.suppress(BrokenPipeError):
                 if self._ended:
                     raise OSError(errno.ENOTCONN, "the export is gone")
-                self._waiting[slot] = answer, length if kind in (READ, SWITCH_OVER) else 0
+                self._waiting[slot] = answer, length if kind in (READ, SWITCH_OVER, PROBE) else 0
                 self._process.stdin.write(REQUEST.pack(kind, slot, offset, length) + data)
                 self._process.stdin.flush()
             return answer.result()

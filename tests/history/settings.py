@@ -33,6 +33,9 @@ class Settings:
     residents: int = option(0, "guests on each host that are resumed, in a run on one machine")
     ordeals: int = option(0, "long, wide or aimed faults, besides the random ones")
     keepers: int = option(0, "1 if a kill spares the keeper, so that open files carry over")
+    workers: int = option(0, "worker threads of each daemon; 0 leaves that to the daemon")
+    eager: int = option(0, "1 if the workers serve every guest, busy or not")
+    sprinters: int = option(0, "hosts with a guest on each front end that is busy enough for workers")
     growth_gib: int = option(0, "how much of its size the LUN gains only during the load")
     size_gib: int = option(16, "size of the LUN")
     fill: float = option(0.0, "share of the volume to take up before the load starts")
@@ -68,6 +71,15 @@ class Settings:
     def reclaim_deadline(self):
         """P5."""
         return self.window + 60
+
+    @property
+    def hosts_with_workers(self):
+        """Those whose workers must be seen to serve requests."""
+        return self.names if self.eager else self.names[: self.sprinters]
+
+    @property
+    def mount_options(self):
+        return ["--workers", self.workers] * bool(self.workers) + ["--eager-workers"] * self.eager
 
     @property
     def pools(self):

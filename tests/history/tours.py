@@ -158,7 +158,7 @@ class Migrant(Traveller):
                     memory = b""  # a guest between two drivers brings no rings
                 if self.choices.random() < 0.15:
                     return self.cancel(source, target, memory)
-                target.arrive(memory)
+                target.arrive(memory, source)
                 io = GuestIo(target, self.choices, 0)
                 io.take()
                 if self.choices.random() < 0.3:

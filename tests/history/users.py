@@ -1,5 +1,6 @@
 """The kinds of user that a client has, each a thread."""
 
+import contextlib
 import errno
 import os
 import random
@@ -15,6 +16,7 @@ CONFIGURATIONS = 3
 CONFIGURATION_LIMIT = 64 * KIB
 BURST_WRITES = 20
 ESTATE_BYTES = 64 * KIB
+TRACK = 64 * KIB, 4 * KIB  # a place that lies before every spot
 
 
 def burst_times(settings):
@@ -148,6 +150,36 @@ class VirtualMachine(User):
                 now.rename(path, now.new_path(self.pool(), image.file))
             self.work(disk, self.choices.randint(50, 600))
             disk.fsync()
+
+
+class Sprinter(User):
+    """A guest that is busy enough to be given a worker. Beside its recorded requests, the same
+    handle reads one saved place at full speed. Those reads are only compared with each other."""
+
+    def round(self, mount):
+        with mount.create("drafts") as image:  # where nobody shrinks it before the guest runs
+            image.truncate(self.io(image).size)
+        with self.attach(mount, image.path) as disk:
+            io = self.io(disk)
+            io.take()
+            disk.write(*TRACK)
+            disk.fsync()
+            with disk.sprinting(*TRACK):
+                with Mount(mount.recorder, mount.mountpoint) as now:  # the daemon may be a new one
+                    now.rename(image.path, now.new_path(self.pool(), image.file))
+                self.work(disk, self.choices.randint(300, 1500))
+
+    @contextlib.contextmanager
+    def attach(self, mount, path):
+        with self.client.alone_with(path), mount.open(path, os.O_RDWR | os.O_DIRECT) as disk:
+            yield disk
+
+
+class ExportedSprinter(Sprinter):
+    @contextlib.contextmanager
+    def attach(self, mount, path):
+        with self.client.alone_with(path), ExportedImage(mount, path, self.settings.end) as disk:
+            yield disk
 
 
 class Reader(User):

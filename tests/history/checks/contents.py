@@ -54,6 +54,8 @@ class FileContents:
             return
         if entry.kind == "write":
             self.writes[entry.id] = change
+            if handle.writes_through and entry.ok:
+                self.history.tally["writes saved without a flush"] += 1
         for block in blocks(entry.offset, entry.limit):
             self.by_block[block].append(change)
 

@@ -34,6 +34,7 @@ class Handle:
     opened: Entry
     requests: list = dataclasses.field(default_factory=list)
     resumes: list = dataclasses.field(default_factory=list)  # each `atsfs resume` of its guest
+    writes_through: bool = False  # its guest was shown no write cache, and so need never flush
 
     @functools.cached_property
     def taken(self):
@@ -78,6 +79,8 @@ class Handle:
         return max((each.start for each in done if each.end < entry.start), default=-NEVER)
 
     def durable_at(self, change):
+        if self.writes_through and change.ok:
+            return change.end
         index = bisect.bisect_right(self._fsyncs, change.end, key=lambda fsync: fsync.start)
         return self._fsyncs[index].end if change.ok and index < len(self._fsyncs) else NEVER
 
@@ -97,6 +100,8 @@ class History:
                 self.handles[entry.id] = Handle(entry)
             elif entry.handle:
                 self.handles[entry.handle].requests.append(entry)
+        for entry in self.by_kind["no_write_cache"]:
+            self.handles[entry.result].writes_through = True
         self.disks = {f"{boot.id:x}": boot.result for boot in self.by_kind["boot"]}  # as handles
         for resume in (entry for entry in self.by_kind["resume_guest"] if entry.ok):
             for handle in self.disks[resume.target]:

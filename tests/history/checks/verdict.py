@@ -16,6 +16,7 @@ RESET_SECONDS = 1.0
 # Events that are violations as they stand.
 ALARMS = {
     "late_write": ("P3", "the array carried out a write of a fenced incarnation"),
+    "changed_read": ("P6", "a place that nobody changed was read with other bytes"),
     "failed_step": ("progress", "a step of the run failed"),
     "broken": ("test", "the test itself failed"),
 }
@@ -52,11 +53,21 @@ def check_completeness(history):
         history.tally.update(entry.result)
 
 
+def check_workers(history):
+    """A run that was meant to try the workers shows nothing about them if they stayed idle."""
+    counts = history.by_kind["on_workers"]
+    if counts:
+        history.tally["requests on workers"] = sum(entry.result for entry in counts)
+    for host in set(history.settings.hosts_with_workers) - {entry.target for entry in counts}:
+        yield Violation("test", f"no worker of {host} was seen to serve a request")
+
+
 CHECKS = [
     check_alarms,
     check_resets,
     check_volume,
     check_completeness,
+    check_workers,
     contents.check_contents,
     deadlines.check_early_takeovers,
     deadlines.check_needs,
