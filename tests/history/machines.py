@@ -98,7 +98,9 @@ class HostMachine(contextlib.ExitStack):
         super().__init__()
         self.settings, self.folder = settings, Path(folder)
         self.recorder = Recorder(folder, "machine", Clock(settings.witness))
-        self.daemons = {name: Daemon(name, url, folder, settings.mount_options) for name in names}
+        self.daemons = {
+            name: Daemon(name, url, folder, settings.mount_options(name)) for name in names
+        }
         self.nemesis = HostNemesis(settings, self.recorder, self.daemons)
         self._clients, self._stopped = {}, threading.Event()
 

@@ -169,6 +169,12 @@ class ArrayNemesis(Nemesis):
         cache = choices.choice(["volatile", "volatile", "protected"])
         self._order("reconfigure", EVERYONE, cache=cache, limit=choices.choice(["128K", "3M", "256M"]))
 
+    def expose_cache(self, fault):
+        self._order("reconfigure", EVERYONE, cache="volatile")
+
+    def protect_cache(self, fault):
+        self._order("reconfigure", EVERYONE, cache="protected")
+
     def odd_news(self, fault):
         choices = random.Random(fault.at)
         for kind in ("notice", "aca-active", "short-keys"):

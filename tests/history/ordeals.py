@@ -72,6 +72,17 @@ def setback_while_resuming(at, hosts, choices, window):
     yield Fault(at + choices.uniform(0.2, 2), choices.choice(["evict", "kill", "drop"]), host, 0)
 
 
+def battery_fails(at, hosts, choices, window):
+    """The cache turns volatile under guests that were shown none. They go on, or migrate, or their
+    daemon restarts. Then the cache is lost, and with it a host that could have sent writes again."""
+    victim, loss = choices.choice(hosts), at + window * choices.uniform(0.05, 0.8)
+    yield Fault(at, "expose_cache", EVERYONE, 0)
+    if choices.random() < 0.4:
+        yield Fault(at + (loss - at) / 4, "kill", victim, 0)
+    yield from takeover_in_power_cut(loss, [victim], choices, window)
+    yield Fault(loss + 0.3 * window, "protect_cache", EVERYONE, 0)
+
+
 WITH_THE_RESIDENTS = [takeover_in_power_cut, setback_while_resuming]  # as many each as of the others
 WITH_THE_TRADES = [crash_while_resending, crash_while_joining]  # one each for every four others
 WEIGHTS = {
@@ -98,6 +109,7 @@ def all_faults(settings):
     kinds, last = deck(WEIGHTS, choices), settings.seconds - settings.calm
     aimed = WITH_THE_TRADES * (settings.ordeals // 4 if settings.trades else 0)
     aimed += WITH_THE_RESIDENTS * (settings.ordeals if settings.residents else 0)
+    aimed += [battery_fails] * (settings.ordeals if settings.cache == "protected" else 0)
     for kind in [next(kinds) for _ in range(settings.ordeals)] + aimed:
         for _ in range(100):  # to find a time and hosts that earlier ordeals leave alone
             parts = list(kind(choices.uniform(1, last), settings.names, choices, settings.window))

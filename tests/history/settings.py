@@ -34,7 +34,7 @@ class Settings:
     ordeals: int = option(0, "long, wide or aimed faults, besides the random ones")
     keepers: int = option(0, "1 if a kill spares the keeper, so that open files carry over")
     workers: int = option(0, "worker threads of each daemon; 0 leaves that to the daemon")
-    eager: int = option(0, "1 if the workers serve every guest, busy or not")
+    eager: int = option(0, "hosts whose workers serve every guest, busy or not")
     sprinters: int = option(0, "hosts with a guest on each front end that is busy enough for workers")
     growth_gib: int = option(0, "how much of its size the LUN gains only during the load")
     size_gib: int = option(16, "size of the LUN")
@@ -75,11 +75,11 @@ class Settings:
     @property
     def hosts_with_workers(self):
         """Those whose workers must be seen to serve requests."""
-        return self.names if self.eager else self.names[: self.sprinters]
+        return self.names[: max(self.eager, self.sprinters)]
 
-    @property
-    def mount_options(self):
-        return ["--workers", self.workers] * bool(self.workers) + ["--eager-workers"] * self.eager
+    def mount_options(self, host):
+        number = ["--workers", self.workers] if self.workers else []
+        return number + ["--eager-workers"] * (host in self.names[: self.eager])
 
     @property
     def pools(self):

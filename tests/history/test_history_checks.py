@@ -287,6 +287,24 @@ def only_a_close_without_space_may_publish_nothing(story, doctored):
     story.open("h1").read(ZEROS)
 
 
+@STORIES.of("P1", contents.check_contents)
+def guest_without_a_cache_loses_a_write(story, doctored):
+    image = story.holder("h0", "export")
+    if doctored:
+        story.add("h0", "no_write_cache", result=image.entry.id)
+    image.write()
+    story.fault("power_cycle", "*")
+    story.fault("kill", "h0")
+    story.holder("h1").read(ZEROS)
+
+
+@STORIES.of("test", verdict.check_workers)
+def workers_stay_idle(story, doctored):
+    story.settings.eager = 2
+    story.add("machine", "on_workers", target="h0", result=7)
+    story.add("machine", "on_workers", target="h0" if doctored else "h1", result=7)
+
+
 @STORIES.of("P3", verdict.check_resets)
 def no_reset_follows_a_preemption_that_aborts_nothing(story, doctored):
     story.settings.habits = "all"

@@ -20,6 +20,14 @@ STALL_SECONDS = 90
 mostly_waits = pytest.mark.xdist_group("long_stalls")
 
 
+def eager(hosts):
+    """Those hosts use workers for every guest. The others stay as they are by default."""
+    return {"eager": hosts, "workers": 2}
+
+
+NO_CACHE = {"cache": "protected", "exports": 1, **eager(3)}  # where workers also write
+
+
 @pytest.fixture
 def run(request):
     """In memory, where no disk traffic stalls the array. A failure keeps its folder."""
@@ -46,7 +54,9 @@ def fenced_hosts(history):
 
 
 def test_random_faults_under_load(run):
-    settings = Settings(hosts=9, seed=1, seconds=60, fault_gap=1.5, exports=1, residents=3)
+    settings = Settings(
+        hosts=9, seed=1, seconds=60, fault_gap=1.5, exports=1, residents=3, **eager(4)
+    )
     history = passed(run(settings))
     assert len({fault.path for fault in history.faults}) >= 10
     for what in (
@@ -64,13 +74,18 @@ def test_random_faults_under_load(run):
 
 
 def test_random_faults_with_a_window_longer_than_the_grace(run):
-    settings = Settings(hosts=6, seed=4, seconds=45, fault_gap=2, stale_window=4, long_window=24)
+    settings = Settings(
+        hosts=6, seed=4, seconds=45, fault_gap=2, stale_window=4, long_window=24, **NO_CACHE
+    )
     history = passed(run(settings))
+    assert history.tally["writes saved without a flush"] > 0
     assert history.tally["images taken from a failed host"] > 0
 
 
 def test_tours_and_growth_under_ordeals(run):
-    settings = Settings(hosts=8, seed=3, seconds=50, pace=0.01, tours=3, ordeals=8, growth_gib=2)
+    settings = Settings(
+        hosts=8, seed=3, seconds=50, pace=0.01, tours=3, ordeals=8, growth_gib=2, **eager(3)
+    )
     history = passed(run(settings))
     for what in ("guests migrated", "stale guests resumed", "copies compared", "fences"):
         assert history.tally[what] > 0, what
@@ -79,7 +94,7 @@ def test_tours_and_growth_under_ordeals(run):
 
 
 def test_guests_outlive_restarts_in_which_a_silent_array_loses_its_cache(run):
-    settings = Settings(hosts=3, seconds=16, exports=2, habits="all", stale_window=10)
+    settings = Settings(hosts=3, seconds=16, exports=2, habits="all", stale_window=10, **eager(1))
     faults = [
         fault
         for turn in range(4)
@@ -187,9 +202,11 @@ def test_replay_of_a_dead_hosts_journal_spares_what_survivors_rewrote(run):
     """Images and blocks change hands several times a second, so every journal names some that have
     moved on. Each recoverer is stopped at a different step, and its own writes arrive late."""
     faults = [Fault(4 + 17 * index, "ambush", f"h{index}", 9) for index in range(4)]
-    history = passed(
-        run(Settings(hosts=6, seconds=78, stale_window=4, size_gib=4, region_size="16M"), faults)
+    settings = Settings(
+        hosts=6, seconds=78, stale_window=4, size_gib=4, region_size="16M", **NO_CACHE
     )
+    history = passed(run(settings, faults))
+    assert history.tally["writes saved without a flush"] > 0
     recoverers = {fault.target for fault in history.faults if fault.path == "stall_recoverer"}
     assert recoverers and recoverers <= fenced_hosts(history)
     assert history.tally["late writes stopped by the array"] > 0

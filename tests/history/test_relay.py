@@ -1,11 +1,14 @@
 """The guest that the histories use must not hang by itself."""
 
 import concurrent.futures
+import itertools
 import os
 import signal
+import subprocess
 import time
 
 from history import relay
+from processes import program, wait_until
 
 
 def test_a_guest_is_started_after_its_daemon_has_gone(make_lab):
@@ -23,3 +26,18 @@ def test_a_guest_is_started_after_its_daemon_has_gone(make_lab):
         finally:
             os.kill(guest.process, signal.SIGKILL)
     guest.end()
+
+
+def test_a_sprint_ends_when_its_place_changes(tmp_path):
+    (place := tmp_path / "place").write_bytes(b"A")
+    with place.open("r+b", buffering=0) as file:
+        command = [program("atsfs-sprint"), str(file.fileno()), "0", "1"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=[file.fileno()]) as sprint:
+            letters = itertools.cycle([b"B", b"A"])
+
+            def change_is_noticed():
+                os.pwrite(file.fileno(), next(letters), 0)
+                return sprint.poll() is not None
+
+            wait_until(change_is_noticed, "the sprint to end")
+    assert sprint.returncode == relay.CHANGED_READ
