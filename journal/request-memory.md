@@ -16,7 +16,7 @@ every other image stopped.
 | Buffers of reads; of copies | 12; 4 | `BufferPool` |
 | Listings | 2 | `Listings` |
 
-That is 254. The cache still maps some 6 TiB. A file `unflushed` that an earlier version made keeps its size, because its
+That is 254. The cache still maps some 6 TiB. Each worker adds 4 MiB to it, and so 6 to the sum, out of its own 32. A file `unflushed` that an earlier version made keeps its size, because its
 entries lie where that size put them.
 
 ## Reads

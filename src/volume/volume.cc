@@ -23,6 +23,12 @@ constexpr uint64_t ticks_between_superblocks = 4;
 constexpr size_t longest_path_shown = 4096;
 constexpr Duration tidying_before_unmount = 3s;
 
+// A host with workers changes more leaves in a second, and its first writes stop at half of this.
+MapCache map_cache(const MountOptions& options, const Device& device) {
+  if (options.map_cache_bytes != 0) return MapCache(options.map_cache_bytes);
+  return MapCache(24 * MiB + device.workers() * 4 * MiB);
+}
+
 }  // namespace
 
 // The layers, bottom up.
@@ -37,7 +43,7 @@ struct Volume::Parts {
             {options.estate.empty(),
              [this](Incarnation from, Incarnation to) { return adoption.pass_claims(from, to); }}),
         pool(session, registry, heartbeat, regions, options.pool_blocks),
-        context{session, registry, heartbeat, journal, pool, MapCache(options.map_cache_bytes)},
+        context{session, registry, heartbeat, journal, pool, map_cache(options, device)},
         adoption(context, images, locks, directories, options.estate) {}
 
   std::shared_ptr<Image> image_for(const Token& token);

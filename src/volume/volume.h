@@ -31,8 +31,8 @@ struct MountOptions {
   // The caller vouches that no other daemon with this name is running on this machine, which lets
   // it recover its predecessor without waiting.
   uint64_t machine_id = 0;
-  uint64_t map_cache_bytes = 24 * MiB;
-  uint32_t pool_blocks = 0;  // zeroed blocks to keep ready at rest; 0 chooses
+  uint64_t map_cache_bytes = 0;  // 0 chooses
+  uint32_t pool_blocks = 0;      // zeroed blocks to keep ready at rest; 0 chooses
   // The operator has confirmed that no host kept running while the array had no reservation.
   bool restore_reservation = false;
   // Only a test plays another version.

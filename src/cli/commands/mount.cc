@@ -155,7 +155,7 @@ Action define(CLI::App& app) {
                  "The mount's type is fuse.SUBTYPE. libvirt takes glusterfs for shared (atsfs)")
       ->check(CLI::IsMember({"atsfs", "glusterfs"}));
   add_size_option(app, "--map-cache", options->mount.map_cache_bytes,
-                  "Memory for block maps (24M)");
+                  "Memory for block maps (24M, and 4M for each worker)");
   app.add_option("--workers", options->workers,
                  "The most threads, each with an iSCSI session, for busy guests (by the cores)")
       ->check(CLI::Range(size_t(0), max_paths - 1));
