@@ -11,9 +11,10 @@
 namespace atsfs {
 
 inline std::deque<Neighbours> neighbours_on_workers(Device& device) {
+  constexpr uint64_t bytes_when_alone = 4 * MiB;  // one session only gets slower with more
   std::deque<Neighbours> each;
   for (ThreadId worker{1}; each.size() < device.workers(); ++worker) {
-    each.emplace_back(device.channel(worker).runtime(), 1);
+    each.emplace_back(device.channel(worker).runtime(), 1, bytes_when_alone);
   }
   return each;
 }

@@ -5,7 +5,6 @@
 namespace atsfs {
 namespace {
 
-constexpr Load alone{max_commands_per_image, 8 * MiB};
 // Busy images divide this, for each path. It leaves room in the device's lane for the quiet ones.
 constexpr Load for_busy_images{64, 4 * MiB};
 constexpr Load most_in_company{max_commands_per_image, 2 * MiB};
@@ -20,7 +19,7 @@ Load Neighbours::allowance_for(FileIndex file) {
   if (last_user_ && last_user_ != file) shared_until_ = last_use_ + company_lasts;
   last_user_ = file;
   last_use_ = now;
-  if (now >= shared_until_) return alone;
+  if (now >= shared_until_) return alone_;
   auto part = [&](uint64_t Load::* of) {
     uint64_t even = for_busy_images.*of * paths_ / std::max(busy_images_, 1u);
     return std::clamp(even, least.*of, most_in_company.*of);
@@ -29,7 +28,7 @@ Load Neighbours::allowance_for(FileIndex file) {
 }
 
 FairShare::FairShare(Neighbours& neighbours, FileIndex file)
-    : neighbours_(neighbours), file_(file), budget_(neighbours.runtime_, alone) {}
+    : neighbours_(neighbours), file_(file), budget_(neighbours.runtime_, neighbours.alone_) {}
 
 Task<FairShare::Turn> FairShare::take(uint64_t bytes) {
   ++demand_.commands, demand_.bytes += bytes;

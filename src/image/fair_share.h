@@ -19,7 +19,8 @@ constexpr uint32_t max_commands_per_image = 64;
 // All images of one host.
 class Neighbours {
  public:
-  Neighbours(Runtime& runtime, size_t paths) : runtime_(runtime), paths_(paths) {}
+  Neighbours(Runtime& runtime, size_t paths, uint64_t bytes_when_alone = 8 * MiB)
+      : runtime_(runtime), paths_(paths), alone_{max_commands_per_image, bytes_when_alone} {}
 
  private:
   friend class FairShare;
@@ -28,6 +29,7 @@ class Neighbours {
 
   Runtime& runtime_;
   const size_t paths_;
+  const Load alone_;
   uint32_t busy_images_ = 0;
   std::optional<FileIndex> last_user_;
   Instant last_use_, shared_until_;
