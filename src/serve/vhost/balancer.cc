@@ -53,9 +53,12 @@ void Balancer::weigh_and_move() {
     const ThreadId wanted = *thread++;
     const ChannelState state = wanted == the_core ? ChannelState::open : enlist_(wanted);
     // While a session opens, the worker still takes the ring and the holes off the core.
-    const bool is_available = state != ChannelState::unavailable;
-    if (!is_available) shunned_until_[wanted.value - 1] = now + pause_after_refusal;
-    queue->move_to(is_available ? wanted : the_core);
+    if (state != ChannelState::unavailable) {
+      queue->move_to(wanted);
+      continue;
+    }
+    shunned_until_[wanted.value - 1] = now + pause_after_refusal;
+    if (wanted == load.thread) queue->move_to(the_core);
   }
   std::erase_if(queues_, [](const auto& entry) {
     return entry.first->destination() == the_core && entry.second.lately < idle;
