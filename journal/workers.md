@@ -22,6 +22,34 @@ wait for any request. A disturbance of the array recalls the loans.
 For [a first write](first-writes-on-workers.md) the core only maps the block. Any write to an array with a volatile cache is the core's,
 since it enters the log of unflushed writes. If it is large, its data still travels on the worker's session, so the core copies nothing into a socket.
 
+## Why guests start on the core
+
+A first write needs the core, so on a worker it costs two more wake-ups, and an idle worker would still cost the array a registration.
+So a queue moves only when it takes 6% of a core, or when the core's guests take 20% together (`serve/vhost/balance.cc`), and comes home
+when its peak has faded. A move waits for no request: one that ends after it follows the queue to give its answer. Every message from
+QEMU first brings the disk's queues home, so a worker never sees the memory table, the log or the features change.
+
+Two designs were considered and not built. One lock round the whole core, released for system calls, would have needed no change to the
+simulation, but every guest would wait for a checkpoint, and for any thread that lost its CPU. A copy of the map for each worker would need
+no lock, but costs memory for each and a protocol to fill and empty it. [The mount](fuse-readers.md) measured pinned images against shared maps.
+
+## Pacing on a worker
+
+At 1 ms, a guest at depth 32 still got less than thick's rate, as [before](convoys.md). We tried the cures that were left over, behind
+switches ([the patch](workers-pacing.patch), against 9b9e4c5). Thousands of reads a second, and CPU us for each, in three runs on a quiet machine:
+
+| | 1 ms, 1 guest | 1 ms, 8 | 200 us, 1 | 200 us, 8 |
+|---|---|---|---|---|
+| thick, one run | 21.8; 22 | 162; 22 | 53; 16 | 322; 18 |
+| batches of 1, 2, ... 8 | 18.7, 20.4, 19.9; 13 | 162, 168, 161; 16 | 87, 91, 83; 11 | 409, 434, 418; 14 |
+| give up the core after each interrupt | 19.3, 19.6, 19.5; 13 | 155, 156, 154; 17 | 89, 85, 89; 11 | 418, 401, 418; 14 |
+| and after each send | 20.7, 19.6, 19.8; 14 | 151, 142, 151; 19 | 87, 87, 92; 11 | 403, 367, 438; 15 |
+| batches of 2 | 25.1, 24.7, 19.8; 18 | 163, 152, 163; 18 | 87, 75, 98; 11 | 475, 423, 477; 15 |
+| no looking at an empty ring | 20.1, 18.3, 20.8; 12 | 156, 146, 153; 15 | 70, 69, 50; 10 | 365, 351, 154; 12 |
+
+Giving up the core, which an earlier entry called a likely cure, is none. Small batches help, at some cost in CPU time. So batches now stay at 2 for
+eight turns before they grow, and reach 8 only on a worker that cannot keep up. The third run had its CPUs taken by other tenants for a while.
+
 ## What the simulation showed
 
 Random seeds found that a login held up all I/O, but neither of the two ways to wrong data ([bugs.md](bugs.md)). Both were in the time that news takes to reach

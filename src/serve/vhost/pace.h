@@ -14,8 +14,12 @@ namespace atsfs::vhost {
 class Pace {
  public:
   // The first request leaves alone. Batches save CPU time, so they grow while the ring stays full.
-  uint32_t next_batch() { return batch_ = std::min(batch_ + 1, max_batch); }
-  void note_empty_ring() { batch_ = 0; }
+  uint32_t next_batch() {
+    const uint32_t earlier = batches_;
+    batches_ += earlier < max_batch * batches_of_each_size;
+    return earlier == 0 ? 1 : std::min(2 + earlier / batches_of_each_size, max_batch);
+  }
+  void note_empty_ring() { batches_ = 0; }
 
   // A guest that has had several answers at once is likely to send more before we could wake.
   void note_answer() { credit_ = std::min(credit_ + earned_by_answer, max_credit); }
@@ -25,10 +29,10 @@ class Pace {
   void note_sleep() { credit_ = 0s; }
 
  private:
-  static constexpr uint32_t max_batch = 8;
+  static constexpr uint32_t max_batch = 8, batches_of_each_size = 8;
   static constexpr Duration earned_by_answer = 5us, least_credit = 20us, max_credit = 200us;
 
-  uint32_t batch_ = 0;
+  uint32_t batches_ = 0;  // since the ring was last empty
   Duration credit_{};
 };
 

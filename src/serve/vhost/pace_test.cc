@@ -31,7 +31,9 @@ TEST(Pace, LooksBrieflyAfterAnyNumberOfAnswersAndThenSleeps) {
 
 TEST(Pace, BatchesGrowToABoundAndStartAgainAtAnEmptyRing) {
   Pace pace;
-  for (uint32_t size : {1, 2, 3, 4, 5, 6, 7, 8, 8}) EXPECT_EQ(pace.next_batch(), size);
+  for (uint32_t size : {1, 2, 2, 2, 2, 2, 2, 2, 3}) EXPECT_EQ(pace.next_batch(), size);
+  for (int batch = 0; batch < 100; ++batch) EXPECT_LE(pace.next_batch(), 8u);
+  EXPECT_EQ(pace.next_batch(), 8u);
   pace.note_empty_ring();
   EXPECT_EQ(pace.next_batch(), 1u);
 }
