@@ -59,3 +59,5 @@ A copy must never appear half done. One way was to copy inside the daemon, by a 
 other was `O_TMPFILE` and `linkat`, which libfuse 3.14 does not know. But the kernel lays that
 request out as a create whose name is "/", so the front end relabels it. `atsfs cp` then needs no
 privilege and no protocol, and the same code exports to ext4.
+
+Later, busy guests got [several readers](fuse-readers.md).

@@ -30,7 +30,7 @@ Now the workers take turns. A *watch* is a coroutine that reads a batch on one t
 
 **Pinned images against shared maps.** Pinned, the reader passes each request to its image's own worker. That costs 1 to 4 us more, is no
 faster beyond the noise, and would hold one image to one thread. So a request is served where it was read. The pinned variant still took the map's
-lock, uncontended. The losers are in [fuse-readers.patch](fuse-readers.patch), behind `X_` variables, against the commit that added this file.
+lock, uncontended. The losers are in [fuse-readers.patch](fuse-readers.patch), behind `X_` variables, against 886682d.
 
 ## What several readers must not change
 
@@ -45,5 +45,5 @@ lock, uncontended. The losers are in [fuse-readers.patch](fuse-readers.patch), b
 
 - **Sixteen guests get two thirds of thick's rate.** Thick has a FUSE connection for each guest, and we have one for the mount. More readers only queue on its locks.
   A cloned descriptor has one of those locks to itself, but the kernel fails its requests when it closes, so the keeper would have to hold every clone. That was not tried, nor was FUSE over io_uring, which Debian 12's kernel lacks.
-- **First writes** are all the core's, and level off near 100,000 a second; thick made 180,000 with eight guests.
+- **First writes** all pass through the core. While it also sent their data they levelled off near 100,000 a second; thick made 180,000 with eight guests.
 - When every core of the machine is taken, a watch can wait for its thread to be scheduled. At a load of 55 on 32 cores, one watch answered a fifth to a third less than eight waiting workers.
