@@ -82,6 +82,18 @@ A slow `stat` could also bring a size from before our tenure, after we had compa
 A host that is alone with a file is never refused, since whichever size its kernel has is right. Nor is a holder of QEMU's lock: QEMU never
 appends, and a migrated guest does overwrite the cluster at its image's old size.
 
+## An AIO write that nobody waits for
+
+Once the kernel has heard of a peer's growth, a write at the old size extends nothing. So `io_submit` returns at once, and the flags are gone.
+We refused such a write, and a test failed whenever our notice came before it. But the return itself tells us: an append always extends the file
+as the kernel knows it, and is waited for. So a write whose caller now sleeps in `io_getevents`, `poll` or the like goes where it said.
+
+That is not quite a proof. The kernel reads its size twice, to place an append and to decide whether to wait, with no sleep
+between. If a notice or a `stat` raises it just then, an AIO write with `RWF_APPEND` on a descriptor without `O_APPEND` passes for a plain one, and
+overwrites a peer's data. That comes from reading the kernel, and we cannot provoke it. The alternative is `EBUSY` for every plain AIO write at an old size.
+
+We also gave a running caller 100 ms to go to sleep, which on a busy machine it can spend waiting for a core. That is now its own CPU time.
+
 ## Durability
 
 `syncfs` reaches only virtiofs, so files that were closed must already be durable. They were: close()

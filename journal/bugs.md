@@ -243,3 +243,4 @@
 | A slow `stat` gave the kernel a size that a peer had since undone, and an append by io_uring went there | reading | Under a lease an answer takes its size as it is sent |
 | On an array with a cache, each login of a worker had every unflushed write and zeroing sent again, while all I/O waited: 2.2 s with no fault (P9) | seeded simulation | One of the core's sessions is asked whether the cache was lost (`workers_login_disturbs_nothing`) |
 | A worker's write that met a newly enabled cache was finished by the core with no flush, though its guest sends none | reading | The core flushes it |
+| A plain AIO write at a file's old size got `EBUSY` once the kernel had heard of a peer's growth | a test that failed on a busy machine | A caller that has gone on to wait made no append ([appends.md](appends.md)) |

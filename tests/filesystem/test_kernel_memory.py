@@ -189,10 +189,10 @@ def test_a_write_by_io_uring_that_may_be_an_append_is_refused(kernel, file, rout
     assert "call fstat() and try again" in kernel.log()
 
 
-def append_beside_a_stat(kernel, file, change):
+def append_beside_a_stat(kernel, file, change, route="uring"):
     """The kernel places the append, and cannot send it until it has fetched the data."""
     with opened(kernel.directory / file.name) as descriptor:
-        words = [descriptor, "write", "uring", 0, "CC", "append", "late"]
+        words = [descriptor, "write", route, 0, "CC", "append", "late"]
         with subprocess.Popen([program("file-call"), *map(str, words)], pass_fds=[descriptor],
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as writer:
             assert writer.stdout.readline() == "placed\n"
@@ -344,6 +344,25 @@ def test_the_flags_of_aio_are_found(kernel, file):
         grow(file)
         assert call("write", "aio", 8, "CC") == "2"
     assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+
+
+@pytest.mark.parametrize("flags, result", [((), b"CCBBBBBB"), (("append",), b"BBBBBBBBCC")],
+                         ids=["plain", "append"])
+@pytest.mark.parametrize("asks", [False, True], ids=["told", "after_stat"])
+def test_aio_is_understood_once_the_kernel_knows_of_growth(kernel, file, asks, flags, result):
+    """A write at the old size then extends nothing, so io_submit does not wait for it."""
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        if asks:
+            call("stat", "sync", 0, "-")
+        wait_until(lambda: call("read", "aio", 8, 1) == "B", "the new size", 30)
+        assert call("write", "aio", 8, "CC", *flags) == "2"
+    assert file.read_bytes()[8:] == result
+
+
+def test_a_stat_does_not_disguise_an_append_by_aio(lab, file):
+    outcome = append_beside_a_stat(ThisKernel(lab.hosts[0]), file, grow, "aio")
+    assert outcome == ("2", b"AAAAAAAABBBBBBBBCC")
 
 
 @pytest.mark.parametrize("flags", [(), ("append",)], ids=["plain", "append"])

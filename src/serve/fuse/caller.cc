@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +13,7 @@
 #include <fstream>
 #include <memory>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "base/file_descriptor.h"
@@ -19,7 +21,7 @@
 namespace atsfs::fuse {
 namespace {
 
-constexpr Duration longest_search = 5s, short_wait_for_sleep = 100ms, poll_interval = 100us;
+constexpr Duration longest_search = 5s, longest_run_before_sleep = 100ms, poll_interval = 100us;
 constexpr size_t max_searches = 128, max_batch = 1024;
 constexpr int max_searches_per_user = 32;
 constexpr uint64_t append_flag = 0x10, no_append_flag = 0x20;  // RWF_, which older headers lack
@@ -30,9 +32,30 @@ struct SystemCall {
   uint64_t stack = 0, instruction = 0;
 };
 
-// A caller that has just sent its request may not have gone to sleep yet.
+struct ThreadState {
+  bool sleeps_uninterruptibly;
+  Duration cpu_time;
+};
+
+ThreadState read_state(pid_t thread) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/stat", thread));
+  std::string text;
+  std::getline(file, text, '\0');
+  // The thread's name comes before this, and may hold any character.
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  char state = 0;
+  int64_t unused = 0, user_ticks = 0, system_ticks = 0;
+  fields >> state;
+  for (int field = 4; field < 14; ++field) fields >> unused;
+  fields >> user_ticks >> system_ticks;
+  return {state == 'D', Duration(1s) / sysconf(_SC_CLK_TCK) * (user_ticks + system_ticks)};
+}
+
+// A caller that has just sent its request may not have gone to sleep yet. `patience` is in its CPU
+// time, because on a busy machine it may be waiting for a core.
 std::optional<SystemCall> read_system_call(pid_t thread, Duration patience) {
-  const auto deadline = std::chrono::steady_clock::now() + patience;
+  const auto deadline = std::chrono::steady_clock::now() + longest_search;
+  const Duration last_cpu_time = read_state(thread).cpu_time + patience;
   do {
     std::ifstream file(fmt::format("/proc/{}/syscall", thread));
     if (file.peek() == EOF) return std::nullopt;
@@ -43,7 +66,8 @@ std::optional<SystemCall> read_system_call(pid_t thread, Duration patience) {
       return file >> call.stack >> call.instruction ? call : SystemCall{};
     }
     std::this_thread::sleep_for(poll_interval);
-  } while (std::chrono::steady_clock::now() < deadline);
+  } while (std::chrono::steady_clock::now() < deadline &&
+           read_state(thread).cpu_time < last_cpu_time);
   return SystemCall{};  // it is not waiting for us
 }
 
@@ -101,11 +125,28 @@ long to_native(long number) {
   return number;
 }
 
-Call read_call(pid_t thread, uint64_t inode, Duration patience) {
+// The calls in which programs wait for AIO. As 32-bit calls, these numbers do not write either.
+bool is_a_wait(long number) {
+  constexpr long waits[] = {
+      SYS_io_getevents, SYS_io_pgetevents, SYS_read,       SYS_ppoll,           SYS_pselect6,
+      SYS_epoll_pwait,  SYS_futex,         SYS_nanosleep,  SYS_clock_nanosleep, SYS_epoll_pwait2,
+#ifdef __x86_64__
+      SYS_poll,         SYS_select,        SYS_epoll_wait,
+#endif
+  };
+  return std::ranges::count(waits, number) > 0;
+}
+
+Call read_call(pid_t thread, uint64_t inode, bool may_have_gone_on) {
+  const Duration patience = may_have_gone_on ? longest_run_before_sleep : longest_search;
   const std::optional<SystemCall> call = read_system_call(thread, patience);
   if (!call) return Call::hidden;
   // A worker of io_uring has never been in user space, and shows the call that happened to make it.
   if (call->instruction == 0) return Call::asynchronous;
+  if (may_have_gone_on && is_a_wait(call->number)) {
+    // io_uring can borrow a thread as it leaves any call, and that one would be waiting for us.
+    return read_state(thread).sleeps_uninterruptibly ? Call::asynchronous : Call::returned;
+  }
   const auto& arguments = call->arguments;
   auto on = [&](size_t argument, Call kind) {
     return is_descriptor_of(thread, arguments[argument], inode) ? kind : Call::asynchronous;
@@ -138,7 +179,7 @@ struct Search {
 
 // A caller can keep a search waiting for ever, so one user must not be able to use them all up.
 std::shared_ptr<Search> begin_search(pid_t thread, uid_t user, uint64_t inode,
-                                     Duration patience) try {
+                                     bool may_have_gone_on) try {
   thread_local std::vector<std::shared_ptr<Search>> searches;
   std::erase_if(searches, [](const auto& search) { return search->found.load().has_value(); });
   if (searches.size() >= max_searches ||
@@ -146,7 +187,7 @@ std::shared_ptr<Search> begin_search(pid_t thread, uid_t user, uint64_t inode,
     return nullptr;
   }
   auto search = std::make_shared<Search>(user);
-  std::thread([=] { search->found = read_call(thread, inode, patience); }).detach();
+  std::thread([=] { search->found = read_call(thread, inode, may_have_gone_on); }).detach();
   return searches.emplace_back(search);
 } catch (const std::system_error&) {
   return nullptr;  // the machine has no thread to spare
@@ -168,8 +209,7 @@ pid_t process_of(pid_t thread) {
 // waiting for us. So a thread reads them, and nobody waits for that thread.
 Task<Call> find_call(Runtime& runtime, pid_t thread, uid_t user, uint64_t inode,
                      bool may_have_gone_on) {
-  const Duration patience = may_have_gone_on ? short_wait_for_sleep : longest_search;
-  const std::shared_ptr<Search> search = begin_search(thread, user, inode, patience);
+  const std::shared_ptr<Search> search = begin_search(thread, user, inode, may_have_gone_on);
   if (!search) co_return Call::hidden;
   const Instant deadline = runtime.now() + longest_search;
   while (!search->found.load() && runtime.now() < deadline) co_await runtime.sleep(poll_interval);

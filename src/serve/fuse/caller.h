@@ -12,6 +12,7 @@ namespace atsfs::fuse {
 enum class Call {
   hidden,        // we may not look at that process, or could not in time
   asynchronous,  // it is in no call that tells: io_uring, or AIO of mixed kinds
+  returned,      // it did not wait for us, as it would have for a write that extends the file
   write,         // which appends if its descriptor has O_APPEND
   append,        // RWF_APPEND
   no_append,     // RWF_NOAPPEND

@@ -64,7 +64,7 @@ Doubt doubt_on_arrival(const Opening& opening, const KernelSize& size, uint64_t 
 
 Place choose_place(const Opening& opening, Call call, bool descriptor_appends, Doubt doubt) {
   if (call == Call::append) return Place::end;
-  if (call == Call::no_append) return Place::offset;
+  if (call == Call::no_append || call == Call::returned) return Place::offset;
   if (call == Call::write) return descriptor_appends ? Place::end : Place::offset;
   if (descriptor_appends) return kernel_has_no_append_flag() ? Place::unknown : Place::end;
   if (opening.access() == Access::exclusive) return Place::offset;  // QEMU never appends
