@@ -23,8 +23,12 @@ Task<Status> Referee::attempt(Life& life, std::optional<FileId> file, Task<Statu
 }
 
 void Referee::note_impaired(Life& life, Duration duration) {
-  note_disturbance();
   life.fate.impaired += duration;
+  note_delayed(life, duration);
+}
+
+void Referee::note_delayed(Life& life, Duration duration) {
+  note_disturbance();
   life.fate.impaired_until = std::max(life.fate.impaired_until, now().time + duration);
 }
 

@@ -47,6 +47,7 @@ class Referee {
   // For a request that may need a silent host, and so have it taken over after the grace.
   Asking asking(Life& life) { return {life.fate, cluster_.timeline()}; }
   void note_impaired(Life& life, Duration duration);  // a fault aimed at this host alone
+  void note_delayed(Life& life, Duration duration);   // the same, but its heartbeat is spared
   void note_doomed(Life& life);                       // it may be fenced, however well it is
   void note_all_stalled(Duration duration);           // excuses delays, and nothing else (P8)
   void note_disturbance() { is_disturbed_ = true; }   // some writer may be late to publish

@@ -35,22 +35,16 @@ void FenceWatcher::observe_cache(bool is_volatile) {
 
 // A repair ends the slots of dead hosts, and their names with them.
 void FenceWatcher::observe_tool(const san::CommandView& command) {
-  std::erase_if(live_names_, [&](const auto& entry) {
-    const Sector address = geometry_.slot(entry.first);
-    if (!command.ranges.front().overlaps({address.value, 1})) return false;
+  if (command.ranges.empty()) return;
+  for (SlotIndex index; index.value < geometry_.slot_count(); ++index) {
+    const Sector address = geometry_.slot(index);
+    if (!command.ranges.front().overlaps({address.value, 1})) continue;
     SectorBytes now;
     array_.peek(address, now);
     const auto found = decode<SlotRecord>(now, geometry_, address);
-    return !found || found->record.state != SlotState::live;
-  });
-  std::erase_if(occupants_, [&](const auto& entry) {
-    const Sector address = geometry_.slot(entry.first);
-    if (!command.ranges.front().overlaps({address.value, 1})) return false;
-    SectorBytes now;
-    array_.peek(address, now);
-    const auto found = decode<SlotRecord>(now, geometry_, address);
-    return found && found->record.is_reusable();
-  });
+    if (!found || found->record.state != SlotState::live) live_names_.erase(index);
+    if (found && found->record.is_reusable()) occupants_.erase(index);
+  }
 }
 
 void FenceWatcher::observe_flush() {
@@ -108,6 +102,17 @@ void FenceWatcher::vacate(SlotIndex index) {
       occupants_, [&](const auto& other) { return other.second == left.mapped(); });
 }
 
+// A restart that keeps its slot has a rescue slot too for a while, and may lose either one first.
+bool FenceWatcher::has_lost_only_its_twin(Incarnation kept) const {
+  const Fate* const life = owners_.at(kept);
+  const auto occupant = occupants_.find(kept.slot);
+  if (occupant == occupants_.end() || occupant->second != life) return false;
+  auto is_rescue = [&](Incarnation each) { return each.slot.value >= geometry_.host_slots; };
+  return std::ranges::none_of(deposed_, [&](Incarnation lost) {
+    return owners_.at(lost) == life && is_rescue(lost) == is_rescue(kept);
+  });
+}
+
 void FenceWatcher::observe_slot(const SlotWrite& write) {
   const auto& [index, sender, bytes] = write;
   Fate& writer = *sender;
@@ -137,10 +142,9 @@ void FenceWatcher::observe_slot(const SlotWrite& write) {
     vacate(index);
   }
   if (slot.state == SlotState::live) {
-    const bool has_lost_another =
-        !is_new && occupants_.contains(index) && !deposed_.contains(entry->first);
-    require(&owner == &writer && (!owner.deposed.has_come() || has_lost_another), "P3",
-            "{} kept the slot of {} alive without owning it", writer.name, owner.name);
+    require(
+        &owner == &writer && (!owner.deposed.has_come() || has_lost_only_its_twin(entry->first)),
+        "P3", "{} kept the slot of {} alive without owning it", writer.name, owner.name);
     owner.has_slot = true;
     occupants_[index] = &owner;
     return;
@@ -150,7 +154,7 @@ void FenceWatcher::observe_slot(const SlotWrite& write) {
     if (&owner == &writer) vacate(index);
     return;
   }
-  if (!owner.deposed.has_come() && slot.reason == TakeoverReason::stale) {
+  if (!deposed_.contains(entry->first) && slot.reason == TakeoverReason::stale) {
     require_a_need(entry->first, writer);
   }
   recoverers_[index] = slot.state == SlotState::fencing ? slot.recoverer : Incarnation{};

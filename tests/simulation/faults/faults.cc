@@ -63,7 +63,7 @@ void Faults::pause_worker(Life& life, ThreadId worker, Duration duration) {
   VirtualWorker& thread = life.worker(worker);
   if (thread.is_paused() || life.is_over() || life.has_crashed()) return;
   trace("worker {} of {} pauses for {}", worker.value, life.fate.name, format_duration(duration));
-  referee_.note_impaired(life, duration);
+  referee_.note_delayed(life, duration);
   thread.pause();
   later(duration, [&thread] { thread.resume(); });
 }

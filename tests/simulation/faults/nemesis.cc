@@ -35,6 +35,7 @@ Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dic
       dice_(dice),
       errors_(errors),
       tripwire_(cluster_),
+      workers_tripwire_(cluster_, &tripwire_),
       hosts_(cluster_.hosts()),
       errands_(cluster_.world()) {
   uint64_t rarity = dice.pick({1, 2, 2, 4});
@@ -55,6 +56,7 @@ void Nemesis::run(Duration duration, std::optional<Duration> mean_gap) {
     tend_hosts();
   }
   tripwire_.disarm();
+  workers_tripwire_.disarm();
 }
 
 // Only this life may be old, so that the calm phase can always mount.
@@ -125,7 +127,7 @@ void Nemesis::aim_at_a_worker() {
     return dice_.one_in(2) ? faults_.hold(life, command.id, some_place(), some_delay())
                            : san::Treatment{};
   };
-  tripwire_.arm(is_a_workers, dice_.spread(1, 16) - 1, act);
+  workers_tripwire_.arm(is_a_workers, dice_.spread(1, 16) - 1, act);
 }
 
 void Nemesis::strike_worker(Life& life, ThreadId worker) {
@@ -153,7 +155,8 @@ void Nemesis::strike_worker(Life& life, ThreadId worker) {
 }
 
 void Nemesis::plan_fault() {
-  if (cluster_.options().workers > 0 && dice_.one_in(3)) return aim_at_a_worker();
+  // Beside the other fault and not in its place, since no worker may ever send a command.
+  if (cluster_.options().workers > 0 && dice_.one_in(3)) aim_at_a_worker();
   if (dice_.one_in(3)) return strike(some_life());
   auto act = [this](Life& life, const san::CommandView& command) {
     return strike_at(life, command);

@@ -88,7 +88,7 @@ class Nemesis {
   Workload& workload_;
   Dice& dice_;
   Errors errors_;
-  Tripwire tripwire_;
+  Tripwire tripwire_, workers_tripwire_;
   std::vector<uint32_t> weights_;
   std::vector<HostState> hosts_;
   Duration delays_began_{}, delays_end_{};  // of the latest run of delays that overlap

@@ -57,11 +57,15 @@ bool fences_a_peer(const san::CommandView& command, const Geometry& geometry) {
   return change && change->second.state == SlotState::fencing;
 }
 
-Tripwire::Tripwire(SimulatedCluster& cluster) : cluster_(cluster) {
-  cluster.intercept = [this](Life& life, const san::CommandView& command) {
-    if (!action_ || !filter_(life, command) || skip_-- > 0) return san::Treatment{};
+Tripwire::Tripwire(SimulatedCluster& cluster, Tripwire* next) : cluster_(cluster), next_(next) {
+  cluster.intercept = std::bind_front(&Tripwire::meet, this);
+}
+
+san::Treatment Tripwire::meet(Life& life, const san::CommandView& command) {
+  if (action_ && filter_(life, command) && skip_-- == 0) {
     return std::exchange(action_, nullptr)(life, command);
-  };
+  }
+  return next_ ? next_->meet(life, command) : san::Treatment{};
 }
 
 void Tripwire::arm(Filter filter, uint64_t skip, Action action) {

@@ -20,7 +20,8 @@ class Tripwire {
   using Filter = std::function<bool(Life&, const san::CommandView&)>;
   using Action = std::function<san::Treatment(Life&, const san::CommandView&)>;
 
-  explicit Tripwire(SimulatedCluster& cluster);
+  // It replaces any other, but a command that does not trip it goes on to `next`.
+  explicit Tripwire(SimulatedCluster& cluster, Tripwire* next = nullptr);
   ~Tripwire() { cluster_.intercept = nullptr; }
 
   // Lets `skip` commands that pass the filter go by, and hands the next to `action`, which may arm
@@ -34,7 +35,10 @@ class Tripwire {
   bool is_armed() const { return action_ != nullptr; }
 
  private:
+  san::Treatment meet(Life& life, const san::CommandView& command);
+
   SimulatedCluster& cluster_;
+  Tripwire* const next_;
   Filter filter_;
   uint64_t skip_ = 0;
   Action action_;
