@@ -228,6 +228,23 @@ SCENARIO(an_orphan_is_freed_if_its_rescuer_dies) {
   stage.end();
 }
 
+SCENARIO(a_file_is_read_while_its_lease_is_in_a_rescue_slot) {
+  Household stage(seed, 2, 2);
+  Life& first = stage.life(home);
+  stage.kill();
+  Life& second = stage.cluster.start(home);
+  stage.wait_until([&] { return first.fate.shut_out.has_come(); }, "the first life is drained");
+  stage.cluster.run_for(1ms);
+  const Sector slot = stage.cluster.geometry().slot(first.volume().incarnation().slot);
+  hold_next(stage, second, Operation::compare_and_write, slot, hold_in_fabric, 1s);
+  CheckedFile& image = stage.open(peer, "image");
+  stage.must(image.read(0, KiB), "P8");
+  stage.close(image);
+  stage.wait_until([&] { return second.is_serving(); }, "the second has mounted");
+  stage.carry_on();
+  stage.end();
+}
+
 // With timed fencing a restart keeps no slot, so whatever its rescue slot held would lapse unswept.
 SCENARIO(an_orphan_is_freed_if_its_rescuer_keeps_nothing) {
   ClusterOptions options = cluster_with_slots(seed, 2, 2);
