@@ -407,6 +407,12 @@ def test_a_daemon_that_may_not_see_its_caller_refuses_what_is_in_doubt(make_lab,
                 assert call("truncate", "sync", 4, "-") == "0"
             assert call(*change) in ("0", "2")
         assert file.read_bytes() == result
+    file.write_bytes(b"AAAAAAAA")
+    with kernel.open(file.name, "<>") as call:  # growth needs no truncate
+        grow(file)
+        call("stat", "sync", 0, "-")
+        assert [call("write", "sync", 8, "CC") for _ in range(2)] == ["EBUSY", "2"]
+    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
 
 
 def test_appenders_on_two_hosts_lose_nothing_while_others_ask_for_the_size(lab, file):

@@ -37,6 +37,13 @@ ClusterOptions small_cluster(uint64_t seed, size_t hosts) {
   return options;
 }
 
+ClusterOptions with_workers(uint64_t seed, uint8_t workers) {
+  ClusterOptions options = small_cluster(seed, 2);
+  options.workers = workers;
+  options.array.volatile_cache = false;
+  return options;
+}
+
 Stage::Stage(ClusterOptions options) : cluster(std::move(options)) {}
 
 Client& Stage::client(size_t host) {

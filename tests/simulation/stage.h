@@ -11,6 +11,8 @@ namespace atsfs::sim {
 
 // 64 blocks in regions of 4, so that space is soon reused, and a stale window of 3 s.
 ClusterOptions small_cluster(uint64_t seed, size_t hosts);
+// Two hosts, and a protected cache, without which workers do not write.
+ClusterOptions with_workers(uint64_t seed, uint8_t workers = 1);
 // Sizes the LUN for exactly so many regions.
 void fit_array(ClusterOptions& options, uint64_t regions);
 

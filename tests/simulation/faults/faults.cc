@@ -73,7 +73,12 @@ void Faults::hinder(Life& life, san::Fault fault) {
         format_duration(fault.duration.value()), fault.scope.portal.value_or(0));
   bool drops =
       fault.count || fault.effect == san::Effect::cut_off || fault.effect == san::Effect::standby;
-  referee_.note_impaired(life, *fault.duration + fault.delay + (drops ? reconnection : 0s));
+  const Duration lasts = *fault.duration + fault.delay + (drops ? reconnection : 0s);
+  if (fault.scope.portal > life.machine().paths) {
+    referee_.note_delayed(life, lasts);  // a worker's session
+  } else {
+    referee_.note_impaired(life, lasts);
+  }
   if (fault.delay > 0s) aborts_end_ = std::max(aborts_end_, life.fate.impaired_until);
   fault.scope.host = life.machine().name;
   cluster_.array().inject(std::move(fault));

@@ -12,13 +12,6 @@ constexpr ThreadId worker{1};
 constexpr uint64_t hole = block_bytes;
 constexpr san::PowerCut lose_everything{san::PowerCut::Loss::everything};
 
-ClusterOptions with_workers(uint64_t seed, uint8_t workers = 1) {
-  ClusterOptions options = small_cluster(seed, 2);
-  options.workers = workers;
-  options.array.volatile_cache = false;
-  return options;
-}
-
 ClusterOptions with_a_cache(uint64_t seed) {
   ClusterOptions options = with_workers(seed);
   options.array.volatile_cache = true;

@@ -11,18 +11,10 @@ using san::Operation;
 constexpr ThreadId worker{1};
 constexpr uint64_t hole = block_bytes;
 
-ClusterOptions with_a_worker(uint64_t seed) {
-  ClusterOptions options = small_cluster(seed, 2);
-  options.workers = 1;
-  options.array.volatile_cache = false;
-  return options;
-}
-
 // Host 0's worker has a Shortcut to an image with a hole.
 class Growth : public Stage {
  public:
-  explicit Growth(uint64_t seed)
-      : Stage(with_a_worker(seed)), host(life(0)), image(create(0, "a")) {
+  explicit Growth(uint64_t seed) : Stage(with_workers(seed)), host(life(0)), image(create(0, "a")) {
     must(image.set_access(Access::exclusive));
     must(image.truncate(3 * block_bytes));
     populate(image, 0, 1);
