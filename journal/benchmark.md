@@ -70,3 +70,9 @@ does not. So `host` keeps the LUN in the array's memory, for every subject. With
 second against 570,000, and 9.2 GiB/s of reads against 8.6; with 8 sessions, small requests did not change. On an overloaded machine the files fell to
 146,000, which we first took for their true limit. The first version took its memory as it went, and spent 84% of a large write in
 page faults; it now has it ready. A LUN in memory was not tried for the other scenarios.
+
+**One change to that array helps only atsfs.** It used to search all of its memory to zero a range that had never been written, and the session
+waited meanwhile. Since d0db585 that costs next to nothing. Thick and the bare LUN zero nothing while they are timed, so they gained nothing.
+The search was our model's own waste, and a thin array need not do it. But first writes and growth in `host` are therefore
+atsfs's best case: a new LUN on an array that zeroes for free. Figures from before that commit cannot be compared with later ones, unless both programs meet the same array.
+`slow-zeroing` and `capped-zeroing` show what happens when zeroing has a price.

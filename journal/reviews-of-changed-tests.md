@@ -91,3 +91,25 @@ A fresh reader again, for the changes from 6fe1109 to a18d652.
 
 That reader changed one test. The freeing of a dead guest's memory failed under load, with 0.8 ms of CPU in all: it had measured before
 the keeper confirmed its close, and so before any freeing. With the keeper stopped for a second it failed in the same way. It now also waits for the daemon's last close, and asserts what it did.
+
+## With workers and caps
+
+Another fresh reader, up to 3f440fb, for all but the histories and the tests of exports.
+
+| Test | Verdict |
+|---|---|
+| The seeds that have workers | **Weaker, and tightened.** A third of their faults were aimed at a worker *in place of* the usual one, even with timed fencing, where no worker sends anything. 495 such seeds had 870 takeovers, against 1,175 without workers. Those faults now come beside the others, with a tripwire of their own: 1,143. |
+| The excuses for a fence (P8) | **Weaker, and tightened.** A paused worker, or a long fault on its session alone, excused the fencing of its host. Now it excuses only delays. |
+| `fence_watcher.cc` | Looser for a reason, and narrowed. A life that is shut out of either slot may still write nothing at all. It may beat on only if one slot is a rescue slot and the other a host's, and the early takeover of each must have a need. |
+| The regression seeds | As strict, since each also runs `--without-workers`. That matters: with their fixes undone, 1008002123 and 1000000484 are red only so. 20 of the 37 older ones are, command for command, the runs that they were at 6fe1109; the rest have drifted, as seeds do when the system changes. |
+| Seeds 2015 and 102822 | **They no longer meet their bugs.** The second has a scenario and a mutation. The first had nothing, and now has `a_file_is_read_while_its_lease_is_in_a_rescue_slot`, which is red with the fix undone. |
+| `life.cc`, `checked_file.cc`, `workload.cc` | Stricter: the same checks on any thread, and more requests side by side. |
+| Mutations | No older one changed. Two new ones expect a broken lock where they first expected P4, because the peer gets the lock first. They must still go red, and for a named reason. |
+| `test_a_daemon_that_may_not_see_its_caller_refuses_what_is_in_doubt` | Looser for a reason, and a loss for users. After a shrink, `fstat` no longer lets a plain write at the old size through: that takes an `ftruncate`. Believing `fstat` let an append overwrite a peer's data ([appends.md](appends.md)). The test now also shows that growth costs one refusal and no more. |
+| The dead guest's memory (6608612) | As strict. The bound is the same, the wait can only add to the main thread's time, and if nothing is freed the test fails. |
+| The unmount under a cap (12d8d3f) | As strict. The read is half as long, so that it is one request. It is still shown to be waiting when the unmount begins, and must return in full. |
+| `test_floods.py`, the guests that wait for space | Stricter about a neighbour, who must now be served. Its bound on memory is 36 MiB higher, for the requests that are set aside. |
+| `test_benchmark.py` | The number's target is stricter, 1.05 for 1.25. The quick run of `neighbours` no longer starts thick and the bare LUN, so a fault in their part of it shows only in a real run. |
+| `test_upgrade.py`, `file_store_test.cc`, and the unit tests of devices, tokens and activity | The same, or only added to. |
+
+With all three tightenings, the 8,000 seeds of CI, the scenarios and the mutations pass.
