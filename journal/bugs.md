@@ -244,3 +244,4 @@
 | On an array with a cache, each login of a worker had every unflushed write and zeroing sent again, while all I/O waited: 2.2 s with no fault (P9) | seeded simulation | One of the core's sessions is asked whether the cache was lost (`workers_login_disturbs_nothing`) |
 | A worker's write that met a newly enabled cache was finished by the core with no flush, though its guest sends none | reading | The core flushes it |
 | A plain AIO write at a file's old size got `EBUSY` once the kernel had heard of a peer's growth | a test that failed on a busy machine | A caller that has gone on to wait made no append ([appends.md](appends.md)) |
+| A guest that saw no write cache got no flushes after a restart or a migration, if its note was missing: an earlier holder had removed it, or the guest had switched while it awaited a resume (P1) | reading | The export's record keeps the mode, and a hand-over writes a missing note |

@@ -5,6 +5,7 @@ import signal
 import subprocess
 
 import pytest
+from history import relay
 from machines import BOTH_PATHS, VHOST, Disk
 from processes import wait_until
 
@@ -253,3 +254,37 @@ def test_read_only_exports_share_an_image_and_keep_writers_off(make_fleet):
         reader.run("cmp -n 4096 /dev/vda /dev/zero")
     with pytest.raises(OSError):
         os.truncate(fleet.lab.hosts[2].mount / "disk", 0)
+
+
+@pytest.mark.parametrize("next_daemon", ["on_its_host", "on_another_host"])
+def test_a_guest_that_saw_no_cache_is_flushed_though_its_note_has_gone(make_lab, next_daemon):
+    """While it waits, the holder can remove the note by switching its own cache on."""
+    lab = make_lab(hosts=1, size="8G", cache="protected")
+    (host,) = lab.hosts
+    image, socket = host.mount / "disk", lab.directory / "disk.socket"
+    image.write_bytes(bytes(512))
+    lab.atsfs("export", image, "--socket", socket)
+    guest = relay.Relay(str(socket), 60, incoming=True, sealed=True)
+
+    def flushes():
+        return lab.san.counters()[host.name]["flush"]["commands"]
+
+    try:
+        guest.perform(relay.GREET)
+        os.removexattr(image, "user.atsfs.write_through")
+        guest.perform(relay.RUN_GUEST)
+        assert guest.perform(relay.PROBE, 0, 1) == b"\0"
+        guest.perform(relay.WRITE, 0, 512, bytes(512))
+        lab.san.fault("reconfigure", cache="volatile")
+        if next_daemon == "on_another_host":
+            guest.perform(relay.SWITCH_OVER, 0, relay.MIGRATED_BYTES)
+            assert "user.atsfs.write_through" in os.listxattr(image)
+            return
+        host.kill_daemon().start()
+        guest.perform(relay.WRITE, 0, 512, bytes(512))
+        before = flushes()
+        for _ in range(50):
+            guest.perform(relay.WRITE, 0, 512, bytes(512))
+        assert flushes() - before >= 50
+    finally:
+        guest.end()

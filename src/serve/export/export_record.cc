@@ -89,7 +89,8 @@ Result<ExportRecord> RecordFile::load() const try {
       .write_count = json.value("write_count", 0U),
       .refusal = json.at("refusal"),
       .dead = json.at("dead"),
-      .resume_was_refused = json.value("resume_was_refused", false)};
+      .resume_was_refused = json.value("resume_was_refused", false),
+      .writes_through = json.value("writes_through", false)};
   ASSIGN(record.options, parse_options(json));
   if (json.contains("token")) record.token = load_token(json["token"]);
   if (!record.token && (json.contains("token") || json.contains("tenure"))) {
@@ -112,7 +113,8 @@ Status RecordFile::save(const ExportRecord& record) const {
                {"write_count", record.write_count},
                {"refusal", record.refusal},
                {"dead", record.dead},
-               {"resume_was_refused", record.resume_was_refused}});
+               {"resume_was_refused", record.resume_was_refused},
+               {"writes_through", record.writes_through}});
   if (record.token) json["token"] = atsfs::save(*record.token);
   std::error_code ignored;
   fs::create_directory(path_.parent_path(), ignored);

@@ -75,7 +75,7 @@ Task<> ImageDisk::connect(Process guest) {
   if (is_new) {
     record_.guest = guest;
     record_.token.reset();
-    has_run_on_ = is_inherited_ = write_through_ = record_.resume_was_refused = false;
+    has_run_on_ = is_inherited_ = record_.writes_through = record_.resume_was_refused = false;
     flushed_changes_ = changes_;
     if (!record_.dead) record_.refusal.clear();
   }

@@ -45,7 +45,7 @@ class ImageDisk final : public Disk {
     return hold_ && hold_->handle().check_awake() ? hold_->handle().size() : record_.size;
   }
   bool is_read_only() const override { return record_.options.read_only; }
-  bool writes_through() const override { return write_through_; }
+  bool writes_through() const override { return record_.writes_through; }
   Task<Status> set_write_through(bool on) override;
   Task<bool> try_claim(Duration waited, RingMark rings) override;
   Task<Stop> pause() override;
@@ -69,6 +69,7 @@ class ImageDisk final : public Disk {
   Task<Status> begin_tenure(RingMark rings);
   Task<Status> learn_notes();
   Task<> report_no_cache_if_true();
+  Task<Status> note_write_through(bool on);
   Task<Status> note_running_on();
   Task<Status> leave_note(std::string value);
   Task<Status> end_tenure();
@@ -88,9 +89,9 @@ class ImageDisk final : public Disk {
   std::unique_ptr<ImageHold> hold_;
   std::shared_ptr<Activity::Meter> meter_;
   std::shared_ptr<ImageBypass> bypass_;
-  bool write_through_ = false;
-  std::string ran_on_;         // the note, as last read
-  bool has_run_on_ = false;    // this guest, after a stop
+  bool is_write_through_noted_ = false;  // as last read or written
+  std::string ran_on_;                   // the note, as last read
+  bool has_run_on_ = false;              // this guest, after a stop
   bool is_inherited_ = false;  // this guest ran under an earlier daemon, and so may have run on
   bool leaving_ = false;
   Signal hold_may_end_{host_.loop()};

@@ -76,19 +76,27 @@ Task<Status> ImageDisk::sync() {
 // Such a guest sends no flushes. The note comes first, because it goes on sending none after a
 // restart or a migration, when the array may have a cache.
 Task<> ImageDisk::report_no_cache_if_true() {
-  const std::shared_ptr<Volume> volume = host_.volume();
-  if (write_through_ || is_read_only() || volume->has_volatile_cache()) co_return;
-  const Status noted = co_await write_note(*volume, record_.options.file, write_through_note, "1");
-  write_through_ |= noted.has_value();
+  if (record_.writes_through || is_read_only() || host_.volume()->has_volatile_cache()) co_return;
+  if (!co_await note_write_through(true)) co_return;
+  record_.writes_through = true;
+  save();
 }
 
 Task<Status> ImageDisk::set_write_through(bool on) {
-  write_through_ = on;
+  record_.writes_through = on;
+  save();
   if (is_read_only() || !record_.refusal.empty()) co_return ok();
   if (!on && !record_.is_holding()) co_return ok();  // the note may be another guest's
   if (on && record_.is_holding()) CO_TRY(co_await sync());
-  std::shared_ptr<Volume> volume = host_.volume();
-  co_return co_await write_note(*volume, record_.options.file, write_through_note, on ? "1" : "");
+  co_return co_await note_write_through(on);
+}
+
+Task<Status> ImageDisk::note_write_through(bool on) {
+  const std::shared_ptr<Volume> volume = host_.volume();
+  const Status status =
+      co_await write_note(*volume, record_.options.file, write_through_note, on ? "1" : "");
+  is_write_through_noted_ = on && status;
+  co_return status;
 }
 
 }  // namespace atsfs::vhost

@@ -95,7 +95,8 @@ Task<Status> ImageDisk::learn_notes() {
   (void)co_await caps.join();
   CO_ASSIGN(const ImageNotes notes, std::move(read));
   // Only ever off: QEMU may already have shown the guest that it has no cache.
-  write_through_ |= !notes.write_through.empty();
+  is_write_through_noted_ = !notes.write_through.empty();
+  record_.writes_through |= is_write_through_noted_;
   ran_on_ = notes.ran_on;
   co_return ok();
 }
@@ -160,6 +161,10 @@ Task<Status> ImageDisk::release_patiently() {
 // QEMU sends no flush at a switchover, and the next host could not vouch for our writes.
 Task<Status> ImageDisk::end_tenure() {
   if (has_unflushed_writes()) CO_TRY(co_await sync());
+  // An earlier holder may have removed it, or the guest have switched while it awaited a resume.
+  if (record_.writes_through && !is_write_through_noted_ && !is_read_only() && !record_.dead) {
+    CO_TRY(co_await note_write_through(true));
+  }
   hold_->handle().hand_over();
   record_.token = hold_->handle().token();
   record_.write_count = hold_->handle().write_mark().count;
