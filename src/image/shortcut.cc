@@ -14,6 +14,12 @@ Task<Status> as_status(Task<bool> attempt) {
   co_return co_await attempt ? ok() : fail(Code::not_ready, "declined");
 }
 
+Result<bool> outcome_of_sent(const Status& write) {
+  if (write) return true;
+  if (!guard("doubtful_write_keeps_its_lease") || !guard("failed_rewrite_is_final")) return false;
+  return fail(write.error());
+}
+
 }  // namespace
 
 Shortcut::Shortcut(ImageContext& context, Content& content, Reach reach)
@@ -80,7 +86,7 @@ Task<bool> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into) 
   co_return co_await channel(worker).read(*first, into);
 }
 
-Task<bool> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
+Task<Result<bool>> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
   const uint64_t length = total_bytes(from), end = offset + length;
   const bool may_write =
       reach_ == Reach::reads_and_writes || !guard("worker_writes_need_the_lease");
@@ -89,7 +95,7 @@ Task<bool> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
   if (is_within_block(offset, length)) {
     const std::optional<Placement> placement = co_await place(worker, offset, end);
     if (!placement) co_return false;
-    co_return co_await write_piece(worker, *placement, offset, from);
+    co_return outcome_of_sent(co_await write_piece(worker, *placement, offset, from));
   }
   std::vector<Placement> placements;  // all of them before any is written
   for (uint64_t begin = offset; begin < end; begin = offset_of(block_at(begin) + 1)) {
@@ -98,10 +104,10 @@ Task<bool> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
     placements.push_back(*placement);
   }
   auto piece = [&](uint64_t at, Buffers part) {
-    return as_status(write_piece(worker, placements[block_at(at) - block_at(offset)], at, part));
+    return write_piece(worker, placements[block_at(at) - block_at(offset)], at, part);
   };
-  co_return (co_await in_parallel(channel(worker).runtime(), offset, from, length, piece))
-      .has_value();
+  co_return outcome_of_sent(
+      co_await in_parallel(channel(worker).runtime(), offset, from, length, piece));
 }
 
 Task<std::optional<Placement>> Shortcut::place(ThreadId worker, uint64_t begin, uint64_t end) {
@@ -116,8 +122,8 @@ Task<std::optional<Placement>> Shortcut::place(ThreadId worker, uint64_t begin, 
   co_return placement&& sector_at(placement->block, 0) ? placement : std::nullopt;
 }
 
-Task<bool> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_t offset,
-                                 Buffers from) {
+Task<Status> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_t offset,
+                                   Buffers from) {
   Runtime& here = channel(worker).runtime();
   content_.note_write(here.wall_time());
   auto turn = co_await line(worker).take(total_bytes(from));
@@ -128,13 +134,11 @@ Task<bool> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_t 
     // The array may have been given a cache since the data came back.
     is_done &= channel(worker).takes_writes(0) || !guard("workers_record_is_in_no_cache");
   }
-  if (is_done) co_return true;
+  if (is_done) co_return ok();
   // It may have landed, so it must not be refused later for want of the lease that it has now.
-  if (!guard("doubtful_write_keeps_its_lease")) co_return false;
-  const Status status = co_await run_on(context_.session.runtime(), here, [&] {
-    return content_.rewrite(placement.block, offset, from);
-  });
-  co_return status.has_value();
+  if (!guard("doubtful_write_keeps_its_lease")) co_return fail(Code::not_ready, "declined");
+  co_return co_await run_on(context_.session.runtime(), here,
+                            [&] { return content_.rewrite(placement.block, offset, from); });
 }
 
 // The array has no cache to lose, and whatever has been acknowledged is on it.

@@ -7,6 +7,8 @@
 // Invariants:
 // - A call does the whole request and returns true, or else the request must go to the Handle. So
 //   every error, wait and decision is the core's.
+// - A write returns false only if none of it was sent, because the Handle may refuse it. Its error
+//   is the core's, which could not finish it.
 // - It changes no metadata, but asks the core to map a hole. The file's size stays as it is.
 // - A write that it has done is durable, and so are the records that lead to its block.
 // - Once recalled it takes nothing more, for good. The core has it back when nobody is inside.
@@ -43,7 +45,7 @@ class Shortcut {
 
   // From the thread of `worker`.
   Task<bool> read(ThreadId worker, uint64_t offset, Buffers into);
-  Task<bool> write(ThreadId worker, uint64_t offset, Buffers from);
+  Task<Result<bool>> write(ThreadId worker, uint64_t offset, Buffers from);
   bool sync(ThreadId worker);
 
   // From any thread.
@@ -71,7 +73,7 @@ class Shortcut {
   Task<bool> read_piece(ThreadId worker, uint64_t offset, Buffers into);
   // For the first block of a write from `begin` to `end`.
   Task<std::optional<Placement>> place(ThreadId worker, uint64_t begin, uint64_t end);
-  Task<bool> write_piece(ThreadId worker, Placement placement, uint64_t offset, Buffers from);
+  Task<Status> write_piece(ThreadId worker, Placement placement, uint64_t offset, Buffers from);
 
   // What these refer to may be gone for whoever is not inside.
   ImageContext& context_;

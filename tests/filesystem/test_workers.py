@@ -210,3 +210,21 @@ def test_no_piece_of_an_append_overwrites_what_a_peer_appended(new_lab, without_
         return (peer.mount / name).read_bytes() == b"a" * MiB + b"b" * 4 * MiB + b"c" * 4 * MiB
 
     assert all(is_whole(f"log{number}") for number in range(10)) == (not without_guard)
+
+
+def test_a_synchronous_write_that_has_landed_is_not_refused_for_a_handoff(new_lab):
+    lab = new_lab(hosts=2)
+    host, peer = lab.hosts
+    image = host.mount / "image"
+    with opened(image, os.O_RDWR | os.O_CREAT | os.O_DSYNC) as file, ThreadPoolExecutor(2) as threads:
+        os.pwrite(file, b"x" * PAGE, 0)
+        warm_up(host, file)
+        stall = lab.san.fault("stall", host=host.name, op="write", count=1)
+        writing = threads.submit(os.pwrite, file, b"y" * PAGE, 0)
+        lab.san.wait_until_held()
+        handing = threads.submit(lab.atsfs, "handoff", image, "--to", peer.name)
+        time.sleep(0.5)  # for the release to begin
+        lab.san.clear(stall)
+        handing.result()
+        assert (peer.mount / "image").read_bytes() == b"y" * PAGE
+        assert writing.result() == PAGE

@@ -108,12 +108,17 @@ void Links::put_to_use(Link& link, bool may_hide_a_loss) {
   if (may_hide_a_loss) disturbed_();
 }
 
-void Links::put_away(Link& link) {
+Task<> Links::put_away(Link& link) {
   ATSFS_ASSERT(link.remote && !link.is_wanted);
+  // A notice may wait there unread. Asking is far cheaper than a resend, for which all I/O waits.
+  bool may_hide_a_loss = true;
+  if (link.usable && lun_.info().volatile_cache && guard("workers_logout_disturbs_nothing")) {
+    may_hide_a_loss = (co_await execute(link, scsi::test_unit_ready())).outcome != Outcome::good;
+  }
   link.changed_in = std::min(link.changed_in, link.dead_through);
   link.standing = Standing::keyless;
   link.path->disconnect();
-  if (std::exchange(link.usable, false)) suspect_lost_cache();  // a notice may wait there unread
+  if (std::exchange(link.usable, false) && may_hide_a_loss) suspect_lost_cache();
 }
 
 void Links::suspect_lost_cache() {

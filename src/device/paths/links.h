@@ -40,7 +40,7 @@ class Links {
   void note_reset();  // by anyone
   void put_to_use(Link& link, bool may_hide_a_loss);
   // A worker's, which is no longer wanted, and all of whose changes have ended.
-  void put_away(Link& link);
+  Task<> put_away(Link& link);
   // Does nothing if the path has gone on to a later session.
   void drop(Link& link, Session session, std::string_view why);
 

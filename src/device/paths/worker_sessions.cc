@@ -192,7 +192,7 @@ Task<> WorkerSessions::give_back(Seat& seat) {
   }
   link.is_wanted = false;
   while (link.is_coming_up && !links_.have_ended()) co_await links_.changed().wait();
-  links_.put_away(link);
+  co_await links_.put_away(link);
 
   while (paths_.announcement().may_name(link) && !links_.have_ended() &&
          guard("key_outlasts_its_name")) {

@@ -20,8 +20,7 @@ class ImageBypass final : public Bypass {
     return count(Operation::read, total_bytes(into), worker, shortcut_->read(worker, offset, into));
   }
   Task<bool> write(ThreadId worker, uint64_t offset, Buffers from) override {
-    return count(Operation::write, total_bytes(from), worker,
-                 shortcut_->write(worker, offset, from));
+    return count(Operation::write, total_bytes(from), worker, try_write(worker, offset, from));
   }
   bool sync(ThreadId worker) override {
     const bool is_done = shortcut_->sync(worker);
@@ -30,6 +29,11 @@ class ImageBypass final : public Bypass {
   }
 
  private:
+  // The core tries a failed one again, and may wait for space or a resume. Its guest has the lease.
+  Task<bool> try_write(ThreadId worker, uint64_t offset, Buffers from) {
+    co_return (co_await shortcut_->write(worker, offset, from)).value_or(false);
+  }
+
   Task<bool> count(Operation operation, uint64_t bytes, ThreadId worker, Task<bool> request) {
     EventLoop& loop = workers_.loop(worker);
     const Instant started = loop.now();

@@ -185,4 +185,11 @@ Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataReques
   request.answer(filesystem.device);
 }
 
+Task<> note_failed_write(Filesystem& filesystem, const DataRequest& request, ThreadId reader,
+                         Error error) {
+  Visit visit(filesystem, request, reader);
+  ++visit.opening.changes;
+  co_return visit.end(request.bytes, fail(std::move(error)));
+}
+
 }  // namespace atsfs::fuse

@@ -41,5 +41,8 @@ struct DataRequest {
 Task<Status> write_or_sync(Filesystem& filesystem, const DataRequest& request, ThreadId reader);
 Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
                      ThreadId reader);
+// On the core too, for a write that failed in its Shortcut, and so may have landed.
+Task<> note_failed_write(Filesystem& filesystem, const DataRequest& request, ThreadId reader,
+                         Error error);
 
 }  // namespace atsfs::fuse

@@ -166,11 +166,20 @@ Task<bool> Reader::take_shortcut(const DataRequest& request, Party party,
   } else if (request.operation == Operation::write) {
     store_in_order(request.buffer.note.placed_end, request.offset + request.bytes);
     const iovec from = request.data();
-    if (!co_await shortcut.write(thread_, request.offset, {&from, 1})) co_return false;
+    // It is durable, as O_DSYNC asks. Once sent it must not go to the core, to be made twice.
+    const Result<bool> written = co_await shortcut.write(thread_, request.offset, {&from, 1});
+    if (!written) {
+      co_await run_on(core_, loop_, [&] {
+        return note_failed_write(intake_.filesystem, request, thread_, written.error());
+      });
+      request.answer_error(device_, written.error().code);
+      co_return true;
+    }
+    if (!*written) co_return false;
     if (guard("workers_write_is_published")) ++*opening.changes;
+  } else if (!shortcut.sync(thread_)) {
+    co_return false;
   }
-  const bool syncs = request.operation == Operation::sync || request.is_synchronous();
-  if (syncs && !shortcut.sync(thread_)) co_return false;
   const Duration took = loop_.now() - started;
   opening.meter->record(request.operation, request.bytes, took, true, thread_);
   intake_.filesystem.demand.note_answer(thread_, request.bytes, took);

@@ -48,6 +48,7 @@ class Story : public Stage {
         },
         0,
         [&](Life&, const san::CommandView& command) {
+          held_at = {command.ranges.front().first};
           return faults.hold(host, command.id, place, duration);
         });
     const std::optional<Status>& written = begin(image.write(0, KiB));
@@ -74,6 +75,7 @@ class Story : public Stage {
 
   Life& host;
   CheckedFile& image;
+  Sector held_at;  // by hold_write()
 };
 
 SCENARIO(a_workers_write_never_lands_after_its_retry) {
@@ -165,6 +167,21 @@ SCENARIO(a_workers_login_has_no_write_sent_again) {
   const uint64_t before = writes();
   story.move_to(worker, story.image);
   require(writes() == before, "P9", "all I/O waited for a resend, because a worker logged in");
+  story.finish();
+}
+
+SCENARIO(a_workers_logout_has_no_write_sent_again) {
+  Story story(with_a_cache(seed));
+  story.move_to(worker, story.image);
+  auto writes = [&] {
+    return story.cluster.array().counters()["h0"][size_t(Operation::write)].commands;
+  };
+  story.image.use_thread(the_core);
+  story.cluster.run_for(59500ms);  // a session is given back after an idle minute
+  story.must(story.image.write(0, KiB));
+  const uint64_t before = writes();
+  story.cluster.run_for(1s);
+  require(writes() == before, "P9", "all I/O waited for a resend, because a worker logged out");
   story.finish();
 }
 
@@ -288,6 +305,29 @@ SCENARIO(a_workers_write_that_may_have_landed_is_not_refused) {
   story.cluster.run_for(10ms);
   story.cut_off_worker();
   story.wait_for(written);
+  story.must(story.open(1, "image").read(0, KiB));
+  story.finish();
+}
+
+SCENARIO(a_workers_write_that_the_core_cannot_finish_is_not_refused) {
+  Story story(with_workers(seed));
+  story.must(story.image.set_access(Access::none));
+  story.must(story.image.write(0, KiB));
+  story.move_to(worker, story.image);
+  story.referee.note_failing_commands();
+  const auto& written = story.hold_write(hold_reply, 1h);
+  story.begin(story.client(0).handoff(story.image.id(), "h1", HandoffMode::release));
+  story.cluster.run_for(10ms);
+  const Sector data = story.held_at;
+  story.cluster.intercept = [data](Life&, const san::CommandView& command) {
+    const bool is_it =
+        command.operation == Operation::write && command.ranges.front().first == data.value;
+    return is_it ? san::Treatment{medium_error} : san::Treatment{};
+  };
+  story.cut_off_worker();
+  story.wait_for(written);
+  story.cluster.intercept = nullptr;
+  require(failed_with(*written, Code::io), "P10", "a write that had landed was refused");
   story.must(story.open(1, "image").read(0, KiB));
   story.finish();
 }

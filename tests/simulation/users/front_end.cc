@@ -47,7 +47,8 @@ Task<Result<uint64_t>> FrontEnd::read(ThreadId thread, uint64_t offset, Buffers 
 
 Task<Status> FrontEnd::write(ThreadId thread, uint64_t offset, Buffers from) {
   if (const auto shortcut = shortcut_; shortcut && thread != the_core) {
-    if (co_await shortcut->write(thread, offset, from)) {
+    CO_ASSIGN(const bool is_done, co_await shortcut->write(thread, offset, from));
+    if (is_done) {
       note_served(life_, thread, "shortcut_write");
       co_return ok();
     }
