@@ -17,6 +17,9 @@ namespace {
 constexpr size_t full_weight = 64, bytes_per_weight = 128 * GiB;
 // Every thread of ours that maps memory waits for a munmap, so none may be long.
 constexpr size_t unmap_step_bytes = 128 * MiB;
+// Things come in bursts, and neither a thread nor a wake-up for each is worth its price.
+constexpr std::chrono::milliseconds nap{10};
+constexpr size_t waking_weight = full_weight / 4;
 
 }  // namespace
 
@@ -60,7 +63,10 @@ void Disposal::add(Item item) {
   const std::lock_guard lock(mutex_);
   weight_ += item.weight;
   items_.push_back(std::move(item));
-  if (has_thread_) return;
+  if (has_thread_) {
+    if (weight_ >= waking_weight) is_filling_.notify_one();
+    return;
+  }
   try {
     std::thread thread(&Disposal::work, shared_from_this());
     pthread_setname_np(thread.native_handle(), "disposal");
@@ -80,6 +86,7 @@ void Disposal::work() {
     lock.lock();
     weight_ -= item.weight;
     items_.pop_front();
+    if (items_.empty()) is_filling_.wait_for(lock, nap);
   }
   has_thread_ = false;
 }

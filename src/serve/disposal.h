@@ -4,10 +4,11 @@
 //
 // Invariants:
 // - Each stranger has a Disposal of its own, so that it can hold up only its own things.
-// - It has at most one thread, and none while it is empty.
+// - It has at most one thread, and none once it has been empty for some milliseconds.
 // - Its owner takes nothing more from that stranger while it is_full().
 #pragma once
 
+#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -46,6 +47,7 @@ class Disposal : public std::enable_shared_from_this<Disposal> {
 
   Porter* const porter_;
   mutable std::mutex mutex_;
+  std::condition_variable is_filling_;
   std::deque<Item> items_;  // the first stays until it has been released
   size_t weight_ = 0;
   bool has_thread_ = false;

@@ -7,11 +7,13 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <future>
 #include <list>
+#include <mutex>
 #include <vector>
 
 #include "base/units.h"
@@ -77,6 +79,57 @@ void run_errand(char kind, FileDescriptor socket, FileDescriptor report) {
   if (kind == acceptance) escort(std::move(socket), report);
   if (kind == emptying) empty(std::move(socket));
 }
+
+// Threads that each take an errand and run it. One is always free, since any errand may stick.
+class Runners {
+ public:
+  // To exit sooner would leave the sockets of the innocent open for as long as any thread is stuck.
+  // This thread runs no errand, so that has_been_killed() can tell.
+  void work_until_dismissed() {
+    std::unique_lock lock(mutex_);
+    hire();
+    has_left_.wait(lock, [this] { return free_ == 0; });
+    const std::list<std::future<void>> last = std::move(threads_);
+    lock.unlock();
+  }
+
+ private:
+  static constexpr size_t max_free = 4;
+
+  void hire() {
+    threads_.remove_if([](auto& each) { return each.wait_for(0s) == std::future_status::ready; });
+    threads_.push_back(std::async(std::launch::async, [this] { run(); }));
+    ++free_;
+  }
+
+  void run() noexcept {  // a porter that is out of threads dies, and is replaced
+    while (true) {
+      char kind = 0;
+      Parcel parcel = receive_parcel(STDIN_FILENO, {&kind, 1});
+      std::unique_lock lock(mutex_);
+      --free_;
+      if (parcel.bytes <= 0) {
+        is_dismissed_ = true;
+        return has_left_.notify_one();
+      }
+      if (free_ == 0) hire();
+      lock.unlock();
+      std::vector<FileDescriptor>& given = parcel.descriptors;
+      // With fewer we are out of descriptors, and it has failed.
+      if (given.size() == 2) run_errand(kind, std::move(given[0]), std::move(given[1]));
+      given.clear();
+      lock.lock();
+      if (is_dismissed_ || free_ >= max_free) return;
+      ++free_;
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable has_left_;
+  std::list<std::future<void>> threads_;
+  size_t free_ = 0;  // of those, waiting for an errand
+  bool is_dismissed_ = false;
+};
 
 // One with a thread that is stuck keeps its descriptors, so it never hangs up.
 bool has_been_killed(pid_t porter) {
@@ -159,20 +212,8 @@ Result<Errand> Porter::begin_errand(char kind, int socket) {
 Status run_porter() {
   if (!is_unix_socket(STDIN_FILENO))
     return fail(Code::invalid, "only `atsfs mount` can start a porter");
-  // They are waited for at the end. To exit sooner would leave the sockets of the innocent open for
-  // as long as any thread is stuck.
-  std::list<std::future<void>> errands;
-  while (true) {
-    char kind = 0;
-    Parcel parcel = receive_parcel(STDIN_FILENO, {&kind, 1});
-    if (parcel.bytes <= 0) return ok();
-    std::vector<FileDescriptor>& given = parcel.descriptors;
-    if (given.size() != 2) continue;  // out of descriptors: it has failed
-    errands.remove_if(
-        [](auto& errand) { return errand.wait_for(0s) == std::future_status::ready; });
-    errands.push_back(
-        std::async(std::launch::async, run_errand, kind, std::move(given[0]), std::move(given[1])));
-  }
+  Runners().work_until_dismissed();
+  return ok();
 }
 
 bool is_eventfd(int descriptor) {

@@ -6,7 +6,7 @@
 //
 // Invariants:
 // - Nobody waits for the porter's exit, and it holds nothing but what its errands need.
-// - Each errand has a thread of its own. The caller bounds how many one stranger has.
+// - Each errand has a thread to itself. The caller bounds how many one stranger has.
 // - An errand that is stuck holds only things of the stranger who made it stick.
 #pragma once
 
@@ -26,6 +26,8 @@ class Errand {
 
   // Of an inspection, and only once. None while the porter is still looking.
   std::optional<bool> is_harmless() const;
+  // Readable once there is a verdict.
+  int report() const { return report_.number(); }
   // For as long as a stranger likes.
   void wait_for_end() const;
 

@@ -125,6 +125,15 @@ def behind_a_bad_message(connection, path, bomb):
     socket.send_fds(connection, [b"."], [bomb.fileno()])
 
 
+def behind_a_harmless_one(connection, path, bomb):
+    """Linux shows the eventfd with the first message too, and one inspection serves for both."""
+    connection.sendall(message(GET_FEATURES))
+    with open(os.eventfd(0)) as event:
+        for descriptor in (event, bomb):
+            socket.send_fds(connection, [message(GET_FEATURES)], [descriptor.fileno()])
+    return "keep it, or the first reply would fail"
+
+
 def among_too_many(connection, path, bomb):
     with open(os.devnull) as filler:
         socket.send_fds(connection, [message(GET_FEATURES)], [filler.fileno()] * 252 + [bomb.fileno()])
@@ -146,6 +155,7 @@ def on_a_connection_that_is_turned_away(connection, path, bomb):
 @pytest.mark.parametrize("without_guard, deliver", [
     ("", inside_a_back_channel),
     ("", behind_a_bad_message),
+    ("", behind_a_harmless_one),
     ("", among_too_many),
     ("", as_urgent_data),
     ("", on_a_connection_that_is_turned_away),

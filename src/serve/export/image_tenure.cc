@@ -78,7 +78,12 @@ Task<Status> ImageDisk::claim(RingMark rings) {
 Task<Status> ImageDisk::begin_tenure(RingMark rings) {
   Handle& image = hold_->handle();
   // A guest that runs on has no more use for them, and they may be what is failing.
-  if (!has_run_on_) CO_TRY(co_await learn_notes());
+  if (!has_run_on_) {
+    TaskGroup reads(host_.loop());
+    reads.spawn(host_.cap_watch().learn(record_.options.file));
+    reads.spawn(learn_notes());
+    CO_TRY(co_await reads.join());
+  }
   CO_TRY(image.begin_run(migration_of(record_.arrival, rings, ran_on_, image.write_mark())));
   ExportRecord holding = record_;
   holding.token = image.token();
@@ -88,12 +93,8 @@ Task<Status> ImageDisk::begin_tenure(RingMark rings) {
 }
 
 Task<Status> ImageDisk::learn_notes() {
-  TaskGroup caps(host_.loop());
-  caps.spawn(host_.cap_watch().learn(record_.options.file));
-  Result<ImageNotes> read =
-      co_await read_notes(host_.loop(), hold_->volume(), record_.options.file);
-  (void)co_await caps.join();
-  CO_ASSIGN(const ImageNotes notes, std::move(read));
+  CO_ASSIGN(const ImageNotes notes,
+            co_await read_notes(host_.loop(), hold_->volume(), record_.options.file));
   // Only ever off: QEMU may already have shown the guest that it has no cache.
   is_write_through_noted_ = !notes.write_through.empty();
   record_.writes_through |= is_write_through_noted_;

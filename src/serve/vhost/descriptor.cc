@@ -90,6 +90,18 @@ void clear_event(int descriptor) {
   preadv2(descriptor, &into, 1, -1, RWF_NOWAIT);
 }
 
+Task<> wait_for_input(EventLoop& loop, int descriptor, Duration limit) {
+  asio::posix::stream_descriptor stream(loop.context());
+  if (std::error_code error; stream.assign(descriptor, error)) {
+    co_await loop.sleep(limit);
+    co_return;
+  }
+  const TimerId timer = loop.schedule(limit, [&stream] { stream.cancel(); });
+  co_await readable(stream);
+  loop.cancel(timer);
+  stream.release();
+}
+
 Status adopt(asio::posix::stream_descriptor& stream, Descriptor descriptor) {
   std::error_code error;
   stream.close();

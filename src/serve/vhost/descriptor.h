@@ -5,6 +5,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <utility>
 
+#include "base/event_loop.h"
 #include "base/result.h"
 #include "serve/completion.h"
 #include "serve/disposal.h"
@@ -53,6 +54,9 @@ void clear_event(int descriptor);
 inline auto readable(asio::posix::stream_descriptor& stream) {
   return completion([&stream](auto done) { stream.async_wait(stream.wait_read, done); });
 }
+
+// For a descriptor of our own, which it may leave non-blocking. It can also return early.
+Task<> wait_for_input(EventLoop& loop, int descriptor, Duration limit);
 
 // Hands `descriptor` to the event loop, closing what `stream` had before.
 Status adopt(asio::posix::stream_descriptor& stream, Descriptor descriptor);

@@ -15,8 +15,8 @@ namespace {
 
 constexpr int backlog = 8;
 constexpr Duration pause_after_failure = 100ms;  // such as being short of descriptors
-constexpr Duration porter_interval = 200us;
-constexpr int max_looks_at_porter = 25'000;  // one that was killed may never hang up
+constexpr Duration porter_interval = 20ms;
+constexpr int max_looks_at_porter = 250;  // one that was killed may never hang up
 
 Descriptor make_socket() {
   return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
@@ -107,7 +107,7 @@ Task<Descriptor> Listener::take_caller() {
     char byte = 0;
     Parcel answer = receive_parcel(channel.number(), {&byte, 1}, MSG_DONTWAIT);
     if (answer.bytes < 0 && errno == EAGAIN) {
-      co_await loop_.sleep(porter_interval);
+      co_await wait_for_input(loop_, channel.number(), porter_interval);
       continue;
     }
     if (answer.descriptors.empty()) break;

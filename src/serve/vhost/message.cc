@@ -120,15 +120,21 @@ Result<std::optional<Message>> MessageReader::peek(int socket) {
   return message;
 }
 
+// take_message() leaves no room for descriptors, so the kernel says so if it has dropped any.
+void MessageReader::note_taken(const mmsghdr& receipt) {
+  if (receipt.msg_hdr.msg_flags & MSG_CTRUNC) are_first_harmless_ = false;
+}
+
 Result<bool> MessageReader::may_take_descriptors(int socket) {
-  if (!disposal_ || !disposal_->porter()) return true;
+  if (!disposal_ || !disposal_->porter() || are_first_harmless_) return true;
   if (!inspection_) {
     ASSIGN(inspection_, disposal_->porter()->inspect(socket));
   }
   const std::optional<bool> is_harmless = inspection_->is_harmless();
   if (!is_harmless) return false;
   Errand inspection = *std::exchange(inspection_, std::nullopt);
-  if (*is_harmless) return true;
+  are_first_harmless_ = *is_harmless;
+  if (are_first_harmless_) return true;
   disposal_->wait_for(std::move(inspection));
   return fail(Code::invalid,
               "a message came with a descriptor of a kind that is not taken. Guest memory must be "

@@ -63,8 +63,10 @@ class MessageReader {
   // None if any of it has yet to arrive. Code::not_found once the peer has hung up.
   // Linux lends a message that has no descriptors those of the next, if that has arrived.
   Result<std::optional<Message>> peek(int socket);
-  // Then a whole message is there, but peek() does not give it yet.
-  bool waits_for_porter() const { return inspection_.has_value(); }
+  // Must follow each take_message() that another peek() follows.
+  void note_taken(const mmsghdr& receipt);
+  // If there is one, a whole message is there, but peek() does not give it yet.
+  const Errand* inspection() const { return inspection_ ? &*inspection_ : nullptr; }
 
  private:
   // False while the porter is looking at the first descriptors in the socket.
@@ -72,6 +74,8 @@ class MessageReader {
 
   std::shared_ptr<Disposal> disposal_;
   std::optional<Errand> inspection_;
+  // The porter has passed the first descriptors in the socket. They stay the first until taken.
+  bool are_first_harmless_ = false;
 };
 
 // Whether any bytes are waiting.

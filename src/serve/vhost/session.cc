@@ -12,7 +12,6 @@ constexpr uint64_t offered_protocol_features = protocol_many_queues | protocol_s
                                                protocol_config | protocol_inflight;
 constexpr Duration claim_retry_interval = 20ms;
 constexpr Duration disposal_interval = 5ms;
-constexpr Duration porter_interval = 200us;  // about what an inspection takes
 constexpr Duration fragment_interval = 20ms, repeats_interval = 1ms;
 constexpr Duration penalty_for_jamming = 2s;
 
@@ -108,6 +107,7 @@ Task<Status> Session::converse() {
     if (message) {
       co_await keep_queues_at_home();
       CO_TRY(co_await deal_with(*message));
+      reader.note_taken(kept_->receipts().taking);
       let_queues_go();
       co_await device_.loop.yield();
     } else if (!has_input(socket)) {
@@ -115,7 +115,11 @@ Task<Status> Session::converse() {
     } else {
       // The socket stays readable meanwhile.
       if (!is_connected()) break;
-      co_await device_.loop.sleep(reader.waits_for_porter() ? porter_interval : fragment_interval);
+      if (const Errand* inspection = reader.inspection()) {
+        co_await wait_for_input(device_.loop, inspection->report(), fragment_interval);
+      } else {
+        co_await device_.loop.sleep(fragment_interval);
+      }
     }
   }
   co_return ok();
