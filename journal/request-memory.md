@@ -76,6 +76,11 @@ The peak in MiB, in `tests/filesystem/test_floods.py` or a longer run of the sam
 | 1,500 writes of a MiB | 1,518 | under 176 |
 | 12 copies during a stall | 123 | under 64 |
 
+With eight workers that all take part (`ATSFS_EAGER_WORKERS=1`), most of these loads peak 8 to 40 MiB higher, and one 69: each worker has its own
+buffers for reads. The tests' bounds left that out, and five failed so. Those with a neighbour that reads now allow for it.
+
+The deepest flood needs more than half of the machine's `fs.aio-max-nr`. Beside a second run its caller died in `io_setup`, so it now waits for room.
+
 ## Still wrong
 
 - Seven guests with 128 writes of a MiB each, all waiting for space, get `EAGAIN` for some, sooner than P7's wait would give it.

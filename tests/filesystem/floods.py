@@ -2,10 +2,14 @@
 
 import collections
 import ctypes
+import errno
 import mmap
 import multiprocessing
 import os
 import struct
+import traceback
+
+from processes import wait_until
 
 IO_SETUP, IO_GETEVENTS, IO_SUBMIT, GETDENTS = 206, 208, 209, 217
 READ, WRITE = 0, 1
@@ -19,10 +23,17 @@ class Requests:
 
     def __init__(self, count, size):
         self._context = ctypes.c_ulong()
-        assert _libc.syscall(IO_SETUP, count, ctypes.byref(self._context)) == 0
+        wait_until(lambda: self._set_up(count), f"room for {count} requests in fs.aio-max-nr")
         self._size, self._pending = size, 0
         self._buffer = mmap.mmap(-1, size)
         self._buffer.write(b"f" * size)
+
+    def _set_up(self, count):
+        """The limit is the whole machine's, and our deepest flood takes more than half of it."""
+        if _libc.syscall(IO_SETUP, count, ctypes.byref(self._context)) == 0:
+            return True
+        assert ctypes.get_errno() == errno.EAGAIN, os.strerror(ctypes.get_errno())
+        return False
 
     def submit(self, kind, descriptor, offset):
         address = ctypes.addressof(ctypes.c_char.from_buffer(self._buffer))
@@ -62,9 +73,12 @@ class Caller:
     @staticmethod
     def _run(steps, user, pipe):
         os.setuid(user)
-        for answer in steps:
-            pipe.send(answer)
-            pipe.recv()
+        try:
+            for answer in steps:
+                pipe.send(answer)
+                pipe.recv()
+        except Exception:
+            pipe.send(ChildProcessError(traceback.format_exc()))
 
     def begin(self):
         self._pipe.send(None)
@@ -74,7 +88,10 @@ class Caller:
 
     def answer(self):
         assert self.has_answered(100)
-        return self._pipe.recv()
+        answer = self._pipe.recv()
+        if isinstance(answer, ChildProcessError):
+            raise answer
+        return answer
 
     def step(self):
         self.begin()

@@ -26,6 +26,13 @@ def memory(host, line="VmHWM"):
     return int(re.search(line + r":\s+(\d+)", status)[1]) * KiB
 
 
+def workers_memory(host):
+    """Far less than the 32 MiB that the target gives each: a MiB to read a request into, one for
+    its thread, and 12 of read buffers, which only the neighbour's 32 reads can fill."""
+    workers = int(host.counters()["workers"])
+    return (2 * workers + min(12 * workers, 32)) * MiB
+
+
 def make_images(directory, count, name="image"):
     paths = [directory / f"{name}{index}" for index in range(count)]
     for path in paths:
@@ -165,7 +172,7 @@ def test_writes_that_wait_for_space_stop_no_other_image(
             assert not flooder.has_answered()
         outcomes = flooder.answer()
     assert outcomes.keys() - {size, -errno.ENOSPC} == ({-errno.EAGAIN} if is_refused else set())
-    assert memory(host) < MOST_MEMORY
+    assert memory(host) < MOST_MEMORY + workers_memory(host)
 
 
 @pytest.mark.parametrize("files, depth, size, most_waiting, is_refused", [
@@ -188,7 +195,7 @@ def test_guests_that_wait_for_space_together_stop_no_other_image(
             assert not guests.has_answered()
         outcomes = guests.answer()
     assert outcomes.keys() - {size, -errno.ENOSPC} == ({-errno.EAGAIN} if is_refused else set())
-    assert memory(host) < MOST_MEMORY - 136 * MiB + most_waiting
+    assert memory(host) < MOST_MEMORY - 136 * MiB + most_waiting + workers_memory(host)
 
 
 def test_writes_that_wait_for_a_peers_lease_stop_no_other_image(make_lab):
@@ -255,7 +262,7 @@ def test_reads_that_wait_for_a_peer_hold_no_buffer(make_lab):
                 reader.step()
                 reader.begin()
                 assert_neighbour_is_served(quiet)
-                assert memory(host) < 96 * MiB
+                assert memory(host) < 96 * MiB + workers_memory(host)
             finally:
                 peer.resume()
         assert reader.answer() == {MiB: 40 * 128}
