@@ -108,7 +108,9 @@ Another fresh reader, up to 3f440fb, for all but the histories and the tests of 
 | `test_a_daemon_that_may_not_see_its_caller_refuses_what_is_in_doubt` | Looser for a reason, and a loss for users. After a shrink, `fstat` no longer lets a plain write at the old size through: that takes an `ftruncate`. Believing `fstat` let an append overwrite a peer's data ([appends.md](appends.md)). The test now also shows that growth costs one refusal and no more. |
 | The dead guest's memory (6608612) | As strict. The bound is the same, the wait can only add to the main thread's time, and if nothing is freed the test fails. |
 | The unmount under a cap (12d8d3f) | As strict. The read is half as long, so that it is one request. It is still shown to be waiting when the unmount begins, and must return in full. |
-| `test_floods.py`, the guests that wait for space | Stricter about a neighbour, who must now be served. Its bound on memory is 36 MiB higher, for the requests that are set aside. |
+| `test_floods.py`, the guests that wait for space | Stricter about a neighbour, who must now be served, and **weaker about memory**: 222 MiB for 186. The daemon takes 218 to 220, so the old bound cannot come back. With full caches that is 290 MiB, which P12's text allows only by its further GiB. The bound of the test of a stall is unchanged. |
+| `backlog_test.cc` | Replaced with the mechanism, and as strict. No timer is left for a stall of 90 s to trip, and what waits for the array is still never refused. It now also holds the totals to their bounds. |
+| `pace_test.cc` | As strict, and no fault test. The sizes are the new ones; the bound of 8 and the new start at an empty ring remain. |
 | `test_benchmark.py` | The number's target is stricter, 1.05 for 1.25. The quick run of `neighbours` no longer starts thick and the bare LUN, so a fault in their part of it shows only in a real run. |
 | `test_upgrade.py`, `file_store_test.cc`, and the unit tests of devices, tokens and activity | The same, or only added to. |
 
