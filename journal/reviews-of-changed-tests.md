@@ -109,6 +109,7 @@ Another fresh reader, up to 3f440fb, for all but the histories and the tests of 
 | The dead guest's memory (6608612) | As strict. The bound is the same, the wait can only add to the main thread's time, and if nothing is freed the test fails. |
 | The unmount under a cap (12d8d3f) | As strict. The read is half as long, so that it is one request. It is still shown to be waiting when the unmount begins, and must return in full. |
 | `test_floods.py`, the guests that wait for space | Stricter about a neighbour, who must now be served, and **weaker about memory**: 222 MiB for 186. The daemon takes 218 to 220, so the old bound cannot come back. With full caches that is 290 MiB, which P12's text allows only by its further GiB. The bound of the test of a stall is unchanged. |
+| The same file at d17c7dc | **Weaker.** Three bounds on memory were raised after they had failed with eager workers, by up to 48 MiB for eight. The host's target gives each worker 32 MiB, so the old bounds did ask too much of that mode. But P12's text said 256 MiB flat, and now names the workers' share. |
 | `backlog_test.cc` | Replaced with the mechanism, and as strict. No timer is left for a stall of 90 s to trip, and what waits for the array is still never refused. It now also holds the totals to their bounds. |
 | `pace_test.cc` | As strict, and no fault test. The sizes are the new ones; the bound of 8 and the new start at an empty ring remain. |
 | `test_benchmark.py` | The number's target is stricter, 1.05 for 1.25. The quick run of `neighbours` no longer starts thick and the bare LUN, so a fault in their part of it shows only in a real run. |
