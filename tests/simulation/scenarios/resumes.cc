@@ -16,9 +16,10 @@ class Story : public Stage {
   using Stage::Stage;
   explicit Story(uint64_t seed, size_t hosts = 2) : Stage(small_cluster(seed, hosts)) {}
 
+  Guest& add_guest() { return guests_.emplace_back(referee, life(0)); }
   // On host 0, with two blocks that are checkpointed.
   Guest& start_guest(std::string image) {
-    Guest& guest = guests_.emplace_back(referee, life(0));
+    Guest& guest = add_guest();
     must(guest.attach(client(0), in_root(std::move(image)), Access::exclusive));
     populate(guest.disk(0), 0, 2);
     cluster.run_for(2s);
@@ -107,6 +108,33 @@ SCENARIO(a_guest_is_refused_if_its_image_was_only_held) {
   story.take_over_and_rejoin();
   story.lock_and_let_go(1, "image");
   story.lock_and_let_go(0, "image");
+  story.require_refused(guest, "h1 has held");
+  story.end();
+}
+
+// The rival comes after the guest's first write has landed, but before it is answered.
+SCENARIO(a_guest_that_slept_through_its_first_write_is_refused_for_a_rival) {
+  Story story(seed);
+  CheckedFile& image = story.create(1, "image");
+  story.populate(image, 0, 1);
+  story.close(image);
+  story.tripwire.arm(
+      [&](Life& life, const san::CommandView& command) {
+        return &life == &story.life(0) && command.operation == Operation::write &&
+               !writes_metadata(command);
+      },
+      0,
+      [&](Life& life, const san::CommandView&) {
+        story.faults.pause(life, 4 * story.window());
+        return san::Treatment{};
+      });
+  Guest& guest = story.add_guest();
+  const auto& attached = story.begin(guest.attach(story.client(0), in_root("image"), Access::none));
+  story.await_takeover();
+  story.lock_and_let_go(1, "image");
+  story.wait_until([&] { return attached.has_value(); }, "the write is answered");
+  require(guest.disks() == 1, "progress", "the write that had landed has failed");
+  story.rejoin();
   story.require_refused(guest, "h1 has held");
   story.end();
 }

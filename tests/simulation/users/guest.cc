@@ -20,10 +20,13 @@ Task<Status> Guest::attach(Client& client, Place place, Access access) {
     (void)co_await (*file)->close();
     co_return held ? fail(Code::fenced, "crashed") : held;
   }
-  Disk& disk = disks_.emplace_back((*file)->id(), access, referee_.now(), *file);
+  Disk& disk = disks_.emplace_back((*file)->id(), access, leased_by(), *file);
   keep_token(disk, disk.file->handle());
   co_return ok();
 }
+
+// A host that was paused may answer a request long after the lease that it took has ended.
+Moment Guest::leased_by() { return std::min(referee_.now(), life().fate.recovered); }
 
 void Guest::keep_token(Disk& disk, Handle& handle) {
   handle.keep_token([this, &disk](const Token& token) {
@@ -108,10 +111,9 @@ void Guest::note_woken(Disk& disk, Moment began, bool by_resume) {
             "a guest of {} was resumed after {} had held its disk", life().fate.name,
             hold.life->name);
   }
-  disk.since = referee_.now();
-  for (const Life* earlier : lives_) {
-    history.content.note_synced(earlier->fate, {disk.since, disk.since});
-  }
+  disk.since = leased_by();
+  const Moment now = referee_.now();
+  for (const Life* earlier : lives_) history.content.note_synced(earlier->fate, {now, now});
   disk.file = std::make_shared<CheckedFile>(referee_, life(), std::move(disk.suspended), began,
                                             disk.releases);
   disk.file->note_woken(disk.access, began);

@@ -37,6 +37,7 @@ class Guest {
     Releases releases;
   };
 
+  Moment leased_by();
   void keep_token(Disk& disk, Handle& handle);
   void suspend(Disk& disk, Life& next, bool has_died);
   Task<> require_errors(Disk& disk);
