@@ -247,3 +247,4 @@
 | A guest that saw no write cache got no flushes after a restart or a migration, if its note was missing: an earlier holder had removed it, or the guest had switched while it awaited a resume (P1) | reading | The export's record keeps the mode, and a hand-over writes a missing note |
 | On an array with a cache, giving back an idle worker's session had every unflushed write sent again, while all I/O waited (P9) | reading | The session is asked for notices first (`workers_logout_disturbs_nothing`) |
 | A worker's write could land and then get `EBUSY`, if a handoff came meanwhile and the write was `O_DSYNC` or the core could not finish it | reading | A write that has been sent never goes to the Handle (`failed_rewrite_is_final`) |
+| A guest that writes through was refused its resume for a lost discard that had never been answered | the history checker | The export records that its answers are flushed, and makes such a change again |

@@ -68,6 +68,23 @@ Three rightful guests are still refused. One had a write in flight over an unflu
 recorded the doubt. One had its journal pages overwritten *and* its root rewritten by a tidier. One slept through two takeovers that
 both lost writes, or one that hit over 400 files. Saving every write before it is sent would mend the first, at a price on each write.
 
+## Lost, but never answered
+
+The array's answer is not the guest's. A guest that writes through hears nothing until the flush, so the only writes that it
+can lose are those it still waits for. The history checker found such a guest refused for a discard whose flush had stalled.
+
+| option | why not |
+|---|---|
+| mark each saved write as told or untold | a journal page holds the records of many guests |
+| note each change between "all answers flushed" and "not" | an export's record is a file, which a write-back guest would rewrite twice for each flush |
+| trust the guest's cache mode | it may have switched with writes unflushed, and a cache may have come on unnoticed |
+| **the export records that its answers are flushed** | chosen: set by a real flush, cleared before any answer without one, so written only when the mode changes |
+
+It excuses only what a comparison has found, never a failed flush or a lost run directory. A held request used to repeat only
+the step that met the fence. That would now flush a write that is gone and call it done, so a change that a resume overtakes starts again.
+
+In doubt the guest is still refused: if it writes back, if it is on the mount, or if the lost write was its first on a known cache.
+
 ## After a failed flush
 
 The comparison believes a read. But an array that has failed a flush may mark the data clean and go on serving it from
@@ -107,3 +124,6 @@ one process on the host, which asks the daemon every 2 s. That question costs th
   writes to compare, so the refusal was right and the checker was wrong.
 - Seed 1008002123 refused a reader "as written", and we suspected the verdict. The token was at fault: it noted what it saw when
   its request *returned*, and by then an unmount had given the lease up again. It now looks while the lease is held.
+- Seed 10109 refused a guest "for nothing", and the refusal was right. Its host was paused between the landing of its first write and
+  the answer, and a peer held the image meanwhile. The checker dated the lease from the answer, so it would also have passed a
+  resume there. A lease now dates from no later than its host's recovery.

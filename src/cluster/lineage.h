@@ -30,9 +30,12 @@ class Losses {
   // For a handle that last knew of `since`.
   bool may_touch(FileIndex file, Lineage since) const {
     const auto listed = std::span(files_).first(std::min<uint64_t>(count_, max_files));
-    return since.breaks < all_before_ ||
+    return may_touch_any(since) ||
            (since.breaks < listed_before_ && std::ranges::count(listed, file) > 0);
   }
+
+  // No comparison has bounded the loss. A flush may have failed, or covered less than it should.
+  bool may_touch_any(Lineage since) const { return since.breaks < all_before_; }
 
   // `next` is the lineage that the break begins.
   void add_everything(Lineage next) {

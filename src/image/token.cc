@@ -66,7 +66,9 @@ Verdict judge_resume(const Token& token, const Finding& disk) {
   if (relies_on_its_lease(token) && is_written(token, disk) && guard("resume_checks_writes")) {
     return Verdict::written;
   }
-  if (disk.may_have_lost_writes && guard("resume_checks_losses")) return Verdict::writes_lost;
+  const bool was_never_told = token.answers_are_flushed && disk.is_loss_of_saved_writes;
+  if (disk.may_have_lost_writes && !was_never_told && guard("resume_checks_losses"))
+    return Verdict::writes_lost;
   return Verdict::go_on;
 }
 

@@ -58,6 +58,8 @@ struct Token {
   bool has_run = false;
   bool has_handed_over = false;
   Tenure seen_at_hand_over;
+  // Every change that its guest was told of had been flushed by then. Only an export knows.
+  bool answers_are_flushed = false;
 
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
@@ -66,7 +68,8 @@ struct Token {
   static void fields(auto& codec, auto& self) {
     codec(self.file, self.process, self.lineage, self.opened_during, self.stage, self.life,
           self.seen, self.rival, self.access, self.has_changed, self.takes_turns, self.has_lock,
-          self.was_fenced, self.has_run, self.has_handed_over, self.seen_at_hand_over);
+          self.was_fenced, self.has_run, self.has_handed_over, self.seen_at_hand_over,
+          self.answers_are_flushed);
   }
 };
 
@@ -92,7 +95,8 @@ struct Finding {
   Tenure last_written_in;
   Incarnation last_writer;
   Hold rival;
-  bool may_have_lost_writes = false;  // to this file, in a takeover since the token's lineage
+  bool may_have_lost_writes = false;     // to this file, in a takeover since the token's lineage
+  bool is_loss_of_saved_writes = false;  // and only of those, which no flush had covered
   Migration migration;
 };
 

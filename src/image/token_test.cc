@@ -104,6 +104,20 @@ TEST(Token, AGuestThatHandedOverComesBackAfterATakeoverButRunsOnlyIfNobodyWrote)
             Verdict::written_since_hand_over);
 }
 
+TEST(Token, OnlyFlushedAnswersExcuseALossAndOnlyOneOfSavedWrites) {
+  for (const bool are_flushed : {false, true}) {
+    for (const bool is_of_saved_writes : {false, true}) {
+      Token token = holder();
+      token.answers_are_flushed = are_flushed;
+      Finding lost = after_a_takeover(3, peer);
+      lost.may_have_lost_writes = true;
+      lost.is_loss_of_saved_writes = is_of_saved_writes;
+      EXPECT_EQ(judge(token, lost, Occasion::resume),
+                are_flushed && is_of_saved_writes ? Verdict::go_on : Verdict::writes_lost);
+    }
+  }
+}
+
 TEST(Token, AResumeNeedsEverythingToBeAsItWas) {
   for (const Token& token : {holder(), reader()}) {
     const Finding untouched = after_a_takeover(3, peer);

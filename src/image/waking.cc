@@ -17,10 +17,12 @@ Task<Status> ask_verdict(Membership& membership, Handle& handle, Occasion occasi
   const Token& token = handle.token();
   Finding disk = handle.image().finding();
   disk.may_have_lost_writes = membership.losses().may_touch(token.file.index, token.lineage);
+  disk.is_loss_of_saved_writes = !membership.losses().may_touch_any(token.lineage);
   const Verdict verdict = judge(token, disk, occasion);
   if (verdict == Verdict::go_on) co_return ok();
   // The rival may have joined since our last heartbeat. If we cannot tell, the refusal stands.
-  if (guard("rival_is_named_from_fresh_slots")) (void)co_await handle.image().context().registry.refresh();
+  if (guard("rival_is_named_from_fresh_slots"))
+    (void)co_await handle.image().context().registry.refresh();
   co_return fail(explain(verdict, name_of(handle.image().context(), disk.rival.host)));
 }
 

@@ -17,6 +17,7 @@ STOPPING = Disk("drive", stops=True)
 STALE_WINDOW = "3s"
 WRITE = "echo {} | dd of=/dev/vda bs=512 conv=sync oflag=direct"
 FLUSH = "sync /dev/vda"
+CACHE = "echo '{}' >/sys/block/vda/cache_type"
 
 
 def resume(lab, target, *options):
@@ -148,6 +149,50 @@ def test_unflushed_writes_of_a_killed_daemon_are_compared(make_fleet, is_lost):
         machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
         host.restart()
         machine.run(f"{WRITE.format('later')} && {FLUSH}")
+
+
+def lose_the_cache_and_the_slot(lab, is_killed):
+    host, peer = lab.hosts
+    host.kill() if is_killed else lab.san.fault("stall", where="fabric", host=host.name)
+    lab.san.fault("power-cut", lose="everything")
+    lab.atsfs("evict", peer.mount, host.name)
+    lab.san.clear()
+    host.start() if is_killed else host.wait_for_rejoin()
+    assert "1 files lost writes" in host.log_text()
+
+
+def wake_writing_through(fleet):
+    host = fleet.lab.hosts[0]
+    fleet.create_image(VHOST)
+    machine = fleet.wake(host, VHOST, export_options=["--hold"])
+    machine.run(f"{CACHE.format('write through')} && {WRITE.format('earlier')}")
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    return machine
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_lost_write_that_was_never_answered_is_made_again(make_fleet, is_killed):
+    fleet = make_fleet(cache="volatile")
+    lab, host, machine = fleet.lab, fleet.lab.hosts[0], wake_writing_through(fleet)
+    lab.san.fault("stall", where="fabric", host=host.name, op="flush")
+    machine.run(f"({WRITE.format('unanswered')} && touch /answered) >/dev/null 2>&1 & true")
+    lab.san.wait_until_held()
+    lose_the_cache_and_the_slot(lab, is_killed)
+    code, guests = resume(lab, host.mount)
+    assert code == 0, guests
+    wait_until(lambda: machine.attempt("test -e /answered")[0] == 0, "the answer")
+    assert "unanswered" in machine.run("dd if=/dev/vda count=1 iflag=direct | head -n 1")
+
+
+def test_a_guest_that_has_stopped_writing_through_is_refused_for_a_loss(make_fleet):
+    fleet = make_fleet(cache="volatile")
+    lab, host, machine = fleet.lab, fleet.lab.hosts[0], wake_writing_through(fleet)
+    machine.run(CACHE.format("write back"))
+    lab.san.fault("stall", where="fabric", host=host.name, op="flush")
+    machine.run(WRITE.format("answered"))
+    lose_the_cache_and_the_slot(lab, is_killed=True)
+    code, guests = resume(lab, host.mount)
+    assert code == 1 and "may have lost writes" in guests[machine.process.pid]["problem"]
 
 
 @pytest.mark.parametrize("is_taken_over", [False, True])

@@ -90,7 +90,8 @@ Result<ExportRecord> RecordFile::load() const try {
       .refusal = json.at("refusal"),
       .dead = json.at("dead"),
       .resume_was_refused = json.value("resume_was_refused", false),
-      .writes_through = json.value("writes_through", false)};
+      .writes_through = json.value("writes_through", false),
+      .answers_are_flushed = json.value("answers_are_flushed", false)};
   ASSIGN(record.options, parse_options(json));
   if (json.contains("token")) record.token = load_token(json["token"]);
   if (!record.token && (json.contains("token") || json.contains("tenure"))) {
@@ -114,7 +115,8 @@ Status RecordFile::save(const ExportRecord& record) const {
                {"refusal", record.refusal},
                {"dead", record.dead},
                {"resume_was_refused", record.resume_was_refused},
-               {"writes_through", record.writes_through}});
+               {"writes_through", record.writes_through},
+               {"answers_are_flushed", record.answers_are_flushed}});
   if (record.token) json["token"] = atsfs::save(*record.token);
   std::error_code ignored;
   fs::create_directory(path_.parent_path(), ignored);

@@ -44,7 +44,8 @@ struct ExportRecord {
   std::string refusal;         // why every request of this guest fails
   bool dead = false;           // and of any other, until the image is exported anew or resumed
   bool resume_was_refused = false;
-  bool writes_through = false;  // its guest may believe that the disk has no cache
+  bool writes_through = false;       // its guest may believe that the disk has no cache
+  bool answers_are_flushed = false;  // see Token, whose own copy may be out of date
 
   bool is_holding() const { return token && !token->has_handed_over; }
 };

@@ -76,6 +76,7 @@ Task<> ImageDisk::connect(Process guest) {
     record_.guest = guest;
     record_.token.reset();
     has_run_on_ = is_inherited_ = record_.writes_through = record_.resume_was_refused = false;
+    record_.answers_are_flushed = false;
     flushed_changes_ = changes_;
     if (!record_.dead) record_.refusal.clear();
   }
@@ -151,6 +152,7 @@ Task<Status> ImageDisk::open() {
 // The record is saved before a release, so its token may still show the lease.
 std::unique_ptr<ImageHold> ImageDisk::restore_hold() const {
   Token token = *record_.token;
+  token.answers_are_flushed = record_.answers_are_flushed;
   if (token.has_handed_over) {
     token.access = Access::none;
     token.has_changed = false;

@@ -4,7 +4,7 @@
 // Invariants:
 // - No request reaches the image unless the record says that this guest holds it.
 // - The record is saved before what it describes matters: a hold before its first request, and
-//   its end before the release.
+//   its end before the release. It stops saying that answers are flushed before one is not.
 // - A refusal is for good, for the guest's memory no longer matches the disk. Only a resume lifts
 //   one, and only that of a guest which held the image when its host was fenced.
 #pragma once
@@ -57,6 +57,9 @@ class ImageDisk final : public Disk {
   Task<Status> write(uint64_t offset, Buffers from) override;
   Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) override;
   Task<Status> sync() override;
+  Task<Status> sync_before_answer() override;
+  void note_unsynced_answer() override;
+  uint64_t setbacks() const override { return setbacks_; }
 
  private:
   bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
@@ -96,6 +99,7 @@ class ImageDisk final : public Disk {
   bool leaving_ = false;
   Signal hold_may_end_{host_.loop()};
   uint64_t changes_ = 0, flushed_changes_ = 0;
+  uint64_t unsynced_answers_ = 0, setbacks_ = 0;
   Duration last_claim_{}, last_hand_over_{};
 };
 

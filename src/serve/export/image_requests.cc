@@ -1,4 +1,5 @@
 // The guest's requests to an ImageDisk, and its cache mode.
+#include "base/hooks.h"
 #include "serve/export/image_disk.h"
 
 namespace atsfs::vhost {
@@ -71,6 +72,24 @@ Task<Status> ImageDisk::zero(uint64_t offset, uint64_t length, ZeroMode mode) {
 
 Task<Status> ImageDisk::sync() {
   return serve<void>(Operation::sync, 0, [](Handle& image) { return image.sync(); });
+}
+
+// While no cache is known none is flushed, and one may have been switched on unnoticed. So it takes
+// a real flush, begun after every unsynced answer, to say that all are flushed.
+Task<Status> ImageDisk::sync_before_answer() {
+  const uint64_t covered = unsynced_answers_;
+  const auto has_cache = [&] { return hold_ && hold_->volume().has_volatile_cache(); };
+  const bool had_cache = has_cache();
+  CO_TRY(co_await sync());
+  const bool are_flushed = had_cache && has_cache() && covered == unsynced_answers_;
+  if (std::exchange(record_.answers_are_flushed, are_flushed) != are_flushed) save();
+  co_return ok();
+}
+
+void ImageDisk::note_unsynced_answer() {
+  if (!guard("unsynced_answer_is_recorded")) return;
+  ++unsynced_answers_;
+  if (std::exchange(record_.answers_are_flushed, false)) save();
 }
 
 // Such a guest sends no flushes. The note comes first, because it goes on sending none after a

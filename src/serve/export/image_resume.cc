@@ -35,6 +35,8 @@ void ImageDisk::conclude(const std::optional<Refusal>& refusal) {
   if (!hold_) return;  // it is being closed
   if (!refusal) {
     record_.token = hold_->handle().token();
+    setbacks_ += record_.token->answers_are_flushed;  // so a loss would not have refused it
+    record_.answers_are_flushed &= hold_->volume().has_volatile_cache();
     record_.dead = record_.resume_was_refused = false;
     record_.refusal.clear();
   } else {

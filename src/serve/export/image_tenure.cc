@@ -87,6 +87,7 @@ Task<Status> ImageDisk::begin_tenure(RingMark rings) {
   CO_TRY(image.begin_run(migration_of(record_.arrival, rings, ran_on_, image.write_mark())));
   ExportRecord holding = record_;
   holding.token = image.token();
+  holding.answers_are_flushed &= hold_->volume().has_volatile_cache();
   CO_TRY(file_.save(holding));
   record_ = std::move(holding);
   co_return ok();

@@ -70,10 +70,21 @@ Task<std::optional<uint8_t>> BlockDevice::execute(const BlockRequest& request, T
   if (from != the_core && has_place && request.offset + request.bytes > disk.size())
     co_return VIRTIO_BLK_S_IOERR;
 
-  disk.set_thread(from);
-  Status status = co_await attempt(request);
-  if (lacks_space(status)) status = co_await wait_for_space(request, std::move(status));
-  if (status && must_sync_after(request)) status = co_await disk.sync();
+  const bool is_change = request.kind == Kind::write || request.kind == Kind::zero;
+  Status status;
+  uint64_t setbacks = 0;
+  do {  // once more for each resume that overtakes it
+    setbacks = disk.setbacks();
+    disk.set_thread(from);
+    status = co_await attempt(request);
+    if (lacks_space(status)) status = co_await wait_for_space(request, std::move(status));
+    if (!status || !is_change) break;
+    if (must_sync_changes()) {
+      status = co_await disk.sync_before_answer();
+    } else {
+      disk.note_unsynced_answer();
+    }
+  } while (status && setbacks != disk.setbacks() && guard("unanswered_change_is_made_again"));
 
   if (status) co_return VIRTIO_BLK_S_OK;
   if (phase_ == Phase::leaving) co_return std::nullopt;
@@ -140,8 +151,7 @@ Task<Status> BlockDevice::wait_for_space(const BlockRequest& request, Status sta
 }
 
 // A guest that sees no write cache sends no flush.
-bool BlockDevice::must_sync_after(const BlockRequest& request) const {
-  if (request.kind != Kind::write && request.kind != Kind::zero) return false;
+bool BlockDevice::must_sync_changes() const {
   bool switched_off = has_feature(VIRTIO_BLK_F_CONFIG_WCE) && disk.writes_through();
   return (switched_off || !has_feature(VIRTIO_BLK_F_FLUSH)) && guard("write_through_is_synced");
 }

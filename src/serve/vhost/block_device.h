@@ -66,7 +66,7 @@ class BlockDevice {
   Task<Status> transfer_part_by_copy(BlockRequest::Kind kind, uint64_t offset, Buffers part);
   Task<Status> identify(const BlockRequest& request);
   Task<Status> wait_for_space(const BlockRequest& request, Status status);
-  bool must_sync_after(const BlockRequest& request) const;
+  bool must_sync_changes() const;
 
   Phase phase_ = Phase::running;
   Signal phase_changed_{loop};

@@ -64,6 +64,12 @@ class Disk {
   virtual Task<Status> write(uint64_t offset, Buffers from) = 0;
   virtual Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) = 0;
   virtual Task<Status> sync() = 0;
+
+  // One of these comes between a request's last change and the answer that it has succeeded.
+  virtual Task<Status> sync_before_answer() { return sync(); }
+  virtual void note_unsynced_answer() {}
+  // Rises when changes may have been lost whose requests have yet to be answered.
+  virtual uint64_t setbacks() const { return 0; }
 };
 
 }  // namespace atsfs::vhost
