@@ -248,3 +248,4 @@
 | On an array with a cache, giving back an idle worker's session had every unflushed write sent again, while all I/O waited (P9) | reading | The session is asked for notices first (`workers_logout_disturbs_nothing`) |
 | A worker's write could land and then get `EBUSY`, if a handoff came meanwhile and the write was `O_DSYNC` or the core could not finish it | reading | A write that has been sent never goes to the Handle (`failed_rewrite_is_final`) |
 | A guest that writes through was refused its resume for a lost discard that had never been answered | the history checker | The export records that its answers are flushed, and makes such a change again |
+| `rmdir` failed with `EBUSY` while another host had died in its own `rmdir` of that directory | histories | It waits for that host, as a new name does |

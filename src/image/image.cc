@@ -113,14 +113,17 @@ Tenure Image::writers_tenure() const {
 }
 
 // The caller marks the user as needing the lease before its next wait.
-Task<Status> Image::hold(User& user, Purpose purpose) {
+Task<Status> Image::hold(User& user, Purpose purpose, FileKind kind) {
   auto is_refused = [&] { return purpose != Purpose::read && user.is_superseded(); };
   if (is_refused()) co_return fail(superseded());
   // A local reader keeps out only a writer that is new, and is somebody else.
   const bool yields =
       purpose == Purpose::write && user.access != Access::shared && !user.is_suspended;
+  // Only a remover holds a directory, and not for longer than it takes to finish or be taken over.
+  const bool waits_it_out = kind == FileKind::directory && guard("remover_waits_for_a_remover");
+  const Duration wait = waits_it_out ? session_.patience() : lease_wait;
   Status status =
-      co_await custody_.take(purpose, context_.deadline(lease_wait),
+      co_await custody_.take(purpose, context_.deadline(wait),
                              yields ? Custody::Readers::refuse : Custody::Readers::allow);
   if (status && is_refused()) status = fail(superseded());
   if (status && !(purpose == Purpose::remove && custody_.condition() == Condition::damaged)) {
@@ -186,8 +189,8 @@ Task<Result<bool>> Image::create(User& user, std::span<const uint8_t> lease_byte
   co_return user.has_changed;
 }
 
-Task<Status> Image::hold_for_removal(User& user) {
-  CO_TRY(co_await hold(user, Purpose::remove));
+Task<Status> Image::hold_for_removal(User& user, FileKind kind) {
+  CO_TRY(co_await hold(user, Purpose::remove, kind));
   user.access = Access::exclusive;  // which a handoff cannot take away
   co_return ok();
 }

@@ -56,11 +56,11 @@ class Image : public std::enable_shared_from_this<Image> {
 
   // For operations on names.
   Task<Result<bool>> create(User& user, std::span<const uint8_t> lease_bytes);
-  Task<Status> hold_for_removal(User& user);
+  Task<Status> hold_for_removal(User& user, FileKind kind);
   Task<Status> hand_off(Incarnation successor, bool now);
 
  private:
-  Task<Status> hold(User& user, Purpose purpose);
+  Task<Status> hold(User& user, Purpose purpose, FileKind kind = FileKind::regular);
 
   ImageContext& context_;
   Session& session_;

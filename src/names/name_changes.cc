@@ -154,7 +154,7 @@ NameChanges::Outcome NameChanges::hold_victim(Attempt& attempt, const Named& nam
                                           : fail(Code::is_directory, "a directory");
   }
   attempt.victim = std::make_unique<Handle>(images_.get(named.id));
-  Status status = co_await attempt.victim->image().hold_for_removal(attempt.victim->user());
+  Status status = co_await attempt.victim->image().hold_for_removal(attempt.victim->user(), kind);
   if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);

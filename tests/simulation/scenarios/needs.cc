@@ -72,6 +72,16 @@ SCENARIO(a_new_name_needs_the_silent_remover_of_its_directory) {
   }
 }
 
+SCENARIO(a_removal_waits_for_the_silent_remover_of_its_directory) {
+  Silence stage(seed, 2);
+  stage.must(stage.client(0).make_directory(in_root("pool")));
+  stage.cluster.run_for(2s);
+  crash_at_step(stage, 0, [&] { return stage.client(0).remove_directory(in_root("pool")); });
+  stage.must(stage.client(1).remove_directory(in_root("pool")));
+  require(stage.victim.fate.deposed.has_come(), "progress", "the remover was not in the way");
+  stage.finish();
+}
+
 // The victim dies in a rename over a file. Some steps leave two files with that name, which the
 // sweep after a third host's end then tries to settle.
 SCENARIO(the_sweeper_is_no_need_and_holds_up_none) {
