@@ -249,3 +249,4 @@
 | A worker's write could land and then get `EBUSY`, if a handoff came meanwhile and the write was `O_DSYNC` or the core could not finish it | reading | A write that has been sent never goes to the Handle (`failed_rewrite_is_final`) |
 | A guest that writes through was refused its resume for a lost discard that had never been answered | the history checker | The export records that its answers are flushed, and makes such a change again |
 | `rmdir` failed with `EBUSY` while another host had died in its own `rmdir` of that directory | histories | It waits for that host, as a new name does |
+| A guest's start on an export took several times as long, and a failover of eight hosts missed its 3 s | benchmark | The porter and each `Disposal` reuse their threads, and the daemon waits for the porter instead of polling ([failover-time.md](failover-time.md)) |
