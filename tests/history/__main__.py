@@ -43,6 +43,7 @@ def array(options):
     ) as machine:
         machine.serve()
         print(machine.url, flush=True)
+        machine.recorder.clock.sleep_until(settings.begin)  # some faults are aimed by the layout
         machine.start_faults(ordeals.all_faults(settings))
         signal.pause()
 
