@@ -36,6 +36,7 @@ class Settings:
     workers: int = option(0, "worker threads of each daemon; 0 leaves that to the daemon")
     eager: int = option(0, "hosts whose workers serve every guest, busy or not")
     sprinters: int = option(0, "hosts with a guest on each front end that is busy enough for workers")
+    cap: int = option(0, "requests a second to which every other traveller's image is limited")
     growth_gib: int = option(0, "how much of its size the LUN gains only during the load")
     size_gib: int = option(16, "size of the LUN")
     fill: float = option(0.0, "share of the volume to take up before the load starts")

@@ -4,7 +4,7 @@ import pytest
 
 from history import stamps
 from history.audit import Auditor
-from history.checks import contents, leases, names, progress, space, verdict
+from history.checks import contents, leases, names, progress, space, travel, verdict
 from history.doctor import BLOCK, FILE, PATH, Stories, Story
 from history.settings import MIB
 from history.stamps import ZEROS
@@ -296,6 +296,17 @@ def guest_without_a_cache_loses_a_write(story, doctored):
     story.fault("power_cycle", "*")
     story.fault("kill", "h0")
     story.holder("h1").read(ZEROS)
+
+
+@STORIES.of("limit", travel.check_caps)
+def cap_stays_behind_on_its_host(story, doctored):
+    story.settings.cap = 100
+    story.add("h0", "cap", file=FILE)
+    story.wait(3)
+    image = story.holder("h1", "export")
+    for _ in range(60):
+        image.write()
+        story.wait(0.005 if doctored else 0.008)
 
 
 @STORIES.of("test", verdict.check_workers)

@@ -58,6 +58,10 @@ class Traveller:
         with mount.create(TOURS) as image:
             image.truncate(shape(image.file)[0])
             image.fsync()
+        if self.settings.cap and self.choices.random() < 0.5:
+            with mount.recorder.request("cap", file=image.file, path=image.path):
+                path = f"{mount.mountpoint}/{image.path}"
+                run_atsfs("limit", path, "--iops", str(self.settings.cap))
         return image.path
 
     def verify(self, mount, path):

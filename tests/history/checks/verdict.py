@@ -89,6 +89,7 @@ CHECKS = [
     travel.check_read_only_guests,
     travel.check_copies,
     travel.check_takeovers,
+    travel.check_caps,
 ]
 
 
