@@ -164,6 +164,7 @@ class ArrayMachine(contextlib.ExitStack):
             cache=settings.cache,
             portals=settings.paths,
             audit_at_once=True,
+            **({"max_registrations": settings.keys} if settings.keys else {}),
             **(habits.draw(settings) | san_options),
         )
         self.follower = AuditFollower(Path(folder, "audit.log").resolve(), self.recorder)

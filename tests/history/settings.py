@@ -45,6 +45,7 @@ class Settings:
     long_window: float = option(0.0, "a longer stale window, which leaves the above as the grace")
     paths: int = option(1, "portals of the array, in a run on one machine")
     cache: str = option("volatile", "the array's write cache: volatile or protected")
+    keys: int = option(0, "how many registrations the array has room for, if they are few")
     habits: str = option("random", "the array's habits: random (by the seed), none or all")
     latency: str = option("200us", "the array's time for a command")
     format_arguments: str = option("", "more arguments for atsfs format")
