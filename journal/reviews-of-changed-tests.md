@@ -116,3 +116,20 @@ Another fresh reader, up to 3f440fb, for all but the histories and the tests of 
 | `test_upgrade.py`, `file_store_test.cc`, and the unit tests of devices, tokens and activity | The same, or only added to. |
 
 With all three tightenings, the 8,000 seeds of CI, the scenarios and the mutations pass.
+
+## The history checker's edits for resumes
+
+A tester who wrote none of them read 7378a71, e38df0d, 107113d, a89ed51 and a18d652. **None lets a record pass that could have been made before them.**
+
+| Edit | Verdict |
+|---|---|
+| `held_throughout` passes over a listing if the guest was resumed before its next write | Sound. It touches only residents, which are new, and a host that was taken over does hold nothing. It is a little wider than its reason, since the takeover may have come after the listing. On seed 71311 it passed over 28 of 387 listings. In 23 the holder was rightly given as none, after a fence. The other 5 were right, and went unchecked. |
+| `check_errors` asks first whether an error is expected | The same violations for every record: an error is one only if all three excuses fail, in any order. Only the counts moved. `test_all_hosts_stall_for_90_seconds` asserts that one of them is zero, and without the change its new kills would have counted errors that it always allowed, such as a write after a handoff. Any other error is still counted or reported. |
+| That test's kills and keepers | They come after the stall, whose faults and assertions are the same. A kill would excuse a fence, but the test allows none. |
+| `NAMED_HOST` wants a colon before the name | Slightly looser than the same morning's version. A refusal that names nobody now passes if a lock or a lost write would justify it too. Without those it is still red. |
+| A resume vouches for earlier writes; no failed write arrives after it | Stricter. |
+| Early takeovers are judged in runs with errands, and never pass before the grace | Stricter. `clear` may fail with `ENOENT`, which the errand had always ignored. |
+| A resident's operator attends its first write and its last fsync | The test was wrong: a held request has no time limit, as documented. The resume of a first write is not recorded, so nothing judges its answer. |
+| The client does not wait on a closed socket; `residents=3` in the random run | No limit or fault changed. |
+
+One excuse is wider than the documents: a refusal for an unflushed write is accepted after any power cut, even of a protected cache.
