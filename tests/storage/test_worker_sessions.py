@@ -75,13 +75,19 @@ def test_every_host_mounts_beside_a_busy_one(make_lab, limit):
     lab.check()
 
 
+def test_a_quiet_hosts_workers_have_no_sessions(make_lab, monkeypatch):
+    monkeypatch.delenv("ATSFS_EAGER_WORKERS", raising=False)
+    lab = make_lab(hosts=1, mount_options=["--workers", "4"], san_options={"portals": 2})
+    host = lab.hosts[0]
+    assert [worker["session"] for worker in host.state()["workers"]] == ["idle"] * 4
+    assert len(keys_of(lab, host)) == 2
+
+
 def test_workers_take_the_portals_in_turn_and_leave_no_key(make_lab, tmp_path):
     config = tmp_path / "atsfs.toml"
     config.write_text("workers = 4\neager-workers = true\n")
     lab = make_lab(hosts=1, mount_options=["--config", config], san_options={"portals": 2})
     host = lab.hosts[0]
-    assert [worker["session"] for worker in host.state()["workers"]] == ["idle"] * 4
-    assert len(keys_of(lab, host)) == 2
     with busy_guests(lab, host):
         wait_until(lambda: host.counters()["worker_sessions"] == 4, "all workers have sessions")
     portals = [key["portal"] for key in keys_of(lab, host) if ":spare" not in key["initiator"]]
