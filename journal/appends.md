@@ -85,14 +85,29 @@ appends, and a migrated guest does overwrite the cluster at its image's old size
 ## An AIO write that nobody waits for
 
 Once the kernel has heard of a peer's growth, a write at the old size extends nothing. So `io_submit` returns at once, and the flags are gone.
-We refused such a write, and a test failed whenever our notice came before it. But the return itself tells us: an append always extends the file
-as the kernel knows it, and is waited for. So a write whose caller now sleeps in `io_getevents`, `poll` or the like goes where it said.
+What `/proc` then shows is some later call. We drew two wrong conclusions from it:
 
-That is not quite a proof. The kernel reads its size twice, to place an append and to decide whether to wait, with no sleep
-between. If a notice or a `stat` raises it just then, an AIO write with `RWF_APPEND` on a descriptor without `O_APPEND` passes for a plain one, and
-overwrites a peer's data. That comes from reading the kernel, and we cannot provoke it. The alternative is `EBUSY` for every plain AIO write at an old size.
+- **A caller that has gone on to wait made no append**, since an append extends the file. But the kernel reads its size twice, to place an append
+  and to decide whether to wait. If a notice or a `stat` raises it in between, the append returns at once, and would overwrite a peer's data.
+  That comes from reading the kernel. We cannot provoke it.
+- **A caller that is in an append sent this write.** A plain AIO write, followed at once by an append, was moved to the end. A test does that every time.
 
-We also gave a running caller 100 ms to go to sleep, which on a busy machine it can spend waiting for a core. That is now its own CPU time.
+| Option | Against it |
+|---|---|
+| Compare the call's length or data with the request's | Records of one size, from one buffer, are common. An append names no offset. |
+| Doubt only descriptors with `O_DIRECT` | Newer kernels serve AIO asynchronously without it. |
+| Believe no call once the size may have risen | A shell's `>>` would fail whenever it raced with a `stat`. |
+| **Believe a call only if its caller had to wait** | A program with a ring is refused once at an old size, even in a synchronous write. |
+
+It had to wait if the write ends past every size that the kernel may have as it arrives, or if the process has no ring of AIO or io_uring in `/proc/TID/maps`.
+Otherwise we refuse. The refusal drops the old size, so the retry passes. A call's later pieces share the fate of its first.
+
+A refused write of several pieces can still be carried out in part, though never over a peer's data: a piece that starts exactly at the true end
+is written, and a notice between two pieces can have only the later one refused.
+
+Two gaps remain, both from reading. An append that raced as above passes for plain if a plain write at the same old size overtakes it on the way to us,
+and so drops that size. And we do not see a ring that is being destroyed, or one of io_uring that lies in the program's own memory. The second matters only for a write that
+no worker of io_uring makes.
 
 ## Durability
 

@@ -243,7 +243,7 @@
 | A slow `stat` gave the kernel a size that a peer had since undone, and an append by io_uring went there | reading | Under a lease an answer takes its size as it is sent |
 | On an array with a cache, each login of a worker had every unflushed write and zeroing sent again, while all I/O waited: 2.2 s with no fault (P9) | seeded simulation | One of the core's sessions is asked whether the cache was lost (`workers_login_disturbs_nothing`) |
 | A worker's write that met a newly enabled cache was finished by the core with no flush, though its guest sends none | reading | The core flushes it |
-| A plain AIO write at a file's old size got `EBUSY` once the kernel had heard of a peer's growth | a test that failed on a busy machine | A caller that has gone on to wait made no append ([appends.md](appends.md)) |
+| An AIO write at a file's old size was judged by what its caller did next: a plain one could go to the end, and an append over a peer's data | reading, then a test | A call is believed only if its caller had to wait; otherwise `EBUSY`, once ([appends.md](appends.md)) |
 | A guest that saw no write cache got no flushes after a restart or a migration, if its note was missing: an earlier holder had removed it, or the guest had switched while it awaited a resume (P1) | reading | The export's record keeps the mode, and a hand-over writes a missing note |
 | On an array with a cache, giving back an idle worker's session had every unflushed write sent again, while all I/O waited (P9) | reading | The session is asked for notices first (`workers_logout_disturbs_nothing`) |
 | A worker's write could land and then get `EBUSY`, if a handoff came meanwhile and the write was `O_DSYNC` or the core could not finish it | reading | A write that has been sent never goes to the Handle (`failed_rewrite_is_final`) |

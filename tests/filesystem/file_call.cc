@@ -3,13 +3,14 @@
 //
 //   file-call FD read (sendfile|splice|mmap|aio|uring) OFFSET LENGTH [direct] [readahead]
 //   file-call FD write (sync|aio|uring|i386) OFFSET TEXT [append|noappend] [numbered]
-//                                                        [unmapped|late]
+//                                                        [unmapped|late] [then_append]
 //   file-call FD (truncate|stat|flock) sync SIZE -
 //
 // It prints what it read, or the call's result, or the name of its error. With `numbered`, TEXT is
 // a count of MiB, each filled with its number. With `unmapped`, the buffer's address is bad.
 // With `late`, it prints "placed" when the kernel reaches for the buffer, which it withholds until
-// its own input has ended.
+// its own input has ended. With `then_append`, an AIO write is followed at once by a synchronous
+// append of the same bytes.
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
@@ -41,6 +42,7 @@ struct Transfer {
   iovec memory;
   off_t offset;
   int flags;
+  bool then_appends;
 };
 
 void require(bool succeeded, const char* what) {
@@ -62,6 +64,9 @@ long by_aio(Transfer transfer) {
                .aio_offset = transfer.offset};
   iocb* requests = &request;
   if (syscall(SYS_io_submit, context, 1, &requests) < 0) return -errno;
+  if (transfer.then_appends) {
+    require(pwritev2(transfer.file, &transfer.memory, 1, 0, RWF_APPEND) > 0, "the append");
+  }
   io_event event;
   require(syscall(SYS_io_getevents, context, 1, 1, &event, nullptr) == 1, "io_getevents");
   return event.res;
@@ -160,7 +165,8 @@ int main(int count, char** words) {
                     .writes = action == "write",
                     .offset = std::atol(words[4]),
                     .flags = (options.contains("append") ? RWF_APPEND : 0) |
-                             (options.contains("noappend") ? no_append_flag : 0)};
+                             (options.contains("noappend") ? no_append_flag : 0),
+                    .then_appends = options.contains("then_append")};
 
   size_t length = transfer.writes ? text.size() : std::atol(text.c_str());
   if (options.contains("numbered")) length = std::atol(text.c_str()) * MiB;

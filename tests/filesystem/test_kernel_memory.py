@@ -334,34 +334,73 @@ def test_rwf_noappend_at_the_old_size_does_not_append(kernel, file, route, asks)
     assert file.read_bytes() == outcomes[answer]
 
 
-def test_the_flags_of_aio_are_found(kernel, file):
-    with kernel.open(file.name, "<>") as call:
-        shrink(file)
-        assert call("write", "aio", 0, 3, "append", "numbered") == str(3 * MiB)
-    assert file.read_bytes() == b"AAAA" + numbered(3)
-    file.write_bytes(b"AAAAAAAA")
-    with kernel.open(file.name, "<>") as call:
-        grow(file)
-        assert call("write", "aio", 8, "CC") == "2"
-    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+@pytest.mark.parametrize("flags", [(), ("append",)], ids=["plain", "append"])
+@pytest.mark.parametrize("change", [grow, shrink])
+def test_the_flags_of_aio_are_found(kernel, file, change, flags):
+    """Each write ends past both sizes, so io_submit waits whenever the kernel hears of the new one."""
+    for words, data in ((("C" * 9,), b"C" * 9), ((3, "numbered"), numbered(3))):
+        file.write_bytes(b"AAAAAAAA")
+        with kernel.open(file.name, "<>") as call:
+            change(file)
+            before = file.read_bytes()
+            assert call("write", "aio", 8, *words, *flags) == str(len(data))
+        assert file.read_bytes() == (before if flags else before[:8].ljust(8, b"\0")) + data
 
 
-@pytest.mark.parametrize("flags, result", [((), b"CCBBBBBB"), (("append",), b"BBBBBBBBCC")],
-                         ids=["plain", "append"])
+def wait_for_growth(call):
+    wait_until(lambda: call("read", "aio", 8, 1) == "B", "the new size", 30)
+
+
 @pytest.mark.parametrize("asks", [False, True], ids=["told", "after_stat"])
-def test_aio_is_understood_once_the_kernel_knows_of_growth(kernel, file, asks, flags, result):
-    """A write at the old size then extends nothing, so io_submit does not wait for it."""
+def test_aio_that_nobody_waits_for_is_refused_once_at_an_old_size(kernel, file, asks):
+    """It extends nothing, and looks like an append that was placed just before the size rose."""
     with kernel.open(file.name, "<>") as call:
         grow(file)
         if asks:
             call("stat", "sync", 0, "-")
-        wait_until(lambda: call("read", "aio", 8, 1) == "B", "the new size", 30)
-        assert call("write", "aio", 8, "CC", *flags) == "2"
+        wait_for_growth(call)
+        assert (call("write", "aio", 8, "CC"), file.read_bytes()) == ("EBUSY", b"AAAAAAAABBBBBBBB")
+        assert call("write", "aio", 8, "CC") == "2"
+    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+
+
+@pytest.mark.parametrize("words, result", [(("aio", 8, "CC", "append"), b"BBBBBBBBCC"),
+                                           (("sync", 8, "CC", "direct"), b"CCBBBBBB")],
+                         ids=["aio_append", "sync_plain"])
+def test_other_writes_pass_once_the_kernel_knows_of_growth(kernel, file, words, result):
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        wait_for_growth(call)
+        assert call("write", *words) == "2"
     assert file.read_bytes()[8:] == result
+
+
+def test_every_piece_of_a_refused_aio_write_is_refused(kernel, file):
+    """The first piece ends below the new size, and the last beyond it."""
+    with kernel.open(file.name, "<>") as call:
+        overwrite(file, b"B" * (3 * MiB // 2), 8)
+        wait_for_growth(call)
+        assert call("write", "aio", 8, 3, "numbered") == "EBUSY"
+        assert file.read_bytes()[8:] == b"B" * (3 * MiB // 2)
+        assert call("write", "aio", 8, 3, "numbered") == str(3 * MiB)
+    assert file.read_bytes()[8:] == numbered(3)
+
+
+def test_an_aio_write_is_not_judged_by_its_callers_next_call(kernel, file):
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        wait_for_growth(call)
+        answer = call("write", "aio", 8, "CC", "then_append")
+    assert (answer, file.read_bytes()[8:]) == ("EBUSY", b"BBBBBBBBCC")
 
 
 def test_a_stat_does_not_disguise_an_append_by_aio(lab, file):
     outcome = append_beside_a_stat(ThisKernel(lab.hosts[0]), file, grow, "aio")
+    assert outcome == ("EBUSY", b"AAAAAAAABBBBBBBB")
+
+
+def test_a_stat_does_not_hinder_a_synchronous_append(lab, file):
+    outcome = append_beside_a_stat(ThisKernel(lab.hosts[0]), file, grow, "sync")
     assert outcome == ("2", b"AAAAAAAABBBBBBBBCC")
 
 

@@ -5,7 +5,6 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -13,7 +12,6 @@
 #include <fstream>
 #include <memory>
 #include <set>
-#include <sstream>
 #include <thread>
 
 #include "base/file_descriptor.h"
@@ -21,7 +19,7 @@
 namespace atsfs::fuse {
 namespace {
 
-constexpr Duration longest_search = 5s, longest_run_before_sleep = 100ms, poll_interval = 100us;
+constexpr Duration longest_search = 5s, poll_interval = 100us;
 constexpr size_t max_searches = 128, max_batch = 1024;
 constexpr int max_searches_per_user = 32;
 constexpr uint64_t append_flag = 0x10, no_append_flag = 0x20;  // RWF_, which older headers lack
@@ -32,30 +30,9 @@ struct SystemCall {
   uint64_t stack = 0, instruction = 0;
 };
 
-struct ThreadState {
-  bool sleeps_uninterruptibly;
-  Duration cpu_time;
-};
-
-ThreadState read_state(pid_t thread) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/stat", thread));
-  std::string text;
-  std::getline(file, text, '\0');
-  // The thread's name comes before this, and may hold any character.
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  char state = 0;
-  int64_t unused = 0, user_ticks = 0, system_ticks = 0;
-  fields >> state;
-  for (int field = 4; field < 14; ++field) fields >> unused;
-  fields >> user_ticks >> system_ticks;
-  return {state == 'D', Duration(1s) / sysconf(_SC_CLK_TCK) * (user_ticks + system_ticks)};
-}
-
-// A caller that has just sent its request may not have gone to sleep yet. `patience` is in its CPU
-// time, because on a busy machine it may be waiting for a core.
-std::optional<SystemCall> read_system_call(pid_t thread, Duration patience) {
+// A caller that has just sent its request may not have gone to sleep yet.
+std::optional<SystemCall> read_system_call(pid_t thread) {
   const auto deadline = std::chrono::steady_clock::now() + longest_search;
-  const Duration last_cpu_time = read_state(thread).cpu_time + patience;
   do {
     std::ifstream file(fmt::format("/proc/{}/syscall", thread));
     if (file.peek() == EOF) return std::nullopt;
@@ -66,8 +43,7 @@ std::optional<SystemCall> read_system_call(pid_t thread, Duration patience) {
       return file >> call.stack >> call.instruction ? call : SystemCall{};
     }
     std::this_thread::sleep_for(poll_interval);
-  } while (std::chrono::steady_clock::now() < deadline &&
-           read_state(thread).cpu_time < last_cpu_time);
+  } while (std::chrono::steady_clock::now() < deadline);
   return SystemCall{};  // it is not waiting for us
 }
 
@@ -125,28 +101,22 @@ long to_native(long number) {
   return number;
 }
 
-// The calls in which programs wait for AIO. As 32-bit calls, these numbers do not write either.
-bool is_a_wait(long number) {
-  constexpr long waits[] = {
-      SYS_io_getevents, SYS_io_pgetevents, SYS_read,       SYS_ppoll,           SYS_pselect6,
-      SYS_epoll_pwait,  SYS_futex,         SYS_nanosleep,  SYS_clock_nanosleep, SYS_epoll_pwait2,
-#ifdef __x86_64__
-      SYS_poll,         SYS_select,        SYS_epoll_wait,
-#endif
-  };
-  return std::ranges::count(waits, number) > 0;
+// A process without a ring, of AIO or of io_uring, waits for each of its writes.
+bool may_have_a_ring(pid_t thread) {
+  std::ifstream file(fmt::format("/proc/{}/maps", thread));
+  for (std::string line; std::getline(file, line);) {
+    if (line.ends_with("/[aio] (deleted)") || line.ends_with(":[io_uring]")) return true;
+  }
+  return !file.eof();
 }
 
 Call read_call(pid_t thread, uint64_t inode, bool may_have_gone_on) {
-  const Duration patience = may_have_gone_on ? longest_run_before_sleep : longest_search;
-  const std::optional<SystemCall> call = read_system_call(thread, patience);
+  // Whatever it is doing now, that may be a later call with other flags.
+  if (may_have_gone_on && may_have_a_ring(thread)) return Call::asynchronous;
+  const std::optional<SystemCall> call = read_system_call(thread);
   if (!call) return Call::hidden;
   // A worker of io_uring has never been in user space, and shows the call that happened to make it.
   if (call->instruction == 0) return Call::asynchronous;
-  if (may_have_gone_on && is_a_wait(call->number)) {
-    // io_uring can borrow a thread as it leaves any call, and that one would be waiting for us.
-    return read_state(thread).sleeps_uninterruptibly ? Call::asynchronous : Call::returned;
-  }
   const auto& arguments = call->arguments;
   auto on = [&](size_t argument, Call kind) {
     return is_descriptor_of(thread, arguments[argument], inode) ? kind : Call::asynchronous;

@@ -11,8 +11,7 @@ namespace atsfs::fuse {
 
 enum class Call {
   hidden,        // we may not look at that process, or could not in time
-  asynchronous,  // it is in no call that tells: io_uring, or AIO of mixed kinds
-  returned,      // it did not wait for us, as it would have for a write that extends the file
+  asynchronous,  // no call tells: io_uring, AIO of mixed kinds, or AIO that may have returned
   write,         // which appends if its descriptor has O_APPEND
   append,        // RWF_APPEND
   no_append,     // RWF_NOAPPEND
@@ -20,7 +19,7 @@ enum class Call {
 };
 
 // What `thread` is doing to `inode`. It costs a fraction of a millisecond, and at most five
-// seconds. A caller that `may_have_gone_on` might never go to sleep, and is given far less time to.
+// seconds. `may_have_gone_on` says that the kernel would not have made an asynchronous caller wait.
 Task<Call> find_call(Runtime& runtime, pid_t thread, uid_t user, uint64_t inode,
                      bool may_have_gone_on);
 

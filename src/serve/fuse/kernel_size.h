@@ -119,6 +119,9 @@ class KernelSize {
   bool may_be_below(uint64_t size) const {
     return std::ranges::any_of(guesses_, [&](Guess guess) { return guess.size < size; });
   }
+  bool may_reach(uint64_t end) const {
+    return std::ranges::any_of(guesses_, [&](Guess guess) { return guess.size >= end; });
+  }
   uint64_t latest() const { return guesses_.empty() ? 0 : guesses_.back().size; }
   LeastSize least() const { return least_; }
   uint64_t answers() const { return answers_; }

@@ -56,9 +56,10 @@ struct WriteQueue {
   void note_end(uint64_t end) { growing_to = growing_to == end ? 0 : growing_to; }
 
   Semaphore turn;
-  int doubts = 0;                      // those that wait, and were in doubt when they came
-  std::optional<uint64_t> next_piece;  // where the kernel would go on from a write that we moved
-  uint64_t growing_to = 0;             // the end of the furthest write that is under way
+  int doubts = 0;                        // those that wait, and were in doubt when they came
+  std::optional<uint64_t> next_piece;    // where the kernel would go on from a write that we moved
+  bool caller_may_have_gone_on = false;  // of the write before `next_piece`
+  uint64_t growing_to = 0;               // the end of the furthest write that is under way
 };
 
 struct OpenFile {

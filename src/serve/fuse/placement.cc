@@ -19,10 +19,10 @@ enum class Place { offset, end, unknown };
 
 KernelSize& kernel_size(Request request) { return request.filesystem.sizes.of(request.inode); }
 
-Task<Call> call_behind(Request request, int flags = 0) {
+Task<Call> call_behind(Request request, bool may_have_gone_on = false) {
   const fuse_in_header& caller = request.header;
   return find_call(request.filesystem.host.loop(), pid_t(caller.pid), caller.uid, request.inode,
-                   (flags & O_DIRECT) && !(flags & O_APPEND));
+                   may_have_gone_on);
 }
 
 // A write that passes to another daemon goes where the first one put it. It may have moved the end.
@@ -42,7 +42,8 @@ std::optional<uint64_t> settled_offset(Request request, Buffers from) {
 Error size_is_outdated() {
   return {Code::superseded,
           "another host has changed the size of this file, and the kernel may have placed a change "
-          "by the old one; call fstat() and try again, or ftruncate() if the file has shrunk"};
+          "by the old one; call fstat() and try again; if the file has shrunk, ftruncate() it to "
+          "its size first, but only under a lock that keeps other writers out"};
 }
 
 bool is_prepared(const Opening& opening, const KernelSize& size) {
@@ -64,7 +65,7 @@ Doubt doubt_on_arrival(const Opening& opening, const KernelSize& size, uint64_t 
 
 Place choose_place(const Opening& opening, Call call, bool descriptor_appends, Doubt doubt) {
   if (call == Call::append) return Place::end;
-  if (call == Call::no_append || call == Call::returned) return Place::offset;
+  if (call == Call::no_append) return Place::offset;
   if (call == Call::write) return descriptor_appends ? Place::end : Place::offset;
   if (descriptor_appends) return kernel_has_no_append_flag() ? Place::unknown : Place::end;
   if (opening.access() == Access::exclusive) return Place::offset;  // QEMU never appends
@@ -82,6 +83,10 @@ Task<Status> write_in_turn(Request request, Opening& opening, uint64_t offset, B
                            int flags, Doubt doubt) {
   KernelSize& size = kernel_size(request);
   WriteQueue& queue = opening.file.doubtful_writes;
+  // The kernel makes an asynchronous caller wait only if the write extends the file as it knows it.
+  // It has decided that by now, so later news of the size does not count.
+  bool may_have_gone_on = size.may_reach(offset + total_bytes(from));
+  const bool follows_unanswered_write = !queue.turn.is_free();
   // Beside the wait for our turn, so that each does not wait anew for a lease that is refused.
   TaskGroup preparation(request.filesystem.host.loop());
   preparation.spawn(prepare(opening, size));
@@ -90,7 +95,13 @@ Task<Status> write_in_turn(Request request, Opening& opening, uint64_t offset, B
   const Status prepared = co_await preparation.join();
   queue.doubts -= doubt != Doubt::none;
 
-  if (std::exchange(queue.next_piece, std::nullopt) == offset) doubt = Doubt::grave;
+  if (std::exchange(queue.next_piece, std::nullopt) == offset) {
+    doubt = Doubt::grave;
+    // A call's pieces share one fate. But a caller that waited goes on once it has been answered.
+    may_have_gone_on =
+        queue.caller_may_have_gone_on || (may_have_gone_on && !follows_unanswered_write);
+  }
+  queue.caller_may_have_gone_on = may_have_gone_on;
   if (doubt != Doubt::none) queue.next_piece = offset + total_bytes(from);
   CO_TRY(prepared);
   if (doubt == Doubt::slight && size.is_contested() && guard("stat_does_not_vouch_for_a_write")) {
@@ -98,7 +109,7 @@ Task<Status> write_in_turn(Request request, Opening& opening, uint64_t offset, B
   }
 
   if (!settled_offset(request, from) && doubt != Doubt::none && !is_true_end(opening, offset)) {
-    const Call call = co_await call_behind(request, flags);
+    const Call call = co_await call_behind(request, may_have_gone_on);
     const Place place = choose_place(opening, call, flags & O_APPEND, doubt);
     if (place == Place::unknown) store_in_order(request.note.placed_end, was_refused);
     if (place == Place::end) {
