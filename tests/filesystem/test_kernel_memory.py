@@ -586,6 +586,16 @@ def test_without_its_guard_an_asynchronous_read_ends_early(without_guard):
         assert call("read", "aio", 8, 8) == ""
 
 
+@pytest.mark.parametrize("flags, result", [((), b"CCBBBBBB"), (("append",), b"BBBBBBBBCC")],
+                         ids=["plain", "append"])
+def test_the_flags_of_aio_are_found_before_the_kernel_hears_of_growth(without_guard, flags, result):
+    kernel, file = without_guard("kernel_hears_of_a_peers_growth")  # which would race with the write
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        assert call("write", "aio", 8, "CC", *flags) == "2"
+    assert file.read_bytes()[8:] == result
+
+
 def test_without_its_guard_an_append_misses_the_end(without_guard):
     kernel, file = without_guard("append_finds_the_true_end")
     with kernel.open(file.name, ">>") as call:
