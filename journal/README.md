@@ -102,4 +102,5 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The fault tests that changed with the two deadlines, the keeper and resuming](reviews-of-changed-tests.md)
 - [The second independent check](second-check.md)
 - [The third independent check](third-check.md)
-- [The fourth and last independent check](final-check.md)
+- [The fourth independent check](final-check.md)
+- [The independent check with workers](check-with-workers.md)
