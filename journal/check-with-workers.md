@@ -39,7 +39,7 @@ The checker's README lists P1 to P10, the two deadlines, resuming and the keeper
 | Runs of requests seen at their cap | 242 | 565 | 638 |
 | **Red runs** | 17 | 1 | 0 |
 
-Most had 6 hosts and 130 to 200 s of load, up to three at a time on an 8-core machine, at seeds from 71100 to 72732:
+Most had 6 hosts and 130 to 200 s of load, up to three at a time on an 8-core machine, at seeds from 71100 to 72732 and 7236 to 7239:
 
 ```text
 python3 tests/history run DIR --hosts 6 --seconds 200 --size-gib 8 --fault-gap 2 --pace 0.015 --exports 2 --tours 2 --trades 1 \

@@ -119,7 +119,7 @@ With all three tightenings, the 8,000 seeds of CI, the scenarios and the mutatio
 
 ## The history checker's edits for resumes
 
-A tester who wrote none of them read 7378a71, e38df0d, 107113d, a89ed51 and a18d652. **None lets a record pass that could have been made before them.**
+A tester who wrote none of them read 7378a71, e38df0d, 107113d, a89ed51 and a18d652. **They are sound: no record that was red before them passes now.**
 
 | Edit | Verdict |
 |---|---|
