@@ -133,3 +133,20 @@ A tester who wrote none of them read 7378a71, e38df0d, 107113d, a89ed51 and a18d
 | The client does not wait on a closed socket; `residents=3` in the random run | No limit or fault changed. |
 
 One excuse is wider than the documents: a refusal for an unflushed write is accepted after any power cut, even of a protected cache.
+
+## The last edits with workers
+
+A reader who wrote none of them judged these from the diffs and the runs' fault schedules, and ran no test. **Three are weaker, and were not restored in this review.**
+
+| Edit | Verdict |
+|---|---|
+| The long-window history (2a40c15) | **Weaker.** Its cache is now protected, so its power cut at 2 s and its kill of the array at 29 s lose nothing. No other history in CI kills the array or has a long window. Two still lose a volatile cache to a power cut: the tours, and the restarts under a silent array. The random run does not, since its cache turns protected at 11 s. The seeds do combine a long window with a lost cache. To restore it, run it with and without `NO_CACHE`, for 45 s more. |
+| The replay history (2a40c15) | **Slightly weaker.** It never cut the power, so no loss of a cache is gone. But real recoverers are no longer ambushed while they have a cache to flush; only the scenario `replay_leaves_what_survivors_rewrote` does that. To restore it, give it `exports=1, **eager(3)` for `NO_CACHE`, and drop the assertion on writes without a flush. |
+| `test_kernel_memory.py` (3f440fb, 1b81ae9 and 50f8468 together) | **Weaker in one case, and a loss for users.** A short plain AIO write at the old size, just after a peer's growth, had to succeed on both kernels. Now it must succeed only on this machine's kernel with a guard removed, and must get one `EBUSY` once the kernel has heard. That is documented ([appends.md](appends.md)), and only a change to the system could bring the old assertion back. Nothing races that write with the notice any more: it should, on both kernels, and accept only success, or `EBUSY` with the file unchanged and then success. The rest is stricter. |
+| `guest.cc` (e2c3a74) | The checker was wrong, and is as strict. No lease outlives its host's recovery, so a rival after that is a true cause for a refusal. The earlier date makes both checks of a resume stricter, and a scenario demands the refusal. |
+| `test_worker_sessions.py` (8fe72a8) | As strict. Both assertions moved unchanged to the default mode, where they are promised. |
+| The simulation in 58090ff | Only added to. A worker's failed write now reaches the checkers as an error, as it reaches a guest. |
+| Nemesis, referee and `fence_watcher.cc` (c2e02ea, 68a91b9) | Stricter: more faults, fewer excuses for a fence, and a need for the takeover of each slot. |
+| The histories in 3ed741d and 0260f49, and the rest of 2a40c15 | Stricter: a write without a cache counts as durable when answered, and there are new checks. Each run that gained eager hosts keeps plain ones. No run in CI uses `battery_fails`, `--sprinters`, `--cap` or `--keys`. |
+| The array's wait (39cf7e9) | As strict: the faults keep their times. One that falls due while the layout is being read would be skipped, but none is drawn in the first second. |
+| Few registrations (ddb5248) | As strict for every older run. Only with the new `--keys` is one host with workers enough, and none is still red. |
