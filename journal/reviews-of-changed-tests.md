@@ -150,3 +150,5 @@ A reader who wrote none of them judged these from the diffs and the runs' fault 
 | The histories in 3ed741d and 0260f49, and the rest of 2a40c15 | Stricter: a write without a cache counts as durable when answered, and there are new checks. Each run that gained eager hosts keeps plain ones. No run in CI uses `battery_fails`, `--sprinters`, `--cap` or `--keys`. |
 | The array's wait (39cf7e9) | As strict: the faults keep their times. One that falls due while the layout is being read would be skipped, but none is drawn in the first second. |
 | Few registrations (ddb5248) | As strict for every older run. Only with the new `--keys` is one host with workers enough, and none is still red. |
+
+The long-window and replay histories now run both ways, with their old settings and with a protected cache.

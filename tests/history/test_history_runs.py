@@ -26,6 +26,7 @@ def eager(hosts):
 
 
 NO_CACHE = {"cache": "protected", "exports": 1, **eager(3)}  # where workers also write
+with_either_cache = pytest.mark.parametrize("mode", [{}, NO_CACHE], ids=["volatile", "protected"])
 
 
 @pytest.fixture
@@ -73,12 +74,13 @@ def test_random_faults_under_load(run):
     assert any(history.tally[f"guests resumed ({way})"] for way in WAYS)
 
 
-def test_random_faults_with_a_window_longer_than_the_grace(run):
+@with_either_cache
+def test_random_faults_with_a_window_longer_than_the_grace(run, mode):
     settings = Settings(
-        hosts=6, seed=4, seconds=45, fault_gap=2, stale_window=4, long_window=24, **NO_CACHE
+        hosts=6, seed=4, seconds=45, fault_gap=2, stale_window=4, long_window=24, **mode
     )
     history = passed(run(settings))
-    assert history.tally["writes saved without a flush"] > 0
+    assert not mode or history.tally["writes saved without a flush"] > 0
     assert history.tally["images taken from a failed host"] > 0
 
 
@@ -198,15 +200,16 @@ def test_40_of_48_hosts_grow_in_the_same_second(run, fill, size_gib):
     )
 
 
-def test_replay_of_a_dead_hosts_journal_spares_what_survivors_rewrote(run):
+@with_either_cache
+def test_replay_of_a_dead_hosts_journal_spares_what_survivors_rewrote(run, mode):
     """Images and blocks change hands several times a second, so every journal names some that have
     moved on. Each recoverer is stopped at a different step, and its own writes arrive late."""
     faults = [Fault(4 + 17 * index, "ambush", f"h{index}", 9) for index in range(4)]
     settings = Settings(
-        hosts=6, seconds=78, stale_window=4, size_gib=4, region_size="16M", **NO_CACHE
+        hosts=6, seconds=78, stale_window=4, size_gib=4, region_size="16M", **mode
     )
     history = passed(run(settings, faults))
-    assert history.tally["writes saved without a flush"] > 0
+    assert not mode or history.tally["writes saved without a flush"] > 0
     recoverers = {fault.target for fault in history.faults if fault.path == "stall_recoverer"}
     assert recoverers and recoverers <= fenced_hosts(history)
     assert history.tally["late writes stopped by the array"] > 0
