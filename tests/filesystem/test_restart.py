@@ -656,8 +656,11 @@ def test_on_the_oldest_kernel(new_lab, tmp_path):
                  "exit; done; echo right) > /tmp/writes 2>&1 &")
         script = "; ".join(CHURN.format(stop="/tmp/stop").strip().split("\n")).replace("do;", "do")
         host.run(f"(cd /mnt; {script}) > /tmp/churn 2>&1 &")
+        # Its starter and its children have the same name for a moment, but only one thread.
+        daemon = (f"$(for each in {DAEMON}; do grep -Eqs '^Threads:.([2-9]|[0-9][0-9])' "
+                  "/proc/$each/status && echo $each; done)")
         for _ in range(5):
-            host.run(f"sleep 0.3; kill -KILL {DAEMON} && sleep 0.1 && ls /mnt/image")
+            host.run(f"sleep 0.3; kill -KILL {daemon} && sleep 0.1 && ls /mnt/image")
         host.run("touch /tmp/stop; wait $!")
         host.wait_until("[ -s /tmp/writes ]")
         assert host.run("cat /tmp/writes") == "right"
