@@ -152,3 +152,4 @@ A reader who wrote none of them judged these from the diffs and the runs' fault 
 | Few registrations (ddb5248) | As strict for every older run. Only with the new `--keys` is one host with workers enough, and none is still red. |
 
 The long-window and replay histories now run both ways, with their old settings and with a protected cache.
+The restart test on the oldest kernel picks the daemon by its threads as well as its name, since a passing process of that name once ended before the kill. A reader who did not write that found it as strict.
