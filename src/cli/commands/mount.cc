@@ -24,12 +24,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+uint64_t sixteenth_of_memory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 16; }
+
 struct Options {
   std::string url, mountpoint, run_directory;
   std::string metrics{default_metrics_address};
   std::string subtype = "atsfs";
   bool background = false, verbose = false;
   MountOptions mount;
+  uint64_t waiting_bytes = std::max(sixteenth_of_memory(), fuse::Backlog::least_bound);
   std::optional<size_t> workers;
   bool eager_workers = false;
   fuse::KeeperOptions keeper;
@@ -84,9 +87,11 @@ Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMou
   daemon.add_service(vhost::make_export_service(daemon));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(
-      daemon, mount, {.source = options.url, .subtype = options.subtype, .on_unmounted = [&] {
-                        daemon.request_stop("the directory was unmounted");
-                      }}));
+      daemon, mount,
+      {.source = options.url,
+       .subtype = options.subtype,
+       .waiting_bytes = options.waiting_bytes,
+       .on_unmounted = [&] { daemon.request_stop("the directory was unmounted"); }}));
   Status served = loop.run(daemon.run());
   // Any other failure to start leaves an inherited mount to its keeper, for the next attempt.
   if (daemon.is_stopping()) mount.end();
@@ -120,6 +125,10 @@ Result<int> run(Options options) {
   // Not required of the command line, because a configuration file may give them.
   if (options.url.empty() || options.mountpoint.empty()) {
     return fail(Code::invalid, "give a URL and a MOUNTPOINT. See `atsfs mount --help`");
+  }
+  if (options.waiting_bytes < fuse::Backlog::least_bound) {
+    return fail(Code::invalid,
+                "give --waiting-memory at least 256M, which one guest's queue needs");
   }
   spdlog::set_level(options.verbose ? spdlog::level::debug : spdlog::level::info);
   Startup startup;
@@ -156,6 +165,8 @@ Action define(CLI::App& app) {
       ->check(CLI::IsMember({"atsfs", "glusterfs"}));
   add_size_option(app, "--map-cache", options->mount.map_cache_bytes,
                   "Memory for block maps (24M, and 4M for each worker)");
+  add_size_option(app, "--waiting-memory", options->waiting_bytes,
+                  "For writes on the mount that wait for space or a peer (a sixteenth of memory)");
   app.add_option("--workers", options->workers,
                  "The most threads, each with an iSCSI session, for busy guests (by the cores)")
       ->check(CLI::Range(size_t(0), max_paths - 1));

@@ -8,9 +8,9 @@
 // See journal/request-memory.md.
 //
 // Invariants:
-// - Nothing is read while the requests that are not set aside take `Limits::bytes`.
-// - Those that are set aside take at most `Limits::bytes_aside`.
-// - What waits only for the array is never refused for its size.
+// - Nothing is read while the requests that are not set aside take `bytes_for_the_array`.
+// - Nobody is over their share while all requests together are within the bound.
+// - What is set aside passes the bound by an eighth at most.
 #pragma once
 
 #include <compare>
@@ -35,35 +35,26 @@ struct Party {
 
 class Backlog {
  public:
-  struct Limits {
-    uint64_t bytes = 136 * MiB;
-    uint64_t bytes_of_one = 131 * MiB;    // a guest's 128 writes of a MiB fit
-    uint64_t requests_of_a_file = 2048;   // QEMU sends at most 1,024
-    uint64_t requests_of_a_user = 16384;  // 125 guests may read one base image at depth 128
-    uint64_t bytes_aside = GiB;
-    uint64_t requests_aside = 30000;  // KeptRequests has some more buffers than that
-  };
+  static constexpr uint64_t bytes_for_the_array = 136 * MiB, least_bound = 256 * MiB;
+  // With an eighth more, this is still short of the 65,535 that the kernel lets a mount have.
+  static constexpr uint64_t bound_on_requests = 56000;
   // The coroutines of a request that waits, and libfuse's record of it.
   static constexpr uint64_t heap_bytes_per_request = 3 * KiB;
+  // The inode of whatever is no read or write. Nobody knows what those wait for.
+  static constexpr uint64_t no_file = 0;
 
   struct Entry {
     Party party;
     uint64_t inode, bytes, number;
   };
-  enum class Verdict {
-    welcome,
-    flood,    // its party has more than a guest would, and some of that is set aside
-    crowded,  // there is no room for it to be set aside
-    excess,   // its party has far too many, whatever they wait for
-  };
 
-  explicit Backlog(Limits limits) : limits_(limits) {}
+  void set_bound(uint64_t bytes);
 
-  bool has_room() const { return all_.bytes - bytes_aside_ < limits_.bytes && blocking_ == 0; }
+  bool has_room() const { return all_.bytes - bytes_aside_ < bytes_for_the_array; }
   Entry add(Party party, uint64_t inode, uint64_t bytes);
-  // Of a request that has just been added.
-  Verdict judge(const Entry& entry) const;
   void remove(const Entry& entry);
+  // Then its latest request is refused, if that would wait for anything but the array.
+  bool is_over_its_share(Party party) const;
   uint64_t bytes() const { return all_.bytes; }
   uint64_t requests() const { return all_.requests; }
 
@@ -73,26 +64,19 @@ class Backlog {
 
  private:
   struct Account {
-    uint64_t requests = 0, bytes = 0, bytes_aside = 0;
+    uint64_t requests = 0, bytes = 0;
   };
-  // One party's requests for one file.
+  // One file's requests.
   struct Line {
     uint64_t bytes = 0, bytes_aside = 0;
     uint64_t aside_before = 0;  // an Entry's number
   };
 
-  bool blocks(const Account& account) const {
-    return account.bytes - account.bytes_aside >= limits_.bytes_of_one;
-  }
-
-  const Limits limits_;
+  uint64_t bound_ = least_bound;
   std::map<Party, Account> accounts_;
-  std::map<std::pair<uint64_t, Party>, Line> lines_;
-  struct {
-    uint64_t requests = 0, bytes = 0;
-  } all_;
+  std::map<uint64_t, Line> lines_;
+  Account all_;
   uint64_t bytes_aside_ = 0, next_number_ = 0;
-  uint64_t blocking_ = 0;  // parties
 };
 
 }  // namespace atsfs::fuse

@@ -13,7 +13,8 @@ namespace atsfs::fuse {
 struct FuseOptions {
   std::string source;  // what `mount` and `df` show
   std::string subtype = "atsfs";
-  std::function<void()> on_unmounted;  // by someone else
+  uint64_t waiting_bytes = Backlog::least_bound;  // beyond this, requests that would wait may fail
+  std::function<void()> on_unmounted;             // by someone else
 };
 
 // It mounts the directory, or goes on where the last daemon of an inherited `mount` left off.

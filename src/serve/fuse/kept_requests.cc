@@ -23,6 +23,11 @@ uint64_t needed_bytes(const Buffer& request) {
   return round_up(offsetof(Buffer, header) + request.header.len, 4 * KiB);
 }
 
+uint64_t file_of(const Buffer& request) {
+  const bool moves_data = request.header.opcode == FUSE_READ || request.header.opcode == FUSE_WRITE;
+  return moves_data ? request.header.nodeid : Backlog::no_file;
+}
+
 // This is the answer to an interrupt of the request, and says "send that again". The kernel looks
 // the request up first, and does nothing more unless its caller has been interrupted. Then we want
 // to hear of it, since the dead daemon may have been the one to be told.
@@ -65,7 +70,7 @@ std::vector<KeptRequests::Kept> KeptRequests::inherit(int device, FindParty find
   for (auto [unique, buffer] : awaited) {
     const uint64_t used = needed_bytes(*buffer);
     if (used < sizeof(Buffer)) memory_of(*buffer).part(used, sizeof(Buffer) - used).erase();
-    requests.push_back(hold({buffer, used}, find_party(*buffer), buffer->header.nodeid));
+    requests.push_back(hold({buffer, used}, find_party(*buffer), file_of(*buffer)));
   }
   return requests;
 }
@@ -79,11 +84,12 @@ Buffer* KeptRequests::read(int device, ThreadId thread) {
 
 KeptRequests::Kept KeptRequests::keep(ThreadId thread, Party party) {
   Buffer*& landing = landings_.at(thread.value);
-  const uint64_t used = needed_bytes(*landing), inode = landing->header.nodeid;
+  const uint64_t used = needed_bytes(*landing), inode = file_of(*landing);
   std::unique_lock lock(mutex_);
   // A large write is served from the very buffer that the kernel filled, unless that would leave
   // much of it unused while memory is short.
-  const bool is_worth_it = used > max_request_bytes / 2 || backlog_.bytes() < max_bytes_ / 2;
+  const bool is_worth_it =
+      used > max_request_bytes / 2 || backlog_.bytes() < Backlog::bytes_for_the_array / 2;
   if (used > max_small_bytes && is_worth_it) {
     Buffer* const next = idle_whole_.empty() ? nullptr : take_idle(idle_whole_).buffer;
     return hold({std::exchange(landing, next), sizeof(Buffer)}, party, inode);
@@ -113,7 +119,7 @@ KeptRequests::Kept KeptRequests::hold(Pages pages, Party party, uint64_t inode) 
   note_backlog();
   most_requests_ = std::max(most_requests_, backlog_.requests());
   shed_idle();
-  return Kept(pages.buffer, {this, pages.present_bytes, entry, backlog_.judge(entry)});
+  return Kept(pages.buffer, {this, pages.present_bytes, entry, backlog_.is_over_its_share(party)});
 }
 
 void KeptRequests::note_backlog() {
@@ -149,7 +155,8 @@ KeptRequests::Pages KeptRequests::take_idle(std::vector<Pages>& idle) {
 
 // The last request may pass the limit, and its buffer should be warm for the next one too.
 void KeptRequests::shed_idle() {
-  while (idle_bytes_ > 0 && backlog_.bytes() + idle_bytes_ > max_bytes_ + 2 * sizeof(Buffer)) {
+  while (idle_bytes_ > 0 &&
+         backlog_.bytes() + idle_bytes_ > Backlog::bytes_for_the_array + 2 * sizeof(Buffer)) {
     erase(*take_idle(idle_whole_.empty() ? idle_small_ : idle_whole_).buffer);
   }
 }

@@ -18,7 +18,7 @@ namespace atsfs::fuse {
 class KernelWindow {
  public:
   // What the kernel is told at first. It stays if the mount cannot be controlled.
-  static constexpr uint64_t widest = 32768;
+  static constexpr uint64_t widest = 65535;
 
   // It takes root. `device_number` is the mount's, like 0:53.
   Status take_control(const std::string& device_number);
