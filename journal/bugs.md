@@ -250,3 +250,4 @@
 | A guest that writes through was refused its resume for a lost discard that had never been answered | the history checker | The export records that its answers are flushed, and makes such a change again |
 | `rmdir` failed with `EBUSY` while another host had died in its own `rmdir` of that directory | histories | It waits for that host, as a new name does |
 | A guest's start on an export took several times as long, and a failover of eight hosts missed its 3 s | benchmark | The porter and each `Disposal` reuse their threads, and the daemon waits for the porter instead of polling ([failover-time.md](failover-time.md)) |
+| A guest with 256 large writes that waited for space got `EAGAIN`, and so did four capped guests | a directed attack | One bound, a sixteenth of memory; a cap delays the answer and holds no data ([request-memory.md](request-memory.md#the-first-bounds-failed-guests)) |

@@ -26,6 +26,6 @@ A ring's next request cannot be priced before it is taken. So a request goes fir
 that is paid. This also settles what to do with a request that is larger than the bucket, and queues take turns without knowing of each other.
 
 Workers bring a capped file's requests on the mount to the core, whose one thread is then the highest cap that can be reached.
-The mount has no way to leave one file's requests in the kernel, so they are [set aside](request-memory.md#writes) with their data. An append
-must be placed in the order of its arrival, so it is written at once and its answer waits. The buckets of a capped image outlast its last close by a
+The mount has no way to leave one file's requests in the kernel, so a write is made at once and [only its answer waits](request-memory.md#the-first-bounds-failed-guests).
+At first only appends were treated so, and four capped guests ran the daemon out of room. The buckets of a capped image outlast its last close by a
 few seconds, or a caller that opened it for each request would never wait.

@@ -1,5 +1,8 @@
 # The memory of requests on the mount
 
+**Result.** The daemon stops reading the kernel's queue at 136 MiB of requests that wait for the array, and sets aside those that wait for
+anything else. It refuses one only beyond `--waiting-memory`, the largest user first. This holds; [the first bounds](#the-first-bounds-failed-guests) did not.
+
 **The problem.** An outside review showed three ways to break P9 and P12. A user who could only read took the daemon to
 5.4 GiB with asynchronous reads, since each had its buffer from the start. Every open directory kept a whole listing. And
 4,096 requests that waited for space used up the kernel's `max_background`, which is for the whole mount, so that
@@ -44,19 +47,30 @@ The kernel has one queue, and the only way past a write is to take its data. 125
 | Spill to a local disk | The only one that keeps all three. But guests' data lands on the host's disk, and that disk can hang or fill. |
 | **Stop reading, and refuse only what no guest would send** | Below. |
 
-Only the last was built. The daemon stops reading at 136 MiB in all, or at 131 MiB of one party, which is more than 128 writes
-of a MiB. The data then waits in its caller's own pages. A request beyond a file's 2,048th or a user's 16,384th gets `EAGAIN`,
-once half of the room is taken.
+Only the last was built. The daemon stops reading at 136 MiB. The data then waits in its caller's own pages.
 
 That is right only while waiting makes room. Our first version guessed when it would not: if for a second after a good heartbeat no
 image had a command at the array, a party with 131 MiB was taken to wait for space. That stopped the mount for a second or two, and for
 good if several parties shared the room, which broke P9. A promise outranks the memory target. So now, whenever there is no room, the
-daemon asks each file whether it waits for a peer or for space that no free region has, and sets those requests aside, in a further GiB.
+daemon asks each file whether it waits for a peer or for space that no free region has, and sets those requests aside.
 
-What is set aside can only be bounded by refusing. A party may have 131 MiB there, and at most four times what is still free, so the largest are
+What is set aside can only be bounded by refusing. Beyond the bound a party may have as much as is left of a further eighth, so the largest are
 refused first and a newcomer finds room. An overwrite is never refused for that, since it does not wait.
 
 A party is a file that QEMU has locked or that root writes, an opening that root reads, or else a user.
+
+### The first bounds failed guests
+
+We had guessed what "no guest would send": 131 MiB for one party, 2,048 requests for one file, and a GiB in all. But a virtio queue has 256
+entries, not 128. One guest with 256 writes of a MiB that waited for a takeover got `EAGAIN` at once, and so did four capped guests with no fault
+at all. We had protected 1 GiB of a host that has hundreds, at the price of I/O errors in guests.
+
+So the three bounds and their four verdicts became one bound and one question. It is a sixteenth of the host's memory by default: 120 full queues of the
+largest writes, on 512 GiB. The kernel allows a mount 65,535 asynchronous requests, so their number has the same rule, from 56,000.
+
+A capped write is no longer held at all. It is made at once, its data is dropped, and its answer waits: 1,000 of a MiB take 7 MiB where they took
+a GiB. The price is that the array sees one queue's worth ahead of the cap. Appends had always been treated so, and their special case went.
+Our first version still took a capped file for held up as a whole, and so took in and refused writes that waited only for the array. Now each request that waits for its cap says so itself.
 
 ## The kernel's limit
 
@@ -83,7 +97,6 @@ The deepest flood needs more than half of the machine's `fs.aio-max-nr`. Beside 
 
 ## Still wrong
 
-- Seven guests with 128 writes of a MiB each, all waiting for space, get `EAGAIN` for some, sooner than P7's wait would give it.
 - A neighbour waits behind up to 1,024 writes of a deep flood, which may be a GiB.
 - The two listings that are being made are not in the sum. One of 65,000 long names takes about 25 MiB for that moment.
 - Nor are open files, which only their users' limits bound, or the copies that exports make of memory that is not sealed.

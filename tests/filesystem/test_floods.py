@@ -21,6 +21,10 @@ MOST_MEMORY = (256 - 38 - 32) * MiB
 LONG_WINDOW = {"stale_window": "120s", "grace": "100s"}
 
 
+def bound(waiting_bytes):
+    return {"mount_options": ["--waiting-memory", f"{waiting_bytes // MiB}M"]}
+
+
 def memory(host, line="VmHWM"):
     status = Path(f"/proc/{host.pid}/status").read_text()
     return int(re.search(line + r":\s+(\d+)", status)[1]) * KiB
@@ -161,7 +165,7 @@ def last_space_with_a_stalled_peer(lab):
 def test_writes_that_wait_for_space_stop_no_other_image(
     make_lab, files, depth, size, user, is_refused
 ):
-    lab = make_lab(hosts=2, size="1G", cache="protected", **LONG_WINDOW)
+    lab = make_lab(hosts=2, size="1G", cache="protected", **LONG_WINDOW, **bound(256 * MiB))
     host = lab.hosts[0]
     paths, (quiet,) = make_images(host.mount, files), make_images(host.mount, 1, "quiet")
     with Caller(flood(WRITE, paths, depth, size, offset=MiB), user) as flooder:
@@ -172,18 +176,20 @@ def test_writes_that_wait_for_space_stop_no_other_image(
             assert not flooder.has_answered()
         outcomes = flooder.answer()
     assert outcomes.keys() - {size, -errno.ENOSPC} == ({-errno.EAGAIN} if is_refused else set())
-    assert memory(host) < MOST_MEMORY + workers_memory(host)
+    waiting = 256 * MiB * 9 // 8 if is_refused else 136 * MiB
+    assert memory(host) < MOST_MEMORY - 136 * MiB + waiting + workers_memory(host)
 
 
 @pytest.mark.parametrize("files, depth, size, most_waiting, is_refused", [
     (125, 128, 4 * KiB, 125 * 128 * 11 * KiB, False),
     (3, 100, MiB, 300 * (MiB + 11 * KiB), False),
+    (1, 256, MiB, 256 * (MiB + 11 * KiB), False),
     (12, 100, MiB, GiB, True),
 ])
 def test_guests_that_wait_for_space_together_stop_no_other_image(
     make_lab, files, depth, size, most_waiting, is_refused
 ):
-    lab = make_lab(hosts=2, size="1G", cache="protected", **LONG_WINDOW)
+    lab = make_lab(hosts=2, size="1G", cache="protected", **LONG_WINDOW, **bound(GiB * 8 // 9))
     host = lab.hosts[0]
     paths, (quiet,) = make_images(host.mount, files), make_images(host.mount, 1, "quiet")
     with Caller(flood(WRITE, paths, depth, size, offset=MiB)) as guests:
@@ -238,6 +244,33 @@ def test_writes_that_wait_for_their_cap_stop_no_other_image(make_lab):
         finally:
             lab.atsfs("limit", capped, "--iops", "off")
         assert guest.answer() == {MiB: 300}
+
+
+def test_writes_that_wait_for_their_cap_hold_no_data_and_outlast_a_restart(make_lab):
+    lab = make_lab(hosts=1, cache="protected", **bound(256 * MiB))
+    host = lab.hosts[0]
+    paths = make_images(host.mount, 4)
+    for path in paths:
+        lab.atsfs("limit", path, "--iops", 1)
+
+    def is_written():
+        return all(allocated(path) >= 2 * MiB for path in paths)
+
+    with Caller(flood(WRITE, paths, 250, MiB, offset=MiB)) as guests:
+        try:
+            guests.step()
+            guests.begin()
+            wait_until(is_written, "the writes to be made")
+            assert not guests.has_answered(2)
+            assert memory(host) < MOST_MEMORY + workers_memory(host)
+            host.kill_daemon().start()
+        finally:
+            for path in paths:
+                lab.atsfs("limit", path, "--iops", "off")
+        assert guests.answer() == {MiB: 4 * 250}
+    for path in paths:
+        with opened(path) as image:
+            assert os.pread(image, MiB, MiB) == b"f" * MiB
 
 
 def test_reads_that_wait_for_a_peer_hold_no_buffer(make_lab):

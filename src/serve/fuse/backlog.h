@@ -40,7 +40,7 @@ class Backlog {
   static constexpr uint64_t bound_on_requests = 56000;
   // The coroutines of a request that waits, and libfuse's record of it.
   static constexpr uint64_t heap_bytes_per_request = 3 * KiB;
-  // The inode of whatever is no read or write. Nobody knows what those wait for.
+  // In place of an inode, for whatever is no read or write on its way: it is always set aside.
   static constexpr uint64_t no_file = 0;
 
   struct Entry {

@@ -52,7 +52,7 @@ TEST_F(BacklogTest, AHostOfGuestsWaitsWithFullQueues) {
 
 TEST_F(BacklogTest, TheLargestAreRefusedFirst) {
   for (int count = 0; count < 125 * 256; ++count) (void)offer(count % 125, large);
-  EXPECT_FALSE(offer(0, small));
+  EXPECT_FALSE(offer(0, large));
   for (int count = 0; count < 256; ++count) ASSERT_TRUE(offer(125, small));
 }
 

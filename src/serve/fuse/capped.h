@@ -1,5 +1,5 @@
-// Where the mount's requests wait for `atsfs limit`: on the core, in one line for each file, before
-// they have anything but their own buffer. The Backlog sets those aside.
+// Where the mount's requests wait for `atsfs limit`: on the core, in one line for each file. A read
+// waits before it has a buffer, and a write after it has been made. The Backlog sets them aside.
 #pragma once
 
 #include "serve/fuse/request.h"

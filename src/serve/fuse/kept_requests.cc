@@ -38,9 +38,9 @@ bool is_awaited(int device, uint64_t request) {
          !guard("answered_request_is_not_repeated");
 }
 
-void move_request(Buffer& request, Buffer& copy) {
+void move_request(Buffer& request, Buffer& copy, uint32_t length) {
   fuse_in_header header = request.header;
-  const uint32_t length = std::exchange(header.len, 0);
+  header.len = 0;
   copy.header = header;
   std::memcpy(copy.body, request.body, length - sizeof header);
   store_in_order(copy.header.len, length);
@@ -94,12 +94,34 @@ KeptRequests::Kept KeptRequests::keep(ThreadId thread, Party party) {
     Buffer* const next = idle_whole_.empty() ? nullptr : take_idle(idle_whole_).buffer;
     return hold({std::exchange(landing, next), sizeof(Buffer)}, party, inode);
   }
-  Pages pages = idle_small_.empty() ? Pages{take_blank(), 0} : take_idle(idle_small_);
-  pages.present_bytes = std::max(pages.present_bytes, used);
-  Kept copy = hold(pages, party, inode);
+  Kept copy = hold(take_small(used), party, inode);
   lock.unlock();
-  move_request(*landing, *copy);
+  move_request(*landing, *copy, landing->header.len);
   return copy;
+}
+
+void KeptRequests::hold_back(Kept& request) {
+  std::scoped_lock lock(mutex_);
+  Backlog::Entry& entry = request.get_deleter().entry;
+  backlog_.remove(entry);
+  entry = backlog_.add(entry.party, Backlog::no_file, entry.bytes);
+  note_backlog();
+}
+
+KeptRequests::Kept KeptRequests::drop_data(Kept write) {
+  ATSFS_ASSERT(write->header.opcode == FUSE_WRITE);
+  if (write.get_deleter().present_bytes <= max_small_bytes) return write;
+  const Backlog::Entry& entry = write.get_deleter().entry;
+  std::unique_lock lock(mutex_);
+  Kept copy = hold(take_small(offsetof(Buffer, header) + Buffer::write_header_bytes), entry.party,
+                   entry.inode);
+  lock.unlock();
+  move_request(*write, *copy, Buffer::write_header_bytes);
+  return copy;
+}
+
+bool KeptRequests::has_dropped_data(const Buffer& request) {
+  return request.header.opcode == FUSE_WRITE && request.header.len == Buffer::write_header_bytes;
 }
 
 void KeptRequests::drop_landing(ThreadId thread) {
@@ -146,6 +168,12 @@ void KeptRequests::give_back(Pages pages, const Backlog::Entry& entry) {
   if (!stays) return erase(*pages.buffer);
   (is_whole ? idle_whole_ : idle_small_).push_back(pages);
   idle_bytes_ += pages.present_bytes;
+}
+
+KeptRequests::Pages KeptRequests::take_small(uint64_t needed) {
+  Pages pages = idle_small_.empty() ? Pages{take_blank(), 0} : take_idle(idle_small_);
+  pages.present_bytes = std::max(pages.present_bytes, needed);
+  return pages;
 }
 
 KeptRequests::Pages KeptRequests::take_idle(std::vector<Pages>& idle) {
