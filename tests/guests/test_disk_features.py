@@ -288,3 +288,11 @@ def test_a_guest_that_saw_no_cache_is_flushed_though_its_note_has_gone(make_lab,
         assert flushes() - before >= 50
     finally:
         guest.end()
+
+
+def test_an_export_shows_physical_sectors_of_4_kib(make_fleet):
+    fleet = make_fleet(hosts=1)
+    fleet.create_image(VHOST)
+    sizes = fleet.wake(fleet.lab.hosts[0], VHOST).run(
+        "cd /sys/block/vda/queue && cat logical_block_size physical_block_size minimum_io_size")
+    assert sizes.split() == ["512", "4096", "4096"]

@@ -115,7 +115,9 @@ virtio_blk_config block_config(const Disk& disk) {
       .size_max = max_segment_bytes,
       .seg_max = max_segments,
       .blk_size = sector_bytes,
-      .min_io_size = 1,
+      // A write that the array tears can spoil the whole 4 KiB round it, whatever the LUN reports.
+      .physical_block_exp = std::countr_zero(page_sectors),
+      .min_io_size = page_sectors,
       .wce = !disk.writes_through(),
       .num_queues = max_queues,
       .max_discard_sectors = max_discard_bytes / sector_bytes,
