@@ -78,6 +78,11 @@ that covers byte 101 or 201. Not built:
 - *Every writer counts as holding byte 101.* It needs no flag in the lease, but whoever had created a lock file and kept it open would shut every other host out.
 - *QEMU's bytes enter the record.* That is two more compare-and-writes on each side of a migration, and only 64 hosts could share a backing file.
 
+A later review was granted a shared and an exclusive lock of byte 100, on two hosts. Now a lease stands for all of QEMU's bytes, which adds no command
+to QEMU's path, and an exclusive lock of just one byte that takes no lease is refused. We did not refuse every exclusive range that covers such a byte: programs
+lock their first records, and whole files. Nor did we record the locks of every program but QEMU: FUSE does not say which kind of lock
+it passes on, so only the program's name could tell, and a QEMU under another name would have paid in its downtime and lost its resumes.
+
 ## Waiting in turn
 
 A waiter polls, and a host that has just unlocked is always first to lock again. So waiters enter
@@ -107,6 +112,6 @@ again before a refusal, but not that of a host in line, and not for a waiter's f
 
 - The kernel ends a `flock` or an open-file-description lock after `close()` has returned. `LOCK_NB` looks again for
   a quarter of a second. An `fcntl` call does not, because FUSE does not say which kind it is, and SQLite must be refused quickly.
-- A shared lock of just one of the bytes 100, 102 to 104, 200 and 202 to 204 is taken for QEMU's, and other hosts do not see it.
+- A shared lock of just one of the bytes 100, 102 to 104, 200 and 202 to 204 is taken for QEMU's. Other hosts see it only if its descriptor has a lease.
 - A lock on a directory can be neither seen nor refused: FUSE's directories have no lock operations, so the kernel grants it by itself.
 - Two hosts that hold different ranges cannot write at the same time (P4). The second waits 2 s, and gets `EBUSY`.

@@ -21,6 +21,8 @@ using OpeningId = Number<struct OpeningTag, uint64_t>;
 inline constexpr ByteRange qemu_reads{100, 100};
 inline constexpr ByteRange qemu_writes{101, 101};
 inline constexpr ByteRange qemu_forbids_writers{201, 201};
+// Other hosts take a guest's lease for a shared lock of all these.
+inline constexpr ByteRange qemus_bytes{100, 204};
 
 // QEMU takes shared locks of one of these bytes, and probes for exclusive ones. It does so in a
 // migration's downtime, so those stay out of the lock record, and leases stand for them.
@@ -41,6 +43,11 @@ struct ByteLock {
 
   LockedRange lock() const { return {range, exclusive}; }
   bool is_qemus() const { return is_qemus_byte(range) && !exclusive; }
+  // No other host knows of a shared lock of its byte, so it could not keep one out.
+  bool cannot_exclude() const {
+    return is_qemus_byte(range) && exclusive && range != qemu_writes &&
+           range != qemu_forbids_writers;
+  }
 };
 
 class ByteLocks {

@@ -204,15 +204,15 @@ Task<Result<std::optional<LockedRange>>> FileLocks::find_guest(LockedRange wante
   co_return co_await find_remote_guest(image_->context(), image_->id(), wanted);
 }
 
-Task<Status> FileLocks::check_guest_is_welcome(ByteRange byte) {
-  auto holder = co_await find_remote_holder({byte});
-  // QEMU's lock is shared, so one host at most stands in its way.
+Task<Status> FileLocks::check_guest_is_welcome() {
+  auto holder = co_await find_remote_holder({qemus_bytes});
+  // If a second silent host stands in its way too, the next attempt needs that one.
   if (holder && *holder && guard("guest_needs_a_silent_locker")) {
     CO_ASSIGN(const Roster roster, roster_of(record_.record()));
-    const auto rival = roster.find_holder(session_.self(), {byte});
+    const auto rival = roster.find_holder(session_.self(), {qemus_bytes});
     CO_ASSIGN(const bool has_ended,
               co_await registry_.need_and_await(rival ? rival->host : Incarnation{}));
-    if (has_ended) holder = co_await find_remote_holder({byte});
+    if (has_ended) holder = co_await find_remote_holder({qemus_bytes});
   }
   // Nobody can have a lock from a damaged record.
   if (!failed_with(holder, Code::damaged)) CO_TRY(holder);

@@ -77,8 +77,9 @@ class FileLocks {
   Task<Result<std::optional<LockedRange>>> find_remote_holder(LockedRange wanted);
   // A lock of QEMU's on another host that does. See remote_guests.h.
   Task<Result<std::optional<LockedRange>>> find_guest(LockedRange wanted);
-  // For a guest that has just taken its lease. Code::busy if another host has locked `byte`.
-  Task<Status> check_guest_is_welcome(ByteRange byte);
+  // For a guest that has just taken its lease. Code::busy if another host has locked one
+  // of QEMU's bytes exclusively.
+  Task<Status> check_guest_is_welcome();
   // After locks have left the table: lets other hosts have them. If it fails, it is tried again.
   Task<Status> settle();
 

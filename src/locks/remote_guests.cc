@@ -8,8 +8,13 @@
 namespace atsfs {
 namespace {
 
-constexpr LockedRange writers_lock{qemu_writes}, readers_lock{qemu_forbids_writers};
 constexpr int max_attempts = 8;
+
+// What F_GETLK shows of a guest: the byte that took its lease, if that is in the way.
+LockedRange shown_as(ByteRange byte, LockedRange wanted) {
+  const uint64_t first = std::max(wanted.range.first, qemus_bytes.first);
+  return {wanted.range.overlaps(byte) ? byte : ByteRange{first, first}};
+}
 
 Task<Status> need(Registry& registry, Incarnation host, Asks asks) {
   if (asks == Asks::to_lock && guard("lock_needs_a_silent_guest")) {
@@ -22,9 +27,7 @@ Task<Status> need(Registry& registry, Incarnation host, Asks asks) {
 
 Task<Result<std::optional<LockedRange>>> find_remote_guest(ImageContext& context, FileId file,
                                                            LockedRange wanted, Asks asks) {
-  const bool meets_writer = wanted.conflicts_with(writers_lock);
-  const bool meets_readers = wanted.conflicts_with(readers_lock);
-  if (!(meets_writer || meets_readers) || !guard("lock_meets_a_remote_guest")) {
+  if (!wanted.conflicts_with({qemus_bytes}) || !guard("lock_meets_a_remote_guest")) {
     co_return std::nullopt;
   }
   const Incarnation self = context.session.self();
@@ -36,18 +39,18 @@ Task<Result<std::optional<LockedRange>>> find_remote_guest(ImageContext& context
     if (failed_with(records, Code::stale)) co_return std::nullopt;
     CO_TRY(records);
     LeaseRecord lease = records->lease;
-    if (!meets_writer || !lease.is_locked || lease.writer == self) lease.writer = {};
-    if (!meets_readers) lease.readers = {};
+    if (!lease.is_locked || lease.writer == self) lease.writer = {};
     lease.readers[self.slot.value] = 0;
     if (lease.writer == ended_writer && lease.readers == ended_readers) co_return std::nullopt;
 
     CO_TRY(co_await context.registry.refresh(lease.writer));
     CO_TRY(co_await need(context.registry, lease.writer, asks));
-    if (!context.registry.has_ended(lease.writer)) co_return writers_lock;
+    if (!context.registry.has_ended(lease.writer)) co_return shown_as(qemu_writes, wanted);
     if (!is_all_zeros(lease.readers)) CO_TRY(co_await context.registry.refresh());
     for (Incarnation needed;
          const auto reader = find_other_reader(lease, context.registry, self);) {
-      if (std::exchange(needed, reader->host) == reader->host) co_return readers_lock;
+      if (std::exchange(needed, reader->host) == reader->host)
+        co_return shown_as(qemu_forbids_writers, wanted);
       CO_TRY(co_await need(context.registry, needed, asks));
     }
     ended_writer = lease.writer;

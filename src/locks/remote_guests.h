@@ -1,5 +1,5 @@
-// QEMU's locks on other hosts, as their leases show them: a writer that asked outright holds byte
-// 101, and a reader byte 201.
+// QEMU's locks on other hosts, as their leases show them: a writer that asked outright, and any
+// reader, count as sharing all of QEMU's bytes.
 //
 // A guest takes its lease and then reads the lock record. Any other locker enters that record and
 // then calls this. So at least one of them sees the other.

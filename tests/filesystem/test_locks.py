@@ -173,6 +173,46 @@ def test_a_lock_of_a_whole_image_meets_a_guest_on_another_host(here, there, byte
         assert not is_granted_early
 
 
+@pytest.mark.parametrize("byte", [100, 102, 103, 104, 200, 202, 203, 204])
+def test_a_byte_that_qemu_shares_unseen_cannot_be_locked_exclusively(here, there, byte):
+    with opened(here / "file") as ours, opened(there / "file") as theirs:
+        set_lock(ours, fcntl.F_RDLCK, byte)
+        for command in (fcntl.F_SETLK, fcntl.F_OFD_SETLKW):
+            with fails_with(errno.ENOLCK):
+                set_lock(theirs, fcntl.F_WRLCK, byte, 1, command)
+
+
+@pytest.mark.parametrize("held", [(100, QEMU_WRITES, 103, 201, 203), (100, 201, 203)])
+@pytest.mark.parametrize("start", [99, 102, 202])
+def test_a_lease_stands_for_all_of_qemus_bytes(here, there, held, start):
+    with opened(here / "image") as guest, opened(there / "image") as tool:
+        set_lock(tool, fcntl.F_WRLCK, start, 2)
+        with fails_with(errno.EAGAIN):
+            for byte in held:
+                set_lock(guest, fcntl.F_RDLCK, byte)
+        set_lock(tool, fcntl.F_UNLCK, start, 2)
+        for byte in held:
+            set_lock(guest, fcntl.F_RDLCK, byte)
+        assert conflicting_lock(tool, start, 2)
+        with fails_with(errno.EAGAIN):
+            set_lock(tool, fcntl.F_WRLCK, start, 2)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_unlock_that_the_array_refuses_says_so_and_is_finished_later(make_lab, kind):
+    lab = make_lab(hosts=2)
+    here, there = (host.mount / "file" for host in lab.hosts)
+    here.touch()
+    with opened(here) as ours, opened(there) as theirs:
+        KINDS[kind](ours, fcntl.F_WRLCK)
+        record = lock_record(lab, here)["sector"]
+        lab.san.fault("medium-error", op="compare_and_write", sectors=f"{record}+1")
+        with fails_with(errno.EIO):
+            KINDS[kind](ours, fcntl.F_UNLCK)
+        lab.san.clear()
+        wait_until(lambda: succeeds(lambda: KINDS[kind](theirs, fcntl.F_WRLCK)), "the lock")
+
+
 @pytest.mark.parametrize("guard, locks", [
     ("lock_meets_a_remote_guest", [(fcntl.F_RDLCK, QEMU_WRITES, 1), (fcntl.F_WRLCK, 0, 0)]),
     ("guest_meets_a_remote_lock", [(fcntl.F_WRLCK, 0, 0), (fcntl.F_RDLCK, QEMU_WRITES, 1)]),

@@ -89,26 +89,27 @@ Task<Status> give_up_unlocked_leases(OpenFile& file) {
 
 // Makes a change that takes nothing from other hosts, and gives up what it has made needless.
 template <typename Change>
-Task<Status> change_table(Filesystem& filesystem, Opening& opening, Change change) {
+Task<Status> change_table(Opening& opening, Change change) {
   OpenFile& file = opening.file;
   const Incarnation life = opening.volume->incarnation();
   const Holdings before = file.locks->holdings_of(life);
   change(*file.locks);
   file.charges.recount(*file.locks);
   file.changed.notify_all();
+  Status settled;
   if (file.locks->holdings_of(life) != before) {
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
-    // The lock is gone all the same, and other hosts will have it once the array answers.
-    Status settled = co_await locks->settle();
-    if (!settled) filesystem.failures.report(settled.error(), opening.handle->id());
+    settled = co_await locks->settle();
   }
-  co_return co_await give_up_unlocked_leases(file);
+  CO_TRY(co_await give_up_unlocked_leases(file));
+  if (settled || failed_with(settled, Code::fenced)) co_return ok();  // a fence ends every lock
+  co_return fail(Code::io, "other hosts will see this unlock only once the array takes it: {}",
+                 settled.error().message);
 }
 
-Task<Status> unlock(Filesystem& filesystem, Opening& opening, LockOwner owner, ByteRange range) {
+Task<Status> unlock(Opening& opening, LockOwner owner, ByteRange range) {
   auto permit = co_await opening.file.lock_changes.acquire();
-  co_return co_await change_table(filesystem, opening,
-                                  [=](ByteLocks& locks) { locks.unlock(owner, range); });
+  co_return co_await change_table(opening, [=](ByteLocks& locks) { locks.unlock(owner, range); });
 }
 
 // A QEMU that gives an image up may close the descriptor that holds its locks, and then unlock
@@ -129,7 +130,7 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   OpenFile& file = opening.file;
   bool stray = (lock.range == qemu_writes || lock.range == qemu_forbids_writers) &&
                !file.locks->holds_exactly(opening.id(), lock.range);
-  CO_TRY(co_await unlock(request.filesystem, opening, lock.owner, lock.range));
+  CO_TRY(co_await unlock(opening, lock.owner, lock.range));
   if (opening.handle->takes_turns() && opening.handle->is_suspended()) {
     // The holder of a mere lock file has no other way to learn of it.
     co_return fail(Code::fenced, "this host was fenced, and its locks ended then");
@@ -157,7 +158,7 @@ Task<Status> take_lease(Opening& opening, const ByteLock& lock) {
   Status allowed;
   if (opening.access() > before) {
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
-    allowed = co_await locks->check_guest_is_welcome(lock.range);
+    allowed = co_await locks->check_guest_is_welcome();
   }
   if (allowed && lock.range == qemu_writes) {
     allowed = opening.handle->begin_run(migration_of(opening));
@@ -173,6 +174,13 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
   auto permit = co_await file.lock_changes.acquire();
   if (is_qemus_byte(lock.range)) {
     if (file.locks->conflict_with(lock)) co_return false;
+    if (lock.cannot_exclude()) {
+      const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+      CO_ASSIGN(const auto holder, co_await locks->find_remote_holder(lock.lock()));
+      if (holder) co_return false;
+      co_return fail(Code::unsupported, "byte {} is one of QEMU's, and can only be shared",
+                     lock.range.first);
+    }
     Status leased = co_await take_lease(opening, lock);
     if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {
       filesystem.failures.report(leased.error(), opening.handle->id());
@@ -181,7 +189,7 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
     CO_TRY(leased);
   }
   if (lock.is_qemus()) {
-    CO_TRY(co_await change_table(filesystem, opening, [=](ByteLocks& locks) { locks.lock(lock); }));
+    CO_TRY(co_await change_table(opening, [=](ByteLocks& locks) { locks.lock(lock); }));
     co_return true;
   }
   const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
@@ -272,16 +280,16 @@ Task<Status> set_flock(Request request, fuse_ino_t, fuse_file_info info, int ope
   if (operation & LOCK_UN) co_return co_await serve_unlock(request, opening, lock);
   // As in Linux, an upgrade lets go first. Otherwise two readers would wait for each other.
   if (lock.exclusive && !opening.file.locks->stands_in_the_way(lock.owner, {flock_byte, false})) {
-    CO_TRY(co_await unlock(request.filesystem, opening, lock.owner, flock_byte));
+    CO_TRY(co_await unlock(opening, lock.owner, flock_byte));
   }
   co_return co_await serve_lock(request, opening, lock, !(operation & LOCK_NB));
 }
 
 }  // namespace
 
-Task<Status> drop_locks(Filesystem& filesystem, Opening& opening, LockOwner owner) {
+Task<Status> drop_locks(Opening& opening, LockOwner owner) {
   if (!opening.file.locks->holds_any(owner)) co_return ok();
-  co_return co_await unlock(filesystem, opening, owner, every_byte);
+  co_return co_await unlock(opening, owner, every_byte);
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {

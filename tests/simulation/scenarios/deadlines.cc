@@ -173,7 +173,7 @@ SCENARIO(a_guest_needs_the_silent_locker_of_its_image) {
   {
     const auto locks = stage.life(1).volume().locks(image.handle(), std::make_shared<ByteLocks>());
     const Asking asking = stage.referee.asking(stage.life(1));
-    stage.require_served(40s, [&] { return locks->check_guest_is_welcome(qemu_writes); });
+    stage.require_served(40s, [&] { return locks->check_guest_is_welcome(); });
   }
   stage.finish();
 }
