@@ -115,6 +115,11 @@ void Referee::check_prompt(Life& life, Interval request, bool may_need_space) {
           life.fate.name, format_duration(took));
 }
 
+void Referee::check_carried(const Life& dead, Life& heir, FileId id) {
+  file(id).leases.check_carried(dead.fate, heir.fate, heir.volume().adopted(id).writer,
+                                handoffs_.first_release(id, heir.machine().name, dead.fate.ended));
+}
+
 void Referee::check_survival(Life& life) {
   const Fate& fate = life.fate;
   bool fenced_alive = life.has_mounted() && life.volume().is_fenced() && !fate.ended.has_come();

@@ -68,6 +68,8 @@ class Referee {
   // For ENOSPC from a change to an image.
   void check_no_space(Life& life, Interval request);
   void check_prompt(Life& life, Interval request, bool may_need_space);
+  // P4, for a lease that `heir` says it has adopted. This may be asked long after it has mounted.
+  void check_carried(const Life& dead, Life& heir, FileId id);
   // P8: nobody is deposed, and nobody fences itself, without a cause.
   void check_survival(Life& life);
 

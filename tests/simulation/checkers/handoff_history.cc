@@ -51,4 +51,11 @@ void HandoffHistory::check_granted(FileId file, const std::string& host, Interva
   }
 }
 
+Moment HandoffHistory::first_release(FileId file, const std::string& host, Moment since) const {
+  const auto found = std::ranges::find_if(handoffs_, [&](const Handoff& handoff) {
+    return handoff.file == file && handoff.source == host && handoff.when.began > since;
+  });
+  return found == handoffs_.end() ? Moment{} : found->when.began;
+}
+
 }  // namespace atsfs::sim

@@ -38,6 +38,9 @@ class HandoffHistory {
   void check_granted(FileId file, const std::string& host, Interval request) const;
   // Whether another host than `host` may have taken that lease after `since`.
   bool has_rival(FileId file, const std::string& host, Moment since) const;
+  // When `host` was first asked, after `since`, to release the file to another. It may not have
+  // come.
+  Moment first_release(FileId file, const std::string& host, Moment since) const;
 
  private:
   bool may_have_lapsed(const Handoff& handoff, Moment now) const;

@@ -66,6 +66,17 @@ TEST_F(Histories, ALeaseIsCarriedOverOnlyIfNobodyHasHadItSince) {
   EXPECT_BREAKS(leases.check_carried(writer, heir, true), "P4");
 }
 
+TEST_F(Histories, AHandoffExcusesOnlyTheHoldersThatCameAfterIt) {
+  LeaseHistory leases("file");
+  const Fate heir{"heir"};
+  leases.begin({&writer, true, {timeline.now()}});
+  writer.ended = timeline.now();
+  const Moment before = timeline.now();
+  leases.begin({&reader, true, interval()});
+  leases.check_carried(writer, heir, true, before);
+  EXPECT_BREAKS(leases.check_carried(writer, heir, true, timeline.now()), "P4");
+}
+
 TEST_F(Histories, AnEvictedReaderMayMissNoWrite) {
   Edit& older = write(1);
   write(2);

@@ -24,7 +24,8 @@ void LeaseHistory::check_granted(const Fate& life, bool writable, Interval reque
   }
 }
 
-void LeaseHistory::check_carried(const Fate& dead, const Fate& heir, bool writable) const {
+void LeaseHistory::check_carried(const Fate& dead, const Fate& heir, bool writable,
+                                 Moment handoff) const {
   for (const Hold& kept : holds_) {
     if (kept.life != &dead || kept.when.began > dead.ended || kept.when.ended < dead.ended)
       continue;
@@ -35,7 +36,8 @@ void LeaseHistory::check_carried(const Fate& dead, const Fate& heir, bool writab
     for (const Hold& other : holds_) {
       // The answer to a grant from before `kept` can come late only to a life that was taken over.
       const bool came_between = other.life != &heir && other.when.began > dead.ended &&
-                                other.life->recovered > kept.when.began;
+                                other.life->recovered > kept.when.began &&
+                                (!kept.writable || other.when.began < handoff);
       require(!came_between || !(other.writable || kept.writable), "P4",
               "{} adopted {}, although {} has had it since", heir.name, name_, other.life->name);
     }

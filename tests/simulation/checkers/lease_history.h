@@ -24,8 +24,9 @@ class LeaseHistory {
   const std::deque<Hold>& holds() const { return holds_; }
   // `life` had the lease at some time during `request`.
   void check_granted(const Fate& life, bool writable, Interval request) const;
-  // `heir` says that it has whatever lease `dead` had when it crashed, and that it never lapsed.
-  void check_carried(const Fate& dead, const Fate& heir, bool writable) const;
+  // `heir` says that it adopted whatever lease `dead` had when it crashed. So nobody else has had
+  // that lease before the heir was asked to hand it off, if it ever was.
+  void check_carried(const Fate& dead, const Fate& heir, bool writable, Moment handoff = {}) const;
 
  private:
   std::string name_;

@@ -295,6 +295,21 @@ SCENARIO(what_nobody_reopens_is_given_back) {
   stage.end();
 }
 
+SCENARIO(an_adopted_lease_can_be_handed_off_before_the_adoption_ends) {
+  Household stage(seed);
+  const Life& dead = stage.life(home);
+  stage.kill();
+  stage.mount(home);
+  CheckedFile& wanted = stage.open(peer, "image");
+  require(failed_with(stage.cluster.run(wanted.write(0, KiB)), Code::busy), "P4",
+          "an adopted lease was not held");
+  stage.must(stage.client(home).handoff(stage.written, "h1", HandoffMode::release));
+  stage.must(wanted.write(0, KiB), "P4");
+  stage.must(wanted.verify(), "P1");
+  stage.referee.check_carried(dead, stage.life(home), stage.written);
+  stage.end();
+}
+
 SCENARIO(nothing_is_adopted_once_a_write_may_be_lost) {
   Household stage(seed);
   stage.kill();

@@ -90,7 +90,7 @@ Task<> Workload::reopen(const Life& dead, Life& heir) {
   for (const Bequest& bequest : heir.estate) {
     const Adopted adopted = heir.volume().adopted(bequest.file);
     if (!heir.is_serving() || !(adopted.writer || adopted.reader)) continue;
-    referee_.file(bequest.file).leases.check_carried(dead.fate, heir.fate, adopted.writer);
+    referee_.check_carried(dead, heir, bequest.file);
     if (!used_.contains(bequest.file) || dice_.one_in(4)) continue;
     const Result<SharedFile> file = co_await desk.client.open(bequest.file);
     if (!file) continue;
