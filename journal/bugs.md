@@ -252,3 +252,5 @@
 | A guest's start on an export took several times as long, and a failover of eight hosts missed its 3 s | benchmark | The porter and each `Disposal` reuse their threads, and the daemon waits for the porter instead of polling ([failover-time.md](failover-time.md)) |
 | A guest with 256 large writes that waited for space got `EAGAIN`, and so did four capped guests | a directed attack | One bound, a sixteenth of memory; a cap delays the answer and holds no data ([request-memory.md](request-memory.md#the-first-bounds-failed-guests)) |
 | The checker reported P4 for a lease that a restart had adopted and then rightly handed off. It looked 23 s late, behind a paused worker | seeded simulation | The checker was wrong. It counts other holders only up to the heir's own handoff |
+| Flushes of 60 s during a replay got the healthy recoverer fenced (P8) | a directed attack | Peers no longer fence a stuck recoverer, and a flush is never recalled ([stuck-recoverer.md](stuck-recoverer.md)) |
+| A stalled host was taken over for an fallocate that could not fit, or for a lease or lock that a live host refused too (P8) | a directed attack, then reading | None is a need ([two-deadlines.md](two-deadlines.md)) |

@@ -1,5 +1,8 @@
 # A recoverer that is stuck
 
+A stuck recoverer ends its own command and gives the job up, and a flush is sent again instead of being ended. That holds; **option 1
+below, peers fencing it, was overturned and removed** ([why](#slow-flushes-overturned-option-1)).
+
 ## The problem
 
 Only a silent recoverer was ever replaced. One whose heartbeat was healthy, but whose replay had a write that the array never
@@ -46,9 +49,29 @@ recoverer finds the key gone and resets the LUN, 30 s into a slow abort.
 - **The new fault was aimed wrongly.** It gives no excuse for fencing the recoverer, so it must spare what the heartbeat waits for. Seed 21924 had it stick a
   command of the login on a host's only path, and that host was rightly taken over. It now spares sessions that are still coming up.
 
+## Slow flushes overturned option 1
+
+Flushes of 60 s, for everybody, in the middle of a replay, cost a healthy host all of its guests. We had known, and had written it into P8 as an
+exception. That was the wrong way round: a slow array is common, and a host whose flushes alone never end has not been seen. Nor does fencing
+help when the array is slow, since the successor must flush too.
+
+Removing the fence was not enough. With flushes that no abort can hurry, as on a real array, the *recall* silenced the recoverer: its login waited
+for the flush, and its peers needed it for the very takeover that it was stuck in. Each row is the scenario `flushes_that_turn_slow_in_a_replay_cost_no_host`
+or `any_one_command_of_a_takeover_may_be_stuck`, with a guard removed.
+
+| For an overdue flush | Slow flushes | One lost flush |
+|---|---|---|
+| End its session (`flush_is_not_recalled`) | a host is lost | recovered in time |
+| Just wait (`overdue_flush_is_sent_again`) | no loss | P5 is missed |
+| **Send another beside it** | no loss | recovered in time |
+
+A write must still be ended, and a slow abort can silence its sender. So a takeover no longer counts as a need for a recoverer that has said it is
+overdue: preempting it would wait for the same abort. With aborts of 25 s, a grace of 8 s and a window of 60 s that took the losses from one host to none.
+
+The price is in P5's conditions: a recoverer that cannot flush keeps the job until it can, or is evicted, and one that dies while overdue costs a stale window.
+
 ## What is left
 
-Nothing has run this on a kernel device, where only the kernel's own timeout or a peer can end the command.
-A flush in the *middle* of a replay that takes over about 17 s, twice running, costs the recoverer its place, once for each takeover.
+Nothing has run this on a kernel device, where only the kernel's own timeout can end the command.
 The device's own rule, which ends a session after 120 s without an answer, knows nothing of the mark. On a target that cannot abort
 for that long, it can still silence one host after another, as it could before.

@@ -71,3 +71,14 @@ A stall of its own used to restart every count, so a host that stalled for 7 s o
 | Only pause the counts | A peer that entered a common stall a little sooner would have less than a grace to leave it (P8). |
 | Pause the window, and always restart the grace | Stalls less than a grace apart still put off every takeover for ever. |
 | **Pause the window, and restart the grace only for a peer that had been watched for less than one** | Chosen. A peer that was silent for a whole grace while we were well has not stalled together with us. At worst a need waits for two graces of the observer's good time. |
+
+## A request that the takeover cannot satisfy is no need
+
+`fallocate -l 1T` on a volume of 16 GiB ended a stalled host. A silent host may hold deleted files open, so "it might fit" was always true; the request
+then filled the volume and needed everyone. A bound of the volume's size would have cured only that example. Now a large fallocate takes nothing until the slots' counts say that it
+fits. It waits for frees that are under way, and does not count on a silent host's open orphans, which come back with the stale window.
+
+The same mistake was in leases and locks: the first obstacle in the order of slots was needed, so `rm` of a backing file ended a stalled reader although others
+were reading. A live obstacle now comes first.
+
+One case is left. A write on a full volume needs every silent host, because a slot does not say whether its host has orphans.

@@ -10,6 +10,7 @@ namespace atsfs {
 namespace {
 
 constexpr uint8_t unreadable_filler = 0xFF;
+constexpr Duration first_flush_patience = 15s;
 
 }  // namespace
 
@@ -185,19 +186,40 @@ void Session::recall_recovery(Duration age) {
 }
 
 Task<Status> Session::flush(Lane lane) {
+  if (lane == Lane::recovery) co_return co_await recovery_steps_.track(flush_a_replay());
   Status flushed = co_await send(device_.flush(lane), lane, device_.info().volatile_cache);
-  if (flushed || flushed.error().code == Code::fenced || was_recalled(flushed) ||
-      !guard("failed_flush_is_final")) {
+  if (flushed || flushed.error().code == Code::fenced || !guard("failed_flush_is_final")) {
     co_return flushed;
   }
   co_return fence("the array failed a flush, so it may have lost writes: " +
                   flushed.error().message);
 }
 
+// A replay that has written must flush even to give up. But a flush does no harm by landing late,
+// so one that is overdue is left alone, and another is sent beside it. The first answer counts.
+Task<Status> Session::flush_a_replay() {
+  const auto outcome = std::make_shared<std::optional<Status>>();
+  ++replay_flushes_;
+  for (Duration patience = first_flush_patience; !*outcome && !fenced_; patience *= 2) {
+    if (patience == first_flush_patience || guard("overdue_flush_is_sent_again")) {
+      background_.spawn(flush_into(outcome));
+    }
+    const Instant deadline = runtime_.now() + patience;
+    while (!*outcome && !fenced_ && runtime_.now() < deadline) {
+      (void)co_await wait(flushed_, deadline - runtime_.now());
+    }
+  }
+  --replay_flushes_;
+  co_return outcome->value_or(alive());
+}
+
+Task<> Session::flush_into(std::shared_ptr<std::optional<Status>> outcome) {
+  *outcome = co_await flush(Lane::metadata);
+  flushed_.notify_all();
+}
+
 Task<Status> Session::barrier(Lane lane) {
   if (!device_.info().volatile_cache) co_return alive();
-  // A replay that has written must flush even to give up, so a recall only has this sent again.
-  if (lane == Lane::recovery) co_return co_await recovery_steps_.track(flush(Lane::metadata));
   co_return co_await flush(lane);
 }
 

@@ -107,6 +107,7 @@ class Session {
     co_return outcome;
   }
   void recall_recovery(Duration age);
+  bool is_flushing_a_replay() const { return replay_flushes_ > 0; }
   uint64_t recovery_writes() const { return recovery_writes_; }
 
   // Passes on the outcome of a Device call, fencing the session if the device is.
@@ -123,6 +124,8 @@ class Session {
  private:
   template <typename T>
   Task<Result<T>> send(Task<Result<T>> command, Lane lane, bool meets_array = true);
+  Task<Status> flush_a_replay();
+  Task<> flush_into(std::shared_ptr<std::optional<Status>> outcome);
   Task<Status> hear_once_durable(Features seen);
   Task<Status> read_aside(Sector first, Buffers into, Lane lane);
   Task<Status> within_volume(Sector sector, Task<Status> change);
@@ -140,12 +143,12 @@ class Session {
   std::atomic<Instant> may_answer_until_ = Instant::min();
   Unanswered recovery_steps_;
   uint64_t recovery_writes_ = 0;
-  uint32_t replays_ = 0;
+  uint32_t replays_ = 0, replay_flushes_ = 0;
   bool is_recalled_ = false;
   bool quiescent_ = false;
   Gate in_flight_{runtime_};  // outside the control lane
   std::list<Signal*> waits_;
-  Signal never_{runtime_}, confirmation_{runtime_};
+  Signal never_{runtime_}, confirmation_{runtime_}, flushed_{runtime_};
   TaskGroup background_{runtime_};
 };
 

@@ -7,9 +7,6 @@
 namespace atsfs {
 namespace {
 
-// With the first patience, this leaves a successor 20 s of P5's minute, and outlasts the 30 s after
-// which Linux aborts a command by itself.
-constexpr Duration longest_overdue = 25s;
 constexpr Duration most_patience = 1h;
 
 }  // namespace
@@ -33,17 +30,15 @@ void Progress::review(bool may_recall) {
                  format_duration(patience_));
   }
   heartbeat_.bulletin().overdue_beats = overdue;
-  // Once for each step, or a slow flush would be sent again for ever.
+  // A flush is the command most likely to be slow, and the end of its session would wait for it.
+  if (session_.is_flushing_a_replay() && guard("flush_is_not_recalled")) return;
+  // Once for each step, or a slow one would be sent again for ever.
   const bool is_announced = overdue > 0 && heartbeat_.announced().overdue_beats > 0;
   if (is_announced && may_recall && !has_recalled_ && guard("overdue_takeover_is_recalled")) {
     has_recalled_ = true;
     reached("takeover_recalled");
     session_.recall_recovery(patience_ / 2);
   }
-}
-
-bool Progress::is_stuck(const SlotRecord& recoverer) const {
-  return recoverer.bulletin.overdue_beats * session_.beat_interval() >= longest_overdue;
 }
 
 void Progress::lose_patience() {

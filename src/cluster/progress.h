@@ -2,7 +2,7 @@
 //
 // A step of a takeover that the array has not answered within this host's patience is overdue. The
 // host says so in its slot, and then recalls its commands, so that it can finish the job or yield
-// it. If it is overdue for long all the same, it is stuck, and a peer fences it.
+// it.
 //
 // Invariants:
 // - Time is counted in this host's own good heartbeats, so a stall uses none of it (P8).
@@ -22,7 +22,6 @@ class Progress {
   // After each tick.
   void review(bool may_recall);
   bool is_overdue() const { return heartbeat_.bulletin().overdue_beats > 0; }
-  bool is_stuck(const SlotRecord& recoverer) const;
 
   // Doubles each time that it runs out, so that an array which is only slow gets there in the end.
   Duration patience() const { return patience_; }

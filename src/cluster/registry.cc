@@ -62,6 +62,11 @@ bool Registry::is_past_its_grace(const Peer& peer) const {
          peer.unexplained_ticks * interval > grace / 2;
 }
 
+bool Registry::is_answering(Incarnation host) const {
+  const Peer& known = peer(host.slot);
+  return known.incarnation() == host && known.is_live() && !is_past_its_grace(known);
+}
+
 bool Registry::is_stale(const Peer& peer) const {
   const bool is_past_the_window =
       peer.watched_ticks * session_.beat_interval() > session_.superblock().stale_window;

@@ -52,6 +52,7 @@ class Registry {
   bool is_drained(Incarnation incarnation) const;
   bool is_being_fenced(Incarnation incarnation) const;
   bool is_past_its_grace(const Peer& peer) const;
+  bool is_answering(Incarnation host) const;  // live, and within its grace
   bool is_stale(const Peer& peer) const;
   bool has_free_slot() const;
   // One host does the chores that need no more than one. Two may believe it at once.

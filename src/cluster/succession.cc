@@ -106,9 +106,7 @@ Task<Status> Succession::send_saved_writes() {
   }
   const Status sent = co_await group.join();
   // After a failure too: this host may yet yield the job, and could then still send the rest again.
-  if (sent ? guard("inherited_writes_are_flushed") : guard("half_an_inheritance_is_flushed")) {
-    CO_TRY(co_await session_.barrier(Lane::recovery));
-  }
+  if (guard("inherited_writes_are_flushed")) CO_TRY(co_await session_.barrier(Lane::recovery));
   CO_TRY(sent);
   spdlog::info("sent {} unflushed writes of the last mount again", saved.size());
   co_return ok();

@@ -23,11 +23,6 @@ bool is_job_of(const SlotRecord& record, Incarnation recoverer) {
   return record.state == SlotState::fencing && record.recoverer == recoverer;
 }
 
-// If it is the sector that is stuck, every host that used force on it would be lost in turn.
-bool may_use_force(const SlotRecord& victim) {
-  return !victim.cost_a_host || !guard("stuck_takeover_costs_one_host");
-}
-
 // The control lane is not held back with an overdue heartbeat, so only a key can stop it (P3).
 Lane lane_for(const Session& session) {
   const bool is_timed = session.superblock().timed_fencing;
@@ -77,9 +72,13 @@ Task<> Takeovers::watch() {
     if (session_.self() != self) break;
     progress_.review(may_recall());
     for (const Peer& victim : registry_.peers()) {
-      if (victim.record.state == SlotState::fencing && guard("takeover_needs_its_recoverer")) {
-        registry_.need(victim.record.recoverer);
-      }
+      if (victim.record.state != SlotState::fencing) continue;
+      const Incarnation recoverer = victim.record.recoverer;
+      // It is likely to be waiting for the abort of its own command, as its takeover would too.
+      const bool may_be_recalling =
+          registry_.peer(recoverer.slot).record.bulletin.overdue_beats > 0;
+      if (may_be_recalling && guard("recalling_recoverer_is_no_need")) continue;
+      if (guard("takeover_needs_its_recoverer")) registry_.need(recoverer);
     }
     begin_what_is_due();
   }
@@ -88,9 +87,7 @@ Task<> Takeovers::watch() {
 void Takeovers::begin_what_is_due() {
   for (const Peer& peer : registry_.peers()) {
     if (stopping_ || !needs_us(peer)) continue;
-    const bool is_beating = peer.is_live() && !registry_.is_stale(peer);
-    tasks_.spawn(
-        attempt(peer.incarnation(), is_beating ? TakeoverReason::stuck : TakeoverReason::stale));
+    tasks_.spawn(attempt(peer.incarnation(), TakeoverReason::stale));
   }
 }
 
@@ -118,20 +115,10 @@ bool Takeovers::is_kept_for_its_successor(const SlotRecord& record) const {
          last.silent_ticks < successors_head_start_ticks && guard("successor_has_a_head_start");
 }
 
+// If the array cannot abort a write to some sector, every host that tried would be lost in turn.
 bool Takeovers::may_recall() const {
-  return std::ranges::all_of(
-      active_, [&](SlotIndex slot) { return may_use_force(registry_.peer(slot).record); });
-}
-
-bool Takeovers::should_be_deposed(const Peer& peer) const {
-  if (!peer.is_live() || !progress_.is_stuck(peer.record) || progress_.is_overdue()) return false;
-  bool has_a_job = false;
-  for (const Peer& victim : registry_.peers()) {
-    if (!is_job_of(victim.record, peer.incarnation())) continue;
-    if (!may_use_force(victim.record)) return false;
-    has_a_job = true;
-  }
-  return has_a_job && guard("stuck_recoverer_is_fenced");
+  auto has_cost_a_host = [&](SlotIndex slot) { return registry_.peer(slot).record.cost_a_host; };
+  return std::ranges::none_of(active_, has_cost_a_host) || !guard("stuck_takeover_costs_one_host");
 }
 
 bool Takeovers::needs_us(const Peer& peer) const {
@@ -139,8 +126,7 @@ bool Takeovers::needs_us(const Peer& peer) const {
   if (peer.is_live() && peer.incarnation() == next_life_) return false;
   auto rest = rest_until_.find(peer.slot);
   if (rest != rest_until_.end() && heartbeat_.healthy_time() < rest->second) return false;
-  if (peer.record.state != SlotState::fencing)
-    return registry_.is_stale(peer) || should_be_deposed(peer);
+  if (peer.record.state != SlotState::fencing) return registry_.is_stale(peer);
 
   Incarnation recoverer = peer.record.recoverer;
   if (recoverer == session_.self()) return true;
@@ -192,7 +178,6 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
         reached("heartbeat_beat_takeover");
         return Decision::leave;
       }
-      if (reason == TakeoverReason::stuck && !progress_.is_stuck(next)) return Decision::leave;
       next.state = SlotState::fencing;
       next.cost_a_host = next.bulletin.overdue_beats > 0;
       next.mute = was_mute && slot.version() == silent_version;

@@ -5,7 +5,7 @@
 //   drained.
 // - A recoverer is replaced only when it is drained itself, or has yielded with nothing of its
 //   replay in flight.
-// - A takeover that is stuck costs at most one more host. After that it uses no force.
+// - A host whose heartbeat goes on is never fenced, unless it is evicted.
 // - A takeover ends only once the victim can answer nothing from memory. That alone rests on
 // clocks.
 // - Draining waits for no other takeover, so hosts that die recovering each other cannot deadlock.
@@ -66,7 +66,6 @@ class Takeovers {
   bool is_kept_for_its_successor(const SlotRecord& record) const;
   bool needs_us(const Peer& peer) const;
   bool may_recall() const;
-  bool should_be_deposed(const Peer& peer) const;
   Task<> attempt(Incarnation victim, TakeoverReason reason);
   Task<Status> tracked(Task<Status> step) {
     return session_.recovery_steps().track(std::move(step));

@@ -198,7 +198,7 @@ TEST(Reconfiguring, ALowerLimitSplitsNewWritesAndResentOnes) {
   }
 }
 
-// A failed flush fences the host unless it was recalled, so no wording may decide that.
+// A failed takeover ends a mount unless it was recalled, so no wording may decide that.
 TEST(Recall, IsKnownByItsCodeAndNotByItsWords) {
   EXPECT_TRUE(was_recalled(fail(recalled().code, "cannot flush: {}", recalled().message)));
   EXPECT_FALSE(was_recalled(fail(Code::not_ready, "{}", recalled().message)));

@@ -18,10 +18,8 @@ Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) 
   const uint32_t held = root().live_blocks + root().discarded_blocks;
   if (end - first > held + blocks_between_yields) {
     // Rather than fill the volume, and pause every growing guest, only to fail.
-    CO_ASSIGN(bool possible, co_await context_.pool.might_supply(end - first - held));
-    if (!possible) {
-      co_return fail(Code::no_space, "the volume has less than {} free", format_size(length));
-    }
+    const Duration deadline = context_.deadline(session_.patience());
+    CO_TRY(co_await context_.pool.wait_until_free(end - first - held, deadline));
   }
   for (LogicalBlock logical = first; logical < end; ++logical) {
     if (logical.value % blocks_between_yields == 0) co_await session_.runtime().yield();

@@ -45,16 +45,19 @@ std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
 
 std::optional<Obstacle> find_other_reader(const LeaseRecord& lease, const Registry& registry,
                                           Incarnation self) {
+  std::optional<Obstacle> found;
   for (const Peer& peer : registry.peers()) {
     if (peer.slot.value >= max_host_slots || peer.slot == self.slot) continue;
     const uint8_t mark = lease.readers[peer.slot.value];
     const bool is_current = mark == reader_mark(peer.record.number) && !peer.record.is_reusable();
     // A slot that we could not read may hold a later life than our copy shows.
     if (is_current || (mark != 0 && !peer.intact && guard("unreadable_slot_may_be_a_reader"))) {
-      return Obstacle{peer.incarnation(), "reading"};
+      found = Obstacle{peer.incarnation(), "reading"};
+      // While that one is in the way, the takeover of a silent one would gain nothing.
+      if (registry.is_answering(found->host) || !guard("live_reader_is_met_first")) break;
     }
   }
-  return std::nullopt;
+  return found;
 }
 
 }  // namespace atsfs

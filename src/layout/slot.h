@@ -18,6 +18,7 @@ inline constexpr size_t max_version_bytes = 23;
 inline constexpr size_t max_wanted_regions = 64;
 
 enum class SlotState : uint8_t { empty, live, fencing, recovered, left };
+// `stuck` is no longer written.
 enum class TakeoverReason : uint8_t { stale, evicted, restarted, stuck };
 
 // What a host announces with each heartbeat.

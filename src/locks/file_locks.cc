@@ -134,11 +134,13 @@ Task<Result<bool>> FileLocks::try_lock(Handle& handle, ByteLock wanted, Waiter* 
     CO_ASSIGN(const bool granted, co_await try_once(handle, wanted, waiter));
     if (granted || table_->conflict_with(wanted)) co_return granted;
     CO_ASSIGN(const Roster roster, roster_of(record_.record()));
-    const auto holder = roster.find_holder(session_.self(), wanted.lock());
-    if (!holder || !guard("lock_is_a_need")) break;
-    registry_.need(holder->host);
+    const auto rivals = roster.holders(session_.self(), wanted.lock());
+    if (rivals.empty() || !guard("lock_is_a_need")) break;
+    auto is_answering = [&](const auto& rival) { return registry_.is_answering(rival.host); };
+    if (std::ranges::any_of(rivals, is_answering) && guard("live_locker_ends_the_need")) break;
+    registry_.need(rivals.front().host);
     if (waiter) break;  // it polls
-    CO_ASSIGN(const bool has_ended, co_await registry_.need_and_await(holder->host));
+    CO_ASSIGN(const bool has_ended, co_await registry_.need_and_await(rivals.front().host));
     if (!has_ended) break;
   }
   co_return false;

@@ -41,13 +41,19 @@ Holdings Roster::held_by(Incarnation host) const {
   return member == members_.end() ? Holdings() : member->held;
 }
 
-std::optional<Roster::Obstacle> Roster::find_holder(Incarnation self, LockedRange wanted) const {
+std::vector<Roster::Obstacle> Roster::holders(Incarnation self, LockedRange wanted) const {
+  std::vector<Obstacle> found;
   for (const Member& member : members_) {
     for (LockedRange held : member.held.ranges()) {
-      if (member.host != self && held.conflicts_with(wanted)) return Obstacle{member.host, held};
+      if (member.host != self && held.conflicts_with(wanted)) found.push_back({member.host, held});
     }
   }
-  return std::nullopt;
+  return found;
+}
+
+std::optional<Roster::Obstacle> Roster::find_holder(Incarnation self, LockedRange wanted) const {
+  const std::vector<Obstacle> found = holders(self, wanted);
+  return found.empty() ? std::nullopt : std::optional(found.front());
 }
 
 std::vector<Roster::Obstacle> Roster::waiters_ahead(Incarnation self, LockedRange wanted) const {

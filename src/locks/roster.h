@@ -31,7 +31,8 @@ class Roster {
 
   Holdings held_by(Incarnation host) const;
   // Another host's lock that conflicts with `wanted`.
-  std::optional<Obstacle> find_holder(Incarnation self, LockedRange wanted) const;
+  std::vector<Obstacle> holders(Incarnation self, LockedRange wanted) const;
+  std::optional<Obstacle> find_holder(Incarnation self, LockedRange wanted) const;  // the first
   // What the hosts ahead of `self` wait for, as far as it conflicts with `wanted`.
   std::vector<Obstacle> waiters_ahead(Incarnation self, LockedRange wanted) const;
   // Whether no host at all holds anything that conflicts with it.

@@ -117,16 +117,29 @@ Task<Status> Pool::wait_for_block(Duration deadline) {
   co_return status;
 }
 
-Task<Result<bool>> Pool::might_supply(uint64_t blocks) {
-  for (bool fresh : {false, true}) {
-    if (fresh) {
-      CO_TRY(co_await session_.reread_superblock());
-      CO_TRY(co_await registry_.refresh());
+Task<Status> Pool::wait_until_free(uint64_t blocks, Duration deadline) {
+  const Incarnation self = session_.self();
+  auto fits = [&] {
+    const uint64_t used = used_blocks(registry_, self, heartbeat_.bulletin());
+    return used + blocks <= session_.geometry().data_blocks();
+  };
+  while (!fits() && guard("reservation_waits_until_it_fits")) {
+    CO_TRY(co_await session_.reread_superblock());
+    CO_TRY(co_await registry_.refresh());
+    if (fits()) break;
+    const bool is_more_coming =
+        heartbeat_.bulletin().tidying || is_space_being_freed(registry_, self);
+    if (!is_more_coming || blocks > session_.geometry().data_blocks()) {
+      co_return fail(Code::no_space, "the volume has less than {} free",
+                     format_size(blocks * block_bytes));
     }
-    uint64_t used = used_blocks(registry_, session_.self(), heartbeat_.bulletin());
-    if (used + blocks <= session_.geometry().data_blocks()) co_return true;
+    if (heartbeat_.healthy_time() > deadline || closed_) {
+      co_return fail(Code::not_ready,
+                     "space is still being freed; try again, and see 'atsfs status'");
+    }
+    CO_TRY(co_await session_.sleep(session_.beat_interval() / 4));
   }
-  co_return heartbeat_.bulletin().tidying || may_space_return(registry_, session_.self());
+  co_return ok();
 }
 
 Task<> Pool::run() {

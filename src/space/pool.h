@@ -33,8 +33,9 @@ class Pool {
   // Returns when source() may succeed. `deadline` is in the heartbeat's healthy time.
   Task<Status> wait_for_block(Duration deadline);
 
-  // False only if this many blocks are certainly not to be had.
-  Task<Result<bool>> might_supply(uint64_t blocks);
+  // Succeeds once the volume has so many free blocks, whoever holds them. It waits for frees that
+  // are under way, takes nothing, and needs no silent host.
+  Task<Status> wait_until_free(uint64_t blocks, Duration deadline);
 
   uint64_t ready_blocks() const;
   PoolCounters counters() const;

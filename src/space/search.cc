@@ -66,12 +66,18 @@ bool is_any_peer_hungry(const Registry& registry, Incarnation self) {
   return any_peer_asks(registry, self, [](const Bulletin& bulletin) { return bulletin.hungry; });
 }
 
-bool may_space_return(const Registry& registry, Incarnation self) {
+bool is_space_being_freed(const Registry& registry, Incarnation self) {
   return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
     return (peer.is_live() && peer.slot != self.slot && peer.record.bulletin.tidying) ||
-           peer.record.state == SlotState::fencing || peer.record.sweep_due ||
-           (registry.is_past_its_grace(peer) && guard("silent_host_may_have_orphans"));
+           peer.record.state == SlotState::fencing || peer.record.sweep_due;
   });
+}
+
+bool may_space_return(const Registry& registry, Incarnation self) {
+  auto is_silent = [&](const Peer& peer) { return registry.is_past_its_grace(peer); };
+  return is_space_being_freed(registry, self) ||
+         (std::ranges::any_of(registry.peers(), is_silent) &&
+          guard("silent_host_may_have_orphans"));
 }
 
 uint64_t used_blocks(const Registry& registry, Incarnation self, const Bulletin& own) {

@@ -23,8 +23,10 @@ Task<Result<Findings>> search_regions(Session& session, const Registry& registry
 // What the slots say.
 bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index);
 bool is_any_peer_hungry(const Registry& registry, Incarnation self);
-// Some host is freeing blocks, or has ended in a way that may yet free some. Or it is past its
-// grace: nothing on the disk tells whether it has deleted files open, which its end would free.
+// Some host is freeing blocks, or has ended in a way that may yet free some.
+bool is_space_being_freed(const Registry& registry, Incarnation self);
+// That, or one is past its grace: its slot does not tell whether it has deleted files open, which
+// its end would free.
 bool may_space_return(const Registry& registry, Incarnation self);
 uint64_t used_blocks(const Registry& registry, Incarnation self, const Bulletin& own);
 

@@ -52,7 +52,7 @@ void warn_of_host(const HostView& host, const Reader& reader, bool anyone_beats,
     out.push_back(
         {Health::warning, "takeover",
          fmt::format("the array does not answer a command that {} sent for a takeover", name),
-         "it gives the job up, or is fenced; if this lasts, look for stuck I/O on the array"});
+         "it tries again, or gives the job up; if this lasts, look for stuck I/O on the array"});
   } else if (host.slot.state == SlotState::live && host.slot.bulletin.hungry) {
     out.push_back({Health::warning, "host_hungry",
                    fmt::format("{} is waiting for other hosts to give it space", name),

@@ -75,7 +75,8 @@ void FenceWatcher::observe_name(SlotIndex index, const SlotRecord& slot) {
   live_names_[index] = slot.name;
 }
 
-void FenceWatcher::require_a_need(Incarnation victim, const Fate& recoverer) const {
+void FenceWatcher::require_a_need(Incarnation victim, bool was_overdue,
+                                  const Fate& recoverer) const {
   SectorBytes bytes;
   array_.peek(superblock_address, bytes);
   const auto volume = decode_superblock(bytes, superblock_address);
@@ -88,8 +89,9 @@ void FenceWatcher::require_a_need(Incarnation victim, const Fate& recoverer) con
   };
   const Duration now = timeline_.now().time;
   if (grace == window || has_lasted(now, window)) return;
-  const bool has_a_job =
-      std::ranges::any_of(recoverers_, [&](const auto& job) { return job.second == victim; });
+  const bool has_a_job = !was_overdue && std::ranges::any_of(recoverers_, [&](const auto& job) {
+    return job.second == victim;
+  });
   require(has_a_job || recoverer.asking > 0 || has_lasted(recoverer.last_asked, grace), "P8",
           "{} took {} over after {}, and needed nothing", recoverer.name, silent.name,
           format_duration(now - silent.last_beat));
@@ -155,7 +157,7 @@ void FenceWatcher::observe_slot(const SlotWrite& write) {
     return;
   }
   if (!deposed_.contains(entry->first) && slot.reason == TakeoverReason::stale) {
-    require_a_need(entry->first, writer);
+    require_a_need(entry->first, slot.bulletin.overdue_beats > 0, writer);
   }
   recoverers_[index] = slot.state == SlotState::fencing ? slot.recoverer : Incarnation{};
   deposed_.insert(entry->first);

@@ -1,6 +1,7 @@
 // Needs that are easily overlooked, and whatever could keep one from being heard.
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/scenarios/silence.h"
+#include "tests/simulation/users/checked_locks.h"
 
 namespace atsfs::sim {
 namespace {
@@ -36,6 +37,74 @@ SCENARIO(whoever_is_short_of_space_gets_a_dead_hosts_open_orphan) {
     stage.require_served(asked, grow, 3s);  // a sweep and the freeing follow the takeover
     stage.finish({});
   }
+}
+
+// More than the volume has, and more than it has free.
+SCENARIO(a_reservation_that_does_not_fit_is_no_need) {
+  ClusterOptions options = with_defaults(seed, 2);
+  fit_array(options, 150);
+  Silence stage(options);
+  stage.referee.note_scarcity();
+  const uint64_t blocks = stage.cluster.geometry().data_blocks();
+  CheckedFile &guest = stage.create(0, "guest"), &large = stage.create(1, "large");
+  stage.must(guest.reserve(0, blocks / 3 * block_bytes, false));
+  stage.shift_phase();
+  stage.faults.stall(stage.victim, hold_in_fabric, 60s);
+  stage.run_until(stage.grace_ends() + 1s);
+  for (uint64_t wanted : {100 * blocks, blocks * 5 / 6}) {
+    const Duration asked = stage.now();
+    const Status reserved = stage.cluster.run(large.reserve(0, wanted * block_bytes, false));
+    require(!stage.victim.fate.deposed.has_come(), "P8", "a hopeless request cost a host");
+    require(failed_with(reserved, Code::no_space) && stage.now() < asked + 1s, "P7",
+            "a hopeless request was not refused at once");
+  }
+  stage.must(guest.write(0, KiB), "P8");
+  stage.finish({});
+}
+
+SCENARIO(a_reservation_waits_for_the_frees_that_make_it_fit) {
+  ClusterOptions options = with_defaults(seed, 2);
+  fit_array(options, 150);
+  Silence stage(options);
+  stage.referee.note_scarcity();
+  const uint64_t most = stage.cluster.geometry().data_blocks() * 2 / 3 * block_bytes;
+  CheckedFile &old = stage.create(0, "old"), &large = stage.create(1, "large");
+  stage.must(old.reserve(0, most, false));
+  stage.close(old);
+  stage.cluster.run_for(2s);
+  stage.must(stage.client(1).unlink(in_root("old")));
+  stage.must(large.reserve(0, most, false), "P7");
+  stage.finish({});
+}
+
+// As for a backing file. The reader that is well would be in the way after any takeover.
+SCENARIO(a_request_that_a_live_host_refuses_too_is_no_need) {
+  Silence stage(seed, 3);
+  stage.close(stage.create(0, "base"));
+  for (size_t host : {0, 1}) stage.must(stage.open(host, "base").set_access(Access::shared));
+  stage.faults.stall(stage.victim, hold_in_fabric, 60s);
+  stage.run_until(stage.grace_ends() + 2s);
+  require(failed_with(stage.cluster.run(stage.client(2).unlink(in_root("base"))), Code::busy), "P4",
+          "a backing file was deleted");
+  require(!stage.victim.fate.deposed.has_come(), "P8", "a hopeless request cost a host");
+  stage.finish({});
+}
+
+SCENARIO(a_lock_that_a_live_host_refuses_too_is_no_need) {
+  Silence stage(seed, 3);
+  stage.close(stage.create(0, "state"));
+  auto try_lock = [&](size_t host, bool alone) {
+    Handle& file = stage.open(host, "state").handle();
+    const auto locks = stage.cluster.volume(host).locks(file, std::make_shared<ByteLocks>());
+    return std::pair(stage.must(locks->try_lock(file, {every_byte, alone, {1}, {1}})), locks);
+  };
+  const auto silent = try_lock(0, false), live = try_lock(1, false);
+  stage.faults.stall(stage.victim, hold_in_fabric, 60s);
+  stage.run_until(stage.grace_ends() + 2s);
+  require(silent.first && live.first && !try_lock(2, true).first, "lock exclusion",
+          "shared locks did not keep out another");
+  require(!stage.victim.fate.deposed.has_come(), "P8", "a hopeless request cost a host");
+  stage.finish({});
 }
 
 SCENARIO(whoever_finds_the_file_table_full_needs_a_silent_host) {

@@ -223,7 +223,7 @@ SCENARIO(a_host_mounts_although_the_array_refuses_its_last_writes) {
   read_back_and_finish(stage);
 }
 
-// One write is refused, and then a flush is stuck until it is recalled.
+// One write is refused, and then a flush is stuck until another is sent.
 SCENARIO(half_an_inheritance_does_not_outlive_the_takeover) {
   Stage stage(silent_cluster(seed, 2));
   kill_with_unflushed_writes(stage);
@@ -246,7 +246,7 @@ SCENARIO(half_an_inheritance_does_not_outlive_the_takeover) {
         require(is_flush(command), "P2", "a successor yielded with writes that it may send again");
         return san::Treatment{};
       });
-  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the flush is recalled");
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the flush is sent again");
   stage.finish({});
 }
 

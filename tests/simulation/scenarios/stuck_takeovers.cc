@@ -12,8 +12,10 @@ using enum san::Operation;
 
 // h0 has died with changes that only its journal knows. Every other host has a guest.
 struct Outage {
-  Outage(uint64_t seed, size_t hosts, uint16_t paths = 1) : stage(options_for(seed, hosts, paths)) {
-    for (size_t host = 1; host < hosts; ++host) {
+  Outage(uint64_t seed, size_t hosts, uint16_t paths = 1)
+      : Outage(options_for(seed, hosts, paths)) {}
+  explicit Outage(ClusterOptions options) : stage(options) {
+    for (size_t host = 1; host < options.hosts; ++host) {
       guests.push_back(&stage.create(host, fmt::format("guest{}", host)));
       stage.populate(*guests.back(), 0, 1);
     }
@@ -135,21 +137,23 @@ SCENARIO(a_recoverer_whose_writes_all_stick_yields_and_lives) {
 }
 
 // Having written, it may not yield before it has flushed, and only its first flush ends.
-SCENARIO(a_recoverer_that_cannot_yield_is_fenced) {
+SCENARIO(a_recoverer_that_cannot_flush_keeps_its_guests_and_the_job) {
   Outage outage(seed, 3);
   outage.on_first_step([&](Life& recoverer) {
-    outage.stage.faults.hinder(recoverer, {hold_in_fabric, {.operations = {flush}}, 1h, {}, 1});
+    outage.stage.faults.hinder(recoverer, {hold_in_fabric, {.operations = {flush}}, 100s, {}, 1});
   });
-  outage.require_recovery_in_time();
-  outage.require_losses_of_at_most(1);
+  outage.stage.cluster.run_for(99s);
+  require(!outage.victim.fate.recovered.has_come(), "P2", "a replay was left unflushed");
+  outage.stage.cluster.run_for(2s);
+  require(outage.victim.fate.recovered.has_come(), "P5", "the takeover outlasted its flush");
+  outage.require_losses_of_at_most(0);
   outage.go_on_and_finish();
 }
 
 // Nobody can write the root page. With `abort_time`, a host that tries to end its write falls
 // silent.
-void stick_a_sector(uint64_t seed, Duration abort_time, ptrdiff_t losses) {
+void stick_a_sector(Outage outage, Duration abort_time, ptrdiff_t losses) {
   constexpr Duration duration = 115s;
-  Outage outage(seed, 6);
   Stage& stage = outage.stage;
   for (size_t host = 1; host < stage.cluster.hosts(); ++host) {
     stage.faults.hinder(
@@ -167,8 +171,15 @@ void stick_a_sector(uint64_t seed, Duration abort_time, ptrdiff_t losses) {
   outage.go_on_and_finish();
 }
 
-SCENARIO(a_stuck_sector_costs_no_host) { stick_a_sector(seed, 0s, 0); }
-SCENARIO(a_stuck_sector_that_resists_aborts_costs_one_host) { stick_a_sector(seed, 15s, 1); }
+SCENARIO(a_stuck_sector_costs_no_host) { stick_a_sector({seed, 6}, 0s, 0); }
+SCENARIO(a_stuck_sector_that_resists_aborts_costs_one_host) { stick_a_sector({seed, 6}, 15s, 1); }
+
+SCENARIO(an_abort_that_ends_within_the_stale_window_costs_no_host) {
+  ClusterOptions options = Outage::options_for(seed, 4, 1);
+  options.format.stale_window = 60s;
+  options.format.grace = 8s;
+  stick_a_sector(Outage(options), 25s, 0);
+}
 
 // Every command of the replay takes `delay`, while heartbeats are prompt. Returns how often
 // the root page was sent.
@@ -196,27 +207,29 @@ SCENARIO(a_slow_recoverer_is_left_to_finish) {
 
 SCENARIO(a_recoverer_that_is_slower_than_its_patience_gets_there) { replay_slowly(seed, 20s); }
 
-// From its second flush on, so that its patience has not grown.
-void flush_slowly(uint64_t seed, Duration delay, ptrdiff_t losses) {
+// From its second flush on, so that its patience has not grown. No abort can hurry them.
+void flush_slowly(uint64_t seed, Duration delay, san::Effect place) {
   Outage outage(seed, 4);
   Stage& stage = outage.stage;
   uint64_t flushes = 0;
-  outage.on_first_step([&](Life&) {
+  outage.on_first_step([&](Life& recoverer) {
+    stage.faults.hinder(recoverer, {.effect = slow_abort, .duration = 1h, .delay = delay});
     stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
       if (command.operation != flush || ++flushes == 1) return san::Treatment{};
-      return stage.faults.hold(life, command.id, hold_in_fabric, delay);
+      return stage.faults.hold(life, command.id, place, delay);
     };
   });
   stage.wait_until([&] { return outage.victim.fate.recovered.has_come(); }, "the replay has ended");
   stage.cluster.intercept = nullptr;
   stage.faults.heal();
-  outage.require_losses_of_at_most(losses);
+  outage.require_losses_of_at_most(0);
   outage.go_on_and_finish();
 }
 
-SCENARIO(flushes_that_turn_slow_in_a_replay_cost_one_host_at_most) {
-  flush_slowly(seed, 14s, 0);
-  for (Duration delay : {20s, 45s}) flush_slowly(seed, delay, 1);
+SCENARIO(flushes_that_turn_slow_in_a_replay_cost_no_host) {
+  for (san::Effect place : {hold_inside, hold_in_fabric}) {
+    for (Duration delay : {14s, 20s, 45s, 90s}) flush_slowly(seed, delay, place);
+  }
 }
 
 SCENARIO(a_stuck_preemption_holds_up_no_takeover) {
