@@ -25,6 +25,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A restarted daemon adopts its claims](adoption.md)
 - [The mount outlives its daemon](keeper.md)
 - [Exports outlive their daemon](kept-exports.md)
+- [A restart does not wait for the last daemon's memory](restart-pause.md)
 - [One verdict, and resuming after a takeover](resume.md)
 
 ## The device

@@ -1,5 +1,8 @@
 # The mount outlives its daemon
 
+A keeper process holds the mount between daemons, and a planned restart is a kill. A start that fails is a kill too,
+and nothing that guests can do without may fail one. This still holds.
+
 A restart of the daemon ended every guest on the mount, which is the only front end that Proxmox can use.
 A FUSE mount lasts while anybody holds its `/dev/fuse`, so the questions were who holds it, what the next
 daemon must be told, and what becomes of the requests that the dead one had read.
@@ -27,6 +30,26 @@ in one command, and systemd stops them in the reverse of their order before it s
 daemon stayed down until that had restarted, and a slow stop ended every guest. Now it is ordered after the targets
 that those services precede, which have jobs only at boot and at shutdown. A script in `restart.d` would have needed each instance's name,
 and an override would have left the old library in use. We read needrestart 3.6 and test its command, but do not run it.
+
+## A start that fails
+
+Three small accidents each ended every guest of a host: another user took the metrics port during a restart, the
+directory of the first start was gone, and a new keeper died as it started. We had tested kills at every step, and no failures.
+A failed start was worse than a kill, since it ran the orderly stop, which gives back leases and locks and hangs up on exports.
+
+So a successor that fails after its join now exits on the spot. A first mount still leaves in order, as it has adopted nothing
+and would otherwise leave a dead host behind. Then we went through all that a start does, and asked whether a guest needs it.
+
+| Accident | Now |
+|---|---|
+| The metrics port is taken | A warning, and an attempt each second. Not for the default port, which a second volume's daemon would snatch during the first one's restart. |
+| The control socket cannot be made | Likewise. To exit here would have flickered for ever, since that daemon has served and renewed the keeper's patience. |
+| An export's socket cannot be made again | Its connected guest goes on. It used to be hung up on. |
+| The first directory is gone, or is the mountpoint | The next daemon is told its name, for relative paths, and never enters it. Holding it open would have kept its filesystem busy. |
+| The program has been removed | The keeper starts its own. |
+| The new keeper dies before it relieves the last | The daemon relieves the last one too, even if it could start none. It is then without a keeper for 200 ms, as after any keeper's death. |
+
+A malformed setting still fails a start, and the guests wait for as long as the keeper does.
 
 ## Requests in flight
 

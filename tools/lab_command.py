@@ -29,6 +29,8 @@ def servers(commands):
     for process in Path("/proc").glob("[0-9]*"):
         try:
             words = (process / "cmdline").read_text(errors="replace").split("\0")
+            if (process / "comm").read_text() == "atsfs-memory\n":
+                continue  # it shows its daemon's arguments, and ends with that
             if Path(words[0]).name in PROGRAMS and words[1] in commands:
                 start = (process / "cwd").readlink()
                 paths = [os.path.normpath(start / word) for word in words[2:] if word]

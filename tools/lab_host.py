@@ -132,12 +132,15 @@ class Host:
                     process / "cmdline").read_bytes().split(b"\0")[1:3] == [b"keep", bytes(self.mount)]
         return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_keeper(process)]
 
+    def children(self, name):
+        def is_one(process):
+            with contextlib.suppress(OSError):
+                return re.match(rf"\d+ \({name}\) [^Z] {self.pid} ", (process / "stat").read_text())
+        return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_one(process)]
+
     def porters(self):
         """The child that handles what the exports' clients send. There is one, or none."""
-        def is_porter(process):
-            with contextlib.suppress(OSError):
-                return re.match(rf"\d+ \(atsfs-porter\) [^Z] {self.pid} ", (process / "stat").read_text())
-        return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_porter(process)]
+        return self.children("atsfs-porter")
 
     def pause(self):
         self.signal(signal.SIGSTOP)

@@ -44,8 +44,18 @@ Status apply_file(CLI::App& app, const std::string& file) {
 
 }  // namespace
 
+std::string& starting_directory() {
+  std::error_code ignored;
+  static std::string directory = std::filesystem::current_path(ignored);
+  return directory;
+}
+
+std::filesystem::path full_path(const std::filesystem::path& path) {
+  return path.is_absolute() ? path : (starting_directory() / path).lexically_normal();
+}
+
 Status apply_config(CLI::App& app, const std::string& chosen_file) {
-  if (!chosen_file.empty()) TRY(apply_file(app, chosen_file));
+  if (!chosen_file.empty()) TRY(apply_file(app, full_path(chosen_file)));
   std::error_code ignored;
   if (!std::filesystem::exists(default_config_file, ignored)) return ok();
   return apply_file(app, default_config_file);

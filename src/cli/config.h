@@ -3,6 +3,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 #include <string>
 
 #include "base/result.h"
@@ -13,5 +14,10 @@ inline constexpr const char* default_config_file = "/etc/atsfs/atsfs.toml";
 
 // After `app` has parsed the command line. `chosen_file` may be empty.
 Status apply_config(CLI::App& app, const std::string& chosen_file);
+
+// What a daemon's relative paths start from. A keeper tells it to the daemons that it starts, which
+// never enter it: it may be gone, or be the mount that they have yet to serve.
+std::string& starting_directory();
+std::filesystem::path full_path(const std::filesystem::path& path);
 
 }  // namespace atsfs::cli

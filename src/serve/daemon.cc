@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "base/hooks.h"
 #include "serve/mount_table.h"
 #include "serve/readings.h"
 #include "serve/resume.h"
@@ -14,6 +15,7 @@ namespace {
 
 // Longer than the stalls that arrays are expected to have.
 constexpr Duration longest_shutdown = 100s;
+constexpr Duration gap_between_attempts = 1s;
 
 size_t count_workers(const DaemonOptions& options) {
   if (is_kernel_device(options.device.url)) return 0;
@@ -64,12 +66,16 @@ Task<Status> Daemon::run() {
   watch_signals();
   std::vector<Bequest> estate;
   for (const auto& service : services_) service->list_estate(estate);
+  const bool is_successor = options_.has_inherited_mount || !estate.empty();
   CO_TRY(co_await rejoiner_.join(std::move(estate)));
   std::shared_ptr<Volume> heir = volume();
   TaskGroup rejoining(loop_);
   rejoining.spawn(stay_joined());
 
   Status started = co_await start();
+  if (!started && is_successor && !stopping_ && guard("failed_start_gives_nothing_back")) {
+    options_.exit_at_once(started.error());
+  }
   co_await heir->end_adoption();
   heir.reset();
   if (started) {
@@ -112,10 +118,29 @@ Task<Status> Daemon::start() {
   }
   watching_caps_.spawn(cap_watch_.run());
   mount_pins_.note_mounted(options_.mountpoint);
-  CO_ASSIGN(MountEntry mount, find_mount(options_.mountpoint));
-  CO_TRY(make_own_directory(runtime_root(mount.owner)));
-  CO_TRY(make_own_directory(mount.control_socket().parent_path()));
-  co_return control_.listen(mount.control_socket());
+  keep_trying([this] { return open_control_socket(); });
+  co_return ok();
+}
+
+Status Daemon::open_control_socket() {
+  ASSIGN(MountEntry mount, find_mount(options_.mountpoint));
+  TRY(make_own_directory(runtime_root(mount.owner)));
+  TRY(make_own_directory(mount.control_socket().parent_path()));
+  return control_.listen(mount.control_socket());
+}
+
+void Daemon::keep_trying(std::function<Status()> attempt) {
+  trying_.spawn(try_until_done(std::move(attempt)));
+}
+
+Task<> Daemon::try_until_done(std::function<Status()> attempt) {
+  const Status first = attempt();
+  if (first) co_return;
+  spdlog::warn("{}. Guests are served, and this is tried again", first.error().message);
+  while (!stopping_) {
+    co_await stop_requested_.wait_for(gap_between_attempts);
+    if (!stopping_ && attempt()) break;
+  }
 }
 
 Task<Status> Daemon::stay_joined() {
@@ -129,7 +154,8 @@ Task<Status> Daemon::stay_joined() {
 }
 
 Task<Status> Daemon::shut_down() {
-  rejoiner_.stop_rejoining();
+  request_stop("it cannot start");
+  (void)co_await trying_.join();
   TimerId deadline = loop_.schedule(
       longest_shutdown, [this] { rejoiner_.abandon("the array did not answer in time"); });
   deposits_.stop_awaiting_keeper();

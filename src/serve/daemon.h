@@ -4,6 +4,10 @@
 // It comes up in the order: lock, volume, services, control socket. It goes down in reverse, and
 // gives everything back unless the array is out of reach. A restart gives nothing back: SIGUSR2
 // kills the daemon, and its successor does what it would do after any crash.
+//
+// Invariants:
+// - Nothing that guests can do without fails a start, unless its setting is malformed.
+// - A successor that cannot start ends as if it had been killed, and so leaves all to the next.
 #pragma once
 
 #include <asio/signal_set.hpp>
@@ -21,7 +25,9 @@ struct DaemonOptions {
   std::filesystem::path mountpoint, run_directory;
   std::optional<size_t> workers;  // by default, as the machine suggests
   Workers::Use use_of_workers = Workers::Use::when_busy;
+  bool has_inherited_mount = false;
   std::function<void()> on_ready;
+  std::function<void(const Error&)> exit_at_once;  // reports it, and does not return
 };
 
 class Daemon final : public Host {
@@ -34,6 +40,8 @@ class Daemon final : public Host {
   Task<Status> run();
   void request_stop(std::string_view why);
   bool is_stopping() const { return stopping_; }
+  // For what guests can do without. The first attempt is made at once.
+  void keep_trying(std::function<Status()> attempt);
 
   const Rejoiner& rejoiner() const { return rejoiner_; }
   // What the "state" command answers.
@@ -55,6 +63,8 @@ class Daemon final : public Host {
  private:
   void watch_signals();
   Task<Status> start();
+  Status open_control_socket();
+  Task<> try_until_done(std::function<Status()> attempt);
   Task<Status> stay_joined();
   Task<Status> shut_down();
 
@@ -64,7 +74,7 @@ class Daemon final : public Host {
   Rejoiner rejoiner_;
   Activity activity_;
   CapWatch cap_watch_{*this, loop_};
-  TaskGroup watching_caps_{loop_};
+  TaskGroup watching_caps_{loop_}, trying_{loop_};
   MountPins mount_pins_;
   Deposits deposits_;
   std::map<FileId, std::weak_ptr<ByteLocks>> locks_;

@@ -97,27 +97,36 @@ Result<asio::ip::tcp::endpoint> parse_address(std::string text) {
 class MetricsService final : public Service {
  public:
   MetricsService(Daemon& daemon, std::string address)
-      : address_(std::move(address)),
+      : daemon_(daemon),
+        address_(std::move(address)),
         server_(daemon.loop(), {"\r\n\r\n", std::bind_front(answer, &daemon)}) {}
 
   Task<Status> start() override {
     CO_ASSIGN(asio::ip::tcp::endpoint endpoint, parse_address(address_));
-    auto bound = server_.listen(endpoint);
-    if (bound) {
-      std::memcpy(endpoint.data(), bound->data(), endpoint.size());
-      spdlog::info("metrics are at http://{}/metrics", fmt::streamed(endpoint));
-      co_return ok();
+    if (address_ != default_metrics_address) {
+      daemon_.keep_trying([this, endpoint] { return listen(endpoint); });
+    } else if (const Status listening = listen(endpoint); !listening) {
+      // It may be another volume's, whose daemon must get it back after a restart.
+      spdlog::warn("{}", listening.error().message);
     }
-    auto failure = fail(Code::busy, "cannot serve metrics on {}: {}. Choose another with --metrics",
-                        address_, bound.error().message);
-    if (address_ != default_metrics_address) co_return failure;
-    spdlog::warn("{}", failure.error().message);
     co_return ok();
   }
 
   Task<> stop() override { return server_.stop(); }
 
  private:
+  Status listen(asio::ip::tcp::endpoint endpoint) {
+    auto bound = server_.listen(endpoint);
+    if (!bound) {
+      return fail(Code::busy, "cannot serve metrics on {}: {}. Choose another with --metrics",
+                  address_, bound.error().message);
+    }
+    std::memcpy(endpoint.data(), bound->data(), endpoint.size());
+    spdlog::info("metrics are at http://{}/metrics", fmt::streamed(endpoint));
+    return ok();
+  }
+
+  Daemon& daemon_;
   std::string address_;
   RequestServer server_;
 };

@@ -11,7 +11,7 @@ namespace atsfs {
 inline constexpr std::string_view default_metrics_address = "127.0.0.1:9588";
 
 // `address` is ADDRESS:PORT, where port 0 picks a free one; the log tells which.
-// Only the default address may turn out to be taken without that being an error.
+// One that is taken is no error, since any user can take it.
 std::unique_ptr<Service> make_metrics_service(Daemon& daemon, std::string address);
 
 }  // namespace atsfs

@@ -1,11 +1,20 @@
 #include "serve/residence.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <csignal>
 
 #include "base/file_descriptor.h"
+#include "base/hooks.h"
 #include "base/units.h"
+
+// glibc's own name for clone(), which sanitizers would take for a fork().
+extern "C" int __clone(int (*run)(void*), void* stack, int flags, void* argument, ...);
 
 namespace atsfs {
 namespace {
@@ -18,6 +27,17 @@ bool may_lock_any_amount() {
   const size_t too_much = limit.rlim_cur + MiB;
   void* trial = mmap(nullptr, too_much, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_LOCKED, -1, 0);
   return trial != MAP_FAILED && munmap(trial, too_much) == 0;
+}
+
+// It shares even the first thread's errno, so it makes only bare system calls that cannot fail.
+// The pipe ends when the daemon's last thread has left both its memory and its descriptors.
+[[clang::disable_sanitizer_instrumentation]] int outlive_daemon(void* pipe) {
+  syscall(SYS_prctl, PR_SET_NAME, "atsfs-memory");
+  if (pipe) syscall(SYS_dup3, pipe, 0, 0);
+  syscall(SYS_close_range, 1, ~0U, 0);
+  char nothing;
+  syscall(SYS_read, 0, &nothing, 1);
+  return 0;
 }
 
 }  // namespace
@@ -37,6 +57,23 @@ Status avoid_oom_killer() {
   const FileDescriptor score(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC));
   if (score && write(score.number(), never.data(), never.size()) > 0) return ok();
   return fail(Code::denied, "the OOM killer may choose it; give it CAP_SYS_RESOURCE");
+}
+
+Status free_memory_after_exit() {
+  if (!guard("memory_is_freed_after_exit")) return ok();
+  alignas(16) static char stack[64 * KiB];
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) return fail_with_errno(Code::io, "cannot make a pipe");
+  const FileDescriptor theirs(ends[0]);  // ours stays open for good
+  // None of our handlers may run there.
+  sigset_t all, usual;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &usual);
+  const int child = __clone(outlive_daemon, std::end(stack), CLONE_VM | CLONE_FS,
+                            reinterpret_cast<void*>(intptr_t(theirs.number())));
+  pthread_sigmask(SIG_SETMASK, &usual, nullptr);
+  if (child < 0) return fail_with_errno(Code::io, "cannot start a process");
+  return ok();
 }
 
 }  // namespace atsfs

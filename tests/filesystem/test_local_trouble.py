@@ -15,7 +15,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from signal import SIGKILL
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from hung_mount import hung_mount
@@ -370,6 +370,33 @@ def test_so_are_the_closes_that_block_in_the_porter(make_lab, without_guard):
             if not is_stuck(count):
                 break
         assert (len(threads_closing(host)) <= most) == (not without_guard)
+
+
+@pytest.mark.parametrize("without_guard", ["", "memory_is_freed_after_exit"])
+def test_no_restart_waits_for_the_last_daemons_memory_to_be_unmapped(make_lab, without_guard):
+    lab = make_lab(hosts=0)
+    host = add_host(lab, without_guard)
+    with connect(export(lab, host.mount)) as connection, open(os.memfd_create("guest-ram")) as memory:
+        os.ftruncate(memory.fileno(), 1 << 30)
+        table = struct.pack("IIQQQQ", 1, 0, 0, 1 << 30, 0, 0)
+        socket.send_fds(connection, [message(SET_MEMORY_TABLE, table)], [memory.fileno()])
+        connection.sendall(message(GET_FEATURES))
+        connection.recv(20)
+        holders = host.children("atsfs-memory")
+        try:
+            for holder in holders:
+                os.kill(holder, SIGSTOP)  # as if the unmapping took for ever
+            host.kill_daemon().start()
+            connection.sendall(message(GET_FEATURES))
+            assert len(connection.recv(20)) == 20
+            is_still_mapped = any("guest-ram" in Path(f"/proc/{pid}/maps").read_text() for pid in holders)
+            assert is_still_mapped == (not without_guard)
+            # So the host's lock still proves that nothing of the last daemon can reach the array.
+            assert all(os.listdir(f"/proc/{pid}/fd") == ["0"] for pid in holders)
+        finally:
+            for holder in holders:
+                os.kill(holder, SIGCONT)
+    wait_until(lambda: not any(map(is_running, holders)), "the memory to be freed")
 
 
 @pytest.mark.parametrize("without_guard", ["", "strangers_things_go_on_a_thread"])

@@ -7,8 +7,10 @@ import os
 import random
 import re
 import signal
+import socket
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -16,7 +18,7 @@ from program import Program
 
 from lab_host import RESTART, device_number
 from mounted import MiB, data_ranges, opened, pattern, run
-from processes import ROOT, is_running, program, wait_until
+from processes import ROOT, free_port, is_running, program, wait_until
 from storage.kernel_host import DAEMON, KernelHost
 
 LOST = ("ENOTCONN", "ECONNABORTED")
@@ -603,6 +605,70 @@ def test_a_keeper_is_replaced_and_a_stop_leaves_nothing(new_lab, start_program):
     assert caller.ask("os.write(image, b'x')") in LOST
 
 
+@pytest.mark.parametrize("without_guard", [None, "daemon_relieves_the_last_keeper"])
+def test_a_keeper_that_dies_as_it_starts_does_not_end_the_mount(new_lab, start_program, tmp_path, without_guard):
+    host = new_lab(without_guard=without_guard, mount_options=["--restart-wait", "3s"]).hosts[0]
+    caller = start_program(host).do(QEMU)
+    last, = wait_until(host.keepers, "a keeper")
+    # The first keeper to load this dies before it has done anything.
+    (tmp_path / "die.c").write_text(f"""#include <string.h>
+        #include <sys/stat.h>
+        #include <unistd.h>
+        __attribute__((constructor)) void die(int count, char** words) {{
+          if (!strcmp(words[0], "atsfs-keeper") && !mkdir("{tmp_path}/died", 0700)) _exit(1);
+        }}""")
+    run("clang-19", "-shared", "-fPIC", tmp_path / "die.c", "-o", tmp_path / "die.so")
+    host.environment = {"LD_PRELOAD": str(tmp_path / "die.so")}
+    host.kill_daemon().start(wait=False)
+    wait_until(lambda: (tmp_path / "died").exists() and not is_running(last), "both keepers to end")
+    assert caller.ask("os.write(image, b'x')") in (LOST if without_guard else [1])
+
+
+def test_a_metrics_port_that_is_taken_fails_no_start_and_is_used_once_it_is_free(new_lab, start_program):
+    port = free_port()
+    host = new_lab(mount_options=["--metrics", f"127.0.0.1:{port}"]).hosts[0]
+    caller = start_program(host).do(QEMU)
+    host.kill_daemon()
+    with socket.create_server(("127.0.0.1", port)):
+        assert "cannot serve metrics" in host.start().log_tail()
+        assert caller.ask("os.write(image, b'x')") == 1
+    wait_until(lambda: host.log_text().count("metrics are at") == 2, "the port to be taken back")
+    assert b"atsfs_" in urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics").read()
+
+
+def test_nor_does_a_control_socket_that_cannot_be_made(new_lab, start_program):
+    host = new_lab().hosts[0]
+    caller = start_program(host).do(QEMU)
+    host.kill_daemon()
+    in_the_way = Path("/run/atsfs/control", device_number(host.mount))
+    in_the_way.unlink()
+    in_the_way.mkdir()
+    try:
+        host.start(wait=False)
+        wait_until(lambda: "cannot listen" in host.log_tail(), "the failure")
+        assert caller.ask("os.write(image, b'x')") == 1
+    finally:
+        in_the_way.rmdir()
+    host.wait_until_mounted()
+
+
+@pytest.mark.parametrize("without_guard", [None, "failed_start_gives_nothing_back"])
+def test_a_start_that_fails_keeps_what_it_adopted(new_lab, start_program, without_guard):
+    host, peer = new_lab(hosts=2, without_guard=without_guard, grace="10m", stale_window="10m").hosts
+    lock = "lock = os.open('lock', os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)"
+    caller, rival = start_program(host).do(QEMU).do(lock), start_program(peer)
+    host.kill_daemon().options = ["--metrics", "nonsense"]
+    assert host.start(wait=False).wait_for_exit() == 1 and "--metrics takes" in host.log_tail()
+    assert "joined" in host.log_tail(4)
+    rival.begin(lock)
+    if without_guard:
+        assert rival.answer() is None
+        return
+    host.options = []
+    host.start()
+    assert rival.answer() == "EAGAIN" and caller.ask("os.write(image, b'x')") == 1
+
+
 def test_a_stop_while_joining_unmounts(new_lab, start_program):
     lab = new_lab()
     host = lab.hosts[0]
@@ -634,6 +700,31 @@ def test_in_the_background_the_keeper_starts_the_upgraded_daemon(new_lab, start_
         assert Path(f"/proc/{host.pid}/exe").samefile(installed)
     host.stop()
     assert not host.keepers() and not device_number(host.mount)
+
+
+@pytest.mark.parametrize("trouble", ["directory is removed", "directory is the mountpoint", "program is removed"])
+def test_the_keeper_starts_a_daemon_although_its_first(new_lab, start_program, tmp_path, trouble):
+    host = new_lab().hosts[0]
+    host.stop()
+    start = host.mount if trouble == "directory is the mountpoint" else host.directory / "start"
+    start.mkdir(exist_ok=True)
+    run("install", host.program, tmp_path / "atsfs")
+    (host.directory / "settings").write_text(f'host = "{host.name}"\nrun-directory = "../run"\n')
+    try:
+        run(tmp_path / "atsfs", "mount", host.url, os.path.relpath(host.mount, start), "--metrics", "off",
+            "--config", "../settings", "--background", cwd=start, timeout=60)
+    finally:
+        host.process, host.pid = None, host.state()["pid"]
+    caller = start_program(host).do(QEMU)
+    if trouble == "directory is removed":
+        start.rmdir()
+    elif trouble == "program is removed":
+        (tmp_path / "atsfs").unlink()
+    for _ in range(2):
+        host.kill_daemon()
+        assert caller.ask("os.write(image, b'x')") == 1
+        host.pid = wait_until(lambda: state_of(host), "the control socket")["pid"]
+    host.stop()
 
 
 def state_of(host):

@@ -159,6 +159,15 @@ def test_a_new_keeper_gets_all_that_the_last_had_and_lets_an_ended_guest_go(make
                "the guest's memory to be let go")
 
 
+def test_a_guest_goes_on_although_its_socket_cannot_be_made_again(make_fleet):
+    machine = loaded_guest(make_fleet(hosts=1))
+    machine.socket.unlink()
+    machine.socket.write_text("another user's")
+    machine.host.kill_daemon().start()
+    assert machine.export()["state"] == "serving"
+    machine.wait_for_progress().finish_load()
+
+
 def test_a_stalled_keeper_is_replaced(make_fleet):
     fleet = make_fleet(hosts=1)
     host = fleet.lab.hosts[0]

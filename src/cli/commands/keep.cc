@@ -22,7 +22,6 @@ Action define(CLI::App& app) {
   app.group("");  // only the daemon runs it, so it is in no list
   app.add_option("MOUNTPOINT", options->mountpoint)->required();
   app.add_option("RESTART", options->restart_command);
-  app.add_option("--directory", options->restart_directory);
   add_duration_option(app, "--patience", options->patience, "");
   return [options] { return run(*options); };
 }

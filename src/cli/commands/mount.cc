@@ -4,10 +4,12 @@
 
 #include <asio/ip/host_name.hpp>
 #include <fstream>
+#include <ranges>
 
 #include "base/file_descriptor.h"
 #include "base/hooks.h"
 #include "cli/command.h"
+#include "cli/config.h"
 #include "cli/startup.h"
 #include "cli/target.h"
 #include "serve/daemon.h"
@@ -55,7 +57,7 @@ Result<std::string> choose_host_name(std::string name) {
 // By what the LUN is, and not by how it is reached. The volume's own id cannot serve: reading that
 // takes a key, and a second daemon's key is what fences the first.
 Result<fs::path> choose_run_directory(const Options& options, OpenOptions device) {
-  if (!options.run_directory.empty()) return fs::absolute(options.run_directory);
+  if (!options.run_directory.empty()) return full_path(options.run_directory);
   TRY(make_own_directory(runtime_root(geteuid())));
   device.host_name = options.mount.host_name;
   EventLoop loop;
@@ -65,16 +67,30 @@ Result<fs::path> choose_run_directory(const Options& options, OpenOptions device
          fmt::format("{}-{:016x}", options.mount.host_name, XXH3_64bits(lun.data(), lun.size()));
 }
 
+std::vector<std::string> command_line() {
+  std::vector<std::string> words;
+  std::ifstream file("/proc/self/cmdline");
+  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
+  return words;
+}
+
+// Where this program was, even if an upgrade has put another there.
+std::string installed_program() {
+  constexpr std::string_view replaced = " (deleted)";
+  std::error_code ignored;
+  std::string path = fs::read_symlink("/proc/self/exe", ignored);
+  if (path.ends_with(replaced)) path.resize(path.size() - replaced.size());
+  return path;
+}
+
 // No service manager watches a daemon in the background, so its keeper starts the next one.
 void restart_as_started(fuse::KeeperOptions& keeper) {
-  std::ifstream words("/proc/self/cmdline");
-  for (std::string word; std::getline(words, word, '\0');) {
+  keeper.restart_command = {installed_program(), "--started-in=" + starting_directory()};
+  for (const std::string& word : command_line() | std::views::drop(1)) {
     // The operator vouched for the outage that is over, not for the next.
-    if (word != "--restore-reservation") keeper.restart_command.push_back(word);
+    if (word == "--restore-reservation" || word.starts_with("--started-in=")) continue;
+    keeper.restart_command.push_back(word);
   }
-  std::error_code ignored;
-  keeper.restart_command.at(0) = fs::read_symlink("/proc/self/exe", ignored);
-  keeper.restart_directory = fs::current_path(ignored);
 }
 
 Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMount& mount) {
@@ -93,7 +109,7 @@ Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMou
        .waiting_bytes = options.waiting_bytes,
        .on_unmounted = [&] { daemon.request_stop("the directory was unmounted"); }}));
   Status served = loop.run(daemon.run());
-  // Any other failure to start leaves an inherited mount to its keeper, for the next attempt.
+  // A failure to join leaves an inherited mount to its keeper, for the next attempt.
   if (daemon.is_stopping()) mount.end();
   return served;
 }
@@ -103,15 +119,21 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
 
   ASSIGN(options.mount.host_name, choose_host_name(options.mount.host_name));
   DaemonOptions daemon{.device = login_options(), .on_ready = [&] { startup.announce_ready(log); }};
+  daemon.exit_at_once = [&](const Error& error) {
+    spdlog::error("{}. Open files wait for the next daemon", error.message);
+    log.finish();
+    _exit(1);
+  };
   daemon.device.url = options.url;
   std::string& secret_file = daemon.device.chap_secret_file;
-  if (!secret_file.empty()) secret_file = fs::absolute(secret_file);
+  if (!secret_file.empty()) secret_file = full_path(secret_file);
   // Before the array is asked anything, so that a keeper knows that somebody is trying.
-  options.keeper.mountpoint = options.mountpoint;
+  options.keeper.mountpoint = full_path(options.mountpoint);
   ASSIGN(std::unique_ptr<fuse::KeptMount> mount, fuse::KeptMount::inherit(options.keeper));
   ASSIGN(daemon.run_directory, choose_run_directory(options, daemon.device));
   // Before any login, which would end the sessions of a daemon that is still running.
   ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(daemon.run_directory));
+  daemon.has_inherited_mount = mount->is_mounted();
   if (!mount->is_mounted()) TRY(mount->prepare());
   daemon.mountpoint = mount->mountpoint();
   daemon.mount = options.mount;
@@ -140,6 +162,9 @@ Result<int> run(Options options) {
   for (const Status& kept : {lock_memory(), avoid_oom_killer()}) {
     if (!kept)
       spdlog::info("a shortage of memory could stop this daemon: {}", kept.error().message);
+  }
+  if (const Status started = free_memory_after_exit(); !started) {
+    spdlog::warn("guests will wait longer for a restart: {}", started.error().message);
   }
   DaemonLog log;
   const Status status = run_daemon(std::move(options), startup, log);

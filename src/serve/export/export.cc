@@ -21,7 +21,11 @@ Export::Export(Host& host, Balancer& balancer, RecordFile file, ExportRecord rec
       disk_(host, std::move(file), std::move(record)) {}
 
 Task<Status> Export::start(Origin origin) {
-  CO_TRY(listen());
+  if (const Status listening = listen(); !listening) {
+    if (!disk_.record().connected) co_return listening;
+    spdlog::warn("{}: only a guest that is still connected can use it: {}. Export it anew later",
+                 disk_.name(), listening.error().message);
+  }
   if (origin == Origin::earlier_daemon) {
     co_await disk_.restore();
     inherit_session();

@@ -30,6 +30,7 @@ using Clock = std::chrono::steady_clock;
 constexpr int patience_for_a_join = 6;
 constexpr int longest_answer_ms = 5000, tick_ms = 100;
 constexpr Duration gap_between_restarts = 500ms;
+const std::string own_program = "/proc/self/exe";  // even if an upgrade has replaced its file
 
 // The descriptors that a keeper starts with, after the standard three. The ledger lists the ids of
 // the deposits.
@@ -67,7 +68,7 @@ bool becomes_readable(int descriptor) {
 
 // The child has `descriptors` as its 0, 1, 2 and so on, with /dev/null for a -1, and no others.
 Result<pid_t> spawn(const std::string& program, std::vector<std::string> words,
-                    const fs::path& directory, const std::vector<int>& descriptors) {
+                    const std::vector<int>& descriptors) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   const int count = int(descriptors.size());
@@ -84,7 +85,7 @@ Result<pid_t> spawn(const std::string& program, std::vector<std::string> words,
     if (posix_spawn_file_actions_adddup2(&actions, source, number) != 0) error = EMFILE;
   }
   posix_spawn_file_actions_addclosefrom_np(&actions, count);
-  posix_spawn_file_actions_addchdir_np(&actions, directory.c_str());
+  posix_spawn_file_actions_addchdir_np(&actions, "/");
 
   std::vector<char*> arguments;
   for (std::string& word : words) arguments.push_back(word.data());
@@ -108,10 +109,14 @@ class Restarter {
     if (options_.restart_command.empty() || Clock::now() < next_attempt_) return;
     next_attempt_ = Clock::now() + gap_between_restarts;
     output_ = FileDescriptor(memfd_create("output", MFD_CLOEXEC));
-    Result<pid_t> child = spawn(options_.restart_command.front(), options_.restart_command,
-                                options_.restart_directory, {-1, -1, output_.number()});
-    if (!child) spdlog::error("{}", child.error().message);
-    child_ = child.value_or(0);
+    // If the program has been removed, this one will do.
+    for (const std::string& program : {options_.restart_command.front(), own_program}) {
+      const Result<pid_t> child =
+          spawn(program, options_.restart_command, {-1, -1, output_.number()});
+      child_ = child.value_or(0);
+      if (child) break;
+      spdlog::error("{}", child.error().message);
+    }
   }
 
  private:
@@ -256,17 +261,18 @@ Result<Keeper> Keeper::start(const KeeperOptions& options, const Keepsakes& keep
   std::vector<std::string> words{"atsfs-keeper", "keep", options.mountpoint,
                                  fmt::format("--patience={}us", options.patience / 1us)};
   if (!options.restart_command.empty()) {
-    words.insert(words.end(), {"--directory", options.restart_directory, "--"});
+    words.emplace_back("--");
     words.insert(words.end(), options.restart_command.begin(), options.restart_command.end());
   }
-  // This very program, even if an upgrade has replaced its file.
-  ASSIGN(pid_t child, spawn("/proc/self/exe", words, "/", given));
+  ASSIGN(pid_t child, spawn(own_program, words, given));
   deposits.attach(std::move(notes.first), child);
   return Keeper(std::move(connection.first), child);
 }
 
+void Keeper::relieve() const { send(connection(), "", 1, MSG_NOSIGNAL); }
+
 void Keeper::dismiss() {
-  send(connection(), "", 1, MSG_NOSIGNAL);
+  relieve();
   if (becomes_readable(connection()) && child_ != 0) waitpid(child_, nullptr, 0);
 }
 
@@ -277,7 +283,7 @@ Status run_keeper(const KeeperOptions& options) {
   }
   // Those are for the daemon. A handler, unlike SIG_IGN, is not passed on to the next one.
   for (int number : {SIGUSR2, SIGHUP}) std::signal(number, [](int) {});
-  // From here and not from the daemon, which might be killed between starting us and doing so.
+  // The daemon does this too, but might be killed between starting us and doing so.
   send(last_keeper, "", 1, MSG_NOSIGNAL);
   close(last_keeper);
 

@@ -26,9 +26,8 @@ struct KeeperOptions {
   // How long it waits for a daemon to come. One that has come has six times as long to serve,
   // counted from when the last one that served died.
   Duration patience = 20s;
-  // If no service manager restarts the daemon, the keeper runs this command in this directory.
+  // If no service manager restarts the daemon, the keeper runs this command.
   std::vector<std::string> restart_command;
-  std::filesystem::path restart_directory;
 };
 
 // What passes from a daemon to its keeper, and from there to the next daemon.
@@ -50,7 +49,8 @@ class Keeper {
 
   // Readable once the keeper has gone.
   int connection() const { return connection_.number(); }
-  // It lets go of the mount. This waits a moment for that.
+  // It lets go of the mount. dismiss() waits a moment for that.
+  void relieve() const;
   void dismiss();
 
  private:

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include "base/hooks.h"
+
 namespace atsfs::fuse {
 namespace {
 
@@ -72,7 +74,10 @@ Status KeptMount::begin(int device) {
 }
 
 Result<int> KeptMount::start_keeper(Deposits& deposits) {
-  ASSIGN(keeper_, Keeper::start(options_, keepsakes_, deposits, keeper_));
+  Result<Keeper> next = Keeper::start(options_, keepsakes_, deposits, keeper_);
+  // Whatever becomes of the next, or the last would end the mount under a daemon that serves it.
+  if (keeper_ && guard("daemon_relieves_the_last_keeper")) keeper_->relieve();
+  ASSIGN(keeper_, std::move(next));
   return keeper_->connection();
 }
 

@@ -1,0 +1,29 @@
+# A restart does not wait for the last daemon's memory
+
+A second process shares the daemon's address space and exits after it, so the kernel unmaps the guests' memory in that
+process and nobody waits. The pause no longer depends on how much of it the daemon has touched. This still holds.
+
+## The problem
+
+The pause grew by 60 to 80 ms for each GiB of guest memory that the daemon had ever read or written. Our benchmark's guests use the
+same few buffers, and so never showed it. A real guest's page cache takes the daemon through nearly all of its RAM.
+
+A dying thread leaves its address space first and its descriptors second, and the last to leave tears down the page tables. Three things wait for
+that: the keeper for the end of its connection, the next daemon for the host's lock, and systemd for the exit.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| Unmap before a planned restart | Nothing for a crash. |
+| Learn of the death earlier, from robust futexes or `/proc` | A new proof that every thread is dead, with the old sockets and locks still open. And systemd would wait all the same. |
+| Drop the guests' page tables every so often | Every request would fault its pages in again, on every ordinary day. |
+| Copy through `pread` and `pwrite`, and map only the rings | Two more system calls and a copy for each request, and hugetlbfs cannot be written that way. |
+| **Let another process be the last to leave** | One more line in `ps`, with the daemon's command line. |
+
+Only the last was built. It is a `clone` with `CLONE_VM`, which closes every descriptor and reads a pipe whose other end
+the daemon has. It also covers the table of requests, which may hold gigabytes. If somebody kills it, the next restart is as slow as before.
+
+**The proof that the predecessor is dead is unchanged.** The host's lock is a descriptor, and ends only when the last thread of
+the daemon has left. The other process has no descriptor but its pipe, blocks every signal, and runs five system calls.
+The daemon gives the kernel no asynchronous I/O, which would belong to the address space.
