@@ -7,7 +7,7 @@
 #include "guards.h"
 
 #define DISKS 2
-#define MAX_INTRUSIONS 2
+#define MAX_INTRUSIONS 3
 #define MAX_LIVES 3
 #define MAX_RELEASES 1
 

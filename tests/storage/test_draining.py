@@ -8,7 +8,7 @@ from storage_support import atsfs, succeed
 from processes import wait_until
 from san import San
 
-SLOW = {"latency": "1ms"}
+SLOW = {"latency": "1ms-10ms"}
 SCST = {"login_wait": "commands", "old_session_lingers": "100ms", "key_handover": "35ms",
         "vague_resets": True}
 
