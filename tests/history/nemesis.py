@@ -123,6 +123,9 @@ class ArrayNemesis(Nemesis):
     def stall_old_sessions(self, fault):
         self._hold(fault, "stall", where="fabric", existing=True)
 
+    def stall_replies(self, fault):
+        self._hold(fault, "stall", where="reply", existing=True)
+
     def cut(self, fault):
         self._hold(fault, "cut-off")
 

@@ -49,7 +49,7 @@ class Fault:
 
 
 def deck(weights, choices):
-    """Draws without replacement, each kind once first, so that a short run meets all of them."""
+    """Draws without replacement, each kind once first, so that a short run meets as many as it can."""
     cards = list(weights)
     while True:
         choices.shuffle(cards)
@@ -84,12 +84,11 @@ def draw(settings):
         return []
     choices = random.Random(settings.seed)
     per_array_fault = max(1, settings.hosts // 8)
-    kinds = deck(
-        {kind: weight * per_array_fault for kind, weight in HOST_FAULTS.items()}
-        | ARRAY_FAULTS
-        | MIXED_FAULTS,
-        choices,
-    )
+    weights = {kind: weight * per_array_fault for kind, weight in HOST_FAULTS.items()}
+    weights |= ARRAY_FAULTS | MIXED_FAULTS
+    if settings.kinds:
+        weights = {kind: weights[kind] for kind in settings.kinds.split(",")}
+    kinds = deck(weights, choices)
     faults, free_at, at = [], dict.fromkeys([*settings.names, EVERYONE], 0), 1.0
     last = settings.seconds - settings.calm
     while (at := at + settings.fault_gap * choices.uniform(0.1, 1.9)) < last:

@@ -24,6 +24,7 @@ class Settings:
     seconds: float = option(60.0, "how long the load runs")
     calm: float = option(15.0, "seconds without new faults at the end of the load")
     fault_gap: float = option(3.0, "mean seconds between faults; 0 for none")
+    kinds: str = option("", "the kinds of random fault, with commas between; all if none is named")
     pace: float = option(0.005, "mean seconds that a client thread rests between requests")
     bursts: int = option(0, "moments at which five hosts in six grow at once")
     exports: int = option(0, "guests on each host that use vhost-user-blk")

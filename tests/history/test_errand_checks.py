@@ -70,7 +70,18 @@ def restart_fails_a_change_that_nobody_disturbed(guests, errands, doctored):
     guests.fault("kill", "h0", 1)
     errands.add("h0", "move", 2, path="box0", error="EIO")
     errands.wait(-1)
-    errands.add("h1", "move", path="box1" if doctored else "box0")
+    for peer in range(1, 9):
+        errands.add(f"h{peer}", "move", path="box1" if doctored else "box0")
+
+
+@STORIES.of("P8", checks.check_errors)
+def restart_fails_a_change_whose_receipt_is_still_there(guests, errands, doctored):
+    guests.settings.keepers = 1
+    guests.fault("kill", "h0", 1)
+    errands.add("h0", "move", 2, path="box0", error="EIO")
+    errands.wait(-1)
+    for peer in [*range(1, 8), 1 if doctored else 8]:
+        errands.add(f"h{peer}", "move", path="box0")
 
 
 @STORIES.of("P8", checks.check_errors)

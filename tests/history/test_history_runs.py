@@ -1,4 +1,8 @@
-"""Real processes under load and faults. Each test also demands that what it is about took place."""
+"""Real processes under load and faults. Each test also demands that what it is about took place.
+
+A new kind of fault changes what every seed draws. So each random run names the kinds that it must
+have suffered. If one is missed, give the run the `kinds` that it drew from, and the new kind a run.
+"""
 
 import shutil
 import tempfile
@@ -7,7 +11,8 @@ from pathlib import Path
 import pytest
 
 from history import one_machine
-from history.errands.checks import check_open_files
+from history.errands import run as with_errands
+from history.errands.checks import DEAD, NAMING, check_open_files
 from history.errands.exports import check_exports
 from history.residents import WAYS
 from history.schedule import EVERYONE, Fault, restart_in_power_cut
@@ -18,6 +23,14 @@ DEFAULTS = {"stale_window": 0, "region_size": ""}
 STALL_SECONDS = 90
 # These have a light load and the default grace, so they can run beside the others.
 mostly_waits = pytest.mark.xdist_group("long_stalls")
+second_lane = pytest.mark.xdist_group("more_histories")
+
+OUTAGES = (
+    "kill,pause,stall_fabric,stall_array,stall_and_tear,cut,evict,restart,drop,lose_replies,"
+    "stall_all,pause_array,kill_array,power_cycle"
+)
+# An array with no odd habits, whose cache stays volatile and whose preemptions drain.
+ONLY_OUTAGES = {"kinds": OUTAGES, "habits": "none"}
 
 
 def eager(hosts):
@@ -29,14 +42,25 @@ NO_CACHE = {"cache": "protected", "exports": 1, **eager(3)}  # where workers als
 with_either_cache = pytest.mark.parametrize("mode", [{}, NO_CACHE], ids=["volatile", "protected"])
 
 
+def in_both_mixes(outages, all_kinds, **more):
+    """A run with outages alone and one with all kinds, and what each must suffer."""
+    return pytest.mark.parametrize(
+        "mix, kinds",
+        [
+            pytest.param(ONLY_OUTAGES, outages, id="outages", marks=second_lane),
+            pytest.param(more, all_kinds, id="all_kinds"),
+        ],
+    )
+
+
 @pytest.fixture
 def run(request):
     """In memory, where no disk traffic stalls the array. A failure keeps its folder."""
     folder = Path(tempfile.mkdtemp(prefix="atsfs-history-", dir="/dev/shm"))
     failures = request.session.testsfailed
 
-    def start(settings, faults=None):
-        verdict = one_machine.run(settings, folder, faults)
+    def start(settings, faults=None, how=one_machine.run):
+        verdict = how(settings, folder, faults)
         print(f"{verdict}\nThe records and the daemons' logs are in {folder}")
         return verdict
 
@@ -54,12 +78,20 @@ def fenced_hosts(history):
     return {fence.target for fence in history.fences}
 
 
-def test_random_faults_under_load(run):
-    settings = Settings(
-        hosts=9, seed=1, seconds=60, fault_gap=1.5, exports=1, residents=3, **eager(4)
-    )
+def assert_suffered(history, kinds):
+    assert {*kinds.split(","), "abandon"} - {fault.path for fault in history.faults} == set()
+
+
+@in_both_mixes(
+    OUTAGES,
+    "kill,pause,stall_and_tear,stall_and_garble,evict,drop,lose_replies,odd_answers,odd_news,"
+    "refuse_for_now,standby,stall_all,pause_array,power_cycle,reconfigure,meddle",
+    **eager(4),
+)
+def test_random_faults_under_load(run, mix, kinds):
+    settings = Settings(hosts=9, seed=1, seconds=60, fault_gap=1.5, exports=1, residents=3, **mix)
     history = passed(run(settings))
-    assert len({fault.path for fault in history.faults}) >= 10
+    assert_suffered(history, kinds)
     for what in (
         "fences",
         "images taken from a failed host",
@@ -80,15 +112,25 @@ def test_random_faults_with_a_window_longer_than_the_grace(run, mode):
         hosts=6, seed=4, seconds=45, fault_gap=2, stale_window=4, long_window=24, **mode
     )
     history = passed(run(settings))
+    assert_suffered(
+        history, "pause,cut,evict,odd_answers,refuse_for_now,stall_all,kill_array,power_cycle"
+    )
     assert not mode or history.tally["writes saved without a flush"] > 0
     assert history.tally["images taken from a failed host"] > 0
 
 
-def test_tours_and_growth_under_ordeals(run):
+@in_both_mixes(
+    "kill,restart,stall_array,stall_old_sessions,evict,busy,pause_array,kill_array,power_cycle",
+    "kill,restart,pause,cut,stall_array,stall_old_sessions,stall_and_garble,lose_replies,"
+    "feign_success,busy,stall_flushes,power_cycle,meddle",
+    **eager(3),
+)
+def test_tours_and_growth_under_ordeals(run, mix, kinds):
     settings = Settings(
-        hosts=8, seed=3, seconds=50, pace=0.01, tours=3, ordeals=8, growth_gib=2, **eager(3)
+        hosts=8, seed=3, seconds=50, pace=0.01, tours=3, ordeals=8, growth_gib=2, **mix
     )
     history = passed(run(settings))
+    assert_suffered(history, kinds)
     for what in ("guests migrated", "stale guests resumed", "copies compared", "fences"):
         assert history.tally[what] > 0, what
     assert {read.target for read in history.by_kind["read"]} >= {"pread", "seek", "copy"}
@@ -107,11 +149,76 @@ def test_guests_outlive_restarts_in_which_a_silent_array_loses_its_cache(run):
     assert history.tally["restarts that a guest outlived"] > 0
 
 
-def test_random_faults_on_a_volume_that_keeps_running_full(run):
-    history = passed(
-        run(Settings(hosts=6, seed=2, seconds=45, fault_gap=2.5, fill=0.995, region_size="16M"))
+@in_both_mixes(
+    "stall_array,evict,lose_replies,stall_all,kill_array",
+    "kill,stall_array,stall_and_tear,odd_news,feign_success,pause_array,reconfigure",
+)
+def test_random_faults_on_a_volume_that_keeps_running_full(run, mix, kinds):
+    settings = Settings(
+        hosts=6, seed=2, seconds=45, fault_gap=2.5, fill=0.995, region_size="16M", **mix
     )
-    assert history.tally["ENOSPC"] > 0
+    history = passed(run(settings))
+    assert_suffered(history, kinds)
+    assert any(
+        entry.error == "ENOSPC" and entry.host in settings.names for entry in history.entries
+    ), "only the inspector, who always fills the volume, found it full"
+
+
+@second_lane
+def test_an_array_that_runs_full_and_fails_commands(run):
+    """Nothing else goes wrong, so these faults alone must explain every error and every fence."""
+    kinds = "fail_commands,run_out_of_space"
+    settings = Settings(
+        hosts=6, seed=5, seconds=45, fault_gap=1, kinds=kinds, exports=1, residents=1, **eager(3)
+    )
+    history = passed(run(settings))
+    assert_suffered(history, kinds)
+    assert history.tally["ENOSPC from the array"] > 0
+    assert any(
+        entry.error == "EIO" and history.met_failing_commands(entry) for entry in history.entries
+    )
+
+
+@second_lane
+def test_errands_under_random_faults(run):
+    kinds = (
+        "kill,pause,cut,evict,restart,drop,lose_replies,fail_commands,run_out_of_space,"
+        "kill_array,power_cycle"
+    )
+    settings = Settings(hosts=6, seed=6, seconds=60, fault_gap=1.5, kinds=kinds, exports=1)
+    history = passed(run(settings, how=with_errands.run))
+    assert_suffered(history, kinds)
+    for what in (
+        "synced appends",
+        "attributes read",
+        "contested names",
+        "directories moved",
+        "sections under a lock",
+        "calls on a failed handle",
+        "checks of the volume in use",
+        "holders listed",
+    ):
+        assert history.tally[what] > 0, what
+
+
+@second_lane
+def test_errands_outlive_kills_that_spare_the_keeper(run):
+    """Each kill finds changes held at the array, done or not, whose outcome the next daemon must
+    find out. Nothing here excuses an error."""
+    settings = Settings(hosts=6, seconds=36, exports=1, keepers=1, **DEFAULTS)
+    faults = []
+    for turn, host in enumerate(4 * settings.names):
+        hold = "stall_replies" if turn // settings.hosts % 2 else "stall_old_sessions"
+        faults += [Fault(2 + turn, hold, host, 0.6), Fault(2.5 + turn, "kill", host, 0)]
+    history = passed(run(settings, faults, how=with_errands.run))
+    assert not [entry for entry in history.errands if entry.error in DEAD]
+    assert history.tally["kills that an open file outlived"] > 0
+    assert any(
+        errand.kind in (*NAMING, "set") and errand.start < kill.start < errand.end
+        for kill in history.faults
+        for errand in history.errands
+        if kill.path == "kill" and kill.target == errand.host
+    )
 
 
 @mostly_waits

@@ -133,6 +133,50 @@ def refused_though_the_cache_was_lost_before_its_write(story, doctored):
 
 
 @STORIES.of("resume", resumes.check_refused)
+def refused_though_the_cache_is_protected(story, doctored):
+    story.settings.cache = "protected"
+    guest = Guest(story)
+    guest.disk.write()
+    story.fault("drop" if doctored else "expose_cache", "*")
+    story.fault("power_cycle", "*")
+    story.wait(1)
+    guest.fail()
+    guest.resume("refused")
+
+
+def lose_an_unanswered_write(story, guest, seconds=2):
+    guest.disk.write(error="EIO", seconds=seconds)
+    story.wait(1 - seconds)
+    story.fault("power_cycle", "*")
+    story.wait(2)
+
+
+@STORIES.of("resume", resumes.check_refused)
+def refused_though_its_write_had_failed_before_the_cache_was_lost(story, doctored):
+    guest = Guest(story)
+    lose_an_unanswered_write(story, guest, seconds=0.5 if doctored else 2)
+    guest.resume("refused")
+
+
+@STORIES.of("resume", resumes.check_refused)
+def refused_for_an_unanswered_write_though_it_writes_through(story, doctored):
+    guest = Guest(story, "export")
+    if doctored:
+        story.add("h0", "no_write_cache", result=guest.disk.entry.id)
+    lose_an_unanswered_write(story, guest)
+    guest.resume("refused")
+
+
+@STORIES.of("resume", resumes.check_refused)
+def refused_for_an_unanswered_write_from_before_its_last_resume(story, doctored):
+    guest = Guest(story)
+    lose_an_unanswered_write(story, guest)
+    guest.resume("resumed" if doctored else "suspended")
+    guest.fail()
+    guest.resume("refused")
+
+
+@STORIES.of("resume", resumes.check_refused)
 def refused_for_a_kill_that_overwrote_nothing(story, doctored):
     guest = Guest(story, "export")
     guest.disk.write()

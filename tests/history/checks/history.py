@@ -17,6 +17,7 @@ REFUSALS = {"EBUSY", "ENOSPC", "EAGAIN"}
 ENDS_THE_DAEMON = {"kill", "restart", "abandon", "machine_down"}
 NO_SILENCE = {"odd_answers", "odd_news", "feign_success"}  # a few commands, which are sent again
 EMPTIES_THE_CACHE = {"kill_array", "power_cycle"}
+MAY_EXPOSE_THE_CACHE = {"expose_cache", "reconfigure"}
 
 
 @dataclasses.dataclass
@@ -112,8 +113,12 @@ class History:
         for fault in self.faults:
             if fault.end == NEVER:  # the nemesis went down with its machine
                 fault.end = fault.start + fault.result
+        exposures = (fault.start for fault in self.faults if fault.path in MAY_EXPOSE_THE_CACHE)
+        volatile_from = -NEVER if settings.cache == "volatile" else min(exposures, default=NEVER)
         self.cache_losses = Spans(
-            (fault.start, fault.end) for fault in self.faults if fault.path in EMPTIES_THE_CACHE
+            (fault.start, fault.end)
+            for fault in self.faults
+            if fault.path in EMPTIES_THE_CACHE and volatile_from < fault.end
         )
         self.faults_of = functools.cache(self._faults_of)
         self.overload = functools.cache(self._overload)

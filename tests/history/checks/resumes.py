@@ -77,6 +77,20 @@ class Guest:
                             return True
         return False
 
+    def may_have_lost_a_failed_write(self, refusal):
+        """The daemon cannot tell which of its lost writes the guest was told of, unless the guest
+        is exported and writes through. An earlier resume has settled those before it."""
+        return any(
+            change.kind in CHANGES
+            and change.error == "EIO"
+            and handle.resumed_before(refusal) < change.end
+            and self.history.cache_losses.touching(change.start, min(change.end, refusal.end))
+            for handle in self.handles
+            if not handle.writes_through
+            for change in handle.requests
+            if change.start < refusal.end
+        )
+
     def has_new_cause(self, resume, failure):
         """A kill is none by itself, where a guest outlives its daemon."""
         settings = self.history.settings
@@ -136,6 +150,8 @@ def check_refused(history):
             history.tally["guests refused for a lock"] += 1
         elif guest.may_have_lost_a_write(refusal.end):
             history.tally["guests refused for a write that may be lost"] += 1
+        elif guest.may_have_lost_a_failed_write(refusal):
+            history.tally["guests refused for a write that was never answered"] += 1
         else:
             text = "a refusal does not name the rival" if rivals else "a refusal has no cause"
             yield Violation("resume", text, (guest.boot, refusal, problem))

@@ -134,15 +134,15 @@ def listed(counts):
     return ", ".join(f"{count} {name}" for name, count in sorted(counts.items())) or "none"
 
 
-def judge(history):
-    return Verdict(history, [violation for check in CHECKS for violation in check(history)])
+def judge(history, checks=CHECKS):
+    return Verdict(history, [violation for check in checks for violation in check(history)])
 
 
-def judge_folder(folder):
+def judge_folder(folder, checks=CHECKS):
     gc.disable()  # it would walk millions of entries again and again
     try:
         errands = record.load(Path(folder, record.ERRANDS))
-        verdict = judge(History(Settings.load(folder), record.load(folder), errands))
+        verdict = judge(History(Settings.load(folder), record.load(folder), errands), checks)
     finally:
         gc.enable()
     Path(folder, "verdict.txt").write_text(f"{verdict}\n")

@@ -18,6 +18,7 @@ from history.residents import RESUMED, UNANSWERED
 DEAD = {"EIO", "ENOTCONN", "ECONNABORTED"}  # the last is for a call in flight as the daemon ends
 PATH_FAILOVER = 5.0
 HEARTBEAT = 1.0
+RECEIPTS = 7  # so many other hosts can change a file, and its author still learns the outcome
 NAMING = ("race", "build", "lodge", "demolish", "move")
 ORDINARY = {
     "append": {"EBUSY"},
@@ -177,18 +178,23 @@ def met_a_rename(entry, renames):
 
 
 def is_in_doubt(history, entry, errands):
-    """Its daemon died during the change, and another host then changed that very file."""
-    return entry.kind in NAMING and any(
-        other.host != entry.host
-        and other.ok
-        and os.path.basename(other.path) == os.path.basename(entry.path)
-        and other.start < entry.end
-        and entry.start < other.end
-        for fault in history.faults_of(entry.host)
-        if fault.path == "kill" and entry.start < fault.end and fault.start < entry.end
-        for kind in (*NAMING, "set", "append")
-        for other in errands[kind]
-    )
+    """Its daemon died during the change, and so many other hosts changed that very file during the
+    pause that its receipts ran out. No errand meets the other causes in docs/filesystem.md: a host
+    makes one change to such a file at a time."""
+    for fault in history.faults_of(entry.host) if entry.kind in NAMING else ():
+        if fault.path == "kill" and entry.start < fault.end and fault.start < entry.end:
+            changers = {
+                other.host
+                for kind in NAMING
+                for other in errands[kind]
+                if other.ok
+                and os.path.basename(other.path) == os.path.basename(entry.path)
+                and other.start < entry.end
+                and entry.start < other.end
+            }
+            if len(changers - {entry.host}) > RECEIPTS:
+                return True
+    return False
 
 
 def check_errors(history, errands):
