@@ -32,9 +32,11 @@ def memory(host, line="VmHWM"):
 
 def workers_memory(host):
     """Far less than the 32 MiB that the target gives each: a MiB to read a request into, one for
-    its thread, and 12 of read buffers, which only the neighbour's 32 reads can fill."""
+    its thread, and 12 of read buffers, which only the neighbour's 32 reads can fill. Those reads reach
+    workers only when the suite is run with eager ones."""
     workers = int(host.counters()["workers"])
-    return (2 * workers + min(12 * workers, 32)) * MiB
+    read_buffers = min(12 * workers, 32) if os.environ.get("ATSFS_EAGER_WORKERS") else 0
+    return (2 * workers + read_buffers) * MiB
 
 
 def make_images(directory, count, name="image"):
