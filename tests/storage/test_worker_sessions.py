@@ -57,8 +57,8 @@ def keys_of(lab, host):
     return [key for key in lab.san.status()["registrations"] if key["host"] == host.name]
 
 
-# Room for six hosts and for `status`, and for the key that `format` leaves.
-@pytest.mark.parametrize("limit", [{"max_registrations": 8}, {"max_sessions": 7}], ids=str)
+# Room for six hosts and for `status`.
+@pytest.mark.parametrize("limit", [{"max_registrations": 7}, {"max_sessions": 7}], ids=str)
 def test_every_host_mounts_beside_a_busy_one(make_lab, limit):
     lab = make_lab(hosts=1, cache="protected", mount_options=EAGER, san_options=limit)
     busy = lab.hosts[0]
