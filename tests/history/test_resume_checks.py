@@ -176,6 +176,38 @@ def refused_for_an_unanswered_write_from_before_its_last_resume(story, doctored)
     guest.resume("refused")
 
 
+def refuse_for_lack_of_proof(story, steps=("discard",), peers_fault="kill", joins_early=False):
+    guest = Guest(story)
+    for step in steps:
+        guest.disk.do(step)
+    story.fault(peers_fault, "h2")
+    events = [guest.fail, lambda: story.add("array", "login", target="h2")]
+    for event in events[:: -1 if joins_early else 1]:
+        event()
+        story.wait(3)
+    guest.resume("refused")
+
+
+@STORIES.of("resume", resumes.check_refused)
+def refused_though_its_discard_was_flushed(story, doctored):
+    refuse_for_lack_of_proof(story, steps=["discard", "fsync" if doctored else "discard"])
+
+
+@STORIES.of("resume", resumes.check_refused)
+def refused_though_it_had_freed_nothing(story, doctored):
+    refuse_for_lack_of_proof(story, steps=["write" if doctored else "discard"])
+
+
+@STORIES.of("resume", resumes.check_refused)
+def refused_though_the_peer_had_only_reconnected(story, doctored):
+    refuse_for_lack_of_proof(story, peers_fault="drop" if doctored else "kill")
+
+
+@STORIES.of("resume", resumes.check_refused)
+def refused_though_the_peer_joined_before_the_takeover(story, doctored):
+    refuse_for_lack_of_proof(story, joins_early=doctored)
+
+
 @STORIES.of("resume", resumes.check_refused)
 def refused_for_a_kill_that_overwrote_nothing(story, doctored):
     guest = Guest(story, "export")
