@@ -101,6 +101,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A review of the history checker, and runs with it](reviews-of-the-histories.md)
 - [A review of the array's side, and of the fault tests that it changed](reviews-of-the-array.md)
 - [The fault tests that changed with the two deadlines, the keeper and resuming](reviews-of-changed-tests.md)
+- [Checks that wore away, and what now stops that](eroded-checks.md)
 - [The second independent check](second-check.md)
 - [The third independent check](third-check.md)
 - [The fourth independent check](final-check.md)

@@ -1,5 +1,7 @@
 # The fault tests that changed with the two deadlines, the keeper and resuming
 
+Some of what is called looser here has since been restored: see [eroded-checks.md](eroded-checks.md).
+
 Someone who wrote none of it asked of each changed test: is it as strict as before, in limits, timing, workload and
 seeds? The history checker has a review of its own.
 
