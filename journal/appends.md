@@ -1,5 +1,8 @@
 # Where an append goes
 
+When another host changes a file's size, the kernel's inode for it becomes old, and a write through it anywhere but at the true end is
+asked for again with `EINTR`. Nobody reads a caller's system call or memory, and no write is moved. This holds, and overturns our first rule (below).
+
 **The problem.** The kernel turns an append into a write at the size that it last heard of. It does not ask
 first, and it does not say that the write was an append. The request has only the descriptor's flags.
 We used to send everything from an `O_APPEND` descriptor to the true end, and everything else where the
@@ -16,98 +19,56 @@ cut off what a peer had written and closed. The request is the same as that of `
 
 ## The rule
 
-A change goes where the kernel says, **unless that is a size which the kernel may have and the file has
-not**. Only then does it matter which system call it was, and `/proc/TID/syscall` tells us while the caller
-waits. For AIO we read the batch in the caller's memory, since `io_submit` waits for a write that extends the file. It cannot tell
-for io_uring. There a write that may be either is refused.
+- The next open of the file gets a new inode, whose size is true. So a host that is alone with a file is never refused.
+- Through an old inode we [raise the kernel's size](page-cache.md), and answer `EINTR`. An append then comes back at the true end, so
+  whatever comes back at the same offset is no append.
+- No notice lowers a size. While the file is shorter than some size that the kernel may have, the answer is `EBUSY`.
+- An inode is current again once the kernel has taken the true size under the inode's lock, which an append holds from when it is placed until it
+  has been sent. We know of two such moments: an `ftruncate`, and `lseek(SEEK_END)`, the only `GETATTR` that names a descriptor.
+- QEMU never appends, so writes under its lock on byte 101 are not asked for again.
 
-So a host that is alone with a file always obeys the kernel, and the pieces of its appends run in parallel.
+A guest's overwrite pays for a hash lookup and two comparisons.
 
-A guest's overwrite pays for a hash lookup and a few comparisons, and for no command or system call. With fio at
-depth 32, medians of seven runs of 1 s, it took 7.3 us of the daemon's time (5.9-8.0) against 6.4 (5.6-7.9) with
-the rule taken out. Reads, whose code was the same in both, took 8.7 against 8.1. The machine's load average was
-190, so this shows only that there is no large cost.
+## The first rule: ask the caller
 
-## What we did not choose
+A write at a size that the kernel might have, and the file had not, was judged by `/proc/TID/syscall`, by the batch of AIO in the caller's memory,
+and by whether `/proc/TID/maps` showed a ring. That took 906 lines, kept several guesses at the kernel's size, and needed a new proof after each review.
 
-- **Refuse every write at an outdated size**, and do without `/proc`. But a program that opens an empty file,
-  waits for its turn and writes at 0 does just that, and is far more common than `RWF_APPEND`.
-- **Rely on correcting the kernel's size.** We [raise it for readers](page-cache.md), but cannot lower it, and that
-  comes too late for the write that takes the lease.
-- **Keep one guess at the kernel's size.** The kernel drops an answer to `stat` that races with a write, and
-  applies the others a little after we send them. So we keep a few sizes; as a rule there is one.
+It also let any user make the daemon unkillable. The user put an `iocb` on a page of a FUSE mount of its own, which never answered, and no signal ends
+that wait. We had put the reading on a thread and given up on it after 5 s, and thought that enough. But a process ends only with its last thread, so the next
+restart hung every guest on the host.
+
+| Two hosts, one file | Ask the caller | Ask again |
+|---|---|---|
+| 1,000 random calls through long-lived descriptors: wrong | 0 | 0 |
+| The same: refused with `EBUSY`, after a peer's shrink | 4 | 97 |
+| `echo >>` in a loop on both: lines refused, of 200 | 0 | 31, or 3 when they rest 0.1 s |
+
+That is the price. It falls on shells, which do not repeat a call after `EINTR`, and on programs that write on after a peer has cut their file.
+
+## What else we tried
+
+- **Refuse every old descriptor.** It broke `atsfs handoff`, SQLite, and data that follows a lock.
+- **Old for good**, as our first prototype had it. A QEMU that takes no locks opens a qcow2 image, which then grows on the source. Every later write would get `EINTR`
+  once, which `aio=native` hands to the guest. Hence the `lseek`, which QEMU makes when it opens an image and again when it activates it.
+- **Believe an answer to `stat`.** The kernel may drop it, and may have placed an append just before it. A test holds such an append in a page fault
+  for as long as it likes.
+- Not built: **take the lease at open.** A migration's target opens its console log while the source still writes it.
+- Not built: **doubt only the sizes that the kernel was told.** In a migration it is told a new one twice a second, and each starts a cluster that the guest may overwrite.
 
 ## Traps on the way
 
-- Reading `/proc/TID/syscall` waits for that process's exec, and an exec closes descriptors, which waits for
-  us. On the event loop, any user could have stopped the heartbeat so. A thread reads it, and we give up after 5 s.
-- A worker of io_uring shows the registers of whatever call made it. Its instruction pointer is 0.
-- The first design queued every write behind any that was queued. The queue moves one place for each turn of
-  the event loop, which reads up to 64 requests, so a busy guest might never have left it. Now writes queue
-  only while one is in doubt.
+- The pieces of an asynchronous append arrive together. When the peer had added exactly a MiB, the first was interrupted and the second, at the true end, was written.
+  A piece now shares the fate of the one before it, and they are judged in the kernel's order, although they wait for the lease side by side.
+- Two answers with a growing file's size can cross. Taking the later, smaller one for a shrink would have given a migrated guest `EBUSY`. So a shrink is no event,
+  but a comparison with the greatest size seen.
+- Two inodes of one file have two locks. While a change through one may move the end, the other is not current.
 
-## What a review found
+## What remains
 
-- **The kernel's truncate waits for the lease too**, and we judged it afterwards. A `stat` during that wait, whose answer the
-  kernel drops, made us think that the kernel had the true size, and a peer's closed data was cut off. It is now judged as it arrives, like a write.
-- **An append's second piece can start at an old size** while its first has yet to move the end. It was taken for a new append and
-  sent to the end, over the first. The true end now counts the writes that are under way.
-- **`O_APPEND` was taken to mean an append** when the call was unknown, which misplaced `RWF_NOAPPEND` at the old size. That is now refused
-  on kernels that have the flag. The price is `EBUSY` for an io_uring append in the half second after a peer's growth, or after a shrink.
-- A 32-bit caller was unknown. Its call numbers are unambiguous, because the 64-bit calls of those numbers neither write nor truncate.
-
-## An answer to `stat` proves nothing
-
-We used to take a hidden write for a plain one once a `stat` had been told the true size. But the kernel may drop that answer, and may
-have placed an append just before it. A test holds such an append in a page fault for as long as it likes, and it overwrote a peer's data every time.
-A plain write after `fstat` shows us the same two requests, so one of the two has to be refused or misplaced.
-
-| Option | Against it |
-|---|---|
-| Believe the answer after some time | A page fault has no bound. |
-| Refuse at every size that the file once had | For good, and a guest would get an I/O error. |
-| Take the inode's lock ourselves, as a barrier | The daemon would have to open its own files, and `lseek` sends its `stat` under that lock. |
-| **Refuse, and drop the size on proof** | A program that calls `fstat` and writes at the old size by io_uring is refused once. |
-
-The proofs are these. A notice raises the kernel's size before it returns, and makes the kernel drop older answers.
-
-- **A write at that very size.** We send a notice before we answer it. If the kernel had that size, the write extended the file and
-  holds the inode's lock until our answer, so the next append is placed after the notice. If it had not, no append is placed there.
-- **The only open of the file**, also after a notice. No write can be under way.
-- **A truncate**, which holds the lock and whose outcome the kernel always takes. No notice lowers a size, so this is the proof after a
-  shrink. The kernel sends one by itself after a refused asynchronous write past its end.
-
-A slow `stat` could also bring a size from before our tenure, after we had compared the sizes. So under a lease an answer takes its size as it is sent.
-
-A host that is alone with a file is never refused, since whichever size its kernel has is right. Nor is a holder of QEMU's lock: QEMU never
-appends, and a migrated guest does overwrite the cluster at its image's old size.
-
-## An AIO write that nobody waits for
-
-Once the kernel has heard of a peer's growth, a write at the old size extends nothing. So `io_submit` returns at once, and the flags are gone.
-What `/proc` then shows is some later call. We drew two wrong conclusions from it:
-
-- **A caller that has gone on to wait made no append**, since an append extends the file. But the kernel reads its size twice, to place an append
-  and to decide whether to wait. If a notice or a `stat` raises it in between, the append returns at once, and would overwrite a peer's data.
-  That comes from reading the kernel. We cannot provoke it.
-- **A caller that is in an append sent this write.** A plain AIO write, followed at once by an append, was moved to the end. A test does that every time.
-
-| Option | Against it |
-|---|---|
-| Compare the call's length or data with the request's | Records of one size, from one buffer, are common. An append names no offset. |
-| Doubt only descriptors with `O_DIRECT` | Newer kernels serve AIO asynchronously without it. |
-| Believe no call once the size may have risen | A shell's `>>` would fail whenever it raced with a `stat`. |
-| **Believe a call only if its caller had to wait** | A program with a ring is refused once at an old size, even in a synchronous write. |
-
-It had to wait if the write ends past every size that the kernel may have as it arrives, or if the process has no ring of AIO or io_uring in `/proc/TID/maps`.
-Otherwise we refuse. The refusal drops the old size, so the retry passes. A call's later pieces share the fate of its first.
-
-A refused write of several pieces can still be carried out in part, though never over a peer's data: a piece that starts exactly at the true end
-is written, and a notice between two pieces can have only the later one refused.
-
-Two gaps remain, both from reading. An append that raced as above passes for plain if a plain write at the same old size overtakes it on the way to us,
-and so drops that size. And we do not see a ring that is being destroyed, or one of io_uring that lies in the program's own memory. The second matters only for a write that
-no worker of io_uring makes.
+- A guest that takes no locks gets `EBUSY` if its image *shrinks* between the target's start and the switchover.
+- From reading the kernel: it reads its size twice, to place an asynchronous append and to decide whether to wait for it. If the size rises in between, the append
+  lets go of the lock before we have it, and a plain write at the same offset, or an `lseek`, could overtake it and vouch for it. We cannot provoke that.
 
 ## Durability
 

@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import itertools
 import os
+import re
 import select
 import signal
 import subprocess
@@ -137,62 +138,72 @@ def test_a_large_append_keeps_its_order(kernel, file, route, peer_writes):
         if peer_writes:
             grow(file)
         before = file.read_bytes()
-        answer = call("write", route, 0, 24, "numbered")
-        if (route, peer_writes, answer) == ("uring", True, "EBUSY"):  # it may be RWF_NOAPPEND
-            assert file.read_bytes() == before
-            call("stat", "sync", 0, "-")
-            answer = call("write", route, 0, 24, "numbered")
-        assert answer == str(24 * MiB)
+        assert call("write", route, 0, 24, "numbered") == str(24 * MiB)
         assert call("write", route, 0, "CC") == "2"
     assert file.read_bytes() == before + numbered(24) + b"CC"
 
 
 @pytest.mark.parametrize("size", [0, 3, 16, 5 * MiB])
 def test_rwf_append_finds_the_end_that_a_peer_made(kernel, file, size):
-    with kernel.open(file.name, "<>") as call:
+    with contextlib.ExitStack() as descriptor:
+        call = descriptor.enter_context(kernel.open(file.name, "<>"))
         file.write_bytes(b"B" * size)
+        if size < 8:
+            assert call("write", "sync", 0, 3, "append", "numbered") == "EBUSY"
+            descriptor.close()
+            call = descriptor.enter_context(kernel.open(file.name, "<>"))
         assert call("write", "sync", 0, 3, "append", "numbered") == str(3 * MiB)
         assert call("write", "sync", 0, "CC", "append") == "2"
     assert file.read_bytes() == b"B" * size + numbered(3) + b"CC"
 
 
-def test_a_plain_write_at_the_old_end_is_no_append(kernel, file):
+@pytest.mark.parametrize("route", ["sync", "aio", "uring"])
+@pytest.mark.parametrize("knows", ["nothing", "by_stat", "by_notice"])
+def test_a_plain_write_at_the_old_end_is_interrupted_once(kernel, file, route, knows):
     with kernel.open(file.name, "<>") as call:
         grow(file)
-        assert call("write", "sync", 8, "CC") == "2"
-    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+        if knows == "by_stat":
+            call("stat", "sync", 0, "-")
+        if knows == "by_notice":
+            wait_for_growth(call)
+        assert call("write", route, 8, "CC", "once") == "EINTR"
+        assert file.read_bytes() == b"AAAAAAAABBBBBBBB"
+        assert call("write", route, 8, "CC", "once") == "2"
+        assert call("write", route, 0, "DD", "append", "once") == "2"
+    assert file.read_bytes() == b"AAAAAAAACCBBBBBBDD"
 
 
-def test_a_write_by_io_uring_that_may_be_an_append_is_refused(kernel, file, route="uring"):
+@pytest.mark.parametrize("change, result", [
+    (("write", "sync", 0, "CC", "append"), b"AAAACC"),
+    (("write", "uring", 0, 3, "append", "numbered"), b"AAAA" + numbered(3)),
+    (("write", "sync", 8, "CC"), b"AAAA" + bytes(4) + b"CC"),
+    (("write", "aio", 8, "CC"), b"AAAA" + bytes(4) + b"CC"),
+    (("write", "uring", 8, "CC"), b"AAAA" + bytes(4) + b"CC"),
+    (("truncate", "sync", 8, "-"), b"AAAA" + bytes(4)),
+], ids=["append", "large_append", "sync", "aio", "uring", "truncate"])
+def test_after_a_peers_shrink_the_file_must_be_opened_again(kernel, file, change, result):
     with kernel.open(file.name, "<>") as call:
         shrink(file)
-        assert call("write", route, 0, 3, "append", "numbered") == "EBUSY"
-    assert file.read_bytes() == b"AAAA"
-    file.write_bytes(b"AAAAAAAA")
-    for change, left in ((shrink, b"AAAA"), (grow, b"AAAAAAAABBBBBBBB")):
-        with kernel.open(file.name, "<>") as call:
-            change(file)
-            assert call("write", route, 8, "CC") == "EBUSY"
-        assert file.read_bytes() == left
-        file.write_bytes(b"AAAAAAAA")
+        assert (call(*change), file.read_bytes()) == ("EBUSY", b"AAAA")
+    assert "open it again" in kernel.log()
     with kernel.open(file.name, "<>") as call:
-        overwrite(file, b"B" * 4 * MiB, 8)
-        assert call("write", route, 8, 3, "numbered") == "EBUSY"
-        # It works only if the daemon has just told the kernel of the new size, as it does unasked.
-        appended = {"EBUSY": b"", "2": b"XX"}[call("write", route, 0, "XX", "append")]
-        # As a migration's target does. It may then write at the old size.
-        call("stat", "sync", 0, "-")
-        assert file.read_bytes()[:12] == b"AAAAAAAABBBB"
-        assert call("write", route, 8, "CC") == "2"
-        assert call("write", route, 0, "DD", "append") == "2"
-    assert file.read_bytes() == b"AAAAAAAACC" + b"B" * (4 * MiB - 2) + appended + b"DD"
-    assert "call fstat() and try again" in kernel.log()
+        assert call(*change, "once").isdigit()
+    assert file.read_bytes() == result
+
+
+def test_a_truncate_to_the_true_size_mends_a_descriptor(kernel, file):
+    with kernel.open(file.name, "<>") as call:
+        shrink(file)
+        assert call("truncate", "sync", 4, "-") == "0"
+        assert call("write", "uring", 0, "CC", "append", "once") == "2"
+        assert call("write", "uring", 8, "DD", "once") == "2"
+    assert file.read_bytes() == b"AAAACC" + bytes(2) + b"DD"
 
 
 def append_beside_a_stat(kernel, file, change, route="uring"):
     """The kernel places the append, and cannot send it until it has fetched the data."""
     with opened(kernel.directory / file.name) as descriptor:
-        words = [descriptor, "write", route, 0, "CC", "append", "late"]
+        words = [descriptor, "write", route, 0, "CC", "append", "late", "once"]
         with subprocess.Popen([program("file-call"), *map(str, words)], pass_fds=[descriptor],
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as writer:
             assert writer.stdout.readline() == "placed\n"
@@ -201,9 +212,11 @@ def append_beside_a_stat(kernel, file, change, route="uring"):
             return writer.communicate()[0].strip(), file.read_bytes()
 
 
-@pytest.mark.parametrize("change, left", [(grow, b"AAAAAAAABBBBBBBB"), (shrink, b"AAAA")])
-def test_a_stat_does_not_disguise_an_append_by_io_uring(lab, file, change, left):
-    assert append_beside_a_stat(ThisKernel(lab.hosts[0]), file, change) == ("EBUSY", left)
+@pytest.mark.parametrize("route", ["sync", "aio", "uring"])
+@pytest.mark.parametrize("change, outcome", [(grow, ("EINTR", b"AAAAAAAABBBBBBBB")),
+                                             (shrink, ("EBUSY", b"AAAA"))], ids=["grow", "shrink"])
+def test_a_stat_does_not_disguise_an_append(lab, file, change, outcome, route):
+    assert append_beside_a_stat(ThisKernel(lab.hosts[0]), file, change, route) == outcome
 
 
 def test_a_slow_stat_does_not_give_the_kernel_a_size_from_before_the_lease(lab, file):
@@ -232,13 +245,57 @@ def test_a_slow_stat_does_not_give_the_kernel_a_size_from_before_the_lease(lab, 
     assert file.read_bytes() == b"XXAAAAAACC"
 
 
-@pytest.mark.parametrize("change, result", [(grow, b"CCBBBBBB"), (shrink, b"CC")])
-def test_io_uring_is_refused_only_once_at_an_old_size(kernel, file, change, result):
+def write_as_qemu_without_locks(kernel, file, route):
+    """A migration's target: it seeks to the end at the switchover, and repeats no call."""
     with kernel.open(file.name, "<>") as call:
-        change(file)
-        call("stat", "sync", 0, "-")
-        assert [call("write", "uring", 8, "CC") for _ in range(2)] == ["EBUSY", "2"]
-    assert file.read_bytes()[8:] == result
+        grow(file)
+        wait_for_growth(call)
+        overwrite(file, b"EEEE", 16)
+        assert call("seek", "sync", 0, "-") == "20"
+        answers = [call("write", route, offset, "CC", "once") for offset in (8, 16, 0, 24, 20)]
+        kernel.shell(f"wc -c {kernel.directory}/{file.name}")
+        answers.append(call("write", route, 0, "DD", "append", "once"))
+        return set(answers), call("truncate", "sync", 27, "-", "once")
+
+
+@pytest.mark.parametrize("route", ["sync", "aio", "uring"])
+def test_nothing_is_interrupted_after_a_seek_to_the_end(kernel, file, route):
+    assert write_as_qemu_without_locks(kernel, file, route) == ({"2"}, "0")
+    assert file.read_bytes() == b"CCAAAAAACCBBBBBBCCEECC\0\0CCD"
+
+
+def test_another_descriptors_seek_does_not_disturb_a_guest(lab, file):
+    kernel = ThisKernel(lab.hosts[0])
+    with kernel.open(file.name, "<") as onlooker:
+        grow(file)
+        with kernel.open(file.name, "<>") as guest:
+            assert onlooker("seek", "sync", 0, "-") == "16"
+            assert [guest("write", "aio", offset, "CC", "once") for offset in (8, 20, 2)] == ["2"] * 3
+
+
+def append_after_an_older_descriptors_copy(lab, file):
+    """The file is opened again, and so gets a second inode, while the copy is under way."""
+    host = lab.hosts[0]
+    path, source = host.mount / file.name, host.mount / f"{file.name}.source"
+    source.write_bytes(b"CCCC")
+    with opened(path) as first, opened(source) as original, ThreadPoolExecutor(1) as thread:
+        grow(file)
+        os.pwrite(first, b"A", 0)
+        os.pwrite(original, b"C", 0)  # under its lease, the copy reads nothing but the data
+        last_copy = lab.json("inspect", lab.url, "root", f"/{source.name}")["records"][1]["sector"]
+        stall = lab.san.fault("stall", host=host.name, op="read", count=1,
+                              sectors=f"{last_copy + 8}+{2**30}")
+        copy = thread.submit(os.copy_file_range, original, first, 4, 0, 16)
+        lab.san.wait_until_held()
+        with opened(path, os.O_WRONLY | os.O_APPEND) as second:
+            lab.san.clear(stall)
+            assert copy.result() == 4
+            os.write(second, b"DD")
+    return file.read_bytes()[16:]
+
+
+def test_an_append_follows_growth_through_another_inode(lab, file):
+    assert append_after_an_older_descriptors_copy(lab, file) == b"CCCCDD"
 
 
 def test_io_uring_may_write_where_a_file_ended_before_it_was_opened(kernel, file):
@@ -305,19 +362,32 @@ def test_a_stat_does_not_let_a_failed_write_cut_off_a_peers_data(lab, file, rout
     assert fail_a_write_beside_a_stat(ThisKernel(lab.hosts[0]), file, route) == b"AAAAAAAABBBBBBBB"
 
 
-def append_past_an_old_size(kernel, file, route, old_size):
-    os.truncate(file, old_size)
+def append_after_growth(kernel, file, route, growth):
+    """Returns what an interrupted append has left, of which one piece starts at the true end."""
+    os.truncate(file, 8)
     with kernel.open(file.name, ">>") as call:
-        os.truncate(file, 0)
-        call("stat", "sync", 0, "-")
-        answer = call("write", route, 0, 24, "numbered")
-    return answer == str(24 * MiB) and file.read_bytes() == numbered(24)
+        overwrite(file, b"B" * growth, 8)
+        answer = call("write", route, 0, 24, "numbered", "once")
+        left = file.read_bytes()[8 + growth:]
+        # The daemon may have just told the kernel of the new size, as it does unasked.
+        return b"" if (answer, left) == (str(24 * MiB), numbered(24)) else left
+
+
+@pytest.mark.parametrize("route", ["aio", "uring"])
+@pytest.mark.parametrize("growth", [MiB, 7 * MiB])
+def test_an_interrupted_append_leaves_none_of_its_pieces(kernel, file, route, growth):
+    assert append_after_growth(kernel, file, route, growth) == b""
 
 
 @pytest.mark.parametrize("route", ["aio", "uring"])
 @pytest.mark.parametrize("old_size", [MiB, 7 * MiB])
 def test_a_large_append_keeps_its_order_past_an_old_size(kernel, file, route, old_size):
-    assert append_past_an_old_size(kernel, file, route, old_size)
+    os.truncate(file, old_size)
+    with kernel.open(file.name, ">>") as call:
+        os.truncate(file, 0)
+        call("stat", "sync", 0, "-")
+        assert call("write", route, 0, 24, "numbered") == str(24 * MiB)
+    assert file.read_bytes() == numbered(24)
 
 
 @pytest.mark.parametrize("route", ["sync", "aio", "uring"])
@@ -328,40 +398,22 @@ def test_rwf_noappend_at_the_old_size_does_not_append(kernel, file, route, asks)
         if asks:
             call("stat", "sync", 0, "-")
         answer = call("write", route, 8, "DD", "noappend")
-    outcomes = {"2": b"AAAA" + bytes(4) + b"DD", "EOPNOTSUPP": b"AAAA"}
-    if route == "uring":
-        outcomes["EBUSY"] = b"AAAA"
-    assert file.read_bytes() == outcomes[answer]
+    assert answer in ("EBUSY", "EOPNOTSUPP") and file.read_bytes() == b"AAAA"
 
 
 @pytest.mark.parametrize("flags", [(), ("append",)], ids=["plain", "append"])
-@pytest.mark.parametrize("change", [grow, shrink])
-def test_the_flags_of_aio_are_found(kernel, file, change, flags):
-    """Each write ends past both sizes, so io_submit waits whenever the kernel hears of the new one."""
+def test_aio_that_extends_the_file_goes_where_its_flags_say(kernel, file, flags):
     for words, data in ((("C" * 9,), b"C" * 9), ((3, "numbered"), numbered(3))):
         file.write_bytes(b"AAAAAAAA")
         with kernel.open(file.name, "<>") as call:
-            change(file)
+            grow(file)
             before = file.read_bytes()
             assert call("write", "aio", 8, *words, *flags) == str(len(data))
-        assert file.read_bytes() == (before if flags else before[:8].ljust(8, b"\0")) + data
+        assert file.read_bytes() == (before if flags else before[:8]) + data
 
 
 def wait_for_growth(call):
     wait_until(lambda: call("read", "aio", 8, 1) == "B", "the new size", 30)
-
-
-@pytest.mark.parametrize("asks", [False, True], ids=["told", "after_stat"])
-def test_aio_that_nobody_waits_for_is_refused_once_at_an_old_size(kernel, file, asks):
-    """It extends nothing, and looks like an append that was placed just before the size rose."""
-    with kernel.open(file.name, "<>") as call:
-        grow(file)
-        if asks:
-            call("stat", "sync", 0, "-")
-        wait_for_growth(call)
-        assert (call("write", "aio", 8, "CC"), file.read_bytes()) == ("EBUSY", b"AAAAAAAABBBBBBBB")
-        assert call("write", "aio", 8, "CC") == "2"
-    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
 
 
 @pytest.mark.parametrize("words, result", [(("aio", 8, "CC", "append"), b"BBBBBBBBCC"),
@@ -380,7 +432,7 @@ def test_every_piece_of_a_refused_aio_write_is_refused(kernel, file):
     with kernel.open(file.name, "<>") as call:
         overwrite(file, b"B" * (3 * MiB // 2), 8)
         wait_for_growth(call)
-        assert call("write", "aio", 8, 3, "numbered") == "EBUSY"
+        assert call("write", "aio", 8, 3, "numbered", "once") == "EINTR"
         assert file.read_bytes()[8:] == b"B" * (3 * MiB // 2)
         assert call("write", "aio", 8, 3, "numbered") == str(3 * MiB)
     assert file.read_bytes()[8:] == numbered(3)
@@ -390,68 +442,28 @@ def test_an_aio_write_is_not_judged_by_its_callers_next_call(kernel, file):
     with kernel.open(file.name, "<>") as call:
         grow(file)
         wait_for_growth(call)
-        answer = call("write", "aio", 8, "CC", "then_append")
-    assert (answer, file.read_bytes()[8:]) == ("EBUSY", b"BBBBBBBBCC")
+        answer = call("write", "aio", 8, "CC", "then_append", "once")
+    assert (answer, file.read_bytes()[8:]) == ("EINTR", b"BBBBBBBBCC")
 
 
-def test_a_stat_does_not_disguise_an_append_by_aio(lab, file):
-    outcome = append_beside_a_stat(ThisKernel(lab.hosts[0]), file, grow, "aio")
-    assert outcome == ("EBUSY", b"AAAAAAAABBBBBBBB")
-
-
-def test_a_stat_does_not_hinder_a_synchronous_append(lab, file):
-    outcome = append_beside_a_stat(ThisKernel(lab.hosts[0]), file, grow, "sync")
-    assert outcome == ("2", b"AAAAAAAABBBBBBBBCC")
-
-
-@pytest.mark.parametrize("flags", [(), ("append",)], ids=["plain", "append"])
-def test_a_32_bit_caller_is_understood(kernel, file, flags):
-    with kernel.open(file.name, "<>") as call:
-        shrink(file)
-        answer = call("write", "i386", 8, "CC", *flags)
-    if answer == "no such calls":
-        pytest.skip("this kernel runs no 32-bit programs")
-    assert (answer, file.read_bytes()) == ("2", b"AAAA" + bytes(0 if flags else 4) + b"CC")
-
-
-def test_a_caller_in_another_pid_namespace_is_understood(lab, file):
-    with opened(lab.hosts[0].mount / file.name) as descriptor:
-        shrink(file)
-        run("unshare", "--pid", "--fork", program("file-call"), descriptor,
-            "write", "sync", 0, "CC", "append", pass_fds=[descriptor])
-    assert file.read_bytes() == b"AAAACC"
-
-
-def test_a_daemon_that_may_not_see_its_caller_refuses_what_is_in_doubt(make_lab, tmp_path):
-    programs = tmp_path / "bin"
-    programs.mkdir()
-    (programs / "atsfs-san").symlink_to(program("atsfs-san"))
-    (programs / "atsfs").write_text(
-        f'#!/bin/sh\nexec setpriv --bounding-set -sys_ptrace {program("atsfs")} "$@"\n')
-    (programs / "atsfs").chmod(0o755)
-    lab = make_lab(size="4G", bin_directory=programs)
+def test_the_daemon_looks_into_no_caller(make_lab, tmp_path):
+    """A user can keep whoever touches its memory, or most of its /proc, waiting beyond any signal."""
+    lab = make_lab(size="4G")
     kernel, file = ThisKernel(lab.hosts[0]), lab.hosts[1].mount / "file"
-    for change, result in (
-        (("write", "sync", 0, "CC", "append"), b"AAAACC"),
-        (("write", "sync", 8, "CC"), b"AAAA" + bytes(4) + b"CC"),
-        (("truncate", "sync", 8, "-"), b"AAAA" + bytes(4)),
-    ):
-        file.write_bytes(b"AAAAAAAA")
-        with kernel.open(file.name, "<>") as call:
-            shrink(file)
-            assert (call(*change), file.read_bytes()) == ("EBUSY", b"AAAA")
-            call("stat", "sync", 0, "-")
-            if change == ("write", "sync", 8, "CC"):  # it may be an append that raced with the stat
-                assert (call(*change), file.read_bytes()) == ("EBUSY", b"AAAA")
-                assert call("truncate", "sync", 4, "-") == "0"
-            assert call(*change) in ("0", "2")
-        assert file.read_bytes() == result
     file.write_bytes(b"AAAAAAAA")
-    with kernel.open(file.name, "<>") as call:  # growth needs no truncate
-        grow(file)
-        call("stat", "sync", 0, "-")
-        assert [call("write", "sync", 8, "CC") for _ in range(2)] == ["EBUSY", "2"]
-    assert file.read_bytes() == b"AAAAAAAACCBBBBBB"
+    trace = tmp_path / "trace"
+    words = ["strace", "-f", "-o", trace, "-e", "trace=%file,process_vm_readv", "-p", str(kernel.host.pid)]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert "attached" in tracer.stderr.readline()
+            with kernel.open(file.name, "<>") as call:
+                shrink(file)
+                call("write", "aio", 8, "CC")
+                call("truncate", "sync", 8, "-")
+        finally:
+            tracer.terminate()
+    assert "process_vm_readv" not in trace.read_text()
+    assert set(re.findall(r'"/proc/\d+/([^"]*)"', trace.read_text())) == {"task"}
 
 
 def test_appenders_on_two_hosts_lose_nothing_while_others_ask_for_the_size(lab, file):
@@ -568,6 +580,7 @@ def without_guard(make_lab, monkeypatch):
         lab = make_lab(size="4G", bin_directory=ROOT / "build-hooks/bin")
         file = lab.hosts[1].mount / "file"
         file.write_bytes(b"AAAAAAAA")
+        make.lab = lab
         return ThisKernel(lab.hosts[0]), file
     return make
 
@@ -586,18 +599,8 @@ def test_without_its_guard_an_asynchronous_read_ends_early(without_guard):
         assert call("read", "aio", 8, 8) == ""
 
 
-@pytest.mark.parametrize("flags, result", [((), b"CCBBBBBB"), (("append",), b"BBBBBBBBCC")],
-                         ids=["plain", "append"])
-def test_the_flags_of_aio_are_found_before_the_kernel_hears_of_growth(without_guard, flags, result):
-    kernel, file = without_guard("kernel_hears_of_a_peers_growth")  # which would race with the write
-    with kernel.open(file.name, "<>") as call:
-        grow(file)
-        assert call("write", "aio", 8, "CC", *flags) == "2"
-    assert file.read_bytes()[8:] == result
-
-
 def test_without_its_guard_an_append_misses_the_end(without_guard):
-    kernel, file = without_guard("append_finds_the_true_end")
+    kernel, file = without_guard("foreign_size_outdates_a_node")
     with kernel.open(file.name, ">>") as call:
         shrink(file)
         call("write", "sync", 0, "CC")
@@ -605,31 +608,39 @@ def test_without_its_guard_an_append_misses_the_end(without_guard):
 
 
 def test_without_its_guard_the_kernel_restores_the_old_size(without_guard):
-    kernel, file = without_guard("kernel_does_not_truncate_a_peers_data")
+    kernel, file = without_guard("foreign_size_outdates_a_node")
     with kernel.open(file.name, "<>") as call:
         shrink(file)
         call("write", "aio", 100, "CC", "unmapped")
     assert file.read_bytes() == b"AAAA" + bytes(4)
 
 
-def test_without_its_guard_a_stat_lets_the_kernel_cut_off_a_peers_data(without_guard):
-    kernel, file = without_guard("stat_does_not_vouch_for_a_truncate")
+def test_without_its_guard_a_repeated_append_overwrites_a_peers_data(without_guard):
+    kernel, file = without_guard("interruption_raises_the_size")
 
-    def is_cut_off():
+    def is_overwritten():
         file.write_bytes(b"AAAAAAAA")
-        return fail_a_write_beside_a_stat(kernel, file, "aio") == b"AAAAAAAA"
+        with kernel.open(file.name, ">>") as call:
+            grow(file)
+            call("write", "sync", 0, "CC")
+        return file.read_bytes() == b"AAAAAAAACCBBBBBB"
 
-    wait_until(is_cut_off, "the race")
-
-
-def test_without_its_guard_a_stat_disguises_an_append(without_guard):
-    kernel, file = without_guard("stat_does_not_vouch_for_a_write")
-    assert append_beside_a_stat(kernel, file, grow) == ("2", b"AAAAAAAACCBBBBBB")
+    wait_until(is_overwritten, "an append that comes before the daemon's own notice")
 
 
-def test_without_its_guard_an_append_overtakes_itself(without_guard):
-    kernel, file = without_guard("append_counts_its_own_pieces")
-    wait_until(lambda: not append_past_an_old_size(kernel, file, "aio", MiB), "the race")
+def test_without_its_guard_a_guest_without_locks_is_interrupted(without_guard):
+    kernel, file = without_guard("seek_to_the_end_renews_a_node")
+    assert "EINTR" in write_as_qemu_without_locks(kernel, file, "aio")[0]
+
+
+def test_without_its_guard_an_append_misses_growth_through_another_inode(without_guard):
+    _, file = without_guard("moving_end_makes_no_node_current")
+    assert append_after_an_older_descriptors_copy(without_guard.lab, file) == b"DDCC"
+
+
+def test_without_its_guard_an_interrupted_append_leaves_pieces(without_guard):
+    kernel, file = without_guard("pieces_are_refused_together")
+    wait_until(lambda: append_after_growth(kernel, file, "aio", MiB), "such an append")
 
 
 def test_without_its_guard_a_deleted_file_seems_to_end(without_guard):

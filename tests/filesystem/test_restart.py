@@ -332,15 +332,15 @@ def test_another_change_of_the_same_daemon_is_not_taken_for_a_rename(new_lab, st
     assert caller.answer() is None and caller.ask("os.listdir()") == ["new"]
 
 
-@pytest.mark.parametrize("without_guard", [None, "inherited_append_is_made_once"])
+@pytest.mark.parametrize("without_guard", [None, "admitted_write_is_not_judged_again"])
 @pytest.mark.parametrize("size", [3, 3 * MiB])
 def test_an_append_is_made_once_at_the_true_end(new_lab, start_program, size, without_guard):
-    """The kernel's size is from before the peer cut the file, and must outlive the daemon too."""
+    """The kernel's size is from before the peer's growth, which the next daemon must know too."""
     lab = new_lab(hosts=2, without_guard=without_guard)
     host, peer = lab.hosts
     (peer.mount / "log").write_bytes(b"AAAAAAAA")
     caller = start_program(host).do("log = os.open('log', os.O_RDWR | os.O_APPEND | os.O_DSYNC)")
-    os.truncate(peer.mount / "log", 4)
+    (peer.mount / "log").write_bytes(b"B" * 12)
     host.kill_daemon().start()
     caller.do("fallocate(log, KEEP_SIZE, 0, 4 * MiB)")  # so that the first flush is the append's
     wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
@@ -350,7 +350,7 @@ def test_an_append_is_made_once_at_the_true_end(new_lab, start_program, size, wi
     restart_while_held(lab, host, stall)
     assert caller.answer() == size
     caller.do("os.close(log)")
-    assert ((peer.mount / "log").read_bytes() == b"AAAA" + pattern(1, size)) != bool(without_guard)
+    assert ((peer.mount / "log").read_bytes() == b"B" * 12 + pattern(1, size)) != bool(without_guard)
 
 
 @pytest.mark.parametrize("without_guard", [None, "answered_request_is_not_repeated"])

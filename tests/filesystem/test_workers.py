@@ -201,15 +201,18 @@ def test_no_piece_of_an_append_overwrites_what_a_peer_appended(new_lab, without_
     aligned = mmap.mmap(-1, 4 * MiB)  # so that each piece is a whole block
     aligned.write(b"c" * 4 * MiB)
 
-    def is_whole(name):
+    def is_whole(name, has_the_lease):
         (peer.mount / name).write_bytes(b"a" * MiB)
-        with opened(appender.mount / name, os.O_WRONLY | os.O_APPEND) as file:
+        with opened(appender.mount / name, os.O_RDWR | os.O_APPEND) as file:
             with opened(peer.mount / name) as other:
                 os.pwrite(other, b"b" * 4 * MiB, MiB)
+            if has_the_lease:  # and a read lets workers serve the descriptor
+                os.posix_fallocate(file, 0, 1)
+                os.pread(file, 1, 0)
             os.write(file, aligned)
         return (peer.mount / name).read_bytes() == b"a" * MiB + b"b" * 4 * MiB + b"c" * 4 * MiB
 
-    assert all(is_whole(f"log{number}") for number in range(10)) == (not without_guard)
+    assert all(is_whole(f"log{number}", number >= 10) for number in range(20)) == (not without_guard)
 
 
 def test_a_synchronous_write_that_has_landed_is_not_refused_for_a_handoff(new_lab):
