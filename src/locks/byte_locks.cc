@@ -40,9 +40,11 @@ void ByteLocks::cut_out(LockOwner owner, ByteRange range) {
   locks_ = std::move(kept);
 }
 
-void ByteLocks::drop_opening(OpeningId opening) {
-  std::erase_if(locks_, [&](const ByteLock& held) { return held.opening == opening; });
-  tell_watcher();
+bool ByteLocks::drop_opening(OpeningId opening) {
+  const bool had_any =
+      std::erase_if(locks_, [&](const ByteLock& held) { return held.opening == opening; }) > 0;
+  if (had_any) tell_watcher();
+  return had_any;
 }
 
 void ByteLocks::drop_life(Incarnation ended) {
@@ -95,6 +97,18 @@ bool ByteLocks::holds_exactly(OpeningId opening, ByteRange range) const {
 Access ByteLocks::access_for(OpeningId opening) const {
   if (holds_exactly(opening, qemu_writes)) return Access::exclusive;
   return holds_exactly(opening, qemu_forbids_writers) ? Access::shared : Access::none;
+}
+
+std::map<OpeningId, ByteLocks::Needs> ByteLocks::needs() const {
+  std::map<OpeningId, Needs> all;
+  for (const ByteLock& held : locks_) {
+    if (!held.is_qemus()) all[held.opening].has_recorded_lock = true;
+    if (held.range == qemu_writes) all[held.opening].access = Access::exclusive;
+    if (held.range == qemu_forbids_writers) {
+      all[held.opening].access = std::max(all[held.opening].access, Access::shared);
+    }
+  }
+  return all;
 }
 
 }  // namespace atsfs

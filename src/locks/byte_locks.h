@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -62,7 +63,7 @@ class ByteLocks {
   // Replaces whatever the owner held in that range.
   void lock(const ByteLock& wanted);
   void unlock(LockOwner owner, ByteRange range);
-  void drop_opening(OpeningId opening);
+  bool drop_opening(OpeningId opening);  // false if it had none
   void drop_life(Incarnation ended);
   // Gives every lock that belongs to a life to `heir`, or with none drops them.
   void pass_to(Incarnation heir);
@@ -79,6 +80,12 @@ class ByteLocks {
   bool holds_exactly(OpeningId opening, ByteRange range) const;
   // The lease that QEMU's locks through this opening ask for.
   Access access_for(OpeningId opening) const;
+  // access_for() and has_recorded_lock() in one pass, for each opening that needs anything.
+  struct Needs {
+    Access access = Access::none;
+    bool has_recorded_lock = false;
+  };
+  std::map<OpeningId, Needs> needs() const;
 
  private:
   void cut_out(LockOwner owner, ByteRange range);

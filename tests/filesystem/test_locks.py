@@ -9,7 +9,9 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
@@ -316,6 +318,65 @@ def test_a_user_has_a_bounded_share_of_locks(here):
         with program(take_all, *names, user=NOBODY, cwd="/") as greedy, opened(names[0]) as roots:
             assert greedy.stdout.readline().split() == ["1024", str(errno.ENOLCK)]
             set_lock(roots, fcntl.F_RDLCK, 0, 0)
+
+
+CROWD = """if True:
+    import fcntl, os, resource, struct, sys, threading
+    resource.setrlimit(resource.RLIMIT_NOFILE, (9000, 9000))
+    user, openings, lockers = map(int, sys.argv[2:])
+    os.setuid(user)
+
+    def share(file, byte, command=fcntl.F_OFD_SETLK, kind=fcntl.F_RDLCK):
+        fcntl.fcntl(file, command, struct.pack("hhqqi4x", kind, 0, byte, 1, 0))
+
+    def until_refused(calls):
+        count = 0
+        try:
+            for count, _ in enumerate(calls, 1):
+                pass
+        except OSError as error:
+            print(count, error.errno)
+        else:
+            print(count, "unrefused")
+
+    files = []
+    until_refused(files.append(os.open(sys.argv[1], os.O_RDONLY)) for _ in range(openings))
+    until_refused(share(file, byte) for file in files[:lockers] for byte in (100, 102, 103, 104))
+    input()
+    def storm(file):
+        for _ in range(8):
+            share(file, 200, kind=fcntl.F_UNLCK)
+    threads = [threading.Thread(target=storm, args=[file]) for file in files[:32]]
+    [thread.start() for thread in threads], [thread.join() for thread in threads]
+    print("over")
+    input()
+"""
+
+
+@pytest.mark.parametrize("without_guard", ["", "lock_calls_take_turns"])
+def test_a_user_who_crowds_a_file_gets_a_bounded_share(make_lab, monkeypatch, without_guard):
+    monkeypatch.setenv("ATSFS_REMOVE_GUARD", without_guard)
+    host = make_lab(hosts=1, bin_directory=ROOT / "build-hooks/bin").hosts[0]
+    (host.mount / "base").touch(0o644)
+
+    def busy_and_all():
+        """Of the daemon's own thread. Its waits for a processor are left out."""
+        ran, queued, _ = Path(f"/proc/{host.pid}/schedstat").read_text().split()
+        return int(ran), time.monotonic_ns() - int(queued)
+
+    with contextlib.ExitStack() as programs:
+        # Root takes most of the locks, since it waits for no turn. They leave others their share.
+        roots = programs.enter_context(program(CROWD, host.mount / "base", 0, 1100, 1100, cwd="/"))
+        assert roots.stdout.readline().split() == ["1100", "unrefused"]
+        assert roots.stdout.readline().split() == ["4096", str(errno.ENOLCK)]
+        greedy = programs.enter_context(program(CROWD, host.mount / "base", NOBODY, 4000, 1, cwd="/"))
+        assert greedy.stdout.readline().split() == ["2048", str(errno.EAGAIN)]
+        assert greedy.stdout.readline().split() == ["4", "unrefused"]
+        before = busy_and_all()
+        print(file=greedy.stdin, flush=True)
+        assert greedy.stdout.readline() == "over\n"
+        busy, whole = (after - earlier for after, earlier in zip(busy_and_all(), before))
+    assert (busy < whole / 3) == (not without_guard), (busy, whole)
 
 
 TRANSACTIONS = """if True:

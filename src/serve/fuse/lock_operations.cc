@@ -14,7 +14,8 @@
 namespace atsfs::fuse {
 namespace {
 
-constexpr size_t max_locks_per_file = 4096;
+using Kind = UserQuota::Kind;
+
 constexpr Duration longest_wait_for_release = 2s;
 constexpr Duration lease_retry_interval = 1s;
 // A flock ends at the RELEASE of its file, which close(2) on another host has not waited for.
@@ -38,6 +39,13 @@ ByteLock to_byte_lock(Request request, const fuse_file_info& info, const flock& 
   return result;
 }
 
+Task<> wait_for_turn(Request request, const OpenFile& file) {
+  EventLoop& loop = request.filesystem.host.loop();
+  const Duration wait = request.filesystem.files.quota().take_turn(
+      request.user(), file.locks->size() + file.openings.size(), loop.now());
+  if (wait > Duration{}) co_await loop.sleep(wait);
+}
+
 Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock question) {
   Opening& opening = request.opening(info.fh);
   const ByteLock wanted = to_byte_lock(request, info, question);
@@ -47,10 +55,10 @@ Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock q
     conflict = local->lock();
     answer.l_pid = local->process;
   } else if (!is_qemus_byte(wanted.range)) {
-    LockQuota& quota = request.filesystem.files.lock_quota();
-    if (quota.is_used_up(wanted.user)) co_return request.reply_errno(ENOLCK);
-    LockQuota::Charges running(quota);
-    running.add(wanted.user);
+    UserQuota& quota = request.filesystem.files.quota();
+    if (quota.is_used_up(wanted.user, Kind::lock)) co_return request.reply_errno(ENOLCK);
+    UserQuota::Charges running(quota);
+    running.add(wanted.user, Kind::lock);
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
     CO_ASSIGN(conflict, co_await locks->find_remote_holder(wanted.lock()));
     if (!conflict) {
@@ -75,8 +83,14 @@ Task<Status> set_access(Opening& opening, Access access) {
 // A process's POSIX locks may have been taken through any of its openings.
 Task<Status> give_up_unlocked_leases(OpenFile& file) {
   std::vector<Opening*> openings;  // none of these can finish closing while lock_changes is held
+  const auto all_needs = file.locks->needs();
   for (Opening& opening : file.openings) {
-    if (!opening.closing) openings.push_back(&opening);
+    if (opening.closing) continue;
+    const auto found = all_needs.find(opening.id());
+    const ByteLocks::Needs needs = found == all_needs.end() ? ByteLocks::Needs{} : found->second;
+    const bool has_unlocked = opening.handle->token().has_lock && !needs.has_recorded_lock &&
+                              !opening.handle->is_suspended();
+    if (has_unlocked || needs.access != opening.access()) openings.push_back(&opening);
   }
   for (Opening* opening : openings) {
     if (opening->closing) continue;
@@ -227,18 +241,20 @@ Task<Result<int>> wait_for_lock(Request request, Opening& opening, ByteLock lock
     const Duration until_poll = waiter.next_attempt() - request.filesystem.host.loop().now();
     co_await file.changed.wait_for(polls ? std::max<Duration>(until_poll, 1ms)
                                          : lease_retry_interval);
+    co_await wait_for_turn(request, file);
   }
 }
 
 Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool wait) {
   Filesystem& filesystem = request.filesystem;
-  LockQuota& quota = filesystem.files.lock_quota();
-  if (opening.file.locks->size() >= max_locks_per_file ||
-      ((wait || !lock.is_qemus()) && quota.is_used_up(lock.user))) {
+  const Kind kind = lock.is_qemus() ? Kind::qemus_lock : Kind::lock;
+  UserQuota& quota = filesystem.files.quota();
+  if (opening.file.charges.is_used_up(lock.user, kind) ||
+      (wait && quota.is_used_up(lock.user, Kind::lock))) {
     co_return request.reply_errno(ENOLCK);
   }
-  LockQuota::Charges running(quota);
-  running.add(lock.user);
+  UserQuota::Charges running(quota);
+  running.add(lock.user, wait ? Kind::lock : kind);
   Result<int> answer;
   if (wait) {
     // A resume may move the opening on while this waits, and `locks` points into its Volume.
@@ -263,11 +279,11 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
 
 Task<Status> set_lock(Request request, fuse_ino_t, fuse_file_info info, flock wanted, int wait) {
   Opening& opening = request.opening(info.fh);
+  co_await wait_for_turn(request, opening.file);
   const ByteLock lock = to_byte_lock(request, info, wanted);
   if (wanted.l_type != F_UNLCK) co_return co_await serve_lock(request, opening, lock, wait);
-  const ByteLocks& locks = *opening.file.locks;
-  if (locks.would_split(lock) && (locks.size() >= max_locks_per_file ||
-                                  request.filesystem.files.lock_quota().is_used_up(lock.user))) {
+  if (opening.file.locks->would_split(lock) &&
+      opening.file.charges.is_used_up(lock.user, Kind::lock)) {
     co_return request.reply_errno(ENOLCK);
   }
   co_return co_await serve_unlock(request, opening, lock);
@@ -275,6 +291,7 @@ Task<Status> set_lock(Request request, fuse_ino_t, fuse_file_info info, flock wa
 
 Task<Status> set_flock(Request request, fuse_ino_t, fuse_file_info info, int operation) {
   Opening& opening = request.opening(info.fh);
+  co_await wait_for_turn(request, opening.file);
   const ByteLock lock =
       to_byte_lock(request, info, LockedRange{flock_byte, bool(operation & LOCK_EX)});
   if (operation & LOCK_UN) co_return co_await serve_unlock(request, opening, lock);
