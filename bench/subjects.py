@@ -46,6 +46,7 @@ class Setting:
     grace: str = "15s"
     cache: str = "protected"
     array_options: dict = field(default_factory=dict)
+    sessions: int | None = None  # atsfs only: of each host, if not as many as by default
 
     @property
     def image_bytes(self):
@@ -231,6 +232,7 @@ class Atsfs(Subject):
                 mount_options=options.mount_option,
                 san_options={"audit": "off", **setting.array_options},
                 bin_directory=self.programs,
+                sessions=setting.sessions if self.name not in options.older_programs else None,
                 before_mount=self.age if setting.percent_full else None,
                 **{deadline: setting.grace},
             )

@@ -33,7 +33,7 @@ class Lab:
     def __init__(
         self, directory, hosts=2, size="1T", stale_window=None, region_size=None, latency=None,
         cache="volatile", format_options=(), mount_options=(), san_options=None,
-        bin_directory=None, before_mount=None, grace=None,
+        bin_directory=None, before_mount=None, grace=None, sessions=None,
     ):
         self.directory = Path(directory).resolve()
         self.hosts = []
@@ -51,6 +51,8 @@ class Lab:
         if region_size:
             self._format_options += ["--region-size", region_size]
         self._mount_options = list(mount_options)
+        if sessions:
+            self._mount_options += ["--sessions", sessions]
         self._before_mount = before_mount
 
     def __enter__(self):

@@ -99,7 +99,7 @@ def up(options):
     lab = Lab(
         directory, options.hosts, size, options.stale_window, options.region_size,
         options.latency, options.cache, mount_options=MOUNT_OPTIONS,
-        grace=options.grace,
+        grace=options.grace, sessions=options.sessions,
     ).start()
     description.write_text(json.dumps(lab.describe(), indent=2) + "\n")
     print(f"{lab.url} is mounted on {directory}/h*/mnt. See {description}.")
@@ -141,6 +141,7 @@ def main():
     start.add_argument("--hosts", type=int, default=3, metavar="N")
     start.add_argument("--size", help="of the LUN, which is sparse (200T; 2T with --region-size)")
     start.add_argument("--grace", metavar="TIME")
+    start.add_argument("--sessions", type=int, help="iSCSI sessions of each host (4)")
     start.add_argument("--stale-window", metavar="TIME")
     start.add_argument("--region-size", metavar="SIZE")
     start.add_argument("--latency", metavar="TIME", help="that the array adds to each command")

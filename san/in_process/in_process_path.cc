@@ -5,6 +5,7 @@
 
 #include "base/signal.h"
 #include "device/scsi/ending.h"
+#include "device/scsi/shared_session.h"
 
 namespace atsfs::san {
 namespace {
@@ -46,8 +47,26 @@ struct InProcessPath::Call : std::suspend_always {
 };
 
 // The array's callbacks share it, because they may come after the path is gone.
-struct InProcessPath::Connection {
-  explicit Connection(Runtime& runtime) : login_ended(runtime) {}
+struct InProcessPath::Connection final : SharedSession, std::enable_shared_from_this<Connection> {
+  Connection(Runtime& runtime, Array& its_array) : array(its_array), login_ended(runtime) {}
+
+  bool is_open() const { return session && !closed; }
+
+  Task<atsfs::Reply> execute_on_worker(const Command& command) override {
+    return execute(shared_from_this(), *worker, &command);
+  }
+
+  static Task<atsfs::Reply> execute(std::shared_ptr<Connection> self, Runtime& caller,
+                                    const Command* command) {
+    if (!self || !self->is_open()) co_return atsfs::Reply{Outcome::lost};
+    Request request{.cdb = command->cdb, .data = Bytes(total_bytes(command->data_out))};
+    gather(command->data_out, request.data);
+    Call call{.command = command, .runtime = caller};
+    self->array.submit(self->session, std::move(request), expect(self, call));
+    co_await call;
+    if (call.reply->outcome == Outcome::lost) self->hang_up();
+    co_return *call.reply;
+  }
 
   static Completion expect(const std::shared_ptr<Connection>& self, Call& call) {
     uint64_t number = ++self->last_call;
@@ -56,7 +75,9 @@ struct InProcessPath::Connection {
       // A command that was ended in silence goes on waiting, as it would on a wire.
       if (!reply.delivered) return;
       if (auto entry = self->calls.extract(number)) {
-        entry.mapped()->finish(translate(reply, entry.mapped()->command));
+        const atsfs::Reply result = translate(reply, entry.mapped()->command);
+        self->note_arrival(result);
+        entry.mapped()->finish(result);
       }
     };
   }
@@ -67,6 +88,15 @@ struct InProcessPath::Connection {
     login_ended.notify_all();
   }
 
+  void hang_up() {
+    const bool was_open = is_open();
+    close();
+    const SessionHandle ended = std::move(session);
+    if (was_open) array.disconnect(ended);
+  }
+
+  Array& array;
+  Runtime* worker = nullptr;
   SessionHandle session;
   bool closed = false;
   Signal login_ended;
@@ -89,7 +119,7 @@ void InProcessPath::crash() {
 Task<Status> InProcessPath::connect() {
   disconnect();
   if (crashed_) co_return fail(Code::not_ready, "the host has crashed");
-  auto connection = connection_ = std::make_shared<Connection>(runtime_);
+  auto connection = connection_ = std::make_shared<Connection>(runtime_, array_);
   std::weak_ptr<Connection> weak = connection;
   auto logged_in = [weak](SessionHandle session) {
     auto self = weak.lock();
@@ -110,28 +140,18 @@ Task<Status> InProcessPath::connect() {
 }
 
 void InProcessPath::disconnect() {
-  auto connection = std::exchange(connection_, nullptr);
-  if (!connection) return;
-  bool was_open = connection->session && !connection->closed;
-  connection->close();
-  SessionHandle session = std::move(connection->session);
-  if (was_open) array_.disconnect(session);
+  if (auto connection = std::exchange(connection_, nullptr)) connection->hang_up();
 }
 
-bool InProcessPath::is_connected() const {
-  return connection_ && connection_->session && !connection_->closed;
-}
+bool InProcessPath::is_connected() const { return connection_ && connection_->is_open(); }
 
 Task<atsfs::Reply> InProcessPath::execute(const Command& command) {
-  if (!is_connected()) co_return atsfs::Reply{Outcome::lost};
-  Request request{.cdb = command.cdb, .data = Bytes(total_bytes(command.data_out))};
-  gather(command.data_out, request.data);
-  auto connection = connection_;
-  Call call{.command = &command, .runtime = runtime_};
-  array_.submit(connection->session, std::move(request), Connection::expect(connection, call));
-  co_await call;
-  if (call.reply->outcome == Outcome::lost && connection == connection_) disconnect();
-  co_return *call.reply;
+  return Connection::execute(connection_, runtime_, &command);
+}
+
+std::shared_ptr<SharedSession> InProcessPath::share_with(Runtime& worker) {
+  if (connection_) connection_->worker = &worker;
+  return connection_;
 }
 
 Task<atsfs::Reply> InProcessPath::reset_unit() {
@@ -153,11 +173,6 @@ std::vector<std::unique_ptr<Path>> in_process_paths(Runtime& runtime, Array& arr
     paths.push_back(std::make_unique<InProcessPath>(runtime, array, std::move(nexus)));
   }
   return paths;
-}
-
-std::vector<std::unique_ptr<Path>> in_process_spares(Runtime& runtime, Array& array,
-                                                     const std::string& host, uint16_t count) {
-  return in_process_paths(runtime, array, host + ":spare", count);
 }
 
 }  // namespace atsfs::san

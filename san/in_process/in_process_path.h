@@ -24,6 +24,7 @@ class InProcessPath final : public Path {
   bool is_connected() const override;
   Task<atsfs::Reply> execute(const Command& command) override;
   Task<atsfs::Reply> reset_unit() override;
+  std::shared_ptr<SharedSession> share_with(Runtime& worker) override;
 
  private:
   struct Connection;
@@ -39,9 +40,6 @@ class InProcessPath final : public Path {
 // The paths of `host`, through portals 1 to `count`. The same name gives the same identities.
 std::vector<std::unique_ptr<Path>> in_process_paths(Runtime& runtime, Array& array,
                                                     const std::string& host, uint16_t count = 1);
-// For a host that has workers: see open_paths().
-std::vector<std::unique_ptr<Path>> in_process_spares(Runtime& runtime, Array& array,
-                                                     const std::string& host, uint16_t count = 1);
 
 inline Task<Result<std::unique_ptr<Device>>> open_in_process(Runtime& runtime, Array& array,
                                                              const std::string& host,

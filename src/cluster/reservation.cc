@@ -7,7 +7,6 @@
 namespace atsfs {
 namespace {
 
-constexpr uint64_t ticks_between_looks = 4;
 constexpr Duration observer_key_life = 1h;  // an observer has no slot, and `check` may run for long
 
 bool is_named(const Registry& registry, Key key) {
@@ -28,7 +27,7 @@ Task<Status> sweep_keys(Session& session, Registry& registry, Duration now,
     if (!(is_host || is_kind(key, KeyKind::observer)) || is_named(registry, key)) continue;
     // A joiner registers before it has a slot, and may wait a whole grace for one.
     Duration life = is_host ? 2 * session.superblock().grace() : observer_key_life;
-    if (now - unnamed_since.try_emplace(key, now).first->second <= life) continue;
+    if (now - unnamed_since.try_emplace(key, now).first->second < life) continue;
     CO_TRY(co_await registry.refresh());  // it may have just found one
     if (is_named(registry, key)) continue;
     reached("leftover_key_swept");
@@ -44,12 +43,16 @@ Task<> watch_reservation(Session& session, Registry& registry, Heartbeat& heartb
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
     // A joiner that finds every slot taken has to wait, so its time begins again.
     if (!registry.has_free_slot() && guard("full_table_spares_keys")) unnamed_since.clear();
-    if (tick % ticks_between_looks != 0) continue;
-    Result<bool> reserved = session.watch(co_await session.device().is_reserved());
-    bool gone = reserved ? !*reserved : reserved.error().code == Code::unsupported;
-    if (gone) {
-      session.fence("the LUN's reservation is gone, so nothing keeps a fenced host out");
-    } else if (registry.is_janitor()) {
+    auto is_time = [&](Duration period) {
+      return tick % std::max<uint64_t>(period / session.beat_interval(), 1) == 0;
+    };
+    if (is_time(session.superblock().stale_window)) {
+      Result<bool> reserved = session.watch(co_await session.device().is_reserved());
+      if (reserved ? !*reserved : reserved.error().code == Code::unsupported) {
+        session.fence("the LUN's reservation is gone, so nothing keeps a fenced host out");
+      }
+    }
+    if (is_time(session.superblock().grace()) && registry.is_janitor()) {
       (void)co_await sweep_keys(session, registry, heartbeat.healthy_time(), unnamed_since);
     }
   }

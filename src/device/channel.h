@@ -1,4 +1,4 @@
-// A worker's own session to the LUN, for the commands that simply succeed. Whatever else happens is
+// A worker's way to the LUN, for the commands that simply succeed. Whatever else happens is
 // the core's business.
 //
 // Invariants:
@@ -7,26 +7,10 @@
 // - Writes are taken only while the array has no cache to lose, so none needs a flush.
 #pragma once
 
-#include <string>
-
 #include "base/buffers.h"
 #include "base/threads.h"
 
 namespace atsfs {
-
-enum class ChannelState {
-  unwanted,
-  opening,
-  unannounced,  // it waits for a write of the host's slot
-  open,
-  unavailable,  // it is down, the array has no room for it, or it is being given back
-};
-
-struct WorkerState {
-  std::string path;
-  ChannelState channel = ChannelState::unwanted;
-  std::string problem;  // why it is unavailable
-};
 
 class Channel {
  public:

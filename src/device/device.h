@@ -87,6 +87,8 @@ struct DeviceInfo {
 struct PathState {
   std::string name;
   bool usable = false;
+  size_t sessions = 0;                // that are up
+  std::vector<std::string> refusals;  // why extra ones are done without
 };
 
 using PathBits = uint16_t;  // a set of one host's paths, by their index
@@ -142,8 +144,9 @@ class Device {
   // Registers `key` on every path, with APTPL, in place of any key that the path still carries.
   // At most once. Until then a reservation conflict is Code::denied, and not final.
   virtual Task<Status> register_key(Key key) = 0;
-  // For observers only: a host leaves its key behind, so that the reservation never lapses.
-  // For the same reason, the last key of a reserved LUN stays.
+  // For whoever leaves, with nothing in flight; it does nothing until forget_slot(). On a reserved
+  // LUN one key stays behind, so that the reservation never lapses. The others go, and so do those
+  // that earlier leavers left.
   virtual Task<Status> unregister_key() = 0;
   virtual Task<Result<std::vector<Key>>> registered_keys() = 0;  // sorted, each once
 
@@ -184,12 +187,7 @@ class Device {
   // Each worker has a Channel, which is there for as long as the Device. Any thread may ask.
   virtual size_t workers() const { return 0; }
   virtual Channel& channel(ThreadId) { std::unreachable(); }
-  // Has that Channel opened, and kept open for a minute more, if the array has room to spare. Only
-  // once there is a key, if there is to be one.
-  virtual ChannelState want_channel(ThreadId) { std::unreachable(); }
-  virtual std::vector<WorkerState> worker_states() const { return {}; }
-  // Gives their sessions and keys back for good, as far as can be done in a moment.
-  virtual Task<> dismiss_workers() { co_return; }
+  virtual bool has_session(ThreadId) { return false; }  // whether its Channel is of use now
 
   // Fails every waiting and later call with Code::fenced and `reason`. Buffers of those calls are
   // not touched once they have returned.

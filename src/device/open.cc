@@ -9,7 +9,6 @@
 #include "base/hooks.h"
 #include "device/iscsi/iscsi_path.h"
 #include "device/kernel/kernel_path.h"
-#include "device/paths/registration.h"
 #include "device/scsi/lun_traits.h"
 
 namespace atsfs {
@@ -103,16 +102,16 @@ Result<std::vector<std::unique_ptr<Path>>> make_kernel_paths(EventLoop& loop,
   return paths;
 }
 
-// One for each URL, and then so many more, through the same portals in turn.
+// One for each URL, and more until there are `count`, through the same portals in turn.
 Result<std::vector<IscsiLogin>> make_logins(EventLoop& loop, const OpenOptions& options,
-                                            size_t more) {
+                                            size_t count) {
   ASSIGN(std::string secret, read_secret(options.chap_secret_file));
   ASSIGN(Identity identity, identity_of(loop, options));
   std::vector<std::string> urls;
   std::istringstream text(options.url);
   for (std::string url; std::getline(text, url, ',');) urls.push_back(url);
   std::vector<IscsiLogin> logins;
-  for (size_t index = 0; !urls.empty() && index < urls.size() + more; ++index) {
+  for (size_t index = 0; !urls.empty() && index < std::max(urls.size(), count); ++index) {
     ASSIGN(IscsiLogin login, parse_iscsi_url(urls[index % urls.size()]));
     login.initiator = initiator_name(options, identity.number, index);
     // Daemons for two LUNs of one target must not end each other's sessions.
@@ -173,12 +172,10 @@ Task<Result<std::string>> identify_lun(EventLoop& loop, OpenOptions options) {
   options.machine_id = loop.random();
   if (!options.initiator_name.empty()) options.host_name = std::to_string(loop.random());
   CO_ASSIGN(const Paths paths, make_paths(loop, options));
-
-  for (const Instant deadline = loop.now() + wait_for_a_place;; co_await loop.sleep(500ms)) {
-    Result<std::string> name = co_await ask_any_path(loop, paths);
-    if (!failed_with(name, Code::busy) || loop.now() >= deadline) co_return name;
-  }
+  co_return co_await ask_any_path(loop, paths);
 }
+
+size_t count_paths(std::string_view url) { return 1 + std::ranges::count(url, ','); }
 
 bool is_device_url(std::string_view text) { return text.contains("://") || is_kernel_device(text); }
 
@@ -197,26 +194,18 @@ Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const Ope
 }
 
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options) {
-  Paths paths, spares;
-  std::vector<WorkerPath> workers;
+  Sessions sessions{.workers = {options.workers.begin(), options.workers.end()}};
   if (is_kernel_device(options.url)) {
-    CO_ASSIGN(paths, make_kernel_paths(loop, options));
+    CO_ASSIGN(sessions.paths, make_kernel_paths(loop, options));
   } else {
-    CO_ASSIGN(std::vector<IscsiLogin> logins, make_logins(loop, options, options.workers.size()));
-    auto login = logins.begin();
-    const std::string spare_name = logins.empty() ? "" : login->initiator + ":spare";
-    while (paths.size() + options.workers.size() < logins.size()) {
-      IscsiLogin spare = *login;
-      spare.initiator = spare_name;
-      spares.push_back(std::make_unique<IscsiPath>(loop, std::move(spare)));
-      paths.push_back(std::make_unique<IscsiPath>(loop, std::move(*login++)));
-    }
-    for (EventLoop* worker : options.workers) {
-      workers.push_back({worker, std::make_unique<IscsiPath>(*worker, std::move(*login++))});
+    CO_ASSIGN(std::vector<IscsiLogin> logins, make_logins(loop, options, options.sessions));
+    for (IscsiLogin& login : logins) {
+      Paths& kind =
+          sessions.paths.size() < count_paths(options.url) ? sessions.paths : sessions.extra;
+      kind.push_back(std::make_unique<IscsiPath>(loop, std::move(login)));
     }
   }
-  co_return co_await open_paths(loop, std::move(paths), options.device, std::move(workers),
-                                std::move(spares));
+  co_return co_await open_sessions(loop, std::move(sessions), options.device);
 }
 
 }  // namespace atsfs

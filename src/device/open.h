@@ -30,8 +30,9 @@ struct OpenOptions {
   std::string chap_secret_file;
   // It will not write. On a kernel device it can then share the key of a daemon on this machine.
   bool read_only = false;
-  // Each gets an iSCSI session of its own, through the portals in turn, as a further path. The
-  // name with ":spare" tests for room. A kernel device has no sessions to give.
+  // iSCSI sessions in all, through the portals in turn. Each path has one in any case.
+  size_t sessions = 0;
+  // No more than there are sessions. A kernel device has none to share.
   std::vector<EventLoop*> workers;
   DeviceOptions device;
 };
@@ -39,6 +40,7 @@ struct OpenOptions {
 // Whether `text` names a LUN, and not a mount point.
 bool is_device_url(std::string_view text);
 bool is_kernel_device(std::string_view text);
+size_t count_paths(std::string_view url);  // of iSCSI
 
 // Fails within seconds if no path can log in. Once open, a Device waits out any outage.
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options);

@@ -7,7 +7,7 @@
 
 #include "base/runtime.h"
 #include "device/device.h"
-#include "device/scsi/remote_path.h"
+#include "device/scsi/path.h"
 
 namespace atsfs {
 
@@ -22,13 +22,23 @@ struct DeviceOptions {
   bool borrows_key = false;
 };
 
-// `paths` are not yet connected, and all lead to one LUN. This fails at once if none of them
-// connects; the others join when they can. Workers need `spares`: for each of `paths`, one through
-// the same port of the array under an identity of its own.
-Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
-                                                 std::vector<std::unique_ptr<Path>> paths,
-                                                 DeviceOptions options = {},
-                                                 std::vector<WorkerPath> workers = {},
-                                                 std::vector<std::unique_ptr<Path>> spares = {});
+// None is connected yet, and all lead to one LUN.
+struct Sessions {
+  std::vector<std::unique_ptr<Path>> paths;
+  // Through the same ports of the array in turn, each under an identity of its own. They are opened
+  // along with the key, and one that the array refuses is done without.
+  std::vector<std::unique_ptr<Path>> extra;
+  std::vector<Runtime*> workers;  // each shares a session with the core, and outlives the Device
+};
+
+// This fails at once if none of the paths connects; the others join when they can.
+Task<Result<std::unique_ptr<Device>>> open_sessions(Runtime& runtime, Sessions sessions,
+                                                    DeviceOptions options = {});
+
+inline Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
+                                                        std::vector<std::unique_ptr<Path>> paths,
+                                                        DeviceOptions options = {}) {
+  return open_sessions(runtime, {.paths = std::move(paths)}, options);
+}
 
 }  // namespace atsfs

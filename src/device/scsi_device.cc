@@ -14,21 +14,14 @@ constexpr size_t max_commands_per_request = 8;
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
-                                                 std::vector<std::unique_ptr<Path>> paths,
-                                                 DeviceOptions options,
-                                                 std::vector<WorkerPath> workers,
-                                                 std::vector<std::unique_ptr<Path>> spares) {
-  ATSFS_ASSERT(workers.empty() || spares.size() == paths.size());
-  if (paths.empty() || paths.size() > max_paths) {
+Task<Result<std::unique_ptr<Device>>> open_sessions(Runtime& runtime, Sessions sessions,
+                                                    DeviceOptions options) {
+  const size_t count = sessions.paths.size() + sessions.extra.size();
+  if (sessions.paths.empty() || count > max_paths) {
     co_return fail(Code::invalid, "give from 1 to {} paths to the LUN", max_paths);
   }
-  if (paths.size() + workers.size() > max_paths) {
-    co_return fail(Code::invalid, "paths and workers can be {} in all; use fewer workers",
-                   max_paths);
-  }
-  auto device = std::make_unique<ScsiDevice>(runtime, std::move(paths), std::move(workers),
-                                             std::move(spares), options);
+  ATSFS_ASSERT(sessions.workers.size() <= count);
+  auto device = std::make_unique<ScsiDevice>(runtime, std::move(sessions), options);
   Status status = co_await device->open();
   if (status) co_return std::move(device);
   co_await device->close();
@@ -36,17 +29,14 @@ Task<Result<std::unique_ptr<Device>>> open_paths(Runtime& runtime,
 }
 
 // Together the later lanes stay below 128 commands on a path, the command window of most arrays.
-ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
-                       std::vector<WorkerPath> workers, std::vector<std::unique_ptr<Path>> spares,
-                       DeviceOptions options)
+ScsiDevice::ScsiDevice(Runtime& runtime, Sessions sessions, DeviceOptions options)
     : runtime_(runtime),
       budgets_{{{runtime, {UINT64_MAX, UINT64_MAX}},
-                {runtime, {32 * paths.size(), 4 * MiB * paths.size()}},
-                {runtime, {72 * paths.size(), 16 * MiB * paths.size()}},
+                {runtime, {32 * sessions.paths.size(), 4 * MiB * sessions.paths.size()}},
+                {runtime, {72 * sessions.paths.size(), 16 * MiB * sessions.paths.size()}},
                 {runtime, {16, 4 * MiB}}}},
-      paths_(runtime, std::move(paths), std::move(workers), lun_, options.failover_after,
+      paths_(runtime, std::move(sessions), lun_, options.failover_after,
              [this] { note_disturbance(); }),
-      worker_sessions_(runtime, paths_, lun_, std::move(spares)),
       options_(options),
       caught_up_(runtime),
       tasks_(runtime) {
@@ -58,9 +48,7 @@ ScsiDevice::ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> path
 Task<Status> ScsiDevice::open() {
   CO_TRY(co_await paths_.open());
   tasks_.spawn(watch_for_a_cache());
-  if (workers() == 0) co_return ok();
-  tasks_.spawn(keep_lending());
-  tasks_.spawn(worker_sessions_.run());
+  if (workers() > 0) tasks_.spawn(keep_lending());
   co_return ok();
 }
 
@@ -85,7 +73,7 @@ Task<Status> ScsiDevice::refresh_info() {
 }
 
 Task<Status> ScsiDevice::register_key(Key key) {
-  co_return options_.borrows_key ? ok() : co_await paths_.registration().register_key(key);
+  co_return options_.borrows_key ? ok() : co_await join_lun(paths_, key);
 }
 
 Task<Result<std::vector<Key>>> ScsiDevice::registered_keys() {

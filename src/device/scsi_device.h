@@ -15,7 +15,6 @@
 #include "base/budget.h"
 #include "device/paths/path_set.h"
 #include "device/paths/reservations.h"
-#include "device/paths/worker_sessions.h"
 #include "device/unflushed_log.h"
 #include "device/zeroing.h"
 
@@ -23,9 +22,7 @@ namespace atsfs {
 
 class ScsiDevice final : public Device {
  public:
-  ScsiDevice(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
-             std::vector<WorkerPath> workers, std::vector<std::unique_ptr<Path>> spares,
-             DeviceOptions options);
+  ScsiDevice(Runtime& runtime, Sessions sessions, DeviceOptions options);
   Task<Status> open();
 
   const DeviceInfo& info() const override { return lun_.info(); }
@@ -42,7 +39,7 @@ class ScsiDevice final : public Device {
                                        const SectorBytes& desired, Lane lane) override;
 
   Task<Status> register_key(Key key) override;
-  Task<Status> unregister_key() override { return unregister_unless_last(paths_); }
+  Task<Status> unregister_key() override { return leave_lun(runtime_, paths_); }
   Task<Result<std::vector<Key>>> registered_keys() override;
   Task<Result<bool>> is_reserved() override { return is_lun_reserved(paths_); }
   Task<Status> reserve() override { return reserve_lun(paths_); }
@@ -64,9 +61,7 @@ class ScsiDevice final : public Device {
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   size_t workers() const override { return worker_budgets_.size(); }
   Channel& channel(ThreadId worker) override { return paths_.channel(worker); }
-  ChannelState want_channel(ThreadId worker) override { return worker_sessions_.want(worker); }
-  std::vector<WorkerState> worker_states() const override { return worker_sessions_.states(); }
-  Task<> dismiss_workers() override { return worker_sessions_.dismiss_all(); }
+  bool has_session(ThreadId worker) override { return paths_.has_session(worker); }
   void abandon(std::string reason) override;
   Task<> close() override;
 
@@ -110,7 +105,6 @@ class ScsiDevice final : public Device {
   std::deque<Budget> worker_budgets_;
   KnownLun lun_;
   PathSet paths_;
-  WorkerSessions worker_sessions_;
 
   const DeviceOptions options_;
   UnflushedLog unflushed_;

@@ -19,22 +19,9 @@ constexpr Duration gap_between_attempts = 1s;
 
 size_t count_workers(const DaemonOptions& options) {
   if (is_kernel_device(options.device.url)) return 0;
-  return options.workers.value_or(
-      Workers::default_count(1 + std::ranges::count(options.device.url, ',')));
-}
-
-const char* name_of(ChannelState state) {
-  switch (state) {
-    case ChannelState::unwanted:
-      return "idle";
-    case ChannelState::opening:
-    case ChannelState::unannounced:
-      return "opening";
-    case ChannelState::open:
-      return "open";
-    case ChannelState::unavailable:
-      return "refused";
-  }
+  const size_t sessions = std::max(options.device.sessions, count_paths(options.device.url));
+  return std::min(
+      {options.workers.value_or(Workers::default_count(sessions)), sessions, max_threads - 1});
 }
 
 OpenOptions with_workers(OpenOptions device, Workers& workers) {
@@ -181,12 +168,10 @@ std::shared_ptr<ByteLocks> Daemon::locks(FileId file) {
 Json Daemon::state() {
   Json paths = Json::array(), counters;
   for (const PathState& path : rejoiner_.device().paths()) {
-    paths.push_back({{"name", path.name}, {"usable", path.usable}});
-  }
-  Json workers = Json::array();
-  for (const WorkerState& worker : rejoiner_.device().worker_states()) {
-    workers.push_back(
-        {{"path", worker.path}, {"session", name_of(worker.channel)}, {"problem", worker.problem}});
+    paths.push_back({{"name", path.name},
+                     {"usable", path.usable},
+                     {"sessions", path.sessions},
+                     {"refused_sessions", path.refusals}});
   }
   for (const Reading& reading : take_readings(rejoiner_)) {
     counters[reading.name] = reading.value;
@@ -204,7 +189,6 @@ Json Daemon::state() {
           {"rejoins", rejoiner_.rejoins()},
           {"last_fence", rejoiner_.last_fence()},
           {"paths", paths},
-          {"workers", workers},
           {"counters", counters}};
 }
 

@@ -15,10 +15,14 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner) {
   VolumeCounters counters = volume->counters();
   SpaceUsage space = volume->space_usage();
   std::vector<PathState> paths = rejoiner.device().paths();
-  const std::vector<WorkerState> workers = rejoiner.device().worker_states();
-  auto count_workers = [&](ChannelState state) {
-    return std::ranges::count(workers, state, &WorkerState::channel);
-  };
+  size_t sessions = 0, refused_sessions = 0, worker_sessions = 0;
+  for (const PathState& path : paths) {
+    sessions += path.sessions;
+    refused_sessions += path.refusals.size();
+  }
+  for (ThreadId worker{1}; worker.value <= rejoiner.device().workers(); ++worker) {
+    worker_sessions += volume->can_use(worker);
+  }
   return {
       total("first_writes", counters.first_writes, "Writes into a block that was not mapped"),
       total("pool_waits", counters.pool_waits, "First writes that waited for a zeroed block"),
@@ -48,9 +52,9 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner) {
       level("volume_bytes", space.total_bytes, "Size of the volume"),
       level("volume_used_bytes", space.used_bytes, "Space in use on the whole volume"),
       level("workers", rejoiner.device().workers(), "Threads that can take over busy guests"),
-      level("worker_sessions", count_workers(ChannelState::open), "Workers that have a session"),
-      level("refused_workers", count_workers(ChannelState::unavailable),
-            "Workers that busy guests could use, and that have no session"),
+      level("worker_sessions", worker_sessions, "Workers that have a session"),
+      level("sessions", sessions, "Sessions with the array that work"),
+      level("refused_sessions", refused_sessions, "Extra sessions that the array has refused"),
       level("paths", paths.size(), "Paths to the LUN"),
       level("usable_paths", std::ranges::count(paths, true, &PathState::usable),
             "Paths to the LUN that work"),

@@ -4,16 +4,13 @@
 
 #include <asio/post.hpp>
 
-#include "device/open_paths.h"
-
 namespace atsfs {
 
-size_t Workers::default_count(size_t paths) {
-  constexpr size_t most = 8, cores_for_each = 4;
+size_t Workers::default_count(size_t sessions) {
+  constexpr size_t cores_for_each = 4;
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) != 0) return 0;
-  return std::min(
-      {CPU_COUNT(&cores) / cores_for_each, most, max_paths - std::min(paths, max_paths)});
+  return std::min(CPU_COUNT(&cores) / cores_for_each, sessions);
 }
 
 Workers::Workers(EventLoop& core, size_t count, Use use) : core_(core), use_(use), workers_(count) {

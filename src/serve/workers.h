@@ -1,5 +1,5 @@
 // The threads that carry busy guests' requests, each with a loop of its own. They outlive every
-// incarnation. One that has nothing to do sleeps, and has no session.
+// incarnation. One that has nothing to do sleeps.
 #pragma once
 
 #include <deque>
@@ -13,8 +13,8 @@ namespace atsfs {
 
 class Workers {
  public:
-  // As many as are worth having on this machine, beside so many paths of the core's.
-  static size_t default_count(size_t paths);
+  // One for each session, as far as this machine has cores for them.
+  static size_t default_count(size_t sessions);
 
   enum class Use {
     when_busy,

@@ -153,7 +153,8 @@ Task<Result<bool>> convert_volume(Runtime& runtime, Device& device, ConversionPr
         CO_TRY(co_await device.register_key(key));
         CO_TRY(co_await device.reserve());
       }
-      CO_TRY(co_await conversion.run());  // our key stays, so that the reservation does
+      CO_TRY(co_await conversion.run());
+      (void)co_await device.unregister_key();
       co_return true;
     }
   }

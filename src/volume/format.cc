@@ -213,9 +213,10 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   if (has_key && !registered) CO_TRY(co_await take_reservation(device, key));
   CO_TRY(co_await end_old_volume(session, has_key ? std::optional(key) : std::nullopt, *allowed));
   CO_TRY(co_await write_metadata(session));
-  if (!options.timed_fencing || !registered) co_return ok();
-  CO_TRY(co_await device.release());  // the earlier volume's reservation
-  co_return co_await device.unregister_key();
+  if (options.timed_fencing && registered)
+    CO_TRY(co_await device.release());  // the earlier volume's
+  (void)co_await device.unregister_key();
+  co_return ok();
 }
 
 }  // namespace atsfs

@@ -112,14 +112,10 @@ Volume::~Volume() { ATSFS_ASSERT(is_fenced()); }
 
 bool Volume::has_volatile_cache() const { return parts_->session.device().info().volatile_cache; }
 
-ChannelState Volume::enlist(ThreadId worker) {
+bool Volume::can_use(ThreadId worker) {
   Session& session = parts_->session;
-  if (worker.value > session.device().workers() || session.superblock().timed_fencing) {
-    return ChannelState::unavailable;
-  }
-  const ChannelState state = session.device().want_channel(worker);
-  if (state == ChannelState::unannounced) parts_->heartbeat.announce_soon();
-  return state;
+  return worker.value <= session.device().workers() && !session.superblock().timed_fencing &&
+         session.device().has_session(worker);
 }
 
 Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& device,
@@ -129,12 +125,16 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   }
   const HostIdentity identity{options.host_name, options.machine_id,
                               make_key(KeyKind::host, runtime.random()), options.version};
-  CO_ASSIGN(auto description, co_await attach(device, identity.key, options.restore_reservation));
-  CO_TRY(require_features(description.superblock.features, options.known_features));
+  auto description = co_await attach(device, identity.key, options.restore_reservation);
+  Status allowed = description ? ok() : fail(description.error());
+  if (allowed) allowed = require_features(description->superblock.features, options.known_features);
+  if (!allowed) (void)co_await device.unregister_key();
+  CO_TRY(allowed);
   std::unique_ptr<Volume> volume(
-      new Volume(std::make_unique<Parts>(runtime, device, std::move(description), options)));
+      new Volume(std::make_unique<Parts>(runtime, device, std::move(*description), options)));
   Parts& parts = *volume->parts_;
   if (Status joined = co_await parts.join(identity); !joined) {
+    (void)co_await device.unregister_key();
     co_await volume->stop(joined.error().message);
     co_return fail(joined.error());
   }
@@ -149,7 +149,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
 
 Task<Status> Volume::unmount() {
   Status status = co_await parts_->give_everything_back();
-  if (status) co_await parts_->session.device().dismiss_workers();
+  if (status) (void)co_await parts_->session.device().unregister_key();
   co_await stop("the volume has been unmounted");
   co_return status;
 }

@@ -88,8 +88,7 @@ class Volume {
   bool is_fenced() const;
   std::string why_fenced() const;  // only once it is
 
-  // Has a session opened for that worker, and says how far it is. Ask again until it is open.
-  ChannelState enlist(ThreadId worker);
+  bool can_use(ThreadId worker);  // it has a session now
 
   bool has_volatile_cache() const;  // the array
 

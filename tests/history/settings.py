@@ -82,6 +82,8 @@ class Settings:
 
     def mount_options(self, host):
         number = ["--workers", self.workers] if self.workers else []
+        if self.keys:  # as `status` tells an operator to; the rest is for commands, and a leaver's key
+            number += ["--sessions", max(1, (self.keys - 3) // self.hosts)]
         return number + ["--eager-workers"] * (host in self.names[: self.eager])
 
     @property

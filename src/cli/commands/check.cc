@@ -133,14 +133,14 @@ bool approve(const Options& options, const std::vector<std::string>& plan) {
 }
 
 Task<Result<int>> check_and_repair(const Options& options, Runtime& runtime, Device& device,
-                                   Key key, bool& has_begun) {
+                                   Key key) {
   CO_ASSIGN(check::Report report, co_await check_with_progress(runtime, device));
   OrderedJson outcome{{"plan", OrderedJson::array()}, {"repaired", false}};
   if (!report.findings.empty()) {
     if (!options.json) print_findings(report);
     check::Approval ask = [&](const std::vector<std::string>& plan) {
       outcome["plan"] = plan;
-      return has_begun = approve(options, plan);
+      return approve(options, plan);
     };
     Status repaired =
         co_await check::repair_volume(runtime, device, key, options.repair_options, ask);
@@ -156,13 +156,11 @@ Task<Result<int>> check_and_repair(const Options& options, Runtime& runtime, Dev
   co_return show(options, report, outcome);
 }
 
-// A repair removes every other key, so its own must then stay to hold the reservation.
 Task<Result<int>> repair(const Options& options, Runtime& runtime, Device& device) {
   const Key key = make_key(KeyKind::host, runtime.random());
   CO_TRY(co_await register_if_possible(device, key));
-  bool has_begun = false;
-  Result<int> code = co_await check_and_repair(options, runtime, device, key, has_begun);
-  if (!has_begun) (void)co_await device.unregister_key();
+  Result<int> code = co_await check_and_repair(options, runtime, device, key);
+  (void)co_await device.unregister_key();
   co_return code;
 }
 

@@ -35,6 +35,7 @@ struct Options {
   bool background = false, verbose = false;
   MountOptions mount;
   uint64_t waiting_bytes = std::max(sixteenth_of_memory(), fuse::Backlog::least_bound);
+  size_t sessions = 4;
   std::optional<size_t> workers;
   bool eager_workers = false;
   fuse::KeeperOptions keeper;
@@ -137,6 +138,7 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   if (!mount->is_mounted()) TRY(mount->prepare());
   daemon.mountpoint = mount->mountpoint();
   daemon.mount = options.mount;
+  daemon.device.sessions = options.sessions;
   daemon.workers = options.workers;
   if (options.eager_workers) daemon.use_of_workers = Workers::Use::always;
   daemon.mount.machine_id = lock->machine_id();
@@ -192,9 +194,13 @@ Action define(CLI::App& app) {
                   "Memory for block maps (24M, and 4M for each worker)");
   add_size_option(app, "--waiting-memory", options->waiting_bytes,
                   "For writes on the mount that wait for space or a peer (a sixteenth of memory)");
+  app.add_option(
+         "--sessions", options->sessions,
+         "iSCSI sessions in all. Each path has one in any case, and each can carry a worker (4)")
+      ->check(CLI::Range(size_t(1), max_paths))
+      ->envname("ATSFS_SESSIONS");
   app.add_option("--workers", options->workers,
-                 "The most threads, each with an iSCSI session, for busy guests (by the cores)")
-      ->check(CLI::Range(size_t(0), max_paths - 1));
+                 "The most threads for busy guests (one for each session, if it has four cores)");
   app.add_flag("--eager-workers", options->eager_workers,
                "For testing: use the workers for every guest, busy or not")
       ->envname("ATSFS_EAGER_WORKERS");

@@ -35,6 +35,14 @@ void warn_of_daemon(const Target& target, std::vector<Warning>& warnings) {
                         "read its log; VMs that ran here must be restarted"});
   }
   for (const Json& path : target.daemon->value("paths", Json::array())) {
+    if (const Json refusals = path.value("refused_sessions", Json::array()); !refusals.empty()) {
+      warnings.push_back(
+          {Health::warning, "sessions_refused",
+           fmt::format("this host does without {} on {}, and another may be unable to mount: {}",
+                       counted(refusals.size(), "session", "sessions"), path.value("name", ""),
+                       refusals[0].get<std::string>()),
+           "lower --sessions on every host until all fit, or let the array admit more"});
+    }
     if (path.value("usable", true)) continue;
     warnings.push_back({Health::warning, "path_down",
                         fmt::format("this host's path {} is down", path.value("name", "")),
@@ -122,17 +130,10 @@ void print_host_summary(std::vector<check::HostView> hosts) {
 
 // A refusal costs only speed, and on some arrays it is the rule, so it does not count as ill
 // health.
-void print_workers(const Json& workers) {
-  if (workers.empty()) return;
-  std::map<std::string, size_t> counts;
-  std::set<std::string> problems;
-  for (const Json& worker : workers) {
-    ++counts[worker.value("session", "")];
-    if (!worker.value("problem", "").empty()) problems.insert(worker.value("problem", ""));
-  }
-  say("workers: {} on this host, {} with a session{}\n", workers.size(), counts["open"],
-      counts["refused"] > 0 ? fmt::format(", {} refused one", counts["refused"]) : "");
-  for (const std::string& problem : problems) say("         {}\n", printable(problem));
+void print_sessions(const Json& counters) {
+  if (counters.value("workers", 0.0) == 0) return;
+  say("workers: {} on this host, which has {}\n", counters.value("workers", 0.0),
+      counted(uint64_t(counters.value("sessions", 0.0)), "session", "sessions"));
 }
 
 void print(const VolumeStatus& status, const check::Reader& reader, const Target& target) {
@@ -157,7 +158,7 @@ void print(const VolumeStatus& status, const check::Reader& reader, const Target
       format_blocks(status.blocks_being_freed));
   say("files:   {}, and {}\n", status.files,
       counted(status.directories, "directory", "directories"));
-  if (target.daemon) print_workers(target.daemon->value("workers", Json::array()));
+  if (target.daemon) print_sessions(target.daemon->value("counters", Json::object()));
   print_host_summary(status.hosts.hosts);
 }
 

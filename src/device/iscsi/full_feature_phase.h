@@ -20,6 +20,7 @@ namespace atsfs::iscsi {
 struct Call {
   const Command* command = nullptr;  // none for a LOGICAL UNIT RESET
   std::coroutine_handle<> waiter;
+  bool is_workers = false;  // whose thread waits
   Reply reply{Outcome::lost};
 
   uint32_t tag = no_tag;

@@ -5,6 +5,9 @@
 
 #include <asio/post.hpp>
 
+#include "base/hooks.h"
+#include "device/iscsi/bounce_buffer.h"
+
 namespace atsfs::iscsi {
 namespace {
 
@@ -12,6 +15,7 @@ using asio::ip::tcp;
 
 constexpr Duration login_limit = 5s;
 constexpr int max_calls_in_a_turn = 16;  // then other work gets the thread
+constexpr Duration between_looks = 1ms;
 
 void tune(int socket) {
   const auto set = [socket](int level, int option, int value) {
@@ -34,11 +38,32 @@ bool would_wait() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
 
+struct Connection::Answer : std::suspend_always {
+  Connection& connection;
+  Call call;
+
+  void await_suspend(std::coroutine_handle<> waiter) {
+    call.waiter = waiter;
+    std::scoped_lock lock(connection.mutex_);
+    connection.start(call);
+  }
+  Reply await_resume() const { return call.reply; }
+};
+
+template <typename Action>
+auto Connection::on(Side& side, Action action) {
+  return [self = shared_from_this(), &side, action](const auto&... arguments) {
+    std::scoped_lock lock(self->mutex_);
+    self->running_ = &side;
+    if (self->state_ != State::closed) action(arguments...);
+  };
+}
+
 Connection::Connection(EventLoop& loop, const IscsiLogin& login)
-    : loop_(loop), login_(login), socket_(loop.context()), login_ended_(loop) {}
+    : login_(login), core_{&loop}, login_ended_(loop) {}
 
 Task<Result<LoginOutcome>> Connection::log_in(std::string portal) {
-  look_up(split_portal(portal));
+  on(core_, [&] { look_up(split_portal(portal)); })();
   if (!login_outcome_) co_await login_ended_.wait_for(login_limit);
   if (!login_outcome_) close("no answer");
   co_return *std::move(login_outcome_);
@@ -49,38 +74,32 @@ void Connection::look_up(const HostAndPort& portal) {
   const asio::ip::address address = asio::ip::make_address(portal.host, error);
   const std::optional<uint32_t> port = parse_number(portal.port);
   if (portal.host.empty() || port.value_or(UINT32_MAX) > UINT16_MAX) {
-    return close("the target sends us on to no valid address");
+    return end("the target sends us on to no valid address");
   }
   if (!error) return connect({address, uint16_t(*port)});
 
   // Only a redirection brings a name. Asio asks the name server on a thread of its own.
-  auto resolver = std::make_shared<tcp::resolver>(loop_.context());
-  resolver->async_resolve(portal.host, portal.port,
-                          [self = shared_from_this(), resolver](
-                              std::error_code failure, const tcp::resolver::results_type& found) {
-                            if (failure) return self->close(failure.message());
-                            if (self->state_ == State::connecting) self->connect(*found.begin());
-                          });
+  auto resolver = std::make_shared<tcp::resolver>(core_.loop->context());
+  auto resolved = [this, resolver](std::error_code failure,
+                                   const tcp::resolver::results_type& found) {
+    failure ? end(failure.message()) : connect(*found.begin());
+  };
+  resolver->async_resolve(portal.host, portal.port, on(core_, resolved));
 }
 
 void Connection::connect(const tcp::endpoint& endpoint) {
   const int number = socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
-  if (number < 0) return close(std::strerror(errno));
+  if (number < 0) return end(std::strerror(errno));
   tune(number);
-  socket_.assign(endpoint.protocol(), number);
-  socket_.async_connect(endpoint, [self = shared_from_this(), endpoint](std::error_code error) {
-    if (error) return self->close(error.message());
-    if (self->state_ != State::connecting) return;
-    // Asio would go on being woken whenever the socket has room, which is always.
-    self->socket_.assign(endpoint.protocol(), self->socket_.release());
-    self->begin_login();
-  });
+  socket_.emplace(core_.loop->context(), endpoint.protocol(), number);
+  auto connected = [this](std::error_code error) { error ? end(error.message()) : begin_login(); };
+  socket_->async_connect(endpoint, on(core_, connected));
 }
 
 void Connection::begin_login() {
   state_ = State::logging_in;
   login_phase_.emplace(login_, outbox_);
-  await_input();
+  listen_on(core_);  // anew, or Asio would go on being woken whenever the socket has room
   send();
 }
 
@@ -96,22 +115,29 @@ Status Connection::continue_login() {
   if (!admission) return fail(Code::not_ready, "the target sends us on");
   inbox_.use(admission->terms.digests);
   outbox_.use(admission->terms.digests);
-  session_.emplace(*admission, login_.lun, outbox_,
-                   [this](Call& call) { loop_.post(call.waiter); });
+  session_.emplace(*admission, login_.lun, outbox_, [this](Call& call) { finish(call); });
   state_ = State::working;
   return ok();
 }
 
 void Connection::close(std::string_view why) {
-  const State was = std::exchange(state_, State::closed);
+  std::scoped_lock lock(mutex_);
+  running_ = &core_;
+  end(why);
+}
+
+void Connection::end(std::string_view why) {
+  const State was = state_.exchange(State::closed);
   if (was == State::closed) return;
-  if (socket_.is_open()) {
+  if (socket_) {
     // Otherwise the kernel would go on sending what is queued, for minutes.
     const linger discard{.l_onoff = 1, .l_linger = 0};
-    setsockopt(socket_.native_handle(), SOL_SOCKET, SO_LINGER, &discard, sizeof discard);
+    setsockopt(socket_->native_handle(), SOL_SOCKET, SO_LINGER, &discard, sizeof discard);
     std::error_code ignored;
-    std::ignore = socket_.close(ignored);
+    std::ignore = socket_->close(ignored);
+    socket_.reset();
   }
+  look_timer_.reset();
   if (session_) session_->end();
   if (login_outcome_) return;
   login_outcome_ =
@@ -133,30 +159,85 @@ void Connection::fail_with(const Error& error) {
   // The layers above know only that the connection was lost.
   if (state_ == State::working)
     spdlog::info("the session at {} ends: {}", login_.portal, error.message);
-  close(error.message);
+  end(error.message);
 }
 
 Task<Reply> Connection::execute(std::shared_ptr<Connection> self, const Command* command) {
-  struct Answer : std::suspend_always {
-    Call call;
-    void await_suspend(std::coroutine_handle<> waiter) { call.waiter = waiter; }
-  };
   if (!self || !self->is_logged_in()) co_return Reply{Outcome::lost};
-  Answer answer{.call = {.command = command}};
-  self->session_->start(answer.call);
-  self->send_soon();
-  co_await answer;
-  co_return answer.call.reply;
+  co_return co_await Answer{{}, *self, {.command = command}};
+}
+
+void Connection::share_with(EventLoop& worker) {
+  std::scoped_lock lock(mutex_);
+  ATSFS_ASSERT(!worker_.loop || worker_.loop == &worker);
+  worker_.loop = &worker;
+}
+
+Task<Reply> Connection::execute_on_worker(const Command& command) {
+  const bool is_write = !command.data_out.empty();
+  BounceBuffer bounce(total_bytes(is_write ? command.data_out : command.data_in));
+  const iovec piece = as_iovec(bounce.bytes());
+  Command bounced = command;
+  (is_write ? bounced.data_out : bounced.data_in) = {&piece, 1};
+  if (is_write) gather(command.data_out, bounce.bytes());
+  const Reply reply = co_await Answer{{}, *this, {.command = &bounced, .is_workers = true}};
+  if (!is_write && reply.outcome == Outcome::good) scatter(bounce.bytes(), command.data_in);
+  co_return reply;
+}
+
+void Connection::start(Call& call) {
+  Side& side = call.is_workers ? worker_ : core_;
+  running_ = &side;
+  if (state_ != State::working) return side.loop->post(call.waiter);
+  ++side.calls;
+  if (listener_ != &side && (call.is_workers || worker_.calls == 0)) listen_on(side);
+  session_->start(call);
+  send_soon(side);
+  look_soon();
+}
+
+void Connection::finish(Call& call) {
+  note_arrival(call.reply);
+  Side& side = call.is_workers ? worker_ : core_;
+  --side.calls;
+  &side == running_ ? side.loop->post(call.waiter) : side.loop->send(call.waiter);
+}
+
+void Connection::listen_on(Side& side) {
+  const int number = socket_->release();
+  socket_.emplace(side.loop->context(), tcp::v4(), number);  // Asio only waits, so any family does
+  listener_ = &side;
+  ++listening_;
+  awaits_room_ = false;
+  await_input();
 }
 
 void Connection::await_input() {
-  socket_.async_wait(socket_.wait_read, [self = shared_from_this()](std::error_code) {
-    if (self->state_ == State::closed) return;
-    if (Status status = self->receive(); !status) return self->fail_with(status.error());
-    self->await_input();
-    // The target may have asked for data, or opened its window.
-    if (self->sending_ != Sending::awaiting_room) self->send();
-  });
+  auto readable = [this, listening = listening_](std::error_code) {
+    if (listening != listening_) return;
+    look();
+    if (state_ != State::closed) await_input();
+  };
+  socket_->async_wait(tcp::socket::wait_read, on(*listener_, readable));
+}
+
+void Connection::look_soon() {
+  if (look_timer_ || core_.calls == 0 || listener_ == &core_) return;
+  if (!guard("core_looks_for_its_own_replies")) return;
+  auto due = [this](std::error_code) {
+    look_timer_.reset();
+    if (core_.calls == 0) return;
+    if (awaits_room_) send();
+    if (state_ != State::closed) look();
+    if (state_ != State::closed) look_soon();
+  };
+  look_timer_.emplace(core_.loop->context(), between_looks).async_wait(on(core_, due));
+}
+
+void Connection::look() {
+  if (Status status = receive(); !status) return fail_with(status.error());
+  // The target may have asked for data, or opened its window.
+  if (!awaits_room_) send();
 }
 
 Status Connection::receive() {
@@ -164,7 +245,7 @@ Status Connection::receive() {
     const Buffers room = inbox_.room();
     const uint64_t room_bytes = total_bytes(room);
     msghdr message = message_of(room);
-    const ssize_t count = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+    const ssize_t count = recvmsg(socket_->native_handle(), &message, MSG_DONTWAIT);
     if (count < 0 && would_wait()) break;
     if (count < 0) return fail(Code::io, "{}", std::strerror(errno));
     if (count == 0) return fail(Code::io, "the target closed the connection");
@@ -177,29 +258,31 @@ Status Connection::receive() {
 }
 
 // Commands that are issued in one turn of the loop leave in one system call.
-void Connection::send_soon() {
-  if (sending_ != Sending::idle) return;
-  sending_ = Sending::due;
-  asio::post(loop_.context(), [self = shared_from_this()] {
-    if (self->sending_ == Sending::due) self->send();
-  });
+void Connection::send_soon(Side& side) {
+  if (awaits_room_ || std::exchange(side.is_send_due, true)) return;
+  auto due = [this, &side] {
+    side.is_send_due = false;
+    send();
+  };
+  asio::post(side.loop->context(), on(side, due));
 }
 
 void Connection::send() {
-  sending_ = Sending::idle;
-  if (state_ == State::closed) return;
   for (int calls = 0; calls < max_calls_in_a_turn && !outbox_.empty(); ++calls) {
     const msghdr message = message_of(outbox_.pieces());
-    const ssize_t count = sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    const ssize_t count = sendmsg(socket_->native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
     if (count < 0 && would_wait()) break;
     if (count < 0) return fail_with({Code::io, std::strerror(errno)});
     outbox_.note_sent(count);
   }
   if (session_) session_->note_sent();
-  if (outbox_.empty()) return;
-  sending_ = Sending::awaiting_room;
-  socket_.async_wait(socket_.wait_write,
-                     [self = shared_from_this()](std::error_code) { self->send(); });
+  if (outbox_.empty() || std::exchange(awaits_room_, true)) return;
+  auto writable = [this, listening = listening_](std::error_code) {
+    if (listening != listening_) return;
+    awaits_room_ = false;
+    send();
+  };
+  socket_->async_wait(tcp::socket::wait_write, on(*listener_, writable));
 }
 
 }  // namespace atsfs::iscsi

@@ -1,21 +1,31 @@
 // One TCP connection to a target, driven by the EventLoop: it moves bytes between the socket and
 // the phases of the protocol. It is used for one login, and once closed it stays closed.
 //
-// Invariant: after close() nothing more leaves this machine, and no command's buffer is touched.
+// The core and one worker may both use it. Each sends its own commands. The one that *listens* is
+// woken by the socket, and hands the other its replies. That is the worker while it has commands
+// here, and then the core looks at the socket by a timer too, in case the worker is held up.
+//
+// Invariants:
+// - After close() nothing more leaves this machine, and no command's buffer is touched.
+// - Every private call is made under the lock, under which a worker never blocks or touches a
+//   guest's memory.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
 #include <memory>
+#include <mutex>
 
 #include "base/event_loop.h"
 #include "device/iscsi/full_feature_phase.h"
+#include "device/scsi/shared_session.h"
 
 namespace atsfs::iscsi {
 
-class Connection : public std::enable_shared_from_this<Connection> {
+class Connection final : public SharedSession, public std::enable_shared_from_this<Connection> {
  public:
   Connection(EventLoop& loop, const IscsiLogin& login);
-  ~Connection() { close(); }
+  ~Connection() override { close(); }
 
   Task<Result<LoginOutcome>> log_in(std::string portal);
   bool is_logged_in() const { return state_ == State::working; }
@@ -24,26 +34,51 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // A command, or without one a LOGICAL UNIT RESET. It keeps the connection alive while it waits.
   static Task<Reply> execute(std::shared_ptr<Connection> self, const Command* command);
 
+  void share_with(EventLoop& worker);
+  Task<Reply> execute_on_worker(const Command& command) override;
+
  private:
   enum class State : uint8_t { connecting, logging_in, working, closed };
-  enum class Sending : uint8_t { idle, due, awaiting_room };
+
+  struct Side {
+    EventLoop* loop = nullptr;
+    uint32_t calls = 0;
+    bool is_send_due = false;
+  };
+  struct Answer;
+
+  // Wraps a handler that runs on the thread of `side`.
+  template <typename Action>
+  auto on(Side& side, Action action);
 
   void look_up(const HostAndPort& portal);
   void connect(const asio::ip::tcp::endpoint& endpoint);
   void begin_login();
   Status continue_login();
 
+  void start(Call& call);
+  void finish(Call& call);
+  void listen_on(Side& side);
   void await_input();
+  void look_soon();
+  void look();
   Status receive();
-  void send_soon();
+  void send_soon(Side& side);
   void send();
   void fail_with(const Error& error);
+  void end(std::string_view why);
 
-  EventLoop& loop_;
   const IscsiLogin& login_;
-  asio::ip::tcp::socket socket_;
-  State state_ = State::connecting;
-  Sending sending_ = Sending::idle;
+  std::atomic<State> state_ = State::connecting;
+
+  std::mutex mutex_;
+  Side core_, worker_;
+  Side* running_ = &core_;   // it holds the lock
+  Side* listener_ = &core_;  // the socket is in its loop
+  uint64_t listening_ = 0;   // rises as that changes, which voids the waits of the last
+  std::optional<asio::ip::tcp::socket> socket_;
+  std::optional<asio::steady_timer> look_timer_;  // while the core has a look coming
+  bool awaits_room_ = false;
 
   Inbox inbox_;
   Outbox outbox_;

@@ -53,4 +53,9 @@ Task<Reply> IscsiPath::execute(const Command& command) {
 
 Task<Reply> IscsiPath::reset_unit() { return iscsi::Connection::execute(connection_, nullptr); }
 
+std::shared_ptr<SharedSession> IscsiPath::share_with(Runtime& worker) {
+  if (connection_) connection_->share_with(static_cast<EventLoop&>(worker));
+  return connection_;
+}
+
 }  // namespace atsfs

@@ -1,4 +1,5 @@
 #include "device/iscsi/login_phase.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs::iscsi {
 namespace {
@@ -62,7 +63,8 @@ Result<std::optional<LoginOutcome>> LoginPhase::receive(const Pdu& pdu) {
   const uint16_t status = header.bytes[36] << 8 | header.bytes[37];
   if (status >> 8 > 1) {
     const bool is_full = status == too_many_connections || status == out_of_resources;
-    return fail(is_full ? Code::busy : Code::denied, "{}", describe_refusal(status));
+    if (is_full) return fail(Code::busy, "{}; {}", describe_refusal(status), scsi::short_of_room);
+    return fail(Code::denied, "{}", describe_refusal(status));
   }
 
   expected_status_number_ = header[Field::status_number] + 1;

@@ -18,13 +18,11 @@ PathBits Announcement::propose_paths() {
     if (link.standing == Standing::established) link.standing = Standing::proposed;
     if (link.is_established() || may_hold_changes(link)) paths |= path_bit(link.index);
   }
-  named_ |= paths;
   return paths;
 }
 
 void Announcement::note_announced(Sector slot, PathBits paths) {
   slot_ = slot;
-  if (std::exchange(named_, paths) != paths) links_.changed().notify_all();
   for (Link& link : links_.all()) {
     if (link.standing != Standing::proposed || !(paths & path_bit(link.index))) continue;
     link.standing = Standing::announced;

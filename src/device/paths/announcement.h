@@ -21,8 +21,7 @@ class Announcement {
   void note_announced(Sector slot, PathBits paths);
   void forget_slot();
 
-  // Whether the slot names it, or a write that is on its way would.
-  bool may_name(const Link& link) const { return slot_ && (named_ & path_bit(link.index)); }
+  bool has_slot() const { return slot_.has_value(); }
   // The least that a path must be, if it has a key, to carry `command`.
   Standing needed_for(const Command& command) const;
   Standing needed_for_changes() const {
@@ -32,7 +31,6 @@ class Announcement {
  private:
   Links& links_;
   std::optional<Sector> slot_;
-  PathBits named_ = 0;  // by the last write that won, or by any that was proposed since
 };
 
 }  // namespace atsfs

@@ -1,4 +1,4 @@
-// A Path, with what its host knows about it.
+// One of a host's sessions: a Path, with what the host knows about it.
 #pragma once
 
 #include <map>
@@ -22,20 +22,21 @@ struct Link {
       : path(std::move(its_path)), index(its_index) {}
 
   bool is_established() const { return standing != Standing::keyless; }
-  // The array had no room for its session, or for its key.
-  bool lacks_a_place() const {
-    return failed_with(last_attempt, Code::busy) || failed_with(last_attempt, Code::no_space);
+  // The array has answered its last attempt, and said no.
+  bool was_refused() const {
+    return !last_attempt && !failed_with(last_attempt, Code::not_ready) &&
+           !failed_with(last_attempt, Code::io);
   }
 
   std::unique_ptr<Path> path;
   size_t index;
 
-  // A worker's path carries only guests' data, and is brought up only once it is wanted.
-  RemotePath* remote = nullptr;
-  std::unique_ptr<SessionLoan> loan;
+  // An extra session is wanted from when the host has a key until the array refuses it.
   bool is_wanted = true;
-  bool is_leaving = false;    // it takes no new command, because its session is being given back
-  bool is_coming_up = false;  // the LinkKeeper is making an attempt
+
+  std::unique_ptr<SessionLoan> loan;      // if a worker uses it too
+  std::shared_ptr<SharedSession> shared;  // the last session that was fit for that
+  uint64_t notices_heeded = 0;            // of those that `shared` has counted
 
   Session session;
   Session dead_through;  // no command of this session or an earlier one can land
@@ -48,7 +49,8 @@ struct Link {
   Status last_attempt;
 
   Standing standing = Standing::keyless;
-  uint64_t replaced_key = 0;  // an earlier Device's, whose commands may not all be dead yet
+  uint64_t registrations = 0;  // how often it has become established
+  uint64_t replaced_key = 0;   // an earlier Device's, whose commands may not all be dead yet
   // Preemptions of its key by this host that may explain the key's absence.
   uint32_t preemptions_in_doubt = 0;
 

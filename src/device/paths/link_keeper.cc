@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration open_limit = 10s;
 constexpr Duration first_retry = 20ms, slowest_retry = 500ms;
+// An array that does not admit its name, or refuses by hanging up, will hardly change its mind.
+constexpr Duration slowest_retry_of_new_extra = 1min;
 
 // The path works, and the LUN behind it is the wrong one or of no use.
 bool is_unfit(const Link& link) {
@@ -21,7 +23,7 @@ bool is_unfit(const Link& link) {
 
 // A path that logged in and was then cut off, as the end of a stall can do, gets another try.
 bool may_yet_open(const Link& link) {
-  return link.attempts == 0 ||
+  return (link.is_wanted && link.attempts == 0) ||
          (link.session != Session{} && failed_with(link.last_attempt, Code::not_ready));
 }
 
@@ -35,19 +37,14 @@ Error path_error(const Link& link) {
 }  // namespace
 
 Task<Status> LinkKeeper::wait_until_open() {
-  const Instant start = runtime_.now();
-  for (bool has_told = false; !links_.choose();) {
-    const auto crowded_out = std::ranges::find_if(links_.of_core(), &Link::lacks_a_place);
-    const bool awaits_a_place = crowded_out != links_.of_core().end();
-    const Instant deadline = start + (awaits_a_place ? wait_for_a_place : open_limit);
-    if (runtime_.now() >= deadline) break;
-    if (!awaits_a_place && std::ranges::none_of(links_.of_core(), may_yet_open)) break;
-    if (awaits_a_place && !std::exchange(has_told, true)) tell_of_wait_for_a_place(*crowded_out);
+  const Instant deadline = runtime_.now() + open_limit;
+  while (!links_.choose() && runtime_.now() < deadline &&
+         std::ranges::any_of(links_.all(), may_yet_open)) {
     co_await links_.changed().wait_for(deadline - runtime_.now());
   }
   if (!links_.choose()) co_return fail(path_error(links_.all().front()));
   co_await links_.wait_for_stragglers(std::vector<uint64_t>(links_.count()));
-  for (const Link& link : links_.of_core()) {
+  for (const Link& link : links_.all().first(links_.paths())) {
     if (is_unfit(link)) co_return fail(path_error(link));
     if (!link.usable) spdlog::warn("going on without {}", path_error(link).message);
   }
@@ -63,19 +60,12 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       continue;
     }
     Session before = link.session;
-    const bool was_keyed = link.is_established();
-    link.is_coming_up = true;
+    const bool is_new_extra = links_.is_extra(link) && link.registrations == 0;
     Status status = co_await bring_up(link);
     if (status) status = co_await check_landmark(link);
-    bool may_hide_a_loss = true;
-    if (status && link.remote && lun_.info().volatile_cache &&
-        guard("workers_login_disturbs_nothing")) {
-      may_hide_a_loss = !co_await is_cache_vouched_for();
-      if (!link.path->is_connected()) status = fail(Code::not_ready, "the connection was lost");
-    }
-    link.is_coming_up = false;
     links_.changed().notify_all();
     if (links_.have_ended()) break;
+    if (!link.is_wanted) continue;  // the host is leaving
     if (status && registration_.key() && !link.is_established())
       continue;  // the key came meanwhile
 
@@ -83,32 +73,31 @@ Task<> LinkKeeper::keep_usable(Link& link) {
         link.last_attempt || status || status.error().code != link.last_attempt.error().code;
     link.last_attempt = status;
     ++link.attempts;
-    // WorkerSessions speaks for a worker's that is just beginning.
-    const bool is_worth_a_line = opened_ && (!link.remote || was_keyed);
     if (status) {
-      if (is_worth_a_line && link.session != before)
+      if (opened_ && link.session != before && !is_new_extra)
         spdlog::info("path {} is up", link.path->name());
       pause = first_retry;
-      links_.put_to_use(link, may_hide_a_loss);
-    } else {
-      if (is_worth_a_line && news && (registration_.is_complete() || !registration_.key())) {
-        spdlog::warn("path {} stays down: {}", link.path->name(), status.error().message);
-      }
-      link.path->disconnect();
-      co_await links_.pause(pause);
-      pause = std::min(2 * pause, slowest_retry);
+      links_.put_to_use(link);
+      continue;
     }
+    link.path->disconnect();
+    if (is_new_extra && link.was_refused() && guard("refused_session_is_done_without")) {
+      do_without(link);
+      continue;
+    }
+    if (opened_ && news && (registration_.is_complete() || !registration_.key())) {
+      spdlog::warn("path {} stays down: {}", link.path->name(), status.error().message);
+    }
+    co_await links_.pause(pause);
+    pause = std::min(2 * pause, is_new_extra ? slowest_retry_of_new_extra : slowest_retry);
   }
 }
 
-// A new session cannot tell whether the array lost its cache before the login. One of the core's
-// can, and asking is far cheaper than sending every unflushed write again while all I/O waits.
-Task<bool> LinkKeeper::is_cache_vouched_for() {
-  if (!guard("new_session_needs_word_of_the_cache")) co_return true;
-  Link* const witness = links_.choose();
-  if (!witness) co_return false;
-  const Reply reply = co_await links_.execute(*witness, scsi::test_unit_ready());
-  co_return reply.outcome == Outcome::good;
+void LinkKeeper::do_without(Link& link) {
+  reached("extra_session_refused");
+  link.is_wanted = false;
+  spdlog::warn("going on without an extra session, which costs busy guests only speed: {}",
+               path_error(link).message);
 }
 
 Task<Status> LinkKeeper::bring_up(Link& link) {
@@ -175,8 +164,7 @@ Task<Reply> LinkKeeper::hear_notices(Link& link) {
     if (reply.outcome == Outcome::reservation_conflict) {
       reply = co_await link.path->execute(scsi::read_reservation());
     }
-    // Many arrays greet every new initiator so. For a worker's, the core's sessions are asked.
-    if (scsi::is_power_on_notice(reply) && !link.remote) links_.suspect_lost_cache();
+    if (scsi::is_power_on_notice(reply)) links_.suspect_lost_cache();
     if (scsi::is_unit_attention(reply)) continue;
     if (scsi::remedy_for(reply) != scsi::Remedy::retry) break;
     co_await links_.pause(notices * 1ms);

@@ -1,7 +1,10 @@
 // Brings up every path that is down, for as long as the links last: a login, the notices that wait
 // there, the LUN's identity, this host's key, the LUN's traits, and the end of its old sessions.
 //
-// Invariant: once there is a key, a path is put to use only when it is established.
+// Invariants:
+// - Once there is a key, a path is put to use only when it is established.
+// - An extra session that is refused before it ever had a key is not asked for again, so a host
+//   never takes a place that another has lost for a moment.
 #pragma once
 
 #include "device/paths/registration.h"
@@ -19,7 +22,7 @@ class LinkKeeper {
 
  private:
   Task<Status> bring_up(Link& link);
-  Task<bool> is_cache_vouched_for();
+  void do_without(Link& link);
   Task<Status> check_landmark(Link& link);
   Task<Status> log_in(Link& link);
   Task<Status> end_old_sessions(Link& link);

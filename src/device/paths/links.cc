@@ -14,34 +14,42 @@ constexpr Duration straggler_limit = 1s;
 
 }  // namespace
 
-Links::Links(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
-             std::vector<WorkerPath> workers, KnownLun& lun, std::function<void()> disturbed)
-    : runtime_(runtime), lun_(lun), disturbed_(std::move(disturbed)), core_links_(paths.size()) {
-  for (auto& path : paths) links_.emplace_back(std::move(path), links_.size());
-  for (WorkerPath& worker : workers) {
-    auto path = std::make_unique<RemotePath>(runtime, std::move(worker));
-    RemotePath* const remote = path.get();
-    Link& link = links_.emplace_back(std::move(path), links_.size());
-    link.remote = remote;
-    link.is_wanted = false;
+Links::Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<void()> disturbed)
+    : runtime_(runtime),
+      lun_(lun),
+      disturbed_(std::move(disturbed)),
+      paths_(sessions.paths.size()) {
+  for (auto& path : sessions.paths) links_.emplace_back(std::move(path), links_.size());
+  for (auto& path : sessions.extra) {
+    links_.emplace_back(std::move(path), links_.size()).is_wanted = false;
   }
 }
 
 std::vector<PathState> Links::states() const {
-  std::vector<PathState> states;
-  states.reserve(core_links_);
-  for (const Link& link : std::span(links_).first(core_links_)) {
-    states.push_back({link.path->name(), link.usable && link.path->is_connected()});
+  std::vector<PathState> states(paths_);
+  for (const Link& link : links_) {
+    PathState& state = states[path_of(link)];
+    if (!is_extra(link)) state.name = link.path->name();
+    const bool is_up = link.usable && link.path->is_connected();
+    state.usable |= is_up;
+    state.sessions += is_up;
+    if (is_extra(link) && state.usable && link.registrations == 0 && !link.last_attempt) {
+      state.refusals.push_back(link.last_attempt.error().message);
+    }
   }
   return states;
 }
 
-// The least loaded of the paths that answer; equals take turns.
+// The least loaded of the sessions that answer; equals take turns. One for each path is enough for
+// the core, and lets it send many commands in one system call.
 Link* Links::choose(Standing needed) {
-  auto load = [](const Link& link) { return std::pair(link.silent_ticks, link.outstanding); };
+  auto load = [&](const Link& link) {
+    return std::tuple(link.silent_ticks, link.loan && link.loan->is_in_use(), is_extra(link),
+                      link.outstanding);
+  };
   Link* best = nullptr;
-  for (size_t i = 0; i < core_links_; ++i) {
-    Link& link = links_[(next_link_ + i) % core_links_];
+  for (size_t i = 0; i < links_.size(); ++i) {
+    Link& link = links_[(next_link_ + i) % links_.size()];
     if (link.is_established() && link.standing < needed) continue;
     if (link.usable && link.holds == 0 && (!best || load(link) < load(*best))) best = &link;
   }
@@ -67,17 +75,34 @@ Task<> Links::wait_for_stragglers(std::vector<uint64_t> attempts_before) {
   }
 }
 
-Task<Reply> Links::execute(Link& link, const Command& command) {
+Task<Reply> Links::execute(Link& link, const Command& command, ThreadId sender) {
   Session session = link.session;
   uint32_t& outstanding_in_tick = link.outstanding_by_tick[tick_];
   ++outstanding_in_tick, ++link.outstanding;
-  Reply reply = co_await link.path->execute(command);
+  Reply reply;
+  if (sender == the_core) {
+    reply = co_await link.path->execute(command);
+  } else {
+    reply = co_await run_on(link.loan->runtime(), runtime_, [&command, shared = link.shared] {
+      return shared->execute_on_worker(command);
+    });
+  }
   --outstanding_in_tick, --link.outstanding;
   note_reply(link, session, reply);
   co_return reply;
 }
 
 void Links::note_reply(Link& link, Session session, const Reply& reply) {
+  heed(link, session, reply);
+  // The worker may have been told something ahead of this reply, and be slow to pass it on.
+  if (!link.shared || !link.usable || !guard("core_heeds_a_workers_notice")) return;
+  const uint64_t notices = link.shared->notices();
+  if (std::exchange(link.notices_heeded, notices) != notices) {
+    heed(link, link.session, link.shared->last_notice());
+  }
+}
+
+void Links::heed(Link& link, Session session, const Reply& reply) {
   if (reply.outcome == Outcome::lost) return drop(link, session, "the connection was lost");
   link.answered_at_tick = tick_;
   link.silent_ticks = 0;
@@ -99,26 +124,24 @@ void Links::note_reply(Link& link, Session session, const Reply& reply) {
 
 void Links::advance_tick() {
   ++tick_;
-  for (Link& link : of_workers()) link.loan->set_tick(tick_);
+  for (Link& link : links_) {
+    if (link.loan) link.loan->set_tick(tick_);
+  }
 }
 
-void Links::put_to_use(Link& link, bool may_hide_a_loss) {
+void Links::put_to_use(Link& link) {
   link.usable = true;
   link.silent_ticks = 0;
-  if (may_hide_a_loss) disturbed_();
+  if (link.loan) link.shared = link.path->share_with(link.loan->runtime());
+  if (link.shared) link.notices_heeded = link.shared->notices();
+  disturbed_();
 }
 
-Task<> Links::put_away(Link& link) {
-  ATSFS_ASSERT(link.remote && !link.is_wanted);
-  // A notice may wait there unread. Asking is far cheaper than a resend, for which all I/O waits.
-  bool may_hide_a_loss = true;
-  if (link.usable && lun_.info().volatile_cache && guard("workers_logout_disturbs_nothing")) {
-    may_hide_a_loss = (co_await execute(link, scsi::test_unit_ready())).outcome != Outcome::good;
-  }
-  link.changed_in = std::min(link.changed_in, link.dead_through);
+void Links::put_away(Link& link) {
+  link.is_wanted = link.usable = false;
   link.standing = Standing::keyless;
+  if (link.loan) link.loan->recall();
   link.path->disconnect();
-  if (std::exchange(link.usable, false) && may_hide_a_loss) suspect_lost_cache();
 }
 
 void Links::suspect_lost_cache() {

@@ -1,5 +1,6 @@
-// A host's paths, and which of them may carry a command now. Each command is sent once, and a reply
-// that leaves a session in doubt takes its path out of use.
+// A host's sessions, and which of them may carry a command now. Each command is sent once, and a
+// reply that leaves a session in doubt takes it out of use. The first sessions are each path's own,
+// and the extra ones take the paths in turn.
 //
 // Invariant: `disturbed` is called, before any later command is sent, at each event in which the
 // array may have lost its cache.
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/signal.h"
+#include "device/open_paths.h"
 #include "device/paths/known_lun.h"
 #include "device/paths/link.h"
 
@@ -17,30 +19,31 @@ namespace atsfs {
 
 class Links {
  public:
-  Links(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths, std::vector<WorkerPath> workers,
-        KnownLun& lun, std::function<void()> disturbed);
+  Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<void()> disturbed);
 
   std::span<Link> all() { return links_; }
   size_t count() const { return links_.size(); }
-  std::span<Link> of_core() { return all().first(core_links_); }
-  std::span<Link> of_workers() { return all().subspan(core_links_); }
-  Link& of(ThreadId worker) { return links_.at(core_links_ + worker.value - 1); }
+  size_t paths() const { return paths_; }
+  std::span<Link> extra() { return all().subspan(paths_); }
+  bool is_extra(const Link& link) const { return link.index >= paths_; }
+  size_t path_of(const Link& link) const { return link.index % paths_; }
+  // Workers take the extra sessions first, so that the core has the others to itself for longest.
+  Link& of(ThreadId worker) { return links_[(paths_ + worker.value - 1) % links_.size()]; }
   std::vector<PathState> states() const;
 
-  // One of the core's. A path that has no key, where there is none to have, is as good as any.
+  // A path that has no key, where there is none to have, is as good as any.
   Link* choose(Standing needed = Standing::established);
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
-  Task<Reply> execute(Link& link, const Command& command);
+  Task<Reply> execute(Link& link, const Command& command, ThreadId sender = the_core);
   // For a command that a worker has sent; execute() does it by itself.
   void note_reply(Link& link, Session session, const Reply& reply);
 
   void suspect_lost_cache();
   void note_reset();  // by anyone
-  void put_to_use(Link& link, bool may_hide_a_loss);
-  // A worker's, which is no longer wanted, and all of whose changes have ended.
-  Task<> put_away(Link& link);
+  void put_to_use(Link& link);
+  void put_away(Link& link);  // for good, by a host that has nothing more to write
   // Does nothing if the path has gone on to a later session.
   void drop(Link& link, Session session, std::string_view why);
 
@@ -58,11 +61,13 @@ class Links {
   void advance_tick();
 
  private:
+  void heed(Link& link, Session session, const Reply& reply);
+
   Runtime& runtime_;
   KnownLun& lun_;
   const std::function<void()> disturbed_;
   std::vector<Link> links_;  // never resized
-  const size_t core_links_;
+  const size_t paths_;
   size_t next_link_ = 0;
   uint64_t tick_ = 1;
   std::optional<Error> ended_;

@@ -8,9 +8,16 @@ namespace atsfs {
 
 constexpr uint64_t path_key(Key key, size_t index) { return key.value | index; }
 
+// What a host or command makes of its last key as it leaves. It only holds the reservation, so the
+// next to leave may remove it. Nothing else tells it from the key of one that has yet to get a
+// slot.
+constexpr uint64_t leavers_key(Key key) { return key.value | 0xFF; }
+
 constexpr bool is_atsfs_key(uint64_t key) {
   return is_kind({key}, KeyKind::host) || is_kind({key}, KeyKind::observer);
 }
+
+constexpr bool is_leavers_key(uint64_t key) { return is_atsfs_key(key) && uint8_t(key) == 0xFF; }
 
 // Keys of other software stand for themselves.
 constexpr Key owner_of(uint64_t key) { return {is_atsfs_key(key) ? key & ~uint64_t(0xFF) : key}; }

@@ -26,19 +26,21 @@ bool has_failed_in_array(const Reply& reply) {
 
 }  // namespace
 
-PathSet::PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
-                 std::vector<WorkerPath> workers, KnownLun& lun, Duration failover_after,
+PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, Duration failover_after,
                  std::function<void()> disturbed)
     : runtime_(runtime),
-      links_(runtime, std::move(paths), std::move(workers), lun, std::move(disturbed)),
+      workers_(sessions.workers),
+      links_(runtime, std::move(sessions), lun, std::move(disturbed)),
       tasks_(runtime),
       registration_(runtime, links_),
       resetter_(runtime, links_, lun),
       keeper_(runtime, links_, lun, registration_),
       watch_(links_, tasks_, failover_after) {
-  for (Link& link : links_.of_workers()) {
-    link.loan = std::make_unique<SessionLoan>(
-        runtime, *link.remote, std::bind_front(&PathSet::settle, this, std::ref(link)));
+  for (ThreadId worker{1}; worker.value <= workers_.size(); ++worker) {
+    Link& link = links_.of(worker);
+    link.loan =
+        std::make_unique<SessionLoan>(runtime, *workers_[worker.value - 1],
+                                      std::bind_front(&PathSet::settle, this, std::ref(link)));
   }
 }
 
@@ -48,39 +50,38 @@ Task<Status> PathSet::open() {
   co_return co_await keeper_.wait_until_open();
 }
 
-Task<> PathSet::join() {
-  (void)co_await tasks_.join();
-  for (Link& link : links_.of_workers()) co_await link.remote->close();
-}
+Task<> PathSet::join() { (void)co_await tasks_.join(); }
 
 bool PathSet::may_carry_changes(const Link& link) const {
-  return link.usable && !link.is_leaving &&
+  return link.usable && link.shared &&
          (!link.is_established() || link.standing >= announcement_.needed_for_changes() ||
           !guard("workers_path_is_announced_first"));
 }
 
 bool PathSet::lend(uint64_t max_bytes, bool with_writes) {
   bool has_lent = false;
-  for (Link& link : links_.of_workers()) {
+  for (Link& link : links_.all()) {
+    if (!link.loan) continue;
     if (!may_carry_changes(link)) {
       link.loan->recall();
       continue;
     }
     if (guard("lent_path_is_named_until_dead")) link.changed_in = link.session;
-    link.loan->lend({link.session, max_bytes, with_writes, link.remote->notices_heeded()});
+    link.loan->lend({link.session, link.shared, max_bytes, with_writes, link.notices_heeded});
     has_lent = true;
   }
   return has_lent;
 }
 
 void PathSet::recall_loans() {
-  for (Link& link : links_.of_workers()) link.loan->recall();
+  for (Link& link : links_.all()) {
+    if (link.loan) link.loan->recall();
+  }
 }
 
 // As send() would, but the sending again is left to the caller.
 Task<> PathSet::settle(Link& link, const Command& command, Reply reply, Session session) {
   if (links_.have_ended()) co_return;
-  link.remote->heed(reply);
   links_.note_reply(link, session, reply);
   if (reply.outcome == Outcome::reservation_conflict && link.session == session) {
     registration_.note_key_missing(link);
@@ -89,24 +90,6 @@ Task<> PathSet::settle(Link& link, const Command& command, Reply reply, Session 
       guard("workers_resend_waits_for_old_copy")) {
     co_await wait_until_dead(link, session);
   }
-}
-
-Task<> PathSet::replace_workers_keys_of(Key predecessor, const std::vector<uint64_t>& present) {
-  std::vector<uint64_t> attempts(links_.count(), UINT64_MAX);
-  for (Link& link : links_.of_workers()) {
-    if (link.is_wanted || link.is_leaving) continue;
-    if (std::ranges::count(present, path_key(predecessor, link.index)) == 0) continue;
-    attempts[link.index] = link.attempts;
-    link.is_wanted = true;
-    links_.changed().notify_all();
-  }
-  co_await links_.wait_for_stragglers(attempts);
-}
-
-Link* PathSet::choose(const Command& command, Route route) {
-  if (route.via != the_core && may_carry_changes(links_.of(route.via)))
-    return &links_.of(route.via);
-  return links_.choose(announcement_.needed_for(command));
 }
 
 void PathSet::hold_changes_after(Instant time) {
@@ -136,17 +119,19 @@ Task<Result<Reply>> PathSet::send(const Command& command, Route route) {
   for (uint32_t attempt = 0;; ++attempt) {
     if (is_recalled(lane, recalls)) co_return fail(recalled());
     Link* link = nullptr;
-    while (must_hold(command, lane) || !(link = choose(command, route))) {
+    while (must_hold(command, lane) || !(link = links_.choose(announcement_.needed_for(command)))) {
       CO_TRY(links_.check_not_ended());
       co_await links_.changed().wait();
     }
+    const ThreadId sender = route.via != the_core && has_session(route.via) ? route.via : the_core;
+    if (sender != the_core) link = &links_.of(sender);
     Session session = link->session;
     bool reservation_out = scsi::is_reservation_out(command);
     if (reservation_out) scsi::set_own_key(command, registration_.key_of(*link));
     bool had_key = link->is_established();
     if (scsi::changes_state(command)) link->changed_in = session;
 
-    Reply reply = co_await links_.execute(*link, command);
+    Reply reply = co_await links_.execute(*link, command, sender);
     CO_TRY(links_.check_not_ended());
     // To PERSISTENT RESERVE OUT, a conflict may also mean that the other key is missing.
     if (reply.outcome == Outcome::reservation_conflict && had_key && !reservation_out) {
@@ -170,17 +155,17 @@ Task<Result<Reply>> PathSet::send(const Command& command, Route route) {
 }
 
 Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
-  std::vector<Session> established_in;
-  established_in.reserve(links_.count());
+  std::vector<uint64_t> registrations;
+  registrations.reserve(links_.count());
   for (const Link& link : links_.all()) {
-    established_in.push_back(link.is_established() ? link.session : Session{});
+    registrations.push_back(link.is_established() ? link.registrations : 0);
   }
   auto command = scsi::read_keys();
   CO_ASSIGN(Reply reply, co_await send(command));
   CO_TRY(scsi::to_status(reply, "read the reservation keys"));
   CO_ASSIGN(auto present, scsi::parse_keys(command.received(reply)));
   for (Link& link : links_.all()) {
-    bool expected = link.is_established() && established_in[link.index] == link.session;
+    const bool expected = link.is_established() && registrations[link.index] == link.registrations;
     if (expected && std::ranges::count(present, registration_.key_of(link)) == 0) {
       registration_.note_key_missing(link);
     }
@@ -190,7 +175,7 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
 }
 
 Task<> PathSet::wait_until_dead(Link& link, Session session) {
-  if (link.burying < session && (link.remote || links_.of_core().size() > 1)) {
+  if (link.burying < session && links_.count() > 1) {
     link.burying = session;
     tasks_.spawn(bury(link, session));
   }

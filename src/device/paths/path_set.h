@@ -17,8 +17,7 @@ namespace atsfs {
 class PathSet {
  public:
   // `disturbed` is as for Links.
-  PathSet(Runtime& runtime, std::vector<std::unique_ptr<Path>> paths,
-          std::vector<WorkerPath> workers, KnownLun& lun, Duration failover_after,
+  PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, Duration failover_after,
           std::function<void()> disturbed);
 
   Task<Status> open();
@@ -41,18 +40,16 @@ class PathSet {
   // Also notices if one of ours is missing.
   Task<Result<std::vector<uint64_t>>> read_keys();
 
-  size_t workers() { return links_.of_workers().size(); }
+  size_t workers() const { return workers_.size(); }
   Channel& channel(ThreadId worker) { return *links_.of(worker).loan; }
-  bool may_carry_changes(const Link& link) const;
+  bool has_session(ThreadId worker) { return may_carry_changes(links_.of(worker)); }
   // Lends each worker its session, if that may carry changes. False if none may.
   bool lend(uint64_t max_bytes, bool with_writes);
   void recall_loans();
   Signal& changed() { return links_.changed(); }
-  // Gives our workers' paths the chance to replace these keys, which is gentler than a preemption.
-  Task<> replace_workers_keys_of(Key predecessor, const std::vector<uint64_t>& present);
 
  private:
-  Link* choose(const Command& command, Route route);
+  bool may_carry_changes(const Link& link) const;
   Task<> settle(Link& link, const Command& command, Reply reply, Session session);
   bool must_hold(const Command& command, Lane lane) const;
   Task<> wait_until_dead(Link& link, Session session);
@@ -60,6 +57,7 @@ class PathSet {
   Task<bool> preempt_own_path(Link& link, Session session, Link& helper);
 
   Runtime& runtime_;
+  const std::vector<Runtime*> workers_;
   Links links_;
   TaskGroup tasks_;
   Registration registration_;

@@ -1,7 +1,5 @@
 #include "device/paths/registration.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/hooks.h"
@@ -20,20 +18,11 @@ Task<Reply> change_key(Runtime& runtime, Path& path, Action action, uint64_t fro
   co_return co_await execute_patiently(runtime, path, scsi::reservation_out(action, from, to));
 }
 
-bool was_refused(const Link& link) {
-  return !link.last_attempt && link.last_attempt.error().code != Code::not_ready &&
-         link.last_attempt.error().code != Code::io;
-}
-
 }  // namespace
 
-void tell_of_wait_for_a_place(const Link& link) {
-  spdlog::info("waiting up to {} for other hosts to make room: {}",
-               format_duration(wait_for_a_place), link.last_attempt.error().message);
-}
-
 uint64_t Registration::key_of(const Link& link) const {
-  return key_ ? path_key(*key_, link.index) : 0;
+  if (!key_) return 0;
+  return has_left_ ? leavers_key(*key_) : path_key(*key_, link.index);
 }
 
 Task<Status> Registration::register_key(Key key) {
@@ -48,17 +37,10 @@ Task<Status> Registration::register_key(Key key) {
   }
   links_.changed().notify_all();
 
-  const Instant deadline = runtime_.now() + wait_for_a_place;
   auto refused = [&](const Link& link) {
-    const bool may_get_a_place =
-        link.lacks_a_place() && runtime_.now() < deadline && guard("joiner_waits_for_a_place");
-    return link.attempts != attempts[link.index] && was_refused(link) && !may_get_a_place;
+    return link.attempts != attempts[link.index] && link.was_refused();
   };
-  for (bool has_told = false;
-       !links_.have_ended() && !links_.choose() && std::ranges::none_of(links_.all(), refused);) {
-    const auto crowded_out = std::ranges::find_if(links_.all(), &Link::lacks_a_place);
-    if (crowded_out != links_.all().end() && !std::exchange(has_told, true))
-      tell_of_wait_for_a_place(*crowded_out);
+  while (!links_.have_ended() && !links_.choose() && std::ranges::none_of(links_.all(), refused)) {
     co_await links_.changed().wait();
   }
   co_await links_.wait_for_stragglers(attempts);
@@ -73,8 +55,19 @@ Task<Status> Registration::register_key(Key key) {
   co_return ok();
 }
 
+Task<> Registration::open_extra_sessions() {
+  std::vector<uint64_t> attempts(links_.count(), UINT64_MAX);
+  for (Link& link : links_.extra()) {
+    link.is_wanted = true;
+    if (links_.all()[links_.path_of(link)].usable) attempts[link.index] = link.attempts;
+  }
+  links_.changed().notify_all();
+  if (guard("restart_replaces_workers_keys")) co_await links_.wait_for_stragglers(attempts);
+}
+
 Task<Status> Registration::unregister_key() {
   key_.reset();
+  for (Link& link : links_.extra()) link.is_wanted = false;
   std::vector<Link*> registered;
   for (Link& link : links_.all()) {
     if (link.is_established() && link.usable) registered.push_back(&link);
@@ -102,7 +95,7 @@ Task<Status> Registration::establish(Link& link) {
     CO_ASSIGN(auto present, co_await read_keys_on(runtime_, *link.path));
     if (needs_witness && guard("new_path_needs_witness")) CO_TRY(check_witness(present));
     if (registered_) reached("path_registered_again");
-    if (key_) link.standing = Standing::established;
+    if (key_) link.standing = Standing::established, ++link.registrations;
   }
   auto command = scsi::read_reservation();
   Reply reply = co_await execute_patiently(runtime_, *link.path, command);

@@ -12,10 +12,6 @@
 
 namespace atsfs {
 
-// How long a host that joins waits for busy hosts to give back some of their workers' sessions.
-inline constexpr Duration wait_for_a_place = 45s;
-void tell_of_wait_for_a_place(const Link& link);
-
 class Registration {
  public:
   Registration(Runtime& runtime, Links& links) : runtime_(runtime), links_(links) {}
@@ -28,7 +24,11 @@ class Registration {
 
   // Takes every path out of use, and returns once the LinkKeeper has established one.
   Task<Status> register_key(Key key);
+  // It waits a moment for them: they may carry a predecessor's keys, and to replace one is gentler
+  // than to preempt it.
+  Task<> open_extra_sessions();
   Task<Status> unregister_key();
+  void note_left() { has_left_ = true; }  // its one path now has the leaver's key
   // The path has just logged in, so nothing old can pass the reservation under the new key.
   Task<Status> establish(Link& link);
   void note_old_sessions_dead(Link& link);
@@ -49,6 +49,7 @@ class Registration {
   Links& links_;
   std::optional<Key> key_;
   bool registered_ = false;  // register_key() has returned
+  bool has_left_ = false;
   bool reservation_seen_ = false;
   std::set<uint64_t> replaced_keys_;
 };

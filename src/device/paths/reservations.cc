@@ -11,6 +11,8 @@ namespace {
 
 using Action = scsi::ReservationAction;
 
+constexpr Duration longest_leaving = 5s;
+
 Task<Status> preempt_path(PathSet& paths, uint64_t key, std::set<uint64_t>& drained) {
   drained.erase(key);
   CO_ASSIGN(Reply reply,
@@ -20,6 +22,39 @@ Task<Status> preempt_path(PathSet& paths, uint64_t key, std::set<uint64_t>& drai
   CO_TRY(scsi::to_status(reply, "preempt and abort a key"));
   drained.insert(key);
   co_return ok();
+}
+
+Task<Status> remove_leavers_keys(PathSet& paths) {
+  const Key own = *paths.registration().key();
+  CO_ASSIGN(const auto present, co_await paths.read_keys());
+  for (uint64_t key : std::set(present.begin(), present.end())) {
+    if (key == leavers_key(own) || !is_leavers_key(key) || !guard("leaver_removes_old_keys"))
+      continue;
+    // A conflict means that another leaver was quicker, with that key or with ours.
+    CO_TRY(co_await paths.send(scsi::reservation_out(Action::preempt, 0, key)));
+  }
+  co_return ok();
+}
+
+// Only a registered path can preempt, so of any that leave together one keeps its key. Each marks
+// its own before it reads the others', so only one does.
+Task<Status> leave_one_key(PathSet& paths) {
+  const Key own = *paths.registration().key();
+  CO_ASSIGN(const Link* const last, co_await paths.links().wait_for_usable());
+  for (Link& link : paths.links().all()) {
+    if (&link != last) paths.links().put_away(link);
+  }
+  // These first, since our last key may go as soon as it is marked.
+  for (const Link& link : paths.links().all()) {
+    if (&link == last || link.registrations == 0) continue;
+    CO_TRY(
+        co_await paths.send(scsi::reservation_out(Action::preempt, 0, path_key(own, link.index))));
+  }
+  CO_ASSIGN(const Reply reply,
+            co_await paths.send(scsi::reservation_out(Action::register_key, 0, leavers_key(own))));
+  CO_TRY(scsi::to_status(reply, "leave a key behind"));
+  paths.registration().note_left();
+  co_return co_await remove_leavers_keys(paths);
 }
 
 PathBits paths_among(const std::set<uint64_t>& keys, Key owner) {
@@ -59,21 +94,27 @@ Task<Status> release_lun(PathSet& paths) {
   co_return scsi::to_status(reply, "release the LUN");
 }
 
-Task<Status> unregister_unless_last(PathSet& paths) {
-  CO_ASSIGN(auto present, co_await paths.read_keys());
-  const std::optional<Key>& own_key = paths.registration().key();
-  if (!own_key) co_return ok();
-  bool last = std::ranges::all_of(present, [&](uint64_t key) { return owner_of(key) == *own_key; });
-  if (last && paths.registration().has_seen_reservation() && guard("last_key_stays")) {
-    co_return ok();
-  }
-  co_return co_await paths.registration().unregister_key();
+// The extra sessions come last, so that they take no place that a path needs.
+Task<Status> join_lun(PathSet& paths, Key key) {
+  CO_TRY(co_await paths.registration().register_key(key));
+  if (paths.links().extra().empty()) co_return ok();
+  (void)co_await remove_leavers_keys(paths);
+  co_await paths.registration().open_extra_sessions();
+  co_return paths.check_not_ended();
 }
 
-Task<> remove_idle_key(PathSet& paths, uint64_t key) {
-  ATSFS_ASSERT(owner_of(key) == paths.registration().key());
-  // A conflict means that it was not there. If it stays, the next look at the keys finds it.
-  (void)co_await paths.send(scsi::reservation_out(Action::preempt, 0, key));
+Task<Status> leave_lun(Runtime& runtime, PathSet& paths) {
+  Registration& registration = paths.registration();
+  if (!registration.key() || paths.announcement().has_slot()) co_return paths.check_not_ended();
+  if (!registration.has_seen_reservation() || !guard("last_key_stays")) {
+    co_return co_await registration.unregister_key();
+  }
+  // Mounted hosts sweep what is left, so this need not outlast a stall.
+  const TimerId timer =
+      runtime.schedule(longest_leaving, [&] { paths.end("the array is silent"); });
+  const Status status = co_await leave_one_key(paths);
+  runtime.cancel(timer);
+  co_return status;
 }
 
 Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used) {
@@ -87,14 +128,11 @@ Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key vict
   constexpr int max_rounds = 32;
   for (int round = 0; round < max_rounds; ++round) {
     CO_ASSIGN(auto present, co_await paths.read_keys());
-    if (round == 0 && std::ranges::any_of(paths.registration().replaced_keys(), is_victims) &&
-        std::ranges::any_of(present, is_victims) && paths.workers() > 0 &&
-        guard("restart_replaces_workers_keys")) {
-      co_await paths.replace_workers_keys_of(victim, present);
-      CO_ASSIGN(present, co_await paths.read_keys());
-    }
     bool once_is_enough = round > 0 && !guard("preempt_reads_keys_again");
     if (std::ranges::none_of(present, is_victims) || once_is_enough) {
+      // Hosts seldom look, and without it the loss of a key stops nothing.
+      if (used != 0 && guard("preemption_needs_the_reservation"))
+        CO_TRY(co_await is_lun_reserved(paths));
       const PathBits preempted = paths_among(drained, victim);
       const PathBits ended = preempted | paths_among(paths.registration().replaced_keys(), victim);
       const bool all = guard("preempt_counts_paths") ? (used & ended) == used : ended != 0;

@@ -27,12 +27,6 @@ SessionLoan::Report SessionLoan::report() {
   return report;
 }
 
-bool SessionLoan::is_idle() const {
-  std::scoped_lock lock(mutex_);
-  auto is_zero = [](const auto& entry) { return entry.second == 0; };
-  return unsettled_ == 0 && std::ranges::all_of(outstanding_by_tick_, is_zero);
-}
-
 void SessionLoan::set_tick(uint64_t tick) {
   std::scoped_lock lock(mutex_);
   tick_ = tick;
@@ -40,7 +34,7 @@ void SessionLoan::set_tick(uint64_t tick) {
 
 bool SessionLoan::stands() const {
   return terms_ &&
-         (terms_->notices_heeded == path_.notices_heard() || !guard("notice_ends_the_loan"));
+         (terms_->notices_heeded == terms_->shared->notices() || !guard("notice_ends_the_loan"));
 }
 
 bool SessionLoan::allows(uint64_t bytes, bool is_write) const {
@@ -68,13 +62,14 @@ std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command) {
   std::scoped_lock lock(mutex_);
   if (data.size() > IOV_MAX || !allows(bytes, is_write)) return std::nullopt;
   ++outstanding_by_tick_[tick_];
-  return Sending{loan_, tick_, terms_->session};
+  ++outstanding_;
+  return Sending{loan_, tick_, terms_->session, terms_->shared};
 }
 
 bool SessionLoan::end(const Sending& sending, const Reply& reply) {
   std::scoped_lock lock(mutex_);
   --outstanding_by_tick_[sending.tick];
-  unsettled_ += reply.outcome != Outcome::good;
+  --outstanding_;
   has_answered_ |= reply.outcome != Outcome::lost;
   return (sending.loan == loan_ && stands()) || !guard("reply_needs_the_same_loan");
 }
@@ -82,16 +77,13 @@ bool SessionLoan::end(const Sending& sending, const Reply& reply) {
 Task<bool> SessionLoan::send(Command command) {
   const std::optional<Sending> sending = begin(command);
   if (!sending) co_return false;
-  const Reply reply = co_await path_.on_worker().execute(command);
+  const Reply reply = co_await sending->shared->execute_on_worker(command);
   const bool loan_stands = end(*sending, reply);
   if (reply.outcome == Outcome::good) co_return loan_stands;
   reached("worker_met_trouble");
-  path_.hear(reply);
   if (guard("core_settles_a_workers_command")) {
     co_await run_on(core_, runtime(), [&] { return settle_(command, reply, sending->session); });
   }
-  std::scoped_lock lock(mutex_);
-  --unsettled_;
   co_return false;
 }
 

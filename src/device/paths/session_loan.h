@@ -1,9 +1,9 @@
-// The Channel that ships: the core lends a worker the use of one of its Links, for one session and
+// The Channel that ships: the core lets a worker share one of its Links, for one session and
 // for as long as nothing disturbs the array. Both threads use it.
 //
 // Invariants:
 // - A command counts only if the loan under which it was sent still stands when its reply comes.
-// - No loan stands while a notice is on its way from the worker to the core.
+// - No loan stands while a notice has arrived that the core has not heeded.
 // - Any reply but a good one goes to the core, and the caller waits until that has settled it.
 #pragma once
 
@@ -13,7 +13,7 @@
 #include <optional>
 
 #include "device/channel.h"
-#include "device/scsi/remote_path.h"
+#include "device/scsi/shared_session.h"
 
 namespace atsfs {
 
@@ -23,6 +23,7 @@ class SessionLoan final : public Channel {
  public:
   struct Terms {
     Session session;
+    std::shared_ptr<SharedSession> shared;
     uint64_t max_bytes = 0;
     bool includes_writes = false;
     uint64_t notices_heeded = 0;
@@ -37,17 +38,17 @@ class SessionLoan final : public Channel {
     std::optional<uint64_t> oldest_tick;
   };
 
-  SessionLoan(Runtime& core, RemotePath& path, Settle settle)
-      : core_(core), path_(path), settle_(std::move(settle)) {}
+  SessionLoan(Runtime& core, Runtime& worker, Settle settle)
+      : core_(core), worker_(worker), settle_(std::move(settle)) {}
 
   // From the core. Lending on the present terms changes nothing.
   void lend(const Terms& terms);
   void recall();
   Report report();
-  bool is_idle() const;  // every command has ended, or has been settled
+  bool is_in_use() const { return outstanding_.load(std::memory_order_relaxed) > 0; }
   void set_tick(uint64_t tick);
 
-  Runtime& runtime() const override { return path_.worker(); }
+  Runtime& runtime() const override { return worker_; }
   bool takes_reads(uint64_t bytes) const override;
   bool takes_writes(uint64_t bytes) const override;
   Task<bool> read(Sector first, Buffers into) override;
@@ -57,6 +58,7 @@ class SessionLoan final : public Channel {
   struct Sending {
     uint64_t loan, tick;
     Session session;
+    std::shared_ptr<SharedSession> shared;
   };
 
   // Under the lock.
@@ -67,8 +69,7 @@ class SessionLoan final : public Channel {
   bool end(const Sending& sending, const Reply& reply);
   Task<bool> send(Command command);
 
-  Runtime& core_;
-  RemotePath& path_;
+  Runtime &core_, &worker_;
   const Settle settle_;
 
   mutable std::mutex mutex_;
@@ -76,7 +77,7 @@ class SessionLoan final : public Channel {
   uint64_t loan_ = 0;  // rises whenever the terms change
   uint64_t tick_ = 1;
   std::map<uint64_t, uint32_t> outstanding_by_tick_;
-  uint32_t unsettled_ = 0;
+  std::atomic<uint32_t> outstanding_ = 0;
   bool has_answered_ = false;
 };
 

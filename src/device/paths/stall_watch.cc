@@ -55,7 +55,7 @@ uint64_t StallWatch::age_of_oldest_command(Link& link) const {
 }
 
 void StallWatch::drop_holders_of_older_than(Duration age) {
-  for (Link& link : links_.of_core()) {
+  for (Link& link : links_.all()) {
     if (link.usable && link.path->can_end_commands() && age_of_oldest_command(link) * 1s >= age) {
       links_.drop(link, link.session, "a takeover is waiting for a command that does not end");
     }
@@ -88,7 +88,7 @@ void StallWatch::inspect(Link& link) {
   }
   // An array may end commands in silence, and say so only in reply to the next one.
   bool overdue = oldest > 0 && guard("overdue_commands_prompt_a_probe");
-  if (overdue || (quiet && (link.remote || links_.of_core().size() > 1))) tasks_.spawn(probe(link));
+  if (overdue || (quiet && links_.count() > 1)) tasks_.spawn(probe(link));
 }
 
 Task<> StallWatch::probe(Link& link) {

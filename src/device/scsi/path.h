@@ -12,10 +12,12 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "base/buffers.h"
 #include "base/result.h"
+#include "base/runtime.h"
 #include "base/task.h"
 
 namespace atsfs {
@@ -36,7 +38,7 @@ enum class Outcome : uint8_t {
   lost,
 };
 
-struct Sense {
+struct alignas(4) Sense {
   uint8_t key = 0;
   uint16_t code = 0;  // the additional sense code in the high byte, its qualifier in the low
 };
@@ -46,6 +48,8 @@ struct Reply {
   Sense sense;                 // with check_condition, and with lost if the array was the cause
   uint32_t missing_bytes = 0;  // how much room an answer left unused; a READ leaves none
 };
+
+class SharedSession;
 
 class Path {
  public:
@@ -68,6 +72,9 @@ class Path {
   // LOGICAL UNIT RESET: good, lost, or check_condition if the array refused. This path's own
   // commands return too, as aborted or lost, even if the array drops them in silence.
   virtual Task<Reply> reset_unit() = 0;
+
+  // The present session, for that worker too. Null if there is none, or it cannot be shared.
+  virtual std::shared_ptr<SharedSession> share_with(Runtime& /*worker*/) { return nullptr; }
 
   // False if the session is the kernel's, so that disconnect() and connect() end no command.
   virtual bool can_end_commands() const { return true; }

@@ -97,4 +97,7 @@ bool is_unsupported(const Reply& reply);  // rejected for its form, and not for 
 // `action` completes "cannot ...".
 Status to_status(const Reply& reply, std::string_view action);
 
+inline constexpr std::string_view short_of_room =
+    "the array is short of room: raise its limit, or mount hosts with a lower --sessions";
+
 }  // namespace atsfs::scsi

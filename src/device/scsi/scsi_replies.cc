@@ -43,7 +43,8 @@ Status sense_to_status(Sense sense, std::string_view action) {
       return fail(Code::no_space, "cannot {}: the array is out of space; give its pool more",
                   action);
     case no_room_for_registration:
-      return fail(Code::no_space, "cannot {}: the LUN has no room for another key", action);
+      return fail(Code::no_space, "cannot {}: the LUN has no room for another key; {}", action,
+                  short_of_room);
     case no_such_unit:
       return fail(Code::not_found, "cannot {}: the target shows this initiator no such LUN",
                   action);

@@ -152,7 +152,7 @@ class ExportService final : public Service {
 
   Host& host_;
   Balancer balancer_{host_.workers(),
-                     [this](ThreadId worker) { return host_.volume()->enlist(worker); }};
+                     [this](ThreadId worker) { return host_.volume()->can_use(worker); }};
   Semaphore changing_{host_.loop()};
   std::map<std::string, std::unique_ptr<Export>> exports_;  // by socket
 };

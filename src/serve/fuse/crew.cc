@@ -9,7 +9,7 @@ namespace {
 
 // For each interval. A pause of a few does not send the workers away.
 constexpr double decay = 0.9;
-// A single burst is over before a session could open.
+// A single burst is not worth waking them for.
 constexpr int busy_intervals_before_workers = 5;
 // One worker would only take the core's place, and be a step further from it.
 constexpr size_t workers_that_relieve_the_core = 2;
@@ -81,13 +81,12 @@ size_t Crew::watches_for(Demand::Level level, size_t threads) const {
                   std::max(divide_up(threads, threads_for_each_watch), workers_for(level.large)));
 }
 
-// Returns those that have a session by now, and the core unless they are enough.
+// Returns those that have a session, and the core unless they are enough.
 Crew::Threads Crew::enlist(size_t workers) {
   Threads threads;
   for (uint8_t thread = 1; thread < readers_.size() && workers > 0; ++thread) {
-    const ChannelState state = host_.volume()->enlist({thread});
-    workers -= state != ChannelState::unavailable;
-    threads[thread] = state == ChannelState::open;
+    threads[thread] = host_.volume()->can_use({thread});
+    workers -= threads[thread];
   }
   const size_t enough = host_.workers().is_eager() ? 1 : workers_that_relieve_the_core;
   return threads.set(the_core.value, threads.count() < enough);

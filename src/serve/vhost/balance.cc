@@ -9,7 +9,7 @@ namespace {
 
 constexpr double busy_queue = 0.06, quiet_queue = 0.02;
 constexpr double busy_core = 0.2, quiet_core = 0.1;
-// A worker with less takes another queue before a further session is opened for that.
+// A worker with less takes another queue before a further one is woken for that.
 constexpr double roomy_worker = 0.1;
 
 class Scales {

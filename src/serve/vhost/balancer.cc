@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration weighing_interval = 20ms, time_to_fade = 500ms;
 constexpr Duration flood = 2ms, urgent_interval = 1ms;
-constexpr Duration pause_after_refusal = 1s;
 constexpr double idle = 1e-4;
 
 }  // namespace
@@ -44,21 +43,16 @@ void Balancer::weigh_and_move() {
     loads.push_back(load);
   }
   std::vector<bool> usable;
-  for (Instant time : shunned_until_) usable.push_back(now >= time);
+  for (ThreadId worker{1}; worker.value <= workers_.count(); ++worker) {
+    usable.push_back(can_use_(worker));
+  }
   const std::vector<ThreadId> threads =
       workers_.is_eager() ? spread_at_random() : balance(loads, usable);
 
   auto thread = threads.begin();
   for (auto& [queue, load] : queues_) {
     const ThreadId wanted = *thread++;
-    const ChannelState state = wanted == the_core ? ChannelState::open : enlist_(wanted);
-    // While a session opens, the worker still takes the ring and the holes off the core.
-    if (state != ChannelState::unavailable) {
-      queue->move_to(wanted);
-      continue;
-    }
-    shunned_until_[wanted.value - 1] = now + pause_after_refusal;
-    if (wanted == load.thread) queue->move_to(the_core);
+    queue->move_to(wanted == the_core || usable[wanted.value - 1] ? wanted : the_core);
   }
   std::erase_if(queues_, [](const auto& entry) {
     return entry.first->destination() == the_core && entry.second.lately < idle;

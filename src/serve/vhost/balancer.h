@@ -6,7 +6,6 @@
 #include <functional>
 #include <map>
 
-#include "device/channel.h"
 #include "serve/vhost/balance.h"
 #include "serve/workers.h"
 
@@ -16,9 +15,9 @@ class Queue;
 
 class Balancer {
  public:
-  using Enlist = std::function<ChannelState(ThreadId)>;  // see Volume::enlist()
+  using CanUse = std::function<bool(ThreadId)>;  // see Volume::can_use()
 
-  Balancer(Workers& workers, Enlist enlist) : workers_(workers), enlist_(std::move(enlist)) {}
+  Balancer(Workers& workers, CanUse can_use) : workers_(workers), can_use_(std::move(can_use)) {}
   ~Balancer() { core_.cancel(timer_); }
 
   Workers& workers() const { return workers_; }
@@ -33,10 +32,9 @@ class Balancer {
   std::vector<ThreadId> spread_at_random();
 
   Workers& workers_;
-  const Enlist enlist_;
+  const CanUse can_use_;
   EventLoop& core_ = workers_.loop(the_core);
   std::map<Queue*, QueueLoad> queues_;
-  std::vector<Instant> shunned_until_{workers_.count()};  // by worker
   Instant last_weighing_, next_weighing_ = Instant::max();
   TimerId timer_;
 };

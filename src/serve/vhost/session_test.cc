@@ -84,7 +84,7 @@ class SessionTest : public testing::Test {
   MemoryDisk disk_{loop_, disk_bytes};
   bool uses_workers_ = false;
   Workers workers_{loop_, 3, Workers::Use::always};
-  Balancer balancer_{workers_, [](ThreadId) { return ChannelState::open; }};
+  Balancer balancer_{workers_, [](ThreadId) { return true; }};
   Deposits deposits_{loop_, {}};
   Listener listener_{loop_};
   std::optional<Session> session_;

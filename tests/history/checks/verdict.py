@@ -58,8 +58,6 @@ def check_workers(history):
     counts = history.by_kind["on_workers"]
     if counts:
         history.tally["requests on workers"] = sum(entry.result for entry in counts)
-        if history.settings.keys:  # which hosts get the few spare places is not promised
-            return
     for host in set(history.settings.hosts_with_workers) - {entry.target for entry in counts}:
         yield Violation("test", f"no worker of {host} was seen to serve a request")
 

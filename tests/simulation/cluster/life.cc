@@ -27,12 +27,11 @@ Life::Life(Machine& machine, san::Array& array, Timeline& timeline, std::string 
       estate(machine.mount.estate),
       machine_(machine),
       timeline_(timeline),
+      sessions_(machine.paths + machine.workers - machine.shared_sessions),
       stopping_(machine.runtime),
       running_(machine.runtime) {
   for (ThreadId id{1}; id.value <= machine.workers; ++id) {
-    Runtime& worker =
-        workers_.emplace_back(runtime(), machine.scheduler.below(UINT64_MAX), machine.longest_doze);
-    workers_paths_.push_back(make_path(worker, array, machine.name, portal_of(id)));
+    workers_.emplace_back(runtime(), machine.scheduler.below(UINT64_MAX), machine.longest_doze);
   }
   running_.spawn(run(array));
 }
@@ -40,6 +39,13 @@ Life::Life(Machine& machine, san::Array& array, Timeline& timeline, std::string 
 Runtime& Life::thread(ThreadId thread) {
   if (thread == the_core) return runtime();
   return worker(thread);
+}
+
+std::optional<ThreadId> Life::worker_at(uint16_t portal) const {
+  for (ThreadId worker{1}; worker.value <= workers(); ++worker) {
+    if (portal_of(worker) == portal) return worker;
+  }
+  return std::nullopt;
 }
 
 void Life::resume_all_threads() {
@@ -67,21 +73,14 @@ Task<> Life::run(san::Array& array) {
 
 Task<Status> Life::mount(san::Array& array) {
   if (has_crashed_) co_return fail(Code::fenced, "crashed");
-  std::vector<std::unique_ptr<Path>> paths, spares;
-  for (uint16_t portal = 1; portal <= machine_.paths; ++portal) {
+  Sessions sessions;
+  for (uint16_t portal = 1; portal <= sessions_; ++portal) {
     auto path = make_path(runtime(), array, machine_.name, portal);
     paths_.push_back(path.get());
-    paths.push_back(std::move(path));
-    auto spare = make_path(runtime(), array, machine_.name + ":spare", portal);
-    paths_.push_back(spare.get());
-    spares.push_back(std::move(spare));
+    (portal <= machine_.paths ? sessions.paths : sessions.extra).push_back(std::move(path));
   }
-  std::vector<WorkerPath> workers;
-  for (VirtualWorker& worker : workers_) {
-    workers.push_back(worker.own(*workers_paths_[workers.size()]));
-  }
-  auto device = co_await open_paths(runtime(), std::move(paths), machine_.device,
-                                    std::move(workers), std::move(spares));
+  for (VirtualWorker& worker : workers_) sessions.workers.push_back(&worker);
+  auto device = co_await open_sessions(runtime(), std::move(sessions), machine_.device);
   if (!device) paths_.clear();
   CO_ASSIGN(device_, std::move(device));
   if (has_crashed_) device_->abandon("crashed");
@@ -114,7 +113,6 @@ void Life::crash() {
   trace("{} crashes", fate.name);
   fate.ended = std::min(fate.ended, timeline_.now());
   for (san::InProcessPath* path : paths_) path->crash();
-  for (const auto& path : workers_paths_) path->crash();
   if (device_) device_->abandon("crashed");
   stop("crashed");
   resume_all_threads();

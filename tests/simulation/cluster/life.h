@@ -29,7 +29,8 @@ struct Machine {
   Duration longest_doze;
   std::string name;  // as the array knows it
   uint16_t paths = 1;
-  uint8_t workers = 0;  // of its next life
+  uint8_t workers = 0;          // of its next life
+  uint8_t shared_sessions = 0;  // so many of those workers have a path's own, and no extra one
   DeviceOptions device;
   MountOptions mount;
   std::unique_ptr<HeapMemory> memory;  // its run directory
@@ -62,8 +63,11 @@ class Life {
   size_t workers() const { return workers_.size(); }
   VirtualWorker& worker(ThreadId worker) { return workers_.at(worker.value - 1); }
   Runtime& thread(ThreadId thread);
-  // Each worker has a portal to itself, so that a fault can be aimed at its session.
-  uint16_t portal_of(ThreadId worker) const { return machine_.paths + worker.value; }
+  // Each session has a portal to itself, so that a fault can be aimed at it.
+  uint16_t portal_of(ThreadId worker) const {
+    return 1 + (machine_.paths + worker.value - 1) % sessions_;
+  }
+  std::optional<ThreadId> worker_at(uint16_t portal) const;
   void resume_all_threads();
 
   Fate fate;
@@ -79,9 +83,9 @@ class Life {
 
   Machine& machine_;
   Timeline& timeline_;
+  const uint16_t sessions_;
   std::vector<san::InProcessPath*> paths_;
   std::deque<VirtualWorker> workers_;
-  std::vector<std::unique_ptr<san::InProcessPath>> workers_paths_;
   std::unique_ptr<Device> device_;
   std::unique_ptr<Volume> volume_;
   std::optional<Error> error_;

@@ -24,6 +24,7 @@ struct ClusterOptions {
   size_t hosts = 2;
   uint16_t paths = 1;
   uint8_t workers = 0;
+  uint8_t shared_sessions = 0;  // see Machine
   bool mount_all = true;
   bool qualified = true;  // if the array's preemption drains, the volume says so
   san::Options array{.bytes = 4 * GiB,

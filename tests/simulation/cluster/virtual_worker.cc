@@ -2,31 +2,8 @@
 
 namespace atsfs::sim {
 
-class VirtualWorker::OwnPath final : public Path {
- public:
-  OwnPath(VirtualWorker& worker, Path& path) : worker_(worker), path_(path) {}
-
-  std::string name() const override { return path_.name(); }
-  Task<Status> connect() override { return path().connect(); }
-  void disconnect() override { path().disconnect(); }
-  bool is_connected() const override { return path().is_connected(); }
-  Task<Reply> execute(const Command& command) override { return path().execute(command); }
-  Task<Reply> reset_unit() override { return path().reset_unit(); }
-
- private:
-  Path& path() const {
-    ATSFS_ASSERT(worker_.is_running_);
-    return path_;
-  }
-
-  VirtualWorker& worker_;
-  Path& path_;
-};
-
 VirtualWorker::VirtualWorker(VirtualHost& host, uint64_t seed, Duration longest_doze)
     : host_(host), dice_(seed), longest_doze_(longest_doze) {}
-
-WorkerPath VirtualWorker::own(Path& path) { return {this, std::make_unique<OwnPath>(*this, path)}; }
 
 void VirtualWorker::resume() {
   is_paused_ = false;
@@ -60,9 +37,7 @@ void VirtualWorker::take_turn() {
   alarm_due_ = Instant::max();
   if (!is_paused_ && timers_.next_due() <= now()) {
     if (dice_.one_in(2)) awake_at_ = now() + some_doze();
-    is_running_ = true;
     timers_.run_next();
-    is_running_ = false;
   }
   arm_alarm();
 }

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "base/virtual_time.h"
-#include "device/scsi/remote_path.h"
 #include "tests/simulation/dice.h"
 
 namespace atsfs::sim {
@@ -20,9 +19,6 @@ class VirtualWorker final : public Runtime {
   void resume();
   bool is_paused() const { return is_paused_; }
 
-  // The result aborts if another thread uses it. `path` must outlive it.
-  WorkerPath own(Path& path);
-
   Instant now() override { return host_.now(); }
   WallTime wall_time() override { return host_.wall_time(); }
   uint64_t random() override { return host_.random(); }
@@ -32,8 +28,6 @@ class VirtualWorker final : public Runtime {
   void cancel(TimerId timer) override { timers_.cancel(timer); }
 
  private:
-  class OwnPath;
-
   Duration some_doze();
   void arm_alarm();
   void take_turn();
@@ -44,7 +38,7 @@ class VirtualWorker final : public Runtime {
   TimerQueue timers_;
   TimerId alarm_;
   Instant alarm_due_ = Instant::max(), awake_at_, last_arrival_;
-  bool is_paused_ = false, is_running_ = false;
+  bool is_paused_ = false;
 };
 
 }  // namespace atsfs::sim

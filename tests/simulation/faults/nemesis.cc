@@ -73,6 +73,8 @@ void Nemesis::start_some_version(size_t host) {
   if (const uint8_t most = cluster_.options().workers;
       most > 0 && (!cluster_.has_started(host) || dice_.one_in(4))) {
     machine.workers = dice_.between(0, most);
+    machine.shared_sessions =
+        machine.scheduler.between(0, std::min<uint16_t>(machine.workers, machine.paths));
   }
   Life& life = cluster_.start(host);
   if (adopts) {
@@ -116,11 +118,11 @@ void Nemesis::aim_at_a_worker() {
   auto is_a_workers = [](Life& life, const san::CommandView& command) {
     const bool is_transfer =
         command.operation == san::Operation::read || command.operation == san::Operation::write;
-    return is_transfer && command.nexus.portal > life.machine().paths;
+    return is_transfer && life.worker_at(command.nexus.portal);
   };
   auto act = [this](Life& life, const san::CommandView& command) {
     if (dice_.one_in(2)) return strike_at(life, command);
-    const ThreadId worker{uint8_t(command.nexus.portal - life.machine().paths)};
+    const ThreadId worker = *life.worker_at(command.nexus.portal);
     faults_.later(dice_.spread(1us, 2ms), [this, &life, worker] {
       if (!life.is_over()) strike_worker(life, worker);
     });

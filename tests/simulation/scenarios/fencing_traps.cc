@@ -112,6 +112,33 @@ SCENARIO(the_reservation_outlasts_every_host_and_old_keys_go) {
   stage.finish();
 }
 
+// Reservation commands are the least trodden code of any array, and some hold up the whole LUN.
+SCENARIO(hosts_at_rest_change_no_key_and_seldom_read_them) {
+  ClusterOptions options = small_cluster(seed, 48);
+  options.workers = 3;
+  fit_array(options, 200);
+  options.format.stale_window = 120s;
+  options.format.grace = 15s;
+  Stage stage(options);
+  auto count = [&](san::Operation operation) {
+    uint64_t commands = 0;
+    for (const auto& [name, counters] : stage.cluster.array().counters()) {
+      commands += counters[size_t(operation)].commands;
+    }
+    return commands;
+  };
+  stage.cluster.run_for(1min);  // the key that `format` left is swept
+  require(stage.cluster.array().reservations().registrations.size() == 48 * 4, "progress",
+          "not every host has its four sessions");
+  const uint64_t changes = count(san::Operation::reserve_out);
+  const uint64_t reads = count(san::Operation::reserve_in);
+  stage.cluster.run_for(2min);
+  require(count(san::Operation::reserve_out) == changes, "quiet", "a key changed at rest");
+  // Each host once, and the janitor eight times.
+  require(count(san::Operation::reserve_in) - reads <= 48 + 8, "quiet", "{} reads of the keys",
+          count(san::Operation::reserve_in) - reads);
+}
+
 // Trap 5: a stranger releases the reservation, and perhaps takes a weaker one.
 void replace_reservation(uint64_t seed, uint8_t new_type) {
   Stage stage(small_cluster(seed, 2));

@@ -18,6 +18,11 @@ ClusterOptions with_a_cache(uint64_t seed) {
   return options;
 }
 
+ClusterOptions with_one_session(ClusterOptions options) {
+  options.workers = options.shared_sessions = 1;
+  return options;
+}
+
 // Host 0 has an image of two blocks with a hole between them.
 class Story : public Stage {
  public:
@@ -28,12 +33,12 @@ class Story : public Stage {
     populate(image, 2, 1);
   }
 
-  void wait_for_channel(ThreadId thread, ChannelState state) {
-    wait_until([&] { return host.volume().enlist(thread) == state; }, "the worker has a session");
+  void wait_for_session(ThreadId thread) {
+    wait_until([&] { return host.volume().can_use(thread); }, "the worker has a session");
   }
   // The first request there goes to the core, and brings a Shortcut back.
   void move_to(ThreadId thread, CheckedFile& file) {
-    wait_for_channel(thread, ChannelState::open);
+    wait_for_session(thread);
     file.use_thread(thread);
     must(file.read(0, KiB));
   }
@@ -152,36 +157,8 @@ SCENARIO(a_worker_reads_nothing_until_lost_writes_are_back) {
   story.faults.power_cut(lose_everything);
   story.begin(story.image.read(0, KiB));  // which finds the session gone
   story.cluster.run_for(100ms);
-  story.wait_for_channel(worker, ChannelState::open);
+  story.wait_for_session(worker);
   story.must(story.image.read(0, KiB));
-  story.finish();
-}
-
-SCENARIO(a_workers_login_has_no_write_sent_again) {
-  Story story(with_a_cache(seed));
-  story.cluster.run_for(2s);
-  story.must(story.image.write(0, KiB));
-  auto writes = [&] {
-    return story.cluster.array().counters()["h0"][size_t(Operation::write)].commands;
-  };
-  const uint64_t before = writes();
-  story.move_to(worker, story.image);
-  require(writes() == before, "P9", "all I/O waited for a resend, because a worker logged in");
-  story.finish();
-}
-
-SCENARIO(a_workers_logout_has_no_write_sent_again) {
-  Story story(with_a_cache(seed));
-  story.move_to(worker, story.image);
-  auto writes = [&] {
-    return story.cluster.array().counters()["h0"][size_t(Operation::write)].commands;
-  };
-  story.image.use_thread(the_core);
-  story.cluster.run_for(59500ms);  // a session is given back after an idle minute
-  story.must(story.image.write(0, KiB));
-  const uint64_t before = writes();
-  story.cluster.run_for(1s);
-  require(writes() == before, "P9", "all I/O waited for a resend, because a worker logged out");
   story.finish();
 }
 
@@ -198,7 +175,7 @@ SCENARIO(a_workers_new_session_reads_nothing_that_was_lost) {
   story.cluster.run_for(10ms);
   story.faults.power_cut(lose_everything);
   story.cluster.array().clear(refusal);
-  story.wait_for_channel(worker, ChannelState::open);
+  story.wait_for_session(worker);
   story.must(story.image.read(0, KiB));
   story.finish();
 }
@@ -221,6 +198,42 @@ SCENARIO(a_worker_believes_no_reply_behind_a_notice) {
   story.cluster.run_for(10ms);
   story.must(story.image.read(4 * KiB, sector_bytes));
   story.host.runtime().set_crossing_time(nullptr);
+  story.finish();
+}
+
+SCENARIO(a_stuck_worker_does_not_hold_up_the_session_that_it_shares) {
+  Story story(with_one_session(with_workers(seed)));
+  story.move_to(worker, story.image);
+  const auto& written = story.hold_write(hold_reply, 100ms);
+  story.host.worker(worker).pause();
+  story.cluster.run_for(story.window());
+  story.faults.drop_connections(story.host, 1);
+  story.cluster.run_for(2 * story.window());
+  require(story.host.is_serving(), "P12", "a worker's pause stopped its host's heartbeat");
+  story.host.worker(worker).resume();
+  story.wait_for(written);
+  story.finish();
+}
+
+// The worker's read uses up the notice, and the worker is stuck before it can say so.
+SCENARIO(the_core_believes_no_reply_behind_a_workers_notice) {
+  Story story(with_one_session(with_a_cache(seed)));
+  story.move_to(worker, story.image);
+  story.image.use_thread(the_core);
+  story.wait_for(story.hold_write(hold_reply, 1ms));
+  story.image.use_thread(worker);
+  story.tripwire.arm([](Life&, auto& command) { return command.operation == Operation::read; }, 0,
+                     [&](Life&, const san::CommandView&) {
+                       story.host.worker(worker).pause();
+                       return san::Treatment{};
+                     });
+  story.cluster.array().poke(story.held_at, SectorBytes{});
+  story.faults.meddle(san::Management::reset);
+  story.begin(story.image.read(4 * KiB, KiB));
+  story.cluster.run_for(10ms);
+  story.image.use_thread(the_core);
+  story.must(story.image.read(0, KiB));
+  story.host.worker(worker).resume();
   story.finish();
 }
 
@@ -348,16 +361,20 @@ void die_while_burying_a_write(Story& story, Duration after) {
 
 SCENARIO(a_worker_changes_nothing_until_the_slot_names_its_path) {
   Story story(with_workers(seed));
-  story.image.use_thread(worker);
-  story.must(story.image.read(0, KiB));
+  story.move_to(worker, story.image);
+  const auto& lost = story.hold_write(hold_in_fabric, 1h);
+  const san::FaultId outage = story.cluster.array().inject(
+      {.effect = cut_off, .scope = {.portal = story.host.portal_of(worker)}});
+  story.wait_for(lost);
+  story.cluster.run_for(2s);  // its key is gone, and the slot has ceased to name it
   story.faults.hinder(story.host,
                       {hold_in_fabric, {.operations = {Operation::compare_and_write}}, 1min});
   story.faults.hinder(story.host,
                       {hold_inside,
                        {.portal = story.host.portal_of(worker), .operations = {Operation::write}},
                        1min});
-  story.host.volume().enlist(worker);
-  story.cluster.run_for(100ms);
+  story.cluster.array().clear(outage);
+  story.cluster.run_for(520ms);
   story.begin(story.image.write(0, KiB));
   story.cluster.run_for(20ms);
   die_while_burying_a_write(story, 1s);

@@ -19,7 +19,7 @@ class Growth : public Stage {
     must(image.truncate(3 * block_bytes));
     populate(image, 0, 1);
     cluster.run_for(3s);  // the checkpoints are done, and the pool is full
-    wait_until([&] { return host.volume().enlist(worker) == ChannelState::open; }, "a session");
+    wait_until([&] { return host.volume().can_use(worker); }, "a session");
     image.use_thread(worker);
     must(image.read(0, KiB));
   }

@@ -18,9 +18,7 @@ ThreadId FrontEnd::choose_thread() {
   if (fixed_thread) return *fixed_thread;
   Dice& dice = life_.machine().scheduler;
   if (life_.workers() == 0 || dice.one_in(4)) return the_core;
-  const ThreadId worker{uint8_t(dice.between(1, life_.workers()))};
-  if (dice.one_in(4)) life_.volume().enlist(worker);
-  return worker;
+  return {uint8_t(dice.between(1, life_.workers()))};
 }
 
 template <typename T>

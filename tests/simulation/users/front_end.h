@@ -11,8 +11,7 @@ class FrontEnd {
  public:
   FrontEnd(Life& life, Handle& handle) : life_(life), handle_(handle) {}
 
-  // For the next request. Unless there is a `fixed_thread`, the seed chooses, and now and then
-  // enlists a worker.
+  // For the next request. Unless there is a `fixed_thread`, the seed chooses.
   ThreadId choose_thread();
   std::optional<ThreadId> fixed_thread;
 

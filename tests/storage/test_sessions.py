@@ -1,4 +1,4 @@
-"""Workers' sessions on arrays that have few to give. src/device/worker_sessions_test.cc has the rules."""
+"""A host's fixed number of sessions. src/device/extra_sessions_test.cc has the rules."""
 
 import contextlib
 import json
@@ -57,56 +57,57 @@ def keys_of(lab, host):
     return [key for key in lab.san.status()["registrations"] if key["host"] == host.name]
 
 
-# Room for six hosts and for `status`.
+def sessions_of(host):
+    return [path["sessions"] for path in host.state()["paths"]]
+
+
 @pytest.mark.parametrize("limit", [{"max_registrations": 7}, {"max_sessions": 7}], ids=str)
-def test_every_host_mounts_beside_a_busy_one(make_lab, limit):
-    lab = make_lab(hosts=1, cache="protected", mount_options=EAGER, san_options=limit)
-    busy = lab.hosts[0]
-    with busy_guests(lab, busy):
-        wait_until(lambda: busy.counters()["worker_sessions"] == 4, "all workers have sessions")
-        for host in [lab.add_host(wait=False) for _ in range(5)]:
-            host.wait_until_mounted()
-        status = lab.atsfs("status", busy.mount).stdout
-        assert "refused one" in status and "no place is left for a host that joins" in status
-        assert busy.counters()["refused_workers"] > 0
-    assert busy.counters()["fences"] == 0
-    assert busy.log_text().count("fewer workers can be used") == 1
+def test_an_array_that_is_short_of_room_says_what_to_lower(make_lab, limit):
+    lab = make_lab(hosts=1, san_options=limit)
+    leaver, squeezed = lab.add_host(options=["--sessions", "2"]), lab.add_host()
+    assert sessions_of(squeezed) == [1] and squeezed.counters()["refused_sessions"] == 3
+    with pytest.raises(RuntimeError, match="short of room.*lower --sessions"):
+        lab.add_host()
+    leaver.stop()
+    status = lab.atsfs("status", squeezed.mount, check=False).stdout
+    assert "short of room" in status and "lower --sessions" in status
+    (squeezed.mount / "file").write_text("served")
+
+
+def test_sessions_take_the_portals_in_turn_and_leave_one_key(make_lab, tmp_path):
+    config = tmp_path / "atsfs.toml"
+    config.write_text("sessions = 6\n")
+    lab = make_lab(hosts=2, mount_options=["--config", config], san_options={"portals": 2})
+    assert sorted(key["portal"] for key in keys_of(lab, lab.hosts[0])) == [1, 1, 1, 2, 2, 2]
     lab.stop_hosts()
     lab.check()
+    lab.atsfs("evict", lab.url, "h0", check=False)
+    lab.atsfs("status", lab.url)
+    assert len(lab.san.status()["registrations"]) == 1
 
 
-def test_a_quiet_hosts_workers_have_no_sessions(make_lab, monkeypatch):
-    monkeypatch.delenv("ATSFS_EAGER_WORKERS", raising=False)
-    lab = make_lab(hosts=1, mount_options=["--workers", "4"], san_options={"portals": 2})
+@pytest.mark.parametrize("portals, sessions", [(1, 1), (4, 4), (2, 1)])
+def test_a_paths_own_session_carries_a_worker(make_lab, portals, sessions):
+    lab = make_lab(hosts=1, cache="protected", mount_options=EAGER, sessions=sessions,
+                   san_options={"portals": portals})
     host = lab.hosts[0]
-    assert [worker["session"] for worker in host.state()["workers"]] == ["idle"] * 4
-    assert len(keys_of(lab, host)) == 2
-
-
-def test_workers_take_the_portals_in_turn_and_leave_no_key(make_lab, tmp_path):
-    config = tmp_path / "atsfs.toml"
-    config.write_text("workers = 4\neager-workers = true\n")
-    lab = make_lab(hosts=1, mount_options=["--config", config], san_options={"portals": 2})
-    host = lab.hosts[0]
+    assert sessions_of(host) == [1] * portals
+    assert host.counters()["worker_sessions"] == portals
+    keys = lab.san.status()["registrations"]
     with busy_guests(lab, host):
-        wait_until(lambda: host.counters()["worker_sessions"] == 4, "all workers have sessions")
-    portals = [key["portal"] for key in keys_of(lab, host) if ":spare" not in key["initiator"]]
-    assert sorted(portals) == [1, 1, 1, 2, 2, 2]
-    lab.stop_hosts()
-    assert len(keys_of(lab, host)) == 2
+        wait_until(lambda: host.call("activity")["requests_on_workers"] > 2000, "workers serve")
+    assert [key for key in keys if key["host"] == host.name] == keys_of(lab, host)
+    assert host.counters()["fences"] == 0
 
 
-def test_a_name_that_is_not_admitted_costs_only_its_worker(make_lab):
-    names = [NAME, f"{NAME}:observer", f"{NAME}:spare", f"{NAME}:path2", f"{NAME}:path4"]
+def test_a_name_that_is_not_admitted_costs_only_its_session(make_lab):
+    names = [NAME, f"{NAME}:observer", f"{NAME}:path2", f"{NAME}:path4"]
     named = ["--initiator-name", NAME]
     lab = make_lab(hosts=1, format_options=named, mount_options=[*EAGER, *named],
                    san_options={"arguments": [f"--admit={name}" for name in names]})
     host = lab.hosts[0]
-
-    def sessions():
-        return [worker["session"] for worker in host.state()["workers"]]
-
     with busy_guests(lab, host):
-        wait_until(lambda: sessions() == ["open", "refused"] * 2, "two workers have sessions")
-    assert "not allowed in" in host.state()["workers"][1]["problem"]
+        wait_until(lambda: host.call("activity")["requests_on_workers"] > 100, "workers serve")
+    (path,) = host.state()["paths"]
+    assert path["sessions"] == 3 and "not allowed in" in path["refused_sessions"][0]
     assert host.counters()["fences"] == 0

@@ -1,0 +1,162 @@
+// A host's sessions and their keys: on arrays with few to give, after outages, and as it leaves.
+#include <deque>
+
+#include "device/device_test_fixture.h"
+#include "device/scsi/lun_traits.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+namespace {
+
+using san::Effect;
+using san::Operation;
+
+class Cluster : public DeviceRig {
+ public:
+  explicit Cluster(san::Options options = {}, uint64_t seed = 1) : DeviceRig(options, seed) {}
+  ~Cluster() {
+    for (auto& device : hosts_) world.run(device->close());
+  }
+
+  Result<Device*> mount(const std::string& name, uint16_t count = 4, uint16_t portals = 1) {
+    Sessions sessions;
+    for (uint16_t index = 0; index < count; ++index) {
+      const san::Nexus nexus{fmt::format("iqn.2027-01.dev.atsfs:{}:{}", name, index), 1,
+                             uint16_t(1 + index % portals)};
+      (index < portals ? sessions.paths : sessions.extra)
+          .push_back(std::make_unique<san::InProcessPath>(world, array, nexus));
+    }
+    ASSIGN(auto opened, world.run(open_sessions(world, std::move(sessions))));
+    Device& device = *hosts_.emplace_back(std::move(opened));
+    TRY(world.run(device.register_key(key_of(hosts_.size()))));
+    TRY(world.run(device.reserve()));
+    return &device;
+  }
+
+  size_t keys() const { return array.reservations().registrations.size(); }
+
+ private:
+  std::deque<std::unique_ptr<Device>> hosts_;
+};
+
+TEST(ExtraSessions, TheyAreOpenOnceTheKeyIsRegistered) {
+  Cluster cluster;
+  const Device& host = **cluster.mount("alpha", 5, 2);
+  EXPECT_EQ(cluster.keys(), 5);
+  EXPECT_EQ(host.paths().at(0).sessions, 3);
+  EXPECT_EQ(host.paths().at(1).sessions, 2);
+}
+
+TEST(ExtraSessions, TheyTakeNoPlaceThatAPathNeeds) {
+  for (const san::Options& few : {san::Options{.max_registrations = 2}, {.max_sessions = 2}}) {
+    Cluster cluster(few);
+    Device& host = **cluster.mount("alpha", 4, 2);
+    for (const PathState& path : host.paths()) {
+      EXPECT_EQ(path.sessions, 1);
+      EXPECT_EQ(path.refusals.size(), 1);
+    }
+    EXPECT_TRUE(cluster.write(host, 5, 1));
+    const Duration before = cluster.world.elapsed();
+    EXPECT_FALSE(cluster.mount("beta"));
+    EXPECT_LT(cluster.world.elapsed() - before, 2s);
+  }
+}
+
+// Or it would take the place of a host that is cut off for a moment.
+TEST(ExtraSessions, OneThatIsRefusedIsNotAskedForAgain) {
+  expect_guarded("refused_session_is_done_without", [] {
+    Cluster cluster({.max_sessions = 4});
+    Device& quiet = **cluster.mount("quiet", 1);
+    EXPECT_TRUE(cluster.mount("busy"));
+    const san::FaultId outage = cluster.cut_off("quiet");
+    cluster.world.run_for(3s);
+    cluster.array.clear(outage);
+    cluster.world.run_for(2s);
+    return DeviceRig::usable_paths(quiet) == 1;
+  });
+}
+
+// The list is made while a key that the host itself preempted is gone, and arrives once it is back.
+TEST(KeyList, AStaleOneFencesNobody) {
+  Cluster cluster;
+  Device& host = **cluster.mount("alpha", 2, 2);
+  host.trust_preemption_on(host.info().fingerprint);
+  auto on_path = [&](uint16_t portal, Effect effect, Operation operation) {
+    return cluster.array.inject(
+        {.effect = effect, .scope = {"alpha", portal, {operation}}, .count = 1});
+  };
+  const san::FaultId login = on_path(2, Effect::hold_in_fabric, Operation::reserve_in);
+  const san::FaultId preemption = on_path(1, Effect::hold_reply, Operation::reserve_out);
+  on_path(2, Effect::lose_reply, Operation::write);
+  for (uint64_t sector : {5, 6}) cluster.start(DeviceRig::fill(host, {{sector}, 1}, 1));
+  cluster.world.run_for(600ms);
+  ASSERT_EQ(cluster.keys(), 1);
+  const san::FaultId list = on_path(1, Effect::hold_reply, Operation::reserve_in);
+  auto keys = cluster.start(host.registered_keys());
+  for (san::FaultId fault : {preemption, login, list}) {
+    cluster.array.clear(fault);
+    cluster.world.run_for(300ms);
+  }
+  EXPECT_TRUE(*keys && **keys);
+  EXPECT_TRUE(cluster.write(host, 5, 2));
+  EXPECT_EQ(cluster.keys(), 2);
+}
+
+TEST(Leaving, OnlyTheLastLeaversOneKeyStays) {
+  expect_guarded("leaver_removes_old_keys", [] {
+    Cluster cluster;
+    std::vector<Device*> hosts;
+    for (const char* name : {"a", "b", "c"}) hosts.push_back(*cluster.mount(name, 4, 2));
+    for (Device* host : hosts) EXPECT_TRUE(cluster.world.run(host->unregister_key()));
+    return cluster.keys() == 1;
+  });
+}
+
+TEST(Leaving, ItsKeyCostsTheNextHostNoSession) {
+  Cluster cluster({.max_registrations = 4});
+  EXPECT_TRUE(cluster.world.run((*cluster.mount("alpha"))->unregister_key()));
+  EXPECT_EQ((*cluster.mount("beta"))->paths().at(0).sessions, 4);
+}
+
+TEST(Leaving, AJoinerThatHasNoSlotYetKeepsItsKeys) {
+  Cluster cluster;
+  Device &joiner = **cluster.mount("alpha"), &leaver = **cluster.mount("beta");
+  EXPECT_TRUE(cluster.world.run(leaver.unregister_key()));
+  EXPECT_EQ(cluster.keys(), 5);
+  EXPECT_TRUE(cluster.write(joiner, 5, 1));
+}
+
+TEST(Leaving, OfAllThatLeaveTogetherOneKeepsAKey) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    Cluster cluster({}, seed);
+    std::vector<Device*> hosts;
+    for (const char* name : {"a", "b", "c", "d", "e"}) hosts.push_back(*cluster.mount(name));
+    TaskGroup leaving(cluster.world);
+    for (Device* host : hosts) leaving.spawn(host->unregister_key());
+    std::ignore = cluster.world.run(leaving.join());
+    EXPECT_EQ(cluster.array.reservations().type, 8) << seed;
+    EXPECT_EQ(cluster.keys(), 1) << seed;
+  }
+}
+
+TEST(Reservation, NoHostIsCalledDrainedWithoutIt) {
+  expect_guarded("preemption_needs_the_reservation", [] {
+    Cluster cluster;
+    Device &victim = **cluster.mount("alpha", 1), &recoverer = **cluster.mount("beta", 1);
+    recoverer.trust_preemption_on(recoverer.info().fingerprint);
+    san::InProcessPath meddler(cluster.world, cluster.array, {"meddler"});
+    EXPECT_TRUE(cluster.world.run(meddler.connect()));
+    using enum scsi::ReservationAction;
+    for (const auto& command :
+         {scsi::reservation_out(register_key, 0, 7), scsi::reservation_out(release, 7, 0)}) {
+      cluster.world.run(execute_patiently(cluster.world, meddler, command));
+    }
+    cluster.hold_next(Operation::read, Effect::hold_reply, "beta");  // with the only notice
+    cluster.start(DeviceRig::first_byte(recoverer, 5));
+    return cluster.world.run(recoverer.preempt(DeviceRig::key_of(1), victim.propose_paths())) !=
+           Preemption::drained;
+  });
+}
+
+}  // namespace
+}  // namespace atsfs

@@ -1,0 +1,85 @@
+#include <gtest/gtest.h>
+
+#include <asio/ip/tcp.hpp>
+#include <asio/write.hpp>
+
+#include "device/device_test_fixture.h"
+#include "device/iscsi/iscsi_path.h"
+#include "device/scsi/shared_session.h"
+#include "san/iscsi/connection.h"
+
+namespace atsfs {
+namespace {
+
+using asio::ip::tcp;
+
+// The simulated array behind a real socket, served in turns by the core's loop.
+class Target {
+ public:
+  explicit Target(EventLoop& loop) : loop_(loop) { serving_.spawn(serve()); }
+  ~Target() {
+    is_stopping_ = true;
+    std::ignore = loop_.run(serving_.join());
+  }
+
+  IscsiLogin login() const {
+    return {.portal = fmt::format("127.0.0.1:{}", acceptor_.local_endpoint().port()),
+            .target = config_.name,
+            .initiator = "iqn.test:a"};
+  }
+
+ private:
+  Task<> serve() {
+    co_await loop_.sleep(1ms);  // the initiator has connected
+    tcp::socket socket = acceptor_.accept();
+    for (std::error_code ignored; !is_stopping_; co_await loop_.sleep(100us)) {
+      Bytes input(socket.available(ignored));
+      input.resize(socket.read_some(asio::buffer(input), ignored));
+      target_.input.append(input);
+      target_.work();
+      const auto output = target_.output.contents();
+      target_.output.consume(
+          asio::write(socket, asio::buffer(output.data(), output.size()), ignored));
+    }
+  }
+
+  EventLoop& loop_;
+  tcp::acceptor acceptor_{loop_.context(), {asio::ip::address_v4::loopback(), 0}};
+  san::Array array_{loop_, {.login_attention = false}};
+  san::TargetConfig config_;
+  san::Connection target_{array_, config_, 1, [] {}, {}};
+  bool is_stopping_ = false;
+  TaskGroup serving_{loop_};
+};
+
+Task<> send_from_worker(SharedSession& session, const Command& command, Reply& reply) {
+  reply = co_await session.execute_on_worker(command);
+}
+
+// The worker starts a write, and its loop does not turn again until the end.
+TEST(SharedConnection, TheCoreIsServedWhileTheWorkerIsStuck) {
+  expect_guarded("core_looks_for_its_own_replies", [] {
+    EventLoop core, worker;
+    Target target(core);
+    IscsiPath path(core, target.login());
+    EXPECT_TRUE(core.run(path.connect()));
+    const std::shared_ptr<SharedSession> session = path.share_with(worker);
+
+    Bytes data(64 * KiB, 7);
+    const iovec piece = as_iovec(data);
+    const Command write = scsi::write({8}, {&piece, 1});
+    Reply written;
+    TaskGroup writing(worker);
+    writing.spawn(send_from_worker(*session, write, written));
+
+    const TimerId limit = core.schedule(3s, [&] { path.disconnect(); });
+    const Reply probed = core.run(path.execute(scsi::test_unit_ready()));
+    core.cancel(limit);
+    path.disconnect();
+    std::ignore = worker.run(writing.join());
+    return probed.outcome == Outcome::good;
+  });
+}
+
+}  // namespace
+}  // namespace atsfs

@@ -1,0 +1,39 @@
+// One session of a Path, as a worker uses it beside the core. Once the session has ended, every
+// command here is lost: none can slip into a later one. See journal/fixed-sessions.md.
+//
+// Invariants:
+// - Nothing that the core does with the Path waits for the worker, however that is held up.
+// - A notice may mean that the array has lost its cache, and only one command is told. So it is
+//   counted before any later reply is handed to either thread.
+#pragma once
+
+#include <atomic>
+
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+
+class SharedSession {
+ public:
+  virtual ~SharedSession() = default;
+
+  // As Path::execute(), on the worker's thread.
+  virtual Task<Reply> execute_on_worker(const Command& command) = 0;
+
+  // From any thread. Only notices that leave the session in doubt count.
+  uint64_t notices() const { return notices_; }
+  Reply last_notice() const { return {Outcome::check_condition, last_notice_}; }
+
+ protected:
+  void note_arrival(const Reply& reply) {
+    if (!scsi::is_unit_attention(reply) || scsi::remedy_for(reply) == scsi::Remedy::retry) return;
+    last_notice_ = reply.sense;
+    ++notices_;
+  }
+
+ private:
+  std::atomic<uint64_t> notices_ = 0;
+  std::atomic<Sense> last_notice_;
+};
+
+}  // namespace atsfs
