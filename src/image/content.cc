@@ -49,10 +49,10 @@ Task<Status> Content::mark_as_changed() {
 
 Task<Result<uint64_t>> Content::read(uint64_t offset, Buffers into) {
   const uint64_t wanted = total_bytes(into);
-  if (offset >= root().size || wanted == 0) co_return 0;
+  if (offset >= size() || wanted == 0) co_return 0;
   auto ticket = co_await ranges_.shared(offset, offset + wanted);
 
-  const uint64_t length = std::min(wanted, root().size - std::min(offset, root().size));
+  const uint64_t length = std::min(wanted, size() - std::min(offset, size()));
   if (length == wanted && is_within_block(offset, length)) {
     CO_TRY(co_await read_piece(offset, into));
   } else {
@@ -65,27 +65,32 @@ Task<Result<uint64_t>> Content::read(uint64_t offset, Buffers into) {
 Task<Status> Content::read_piece(uint64_t offset, Buffers into) {
   const LogicalBlock logical = block_at(offset);
   if (!map_->is_loaded(logical)) CO_TRY(co_await map_->fetch(logical));
-  const MapEntry entry = map_->entries(logical)[0];
+  const MapEntry entry = unpublished_.over(logical, map_->entries(logical)[0]);
   if (entry.is_live()) co_return co_await io_.read(entry.block(), offset, into);
   fill_with_zeros(into);
   co_return ok();
 }
 
 Task<Result<uint64_t>> Content::seek(uint64_t offset, bool for_data) {
-  if (offset >= root().size) co_return fail(Code::no_more_data, "past the end of the file");
-  auto end = [&] { return std::min(root().size_in_blocks(), root().mapped_end); };
+  if (offset >= size()) co_return fail(Code::no_more_data, "past the end of the file");
+  auto end = [&] {
+    return std::min(block_after(size()), std::max(root().mapped_end, unpublished_.mapped_end()));
+  };
   LogicalBlock logical = block_at(offset);
   for (;;) {
-    if (for_data) logical = map_->skip_absent_pages(logical);
+    if (for_data)
+      logical = std::min(map_->skip_absent_pages(logical), unpublished_.next_mapped(logical));
     if (logical >= end()) break;
     CO_TRY(co_await map_->load(logical));
     auto entries = map_->entries(logical);
-    auto found = std::ranges::find(entries, for_data, &MapEntry::is_live);
-    logical = logical + (found - entries.begin());
+    auto found = entries.begin();
+    while (found != entries.end() && unpublished_.over(logical, *found).is_live() != for_data) {
+      ++found, ++logical;
+    }
     if (found != entries.end()) break;
   }
   if (for_data && logical >= end()) co_return fail(Code::no_more_data, "only holes follow");
-  co_return std::min(std::max(offset, offset_of(logical)), root().size);
+  co_return std::min(std::max(offset, offset_of(logical)), size());
 }
 
 Task<Status> Content::write(uint64_t offset, Buffers from) {

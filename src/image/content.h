@@ -14,6 +14,7 @@
 #include "image/handle.h"
 #include "image/range_lock.h"
 #include "image/shortcuts.h"
+#include "image/unpublished.h"
 
 namespace atsfs {
 
@@ -24,6 +25,9 @@ class Content {
   const std::shared_ptr<JournalledMap>& map() const { return map_; }
   Discards& discards() { return discards_; }
   const RootPage& root() const { return map_->root(); }
+  // Empty unless this is a view.
+  Unpublished& unpublished() { return unpublished_; }
+  uint64_t size() const { return unpublished_.size().value_or(root().size); }
   Tenure tenure() const { return map_->tenure(); }
   WallTime written_at() const { return std::max(root().written_at, written_at_.load()); }
 
@@ -102,6 +106,7 @@ class Content {
   ImageContext& context_;
   Session& session_;
   const std::shared_ptr<JournalledMap> map_;  // a checkpoint or a read-ahead can outlive us
+  Unpublished unpublished_;
   BlockIo io_;
   Discards discards_;
   Shortcuts shortcuts_;

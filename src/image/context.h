@@ -4,6 +4,7 @@
 #include "cluster/lineage.h"
 #include "image/block_map.h"
 #include "image/fair_share.h"
+#include "image/handoff_notices.h"
 #include "image/tidy_queue.h"
 #include "layout/file.h"
 #include "space/pool.h"
@@ -27,6 +28,7 @@ struct ImageContext {
   Pool& pool;
   MapCache cache;
   TidyQueue tidy_queue{session, heartbeat};
+  HandoffNotices notices{registry, heartbeat};
   Neighbours neighbours{session.runtime(), session.device().paths().size()};
   // The core's commands that go through a worker's session, and each worker's own, on its thread.
   Neighbours through_workers{session.runtime(), std::max<size_t>(session.device().workers(), 1)};

@@ -125,14 +125,14 @@ bool Custody::must_load_again() const {
   return state_ == reading && condition_ == Condition::unreadable;
 }
 
-Task<Status> Custody::take(Purpose purpose, Duration deadline, Readers readers) {
+Task<Status> Custody::take(Purpose purpose, Duration deadline, Readers readers, Claimant claimant) {
   // The changes that a release waits for may themselves be waiting for the tidier.
   auto awaits_release = [&] {
     return state_ == finishing && (purpose != Purpose::tidy || !guard("frees_overtake_a_release"));
   };
   Semaphore::Permit place, kept_step;
   if (!suffices_for(purpose) && purpose != Purpose::tidy) place = co_await contenders_.acquire();
-  for (Contest contest(context_, purpose, deadline);;) {
+  for (Contest contest(context_, id_, purpose, deadline);;) {
     Semaphore::Permit step = std::move(kept_step);
     if (!step) step = co_await steps_.acquire();
     if (awaits_release()) {
@@ -141,7 +141,7 @@ Task<Status> Custody::take(Purpose purpose, Duration deadline, Readers readers) 
       continue;
     }
     contest.begin_attempt();
-    CO_ASSIGN(const Lease::Attempt outcome, co_await attempt(purpose, readers));
+    CO_ASSIGN(const Lease::Attempt outcome, co_await attempt(purpose, readers, claimant));
     if (awaits_release()) continue;  // the last user has left meanwhile
     if (outcome.has_won) co_return session_.alive();
     if (!guard("reads_pass_a_waiting_write")) kept_step = std::move(step);
@@ -150,7 +150,7 @@ Task<Status> Custody::take(Purpose purpose, Duration deadline, Readers readers) 
   }
 }
 
-Task<Result<Lease::Attempt>> Custody::attempt(Purpose purpose, Readers readers) {
+Task<Result<Lease::Attempt>> Custody::attempt(Purpose purpose, Readers readers, Claimant claimant) {
   if (state_ == withdrawing) CO_TRY(co_await release());
   if (context_.closing) co_return fail(being_unmounted());
   if (suffices_for(purpose)) {
@@ -163,7 +163,7 @@ Task<Result<Lease::Attempt>> Custody::attempt(Purpose purpose, Readers readers) 
   }
   const bool is_tidying = state_ == tidying;
   if (is_tidying && condition_ == Condition::deleted) co_return fail(trouble_);
-  CO_ASSIGN(const Lease::Attempt outcome, co_await lease_.attempt(purpose));
+  CO_ASSIGN(const Lease::Attempt outcome, co_await lease_.attempt(purpose, claimant));
   met_obstacle_ = outcome.obstacle.has_value();
   if (!outcome.has_won) co_return outcome;
   if (!is_tidying) {
@@ -342,6 +342,11 @@ void Custody::set_linked(bool linked) {
 Task<Status> Custody::name_successor(Incarnation successor, bool with_release) {
   auto step = co_await steps_.acquire();
   co_return co_await lease_.name_successor(successor, with_release);
+}
+
+Task<Status> Custody::reload_lease() {
+  auto step = co_await steps_.acquire();
+  co_return state_ == writing ? co_await lease_.reload() : ok();
 }
 
 Status Custody::check_tenure(Tenure tenure) const {

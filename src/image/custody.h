@@ -41,7 +41,8 @@ class Custody {
   enum class Readers { allow, refuse };  // what those on this host do to the taking of a lease
   // Waits for other hosts until `deadline`. Before its next wait the caller must mark a user as
   // needing the lease, or else settle(). Success says nothing of the condition.
-  Task<Status> take(Purpose purpose, Duration deadline, Readers readers = Readers::allow);
+  Task<Status> take(Purpose purpose, Duration deadline, Readers readers = Readers::allow,
+                    Claimant claimant = {});
   // Somebody waits in take(), and the last attempt found another host in the way.
   bool is_contested() const { return met_obstacle_ && !contenders_.is_free(); }
   Task<Result<bool>> create(std::span<const uint8_t> lease_bytes);
@@ -60,6 +61,8 @@ class Custody {
   void mark_as_directory() { kind_ = FileKind::directory; }
   void set_linked(bool linked);
   Task<Status> name_successor(Incarnation successor, bool with_release);
+  // For a writer, to learn what other hosts have put into its record.
+  Task<Status> reload_lease();
   // The journal's tail must not pass this file's records until its lease says that it has a root.
   bool is_root_unrecorded() const { return has_stored_root() && !lease_.is_root_recorded(); }
   Task<Status> record_root() { return lease_.record_root(); }
@@ -85,7 +88,7 @@ class Custody {
   bool must_load_again() const;
 
   // Steps, and parts of them.
-  Task<Result<Lease::Attempt>> attempt(Purpose purpose, Readers readers);
+  Task<Result<Lease::Attempt>> attempt(Purpose purpose, Readers readers, Claimant claimant);
   Task<> load(Condition if_unlinked = Condition::deleted);
   void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
   void note_foreground();

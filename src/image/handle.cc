@@ -20,19 +20,21 @@ Error suspended(const User& user) {
 
 // Runs `ask(content, is_leased)` until its answer is known to be true.
 template <typename Ask>
-Task<Result<uint64_t>> answer(Handle& handle, ByteRange wanted, Ask ask,
-                              LateBuffer* buffer = nullptr) {
+Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = nullptr) {
   if (handle.user().is_suspended) co_return fail(suspended(handle.user()));
   Image& image = handle.image();
   Session& session = image.context().session;
   const Instant asked = session.runtime().now();
+  const bool is_current =
+      handle.token().is_open_for_writing && guard("writable_handle_does_not_lag");
+  const Lag lag = is_current ? Lag::none : Lag::bounded;
   for (int attempt = 0; attempt < max_view_attempts; ++attempt) {
     if (auto pass = image.try_read()) {
       Result<uint64_t> result = co_await ask(**pass, true);
       if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
       co_return result;
     }
-    CO_ASSIGN(auto view, co_await image.view(wanted));
+    CO_ASSIGN(auto view, co_await image.view(lag));
     if (!view) continue;
     // A view's failure may also come of a map block that has been reused.
     Result<uint64_t> result = co_await ask(*view->content, false);
@@ -46,10 +48,6 @@ Task<Result<uint64_t>> answer(Handle& handle, ByteRange wanted, Ask ask,
 Task<Result<uint64_t>> take_and_read(Content& content, uint64_t offset, LateBuffer& into) {
   const iovec memory = co_await into.take();
   co_return co_await content.read(offset, {&memory, 1});
-}
-
-ByteRange range_of_read(uint64_t offset, uint64_t length) {
-  return {offset, offset + std::max<uint64_t>(length, 1) - 1};
 }
 
 // Runs `apply(content)` under the writer lease.
@@ -100,7 +98,7 @@ std::shared_ptr<Image> Handle::move_to(std::shared_ptr<Image> image) {
 }
 
 FileId Handle::id() const { return image_->id(); }
-uint64_t Handle::size() const { return image_->content() ? image_->content()->root().size : 0; }
+uint64_t Handle::size() const { return image_->content() ? image_->content()->size() : 0; }
 
 bool Handle::is_leased() const { return !is_suspended() && image_->try_read().has_value(); }
 
@@ -121,6 +119,10 @@ void Handle::set_process(int32_t process) {
   user_->amend([&](Token& next) { next.process = process; });
 }
 
+void Handle::open_for_writing() {
+  user_->amend([](Token& next) { next.is_open_for_writing = true; });
+}
+
 bool Handle::is_suspended() const {
   return (user_ && user_->is_suspended) || image_->context().session.is_fenced();
 }
@@ -133,6 +135,7 @@ void Handle::note_fence() {
 
 void Handle::note_opened() {
   user_->token.opened_during = image_->writers_tenure();
+  user_->token.handoffs_at_open = image_->custody().basis().handoffs;
   note_lease();
 }
 
@@ -183,15 +186,14 @@ Task<Result<uint64_t>> Handle::read(uint64_t offset, Buffers into) {
     bounce = as_iovec(unchecked);
     return content.read(offset, is_leased ? into : Buffers(&bounce, 1));
   };
-  const ByteRange wanted = range_of_read(offset, total_bytes(into));
-  CO_ASSIGN(uint64_t length, co_await answer(*this, wanted, ask));
+  CO_ASSIGN(uint64_t length, co_await answer(*this, ask));
   if (!unchecked.empty()) scatter(std::span(unchecked).first(length), slice(into, 0, length));
   co_return length;
 }
 
 Task<Result<uint64_t>> Handle::read(uint64_t offset, LateBuffer& into) {
   auto ask = [=, &into](Content& content, bool) { return take_and_read(content, offset, into); };
-  return answer(*this, range_of_read(offset, into.size()), ask, &into);
+  return answer(*this, ask, &into);
 }
 
 Task<Status> Handle::prepare_change() {
@@ -204,8 +206,7 @@ Task<Status> Handle::prepare_change() {
 bool Handle::can_change_at_once() const { return image_->try_change(*user_).has_value(); }
 
 bool Handle::is_held_up() const {
-  return image_->custody().is_contested() || image_->views().is_waiting() ||
-         (image_->content() && image_->content()->is_starved());
+  return image_->custody().is_contested() || (image_->content() && image_->content()->is_starved());
 }
 
 bool Handle::can_write_at_once(uint64_t offset, uint64_t length) const {
@@ -247,13 +248,11 @@ Task<Status> Handle::reserve(uint64_t offset, uint64_t length, bool keep_size) {
 }
 
 Task<Result<uint64_t>> Handle::seek_data(uint64_t offset) {
-  return answer(*this, every_byte,
-                [=](Content& content, bool) { return content.seek(offset, true); });
+  return answer(*this, [=](Content& content, bool) { return content.seek(offset, true); });
 }
 
 Task<Result<uint64_t>> Handle::seek_hole(uint64_t offset) {
-  return answer(*this, every_byte,
-                [=](Content& content, bool) { return content.seek(offset, false); });
+  return answer(*this, [=](Content& content, bool) { return content.seek(offset, false); });
 }
 
 Task<Status> Handle::set_access(Access access) {

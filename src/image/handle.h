@@ -7,6 +7,9 @@
 // A handle that was open when this host gave the lease up is refused changes and exclusive access,
 // with Code::superseded, once another host has written, unless it has asked for a lock (src/locks).
 //
+// A guest that takes no locks migrates by its first change on the successor that a handoff has
+// named. The source then lets go, and its handles never write again. See successor_watch.h.
+//
 // A handle outlives its incarnation, and as a Token even its process. From a fence until it has
 // been woken in a later incarnation (waking.h) it is suspended: requests fail with Code::fenced.
 #pragma once
@@ -106,6 +109,9 @@ class Handle {
   // write but the first under a lease, changes a token.
   void keep_token(std::function<void(const Token&)> keep);
   void set_process(int32_t process);
+  // Its reads then see every write that was fsynced before they began, on any host, as those of a
+  // guest that has just migrated must. They cost more only while another host has the writer lease.
+  void open_for_writing();
   bool is_suspended() const;
   // For a daemon that has seen the fence, so that no mere restart wakes this handle.
   void note_fence();

@@ -18,6 +18,13 @@ Purpose purpose_of(const User& user, Access access) {
   return user.is_suspended && user.token.access != access ? Purpose::write : Purpose::lock;
 }
 
+Claimant claimant_of(const User& user) {
+  const Token& token = user.token;
+  return {.is_new = token.stage == Stage::fresh || !guard("only_a_new_handle_asks"),
+          .handoffs_at_open =
+              token.is_open_for_writing ? std::optional(token.handoffs_at_open) : std::nullopt};
+}
+
 // Holds for the workers what each of their requests would hold on the core.
 Task<> lend(std::shared_ptr<Image>, std::shared_ptr<Content>, std::shared_ptr<Shortcut> shortcut,
             std::optional<Pass> pass, std::optional<RangeLock::Ticket> share) {
@@ -35,7 +42,8 @@ Image::Image(ImageContext& context, FileId id)
       session_(context.session),
       id_(id),
       custody_(context, id, users_),
-      views_(context, id, custody_) {}
+      views_(context, id, custody_),
+      watch_(context, id, custody_, users_) {}
 
 bool Image::is_writer() const {
   return custody_.lease().is_writer() && custody_.state() != ImageState::withdrawing;
@@ -86,10 +94,10 @@ void Image::remove_user(const User& user) {
   users_.remove(user);
 }
 
-Task<Result<std::optional<View>>> Image::view(ByteRange wanted) {
+Task<Result<std::optional<View>>> Image::view(Lag lag) {
   CO_TRY(co_await session_.confirmed());
   CO_TRY(co_await custody_.await_reading());
-  co_return co_await views_.get(wanted);
+  co_return co_await views_.get(lag);
 }
 
 Task<Status> Image::refresh() {
@@ -122,9 +130,9 @@ Task<Status> Image::hold(User& user, Purpose purpose, FileKind kind) {
   // Only a remover holds a directory, and not for longer than it takes to finish or be taken over.
   const bool waits_it_out = kind == FileKind::directory && guard("remover_waits_for_a_remover");
   const Duration wait = waits_it_out ? session_.patience() : lease_wait;
-  Status status =
-      co_await custody_.take(purpose, context_.deadline(wait),
-                             yields ? Custody::Readers::refuse : Custody::Readers::allow);
+  Status status = co_await custody_.take(
+      purpose, context_.deadline(wait), yields ? Custody::Readers::refuse : Custody::Readers::allow,
+      purpose == Purpose::write && session_.has(Feature::locks) ? claimant_of(user) : Claimant{});
   if (status && is_refused()) status = fail(superseded());
   if (status && !(purpose == Purpose::remove && custody_.condition() == Condition::damaged)) {
     status = custody_.usability();
@@ -139,6 +147,7 @@ Task<Result<Pass>> Image::begin_change(User& user) {
   user.has_changed = true;
   std::optional<Pass> pass = custody_.admit(&Admits::changes, Admission::Counts::as_a_change);
   ATSFS_ASSERT(pass);
+  watch_for_successor();
   if (!(*pass)->is_touched()) CO_TRY(co_await (*pass)->touch());
   co_return std::move(*pass);
 }
@@ -198,7 +207,11 @@ Task<Status> Image::hold_for_removal(User& user, FileKind kind) {
 Task<Status> Image::hand_off(Incarnation successor, bool now) {
   const bool with_release = now && successor && successor != session_.self();
   CO_TRY(co_await custody_.name_successor(successor, with_release));
-  if (!with_release || users_.any_has(Access::exclusive)) co_return ok();
+  if (!with_release) {
+    watch_for_successor();
+    co_return co_await watch_.tell_the_writer();
+  }
+  if (users_.any_has(Access::exclusive)) co_return ok();
   users_.forget_changes();
   if (content()) content()->shortcuts().recall_all();
   co_return co_await custody_.settle();

@@ -3,9 +3,11 @@
 //   Custody    owns the lease and the Content, and is the state machine (image_state.h)
 //   Admission  says whether a request may go, and when none is left
 //   Views      serve reads while there is no lease
+//   SuccessorWatch  lets go when a migration's target asks
 //   Spell      is the tidier's turn with the lease
 #pragma once
 
+#include "image/successor_watch.h"
 #include "image/views.h"
 
 namespace atsfs {
@@ -37,7 +39,7 @@ class Image : public std::enable_shared_from_this<Image> {
   void recall_shortcut(const User& user);
 
   // For a read that has no Pass. Nothing if it should ask for one again.
-  Task<Result<std::optional<View>>> view(ByteRange wanted);
+  Task<Result<std::optional<View>>> view(Lag lag);
   Task<Result<Pass>> begin_change(User& user);
   Task<Status> set_access(User& user, Access access);
   Task<Status> publish();
@@ -58,6 +60,8 @@ class Image : public std::enable_shared_from_this<Image> {
   Task<Result<bool>> create(User& user, std::span<const uint8_t> lease_bytes);
   Task<Status> hold_for_removal(User& user, FileKind kind);
   Task<Status> hand_off(Incarnation successor, bool now);
+  // Costs nothing unless the lease may have a successor who can ask for it.
+  void watch_for_successor() { watch_.start_if_due(shared_from_this()); }
 
  private:
   Task<Status> hold(User& user, Purpose purpose, FileKind kind = FileKind::regular);
@@ -68,6 +72,7 @@ class Image : public std::enable_shared_from_this<Image> {
   Users users_;
   Custody custody_;
   Views views_;
+  SuccessorWatch watch_;
 };
 
 }  // namespace atsfs

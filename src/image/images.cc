@@ -15,6 +15,15 @@ Task<Status> settle_image(std::shared_ptr<Image> image) {
 
 }  // namespace
 
+void Images::start() { context_.session.background().spawn(heed_notices()); }
+
+Task<> Images::heed_notices() {
+  while (co_await context_.heartbeat.next_tick() && !context_.closing) {
+    context_.notices.tick();
+    for (const auto& [file, image] : images_) image->watch_for_successor();
+  }
+}
+
 std::shared_ptr<Image> Images::get(FileId file) {
   ATSFS_ASSERT(file.index.value < context_.geometry().files);
   auto& image = images_[file];

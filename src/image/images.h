@@ -9,6 +9,8 @@ class Images {
  public:
   explicit Images(ImageContext& context) : context_(context) {}
 
+  void start();
+
   // The index must be in range.
   std::shared_ptr<Image> get(FileId file);
   std::shared_ptr<Image> find(FileId file) const;
@@ -24,6 +26,7 @@ class Images {
   Task<Status> close();
 
  private:
+  Task<> heed_notices();
   Task<Status> record_roots();
   Task<Result<std::unique_ptr<Handle>>> create_among(FileIndex first, uint32_t count);
 

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration successor_wait = 60s;
 // P5 allows a minute beyond the stale window. The other half is for the takeover itself.
 constexpr Duration successor_wait_after_takeover = 30s;
+// A guest is waiting for its source to let go, and a source that is well has done so by then.
+constexpr Duration prompt_release = 250ms, look_for_prompt_release = 4ms;
 
 }  // namespace
 
@@ -69,7 +71,7 @@ Task<Status> Lease::load_with_its_hosts(Purpose purpose) {
   co_return ok();
 }
 
-Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose) {
+Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose, Claimant claimant) {
   ATSFS_ASSERT(!is_foreground_writer() && !(is_writer() && purpose == Purpose::tidy));
   const bool was_in_doubt = in_doubt_;
   CO_TRY(co_await load_with_its_hosts(purpose));
@@ -77,13 +79,17 @@ Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose) {
   Attempt outcome;
   CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
     if (!is_generation(next, file_)) return fail(file_is_gone());
-    const bool has_news = note_writers_end(next);
-    const auto found = find_obstacle(next, purpose, context_.registry, session_.self(), host_tag());
+    bool has_news = note_writers_end(next);
+    const auto found =
+        find_obstacle(next, purpose, context_.registry, session_.self(), host_tag(), claimant);
+    const bool asks = may_ask_for(next, context_.registry, session_.self(), claimant);
+    if (asks) has_news |= !std::exchange(next.is_asked_for, true);
     outcome = {.has_won = !found && (purpose == Purpose::read || claim_.version() == judged),
                .obstacle = found,
-               .is_only_tidying = found && next.background && found->host == next.writer};
+               .is_only_tidying = found && next.background && found->host == next.writer,
+               .is_asked_to_go = asks};
     if (!outcome.has_won) return has_news ? Decision::write : Decision::leave;
-    enter(next, purpose);
+    enter(next, purpose, claimant);
     // From here on no failure, not even a miscompare, proves that the claim lost.
     in_doubt_ |= guard("failed_claim_is_undone");
     return Decision::write;
@@ -100,7 +106,7 @@ Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose) {
   co_return outcome;
 }
 
-void Lease::enter(LeaseRecord& next, Purpose purpose) const {
+void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
   const Incarnation self = session_.self();
   if (purpose == Purpose::read) {
     next.readers[self.slot.value] = reader_mark(self.number);
@@ -112,6 +118,8 @@ void Lease::enter(LeaseRecord& next, Purpose purpose) const {
   next.is_locked = purpose == Purpose::lock && session_.has(Feature::locks);
   if (next.background) return;
   note_hold(next);
+  next.awaits_release |= is_late_source(next, context_.registry, self, claimant);
+  next.awaits_source = next.is_asked_for = false;
   // A source that takes its image back may only have been restarted, and still be migrating.
   next.taken_back = next.successor != self && has_successor(next, context_.registry) &&
                     guard("name_outlives_a_resumption");
@@ -249,6 +257,10 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
     if (successor && guard("name_holds_from_the_handoff")) keep_for_successor(next, successor_wait);
     next.awaits_release =
         successor && !next.background && !context_.registry.has_ended(next.writer);
+    next.is_asked_for = false;
+    if (!session_.has(Feature::locks)) return Decision::write;
+    next.handoffs += bool(successor);
+    next.awaits_source = successor && !next.awaits_release && !with_release;
     return Decision::write;
   };
   CO_TRY(co_await claim_.load_and_update(decide));
@@ -270,21 +282,26 @@ Task<Result<bool>> Lease::has_other_readers() {
   co_return claim_->readers != judged;
 }
 
-Contest::Contest(ImageContext& context, Purpose purpose, Duration deadline)
+Contest::Contest(ImageContext& context, FileId file, Purpose purpose, Duration deadline)
     : context_(context),
+      file_(file),
       purpose_(purpose),
       deadline_(deadline),
       last_resort_(context.deadline(context.session.patience())),
+      began_(context.session.runtime().now()),
       backoff_(context.session, 1ms, 50ms) {}
 
 Task<Status> Contest::await_next_attempt(Lease::Attempt lost) {
   const std::optional<Obstacle>& found = lost.obstacle;
   const bool is_for_a_user = purpose_ != Purpose::tidy;
-  if (found && is_for_a_user && guard("lease_is_a_need")) {
+  const bool is_a_need =
+      is_for_a_user && (purpose_ != Purpose::read || !guard("reader_lease_is_no_need"));
+  if (found && is_a_need && guard("lease_is_a_need")) {
     CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(found->host));
     if (has_ended && !context_.has_passed(last_resort_)) co_return ok();
   }
-  const bool is_patient = !found || (lost.is_only_tidying && is_for_a_user);
+  const bool is_patient = !found || (lost.is_only_tidying && is_for_a_user) ||
+                          (lost.is_asked_to_go && guard("successor_waits_for_its_source"));
   const bool gives_up = is_patient ? context_.has_passed(last_resort_) : is_last_attempt_;
   if (found && gives_up) {
     co_return fail(Code::busy, "{} is {} this file; see 'atsfs ls'",
@@ -294,6 +311,13 @@ Task<Status> Contest::await_next_attempt(Lease::Attempt lost) {
     co_return fail(Code::not_ready, "the file's lease keeps changing; try again");
   }
   reached("waited_for_lease");
+  if (lost.is_asked_to_go) {
+    Session& session = context_.session;
+    if (session.runtime().now() < began_ + prompt_release)
+      co_return co_await session.sleep(look_for_prompt_release);
+    if (guard("successor_posts_its_notice"))
+      context_.notices.post(file_);  // it may have missed the first
+  }
   co_return co_await backoff_.pause();
 }
 

@@ -15,6 +15,7 @@ class Lease {
     bool has_won = false;
     std::optional<Obstacle> obstacle;
     bool is_only_tidying = false;  // the obstacle
+    bool is_asked_to_go = false;   // likewise
   };
 
   Lease(ImageContext& context, FileId file);
@@ -35,7 +36,7 @@ class Lease {
   // it.
   Task<Status> adopt();
   // Waits for no other host. A background writer comes to the foreground in the same tenure.
-  Task<Result<Attempt>> attempt(Purpose purpose);
+  Task<Result<Attempt>> attempt(Purpose purpose, Claimant claimant);
 
   // Everything must have been checkpointed. After a failure the lease may or may not be held.
   Task<Status> release(bool tidy_due, bool stay_reader, bool has_root);
@@ -53,6 +54,7 @@ class Lease {
   Task<Status> record_root();
   // Needs no lease. But only the host that held it last can vouch for its release.
   Task<Status> name_successor(Incarnation successor, bool with_release);
+  Task<Status> reload() { return claim_.load(); }
   Task<Result<bool>> has_other_readers();
 
  private:
@@ -62,7 +64,7 @@ class Lease {
   };
 
   Task<Status> load_with_its_hosts(Purpose purpose);
-  void enter(LeaseRecord& next, Purpose purpose) const;
+  void enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const;
   template <typename Also>
   Task<Status> withdraw(Standing keep, Also also);
   template <typename Amend>
@@ -83,10 +85,11 @@ class Lease {
   Tenure tenure_;
 };
 
-// One request's wait for other hosts: until `deadline`, and for longer if one is only tidying.
+// One request's wait for other hosts: until `deadline`, and for longer if one is only tidying or
+// has been asked to let go.
 class Contest {
  public:
-  Contest(ImageContext& context, Purpose purpose, Duration deadline);
+  Contest(ImageContext& context, FileId file, Purpose purpose, Duration deadline);
 
   void begin_attempt() { is_last_attempt_ = context_.has_passed(deadline_); }
   // Fails when it is time to give up.
@@ -94,8 +97,10 @@ class Contest {
 
  private:
   ImageContext& context_;
+  const FileId file_;
   const Purpose purpose_;
   const Duration deadline_, last_resort_;
+  const Instant began_;
   Backoff backoff_;
   bool is_last_attempt_ = false;
 };

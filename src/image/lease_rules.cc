@@ -24,8 +24,24 @@ bool has_successor(const LeaseRecord& lease, const Registry& registry) {
          registry.peer(lease.successor.slot).record.beats < lease.successor_deadline;
 }
 
+bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                    Claimant claimant) {
+  if (!lease.awaits_source || lease.successor == self || registry.has_ended(lease.successor))
+    return false;
+  return claimant.handoffs_at_open && *claimant.handoffs_at_open != lease.handoffs &&
+         guard("source_may_write_after_the_name");
+}
+
+bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                 Claimant claimant) {
+  const bool is_named = lease.successor == self && has_successor(lease, registry);
+  return claimant.is_new && is_named && lease.writer != self && !registry.has_ended(lease.writer) &&
+         !lease.background && !lease.is_locked;
+}
+
 std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
-                                      const Registry& registry, Incarnation self, HostTag host) {
+                                      const Registry& registry, Incarnation self, HostTag host,
+                                      Claimant claimant) {
   const bool has_other_writer = lease.writer != self && !registry.has_ended(lease.writer);
   // Tidying changes no content, so it and reading can overlap.
   const bool may_overlap = purpose == Purpose::read && lease.background;
@@ -37,7 +53,7 @@ std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
   auto reader = find_other_reader(lease, registry, self);
   if (reader && guard("readers_exclude_writer")) return reader;
   if (is_kept_for_successor(lease, purpose, registry, self, host) &&
-      guard("successor_comes_first")) {
+      !is_late_source(lease, registry, self, claimant) && guard("successor_comes_first")) {
     return Obstacle{lease.successor, "about to take"};
   }
   return std::nullopt;

@@ -18,6 +18,13 @@ enum class Purpose {
   tidy,    // in the background
 };
 
+// What a change knows of its handle, for a migration with no locks.
+struct Claimant {
+  // This host has never had the writer lease while it was open, so it may be a migration's target.
+  bool is_new = false;
+  std::optional<uint32_t> handoffs_at_open;  // if it is open for writing
+};
+
 struct Obstacle {
   Incarnation host;
   const char* doing;  // for a message
@@ -27,8 +34,15 @@ HostTag tag_of_host(const Geometry& geometry, std::string_view name);
 
 // A handoff has named one, and the name has not lapsed.
 bool has_successor(const LeaseRecord& lease, const Registry& registry);
+// The guest that is being migrated, which has not written to this disk before.
+bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                    Claimant claimant);
+// Its change makes the writer let go.
+bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                 Claimant claimant);
 std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
-                                      const Registry& registry, Incarnation self, HostTag host);
+                                      const Registry& registry, Incarnation self, HostTag host,
+                                      Claimant claimant);
 std::optional<Obstacle> find_other_reader(const LeaseRecord& lease, const Registry& registry,
                                           Incarnation self);
 

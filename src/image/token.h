@@ -21,7 +21,7 @@
 namespace atsfs {
 
 enum class Access : uint8_t {
-  none,       // reads may lag another host's writes by 2 s
+  none,       // reads may lag another host's writes by 2 s, unless it is open for writing
   shared,     // a reader lease: no host can write
   exclusive,  // the writer lease
 };
@@ -61,6 +61,11 @@ struct Token {
   // Every change that its guest was told of had been flushed by then. Only an export knows.
   bool answers_are_flushed = false;
 
+  // For a migration with no locks.
+  bool is_open_for_writing = false;
+  uint32_t handoffs_at_open = 0;  // as the lease record counts them
+  bool has_let_go = false;        // because the successor asked. It never writes again.
+
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
   bool needs_lease() const { return access != Access::none || has_changed; }
@@ -70,6 +75,7 @@ struct Token {
           self.seen, self.rival, self.access, self.has_changed, self.takes_turns, self.has_lock,
           self.was_fenced, self.has_run, self.has_handed_over, self.seen_at_hand_over,
           self.answers_are_flushed);
+    codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go);
   }
 };
 

@@ -23,6 +23,7 @@ struct User {
 
   // Letting it write again would put a migrated guest's old memory over a newer disk.
   bool is_superseded() const {
+    if (token.has_let_go && guard("source_lets_go_for_good")) return true;
     return token.stage == Stage::superseded &&
            !(token.takes_turns && guard("lock_holder_is_not_superseded"));
   }
@@ -55,6 +56,15 @@ class Users {
   }
   void forget_changes() {
     for (User& user : users_) user.forget_changes();
+  }
+  void let_go() {
+    for (User& user : users_) {
+      user.has_changed = false;
+      user.amend([](Token& next) {
+        next.has_changed = false;
+        next.has_let_go = true;
+      });
+    }
   }
   void end_turns() {
     for (User& user : users_) {

@@ -10,8 +10,17 @@ constexpr Duration view_life = 1500ms;
 
 bool is_same_basis(const LeaseRecord& then, const LeaseRecord& now) {
   return (then.reuse_count == now.reuse_count && then.tenure == now.tenure &&
-          then.writer == now.writer) ||
+          then.writer == now.writer &&
+          (then.background == now.background || !guard("reader_sees_a_tidier_become_a_writer"))) ||
          !guard("reader_checks_reuse_count");
+}
+
+// The root shows records that the journal lacked. One of them could be the discard of a block that
+// an earlier one maps.
+bool ends_too_soon(const PeerJournal& journal, const PeerJournal::Records& found,
+                   const RootPage& root) {
+  return !found.empty() && found[0].file_tenure == root.applied_tenure &&
+         journal.next() < root.applied_sequence && guard("reader_distrusts_a_short_journal");
 }
 
 }  // namespace
@@ -21,69 +30,97 @@ Views::Views(ImageContext& context, FileId id, Custody& custody)
       session_(context.session),
       id_(id),
       custody_(custody),
-      waiting_(session_.runtime()),
-      held_up_(session_.runtime()) {}
+      loading_(session_.runtime()) {}
 
 void Views::expire() {
   if (guard("view_from_before_a_lock_is_not_kept")) expired_ = tickets_;
   expires_ = {};
 }
 
-Task<Result<std::optional<View>>> Views::get(ByteRange wanted) {
+// A view with no writer needs no catching up: is_still_true() shows that none has come since.
+Task<Result<std::optional<View>>> Views::get(Lag lag) {
   const Instant asked = session_.runtime().now();
+  const uint64_t earlier_tickets = tickets_;
+  auto is_of_this_state = [&] { return source_ && custody_.moves() == moves_when_shown_; };
   auto needs_loading = [&] {
-    return custody_.is_viewed() && (asked >= expires_ || custody_.moves() != moves_when_shown_);
+    return custody_.is_viewed() && (asked >= expires_ || !is_of_this_state());
   };
-  for (IfSilent if_silent : {IfSilent::give_up, IfSilent::wait}) {
-    if (!needs_loading()) break;
-    const bool steps_aside = if_silent == IfSilent::wait && guard("held_up_reader_steps_aside");
-    auto only_one = co_await (steps_aside ? held_up_ : waiting_).acquire();
-    if (!needs_loading()) break;
-    const Start began = start();
-    CO_ASSIGN(const Published published,
-              co_await wait_until_published(context_, id_, wanted, if_silent));
-    if (published == Published::not_yet) continue;
-    const bool serves_others = published == Published::all || !guard("partial_view_is_not_kept");
-    CO_ASSIGN(const bool is_shown,
-              co_await load(serves_others ? std::optional(began) : std::nullopt));
-    if (!is_shown) co_return std::nullopt;
-    break;
+  auto is_behind = [&] {
+    return lag == Lag::none && is_of_this_state() && source_->journal.is_open() &&
+           source_->read_since <= earlier_tickets;
+  };
+  if (needs_loading() || is_behind()) {
+    auto only_one = co_await loading_.acquire();
+    // Only a load that began before this call can leave it behind again.
+    for (bool must_load = needs_loading(); must_load || is_behind(); must_load = false) {
+      CO_ASSIGN(const bool is_shown, co_await (must_load ? load() : catch_up()));
+      if (!is_shown) co_return std::nullopt;
+    }
   }
-  if (!custody_.is_viewed()) co_return std::nullopt;
+  if (!custody_.is_viewed() || !is_of_this_state()) co_return std::nullopt;
   co_return View{custody_.content(), custody_.basis()};
 }
 
-Task<Result<bool>> Views::load(std::optional<Start> published_since) {
+Task<Result<bool>> Views::load() {
   if (!custody_.is_viewed()) co_return false;
-  const Start began = start();
+  const uint64_t ticket = ++tickets_;
+  const Instant began = session_.runtime().now();
   const uint64_t moves = custody_.moves();
   CO_ASSIGN(FileRecords records, co_await read_file(session_, id_));
   if (!records.is_linked() && custody_.moves() != moves) co_return false;  // our own orphan
   if (!records.is_linked()) co_return fail(file_is_gone());
   if (records.inode.kind == FileKind::directory) co_return fail(Code::is_directory, "a directory");
   if (records.lease.damaged) co_return fail(map_is_incomplete());
-  if (!published_since && !may_have_unpublished_changes(context_, records.lease))
-    published_since = began;
-  CO_ASSIGN(auto root, co_await read_root(session_, id_, records.lease.has_root));
+
+  PeerJournal journal(session_, context_.registry, id_.index, records.lease);
+  ChosenPage<RootPage> root;
+  std::optional<PeerJournal::Records> changes;
+  do {
+    CO_ASSIGN(changes, co_await journal.read_on());
+    if (changes) break;
+    CO_ASSIGN(root, co_await read_root(session_, id_, records.lease.has_root));
+  } while (!journal.is_overtaken() && guard("reader_reads_writers_journal"));
   if (custody_.moves() != moves) co_return false;
+  if (changes && ends_too_soon(journal, *changes, root.page)) co_return false;
 
   // Else a load that began later has been shown already, and has all that this one has.
-  if (began.ticket > shown_) {
+  if (ticket > shown_) {
     custody_.show_view(root, records.lease);
-    shown_ = began.ticket;
+    if (changes) custody_.content()->unpublished().add(*changes);
+    source_ = std::make_shared<Source>(journal, ticket);
+    shown_ = ticket;
     moves_when_shown_ = moves;
     expires_ = {};
   }
-  if (published_since && published_since->ticket > expired_) {
-    expires_ = std::max(expires_, published_since->time + view_life);
-  }
+  if (ticket > expired_) expires_ = std::max(expires_, began + view_life);
+  co_return true;
+}
+
+Task<Result<bool>> Views::catch_up() {
+  const std::shared_ptr<Source> source = source_;
+  const std::shared_ptr<Content> content = custody_.content();
+  const uint64_t ticket = ++tickets_;
+  // On a copy, since this view must not go on from a later map than its own.
+  PeerJournal journal = source->journal;
+  CO_ASSIGN(const auto changes, co_await journal.read_on());
+  if (!changes || ends_too_soon(journal, *changes, content->root())) co_return co_await load();
+  reached("view_caught_up");
+  content->unpublished().add(*changes);
+  if (source == source_) source_ = std::make_shared<Source>(journal, ticket);
   co_return true;
 }
 
 Task<Result<bool>> Views::is_still_true(const View& view) {
   CO_ASSIGN(FileRecords now, co_await read_file(session_, id_));
   if (!now.is_linked()) co_return fail(file_is_gone());
-  if (is_same_basis(view.basis, now.lease)) co_return true;
+  bool is_true = is_same_basis(view.basis, now.lease);
+  if (is_true && view.content->unpublished().has_mapped() &&
+      guard("journals_blocks_end_with_the_writer")) {
+    CO_ASSIGN(const bool has_ended,
+              co_await has_ended_by_now(session_, context_.registry, view.basis.writer));
+    is_true = !has_ended;
+  }
+  if (is_true) co_return true;
   reached("reader_view_outdated");
   if (view.content == custody_.content()) expires_ = {};
   co_return false;

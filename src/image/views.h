@@ -1,12 +1,13 @@
 // Reading with no lease, while another host may be writing.
 //
-// A view is the last checkpoint, and each answer from it is checked afterwards: if the lease record
-// shows that a block may have been reused since the view was loaded, the answer is thrown away
-// (P6).
+// A view is the last checkpoint, and what the writer's journal adds to it. So no read waits for the
+// writer. Each answer is checked afterwards, and thrown away if a block may have been reused since
+// the view was loaded (P6): if the lease record says so, or if a block came from the journal of a
+// writer that has now ended.
 #pragma once
 
 #include "image/custody.h"
-#include "image/publication.h"
+#include "redo/peer_journal.h"
 
 namespace atsfs {
 
@@ -16,38 +17,41 @@ struct View {
   LeaseRecord basis;
 };
 
+// How far a read may be behind what another host has acknowledged.
+enum class Lag { bounded, none };
+
 class Views {
  public:
   Views(ImageContext& context, FileId id, Custody& custody);
 
   // Nothing if this host has had a lease meanwhile.
-  Task<Result<std::optional<View>>> get(ByteRange wanted);
+  Task<Result<std::optional<View>>> get(Lag lag);
   Task<Result<bool>> is_still_true(const View& view);
   // Loads a view that has every close on another host (P10). False if a lease came between.
-  Task<Result<bool>> refresh() { return load(std::nullopt); }
+  Task<Result<bool>> refresh() { return load(); }
   // Reads from now on need a view that was loaded from now on.
   void expire();
-  bool is_waiting() const { return !waiting_.is_free() || !held_up_.is_free(); }  // for the writer
 
  private:
-  // Loads overlap, and each draws a ticket as it begins.
-  struct Start {
-    uint64_t ticket = 0;
-    Instant time;
+  // The journal of the writer that had the file when the present view was loaded.
+  struct Source {
+    PeerJournal journal;
+    uint64_t read_since = 0;  // a ticket
   };
 
-  Start start() { return {++tickets_, session_.runtime().now()}; }
-  Task<Result<bool>> load(std::optional<Start> published_since);
+  Task<Result<bool>> load();
+  Task<Result<bool>> catch_up();
 
   ImageContext& context_;
   Session& session_;
   const FileId id_;
   Custody& custody_;
+  std::shared_ptr<Source> source_;
+  // Loads overlap, and each draws a ticket as it begins.
   uint64_t tickets_ = 0, shown_ = 0, expired_ = 0;
   uint64_t moves_when_shown_ = 0;
   Instant expires_;
-  Semaphore waiting_;  // for the writer to publish: one does it for all
-  Semaphore held_up_;  // likewise for a silent writer, in a line that other reads can pass
+  Semaphore loading_;  // one read does it for all
 };
 
 }  // namespace atsfs

@@ -66,6 +66,11 @@ struct LeaseRecord {
   // not merely changed the file.
   bool is_locked = false;
 
+  // For a migration with no locks. See image/successor_watch.h.
+  uint32_t handoffs = 0;       // that have named a successor
+  bool awaits_source = false;  // the name was given while nobody wrote, and nobody has since
+  bool is_asked_for = false;   // by the successor's first change
+
   // No host's own use of the lease changes what this says to it.
   Hold last_hold_by_other_than(HostTag host) const {
     return last_holder == host ? earlier_hold : Hold{last_holder, last_held_in};
@@ -76,6 +81,7 @@ struct LeaseRecord {
           self.tidy_due, self.damaged, self.successor, self.successor_deadline, self.last_holder,
           self.awaits_release, self.taken_back, self.readers, self.has_root);
     codec(self.last_held_in, self.earlier_hold, self.is_locked);
+    codec(self.handoffs, self.awaits_source, self.is_asked_for);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

@@ -36,6 +36,9 @@ struct Bulletin {
   std::vector<RegionIndex> wanted;  // it has blocks to free in these: please give them back
   // For how many heartbeats a step of a takeover has waited beyond its patience. Stored apart.
   uint16_t overdue_beats = 0;
+  // Whoever writes a file whose index, modulo 32, has its bit here: please read its lease. Also
+  // apart.
+  uint32_t handed_off = 0;
 
   bool operator==(const Bulletin&) const = default;
   static void fields(auto& codec, auto& self) {
@@ -81,6 +84,7 @@ struct SlotRecord {
           self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
     codec(self.version, self.known_features, self.features_in_use, self.mute);
     codec(self.is_joining, self.paths, self.cost_a_host, self.bulletin.overdue_beats);
+    codec(self.bulletin.handed_off);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

@@ -56,12 +56,14 @@ Task<Result<std::optional<uint64_t>>> FileAttributes::unpublished_size(FileId fi
   if (!image || image->try_read() || !guard("open_file_has_its_writers_size"))
     co_return std::nullopt;
   CO_ASSIGN(const FileRecords records, co_await read_file(session_, file));
-  const LeaseRecord& lease = records.lease;
-  if (lease.writer == session_.self() || lease.background) co_return std::nullopt;
-  CO_ASSIGN(const Unpublished found,
-            co_await find_unpublished(session_, context_.registry, lease.writer, file.index));
-  if (!found.last_resize || found.last_resize->file_tenure != lease.tenure) co_return std::nullopt;
-  co_return found.last_resize->value;
+  PeerJournal journal(session_, context_.registry, file.index, records.lease);
+  std::optional<PeerJournal::Records> found;
+  while (!found && !journal.is_overtaken()) {
+    CO_ASSIGN(found, co_await journal.read_on());
+  }
+  Unpublished changes;
+  if (found) changes.add(*found);
+  co_return changes.size();
 }
 
 Task<Result<FileAttributes::Extents>> FileAttributes::extents_if_sound(FileId file, FileKind kind) {

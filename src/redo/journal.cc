@@ -166,7 +166,7 @@ Journal::Mark Journal::mark() {
 
 Task<Status> Journal::advance_tail(Mark mark) {
   CO_TRY(co_await written(mark.sequence));
-  // Readers on other hosts may be waiting for it.
+  // Readers on other hosts start from it.
   if (heartbeat_.bulletin().journal_tail != mark.sequence) heartbeat_.announce_soon();
   heartbeat_.bulletin().journal_tail = mark.sequence;
   heartbeat_.bulletin().used_at_tail = mark.used;

@@ -6,19 +6,6 @@ namespace {
 constexpr uint32_t first_read_pages = 8;
 constexpr uint32_t max_read_pages = 128;
 
-struct Scanned {
-  Unpublished found;
-  Sequence gap;
-};
-
-bool changes(const JournalRecord& record, ByteRange bytes) {
-  if (record.change == Change::touch) return false;
-  if (record.change == Change::resize) return record.value <= bytes.last;
-  const uint64_t blocks = record.change == Change::discard ? record.count : 1;
-  const uint64_t first = record.logical.value * block_bytes;
-  return bytes.overlaps({first, first + blocks * block_bytes - 1});
-}
-
 Task<Result<Bytes>> read_pages(Session& session, Incarnation writer, Sequence first, uint32_t count,
                                int copy) {
   return session.read_table(session.geometry().journal(writer.slot, first, copy),
@@ -30,25 +17,65 @@ std::span<const uint8_t> page_at(std::span<const uint8_t> run, uint32_t index) {
   return is_unreadable(bytes) ? std::span<const uint8_t>() : bytes;
 }
 
-Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file, ByteRange bytes,
-                           Sequence tail) {
-  const Geometry& geometry = session.geometry();
-  const uint32_t capacity = geometry.journal_capacity;
-  Scanned scanned{.gap = tail};
+}  // namespace
+
+Task<Result<bool>> has_ended_by_now(Session& session, Registry& registry, Incarnation writer) {
+  if (registry.has_ended(writer)) co_return true;
+  const Sector address = session.geometry().slot(writer.slot);
+  CO_ASSIGN(const Bytes bytes, co_await session.read_table(address, 1, Lane::metadata));
+  const auto slot = decode<SlotRecord>(bytes, session.geometry(), address);
+  if (slot) registry.note(writer.slot, slot->record, slot->stamp.version);
+  if (registry.has_ended(writer)) co_return true;
+  if (slot && slot->record.number == writer.number) co_return false;
+  co_return fail(Code::io, "cannot read the slot of this file's writer; run 'atsfs check'");
+}
+
+PeerJournal::PeerJournal(Session& session, Registry& registry, FileIndex file,
+                         const LeaseRecord& lease)
+    : session_(session), registry_(registry), file_(file), tenure_(lease.tenure) {
+  // A rescue slot has a lease only in passing, after the replay, and writes nothing.
+  const bool has_journal = lease.writer.slot.value < session.geometry().host_slots;
+  if (has_journal && lease.writer != session.self() && !lease.background) writer_ = lease.writer;
+}
+
+Task<Result<std::optional<PeerJournal::Records>>> PeerJournal::read_on() {
+  std::optional<Scanned> scanned;
+  if (lap_end_ && !registry_.has_ended(writer_)) {
+    CO_ASSIGN(scanned, co_await scan());
+  }
+  CO_ASSIGN(const bool has_ended, co_await has_ended_by_now(session_, registry_, writer_));
+  if (has_ended) {
+    writer_ = {};
+    co_return std::nullopt;
+  }
+  // Pages are overwritten only below the tail, so a gap that it has not passed is the real end.
+  const Sequence tail = registry_.peer(writer_.slot).record.bulletin.journal_tail;
+  if (scanned && tail <= scanned->gap) {
+    next_ = scanned->gap;
+    co_return std::move(scanned->records);
+  }
+  if (!lap_end_) lap_end_ = tail + session_.geometry().journal_capacity;
+  next_ = tail;
+  co_return std::nullopt;
+}
+
+Task<Result<PeerJournal::Scanned>> PeerJournal::scan() const {
+  const Geometry& geometry = session_.geometry();
+  Scanned scanned{.gap = next_};
   // One copy is enough, until it lacks a page. Then the other is asked, from there on.
   int copy = 0;
-  for (uint32_t stride = first_read_pages; scanned.gap - tail < capacity;) {
+  for (uint32_t stride = first_read_pages; scanned.gap - next_ < geometry.journal_capacity;) {
     const uint32_t count = geometry.journal_run(scanned.gap, stride);
-    CO_ASSIGN(const Bytes run, co_await read_pages(session, writer, scanned.gap, count, copy));
+    CO_ASSIGN(const Bytes run, co_await read_pages(session_, writer_, scanned.gap, count, copy));
     stride = std::min(2 * stride, max_read_pages);
     for (uint32_t step = 0; step < count; ++step) {
       JournalCopies copies{page_at(run, step), {}};
-      JournalLookup found = look_up_journal_page(copies, geometry, writer, scanned.gap);
+      JournalLookup found = look_up_journal_page(copies, geometry, writer_, scanned.gap);
       if (found.is_unknown) {
         CO_ASSIGN(const Bytes other,
-                  co_await read_pages(session, writer, scanned.gap, 1, 1 - copy));
+                  co_await read_pages(session_, writer_, scanned.gap, 1, 1 - copy));
         copies[1] = page_at(other, 0);
-        found = look_up_journal_page(copies, geometry, writer, scanned.gap);
+        found = look_up_journal_page(copies, geometry, writer_, scanned.gap);
       }
       if (found.is_unknown) {
         co_return fail(Code::io, "the array cannot read the journal of this file's writer");
@@ -57,9 +84,8 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
       if (!page) co_return scanned;
       ++scanned.gap;
       for (const JournalRecord& record : page->records) {
-        if (record.file != file || !changes(record, bytes)) continue;
-        scanned.found.end = scanned.gap;
-        if (record.change == Change::resize) scanned.found.last_resize = record;
+        if (record.file == file_ && record.file_tenure == tenure_)
+          scanned.records.push_back(record);
       }
       if (found.copy == 0) continue;
       copy = 1 - copy;
@@ -68,31 +94,6 @@ Task<Result<Scanned>> scan(Session& session, Incarnation writer, FileIndex file,
     }
   }
   co_return scanned;
-}
-
-}  // namespace
-
-Task<Result<Unpublished>> find_unpublished(Session& session, Registry& registry, Incarnation writer,
-                                           FileIndex file, ByteRange bytes) {
-  // A rescue slot has a lease only in passing, after the replay, and writes nothing.
-  if (writer.slot.value >= session.geometry().host_slots) co_return Unpublished{};
-  const Peer& peer = registry.peer(writer.slot);
-  // Pages are overwritten only below the tail, so a gap that it has not passed is the real end.
-  // What was acknowledged before this call is within a lap of the tail, which bounds the retries.
-  std::optional<Scanned> scanned;
-  std::optional<Sequence> limit;
-  for (;;) {
-    CO_TRY(co_await registry.refresh(writer));
-    if (registry.has_ended(writer)) co_return Unpublished{};
-    if (!peer.intact || peer.incarnation() != writer) {
-      co_return fail(Code::io, "cannot read the slot of this file's writer; run 'atsfs check'");
-    }
-    const Sequence tail = peer.record.bulletin.journal_tail;
-    if (!limit) limit = tail + session.geometry().journal_capacity;
-    if (tail >= *limit) co_return Unpublished{};
-    if (scanned && tail <= scanned->gap) co_return scanned->found;
-    CO_ASSIGN(scanned, co_await scan(session, writer, file, bytes, tail));
-  }
 }
 
 }  // namespace atsfs

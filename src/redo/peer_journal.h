@@ -1,22 +1,50 @@
-// Looking into the journal of a host that may still be running. Nothing is taken from it but a
-// file's size, and how far that host has to checkpoint before the file's map on the disk is whole.
+// One file's records in the journal of a host that may still be running. With the file's map on the
+// disk, they are everything that that host has acknowledged.
+//
+// A record may not be durable. Its block is the file's only until the writer has ended.
 #pragma once
 
 #include "cluster/registry.h"
+#include "layout/file.h"
 #include "layout/journal.h"
-#include "layout/locks.h"
 
 namespace atsfs {
 
-struct Unpublished {
-  // Once the tail in the writer's slot has reached this, or the writer has ended, the disk shows
-  // every change that the writer had acknowledged before the look.
-  Sequence end;
-  std::optional<JournalRecord> last_resize;
+class PeerJournal {
+ public:
+  using Records = std::vector<JournalRecord>;
+
+  // Of the writer that `lease` names. It is empty if that is this host, or only tidies.
+  PeerJournal(Session& session, Registry& registry, FileIndex file, const LeaseRecord& lease);
+
+  // The records from next() to the journal's end. Nothing if the map on the disk has overtaken
+  // next(), as it has at the first call: that map must be read again, and then this goes on from
+  // it.
+  Task<Result<std::optional<Records>>> read_on();
+  Sequence next() const { return next_; }
+  // Else the map on the disk had everything at the last read_on(), and no more will come.
+  bool is_open() const { return bool(writer_); }
+  // The map on the disk has all that was acknowledged before the first read_on().
+  bool is_overtaken() const { return !is_open() || (lap_end_ && next_ >= *lap_end_); }
+
+ private:
+  struct Scanned {
+    Records records;
+    Sequence gap;
+  };
+
+  Task<Result<Scanned>> scan() const;
+
+  Session& session_;
+  Registry& registry_;
+  const FileIndex file_;
+  const Tenure tenure_;
+  Incarnation writer_;
+  Sequence next_;
+  std::optional<Sequence> lap_end_;  // a journal's length beyond the first tail that was seen
 };
 
-// With `bytes`, the only changes that count are to their blocks, or truncations that cut into them.
-Task<Result<Unpublished>> find_unpublished(Session& session, Registry& registry, Incarnation writer,
-                                           FileIndex file, ByteRange bytes = every_byte);
+// Reads its slot, on a lane that heartbeats do not use: any user can cause this.
+Task<Result<bool>> has_ended_by_now(Session& session, Registry& registry, Incarnation writer);
 
 }  // namespace atsfs

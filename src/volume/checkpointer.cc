@@ -7,7 +7,7 @@
 namespace atsfs {
 namespace {
 
-// Also how long a reader on another host may have to wait.
+// Also how much of the journal a reader on another host has to read.
 constexpr Duration checkpoint_period = 1s;
 
 }  // namespace

@@ -140,6 +140,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   }
   parts.pool.start();
   parts.sweeper.start();
+  parts.images.start();
   parts.tidier.start();
   parts.locks.start();
   parts.checkpointer.start();

@@ -16,6 +16,7 @@ bool is_owed(const Edit& edit, const Reader& reader) {
   Moment start = reader.when.began;
   if (!edit.succeeded || edit.when.ended > start) return false;
   if (edit.author == reader.life) return true;
+  if (reader.is_open_for_writing && edit.synced < start) return true;
   if (edit.published < reader.opened) return true;
   if (edit.published.time + reader.lag < start.time) return true;
   if (reader.waits && edit.synced < start && edit.synced.time + reader.lag < start.time)
@@ -32,7 +33,7 @@ std::string_view promise_that_owes(const Edit& edit, const Reader& reader) {
     const bool only_closed = edit.published.has_come() && edit.synced == edit.published;
     return only_closed ? "P10" : "P1";
   }
-  return reader.leased ? "P4" : "P10";
+  return reader.leased || reader.is_open_for_writing ? "P4" : "P10";
 }
 
 }  // namespace

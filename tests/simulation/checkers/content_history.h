@@ -5,6 +5,7 @@
 // - to its own host;
 // - to a holder of a lease, if it was synced, the array has kept its cache, or a restarted daemon
 //   has vouched for it (P1, P4);
+// - to a handle that is open for writing, once it was synced (P4);
 // - to anyone who opens the file after it was published, or reads long enough after that (P10).
 #pragma once
 
@@ -45,6 +46,7 @@ struct Reader {
   Duration lag{};             // how far a reader with no lease may be behind
   bool writers_well = false;  // no fault keeps a writer from publishing in time
   bool waits = false;         // a read waits for a writer that is not well; a stat does not
+  bool is_open_for_writing = false;
 };
 
 class ContentHistory {

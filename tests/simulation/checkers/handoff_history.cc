@@ -41,11 +41,26 @@ bool HandoffHistory::has_rival(FileId file, const std::string& host, Moment sinc
   });
 }
 
-void HandoffHistory::check_granted(FileId file, const std::string& host, Interval request) const {
+void HandoffHistory::check_let_go(FileId file, const std::string& host) const {
+  auto is_taken_up = [&](const Handoff& handoff) {
+    return handoff.file == file && handoff.successor != host &&
+           std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+             return attempt.host == handoff.successor && attempt.file == file &&
+                    attempt.when.ended > handoff.when.began;
+           });
+  };
+  require(std::ranges::any_of(handoffs_, is_taken_up), "P4",
+          "{} let go of file {}.{}, for which no successor had asked", host, file.index,
+          file.generation);
+}
+
+void HandoffHistory::check_granted(FileId file, const std::string& host, Interval request,
+                                   Moment writable) const {
   for (const Handoff& handoff : handoffs_) {
     if (handoff.file != file || handoff.when.ended > request.began) continue;
     require(host == handoff.successor || may_have_lapsed(handoff, request.ended) ||
-                may_be_source(handoff, host),
+                may_be_source(handoff, host) ||
+                (handoff.may_find_no_writer && writable < handoff.when.ended),
             "P4", "{} got file {}.{}, which was handed off to {}", host, file.index,
             file.generation, handoff.successor);
   }

@@ -26,6 +26,7 @@ struct Handoff {
   std::vector<const Fate*> successors_lives;
   std::optional<std::string> source;  // else it is whoever held the file last
   Interval when;                      // never ends if it failed
+  bool may_find_no_writer = false;    // then it is a guest that has yet to write that migrates
 };
 
 class HandoffHistory {
@@ -34,8 +35,12 @@ class HandoffHistory {
 
   Attempt& begin(Attempt attempt) { return attempts_.emplace_back(std::move(attempt)); }
   Handoff& begin(Handoff handoff) { return handoffs_.emplace_back(std::move(handoff)); }
-  // `host` had the writer's lease at some time during `request`.
-  void check_granted(FileId file, const std::string& host, Interval request) const;
+  // `host` had the writer's lease at some time during `request`, by a handle that has been open for
+  // writing since `writable`.
+  void check_granted(FileId file, const std::string& host, Interval request,
+                     Moment writable = {}) const;
+  // `host` has given the lease up, and none of its users had asked for that.
+  void check_let_go(FileId file, const std::string& host) const;
   // Whether another host than `host` may have taken that lease after `since`.
   bool has_rival(FileId file, const std::string& host, Moment since) const;
   // When `host` was first asked, after `since`, to release the file to another. It may not have

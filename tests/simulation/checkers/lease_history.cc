@@ -14,6 +14,13 @@ bool are_claims_void(const Fate& life) {
 
 }  // namespace
 
+bool LeaseHistory::is_written_since(Moment moment) const {
+  return std::ranges::any_of(holds_, [&](const Hold& hold) {
+    return hold.writable && hold.when.began < moment && !hold.when.ended.has_come() &&
+           !are_claims_void(*hold.life) && !hold.life->is_leaving;
+  });
+}
+
 void LeaseHistory::check_granted(const Fate& life, bool writable, Interval request) const {
   for (const Hold& hold : holds_) {
     bool conflicts = hold.life != &life && (hold.writable || writable);

@@ -28,6 +28,9 @@ class LeaseHistory {
   // that lease before the heir was asked to hand it off, if it ever was.
   void check_carried(const Fate& dead, const Fate& heir, bool writable, Moment handoff = {}) const;
 
+  // Some live host has the writer lease, and has had it since then.
+  bool is_written_since(Moment moment) const;
+
  private:
   std::string name_;
   std::deque<Hold> holds_;

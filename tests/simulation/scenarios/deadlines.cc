@@ -51,15 +51,23 @@ SCENARIO(a_host_that_nobody_needs_is_taken_over_after_the_window) {
   Silence stage(seed, 2);
   stage.populate(stage.create(0, "image"), 0, 2);
   stage.faults.crash(stage.victim);
-  stage.must(stage.open(1, "image").read(block_bytes, KiB), "P10");  // which waits, and is no need
+  CheckedFile &plain = stage.open(1, "image"), &info = stage.open(1, "image");
+  while (!stage.victim.fate.deposed.has_come()) {
+    require(stage.now() < stage.victim.fate.last_beat + 2 * default_stale_window, "P5",
+            "no takeover came");
+    stage.must(plain.read(block_bytes, KiB), "P10");
+    (void)stage.cluster.run(info.set_access(Access::shared));  // as qemu-img info does
+    stage.cluster.run_for(1s);
+  }
+  stage.must(info.set_access(Access::none));
   const Duration silence = stage.victim.fate.deposed.time - stage.victim.fate.last_beat;
-  require(silence >= default_stale_window, "P8", "a plain read took a host over");
+  require(silence >= default_stale_window, "P8", "a read or a reader lease took a host over");
   require(silence <= default_stale_window + 3s, "P5", "the window was overrun");
   stage.finish();
 }
 
-// QEMU reads before it asks for the lease. What only the dead host's journal knows must still wait.
-SCENARIO(a_silent_writer_holds_up_only_reads_of_what_it_changed) {
+// QEMU reads before it asks for the lease. Some of that only the dead host's journal knows.
+SCENARIO(a_silent_writer_holds_up_no_read) {
   enum Change { first_write, discard, growth, shrinking };
   for (Change change : {first_write, discard, growth, shrinking}) {
     Silence stage(seed, 2);
@@ -83,8 +91,10 @@ SCENARIO(a_silent_writer_holds_up_only_reads_of_what_it_changed) {
                 stage.must(stage.client(1).lookup(in_root("image"))).size == size,
             "P1", "the size before the lock is not the one that was fsynced");
     stage.must(image.read(0, 4 * KiB));
-    require(stage.now() < asked + 1s, "P5", "a read of old bytes waited for the window");
     stage.must(image.read(offset, change == growth ? 4 * KiB : 2 * KiB));
+    stage.must(image.seek_data(block_bytes));
+    stage.must(image.seek_hole(block_bytes));
+    require(stage.now() < asked + 1s, "P5", "a read waited for the window");
     stage.finish();
   }
 }
@@ -108,10 +118,9 @@ SCENARIO(a_request_refused_before_the_grace_leaves_no_need) {
 
 // Prints the worst delay after the later of the request and the end of the grace.
 SCENARIO(whoever_needs_an_image_has_it_after_the_grace) {
-  enum Need { write, qemus_lock, reader_lease, truncate, unlink, under_a_reader, from_a_successor };
+  enum Need { write, qemus_lock, truncate, unlink, under_a_reader, from_a_successor };
   Duration worst = Duration::min();
-  for (Need need :
-       {write, qemus_lock, reader_lease, truncate, unlink, under_a_reader, from_a_successor}) {
+  for (Need need : {write, qemus_lock, truncate, unlink, under_a_reader, from_a_successor}) {
     for (Duration asked : {5s, 40s}) {
       Silence stage(seed, 3);
       CheckedFile& held = stage.create(need == from_a_successor ? 2 : 0, "image");
@@ -124,7 +133,6 @@ SCENARIO(whoever_needs_an_image_has_it_after_the_grace) {
       CheckedFile& image = stage.open(1, "image");
       worst = std::max(worst, stage.require_served(asked, [&] {
         if (need == qemus_lock) return image.set_access(Access::exclusive);
-        if (need == reader_lease) return image.set_access(Access::shared);
         if (need == truncate) return image.truncate(KiB);
         return need == unlink ? stage.client(1).unlink(in_root("image")) : image.write(0, KiB);
       }));

@@ -175,29 +175,6 @@ SCENARIO(the_sweeper_is_no_need_and_holds_up_none) {
   }
 }
 
-// QEMU reads the start of its image before it asks for the lease.
-SCENARIO(a_reader_that_waits_for_a_silent_writer_holds_up_no_guest) {
-  Silence stage(seed, 2);
-  CheckedFile& held = stage.create(0, "image");
-  stage.populate(held, 0, 1);
-  stage.shift_phase();
-  stage.populate(held, 1, 1);
-  stage.faults.crash(stage.victim);
-  CheckedFile &backup = stage.open(1, "image"), &guest = stage.open(1, "image");
-  const auto& first = stage.begin(backup.read(block_bytes, KiB));
-  const auto& second = stage.begin(backup.read(block_bytes + KiB, KiB));
-
-  stage.run_until(stage.victim.fate.last_beat + 40s);
-  require(!first && !second, "progress", "the readers did not have to wait");
-  const Duration asked = stage.now();
-  stage.must(guest.read(0, KiB));
-  stage.must(guest.set_access(Access::exclusive));
-  require(stage.now() <= asked + 1s, "P5", "a guest waited behind a plain reader");
-  stage.cluster.run_for(1s);
-  require(first && *first && second && *second, "progress", "the readers were left waiting");
-  stage.finish();
-}
-
 // Stalls host 1 for 7 s after each `gap`, until it has been well for `total`.
 void stall_the_observer_again_and_again(Silence& stage, Duration gap, Duration total) {
   // It loses up to two heartbeats at the edges of each stall.

@@ -43,12 +43,31 @@ CheckedFile::CheckedFile(Referee& referee, Life& life, std::unique_ptr<Handle> h
       opened_(opened),
       releases_(&releases) {
   life.opened.insert(id_);
+  handle_->keep_token([weak = std::weak_ptr(self_)](const Token& token) {
+    if (const auto self = weak.lock(); self && token.has_let_go) (*self)->note_letting_go();
+  });
 }
 
-bool CheckedFile::accept(const Error* error, std::string_view what) {
+CheckedFile& CheckedFile::open_for_writing() {
+  handle_->open_for_writing();
+  writable_ = opened_;
+  return *this;
+}
+
+void CheckedFile::note_letting_go() {
+  if (let_go_.has_come()) return;
+  let_go_ = referee_.now();
+  referee_.handoffs().check_let_go(id_, life_.machine().name);
+  require(!hold_ || access_ != Access::exclusive, "P4", "{} let go of a file that it had locked",
+          life_.fate.name);
+  if (hold_ && hold_->writable) end_hold();
+}
+
+bool CheckedFile::accept(const Error* error, std::string_view what, bool is_a_need) {
   trace("{} file {}.{}: {} -> {}", life_.fate.name, id_.index, id_.generation, what,
         error ? std::string_view(error->message) : "ok");
-  referee_.check_outcome(life_, error);
+  const bool may_be_refused = !is_a_need && error && error->code == Code::busy;
+  referee_.check_outcome(life_, may_be_refused ? nullptr : error);
   return !error && !life_.has_crashed();
 }
 
@@ -61,6 +80,7 @@ Reader CheckedFile::reader(Moment began) {
   bool leased = hold_ && hold_->when.began < began;
   Reader who = referee_.reader(life_, {began, referee_.now()}, opened_, leased);
   who.waits = true;
+  who.is_open_for_writing = writable_.has_come();
   return who;
 }
 
@@ -254,7 +274,8 @@ Task<Status> CheckedFile::set_access(Access access) {
                                         : referee_.attempt(life_, id_, std::move(request)));
   if (may_release) --releases_->running, --before.running;
   access_ = std::min(access_, access);  // even if it failed
-  if (accept(error_of(status), fmt::format("set access {}", int(access)))) {
+  if (accept(error_of(status), fmt::format("set access {}", int(access)),
+             access != Access::shared)) {
     access_ = access;
     if (access != Access::none) {
       check_not_taken_over(began, "lock");
@@ -318,10 +339,12 @@ void CheckedFile::check_not_superseded(Interval request) const {
 
 void CheckedFile::note_granted(bool writable, Interval request, Releases before) {
   history_.leases.check_granted(life_.fate, writable, request);
-  if (writable) referee_.handoffs().check_granted(id_, life_.machine().name, request);
+  if (writable) referee_.handoffs().check_granted(id_, life_.machine().name, request, writable_);
+  require(!writable || let_go_ > request.began, "P4", "a handle of {} wrote after it had let go",
+          life_.fate.name);
   if (writable && !(hold_ && hold_->writable) && !takes_turns_) check_not_superseded(request);
   if (writable) first_held_ = std::min(first_held_, request.ended);
-  if (takes_turns_) return;
+  if (takes_turns_ || (writable && let_go_.has_come())) return;
   bool raced_a_release = before.running > 0 || releases_->begun != before.begun;
   if (raced_a_release || (hold_ && hold_->writable >= writable)) return;
   end_hold();

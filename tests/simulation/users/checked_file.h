@@ -24,6 +24,8 @@ class CheckedFile {
   // For reads, writes and syncs from now on. Else the seed chooses for each.
   void use_thread(ThreadId thread) { front_end_.fixed_thread = thread; }
 
+  CheckedFile& open_for_writing();
+
   Task<Status> read(uint64_t offset, uint64_t length);
   Task<Status> seek_data(uint64_t offset);
   Task<Status> seek_hole(uint64_t offset);
@@ -63,10 +65,11 @@ class CheckedFile {
   Edit& begin(Edit edit);
   Reader reader(Moment began);
   // Counts the answer. False if it is a failure, or one that a dead process would not have seen.
-  bool accept(const Error* error, std::string_view what);
+  bool accept(const Error* error, std::string_view what, bool is_a_need = true);
   void check_not_taken_over(Moment began, std::string_view what) const;
   void check_not_superseded(Interval request) const;
   void note_granted(bool writable, Interval request, Releases before);
+  void note_letting_go();
   void pin_size();
   void end_hold();
 
@@ -84,6 +87,9 @@ class CheckedFile {
   Hold* hold_ = nullptr;
   Moment first_held_;  // the writer lease
   Moment sync_failed_;
+  Moment writable_, let_go_;
+  // The handle may outlive this.
+  const std::shared_ptr<CheckedFile*> self_ = std::make_shared<CheckedFile*>(this);
 };
 
 template <typename T>

@@ -237,6 +237,8 @@ Task<Status> Client::handoff(FileId file, std::string host, HandoffMode mode) {
   if (mode == HandoffMode::release && host != here) noted.source = here;
   Status status = co_await volume().handoff(file, host, mode);
   --releases.running;
+  noted.may_find_no_writer =
+      !noted.source && !referee_.file(file).leases.is_written_since(noted.when.began);
   for (Life& life : referee_.cluster().lives()) {
     const bool was_gone = life.is_over() && life.fate.recovered < noted.when.began;
     if (life.machine().name == host && !was_gone) noted.successors_lives.push_back(&life.fate);

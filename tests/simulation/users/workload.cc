@@ -265,7 +265,7 @@ Task<Status> Workload::handoff(Desk& desk, OpenFile& open) {
   SimulatedCluster& cluster = referee_.cluster();
   std::string host = cluster.machine(dice_.below(cluster.hosts())).name;
   if (dice_.one_in(4)) host = "";
-  auto mode = dice_.one_in(4) ? HandoffMode::name_only : HandoffMode::release;
+  auto mode = dice_.one_in(2) ? HandoffMode::name_only : HandoffMode::release;
   return desk.client.handoff(open.file->id(), host, mode);
 }
 

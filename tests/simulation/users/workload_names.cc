@@ -37,6 +37,7 @@ Task<Status> Workload::open(Desk& desk) {
   if (!dice_.one_in(4)) file = co_await desk.client.open(place);
   if (failed_with(file, Code::not_found)) file = co_await desk.client.create(place);
   if (!file) co_return fail(file.error());
+  if (dice_.one_in(2)) (*file)->open_for_writing();
   desk.files.push_back(std::make_shared<OpenFile>(OpenFile{*file}));
   co_return ok();
 }

@@ -1,0 +1,225 @@
+// A guest whose QEMU takes no locks, as Proxmox's (P4), and the reads that let it go on (P6).
+#include <nlohmann/json.hpp>
+
+#include "image/image.h"
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/scenarios/silence.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+using enum HandoffMode;
+
+CheckedFile& start_qemu(Stage& stage, size_t host) {
+  CheckedFile& image = stage.open(host, "image").open_for_writing();
+  stage.must(image.read(0, KiB));
+  return image;
+}
+
+CheckedFile& start_guest(Stage& stage) {
+  CheckedFile& image = stage.create(0, "image").open_for_writing();
+  stage.populate(image, 0, 1);
+  return image;
+}
+
+void name(Stage& stage, size_t on, const CheckedFile& image, const char* successor) {
+  stage.must(stage.client(on).handoff(image.id(), successor, name_only));
+}
+
+void require_refused(Stage& stage, CheckedFile& image, const char* whose) {
+  require(!stage.cluster.run(image.write(0, KiB)), "P4", "{} write was not refused", whose);
+}
+
+// Prints the longest first write of a target.
+SCENARIO(a_guest_with_no_locks_migrates_there_and_back) {
+  Silence stage(seed, 2);
+  CheckedFile* source = &start_guest(stage);
+  Duration worst{};
+  for (uint64_t trip = 1; trip <= 8; ++trip) {
+    stage.shift_phase();
+    const size_t to = trip % 2;
+    name(stage, trip / 2 % 2, *source, to == 0 ? "h0" : "h1");
+    CheckedFile& target = start_qemu(stage, to);
+    stage.must(source->zero((trip - 1) * block_bytes, block_bytes, ZeroMode::punch, true));
+    stage.populate(*source, trip, 1);
+    stage.must(target.verify());
+
+    const Duration asked = stage.now();
+    stage.must(target.write(0, KiB), "migration");
+    worst = std::max(worst, stage.now() - asked);
+    require_refused(stage, *source, "a source's");
+    source = &target;
+  }
+  require(worst < 100ms, "migration", "a target waited {}", format_duration(worst));
+  fmt::print("{}\n", nlohmann::json{{"worst_ms", worst / 1ms}}.dump());
+  stage.finish();
+}
+
+SCENARIO(only_a_named_hosts_new_handle_makes_a_source_let_go) {
+  Silence stage(seed, 3);
+  CheckedFile& old = stage.create(1, "image");
+  stage.populate(old, 0, 1);
+  stage.must(stage.client(1).handoff(old.id(), "h0", release));
+  CheckedFile &source = start_qemu(stage, 0), &target = start_qemu(stage, 1);
+  stage.populate(source, 0, 1);
+  auto require_source_stays = [&](CheckedFile& other, const char* whose) {
+    require_refused(stage, other, whose);
+    stage.must(source.write(0, KiB), "P4");
+  };
+
+  require_source_stays(target, "an unnamed host's");
+  name(stage, 1, source, "h1");
+  require_source_stays(start_qemu(stage, 2), "a third host's");
+  require_source_stays(old, "an earlier guest's");
+  name(stage, 1, source, "");
+  require_source_stays(target, "a cancelled target's");
+  name(stage, 0, source, "h1");
+  stage.must(source.set_access(Access::exclusive));
+  require_source_stays(target, "under a lock, a target's");
+  stage.finish();
+}
+
+SCENARIO(a_source_that_has_let_go_stays_out_though_its_target_dies) {
+  Silence stage(seed, 2);
+  CheckedFile& source = start_guest(stage);
+  name(stage, 0, source, "h1");
+  stage.begin(start_qemu(stage, 1).write(0, KiB));
+  stage.wait_until([&] { return source.handle().token().has_let_go; }, "the source lets go");
+  stage.faults.crash(stage.life(1));
+  stage.cluster.run_for(40s);
+  require_refused(stage, source, "a source's");
+  stage.populate(start_qemu(stage, 0), 0, 1);
+  stage.finish();
+}
+
+// The guest is running there already. The source has missed the name as well.
+SCENARIO(a_target_outwaits_a_source_that_has_stalled_or_died) {
+  for (bool dies : {false, true}) {
+    Silence stage(seed, 2);
+    CheckedFile& source = start_guest(stage);
+    stage.populate(source, 1, 2);
+    if (dies) stage.faults.crash(stage.victim);
+    if (!dies) stage.faults.stall(stage.victim, hold_in_fabric, 8s);
+    const Duration began = stage.now();
+    name(stage, 1, source, "h1");
+    CheckedFile& target = start_qemu(stage, 1);
+    stage.must(target.verify());
+    stage.must(target.write(0, KiB), "migration");
+    require(stage.now() < began + (dies ? default_grace + 3s : 11s), "migration",
+            "it took too long");
+    require(stage.victim.fate.deposed.has_come() == dies, "P8", "a short stall cost a host");
+    stage.finish();
+  }
+}
+
+// With no lock, a guest holds no lease on a disk that it has only read.
+SCENARIO(a_guest_may_first_write_to_a_disk_while_it_migrates) {
+  for (Duration copying : {1s, 90s}) {
+    Silence stage(seed, 3);
+    stage.close(stage.create(2, "image"));
+    CheckedFile& source = start_qemu(stage, 0);
+    name(stage, 1, source, "h1");
+    CheckedFile& target = start_qemu(stage, 1);
+    require_refused(stage, start_qemu(stage, 2), "a third host's");
+    stage.cluster.run_for(copying);
+    stage.must(source.write(0, KiB), "migration");
+    stage.must(source.sync());
+    stage.cluster.run_for(copying);
+    stage.must(target.read(0, KiB));
+    stage.must(target.write(0, KiB), "migration");
+    require_refused(stage, source, "a source's");
+    stage.finish();
+  }
+}
+
+// It does so in the same tenure.
+SCENARIO(a_writable_handle_notices_that_a_tidier_now_writes) {
+  Silence stage(seed, 2);
+  CheckedFile& first = start_guest(stage);
+  stage.populate(first, 1, 12);
+  CheckedFile& writer = start_qemu(stage, 0);
+  const Custody& custody = writer.handle().image().custody();
+  stage.cluster.run_for(5s);
+  stage.must(first.zero(block_bytes, 2 * block_bytes, ZeroMode::punch, true));
+  stage.close(first);
+  auto is_about_a_region = [&](Life& life, const san::CommandView& command) {
+    const Geometry& geometry = stage.cluster.geometry();
+    return &life == &stage.victim && custody.state() == ImageState::tidying &&
+           !command.ranges.empty() && command.ranges.front().first >= geometry.region({0}).value &&
+           command.ranges.front().first < geometry.region({16}).value;
+  };
+  stage.tripwire.arm(is_about_a_region, 0, [&](Life& life, const san::CommandView& command) {
+    return stage.faults.hold(life, command.id, hold_reply, 1s);
+  });
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the tidier has the lease");
+  CheckedFile& reader = start_qemu(stage, 1);
+  stage.must(writer.write(20 * block_bytes, KiB));
+  stage.must(writer.sync());
+  stage.must(reader.read(20 * block_bytes, KiB));
+  stage.finish();
+}
+
+bool is_data(Stage& stage, const san::CommandView& command) {
+  return !command.ranges.empty() &&
+         command.ranges.front().first >=
+             stage.cluster.geometry().first_data_block.value * block_bytes / sector_bytes;
+}
+
+// Nothing in the lease record changes when its writer is taken over.
+SCENARIO(a_block_that_only_a_lost_record_mapped_is_not_read) {
+  Stage stage(small_cluster(seed, 3));
+  stage.referee.note_scarcity();
+  CheckedFile &image = stage.create(0, "image"), &other = stage.create(2, "other");
+  stage.must(image.truncate(block_bytes));
+  stage.cluster.run_for(2500ms);
+  stage.must(image.write(0, KiB));
+  stage.faults.crash(stage.life(0));
+  CheckedFile& reader = stage.open(1, "image");
+  stage.faults.power_cut({.loss = san::PowerCut::Loss::everything});
+  auto is_its_read = [&](Life& life, const san::CommandView& command) {
+    return &life == &stage.life(1) && command.operation == san::Operation::read &&
+           is_data(stage, command);
+  };
+  stage.tripwire.arm(is_its_read, 0, [&](Life& life, const san::CommandView& command) {
+    return stage.faults.hold(life, command.id, hold_in_fabric, 20s);
+  });
+  const auto& read = stage.begin(reader.read(0, KiB));
+  stage.wait_for_recovery(stage.life(0));
+  stage.populate(other, 0, stage.cluster.geometry().data_blocks());
+  require(!read, "progress", "the fault missed the read");
+  stage.wait_until([&] { return read.has_value(); }, "the read returns");
+  stage.finish({});
+}
+
+// Both copies of a discard's page are bad, so the journal seems to end after the block was mapped.
+SCENARIO(a_journal_that_is_misread_leads_into_no_reused_block) {
+  for (Duration phase : {0ms, 250ms, 500ms, 750ms}) {
+    Stage stage(small_cluster(seed, 2));
+    stage.referee.note_scarcity();
+    stage.referee.note_failing_commands();
+    CheckedFile &image = stage.create(0, "image"), &other = stage.create(0, "other");
+    stage.must(image.truncate(block_bytes));
+    stage.populate(other, 0, stage.cluster.geometry().data_blocks() - 1);
+    stage.cluster.run_for(2s + phase);
+    stage.must(image.write(0, KiB));
+    const Geometry& geometry = stage.cluster.geometry();
+    for (int copy : {0, 1}) {
+      const san::SectorRange ring{geometry.journal({0}, {}, copy).value,
+                                  geometry.journal_capacity * page_sectors};
+      stage.faults.fail_commands({.effect = flip_bit,
+                                  .scope = {.operations = {san::Operation::write}, .sectors = ring},
+                                  .count = 1});
+    }
+    stage.must(image.zero(0, block_bytes, ZeroMode::punch, true));
+    stage.must(other.write(100 * block_bytes, KiB));
+    const auto reader = stage.cluster.run(stage.client(1).open(image.id()));
+    if (reader) (void)stage.cluster.run((*reader)->read(0, KiB));
+    if (reader) (void)stage.cluster.run((*reader)->close());
+    stage.cluster.run_for(2s);
+    stage.finish({});
+  }
+}
+
+}  // namespace
+}  // namespace atsfs::sim
