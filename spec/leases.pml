@@ -1,5 +1,5 @@
 /* One image's lease: a writer or readers, handoff to a named successor, and handles that another
- * host's write has superseded.
+ * host's write has superseded. migration.pml has the guests that take no locks.
  *
  * Each decision is a read and then a compare-and-write, with anything in between. A host may end
  * at any step; by takeover.pml its claims become void only when none of its writes can land, and it

@@ -20,7 +20,8 @@ Purpose purpose_of(const User& user, Access access) {
 
 Claimant claimant_of(const User& user) {
   const Token& token = user.token;
-  return {.is_new = token.stage == Stage::fresh || !guard("only_a_new_handle_asks"),
+  const bool is_fresh = token.stage == Stage::fresh || !guard("only_a_new_handle_asks");
+  return {.age = is_fresh ? Claimant::Age::fresh : Claimant::Age::old,
           .handoffs_at_open =
               token.is_open_for_writing ? std::optional(token.handoffs_at_open) : std::nullopt};
 }

@@ -260,7 +260,8 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
     next.is_asked_for = false;
     if (!session_.has(Feature::locks)) return Decision::write;
     next.handoffs += bool(successor);
-    next.awaits_source = successor && !next.awaits_release && !with_release;
+    next.is_name_only = successor && !with_release;
+    next.awaits_source = next.is_name_only && !next.awaits_release;
     return Decision::write;
   };
   CO_TRY(co_await claim_.load_and_update(decide));

@@ -7,9 +7,12 @@ namespace atsfs {
 namespace {
 
 bool is_kept_for_successor(const LeaseRecord& lease, Purpose purpose, const Registry& registry,
-                           Incarnation self, HostTag host) {
+                           Incarnation self, HostTag host, Claimant claimant) {
   if (lease.successor == self || !has_successor(lease, registry)) return false;
-  return lease.last_holder != host || (purpose != Purpose::lock && !lease.taken_back);
+  // QEMU may close its disk at the switchover, and goes on by itself if that fails.
+  const bool goes_on = lease.is_name_only && claimant.age == Claimant::Age::old &&
+                       guard("source_goes_on_without_a_lock");
+  return lease.last_holder != host || (purpose != Purpose::lock && !lease.taken_back && !goes_on);
 }
 
 }  // namespace
@@ -35,8 +38,8 @@ bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnat
 bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,
                  Claimant claimant) {
   const bool is_named = lease.successor == self && has_successor(lease, registry);
-  return claimant.is_new && is_named && lease.writer != self && !registry.has_ended(lease.writer) &&
-         !lease.background && !lease.is_locked;
+  return claimant.age == Claimant::Age::fresh && is_named && lease.writer != self &&
+         !registry.has_ended(lease.writer) && !lease.background && !lease.is_locked;
 }
 
 std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
@@ -52,7 +55,7 @@ std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
 
   auto reader = find_other_reader(lease, registry, self);
   if (reader && guard("readers_exclude_writer")) return reader;
-  if (is_kept_for_successor(lease, purpose, registry, self, host) &&
+  if (is_kept_for_successor(lease, purpose, registry, self, host, claimant) &&
       !is_late_source(lease, registry, self, claimant) && guard("successor_comes_first")) {
     return Obstacle{lease.successor, "about to take"};
   }

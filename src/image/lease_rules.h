@@ -20,8 +20,9 @@ enum class Purpose {
 
 // What a change knows of its handle, for a migration with no locks.
 struct Claimant {
-  // This host has never had the writer lease while it was open, so it may be a migration's target.
-  bool is_new = false;
+  // Whether this host has had the writer lease while it was open. A migration's target is fresh,
+  // and a source that goes on after a failed migration is old.
+  enum class Age { unknown, fresh, old } age = Age::unknown;
   std::optional<uint32_t> handoffs_at_open;  // if it is open for writing
 };
 

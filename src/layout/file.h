@@ -68,6 +68,7 @@ struct LeaseRecord {
 
   // For a migration with no locks. See image/successor_watch.h.
   uint32_t handoffs = 0;       // that have named a successor
+  bool is_name_only = false;   // the last of those released nothing
   bool awaits_source = false;  // the name was given while nobody wrote, and nobody has since
   bool is_asked_for = false;   // by the successor's first change
 
@@ -81,7 +82,7 @@ struct LeaseRecord {
           self.tidy_due, self.damaged, self.successor, self.successor_deadline, self.last_holder,
           self.awaits_release, self.taken_back, self.readers, self.has_root);
     codec(self.last_held_in, self.earlier_hold, self.is_locked);
-    codec(self.handoffs, self.awaits_source, self.is_asked_for);
+    codec(self.handoffs, self.is_name_only, self.awaits_source, self.is_asked_for);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

@@ -18,6 +18,7 @@ from history.relay import CHANGED_READ
 from processes import program
 
 KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 0x01, 0x02, 0x10
+FOR_WRITING = "for writing"
 LEASE_BYTES = {"lock": 101, "share": 201}
 libc = ctypes.CDLL(None, use_errno=True)
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
@@ -121,7 +122,8 @@ class Image(contextlib.AbstractContextManager):
 
     def __init__(self, mount, kind, path, file, flags):
         self.mount, self.path, self.file = mount, path, file
-        with mount.recorder.request(kind, file=file, path=path) as answer:
+        mode = FOR_WRITING if flags & os.O_ACCMODE != os.O_RDONLY else ""
+        with mount.recorder.request(kind, file=file, path=path, target=mode) as answer:
             self.descriptor = os.open(path, flags, 0o644, dir_fd=mount.root)
         self.handle = answer["id"]
 
@@ -191,8 +193,17 @@ class Image(contextlib.AbstractContextManager):
                 elif sprint.returncode:
                     self.mount.recorder.event("broken", result=f"a sprint ended with {sprint.returncode}")
 
-    def hand_off(self, successor, *options):
-        path = f"{self.mount.mountpoint}/{self.path}"
+    def find_end(self):
+        """As QEMU does when its guest has arrived."""
+        with self._request("size", target="seek") as answer:
+            answer["result"] = os.lseek(self.descriptor, 0, os.SEEK_END)
+
+    def cancel_handoff(self):
+        with self._request("cancel_handoff"):
+            run_atsfs("handoff", f"{self.mount.mountpoint}/{self.path}", "--cancel")
+
+    def hand_off(self, successor, *options, through=None):
+        path = f"{(through or self.mount).mountpoint}/{self.path}"
         with self._request("handoff", target=successor):
             run_atsfs("handoff", path, "--to", successor, *options)
 

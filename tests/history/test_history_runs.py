@@ -133,6 +133,7 @@ def test_tours_and_growth_under_ordeals(run, mix, kinds):
     assert_suffered(history, kinds)
     for what in ("guests migrated", "stale guests resumed", "copies compared", "fences"):
         assert history.tally[what] > 0, what
+    assert history.tally["guests migrated without locks"] > 0
     assert {read.target for read in history.by_kind["read"]} >= {"pread", "seek", "copy"}
     assert sum(grow.ok for grow in history.by_kind["grow"]) == settings.growth_gib
 

@@ -4,8 +4,9 @@ import pytest
 
 from history import byte_image, ordeals
 from history.checks import contents, leases, progress, space, travel
-from history.doctor import Stories, Story
+from history.doctor import FILE, Stories, Story
 from history.export import SWITCHOVER
+from history.mount import FOR_WRITING
 from history.schedule import draw
 from history.settings import GIB, Settings
 from history.stamps import ZEROS
@@ -50,6 +51,27 @@ def target_misses_an_unflushed_write(story, doctored):
     source.do("fsync", target=SWITCHOVER)
     target.do("write", offset=GIB, length=512)
     target.read(ZEROS if doctored else last)
+
+
+@STORIES.of("P4", contents.check_contents)
+def target_with_no_lock_reads_from_an_old_map(story, doctored):
+    source, target = story.holder("h0"), story.open("h1", target=FOR_WRITING)
+    last = source.save()
+    target.read(ZEROS if doctored else last)
+
+
+@STORIES.of("P4", travel.check_arrivals)
+def named_successor_is_refused(story, doctored):
+    story.holder("h0").do("handoff", target="h1")
+    story.add("h1", "arrive", file=FILE, target="h0", error="EBUSY" * doctored)
+
+
+@STORIES.of("P4", travel.check_arrivals)
+def source_is_refused_after_a_cancellation(story, doctored):
+    source = story.holder("h0")
+    source.do("handoff", target="h1")
+    source.do("cancel_handoff")
+    source.write(error="EBUSY" * doctored)
 
 
 @STORIES.of("P4", travel.check_stale_guests)

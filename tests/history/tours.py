@@ -200,6 +200,63 @@ class Migrant(Traveller):
             answer.result()
 
 
+class LocklessMigrant(Traveller):
+    """A guest on the mount whose QEMU takes no locks, as Proxmox's. Only a name lets it move."""
+
+    def tour(self, path):
+        with contextlib.suppress(OSError):
+            self.migrate(path)
+        self.somewhere(self.verify, path)
+
+    def migrate(self, path):
+        with contextlib.ExitStack() as running:
+            source = self.start(running, self.mount(), path)
+            GuestIo(source, self.choices, 0).take()
+            for _ in range(self.choices.randint(1, 6)):
+                with contextlib.ExitStack() as other:
+                    mount = self.mount(but=source.mount.recorder.host)
+                    target = self.start(other, mount, path)
+                    if self.move(source, target):
+                        source, ended = target, running.pop_all()
+                        running.push(other.pop_all())
+                        ended.close()
+            source.fsync()
+
+    def start(self, qemu, mount, path):
+        image = qemu.enter_context(qemu.enter_context(mount).open(path, os.O_RDWR | os.O_DIRECT))
+        GuestIo(image, self.choices, 0).verify()
+        return image
+
+    def move(self, source, target):
+        """Returns whether it has moved."""
+        old, new = (GuestIo(image, self.choices, self.settings.pace) for image in (source, target))
+        through = self.choices.choice([source, target]).mount
+        source.hand_off(target.mount.recorder.host, "--name-only", through=through)
+        for _ in range(self.choices.randint(1, 3)):
+            old.run(8, self.stopped)
+            new.read()
+        source.fsync()
+        if self.choices.random() < 0.15:
+            source.cancel_handoff()
+            if self.choices.random() < 0.3:
+                self.trespass(target)
+            old.take()
+            return False
+        target.find_end()
+        new.verify()
+        with self.recorder(target.mount.recorder.host).request(
+            "arrive", file=target.file, target=source.mount.recorder.host
+        ):
+            new.take()
+        self.trespass(source)
+        new.verify()
+        return True
+
+    def trespass(self, image):
+        with contextlib.suppress(OSError):
+            GuestIo(image, self.choices, 0).take()
+
+
 class Hog(Traveller):
     """Takes all the space that is left while the others grow, keeps it a while, and lets it go."""
 

@@ -164,4 +164,5 @@ class Streamer(Tradesman):
 
 def cast(settings):
     trades = [Courier, Librarian, Streamer] * settings.trades
-    return tours.cast(settings) + trades + residents.cast(settings)
+    lockless = [tours.LocklessMigrant] * settings.tours
+    return tours.cast(settings) + trades + residents.cast(settings) + lockless

@@ -36,10 +36,12 @@ Action define(CLI::App& app) {
   CLI::Option* to =
       app.add_option("--to", options->successor, "The next host to write it")->type_name("HOST");
   app.add_flag("--name-only", options->name_only,
-               "Do not release it now. An image that QEMU has locked is never released early");
+               "Release it only when that host first writes, as a migration without locks needs. "
+               "An image that QEMU has locked is never released early");
   CLI::Option* here = app.add_flag("--here", options->here, "The next is this host")->excludes(to);
   app.add_flag("--cancel", options->cancel, "Let any host be the next again")->excludes(to, here);
   add_examples(app, {"atsfs handoff /srv/vms/web.raw --to host7",
+                     "atsfs handoff /srv/vms/web.raw --here --name-only",
                      "atsfs handoff /srv/vms/web.raw --cancel"});
   return [options] { return run(*options); };
 }

@@ -7,6 +7,7 @@ import dataclasses
 from history.checks.history import Handle, Violation
 from history.checks.progress import outages, saves
 from history.checks.spans import Spans
+from history.mount import FOR_WRITING
 from history.record import NEVER, Entry
 from history.settings import MIB
 from history.stamps import ZEROS
@@ -67,6 +68,8 @@ class FileContents:
         if change.durable_at < read.start:
             if reader is change.handle or self._is_public(change, read):
                 return "P1"
+            if read.kind == "read" and reader.opened.target == FOR_WRITING:
+                return "P4"
             if reader.leased and change.durable_at < reader.leased.end < read.start:
                 return "P4" if change.handle.handoff else "P1"
         elif self.history.cache_losses.touching(

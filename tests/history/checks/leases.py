@@ -126,6 +126,11 @@ def check_handoffs(history):
                 gone_at(history, handoff.target, handoff.start),
                 *(
                     entry.start
+                    for entry in history.by_file[handoff.file]
+                    if entry.kind == "cancel_handoff" and entry.end > handoff.start
+                ),
+                *(
+                    entry.start
                     for entry in attempts
                     if entry.host == handoff.target or resumes(entry, handoff)
                 ),

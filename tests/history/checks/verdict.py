@@ -86,6 +86,7 @@ CHECKS = [
     progress.check_progress,
     *resumes.CHECKS,
     travel.check_stale_guests,
+    travel.check_arrivals,
     travel.check_read_only_guests,
     travel.check_copies,
     travel.check_takeovers,

@@ -93,6 +93,17 @@ SCENARIO(a_source_that_has_let_go_stays_out_though_its_target_dies) {
   stage.finish();
 }
 
+// QEMU has opened its disk again, for reading only, before it closes the descriptor that wrote.
+SCENARIO(a_source_that_has_released_goes_on_if_its_migration_fails) {
+  Silence stage(seed, 2);
+  CheckedFile &first = start_guest(stage), &again = start_qemu(stage, 0);
+  name(stage, 1, first, "h1");
+  stage.close(first);
+  require_refused(stage, start_qemu(stage, 0), "a stranger's");
+  stage.must(again.write(0, KiB), "migration");
+  stage.finish();
+}
+
 // The guest is running there already. The source has missed the name as well.
 SCENARIO(a_target_outwaits_a_source_that_has_stalled_or_died) {
   for (bool dies : {false, true}) {
