@@ -16,7 +16,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Zeros are damage](zeros-are-damage.md)
 - [A file's name is in its inode](names.md)
 - [Claims in doubt, and writes that are not over](claims-in-doubt.md)
-- [How a reader with no lease knows that it is not far behind](reader-lag.md)
+- [How a reader with no lease keeps up with a writer](reader-lag.md)
 - [Locks across hosts, and data that follows them](locks.md)
 - [What a host may answer from memory](memory-and-takeover.md)
 - [Two deadlines](two-deadlines.md)
@@ -51,6 +51,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [One name, one live host](host-names.md)
 - [When an export holds the lease, and when its guest may go on](export-lease.md)
 - [A successor's name when the source dies](handoff-and-takeover.md)
+- [Migration for a QEMU that takes no locks](migration-without-locks.md)
 - [Checking a volume that is in use](check-in-use.md)
 - [What a repair may decide](repair.md)
 - [Telling a wiped root page from one that was never written](wiped-root.md)

@@ -254,3 +254,5 @@
 | The checker reported P4 for a lease that a restart had adopted and then rightly handed off. It looked 23 s late, behind a paused worker | seeded simulation | The checker was wrong. It counts other holders only up to the heir's own handoff |
 | Flushes of 60 s during a replay got the healthy recoverer fenced (P8) | a directed attack | Peers no longer fence a stuck recoverer, and a flush is never recalled ([stuck-recoverer.md](stuck-recoverer.md)) |
 | A stalled host was taken over for an fallocate that could not fit, or for a lease or lock that a live host refused too (P8) | a directed attack, then reading | None is a need ([two-deadlines.md](two-deadlines.md)) |
+| With a QEMU that takes no locks, a migration's target read zeros for a flushed write, and its first write got `EBUSY` (P4) | a directed attack | Such a reader follows the writer's journal, and a named successor asks for the image ([migration-without-locks.md](migration-without-locks.md)) |
+| A stalled host was taken over for a `qemu-img info` (P8) | a directed attack | A reader lease is no need |

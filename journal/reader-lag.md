@@ -1,28 +1,50 @@
-# How a reader with no lease knows that it is not far behind
+# How a reader with no lease keeps up with a writer
+
+It lays the writer's journal records over the last checkpoint, so no read waits for a writer, and one that is open for writing lags by nothing.
+This still holds. It overturns our earlier choice, which was to wait for the writer's next checkpoint.
 
 ## The problem
 
-Such a reader follows the writer's last checkpoint, and we promised that it lags by at most 2 s. The
-independent check on real processes read zeros 2.07 s, 6-8 s and 10.7 s after an fsync: when the
-writer had just stalled, when the reader had just mounted, and after an outage of the whole array.
+We promised that such a reader lags by at most 2 s. The independent check on real processes read zeros 2.07 s, 6-8 s and 10.7 s after an fsync: when the
+writer had just stalled, when the reader had just mounted, and after an outage of the whole array. Later it turned out that the target of a
+[migration without locks](migration-without-locks.md) may not lag at all.
 
 ## Options
 
 1. **Wait while the writer's heartbeat is silent.** The first version. Silence takes seconds to see,
    a new host has seen none, and a writer can beat before it has checkpointed.
-2. **Promise less.** We did that first, and the checker grew three excuses. The safety review pointed
+2. **Promise less.** We did that next, and the checker grew three excuses. The safety review pointed
    out that this was changing the test to fit the system.
-3. **Apply the writer's journal to the reader's map.** No waiting. But those records may not be
-   durable, and after a power cut the reader could follow one into a block that has been reused.
-4. **Read the journal only to learn how far it goes for this file, and wait for the tail to pass.**
+3. **Read the journal only to learn how far it goes for this file, and wait for the tail to pass.** What we had for two rounds. A reader of a growing image
+   waited up to a second, and behind a dead writer for the stale window. So that QEMU could still start, it grew a second look for just the wanted bytes,
+   partial views, and a second line to wait in. With no lag allowed, each read of a migration's target could have waited that second.
+4. **Checkpoint at each fsync.** Every guest would pay two page writes and two flushes for the sake of a rare reader.
+5. **Apply the writer's journal to the reader's map.** Chosen.
 
-We chose 4. It compares no clocks and judges no liveness, and it takes no block number from a journal.
+On real daemons at 1 ms, with a writer that makes some 70 first writes a second; the median and the longest:
+
+| | 3 (029c4ce) | 5 |
+|---|---:|---:|
+| Open the image and read its header, 30 times | 872 ms, 996 ms | 35 ms, 42 ms |
+| A read through a descriptor that is open for writing, 100 times | 2 ms, 793 ms, and stale | 7 ms, 9 ms |
+
+## Why we had rejected it, and what makes it safe
+
+The records may not be durable. After a power cut the takeover finds the block free, another file gets it, and nothing in the lease record has changed.
+But a block that a writer has mapped leaves that writer only by a free, which raises `reuse_count`, or by the writer's end. So after each read the reader also
+reads the writer's slot, if the journal gave it any block. We had missed that one more read is all it takes.
+
+A journal that seems to end early could show a mapping without its discard. The root page says how far the journal went, and a discard is
+published before its block is freed, so such a reading is thrown away.
+
+The records are not replayed into the map, which would load a leaf for each. They lie over it in a table of their own.
 
 ## The cost
 
-A reader of an image that is growing on another host waits for the next checkpoint, up to a second,
-once in 1.5 s. A growing host makes one more compare-and-write a second, to announce its tail. A
-reader of an image that is only being overwritten never waits, now not even when its writer is dead.
+With no writer, nothing: the lease record that follows each read already shows that none has come. (It must also show that a tidier has not become a writer,
+which keeps its tenure.) With a writer elsewhere, an open reads its journal, and a read through a descriptor that is open for writing makes three more round trips. The writer does nothing.
+
+Since no read waits for a silent writer, none needs its takeover. A guest with no locks that is started within the grace reads at once, and its writes fail until the grace has passed.
 
 ## Wrong guess
 

@@ -44,7 +44,7 @@ def test_there_and_back_under_load(make_fleet, disk):
     fleet.lab.check()
 
 
-@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS], ids=str)
+@both_formats
 def test_source_runs_on_after_a_cancellation_and_after_a_failure(make_fleet, disk):
     fleet = make_fleet()
     source, other = running_guest(fleet, disk), fleet.lab.hosts[1]
@@ -77,7 +77,7 @@ def test_source_runs_on_if_the_targets_host_is_killed(make_fleet, disk):
     source.wait_for_progress().finish_load()
 
 
-@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS], ids=str)
+@both_formats
 def test_source_never_writes_again_though_the_targets_host_is_killed(make_fleet, disk):
     fleet = make_fleet(stale_window="3s")
     source = running_guest(fleet, disk)

@@ -101,12 +101,15 @@ SCENARIO(a_map_that_was_loading_before_a_lock_is_not_kept) {
   CheckedFile& other_descriptor = stage.open(0, "file");
   stage.must(other_descriptor.truncate(0));
   stage.cluster.run_for(2s);
-  const PageAddress root = root_address(stage.cluster.geometry(), reader.file.id().index);
-  auto reads_the_root = [&](Life& life, const san::CommandView& command) {
+  // The second copy of the writer's journal is the last place in which a load looks for changes.
+  const Geometry& geometry = stage.cluster.geometry();
+  const Sector second_copy = geometry.journal(stage.life(0).volume().incarnation().slot, {}, 1);
+  auto ends_the_load = [&](Life& life, const san::CommandView& command) {
     return &life == &stage.life(1) && command.operation == Operation::read &&
-           command.ranges.front().first == root.copies[0].value;
+           command.ranges.front().first - second_copy.value <
+               geometry.journal_capacity * page_sectors;
   };
-  stage.tripwire.arm(reads_the_root, 0, [&](Life& life, const san::CommandView& command) {
+  stage.tripwire.arm(ends_the_load, 0, [&](Life& life, const san::CommandView& command) {
     return stage.faults.hold(life, command.id, hold_reply, 200ms);
   });
   const auto& unlocked_read = stage.begin(reader.file.read(0, 64));
