@@ -82,9 +82,9 @@ struct Render {
             FIELD(label),        FIELD(shorter_grace), FIELD(is_retiming)};
   }
   static Json of(const Bulletin& record) {
-    return {FIELD(journal_tail), FIELD(used_at_tail),  FIELD(used),
-            FIELD(held_blocks),  FIELD(pending_frees), FIELD(tidying),
-            FIELD(hungry),       FIELD(wanted),        FIELD(overdue_beats)};
+    return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),   FIELD(held_blocks),
+            FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted),
+            FIELD(overdue_beats), FIELD(handed_off)};
   }
   static Json of(const SlotRecord& record) {
     return {FIELD(state),           FIELD(number),     FIELD(key),
@@ -110,15 +110,17 @@ struct Render {
   }
   static Json of(const Hold& record) { return {FIELD(host), FIELD(tenure)}; }
   static Json of(const LeaseRecord& record) {
-    return {FIELD(generation),   FIELD(in_use),
-            FIELD(writer),       FIELD(tenure),
-            FIELD(background),   FIELD(reuse_count),
-            FIELD(tidy_due),     FIELD(damaged),
-            FIELD(successor),    FIELD(successor_deadline),
-            FIELD(last_holder),  FIELD(awaits_release),
-            FIELD(taken_back),   FIELD(readers),
-            FIELD(has_root),     FIELD(last_held_in),
-            FIELD(earlier_hold), FIELD(is_locked)};
+    return {FIELD(generation),    FIELD(in_use),
+            FIELD(writer),        FIELD(tenure),
+            FIELD(background),    FIELD(reuse_count),
+            FIELD(tidy_due),      FIELD(damaged),
+            FIELD(successor),     FIELD(successor_deadline),
+            FIELD(last_holder),   FIELD(awaits_release),
+            FIELD(taken_back),    FIELD(readers),
+            FIELD(has_root),      FIELD(last_held_in),
+            FIELD(earlier_hold),  FIELD(is_locked),
+            FIELD(handoffs),      FIELD(is_name_only),
+            FIELD(awaits_source), FIELD(is_asked_for)};
   }
   static Json of(const InodeRecord& record) {
     return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),
