@@ -7,7 +7,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
-#include "serve/fuse/kernel_size.h"
+#include "serve/fuse/nodes.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -46,16 +46,16 @@ TEST_F(Records, ShelvesAreApartAndWhatIsErasedStaysSo) {
   EXPECT_EQ(KeptRecords(memory()).all<int>(Shelf::locks), left);
 }
 
-TEST_F(Records, ARefusedTruncateIsKeptInOneStep) {
+TEST_F(Records, TheNextDaemonKnowsThatAFileHasShrunkUnderItsNode) {
+  const FileId file = FileId::from_inode_number(7);
   KeptRecords records(memory());
-  KernelSize size(records, 7);
-  const uint64_t& log_end = memory().as<uint64_t>();
-  size.note_answer(4);
-  const uint64_t one_step = log_end;
-  size.note_refused_truncate(8);
-  EXPECT_EQ(log_end, 2 * one_step);
+  Nodes nodes(records);
+  const uint64_t node = nodes.look_up(1, file, {.bytes = 8});
+  nodes.check(node, {.bytes = 4});
   KeptRecords inherited(memory());
-  EXPECT_TRUE(KernelSizes(inherited).of(7).is_outdated());
+  Nodes next(inherited);
+  EXPECT_TRUE(next.at(node).has_shrunk());
+  EXPECT_NE(next.look_up(2, file, {.bytes = 4}), node);
 }
 
 TEST_F(Records, AKillLeavesEveryStepUpToSomePoint) {
