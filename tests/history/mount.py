@@ -18,7 +18,6 @@ from history.relay import CHANGED_READ
 from processes import program
 
 KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 0x01, 0x02, 0x10
-FOR_WRITING = "for writing"
 LEASE_BYTES = {"lock": 101, "share": 201}
 libc = ctypes.CDLL(None, use_errno=True)
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
@@ -122,8 +121,8 @@ class Image(contextlib.AbstractContextManager):
 
     def __init__(self, mount, kind, path, file, flags):
         self.mount, self.path, self.file = mount, path, file
-        mode = FOR_WRITING if flags & os.O_ACCMODE != os.O_RDONLY else ""
-        with mount.recorder.request(kind, file=file, path=path, target=mode) as answer:
+        writable = flags & os.O_ACCMODE != os.O_RDONLY
+        with mount.recorder.request(kind, file=file, path=path, writable=writable) as answer:
             self.descriptor = os.open(path, flags, 0o644, dir_fd=mount.root)
         self.handle = answer["id"]
 

@@ -74,6 +74,7 @@ class Entry:
     path: str = ""
     target: str = ""
     result: object = None
+    writable: bool = False  # of an open
 
     @property
     def ok(self):

@@ -6,7 +6,6 @@ from history import byte_image, ordeals
 from history.checks import contents, leases, progress, space, travel
 from history.doctor import FILE, Stories, Story
 from history.export import SWITCHOVER
-from history.mount import FOR_WRITING
 from history.schedule import draw
 from history.settings import GIB, Settings
 from history.stamps import ZEROS
@@ -55,7 +54,7 @@ def target_misses_an_unflushed_write(story, doctored):
 
 @STORIES.of("P4", contents.check_contents)
 def target_with_no_lock_reads_from_an_old_map(story, doctored):
-    source, target = story.holder("h0"), story.open("h1", target=FOR_WRITING)
+    source, target = story.holder("h0"), story.open("h1", writable=True)
     last = source.save()
     target.read(ZEROS if doctored else last)
 

@@ -7,7 +7,6 @@ import dataclasses
 from history.checks.history import Handle, Violation
 from history.checks.progress import outages, saves
 from history.checks.spans import Spans
-from history.mount import FOR_WRITING
 from history.record import NEVER, Entry
 from history.settings import MIB
 from history.stamps import ZEROS
@@ -68,7 +67,7 @@ class FileContents:
         if change.durable_at < read.start:
             if reader is change.handle or self._is_public(change, read):
                 return "P1"
-            if read.kind == "read" and reader.opened.target == FOR_WRITING:
+            if read.kind == "read" and reader.opened.writable:
                 return "P4"
             if reader.leased and change.durable_at < reader.leased.end < read.start:
                 return "P4" if change.handle.handoff else "P1"
