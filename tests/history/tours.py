@@ -213,6 +213,7 @@ class LocklessMigrant(Traveller):
             source = self.start(running, self.mount(), path)
             GuestIo(source, self.choices, 0).take()
             for _ in range(self.choices.randint(1, 6)):
+                GuestIo(source, self.choices, self.settings.pace).run(10, self.stopped)
                 with contextlib.ExitStack() as other:
                     mount = self.mount(but=source.mount.recorder.host)
                     target = self.start(other, mount, path)
@@ -232,6 +233,7 @@ class LocklessMigrant(Traveller):
         old, new = (GuestIo(image, self.choices, self.settings.pace) for image in (source, target))
         through = self.choices.choice([source, target]).mount
         source.hand_off(target.mount.recorder.host, "--name-only", through=through)
+        source.can_resize = False  # its image may grow, but nobody cuts it during a migration
         for _ in range(self.choices.randint(1, 3)):
             old.run(8, self.stopped)
             new.read()
