@@ -256,3 +256,6 @@
 | A stalled host was taken over for an fallocate that could not fit, or for a lease or lock that a live host refused too (P8) | a directed attack, then reading | None is a need ([two-deadlines.md](two-deadlines.md)) |
 | With a QEMU that takes no locks, a migration's target read zeros for a flushed write, and its first write got `EBUSY` (P4) | a directed attack | Such a reader follows the writer's journal, and a named successor asks for the image ([migration-without-locks.md](migration-without-locks.md)) |
 | A stalled host was taken over for a `qemu-img info` (P8) | a directed attack | A reader lease is no need |
+| A refused guest wrote over the newer disk after QEMU had opened its image again, or had migrated; another was resumed under an overlay, or without a disk that it had lost (P4) | a directed attack | [The verdict binds the guest](binding-the-guest.md) |
+| Two hosts were granted a shared and an exclusive lock of byte 100, and an unlock that the array refused returned 0 | a directed attack | A lease stands for all of QEMU's bytes, and both calls fail ([locks.md](locks.md)) |
+| `status` said "ok" while every guest on the host waited for a resume | a directed attack | It is critical, and names the processes |

@@ -1,5 +1,8 @@
 # One verdict, and resuming after a takeover
 
+One comparison of tenures answers it, for a release, a migration, a restart and a resume. That still holds, but
+[a token now passes to a guest's next descriptor, and a reader can be a rival](binding-the-guest.md).
+
 "Has the disk changed since this guest last saw it?" had four answers: a write count kept at each release, two
 checks at QEMU's lock, and an export's record with its own idea of a tenure. A restart of the mount and a resume
 would have made six. None of the choices below was a matter of speed, so there are few numbers.

@@ -1,8 +1,9 @@
 /* One guest with two disks, its tokens and the verdict of src/image/token.cc.
  *
  * The guest begins as a migration's target. It runs, lets go, is restarted, is taken over and is
- * resumed, in any order. Meanwhile another host, another process of its own host, or a tidier may
- * take any lease that is free. By leases.pml a lease is one step, and by takeover.pml a takeover is.
+ * resumed, in any order, and may open a disk again at any time. Meanwhile another host, another
+ * process of its own host, or a tidier may take any lease that is free, and after a takeover a reader
+ * on another host may. By leases.pml a lease is one step, and by takeover.pml a takeover is.
  */
 #include "guards.h"
 
@@ -19,6 +20,7 @@
 /* The disk: each lease, each root page, and the data. A hold is known by its tenure. */
 byte holder[DISKS], tenure[DISKS] = 1;
 byte last_holder[DISKS] = THERE, last_held_in[DISKS] = 1, earlier_hold[DISKS];
+byte sharing[DISKS];
 byte last_written_in[DISKS] = 1, last_writer[DISKS] = PEERS_LIFE;
 
 /* The guest's host. `lost_before` is its Losses. */
@@ -31,7 +33,7 @@ bool is_unflushed[DISKS];
 #define LEFT 2
 #define SUPERSEDED 3
 byte stage[DISKS], token_life[DISKS], seen[DISKS], rival[DISKS] = 1, seen_at_hand_over[DISKS];
-byte token_breaks;
+byte seen_sharing[DISKS], token_breaks;
 bool has_run, has_handed_over, has_lock, is_suspended;
 #define OPENED_DURING 1
 
@@ -53,6 +55,7 @@ bool is_running;
    !(IS_WRITTEN(d) && GUARD(restart_checks_writes)))
 #define MAY_RESUME(d) \
   (!(rival[d] != RIVAL(d) && GUARD(resume_checks_rivals)) && \
+   !(seen_sharing[d] != sharing[d] && GUARD(resume_checks_readers)) && \
    !(has_lock && GUARD(ended_lock_is_not_resumed)) && \
    !(IS_WRITTEN(d) && GUARD(resume_checks_writes)) && \
    !(token_breaks < lost_before[d] && GUARD(resume_checks_losses)))
@@ -66,6 +69,7 @@ inline see(d) {
   fi;
   seen[d] = last_written_in[d];
   rival[d] = RIVAL(d);
+  seen_sharing[d] = sharing[d];
   was_held[d] = false;
   if
   :: stage[d] != SUPERSEDED -> stage[d] = PRESENT; token_life[d] = life
@@ -110,6 +114,15 @@ inline end_life(d, is_taken_over) {
   is_unflushed[d] = false
 }
 
+/* All that a new handle knows by itself. */
+inline forget(d) {
+  stage[d] = FRESH;
+  seen[d] = last_written_in[d];
+  seen_at_hand_over[d] = last_written_in[d];
+  rival[d] = RIVAL(d);
+  seen_sharing[d] = sharing[d]
+}
+
 inline wake() {
   see(0); see(1);
   token_breaks = breaks;
@@ -146,6 +159,9 @@ active proctype guest() {
               holder[0] != HERE && holder[1] != HERE ->
        life++; breaks++; is_suspended = true }
   :: atomic { !is_running && is_suspended -> token_breaks = breaks; is_suspended = false }
+  /* It opens a disk again. With both rules that changes nothing: it fails, or copies the token. */
+  :: atomic { !is_running && !is_suspended && !GUARD(reopened_disk_remembers) -> forget(0) }
+  :: atomic { is_suspended && !GUARD(suspended_disk_is_not_reopened) -> forget(0) }
   /* carry_on */
   :: atomic { is_running && is_suspended && holder[0] == NOBODY && holder[1] == NOBODY &&
               MAY_CARRY_ON(0) && MAY_CARRY_ON(1) ->
@@ -193,6 +209,7 @@ active [DISKS] proctype others() {
           :: !is_suspended -> leave(d)
           :: else
           fi
+       :: is_running && token_breaks != breaks -> sharing[d]++; was_held[d] = true
        :: GUARD(tidying_is_no_hold) -> tenure[d]++
        :: !GUARD(tidying_is_no_hold) -> take(d, THERE)
        fi;

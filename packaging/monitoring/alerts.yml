@@ -11,6 +11,11 @@ groups:
         expr: increase(atsfs_fences_total[15m]) > 0
         labels: {severity: critical}
         annotations: {summary: "The guests of this host get I/O errors. See: A fenced host"}
+      - alert: AtsfsGuestsAreStopped
+        expr: atsfs_stopped_guests > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Guests of this host wait to be resumed or ended. See: A fenced host"}
       - alert: AtsfsHostCannotRejoin
         expr: atsfs_fenced == 1
         for: 2m

@@ -77,7 +77,8 @@ Finding Custody::finding() const {
           .is_writer = lease_.is_foreground_writer(),
           .last_written_in = content_->root().last_writers_tenure,
           .last_writer = content_->root().last_writer,
-          .rival = basis().last_hold_by_other_than(context_.host)};
+          .rival = basis().last_hold_by_other_than(context_.host),
+          .sharing = basis().last_sharing};
 }
 
 // Only what was read or written under this tenure is known to be durable.

@@ -115,7 +115,7 @@ void Handle::keep_token(std::function<void(const Token&)> keep) {
   if (user_->keep_token) user_->keep_token(token());
 }
 
-void Handle::set_process(int32_t process) {
+void Handle::set_process(Process process) {
   user_->amend([&](Token& next) { next.process = process; });
 }
 
@@ -155,11 +155,23 @@ Status Handle::begin_run(const Migration& migration) {
   Finding disk = image_->finding();
   disk.migration = migration;
   const Verdict verdict = judge(token(), disk, Occasion::run);
-  if (verdict != Verdict::go_on) return fail(explain(verdict));
+  if (verdict != Verdict::go_on) {
+    user_->amend([](Token& next) { next.stage = Stage::superseded; });
+    return fail(explain(verdict));
+  }
   user_->amend([](Token& next) {
     next.has_run = true;
     next.has_handed_over = false;
   });
+  return ok();
+}
+
+Status Handle::reopen(const Handle& earlier) {
+  ATSFS_ASSERT(earlier.id() == id());
+  if (earlier.is_suspended() && guard("suspended_disk_is_not_reopened")) {
+    return fail(suspended(*earlier.user_));
+  }
+  user_->amend([&](Token& next) { next = having_reopened(next, earlier.token()); });
   return ok();
 }
 

@@ -99,8 +99,12 @@ class Handle {
   // It has no such lock any more. One that ended with a fence is never forgotten.
   void note_unlocked();
 
-  // As a guest's disk. The guest has the lease and is about to run, if the verdict lets it.
+  // As a guest's disk. The guest has the lease and is about to run, if the verdict lets it. A
+  // refusal supersedes the handle.
   Status begin_run(const Migration& migration);
+  // The guest has opened its disk again, and is no wiser than it was through `earlier`.
+  // Code::fenced if that is suspended, for only a resume may let the guest near the file again.
+  Status reopen(const Handle& earlier);
   // The guest has stopped, and may go on elsewhere, or in another process of this host.
   void hand_over();
 
@@ -108,7 +112,7 @@ class Handle {
   // `keep` is called at once, and at each change before anything depends on it. No read, and no
   // write but the first under a lease, changes a token.
   void keep_token(std::function<void(const Token&)> keep);
-  void set_process(int32_t process);
+  void set_process(Process process);
   // Its reads then see every write that was fsynced before they began, on any host, as those of a
   // guest that has just migrated must. They cost more only while another host has the writer lease.
   void open_for_writing();

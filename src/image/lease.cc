@@ -110,6 +110,9 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
   const Incarnation self = session_.self();
   if (purpose == Purpose::read) {
     next.readers[self.slot.value] = reader_mark(self.number);
+    if (next.last_holder != host_tag() && session_.has(Feature::resume)) {
+      next.last_sharing = {host_tag(), next.last_sharing.count + 1};
+    }
     return;
   }
   if (!standing_.writer) ++next.tenure;

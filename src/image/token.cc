@@ -6,7 +6,7 @@
 namespace atsfs {
 namespace {
 
-constexpr uint8_t token_version = 1;
+constexpr uint8_t token_version = 2;
 
 // What its own host wrote while it was present is no news to a handle.
 bool is_written(const Token& token, const Finding& disk) {
@@ -17,6 +17,13 @@ bool is_written(const Token& token, const Finding& disk) {
 // One that only wrote between its turns expects others to have done so too.
 bool relies_on_its_lease(const Token& token) {
   return token.access != Access::none || (token.has_changed && !token.takes_turns);
+}
+
+// The reader may have been an overlay, which a write beneath it would ruin. A backing file or an
+// ISO has no such fear of other readers.
+bool is_shared_by_rival(const Token& token, const Finding& disk) {
+  const bool writes = token.needs_writer() || (token.has_run && token.access == Access::none);
+  return writes && token.sharing != disk.sharing && guard("resume_checks_readers");
 }
 
 Verdict judge_arrival(const Finding& disk) {
@@ -62,6 +69,8 @@ Verdict judge_comeback(const Token& token, const Finding& disk) {
 Verdict judge_resume(const Token& token, const Finding& disk) {
   if (token.lineage.history != disk.lineage.history) return Verdict::writes_lost;
   if (token.rival != disk.rival && guard("resume_checks_rivals")) return Verdict::held_by_rival;
+  if (is_shared_by_rival(token, disk)) return Verdict::shared_by_rival;
+  if (token.has_run && token.stage == Stage::superseded) return Verdict::written;
   if (token.has_lock && guard("ended_lock_is_not_resumed")) return Verdict::lock_ended;
   if (relies_on_its_lease(token) && is_written(token, disk) && guard("resume_checks_writes")) {
     return Verdict::written;
@@ -93,6 +102,12 @@ Verdict judge(const Token& token, const Finding& disk, Occasion occasion) {
   std::unreachable();
 }
 
+bool is_taken(const Token& token, const Finding& disk) {
+  const Verdict verdict = judge_resume(token, disk);
+  return token.needs_writer() &&
+         (verdict == Verdict::held_by_rival || verdict == Verdict::shared_by_rival);
+}
+
 Error explain(Verdict verdict, std::string_view rival) {
   auto because = [](std::string message) { return Error{Code::superseded, std::move(message)}; };
   switch (verdict) {
@@ -115,6 +130,8 @@ Error explain(Verdict verdict, std::string_view rival) {
       return because("its lock on the file ended when this host was fenced");
     case Verdict::held_by_rival:
       return because(fmt::format("{} has held the file since", rival));
+    case Verdict::shared_by_rival:
+      return because(fmt::format("{} has held the file since, perhaps under an overlay", rival));
     case Verdict::writes_lost:
       return because("the array may have lost writes that had not been flushed");
   }
@@ -125,6 +142,7 @@ Error explain(Verdict verdict, std::string_view rival) {
 Token having_seen(Token token, const Finding& disk) {
   token.lineage = disk.lineage;
   token.rival = disk.rival;
+  token.sharing = disk.sharing;
   if (!disk.is_leased) return token;
   if (judge(token, disk, Occasion::lease) != Verdict::go_on) {
     reached("handle_superseded");
@@ -141,6 +159,21 @@ Token having_seen(Token token, const Finding& disk) {
 Token having_left(Token token, const Finding& disk) {
   if (token.stage != Stage::superseded) token.stage = Stage::left;
   token.seen = disk.last_written_in;
+  return token;
+}
+
+Token having_reopened(Token token, const Token& earlier) {
+  if (!guard("reopened_disk_remembers")) return token;
+  token.opened_during = earlier.opened_during;
+  token.handoffs_at_open = earlier.handoffs_at_open;
+  token.has_let_go = earlier.has_let_go;
+  token.has_run = earlier.has_run;
+  token.has_handed_over = earlier.has_handed_over;
+  token.seen_at_hand_over = earlier.seen_at_hand_over;
+  if (earlier.stage == Stage::fresh) return token;
+  token.stage = earlier.stage;
+  token.life = earlier.life;
+  token.seen = earlier.seen;
   return token;
 }
 

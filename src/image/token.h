@@ -34,10 +34,17 @@ enum class Stage : uint8_t {
   superseded,  // and another has written since. For good.
 };
 
+// A guest is known by its process, and all the handles of one are its disks. See serve/process.h.
+struct Process {
+  int32_t id = 0;      // 0 if it is hidden from us
+  uint64_t birth = 0;  // ids are reused
+
+  auto operator<=>(const Process&) const = default;
+};
+
 struct Token {
   FileId file;
-  int32_t process =
-      0;  // that opened it, if the front end knows. Its handles are one guest's disks.
+  Process process;  // if the front end knows
   Lineage lineage;
   Tenure opened_during;  // of the writer, on any host, that held the file then; 0 if none did
 
@@ -46,6 +53,7 @@ struct Token {
   Incarnation life;
   Tenure seen;  // the last to have written
   Hold rival;   // the last by another host
+  Sharing sharing;
 
   // What it holds.
   Access access = Access::none;
@@ -69,12 +77,16 @@ struct Token {
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
   bool needs_lease() const { return access != Access::none || has_changed; }
+  // It wrote the file, or ran on it, and no longer holds it: as a migration's source.
+  bool has_given_it_up() const {
+    return !needs_lease() && (has_handed_over || has_let_go || stage >= Stage::left);
+  }
 
   static void fields(auto& codec, auto& self) {
-    codec(self.file, self.process, self.lineage, self.opened_during, self.stage, self.life,
-          self.seen, self.rival, self.access, self.has_changed, self.takes_turns, self.has_lock,
-          self.was_fenced, self.has_run, self.has_handed_over, self.seen_at_hand_over,
-          self.answers_are_flushed);
+    codec(self.file, self.process.id, self.process.birth, self.lineage, self.opened_during,
+          self.stage, self.life, self.seen, self.rival, self.sharing, self.access, self.has_changed,
+          self.takes_turns, self.has_lock, self.was_fenced, self.has_run, self.has_handed_over,
+          self.seen_at_hand_over, self.answers_are_flushed);
     codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go);
   }
 };
@@ -101,6 +113,7 @@ struct Finding {
   Tenure last_written_in;
   Incarnation last_writer;
   Hold rival;
+  Sharing sharing;
   bool may_have_lost_writes = false;     // to this file, in a takeover since the token's lineage
   bool is_loss_of_saved_writes = false;  // and only of those, which no flush had covered
   Migration migration;
@@ -124,10 +137,13 @@ enum class Verdict {
   taken_over,
   lock_ended,
   held_by_rival,
+  shared_by_rival,
   writes_lost,
 };
 
 Verdict judge(const Token& token, const Finding& disk, Occasion occasion);
+// Another host has had the file since a takeover took it from the token's writer.
+bool is_taken(const Token& token, const Finding& disk);
 // Code::superseded. `rival` is the name of the host in the Finding.
 Error explain(Verdict verdict, std::string_view rival = "another host");
 
@@ -135,6 +151,7 @@ Error explain(Verdict verdict, std::string_view rival = "another host");
 struct Refusal {
   FileId file;
   Error error;
+  bool is_taken = false;
 
   // Otherwise it is worth trying again.
   bool is_final() const { return error.code == Code::superseded || error.code == Code::stale; }
@@ -143,5 +160,7 @@ struct Refusal {
 // The token after its handle has seen `disk`, and after its host has given up the writer lease.
 Token having_seen(Token token, const Finding& disk);
 Token having_left(Token token, const Finding& disk);
+// The token of a guest's new handle, once it has been told what its `earlier` one knows.
+Token having_reopened(Token token, const Token& earlier);
 
 }  // namespace atsfs

@@ -138,6 +138,28 @@ TEST(Token, AResumeNeedsEverythingToBeAsItWas) {
   }
 }
 
+TEST(Token, AnotherHostsReaderTakesOnlyAFileThatTheGuestWrites) {
+  Finding shared = after_a_takeover(3, peer);
+  shared.sharing = {{9}, 1};
+  EXPECT_EQ(judge(holder(), shared, Occasion::resume), Verdict::shared_by_rival);
+  EXPECT_TRUE(is_taken(holder(), shared));
+  Token read_only_export = reader();
+  read_only_export.has_run = true;
+  EXPECT_EQ(judge(read_only_export, shared, Occasion::resume), Verdict::go_on);
+
+  Token source = having_left(holder(), written(3, peer));
+  source.access = Access::none;
+  source.has_run = true;
+  EXPECT_EQ(judge(source, shared, Occasion::resume), Verdict::shared_by_rival);
+  EXPECT_FALSE(is_taken(source, shared));
+}
+
+TEST(Token, AGuestThatWasRefusedADiskIsNotResumed) {
+  Token source = having_seen(having_left(holder(), written(4, first_life)), written(5, peer));
+  source.has_run = true;
+  EXPECT_EQ(judge(source, after_a_takeover(5, peer), Occasion::resume), Verdict::written);
+}
+
 TEST(Token, SurvivesSavingAndRefusesWhatItDoesNotKnow) {
   Token token = holder();
   token.file = {{5}, 6};

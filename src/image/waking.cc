@@ -23,7 +23,8 @@ Task<Status> ask_verdict(Membership& membership, Handle& handle, Occasion occasi
   // The rival may have joined since our last heartbeat. If we cannot tell, the refusal stands.
   if (guard("rival_is_named_from_fresh_slots"))
     (void)co_await handle.image().context().registry.refresh();
-  co_return fail(explain(verdict, name_of(handle.image().context(), disk.rival.host)));
+  const HostTag rival = verdict == Verdict::shared_by_rival ? disk.sharing.host : disk.rival.host;
+  co_return fail(explain(verdict, name_of(handle.image().context(), rival)));
 }
 
 Task<Status> look_first(Membership& membership, Handle& handle, Occasion occasion) {
@@ -83,11 +84,14 @@ Task<std::optional<Refusal>> wake(Membership& membership, std::vector<Handle*> h
       Status status = co_await step(membership, *handle, occasion);
       if (status && step == take_back && last_check) status = co_await last_check(*handle);
       if (status) continue;
+      const bool was_taken = occasion == Occasion::resume &&
+                             failed_with(status, Code::superseded) && handle->image().content() &&
+                             is_taken(handle->token(), handle->image().finding());
       for (Handle* other : handles) {
         if (other->user().access == Access::none) continue;
         (void)co_await other->image().set_access(other->user(), Access::none);
       }
-      co_return Refusal{handle->id(), status.error()};
+      co_return Refusal{handle->id(), status.error(), was_taken};
     }
   }
   for (Handle* handle : handles) finish(*handle);

@@ -27,6 +27,14 @@ struct Hold {
   bool operator==(const Hold&) const = default;
 };
 
+// The latest reader lease of a host other than the last to have had the writer lease.
+struct Sharing {
+  HostTag host;
+  uint32_t count = 0;  // rises with each
+
+  bool operator==(const Sharing&) const = default;
+};
+
 struct LeaseRecord {
   static constexpr Magic magic{'L', 'E', 'A', 'S'};
   static constexpr const char* title = "lease";
@@ -72,6 +80,8 @@ struct LeaseRecord {
   bool awaits_source = false;  // the name was given while nobody wrote, and nobody has since
   bool is_asked_for = false;   // by the successor's first change
 
+  Sharing last_sharing;  // with Feature::resume
+
   // No host's own use of the lease changes what this says to it.
   Hold last_hold_by_other_than(HostTag host) const {
     return last_holder == host ? earlier_hold : Hold{last_holder, last_held_in};
@@ -83,6 +93,7 @@ struct LeaseRecord {
           self.awaits_release, self.taken_back, self.readers, self.has_root);
     codec(self.last_held_in, self.earlier_hold, self.is_locked);
     codec(self.handoffs, self.is_name_only, self.awaits_source, self.is_asked_for);
+    codec(self.last_sharing);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

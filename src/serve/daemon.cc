@@ -41,11 +41,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options, Deposited inherited)
       signals_(loop.context(), SIGTERM, SIGINT),
       stop_requested_(loop) {
   add_volume_commands(*this);
-  add_command("resume", make_resume_command(*this, [this] {
-                std::vector<StoppedDisk> disks;
-                for (const auto& service : services_) service->list_stopped_disks(disks);
-                return disks;
-              }));
+  add_command("resume", make_resume_command(*this, [this] { return stopped_disks(); }));
 }
 
 Task<Status> Daemon::run() {
@@ -165,7 +161,26 @@ std::shared_ptr<ByteLocks> Daemon::locks(FileId file) {
   return locks;
 }
 
+bool Daemon::is_exported_to(Process process) {
+  return std::ranges::any_of(services_,
+                             [&](const auto& service) { return service->is_exported_to(process); });
+}
+
+std::vector<StoppedDisk> Daemon::stopped_disks() {
+  std::vector<StoppedDisk> disks;
+  for (const auto& service : services_) service->list_stopped_disks(disks);
+  return disks;
+}
+
+std::set<Process> Daemon::stopped_guests() {
+  std::set<Process> guests;
+  for (const StoppedDisk& disk : stopped_disks()) guests.insert(disk.process);
+  return guests;
+}
+
 Json Daemon::state() {
+  Json stopped = Json::array();
+  for (const Process& guest : stopped_guests()) stopped.push_back(guest.id);
   Json paths = Json::array(), counters;
   for (const PathState& path : rejoiner_.device().paths()) {
     paths.push_back({{"name", path.name},
@@ -177,6 +192,7 @@ Json Daemon::state() {
     counters[reading.name] = reading.value;
   }
   return {{"host", options_.mount.host_name},
+          {"volume", fmt::format("{:016x}", volume()->volume_id())},
           {"url", options_.device.url},
           {"initiator_name", options_.device.initiator_name},
           {"chap_secret_file", options_.device.chap_secret_file},
@@ -188,6 +204,7 @@ Json Daemon::state() {
           {"version", version_of_this_program()},
           {"rejoins", rejoiner_.rejoins()},
           {"last_fence", rejoiner_.last_fence()},
+          {"stopped_guests", stopped},
           {"paths", paths},
           {"counters", counters}};
 }

@@ -11,6 +11,7 @@
 #pragma once
 
 #include <asio/signal_set.hpp>
+#include <set>
 #include <vector>
 
 #include "serve/control_server.h"
@@ -43,9 +44,13 @@ class Daemon final : public Host {
   // For what guests can do without. The first attempt is made at once.
   void keep_trying(std::function<Status()> attempt);
 
+  const std::string& host_name() const { return options_.mount.host_name; }
   const Rejoiner& rejoiner() const { return rejoiner_; }
   // What the "state" command answers.
   Json state();
+  // Valid until the next wait.
+  std::vector<StoppedDisk> stopped_disks();
+  std::set<Process> stopped_guests();
 
   EventLoop& loop() override { return loop_; }
   Workers& workers() override { return workers_; }
@@ -56,6 +61,7 @@ class Daemon final : public Host {
   MountPins& mount_pins() override { return mount_pins_; }
   Deposits& deposits() override { return deposits_; }
   std::shared_ptr<ByteLocks> locks(FileId file) override;
+  bool is_exported_to(Process process) override;
   void add_command(std::string name, ControlCommand command) override {
     control_.add_command(std::move(name), std::move(command));
   }
@@ -87,7 +93,7 @@ class Daemon final : public Host {
   Signal stop_requested_;
 };
 
-// state, activity, handoff, limit, evict and grow.
+// state, activity, handoff, can-migrate, limit, evict and grow.
 void add_volume_commands(Daemon& daemon);
 
 }  // namespace atsfs

@@ -36,16 +36,18 @@ class Host {
   // Front ends share a host's leases, so they keep each other off an image through these locks.
   // A file's locks last for as long as anyone holds the pointer.
   virtual std::shared_ptr<ByteLocks> locks(FileId file) = 0;
+  virtual bool is_exported_to(Process process) = 0;
   virtual void add_command(std::string name, ControlCommand command) = 0;
 };
 
 // For a guest's handle that has its lease: Code::busy if another host has locked the image.
 Task<Status> check_welcome(Volume& volume, Handle& handle, std::shared_ptr<ByteLocks> table);
 
-// A guest's disk that fails every request.
+// An open file that fails every request.
 struct StoppedDisk {
-  int32_t process = 0;
+  Process process;
   FileId file;
+  bool is_guests = true;     // else an ordinary program has it open, or it is a guest's log
   bool is_suspended = true;  // else it only stands in the way of its guest's other disks
   // Readies it for a resume in `volume`, without waiting.
   std::function<Result<Handle*>(std::shared_ptr<Volume> volume)> attach;
@@ -67,6 +69,7 @@ class Service {
   virtual Task<> stop() = 0;
 
   virtual void note_fence() {}
+  virtual bool is_exported_to(Process) { return false; }
   // They are valid until the next wait or, once attached, until their resume has ended.
   virtual void list_stopped_disks(std::vector<StoppedDisk>&) {}
 };

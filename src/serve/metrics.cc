@@ -66,6 +66,9 @@ Families snapshot(Daemon& daemon) {
   for (const Reading& reading : take_readings(daemon.rejoiner())) {
     families.push_back(to_family(reading));
   }
+  families.push_back(
+      to_family({"stopped_guests", Reading::Kind::level, double(daemon.stopped_guests().size()),
+                 "Processes whose requests fail or wait until they are resumed or ended"}));
   return families;
 }
 

@@ -10,6 +10,14 @@ constexpr Duration longest_wait_for_rejoin = 30s;
 struct Guest {
   std::vector<StoppedDisk> disks;
   std::optional<Refusal> refusal;
+  bool has_let_go = false;  // of any disk, as a migration's source does
+
+  bool has_lost_a_disk_to_a_rival() const {
+    return refusal && refusal->is_taken && !has_let_go &&
+           std::ranges::any_of(disks, [&](const StoppedDisk& disk) {
+             return disk.file == refusal->file && disk.is_guests;
+           });
+  }
 };
 
 // A host that has just come back from a stall may not yet know that it was fenced.
@@ -32,6 +40,7 @@ Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest) {
     const Result<Handle*> handle = disk.attach(volume);
     if (handle) {
       handles.push_back(*handle);
+      guest.has_let_go |= disk.is_guests && (*handle)->token().has_given_it_up();
     } else {
       guest.refusal = {disk.file, handle.error()};
     }
@@ -45,7 +54,7 @@ Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest) {
   }
 }
 
-Task<Json> describe(Volume& volume, int32_t process, const Guest& guest, bool was_tried) {
+Task<Json> describe(Volume& volume, Process process, const Guest& guest, bool was_tried) {
   std::map<FileId, std::string> paths;
   for (const StoppedDisk& disk : guest.disks) {
     const Result<std::string> path = co_await volume.path_of(disk.file);
@@ -59,11 +68,13 @@ Task<Json> describe(Volume& volume, int32_t process, const Guest& guest, bool wa
   if (guest.refusal) {
     state = guest.refusal->is_final() ? "refused" : "suspended";
     problem = fmt::format("{}: {}", paths[guest.refusal->file], guest.refusal->error.message);
-    spdlog::warn("process {} is not resumed. {}", process, problem);
+    spdlog::warn("process {} is not resumed. {}", process.id, problem);
   } else if (was_tried) {
-    spdlog::info("process {} is resumed", process);
+    spdlog::info("process {} is resumed", process.id);
   }
-  co_return Json{{"process", process}, {"files", files}, {"state", state}, {"problem", problem}};
+  co_return Json{{"process", process.id}, {"birth", process.birth},
+                 {"files", files},        {"state", state},
+                 {"problem", problem},    {"taken", guest.has_lost_a_disk_to_a_rival()}};
 }
 
 class ResumeCommand {
@@ -80,7 +91,7 @@ class ResumeCommand {
       CO_ASSIGN(volume, co_await joined_volume(host_));
     }
 
-    std::map<int32_t, Guest> guests;
+    std::map<Process, Guest> guests;
     for (StoppedDisk& disk : list_()) guests[disk.process].disks.push_back(std::move(disk));
     std::erase_if(guests, [&](const auto& entry) {
       return std::ranges::none_of(entry.second.disks, [&](const StoppedDisk& disk) {

@@ -36,6 +36,34 @@ Task<Result<Json>> handoff(Daemon* daemon, Json request) {
   co_return Json::object();
 }
 
+// `source` is the guest's host, or empty for any other. Only there can its guest be asked about,
+// but a takeover also ends its lease, and only a resume brings that back.
+Task<Status> check_source(Daemon* daemon, FileId file, std::string source) {
+  if (source == daemon->host_name()) {
+    for (const StoppedDisk& disk : daemon->stopped_disks()) {
+      if (disk.file != file || !disk.is_guests) continue;
+      co_return fail(Code::fenced, "its guest, process {}, is stopped; try 'atsfs resume'",
+                     disk.process.id);
+    }
+    co_return ok();
+  }
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_ASSIGN(const std::string writer, co_await volume->writer_of(file));
+  if (!writer.empty() && (source.empty() || writer == source)) co_return ok();
+  if (source.empty()) source = "its host";
+  co_return fail(Code::fenced,
+                 "{} holds it, so its guest may remember an older disk. If {} was fenced, try "
+                 "'atsfs resume' there",
+                 writer.empty() ? "no host" : writer, source);
+}
+
+Task<Result<Json>> can_migrate(Daemon* daemon, Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  const std::string source = field<std::string>(request, "from").value_or(daemon->host_name());
+  CO_TRY(co_await check_source(daemon, FileId::from_inode_number(inode), source));
+  co_return Json::object();
+}
+
 Task<Result<Json>> evict(Daemon* daemon, Json request) {
   CO_ASSIGN(std::string host, field<std::string>(request, "host"));
   std::shared_ptr<Volume> volume = daemon->volume();
@@ -70,6 +98,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("state", std::bind_front(state, &daemon));
   daemon.add_command("activity", std::bind_front(activity, &daemon));
   daemon.add_command("handoff", std::bind_front(handoff, &daemon));
+  daemon.add_command("can-migrate", std::bind_front(can_migrate, &daemon));
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
   daemon.add_command("evict", std::bind_front(evict, &daemon));
   daemon.add_command("grow", std::bind_front(grow, &daemon));

@@ -355,6 +355,15 @@ Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
                                      mode == HandoffMode::release);
 }
 
+Task<Result<std::string>> Volume::writer_of(FileId file) {
+  CO_ASSIGN(const FileRecords records, co_await read_file(parts_->session, file));
+  const Incarnation writer = records.lease.writer;
+  if (!writer || records.lease.background) co_return "";
+  CO_TRY(co_await parts_->registry.refresh(writer));
+  const Peer& host = parts_->registry.peer(writer.slot);
+  co_return host.incarnation() == writer&& host.is_live() ? host.record.name : "";
+}
+
 Task<Status> Volume::evict(std::string host) { return parts_->membership.evict(std::move(host)); }
 
 Task<Result<uint64_t>> Volume::grow() { return grow_volume(parts_->session); }

@@ -1,15 +1,17 @@
 """Two real libvirtds, with the hook that we ship, start, label and migrate a guest."""
 
 import contextlib
+import fcntl
 import os
 import re
 import shutil
+import subprocess
 
 import pytest
 from guest import KERNEL_ARGUMENTS, build_initramfs, kernel
 from libvirt_host import QEMU_USER, LibvirtHost
 from machines import IO_ERROR, LOAD, MEMORY_MIB, MODULES, PROGRESS, WRONG_DATA
-from processes import wait_until
+from processes import ROOT, wait_until
 
 DOMAIN = """<domain type='qemu'>
   <name>guest</name><uuid>3d5ee0d2-52c5-4b0e-9a51-6c6f8a1f0a01</uuid>
@@ -151,6 +153,61 @@ def test_hook_resumes_a_guest_that_asks_for_it(make_site, kind):
     first.host.wait_for_rejoin()
     wait_until(lambda: "is resumed" in first.host.log_tail(), "the resume")
     wait_for_progress(first)
+
+
+def migration_hook(target, xml):
+    """Its complaint. The source's libvirt would wait for its stalled mount before it came to this."""
+    done = subprocess.run(
+        [ROOT / "packaging/libvirt/atsfs", "guest", "migrate", "begin", "-"], text=True,
+        input=re.sub("<source pool=[^>]*>", f"<source file='{target.host.mount}/disk'/>", xml),
+        capture_output=True, env={"PATH": os.path.dirname(target.host.program)})
+    assert done.returncode != 0
+    return done.stderr
+
+
+def wait_until_marked(host):
+    wait_until(lambda: f'"{host.host.name}"' in host.virsh("dumpxml", "guest").replace("&quot;", '"'),
+               "the hook to mark the domain with its host")
+
+
+@pytest.mark.parametrize("kind", ["file", "vhost"])
+def test_hook_fails_a_migration_off_a_fenced_host_until_the_guest_is_resumed(make_site, kind):
+    site = make_site(kind, mount_options=["--subtype", "glusterfs"])
+    first, second = site.hosts
+    # Written by hand, it has no mark.
+    options = ["--live", "--xml", site.xml(second)] if kind == "vhost" else ["--live"]
+    first.virsh("create", site.xml(first), "--paused")
+    wait_until_marked(first)
+    first.virsh("resume", "guest")
+    wait_for_progress(first)
+    first.virsh("suspend", "guest")
+    site.lab.atsfs("evict", second.host.mount, first.host.name)
+    first.host.wait_for_rejoin()
+    assert "no host holds it" in first.attempt(*site.migration(first, second, *options)).stderr
+    site.lab.atsfs("resume", first.host.mount)
+    first.virsh("resume", "guest")
+    wait_for_progress(first)
+    first.virsh(*site.migration(first, second, *options))
+    wait_until_marked(second)
+    wait_for_progress(second)
+
+
+def test_hook_fails_the_migration_of_a_guest_that_runs_elsewhere_and_ends_it_if_asked(make_site):
+    site = make_site("file", mount_options=["--subtype", "glusterfs"])
+    first, second = site.hosts
+    third = site.lab.add_host()
+    xml = site.xml(first, resumes=True)
+    xml.write_text(xml.read_text().replace(" mountpoint=", " end-if-taken='yes' mountpoint="))
+    first.virsh("create", xml, "--paused")
+    wait_until_marked(first)
+    site.lab.san.fault("stall", where="fabric", host=first.host.name)
+    site.lab.atsfs("evict", third.mount, first.host.name)
+    with open(third.mount / "disk", "rb") as image:
+        fcntl.lockf(image, fcntl.LOCK_SH, 1, 101)
+        refusal = migration_hook(second, first.virsh("dumpxml", "--migratable", "guest"))
+        assert f"{third.name} holds it" in refusal
+        site.lab.san.clear()
+        wait_until(lambda: "guest" not in first.virsh("list"), "the hook to end the guest")
 
 
 def test_libvirt_takes_a_plain_mount_for_unshared(make_site):

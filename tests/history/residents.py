@@ -176,7 +176,8 @@ class Resident(Traveller):
         return Guest(self, mount, disks, base, os.getpid())
 
     def rival(self, path, way, ended):
-        """A writer's lease, used or not, costs the guest its resume. A reader's must not."""
+        """A writer's lease, used or not, costs the guest its resume. So does a reader's, but on a
+        backing image."""
         while not ended.wait(0.4):
             with contextlib.suppress(OSError), self.mount(but=self.home) as mount:
                 with mount.open(path, os.O_RDWR) as image:

@@ -53,6 +53,14 @@ def resumed_behind_an_unused_lease_on_its_backing_image(story, doctored):
 
 
 @STORIES.of("resume", resumes.check_resumed)
+def resumed_under_an_overlay(story, doctored):
+    guest = Guest(story)
+    guest.fail()
+    story.open("h1", **({} if doctored else OTHER)).do("share")
+    guest.resume()
+
+
+@STORIES.of("resume", resumes.check_resumed)
 def resume_and_rival_both_win_their_race(story, doctored):
     guest = Guest(story)
     guest.fail()
@@ -89,10 +97,10 @@ def refused_for_a_lock_that_it_had_given_up(story, doctored):
 
 
 @STORIES.of("resume", resumes.check_refused)
-def refused_for_a_reader(story, doctored):
+def refused_for_a_reader_of_its_backing_image(story, doctored):
     guest = Guest(story)
     guest.fail()
-    story.open("h1").do("share" if doctored else "lock")
+    story.open("h1", **(OTHER if doctored else {})).do("share")
     guest.resume("refused", "/disk: h1 has held the file since")
 
 

@@ -109,6 +109,7 @@ struct Render {
     return {FIELD(owner), FIELD(tenure), FIELD(zeroed), FIELD(used)};
   }
   static Json of(const Hold& record) { return {FIELD(host), FIELD(tenure)}; }
+  static Json of(const Sharing& record) { return {FIELD(host), FIELD(count)}; }
   static Json of(const LeaseRecord& record) {
     return {FIELD(generation),    FIELD(in_use),
             FIELD(writer),        FIELD(tenure),
@@ -120,7 +121,8 @@ struct Render {
             FIELD(has_root),      FIELD(last_held_in),
             FIELD(earlier_hold),  FIELD(is_locked),
             FIELD(handoffs),      FIELD(is_name_only),
-            FIELD(awaits_source), FIELD(is_asked_for)};
+            FIELD(awaits_source), FIELD(is_asked_for),
+            FIELD(last_sharing)};
   }
   static Json of(const InodeRecord& record) {
     return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),

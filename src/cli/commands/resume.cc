@@ -1,13 +1,14 @@
 #include "cli/command.h"
 #include "cli/report.h"
 #include "serve/mount_table.h"
+#include "serve/process.h"
 
 namespace atsfs::cli {
 namespace {
 
 struct Options {
   std::string target;
-  bool list = false, json = false;
+  bool list = false, end_taken = false, json = false;
 };
 
 void print_for_people(const Json& guests) {
@@ -41,13 +42,25 @@ Result<Json> ask_daemon(const Options& options) {
   return call_daemon(options.target, request);
 }
 
+void end_if_taken(Json& guest) {
+  if (!guest.value("taken", false)) return;
+  const Status ended = end_process({guest["process"], guest["birth"]});
+  if (ended) {
+    guest["state"] = "ended";
+  } else {
+    guest["problem"] = fmt::format("{}; {}", guest.value("problem", ""), ended.error().message);
+  }
+}
+
 Result<int> run(const Options& options) {
-  ASSIGN(const Json guests, ask_daemon(options));
+  ASSIGN(Json guests, ask_daemon(options));
+  if (options.end_taken) std::for_each(guests.begin(), guests.end(), end_if_taken);
   if (options.json) {
     OrderedJson rows = OrderedJson::array();
     for (const Json& guest : guests) {
       rows.push_back({{"process", guest["process"]},
                       {"state", guest["state"]},
+                      {"taken", guest.value("taken", false)},
                       {"files", guest["files"]},
                       {"problem", text_or_null(guest["problem"])}});
     }
@@ -64,7 +77,11 @@ Action define(CLI::App& app) {
   app.add_option("TARGET", options->target,
                  "An image, for the guests that use it, or the mountpoint, for all on this host")
       ->required();
-  app.add_flag("--list", options->list, "Only show the guests that are waiting");
+  CLI::Option* list =
+      app.add_flag("--list", options->list, "Only show the guests that are waiting");
+  app.add_flag("--end-taken", options->end_taken,
+               "Kill each guest whose disk another host has taken")
+      ->excludes(list);
   app.add_flag("--json", options->json, "Print JSON");
   add_examples(app, {"atsfs resume /srv/vms", "atsfs resume /srv/vms/web.raw"});
   return [options] { return run(*options); };

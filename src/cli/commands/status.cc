@@ -14,7 +14,7 @@ using check::VolumeStatus;
 using check::Warning;
 
 // With more, one screen has room only for those that are not well.
-constexpr size_t max_hosts_listed = 12;
+constexpr size_t max_hosts_listed = 12, max_guests_listed = 8;
 
 struct Options : ReportOptions {
   Duration timeout = 30s;
@@ -32,7 +32,17 @@ void warn_of_daemon(const Target& target, std::vector<Warning>& warnings) {
   if (!target.daemon) return;
   if (target.daemon->value("state", "") != "mounted") {
     warnings.push_back({Health::critical, "fenced", "this host was fenced and has not rejoined",
-                        "read its log; VMs that ran here must be restarted"});
+                        "read its log; once it has, run 'atsfs resume' here"});
+  }
+  if (const auto stopped = target.daemon->value("stopped_guests", std::vector<int>());
+      !stopped.empty()) {
+    const auto shown = std::span(stopped).first(std::min(stopped.size(), max_guests_listed));
+    warnings.push_back(
+        {Health::critical, "guests_stopped",
+         fmt::format("{} on this host cannot use this volume: {}{}",
+                     counted(stopped.size(), "process", "processes"), fmt::join(shown, ", "),
+                     shown.size() < stopped.size() ? ", ..." : ""),
+         "run 'atsfs resume' on the mountpoint, and end those that it does not resume"});
   }
   for (const Json& path : target.daemon->value("paths", Json::array())) {
     if (const Json refusals = path.value("refused_sessions", Json::array()); !refusals.empty()) {

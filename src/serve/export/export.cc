@@ -1,6 +1,7 @@
 #include "serve/export/export.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include "base/hooks.h"
 
@@ -9,6 +10,13 @@ namespace {
 
 constexpr Duration watch_interval = 250ms;
 constexpr Duration pause_after_turning_away = 100ms;
+
+Process peer_of(const Descriptor& socket) {
+  ucred peer{};
+  socklen_t bytes = sizeof peer;
+  getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &bytes);
+  return process_of(peer.pid);
+}
 
 }  // namespace
 
@@ -54,7 +62,7 @@ void Export::inherit_session() {
   Descriptor socket;
   auto kept = KeptSession::inherit(deposits_, owner_, listener_.disposal(), socket);
   if (kept) {
-    const Process guest = Process::peer_of(socket);
+    const Process guest = peer_of(socket);
     // Its end may have come after another guest's turn, of which that keeper never heard.
     if (socket.is_open_to_peer())
       return visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
@@ -81,12 +89,12 @@ bool Export::is_awaiting_guest() const { return visit_.running() == 0 && disk_.r
 
 bool Export::has_guest() {
   return session_ ? session_->is_connected()
-                  : is_awaiting_guest() && disk_.record().guest.is_alive();
+                  : is_awaiting_guest() && is_alive(disk_.record().guest);
 }
 
 Task<> Export::accept_guests() {
   while (Descriptor socket = co_await listener_.accept()) {
-    Process guest = Process::peer_of(socket);
+    Process guest = peer_of(socket);
     bool returning = is_awaiting_guest() && guest == disk_.record().guest;
     if (has_guest() && !returning) {
       spdlog::debug("{}: turned process {} away, as it has a guest", disk_.name(), guest.id);

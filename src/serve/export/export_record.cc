@@ -1,6 +1,5 @@
 #include "serve/export/export_record.h"
 
-#include <sys/socket.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -10,32 +9,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// 0 if the process is gone or hidden from us.
-uint64_t start_time(pid_t process) {
-  constexpr int start_time_field = 22, first_field_after_name = 3;
-  std::ifstream file(fmt::format("/proc/{}/stat", process));
-  std::string line;
-  if (!std::getline(file, line, '\0')) return 0;
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  std::string state, skipped;
-  fields >> state;
-  for (int field = first_field_after_name + 1; field < start_time_field; ++field) fields >> skipped;
-  uint64_t ticks = 0;
-  fields >> ticks;
-  return state == "Z" ? 0 : ticks;
-}
-
 }  // namespace
-
-Process Process::peer_of(const Descriptor& socket) {
-  ucred peer{};
-  socklen_t bytes = sizeof peer;
-  getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &bytes);
-  return {peer.pid, start_time(peer.pid)};
-}
-
-// One that we could never see, in another PID namespace, may be.
-bool Process::is_alive() const { return start_time(id) == started; }
 
 uint64_t hash_of_socket(const std::string& socket) {
   return XXH3_64bits(socket.data(), socket.size());
@@ -107,7 +81,7 @@ Status RecordFile::save(const ExportRecord& record) const {
   Json json = to_json(record.options);
   json.update({{"history", record.history},
                {"size", record.size},
-               {"guest", {record.guest.id, record.guest.started}},
+               {"guest", {record.guest.id, record.guest.birth}},
                {"connected", record.connected},
                {"ran_on_at_arrival", record.arrival.ran_on},
                {"holder_at_arrival", record.arrival.holder.value},

@@ -5,6 +5,7 @@
 
 #include "serve/control.h"
 #include "serve/export/image_notes.h"
+#include "serve/process.h"
 #include "serve/vhost/listener.h"
 #include "volume/volume.h"
 
@@ -22,21 +23,11 @@ struct ExportOptions {
   bool operator==(const ExportOptions&) const = default;
 };
 
-// A guest is known by its QEMU, since a reconnection looks just like a new guest.
-struct Process {
-  pid_t id = 0;
-  uint64_t started = 0;  // ids are reused
-
-  bool operator==(const Process&) const = default;
-  static Process peer_of(const Descriptor& socket);
-  bool is_alive() const;
-};
-
 struct ExportRecord {
   ExportOptions options;
   uint64_t history = 0;  // in which its file id means this image; see Lineage
   uint64_t size = 0;
-  Process guest;
+  Process guest;  // since a reconnection looks just like a new guest
   bool connected = false;
   Arrival arrival;
   std::optional<Token> token;  // once its guest has run

@@ -23,7 +23,7 @@ class ExportService final : public Service {
   void list_estate(std::vector<Bequest>& estate) override {
     for (const fs::path& path : RecordFile::list(directory())) {
       const Result<ExportRecord> record = RecordFile(path).load();
-      if (!record || !record->connected || !record->refusal.empty() || !record->guest.is_alive() ||
+      if (!record || !record->connected || !record->refusal.empty() || !is_alive(record->guest) ||
           !guard("exports_are_adopted")) {
         continue;
       }
@@ -55,6 +55,12 @@ class ExportService final : public Service {
 
   void note_fence() override {
     for (auto& [socket, served] : exports_) served->disk().look_around();
+  }
+  bool is_exported_to(Process process) override {
+    return std::ranges::any_of(exports_, [&](const auto& entry) {
+      const ExportRecord& record = entry.second->disk().record();
+      return record.connected && record.guest == process;
+    });
   }
   void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
     for (auto& [socket, served] : exports_) served->disk().list_if_stopped(disks);

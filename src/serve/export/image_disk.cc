@@ -55,7 +55,7 @@ Task<> ImageDisk::restore() {
   }
   if (!record_.connected) co_return;
   is_inherited_ = record_.token.has_value();
-  if (!record_.guest.is_alive()) co_return co_await disconnect();
+  if (!is_alive(record_.guest)) co_return co_await disconnect();
   // The last daemon knew only of its fence, and not what became of its writes.
   if (is_suspended() && !record_.resume_was_refused &&
       record_.history == volume->lineage().history && record_.token->lineage != volume->lineage()) {

@@ -11,13 +11,13 @@ bool ImageDisk::is_suspended() const {
 
 bool ImageDisk::holds_requests() const {
   return record_.options.holds && is_suspended() && !record_.resume_was_refused && !leaving_ &&
-         record_.guest.is_alive();
+         is_alive(record_.guest);
 }
 
 void ImageDisk::list_if_stopped(std::vector<StoppedDisk>& disks) {
   look_around();
   if (!record_.connected || record_.refusal.empty() || leaving_) return;
-  disks.push_back({.process = record_.guest.id,
+  disks.push_back({.process = record_.guest,
                    .file = record_.options.file,
                    .is_suspended = is_suspended(),
                    .attach = [this](const std::shared_ptr<Volume>&) { return attach(); }});

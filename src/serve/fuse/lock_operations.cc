@@ -10,6 +10,7 @@
 
 #include "base/hooks.h"
 #include "serve/fuse/request.h"
+#include "serve/process.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -165,6 +166,9 @@ Migration migration_of(const Opening& opening) {
 
 // For a lock on one of QEMU's bytes. Code::busy or Code::superseded if it cannot have its lease.
 Task<Status> take_lease(Opening& opening, const ByteLock& lock) {
+  // Even while it is suspended. A QEMU whose migration has failed for that locks these again, and
+  // aborts if it cannot.
+  if (opening.access() == Access::exclusive && lock.range != qemu_writes) co_return ok();
   ByteLocks after = *opening.file.locks;
   after.lock(lock);
   const Access before = opening.access();
@@ -252,6 +256,10 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
   if (opening.file.charges.is_used_up(lock.user, kind) ||
       (wait && quota.is_used_up(lock.user, Kind::lock))) {
     co_return request.reply_errno(ENOLCK);
+  }
+  // It may be under another name, or have been given the descriptor.
+  if (lock.is_qemus() && lock.range == qemu_reads) {
+    CO_TRY(filesystem.files.assign(opening, process_of(lock.process), true));
   }
   UserQuota::Charges running(quota);
   running.add(lock.user, wait ? Kind::lock : kind);

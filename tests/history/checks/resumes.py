@@ -3,7 +3,7 @@ until then. What it reads afterwards is judged by `contents`."""
 
 import re
 
-from history.checks.history import AUDIT_LAG, CHANGES, NO_SILENCE, Violation
+from history.checks.history import AUDIT_LAG, CHANGES, LOCKS, NO_SILENCE, Violation
 from history.checks.progress import outages, saves, setbacks
 from history.checks.spans import Spans
 from history.record import NEVER
@@ -37,7 +37,7 @@ class Guest:
             entry
             for handle in self.handles
             for entry in history.by_file[handle.opened.file]
-            if entry.kind in CHANGES | {"lock"}
+            if (entry.kind in CHANGES | {"lock"} or entry.kind == "share" and handle.taken)
             and entry.host != self.host
             and entry.error != "EBUSY"
             and entry.end > handle.leased.start
@@ -54,7 +54,7 @@ class Guest:
 
     def had_let_go(self, rival):
         """A daemon that is stopped gives up its exports' leases, and then only a write counts."""
-        return rival.kind == "lock" and self.way != "mount" and any(
+        return rival.kind in LOCKS and self.way != "mount" and any(
             fault.path == "restart"
             and self.boot.start < fault.end
             and fault.start < rival.end
@@ -147,7 +147,8 @@ def guests(history):
 
 
 def check_resumed(history):
-    """Only if no other host has had a writer's lease on any disk, and no lock of its own ended."""
+    """Only if no other host has had a writer's lease on any disk, or a reader's on one that the guest
+    writes, and no lock of its own ended."""
     for guest in guests(history):
         resumed = guest.answered(RESUMED)
         history.tally[f"guests resumed ({guest.way})"] += len(resumed)

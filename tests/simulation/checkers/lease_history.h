@@ -22,6 +22,9 @@ class LeaseHistory {
 
   Hold& begin(Hold hold) { return holds_.emplace_back(hold); }
   const std::deque<Hold>& holds() const { return holds_; }
+  // A request for a reader lease, which may have won even if it failed.
+  Hold& ask_to_read(Hold request) { return readers_requests_.emplace_back(request); }
+  const std::deque<Hold>& readers_requests() const { return readers_requests_; }
   // `life` had the lease at some time during `request`.
   void check_granted(const Fate& life, bool writable, Interval request) const;
   // `heir` says that it adopted whatever lease `dead` had when it crashed. So nobody else has had
@@ -33,7 +36,7 @@ class LeaseHistory {
 
  private:
   std::string name_;
-  std::deque<Hold> holds_;
+  std::deque<Hold> holds_, readers_requests_;
 };
 
 }  // namespace atsfs::sim

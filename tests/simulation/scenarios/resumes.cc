@@ -53,9 +53,9 @@ class Story : public Stage {
     require(refusal && refusal->is_final() && refusal->error.message.contains(reason), "resume",
             "a guest was not refused with '{}'", reason);
   }
-  void lock_and_let_go(size_t host, std::string image) {
+  void lock_and_let_go(size_t host, std::string image, Access access = Access::exclusive) {
     CheckedFile& file = open(host, std::move(image));
-    must(file.set_access(Access::exclusive));
+    must(file.set_access(access));
     close(file);
   }
   void end() {
@@ -109,6 +109,48 @@ SCENARIO(a_guest_is_refused_if_its_image_was_only_held) {
   story.lock_and_let_go(1, "image");
   story.lock_and_let_go(0, "image");
   story.require_refused(guest, "h1 has held");
+  story.end();
+}
+
+// Even if this host has read it since.
+SCENARIO(a_guest_is_refused_if_its_image_was_a_backing_image_elsewhere) {
+  Story story(seed);
+  story.close(story.create(1, "base"));
+  Guest &under = story.start_guest("under"), &over = story.start_guest("over");
+  story.must(over.attach(story.client(0), in_root("base"), Access::shared));
+  story.take_over_and_rejoin();
+  for (const char* image : {"under", "base"}) story.lock_and_let_go(1, image, Access::shared);
+  for (const char* image : {"under", "over"}) story.lock_and_let_go(0, image, Access::shared);
+  story.require_refused(under, "h1 has held the file since, perhaps under an overlay");
+  story.require_resumed(over);
+  story.end();
+}
+
+// As QEMU does after a migration, each time before it closes the descriptor that it had.
+SCENARIO(a_source_that_opens_its_image_again_is_still_superseded) {
+  Story story(seed);
+  CheckedFile& source = story.create(0, "image");
+  story.must(source.set_access(Access::exclusive));
+  story.must(source.set_access(Access::none));
+  CheckedFile& target = story.open(1, "image");
+  story.must(target.write(0, 512));
+  story.close(target);
+  Handle& again = story.open(0, "image").handle();
+  require(again.reopen(source.handle()).has_value(), "progress", "it could not be opened again");
+  require(failed_with(story.cluster.run(again.set_access(Access::exclusive)), Code::superseded),
+          "P4", "a migration's source had its image again, after the target had written");
+  story.end();
+}
+
+SCENARIO(a_guest_that_is_not_resumed_cannot_open_its_image_again) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  story.take_over_and_rejoin();
+  require(failed_with(story.open(0, "image").handle().reopen(guest.disk(0).handle()), Code::fenced),
+          "P3", "a fenced guest had its image again, with no resume");
+  story.require_resumed(guest);
+  require(story.open(0, "image").handle().reopen(guest.disk(0).handle()).has_value(), "resume",
+          "a resumed guest could not open its image again");
   story.end();
 }
 

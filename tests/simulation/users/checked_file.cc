@@ -269,9 +269,13 @@ Task<Status> CheckedFile::set_access(Access access) {
   }
   Releases before = *releases_;
   const Asking asking = referee_.asking(life_);
+  Hold* const reading = access == Access::shared
+                            ? &history_.leases.ask_to_read({&life_.fate, false, {began}})
+                            : nullptr;
   Task<Status> request = handle_->set_access(access);
   Status status = co_await (may_release ? std::move(request)
                                         : referee_.attempt(life_, id_, std::move(request)));
+  if (reading) reading->when.ended = referee_.now();
   if (may_release) --releases_->running, --before.running;
   access_ = std::min(access_, access);  // even if it failed
   if (accept(error_of(status), fmt::format("set access {}", int(access)),

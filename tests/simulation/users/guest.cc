@@ -107,7 +107,8 @@ void Guest::note_woken(Disk& disk, Moment began, bool by_resume) {
   }
   for (const Hold& hold : history.leases.holds()) {
     const bool is_later = hold.when.began > disk.since && hold.when.began < hold.life->recovered;
-    require(!by_resume || is_ours(hold.life) || !hold.writable || !is_later, "resume",
+    const bool takes_it = hold.writable || disk.is_written();
+    require(!by_resume || is_ours(hold.life) || !takes_it || !is_later, "resume",
             "a guest of {} was resumed after {} had held its disk", life().fate.name,
             hold.life->name);
   }
@@ -131,8 +132,13 @@ void Guest::require_cause(const Refusal& refusal) {
   auto is_foreign = [&](const Edit& edit) {
     return !is_ours(edit.author) && edit.when.ended > disk.since;
   };
-  const bool is_wanted = referee_.handoffs().has_rival(disk.id, machine.name, disk.since) ||
-                         std::ranges::any_of(referee_.file(disk.id).content.edits(), is_foreign);
+  auto takes_it = [&](const Hold& request) {
+    return disk.is_written() && !is_ours(request.life) && request.when.ended > disk.since;
+  };
+  const bool is_wanted =
+      referee_.handoffs().has_rival(disk.id, machine.name, disk.since) ||
+      std::ranges::any_of(referee_.file(disk.id).leases.readers_requests(), takes_it) ||
+      std::ranges::any_of(referee_.file(disk.id).content.edits(), is_foreign);
   const bool is_loss = refusal.error.message == explain(Verdict::writes_lost).message;
   require(is_loss ? may_be_lost : is_wanted || disk.suspended->token().has_lock, "resume",
           "a guest of {} was refused for nothing: {}", life().fate.name, refusal.error.message);

@@ -1,6 +1,6 @@
 // A process whose handles outlive the lives of its host, and the checker of each waking:
 // - Nobody else has written to a disk that wakes (P4).
-// - After a resume, no other host has held one either.
+// - After a resume, no other host has held one either, not even as a reader if the guest writes it.
 // - Every write that the guest was told of is owed to it from then on, flushed or not (P1).
 // - A refusal needs a cause.
 #pragma once
@@ -35,6 +35,11 @@ class Guest {
     std::unique_ptr<Handle> suspended;  // in place of `file`
     SavedToken kept{};
     Releases releases;
+
+    // While it is suspended. A handoff may have ended the hold that a mere change gave it.
+    bool is_written() const {
+      return access == Access::exclusive || suspended->token().has_changed;
+    }
   };
 
   Moment leased_by();

@@ -1,0 +1,65 @@
+# A verdict binds the guest
+
+A guest's new descriptor inherits what its last one knew, and it gets none while that one is suspended or lost. After a takeover another host's
+reader counts as a rival, and the libvirt hook fails a migration whose source does not hold the image. It still holds.
+
+## The problem
+
+[The verdict](resume.md) judged descriptors, and an outside attack got round it four ways, three of them with a stock QEMU. QEMU opens its image again at each
+end of a migration, and the new descriptor had a clean record. A refused guest was migrated off its host. A guest was started elsewhere on an overlay, which
+only reads the image, and the old one was then resumed beneath it. And an export was resumed although its guest's other disk had died with the mount.
+
+## Who is bound
+
+| option | why not |
+|---|---|
+| every process | a server that reopens its log after a fence would be locked out until it was restarted, and "new opens work" is part of P3 |
+| whoever locks byte 101 | Proxmox's QEMU takes no locks |
+| whoever opens with `O_DIRECT` | so do databases, and QEMU need not |
+| **a process that is named as QEMU, locks byte 100 as only QEMU does, or has an export** | chosen. A name can be faked, but that binds only the faker |
+
+What such a process opens only for writing is a log, and binds nobody.
+
+## What is kept
+
+| option | why not |
+|---|---|
+| nothing: copy the token of the process's other descriptor, since QEMU opens the new one first | after the loss of the keeper there is no other, and nothing tells an export that its guest had one |
+| a list of refusals | a guest that nobody has tried to resume has none, and neither has one whose mount died |
+| a token for each guest and file, in the run directory | a second copy to keep in step, with a layout to version |
+| **an empty file for each guest and file, until it is closed in good order** | chosen. With a descriptor there is a token to copy; with none, the disk is lost |
+
+It costs a guest one create and one unlink in the run directory for each image, and the array nothing. A process is its id and the number of its pidfd.
+The start time in `/proc/PID/stat` would do as well, but reading that takes a reference to the process's memory, and can wait for it. Kernels before 6.9
+have no such number, so there we read the start time at an open or a connection, and never to learn whether a process lives.
+
+We meant to give a suspended guest a suspended descriptor. Failing the open is plainer, and turned out to do more: QEMU then cannot give up its
+permission to write, so **the migration fails at its source**. We had believed that nothing at the source could stop one, since QEMU ignores a failed unlock.
+It holds only with `auto-read-only`, so the hook is still needed. The first version also crashed QEMU 7.2, which locks byte 201 again after that
+failure, runs on although that fails, and asserts at its next write. So a holder of byte 101 gets QEMU's other bytes even while it is suspended.
+
+## A reader as a rival
+
+The lease record shows a reader only while it reads. It now also keeps the last one's host and a count, in the compare-and-write that a reader makes anyway.
+The last writer's own host is left out, so that a look at the image on the fenced host neither costs the guest its resume nor hides a peer's overlay.
+A tenure would not do for the count: a tidier's can overlap a reader, and then become the guest's.
+
+The price is that `qemu-img info` or a backup on another host, between the takeover and the resume, costs the guest its resume. Nothing tells them from an overlay.
+
+## The hook does not know the source
+
+libvirt calls no hook on a migration's source, and does not tell the target's which host that is.
+
+| option | why not |
+|---|---|
+| some live host must hold the image | it may be the one on which the guest was started again. And a migration that copies a disk in has no holder. Kept for a domain with no mark |
+| the fenced host marks the image, or aborts the migration | it may be cut off from the array, which is just when it is drained; and an abort races the migration |
+| the hook on the target rewrites the domain's XML | it needs the next option too, for a domain's first start |
+| **a copy of the hook stays behind, and marks the running domain with its host** | chosen. The mark travels in the migration's XML |
+
+For a moment after its arrival a domain has its last host's mark, and a migration that comes then is refused, and can be tried again.
+
+## Ending a guest
+
+Only when asked, and only if another host has had a disk that the guest held for writing at the fence. A guest that is refused for lost writes may be the
+only copy of something, and a source that has let go may be all that is left of a failed migration, so both stay.

@@ -1,0 +1,61 @@
+#include "cli/command.h"
+#include "cli/report.h"
+#include "serve/control.h"
+#include "serve/mount_table.h"
+
+namespace atsfs::cli {
+namespace {
+
+struct Options {
+  std::string image, source;
+  bool is_from_any = false, json = false;
+};
+
+Status ask_daemon(const Options& options) {
+  Json request = {{"command", "can-migrate"}};
+  ASSIGN(request["inode"], file_at(options.image));
+  if (options.is_from_any || !options.source.empty()) request["from"] = options.source;
+  TRY(call_through_restarts(options.image, request));
+  return ok();
+}
+
+Result<int> run(const Options& options) {
+  const bool is_ours = find_mount(options.image).has_value();
+  Json state = Json::object();
+  Status verdict;
+  if (is_ours) {
+    ASSIGN(state, call_through_restarts(options.image, {{"command", "state"}}));
+    verdict = ask_daemon(options);
+  }
+  if (options.json) {
+    print_json({{"can_migrate", verdict.has_value()},
+                {"problem", text_or_null(verdict ? "" : verdict.error().message)},
+                {"volume", text_or_null(state.value("volume", ""))},
+                {"host", text_or_null(state.value("host", ""))}});
+    return verdict ? 0 : 1;
+  }
+  if (!verdict) return fail(verdict.error().code, "{}: {}", options.image, verdict.error().message);
+  say("{}: {}.\n", options.image, is_ours ? "its guest can be migrated" : "it is not on atsfs");
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("IMAGE", options->image, "An image that the guest writes")->required();
+  CLI::Option* from =
+      app.add_option("--from", options->source,
+                     "The guest's host, if that is not this one. It must be holding the image")
+          ->type_name("HOST");
+  app.add_flag("--from-any", options->is_from_any, "Likewise, if you cannot tell which it is")
+      ->excludes(from);
+  app.add_flag("--json", options->json, "Print JSON");
+  add_examples(app, {"atsfs can-migrate /srv/vms/web.raw",
+                     "atsfs can-migrate /srv/vms/web.raw --from host1"});
+  app.footer("Exits with 0 if it can, or if the image is not on atsfs.\n\n" + app.get_footer());
+  return [options] { return run(*options); };
+}
+
+const Command command("can-migrate", "Check that no takeover has cost a guest its image", define);
+
+}  // namespace
+}  // namespace atsfs::cli

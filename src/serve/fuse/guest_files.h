@@ -1,0 +1,38 @@
+// Which files each guest has opened through the mount, and has not closed in good order. A guest
+// that is listed with a file and has no descriptor for it may remember a disk that has changed
+// since.
+//
+// Each entry is an empty file in the run directory, so it outlasts the daemon, the keeper and the
+// mount. It ends with its process.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include "image/token.h"
+
+namespace atsfs::fuse {
+
+class GuestFiles {
+ public:
+  static constexpr size_t max_files_of_a_guest = 4096;
+
+  explicit GuestFiles(std::filesystem::path directory);
+
+  bool has(Process guest, FileId file) const;
+  // Code::no_space if the guest has too many.
+  Status add(Process guest, FileId file);
+  void remove(Process guest, FileId file);
+  const std::map<Process, std::set<FileId>>& of_living_guests();
+
+ private:
+  std::filesystem::path path_of(Process guest, FileId file) const;
+  void forget_ended_guests();
+
+  const std::filesystem::path directory_;
+  std::map<Process, std::set<FileId>> files_;
+  size_t living_guests_ = 0;  // at the last look
+};
+
+}  // namespace atsfs::fuse
