@@ -200,6 +200,17 @@ def test_a_lease_stands_for_all_of_qemus_bytes(here, there, held, start):
             set_lock(tool, fcntl.F_WRLCK, start, 2)
 
 
+@pytest.mark.parametrize("byte", [QEMU_WRITES, QEMU_FORBIDS_WRITERS])
+def test_an_asynchronous_read_finds_the_new_end_after_qemus_lock(here, there, byte):
+    for turn in range(5):  # the kernel is told twice a second in any case
+        (here / str(turn)).touch()
+        with opened(there / str(turn)) as image:
+            (here / str(turn)).write_bytes(b"grown")
+            set_lock(image, fcntl.F_RDLCK, byte)
+            read = run(ROOT / "build/bin/file-call", image, "read", "aio", 0, 5, pass_fds=[image])
+            assert read.stdout.strip() == "grown"
+
+
 @pytest.mark.parametrize("kind", KINDS)
 def test_an_unlock_that_the_array_refuses_says_so_and_is_finished_later(make_lab, kind):
     lab = make_lab(hosts=2)

@@ -278,8 +278,8 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
     answer = ENOLCK;
   }
   CO_TRY(answer);
-  // What the lock's last holder appended. QEMU asks for the size itself, and its guest is paused.
-  if (*answer == 0 && !lock.is_qemus()) {
+  // What the lock's last holder appended. Under QEMU's lease that needs no command.
+  if (*answer == 0 && (!lock.is_qemus() || opening.access() != Access::none)) {
     co_await filesystem.size_refresher.refresh(opening.handle->id());
   }
   co_return request.reply_errno(*answer);
