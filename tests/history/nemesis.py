@@ -123,8 +123,11 @@ class ArrayNemesis(Nemesis):
     def stall_old_sessions(self, fault):
         self._hold(fault, "stall", where="fabric", existing=True)
 
-    def stall_replies(self, fault):
-        self._hold(fault, "stall", where="reply", existing=True)
+    def stall_old_commits(self, fault):
+        self._hold(fault, "stall", where="fabric", op="compare_and_write", existing=True)
+
+    def stall_replies_to_commits(self, fault):
+        self._hold(fault, "stall", where="reply", op="compare_and_write", existing=True)
 
     def cut(self, fault):
         self._hold(fault, "cut-off")

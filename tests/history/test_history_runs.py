@@ -209,7 +209,7 @@ def test_errands_outlive_kills_that_spare_the_keeper(run):
     settings = Settings(hosts=6, seconds=36, exports=1, keepers=1, **DEFAULTS)
     faults = []
     for turn, host in enumerate(4 * settings.names):
-        hold = "stall_replies" if turn // settings.hosts % 2 else "stall_old_sessions"
+        hold = "stall_replies_to_commits" if turn // settings.hosts % 2 else "stall_old_commits"
         faults += [Fault(2 + turn, hold, host, 0.6), Fault(2.5 + turn, "kill", host, 0)]
     history = passed(run(settings, faults, how=with_errands.run))
     assert not [entry for entry in history.errands if entry.error in DEAD]
