@@ -56,6 +56,9 @@ did as documented. Each excuse has stories that show where it ends.
 The second has a cure of five lines: a joiner leaves another host's recovered slot for last. We did not take it, since one host would then hardly ever
 follow another in a slot, in any test. A path that matters to P2 and P3 would have gone untried, to spare a rare guest a reboot.
 
+The new rule for appends ([appends.md](appends.md)) gives `EBUSY` to a descriptor whose file a peer has shrunk, and three runs in 17 went red on it.
+It is accepted if the record shows that shrink, after the open or within a reader's lag before it, and not yet published by a close.
+
 ## Left as they are
 
 | Check | Why |

@@ -168,6 +168,33 @@ def closed_image_is_still_busy(story, doctored):
         image.do("close")
 
 
+@STORIES.of("P5", leases.check_refusals)
+def old_descriptor_is_refused_though_the_file_only_grew(story, doctored):
+    old, peers = story.open("h1"), story.holder("h0")
+    peers.do("truncate", offset=(200 if doctored else 50) * BLOCK)
+    peers.do("close")
+    old.write(error="EBUSY")
+
+
+@STORIES.of("P5", leases.check_refusals)
+def descriptor_is_refused_for_a_shrink_long_before_it(story, doctored):
+    peers = story.holder("h0")
+    peers.do("truncate")
+    story.wait(2.1 if doctored else 1.9)
+    new = story.open("h1")
+    peers.do("close")
+    new.write(error="EBUSY")
+
+
+@STORIES.of("P5", leases.check_refusals)
+def descriptor_is_refused_for_a_shrink_that_was_published(story, doctored):
+    peers = story.holder("h0")
+    peers.do("truncate")
+    early = story.open("h1")
+    peers.do("close")
+    (story.open("h1") if doctored else early).write(error="EBUSY")
+
+
 @STORIES.of("P6", contents.check_contents)
 def read_returns_another_files_bytes(story, doctored):
     image = story.holder("h0")

@@ -4,14 +4,13 @@ value that no change it was bound to see has replaced."""
 import collections
 import dataclasses
 
-from history.checks.history import Handle, Violation
+from history.checks.history import READER_LAG, Handle, Violation
 from history.checks.progress import outages, saves
 from history.checks.spans import Spans
 from history.record import NEVER, Entry
 from history.settings import MIB
 from history.stamps import ZEROS
 
-READER_LAG = 2.0
 FAILURES = {"EIO", "ENOTCONN", "ECONNABORTED"}
 
 

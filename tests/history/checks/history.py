@@ -11,6 +11,7 @@ from history.residents import RESUMED
 from history.schedule import EVERYONE
 
 AUDIT_LAG = 2.0  # a fence is recorded when the audit log is read, a little after it happened
+READER_LAG = 2.0
 CHANGES = {"write", "discard", "zero", "truncate", "reserve"}
 LOCKS = {"lock", "share"}
 REFUSALS = {"EBUSY", "ENOSPC", "EAGAIN"}
@@ -142,6 +143,30 @@ class History:
             for fault in self.faults_of(request.host)
             if fault.start < request.end and request.start < fault.end
         )
+
+    def met_a_shrink(self, request):
+        """A descriptor may be refused once a peer has shrunk the file behind its back. Such a
+        request has taken the lease."""
+        handle = self.handles.get(request.handle)
+        if not handle or handle.opened.kind == "export" or request.kind not in ("write", "truncate"):
+            return False
+        opened, size = handle.opened.start, 0
+        for other in self.by_file[request.file]:
+            if other.kind not in CHANGES or other.error in REFUSALS or other.start > request.end:
+                continue
+            if (
+                other.kind == "truncate"
+                and other.offset < size
+                and other.host != request.host
+                and self.handles[other.handle].closed_at > opened
+                and self.untroubled_time(other.host, min(other.end, opened), opened) < READER_LAG
+            ):
+                return True
+            size = max(size, other.offset + other.length)
+        return False
+
+    def took_no_lease(self, request):
+        return request.error == "EBUSY" and not self.met_a_shrink(request)
 
     def _mounted(self, host):
         """The moments at which a client found the host's mount working."""

@@ -156,7 +156,7 @@ def claims(history, entries):
         attempts = [
             entry
             for entry in handle.requests
-            if entry.kind in CHANGES | LOCKS and entry.error != "EBUSY"
+            if entry.kind in CHANGES | LOCKS and not history.took_no_lease(entry)
         ]
         if handle.opened.kind == "create":
             attempts.insert(0, handle.opened)
@@ -211,7 +211,11 @@ def check_refusals(history):
         for refusal in refusals:
             if arrived_on_a_fenced_host(history, refusal):
                 continue
-            history.tally["refusals of a held image"] += 1
-            if not any(explains(history, claim, refusal) for claim in known):
+            others = (claim for claim in known if claim[0] is not refusal)
+            if any(explains(history, claim, refusal) for claim in others):
+                history.tally["refusals of a held image"] += 1
+            elif history.met_a_shrink(refusal):
+                history.tally["refusals after a peer's shrink"] += 1
+            else:
                 last = next((claim[0] for claim in known if claim[0].start < refusal.end), None)
                 yield Violation("P5", "EBUSY although no live host held the image", (refusal, last))

@@ -39,7 +39,7 @@ class Guest:
             for entry in history.by_file[handle.opened.file]
             if (entry.kind in CHANGES | {"lock"} or entry.kind == "share" and handle.taken)
             and entry.host != self.host
-            and entry.error != "EBUSY"
+            and not history.took_no_lease(entry)
             and entry.end > handle.leased.start
         ]
         kinds = [entry.kind for entry in requests if entry.ok]

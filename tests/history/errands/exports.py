@@ -26,7 +26,7 @@ def was_written_elsewhere(history, export, start, end):
     return any(
         entry.host != export.host
         and entry.kind in rivals
-        and entry.error != "EBUSY"
+        and not history.took_no_lease(entry)
         and entry.start < end
         and start < entry.end
         for entry in history.by_file[export.file]
