@@ -26,6 +26,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The mount outlives its daemon](keeper.md)
 - [Exports outlive their daemon](kept-exports.md)
 - [A restart does not wait for the last daemon's memory](restart-pause.md)
+- [One version for all saved state](saved-state.md)
 - [A user's share of locks and open files](lock-storm.md)
 - [One verdict, and resuming after a takeover](resume.md)
 - [A verdict binds the guest](binding-the-guest.md)

@@ -24,6 +24,20 @@ that: the keeper for the end of its connection, the next daemon for the host's l
 Only the last was built. It is a `clone` with `CLONE_VM`, which closes every descriptor and reads a pipe whose other end
 the daemon has. It also covers the table of requests, which may hold gigabytes. If somebody kills it, the next restart is as slow as before.
 
+## What was measured
+
+125 exports, each with a test client whose 4 GiB the daemon had written all over. They shared those pages, so only the page tables were
+of full size. The array took 200 us, the daemon got SIGKILL, and the machine had a load of 30 to 180 on 32 cores.
+
+| Touched | Runs | Until the daemon has exited | Until the first answer |
+|---|---|---|---|
+| nothing, before | 3 | 17 to 33 ms | 0.29 to 0.35 s |
+| 500 GiB, before | 1 | 37.3 s | 37.7 s |
+| nothing | 3 | 5 to 29 ms | 0.29 to 0.37 s |
+| 500 GiB | RUNS | 6 to 18 ms | RANGE |
+
+OUTLIER
+
 **The proof that the predecessor is dead is unchanged.** The host's lock is a descriptor, and ends only when the last thread of
 the daemon has left. The other process has no descriptor but its pipe, blocks every signal, and runs five system calls.
 The daemon gives the kernel no asynchronous I/O, which would belong to the address space.

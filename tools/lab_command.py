@@ -21,6 +21,7 @@ from processes import is_running, wait_until
 from san import San, SanError
 
 PROGRAMS = ("atsfs", "atsfs-keeper", "atsfs-san")
+CANNOT_TAKE_OVER = 3  # the exit code of `atsfs restart`
 MOUNT_OPTIONS = ["--metrics", "127.0.0.1:0"]
 
 
@@ -113,6 +114,9 @@ def restart(options):
         sys.exit(f"{description} has no host {options.host}")
     host = Host(options.host, lab["device"], Path(entry["mount"]).parent, MOUNT_OPTIONS)
     for host.pid in processes_using(host.mount, commands=["mount"]):
+        check = [host.program, "restart", "--check", host.mount]
+        if not options.kill and subprocess.run(check).returncode == CANNOT_TAKE_OVER:
+            sys.exit(f"{host.name} has not been restarted")
         host.kill_daemon(signal.SIGKILL if options.kill else RESTART)
     host.start()
     with description.open("r+") as file:  # other hosts may be restarting too

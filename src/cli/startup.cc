@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
@@ -22,7 +23,10 @@ Result<std::optional<int>> Startup::go_into_background() {
   }
   close(ends[1]);
   char ready = 0;
-  return read(ends[0], &ready, 1) == 1 ? 0 : 1;  // a child that failed has said why
+  if (read(ends[0], &ready, 1) == 1) return 0;
+  // It has failed and said why, or has become another program.
+  int status = 0;
+  return waitpid(child, &status, 0) == child && status == 0 ? 0 : 1;
 }
 
 void Startup::announce_ready(DaemonLog& log) {

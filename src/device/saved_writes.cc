@@ -105,7 +105,7 @@ void SavedWrites::clear() {
   memory_.shrink();
 }
 
-// One word needs no checksum against a kill, and is zero where an earlier version left it alone.
+// One word needs no checksum against a kill.
 std::atomic_ref<uint64_t> SavedWrites::redress_word() const {
   constexpr uint64_t offset = bytes_left_to_owner + Lasting<Ends>::bytes;
   static_assert(offset + sizeof(uint64_t) <= LastingMemory::always_backed_bytes);

@@ -6,8 +6,6 @@
 namespace atsfs {
 namespace {
 
-constexpr uint8_t token_version = 2;
-
 // What its own host wrote while it was present is no news to a handle.
 bool is_written(const Token& token, const Finding& disk) {
   return disk.last_written_in > token.seen &&
@@ -180,19 +178,18 @@ Token having_reopened(Token token, const Token& earlier) {
 SavedToken save(const Token& token) {
   std::array<uint8_t, sizeof(SavedToken)> bytes{};
   Encoder encoder(bytes);
-  encoder(token_version, token);
+  encoder(token);
   ATSFS_ASSERT(encoder.fits());
   return std::bit_cast<SavedToken>(bytes);
 }
 
 std::optional<Token> load_token(const SavedToken& saved) {
   const auto bytes = std::bit_cast<std::array<uint8_t, sizeof saved>>(saved);
-  uint8_t version = 0;
   Token token;
   Decoder decoder(bytes);
-  decoder(version, token);
-  const bool is_known = version == token_version && is_all_zeros(decoder.rest()) &&
-                        token.stage <= Stage::superseded && token.access <= Access::exclusive;
+  decoder(token);
+  const bool is_known = is_all_zeros(decoder.rest()) && token.stage <= Stage::superseded &&
+                        token.access <= Access::exclusive;
   return is_known ? std::optional(token) : std::nullopt;
 }
 

@@ -91,7 +91,7 @@ struct Token {
   }
 };
 
-// For another process, perhaps of a later version. New fields go at the end.
+// For another process. Its layout is under serve/saved_state.h's version.
 using SavedToken = std::array<uint64_t, 16>;
 SavedToken save(const Token& token);
 std::optional<Token> load_token(const SavedToken& saved);

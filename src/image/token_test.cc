@@ -169,7 +169,6 @@ TEST(Token, SurvivesSavingAndRefusesWhatItDoesNotKnow) {
   EXPECT_EQ(load_token(saved), token);
   saved.back() = 1;
   EXPECT_EQ(load_token(saved), std::nullopt);
-  EXPECT_EQ(load_token({}), std::nullopt);
 }
 
 TEST(Losses, ErrOnlyTowardsALoss) {

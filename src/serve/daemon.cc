@@ -9,6 +9,7 @@
 #include "serve/mount_table.h"
 #include "serve/readings.h"
 #include "serve/resume.h"
+#include "serve/saved_state.h"
 
 namespace atsfs {
 namespace {
@@ -29,6 +30,12 @@ OpenOptions with_workers(OpenOptions device, Workers& workers) {
   return device;
 }
 
+// Never answered.
+Task<Result<Json>> restart(Json) {
+  kill(getpid(), SIGUSR2);
+  co_return Json::object();
+}
+
 }  // namespace
 
 Daemon::Daemon(EventLoop& loop, DaemonOptions options, Deposited inherited)
@@ -41,6 +48,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options, Deposited inherited)
       signals_(loop.context(), SIGTERM, SIGINT),
       stop_requested_(loop) {
   add_volume_commands(*this);
+  add_command("restart", restart);
   add_command("resume", make_resume_command(*this, [this] { return stopped_disks(); }));
 }
 
@@ -202,6 +210,8 @@ Json Daemon::state() {
           {"slot", volume()->incarnation().slot.value},
           {"incarnation", volume()->incarnation().number},
           {"version", version_of_this_program()},
+          {"saved_state_version", saved_state_version},
+          {"is_supervised", options_.is_supervised},
           {"rejoins", rejoiner_.rejoins()},
           {"last_fence", rejoiner_.last_fence()},
           {"stopped_guests", stopped},

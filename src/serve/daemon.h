@@ -27,6 +27,7 @@ struct DaemonOptions {
   std::optional<size_t> workers;  // by default, as the machine suggests
   Workers::Use use_of_workers = Workers::Use::when_busy;
   bool has_inherited_mount = false;
+  bool is_supervised = false;  // somebody starts the next daemon when this one dies
   std::function<void()> on_ready;
   std::function<void(const Error&)> exit_at_once;  // reports it, and does not return
 };

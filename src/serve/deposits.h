@@ -30,7 +30,7 @@ struct DepositId {
 // What a keeper holds, and passes on to the next daemon.
 using Deposited = std::map<DepositId, FileDescriptor>;
 
-// What daemons and keepers of any version say of a deposit. One with no descriptor withdraws it.
+// What daemons and keepers say of a deposit. One with no descriptor withdraws it.
 struct DepositNote {
   DepositId id;
   FileDescriptor descriptor;

@@ -17,6 +17,8 @@
 namespace atsfs {
 namespace {
 
+constexpr off_t version_offset = sizeof(uint64_t);  // after the token
+
 bool lock_patiently(int descriptor) {
   for (int attempt = 0; attempt < 300; ++attempt) {
     if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return true;
@@ -59,6 +61,17 @@ Result<std::unique_ptr<HostLock>> HostLock::acquire(const std::filesystem::path&
   std::string identity = fmt::format("{} {} {} {}", *token, boot, status.st_dev, status.st_ino);
   lock->machine_id_ = XXH3_64bits(identity.data(), identity.size()) | 1;
   return lock;
+}
+
+uint64_t HostLock::saved_version() const {
+  uint64_t version = 0;
+  std::ignore = pread(descriptor_, &version, sizeof version, version_offset);
+  return version;
+}
+
+Status HostLock::set_saved_version(uint64_t version) {
+  if (pwrite(descriptor_, &version, sizeof version, version_offset) == sizeof version) return ok();
+  return fail_with_errno(Code::io, "cannot write to the run directory");
 }
 
 HostLock::~HostLock() { close(descriptor_); }

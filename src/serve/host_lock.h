@@ -20,6 +20,9 @@ class HostLock {
   ~HostLock();
 
   uint64_t machine_id() const { return machine_id_; }
+  // Of the other files in its directory, or 0. See saved_state.h.
+  uint64_t saved_version() const;
+  Status set_saved_version(uint64_t version);
 
  private:
   explicit HostLock(int descriptor) : descriptor_(descriptor) {}

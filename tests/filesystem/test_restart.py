@@ -727,6 +727,72 @@ def test_the_keeper_starts_a_daemon_although_its_first(new_lab, start_program, t
     host.stop()
 
 
+def install_next_version(source, path):
+    """The same program, but for its version of the saved state."""
+    symbols = run("nm", "--demangle", source).stdout
+    address = int(re.search(r"(\w+) . atsfs::saved_state_version\n", symbols)[1], 16)
+    start, offset = re.search(r"\.rodata +\w+ +(\w+) (\w+)", run("readelf", "-SW", source).stdout).groups()
+    draft = path.with_suffix(".draft")
+    run("install", source, draft)
+    with open(draft, "r+b") as file:
+        os.pwrite(file.fileno(), (999).to_bytes(4, "little"), address - int(start, 16) + int(offset, 16))
+    return draft.rename(path)
+
+
+def test_a_version_that_cannot_take_over_is_refused_and_after_a_crash_steps_aside(new_lab, start_program, tmp_path):
+    host = new_lab().hosts[0]
+    assert "nobody would start" in run(host.program, "restart", host.mount, check=False).stderr
+    host.stop()
+    installed = tmp_path / "atsfs"
+    run("install", host.program, installed)
+    try:
+        run(installed, "mount", host.url, host.mount, "--host", host.name, "--metrics", "off",
+            "--run-directory", host.run_directory, "--background", timeout=60)
+    finally:
+        host.process, host.pid = None, host.state()["pid"]
+    caller, first = start_program(host).do(QEMU), host.state()
+
+    install_next_version(host.program, installed)
+    refusal = run(installed, "restart", host.mount, check=False)
+    assert refusal.returncode == 3 and "move this host's guests away" in refusal.stderr
+    assert host.state()["pid"] == first["pid"]
+    for _ in range(2):
+        host.kill_daemon()
+        assert caller.ask("os.write(image, b'x')") == 1
+        state = wait_until(lambda: state_of(host), "the control socket")
+        host.pid = state["pid"]
+        assert state["saved_state_version"] == first["saved_state_version"]
+
+    run("install", host.program, installed)
+    assert "now serves" in run(installed, "restart", host.mount).stdout
+    host.pid = host.state()["pid"]
+    assert Path(f"/proc/{host.pid}/exe").samefile(installed) and caller.ask("os.write(image, b'x')") == 1
+    host.stop()
+
+
+def test_in_the_foreground_it_steps_aside_too(new_lab, start_program, tmp_path):
+    host = new_lab().hosts[0]
+    caller, earlier = start_program(host).do(QEMU), host.program
+    host.program = install_next_version(earlier, tmp_path / "atsfs")
+    host.kill_daemon(RESTART).start()
+    assert "the earlier atsfs goes on" in host.log_text() and Path(f"/proc/{host.pid}/exe").samefile(earlier)
+    assert caller.ask("os.write(image, b'x')") == 1
+
+
+@pytest.mark.parametrize("without_guard", [None, "state_of_another_version_is_dropped"])
+def test_after_an_unmount_another_version_reads_none_of_the_state(new_lab, tmp_path, without_guard):
+    lab = new_lab(without_guard=without_guard)
+    host = lab.hosts[0]
+    (host.mount / "image").write_bytes(bytes(MiB))
+    lab.atsfs("export", host.mount / "image", "--socket", lab.directory / "socket")
+    host.stop()
+    assert len(host.start().call("exports")) == 1
+    host.stop()
+    host.program = install_next_version(host.program, tmp_path / "atsfs")
+    assert host.start().state()["saved_state_version"] == 999
+    assert (host.call("exports") == []) == ("Export those images again" in host.log_text()) == (not without_guard)
+
+
 def state_of(host):
     try:
         return host.state()

@@ -48,7 +48,8 @@ def test_open_files_outlive_a_crash_a_restart_and_an_upgrade_but_not_a_stop(make
         guest.run("exec 7>>/proc/$(pidof systemd)/root/mnt/log")
         upgrade = "cp /usr/bin/atsfs /tmp/atsfs && mv /tmp/atsfs /usr/bin/atsfs"
         restart = "inside systemctl restart atsfs@vms"
-        for event in (f"kill -KILL {DAEMON}", restart, f"{upgrade} && {restart}"):
+        reload = "inside systemctl reload atsfs@vms"
+        for event in (f"kill -KILL {DAEMON}", restart, f"{upgrade} && {restart}", reload):
             guest.run(f"before={DAEMON} && {WRITE} && {event} && {WRITE} && [ {DAEMON} != $before ]")
         # Otherwise needrestart would go on asking for a restart.
         wait_until(lambda: "deleted" not in guest.run("ls -l /proc/[0-9]*/exe 2>&1; true"), "a new keeper")
@@ -57,7 +58,7 @@ def test_open_files_outlive_a_crash_a_restart_and_an_upgrade_but_not_a_stop(make
         guest.run(f"before={DAEMON} && {restart} --no-block {' '.join(STORAGE)}")
         guest.run("while [ -e /proc/$before ]; do sleep 0.1; done")
         guest.run(f"{WRITE} && inside systemctl list-jobs | grep multipathd && touch /tmp/stopped")
-        assert guest.run("inside cat /mnt/log").split().count("data") == 7
+        assert guest.run("inside cat /mnt/log").split().count("data") == 9
         guest.run("inside systemctl stop atsfs@vms")
         assert guest.attempt("pidof atsfs atsfs-keeper")[0] != 0 and guest.attempt(WRITE)[0] != 0
     assert lab.json("hosts")["hosts"][0]["state"] == "left"

@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -20,6 +21,7 @@
 #include "serve/metrics.h"
 #include "serve/mount_table.h"
 #include "serve/residence.h"
+#include "serve/saved_state.h"
 
 namespace atsfs::cli {
 namespace {
@@ -94,9 +96,31 @@ void restart_as_started(fuse::KeeperOptions& keeper) {
   }
 }
 
+// No restart can be refused once the last daemon has died, or by systemd. So if this program cannot
+// read the state, the keeper's runs in its place.
+Status read_table_or_step_aside(fuse::KeptMount& mount, const Options& options, DaemonLog& log) {
+  const FileDescriptor program = mount.take_keepers_program();
+  const Status read = mount.read_table();
+  std::error_code ignored;
+  if (!failed_with(read, Code::unsupported) || !program ||
+      fs::equivalent("/proc/self/exe", fmt::format("/proc/self/fd/{}", program.number()),
+                     ignored)) {
+    return read;
+  }
+  if (options.background) log.switch_to_syslog();
+  spdlog::warn("{}. Until then the earlier atsfs goes on", read.error().message);
+  log.finish();
+  std::vector<std::string> words = command_line();
+  std::vector<char*> arguments;
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  fexecve(program.number(), arguments.data(), environ);
+  return fail_with_errno(Code::io, "cannot start the earlier atsfs");
+}
+
 Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMount& mount) {
   ASSIGN(std::unique_ptr<MappedMemory> memory,
-         MappedMemory::open(daemon_options.run_directory / "unflushed",
+         MappedMemory::open(SavedFiles(daemon_options.run_directory).unflushed,
                             daemon_options.device.device.unflushed_limit_bytes));
   daemon_options.mount.memory = memory.get();
   EventLoop loop;
@@ -130,10 +154,13 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   if (!secret_file.empty()) secret_file = full_path(secret_file);
   // Before the array is asked anything, so that a keeper knows that somebody is trying.
   options.keeper.mountpoint = full_path(options.mountpoint);
-  ASSIGN(std::unique_ptr<fuse::KeptMount> mount, fuse::KeptMount::inherit(options.keeper));
+  const std::unique_ptr<fuse::KeptMount> mount = fuse::KeptMount::inherit(options.keeper);
+  if (mount->is_mounted()) TRY(read_table_or_step_aside(*mount, options, log));
   ASSIGN(daemon.run_directory, choose_run_directory(options, daemon.device));
   // Before any login, which would end the sessions of a daemon that is still running.
   ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(daemon.run_directory));
+  TRY(SavedFiles(daemon.run_directory).drop_if_of_another_version(*lock));
+  daemon.is_supervised = options.background || getenv("NOTIFY_SOCKET");
   daemon.has_inherited_mount = mount->is_mounted();
   if (!mount->is_mounted()) TRY(mount->prepare());
   daemon.mountpoint = mount->mountpoint();
@@ -155,6 +182,7 @@ Result<int> run(Options options) {
                 "give --waiting-memory at least 256M, which one guest's queue needs");
   }
   spdlog::set_level(options.verbose ? spdlog::level::debug : spdlog::level::info);
+  prctl(PR_SET_NAME, "atsfs");  // a keeper's program has no name
   Startup startup;
   if (options.background) {
     ASSIGN(std::optional<int> parents_exit_code, startup.go_into_background());

@@ -55,22 +55,22 @@ fs::path RecordFile::path_for(const fs::path& directory, const std::string& sock
 Result<ExportRecord> RecordFile::load() const try {
   const Json json = Json::parse(std::ifstream(path_));
   ExportRecord record{
-      .history = json.value("history", uint64_t(0)),
+      .history = json.at("history"),
       .size = json.at("size"),
       .guest = {json.at("guest").at(0), json.at("guest").at(1)},
       .connected = json.at("connected"),
-      .arrival = {json.value("ran_on_at_arrival", ""), {json.value("holder_at_arrival", 0U)}},
-      .write_count = json.value("write_count", 0U),
+      .arrival = {json.at("ran_on_at_arrival"), {json.at("holder_at_arrival").get<uint32_t>()}},
+      .write_count = json.at("write_count"),
       .refusal = json.at("refusal"),
       .dead = json.at("dead"),
-      .resume_was_refused = json.value("resume_was_refused", false),
-      .writes_through = json.value("writes_through", false),
-      .answers_are_flushed = json.value("answers_are_flushed", false)};
+      .resume_was_refused = json.at("resume_was_refused"),
+      .writes_through = json.at("writes_through"),
+      .answers_are_flushed = json.at("answers_are_flushed")};
   ASSIGN(record.options, parse_options(json));
   if (json.contains("token")) record.token = load_token(json["token"]);
-  if (!record.token && (json.contains("token") || json.contains("tenure"))) {
+  if (!record.token && json.contains("token")) {
     record.dead = true;
-    record.refusal = "its guest ran under a version of atsfs whose record this one cannot read";
+    record.refusal = "the record of its guest is damaged";
   }
   return record;
 } catch (const Json::exception& error) {

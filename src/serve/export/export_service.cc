@@ -7,6 +7,7 @@
 #include "base/hooks.h"
 #include "base/semaphore.h"
 #include "serve/export/export.h"
+#include "serve/saved_state.h"
 
 namespace atsfs::vhost {
 namespace {
@@ -67,7 +68,7 @@ class ExportService final : public Service {
   }
 
  private:
-  fs::path directory() const { return host_.run_directory() / "exports"; }
+  fs::path directory() const { return SavedFiles(host_.run_directory()).exports; }
 
   Task<Status> launch(RecordFile file, ExportRecord record, Export::Origin origin) {
     std::string socket = record.options.socket;

@@ -24,9 +24,8 @@ namespace {
 namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
-// A keeper and a daemon may be of different versions, so what they say to each other never changes:
-// a keeper greets with one byte and its keepsakes, and any byte that it is sent dismisses it. If
-// its own byte is not 0, a note follows for each deposit, and then one with no descriptor.
+// A keeper greets with one byte and its keepsakes, and any byte that it is sent dismisses it. That
+// never changes: see saved_state.h. A note follows for each deposit, and one with no descriptor.
 constexpr int patience_for_a_join = 6;
 constexpr int longest_answer_ms = 5000, tick_ms = 100;
 constexpr Duration gap_between_restarts = 500ms;
@@ -150,8 +149,10 @@ Deposited read_ledger() {
 FileDescriptor greet_caller(const Deposited& held) {
   FileDescriptor caller(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   char byte = 1;
-  const bool is_greeted = caller && peer_of(caller).uid == geteuid() &&
-                          send_parcel(caller.number(), {&byte, 1}, {device, table, listener});
+  const FileDescriptor program(open(own_program.c_str(), O_PATH | O_CLOEXEC));
+  const bool is_greeted =
+      caller && peer_of(caller).uid == geteuid() &&
+      send_parcel(caller.number(), {&byte, 1}, {device, table, listener, program.number()});
   if (!is_greeted) return {};
   limit_waiting(caller, SO_SNDTIMEO);
   for (const auto& [id, descriptor] : held) {
@@ -210,10 +211,11 @@ std::optional<Keeper> Keeper::find(const fs::path& socket, Keepsakes& keepsakes)
   }
   char byte = 0;
   std::vector<FileDescriptor> given = receive_parcel(connection.number(), {&byte, 1}).descriptors;
-  if (given.size() != 3) return std::nullopt;
-  keepsakes = {std::move(given[0]), std::move(given[1]), std::move(given[2])};
+  if (given.size() < 3) return std::nullopt;
+  given.resize(4);
+  keepsakes = {std::move(given[0]), std::move(given[1]), std::move(given[2]), std::move(given[3])};
   limit_waiting(connection, SO_RCVTIMEO);
-  while (byte != 0) {
+  while (true) {
     std::optional<DepositNote> note = receive_note(connection.number());
     if (!note || !note->descriptor) break;
     keepsakes.deposited[note->id] = std::move(note->descriptor);

@@ -35,7 +35,9 @@ struct Keepsakes {
   FileDescriptor device;    // /dev/fuse
   FileDescriptor table;     // see kept_mount.h
   FileDescriptor listener;  // where the next daemon asks for these
-  Deposited deposited;      // only on the way to a daemon, whose Deposits then has them
+  // These two only on the way to a daemon.
+  FileDescriptor program;  // the keeper's own, which can read all the rest
+  Deposited deposited;
 };
 
 // A daemon's connection to a keeper. If it just closes, the keeper takes the daemon for dead.

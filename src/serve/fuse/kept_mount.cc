@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "base/hooks.h"
+#include "serve/saved_state.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -10,16 +11,6 @@ namespace {
 // The version is the file's first word, in every version.
 constexpr uint64_t version_bytes = 4 * KiB, records_bytes = 8 * GiB;
 constexpr uint64_t table_bytes = version_bytes + records_bytes + KeptRequests::bytes;
-
-Status check_version(const FileDescriptor& table, const std::filesystem::path& mountpoint) {
-  uint64_t version = 0;
-  std::ignore = pread(table.number(), &version, sizeof version, 0);
-  if (version == table_version) return ok();
-  return fail(Code::unsupported,
-              "the open files of {0} are kept in a table of version {1}, and this atsfs reads only "
-              "version {2}. Start the earlier atsfs again, or end them with `umount -f -l {0}`",
-              mountpoint.string(), version, table_version);
-}
 
 }  // namespace
 
@@ -30,16 +21,21 @@ KeptMount::Table::Table(SharedMemory whole)
 
 KeptMount::Table::~Table() { munmap(memory.bytes().data(), memory.bytes().size()); }
 
-Result<std::unique_ptr<KeptMount>> KeptMount::inherit(KeeperOptions options) {
+std::unique_ptr<KeptMount> KeptMount::inherit(KeeperOptions options) {
   std::unique_ptr<KeptMount> mount(new KeptMount(std::move(options)));
   const std::optional<MountEntry> entry = mount_on(mount->mountpoint());
   if (entry) mount->keeper_ = Keeper::find(entry->keeper_socket(), mount->keepsakes_);
   if (!mount->keeper_) return mount;
   mount->entry_ = *entry;
   mount->options_.mountpoint = entry->mountpoint;
-  TRY(check_version(mount->keepsakes_.table, mount->mountpoint()));
-  TRY(mount->map_table());
   return mount;
+}
+
+Status KeptMount::read_table() {
+  uint64_t version = 0;
+  std::ignore = pread(keepsakes_.table.number(), &version, sizeof version, 0);
+  TRY(check_saved_state_version(version, mountpoint()));
+  return map_table();
 }
 
 Status KeptMount::prepare() {
@@ -47,8 +43,9 @@ Status KeptMount::prepare() {
   ASSIGN(options_.mountpoint, prepare_mountpoint(mountpoint()));
   keepsakes_.table = FileDescriptor(memfd_create("atsfs-table", MFD_CLOEXEC));
   const int file = keepsakes_.table.number();
+  const uint64_t version = saved_state_version;
   if (ftruncate(file, table_bytes) != 0 ||
-      pwrite(file, &table_version, sizeof table_version, 0) != sizeof table_version) {
+      pwrite(file, &version, sizeof version, 0) != sizeof version) {
     return fail_with_errno(Code::io, "cannot make the table of open files");
   }
   return map_table();

@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "base/hooks.h"
+#include "serve/saved_state.h"
 
 namespace atsfs::vhost {
 
@@ -15,10 +16,10 @@ InflightTable& InflightTable::within(const Mapping& area, uint32_t ring) {
 }
 
 Result<std::vector<uint16_t>> InflightTable::recover(uint16_t used_index, uint16_t ring_size) {
-  if (version_ > version) {
-    return fail(Code::unsupported, "a newer atsfs has served this guest; go back to that version");
+  if (version_ != 0 && version_ != saved_state_version) {
+    return fail(Code::unsupported, "another version of atsfs has served this guest; restart it");
   }
-  version_ = version;
+  version_ = saved_state_version;
   if (used_index_ != used_index && guard("half_answered_request_is_not_repeated")) {
     answered(answering_ % max_ring_size, used_index);
   }

@@ -1,8 +1,7 @@
 // Which requests of a ring have been taken and not answered. It lives in memory that QEMU keeps
 // while the daemon restarts, so the daemon may die between any two of these stores.
 //
-// QEMU never looks inside, but a daemon of another version will: change the layout only together
-// with `version`. The content is as untrusted as the ring itself.
+// QEMU never looks inside. The content is as untrusted as the ring itself.
 #pragma once
 
 #include <atomic>
@@ -30,14 +29,12 @@ class InflightTable {
   }
 
  private:
-  static constexpr uint32_t version = 1;
-
   template <typename T>
   static void store(T& place, T value) {
     std::atomic_ref(place).store(value, std::memory_order_release);
   }
 
-  uint32_t version_;  // 0 in a new table
+  uint32_t version_;  // saved_state_version, or 0 in a new table
   uint16_t answering_;
   uint16_t used_index_;
   uint64_t last_order_;

@@ -13,7 +13,6 @@ Result<std::unique_ptr<KeptSession>> KeptSession::begin(Deposits& deposits, uint
   ASSIGN(kept->memory_, Mapping::map(file, {.bytes = sizeof(Shared)}));
   ASSIGN(Descriptor copy, socket.duplicate());
   kept->state.last_serial = last_fixed;
-  kept->shared().version = SessionState::version;
   kept->shared().states[0] = kept->state;
   kept->put(state_file, std::move(file));
   kept->put(connection, std::move(copy));
@@ -27,12 +26,6 @@ Result<std::unique_ptr<KeptSession>> KeptSession::inherit(Deposits& deposits, ui
   const Descriptor file = kept->claim(state_file);
   socket = kept->claim(connection);
   if (!socket || !file) return fail(Code::not_found, "the keeper had no connection");
-  uint32_t version = 0;
-  std::ignore = pread(file.number(), &version, sizeof version, 0);
-  if (version != SessionState::version) {
-    return fail(Code::unsupported, "its state is of version {}, and this atsfs reads only {}",
-                version, SessionState::version);
-  }
   ASSIGN(kept->memory_, Mapping::map(file, {.bytes = sizeof(Shared)}));
   kept->state = kept->shared().states.at(kept->shared().current);
   ASSIGN(kept->story_, kept->retell());

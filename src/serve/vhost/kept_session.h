@@ -18,9 +18,8 @@
 
 namespace atsfs::vhost {
 
-// All that QEMU has told us. A daemon of another version reads it: raise `version` with any change.
+// All that QEMU has told us.
 struct SessionState {
-  static constexpr uint32_t version = 1;
   using Serial = uint64_t;  // of a deposit, or 0 for none
 
   struct Ring {
@@ -77,7 +76,6 @@ class KeptSession {
  private:
   using Serial = SessionState::Serial;
   struct Shared {
-    uint32_t version;  // first in every version
     uint32_t current;
     Receipts receipts;
     std::array<SessionState, 2> states;

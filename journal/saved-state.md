@@ -1,0 +1,32 @@
+# One version for all saved state
+
+All that a daemon saves for the next has one version, and a test fails if a layout changes within it. A planned restart refuses
+a program of another version, and one that is started all the same runs the keeper's program in its place. This still holds.
+
+## The problem
+
+The table, the tokens, the exports' sessions and QEMU's inflight areas each had a version, and the exports' records had defaults for missing keys.
+The unflushed writes had nothing. One added field there made the next daemon take its predecessor's record for a stranger's, and every guest failed.
+Even a mismatch that was noticed was noticed too late: the old daemon was dead, and the operator had 20 s to install it again.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| Read every earlier version | Each change would need a converter and a test against an old program, for state that lasts a tenth of a second. |
+| A version for each store | Four answers to one question, and we had forgotten the fifth. |
+| Check in the old daemon, when it gets the signal | systemd cannot be refused: it waits, and then kills. And nothing checks before a crash. |
+| **`atsfs restart` checks, and is the unit's reload** | needrestart says `systemctl restart`, and a crash after the package's upgrade asks nobody. |
+| **The new program runs the keeper's in its place** | The restart seems to succeed, and only the log and `atsfs hosts` say that the version is the old one. |
+
+The last two were built. The keeper is always of the version that wrote the state, and its file lives as long as it does, so
+it passes that on with the rest. The earlier program gets the same arguments and settings, and fails if it does not know one of them.
+
+With no keeper there are no open files to save, and a daemon drops the run directory's state of another version, as a reboot would.
+That costs the exports. A guest that waits on one is refused even when it has been exported again, since its inflight area has the old version.
+
+## The test
+
+`static_assert(sizeof ...)` was what we had, in two places. It misses a field that fits into padding, two that change places, and a reordered enum.
+A hash of the headers would ask for a new version, and so for a drain of every host, at each new comment. So the test has the compiler
+describe the saved types and all that they contain, and compares that with a list. It cannot see a change of meaning, nor a new store that nobody has named to it.

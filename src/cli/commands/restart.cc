@@ -1,0 +1,60 @@
+#include "cli/command.h"
+#include "serve/control.h"
+#include "serve/saved_state.h"
+
+namespace atsfs::cli {
+namespace {
+
+constexpr Duration longest_answer = 10s;
+constexpr int exit_other_version = 3;
+
+struct Options {
+  std::string mountpoint;
+  bool only_checks = false, returns_at_once = false;
+};
+
+Result<int> run(const Options& options) {
+  const std::string& mountpoint = options.mountpoint;
+  if (mountpoint.empty()) return fail(Code::invalid, "give a MOUNTPOINT, or --config");
+  const Json question{{"command", "state"}};
+  ASSIGN(const Json before, call_daemon(mountpoint, question, longest_answer));
+  const Status can = check_saved_state_version(before.value("saved_state_version", 0U), mountpoint);
+  if (!can) {
+    say(stderr, "atsfs restart: {}\n", can.error().message);
+    return exit_other_version;
+  }
+  if (options.only_checks) return 0;
+  if (!before.value("is_supervised", false)) {
+    return fail(Code::invalid,
+                "nobody would start the next daemon. Send SIGUSR2 to process {}, and run its "
+                "command again",
+                before.value("pid", 0));
+  }
+  const Result<Json> answer = call_daemon(mountpoint, {{"command", "restart"}}, longest_answer);
+  if (!failed_with(answer, Code::io)) TRY(answer);  // it dies without one
+  if (options.returns_at_once) return 0;
+  ASSIGN(const Json after, call_through_restarts(mountpoint, question));
+  say("atsfs {} now serves {}.\n", after.value("version", ""), mountpoint);
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_option("MOUNTPOINT", options->mountpoint, "A mountpoint (that of --config)");
+  app.add_flag("--check", options->only_checks,
+               "Only check that this atsfs could take over; 3 if not");
+  app.add_flag("--no-wait", options->returns_at_once, "Do not wait for the next daemon");
+  add_examples(app, {"atsfs restart /srv/vms", "atsfs restart --check /srv/vms"});
+  return [options, &app] {
+    const CLI::Option* configured =
+        app.get_parent()->get_subcommand("mount")->get_option("MOUNTPOINT");
+    if (options->mountpoint.empty()) options->mountpoint = configured->as<std::string>();
+    return run(*options);
+  };
+}
+
+const Command command("restart", "Replace a daemon under its guests, if this atsfs can take over",
+                      define);
+
+}  // namespace
+}  // namespace atsfs::cli

@@ -1,0 +1,116 @@
+"""What a daemon saves for the next cannot change its layout unless saved_state_version is raised.
+
+saved_layouts.txt has the layouts of the present version, as the compiler sees them. After raising
+the version, run this file as a program to write it anew.
+"""
+
+import json
+import re
+import shlex
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[1]
+RECORD = HERE / "saved_layouts.txt"
+VERSION = "src/serve/saved_state_version.cc"
+
+# By a file that uses them. Each brings along the types that it contains.
+TYPES = {
+    "cluster/succession.cc": ["Succession::Will"],
+    "device/saved_writes.cc": ["SavedWrites::Header", "SavedWrites::Ends", "Redress"],
+    "serve/fuse/kept_records.cc": ["fuse::(anonymous namespace)::Entry"],
+    "serve/fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer"],
+    "serve/fuse/nodes.cc": ["fuse::Node::Saved"],
+    "serve/fuse/open_files.cc": ["fuse::(anonymous namespace)::SavedOpening", "Token", "ByteLock"],
+    "serve/vhost/inflight.cc": ["vhost::InflightTable"],
+    "serve/vhost/kept_session.cc": ["vhost::KeptSession::Shared", "vhost::KeptSession::Fixed", "DepositId"],
+}
+# What no type shows: places in a file, the order of an encoding, the keys of JSON, who saves what.
+TEXTS = {
+    "device/lasting_memory.h": r"\b(?:always_backed_bytes|bytes) = [^;]+",
+    "device/saved_writes.h": r"\bbytes_left_to_owner = [^;]+",
+    "device/saved_writes.cc": r"constexpr uint64_t (?:bytes|offset) = [^;]+|words\[\] = [^;]+",
+    "image/token.h": r"\bcodec\([^;]+",
+    "serve/export/export_record.cc": r'(?<=\{)"\w+"(?=,)|(?<=json\[)"\w+"(?=\] =)',
+    "serve/fuse/kept_mount.cc": r"\b\w+_bytes = [^;]+",
+    "serve/fuse/kept_records.cc": r"\bheader_bytes = [^;]+",
+    "serve/fuse/kept_requests.h": r"constexpr uint64_t (?:max_buffers|bytes) = [^;]+",
+    "serve/fuse/*.cc": r"\ball<[\w:]+>\(Shelf::\w+\)",
+}
+
+# For gdb. Names of fields count, or two of one type could change places.
+DESCRIBE = """
+def describe(type, seen):
+    type = type.strip_typedefs().unqualified()
+    if type.code == gdb.TYPE_CODE_ARRAY:
+        return f"{describe(type.target(), seen)}[{type.range()[1] + 1}]"
+    name = (type.name or str(type)).replace("atsfs::", "").replace("(anonymous namespace)::", "")
+    if name.startswith(("std::array<", "std::optional<")):
+        kind = name.partition("<")[0]
+        return f"{kind}<{describe(type.template_argument(0), seen)}> of {type.sizeof}"
+    if "atsfs::" not in str(type) or name.startswith(("std::", "Number<")):
+        return f"{name} of {type.sizeof}"
+    if name not in seen:
+        seen.add(name)
+        if type.code == gdb.TYPE_CODE_ENUM:
+            parts = [f"{field.name.rpartition(':')[2]}={field.enumval}" for field in type.fields()]
+        else:
+            parts = [f"{field.name}@{field.bitpos // 8} {describe(field.type, seen)}"
+                     for field in type.fields() if hasattr(field, "bitpos")]
+        for part in [f"{type.sizeof} bytes", *parts]:
+            print(f"{name}: {part}")
+    return name
+"""
+
+
+def describe_types(source, scratch):
+    commands = json.loads((ROOT / "build/compile_commands.json").read_text())
+    command = next(each for each in commands if each["file"].endswith(f"/src/{source}"))
+    flags = [word for word in shlex.split(command["command"]) if re.match("-[DI]|-std|-isystem|/usr/include", word)]
+    output = Path(scratch, source.replace("/", "-"))
+    subprocess.run(["clang++-19", *flags, "-g", "-fstandalone-debug", "-c", command["file"], "-o", output], check=True)
+    script = output.with_suffix(".py")
+    script.write_text(DESCRIBE + f"for name in {TYPES[source]}: describe(gdb.lookup_type('atsfs::' + name), set())\n"
+                      "print('done')")
+    described = subprocess.run(["gdb", "-nx", "-batch", "-x", script, output], capture_output=True, text=True)
+    assert described.stdout.endswith("done\n"), f"{source}: {described.stderr}"
+    return described.stdout.splitlines()[:-1]
+
+
+def quote_texts(files):
+    found = [f"{files}: {' '.join(text.split())}" for path in sorted((ROOT / "src").glob(files))
+             if not path.stem.endswith("_test") for text in re.findall(TEXTS[files], path.read_text())]
+    assert found, f"{files} has nothing like {TEXTS[files]}"
+    return found
+
+
+def present_layouts():
+    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(4) as pool:
+        parts = [*pool.map(lambda source: describe_types(source, scratch), TYPES), *map(quote_texts, TEXTS)]
+    return sorted({line for part in parts for line in part})
+
+
+def present_version():
+    return int(re.search(r"saved_state_version = (\d+);", (ROOT / VERSION).read_text())[1])
+
+
+def recorded():
+    version, *layouts = RECORD.read_text().splitlines()
+    return int(version.removeprefix("version ")), layouts
+
+
+def test_no_saved_layout_changes_within_a_version():
+    version, layouts = recorded()
+    assert present_layouts() == layouts and present_version() == version, (
+        f"raise the number in {VERSION}, and run {Path(__file__).name} as a program")
+
+
+if __name__ == "__main__":
+    present = present_layouts()
+    if present != recorded()[1] and present_version() <= recorded()[0]:
+        sys.exit(f"A layout has changed. First raise the number in {VERSION}.")
+    RECORD.write_text("\n".join([f"version {present_version()}", *present, ""]))
