@@ -21,8 +21,8 @@ that: the keeper for the end of its connection, the next daemon for the host's l
 | Copy through `pread` and `pwrite`, and map only the rings | Two more system calls and a copy for each request, and hugetlbfs cannot be written that way. |
 | **Let another process be the last to leave** | One more line in `ps`, with the daemon's command line. |
 
-Only the last was built. It is a `clone` with `CLONE_VM`, which closes every descriptor and reads a pipe whose other end
-the daemon has. It also covers the table of requests, which may hold gigabytes. If somebody kills it, the next restart is as slow as before.
+Only the last was built. It is a `clone` with `CLONE_VM`, which closes every descriptor and waits on a pidfd
+of the daemon. It also covers the table of requests, which may hold gigabytes. If somebody kills it, the next restart is as slow as before.
 
 ## What was measured
 
@@ -34,10 +34,15 @@ of full size. The array took 200 us, the daemon got SIGKILL, and the machine had
 | nothing, before | 3 | 17 to 33 ms | 0.29 to 0.35 s |
 | 500 GiB, before | 1 | 37.3 s | 37.7 s |
 | nothing | 3 | 5 to 29 ms | 0.29 to 0.37 s |
-| 500 GiB | RUNS | 6 to 18 ms | RANGE |
+| 500 GiB | 4 | 6 to 25 ms | 0.25 to 0.52 s |
 
-OUTLIER
+What is left is the start of a daemon with 125 exports, on a machine that was several times overloaded.
 
-**The proof that the predecessor is dead is unchanged.** The host's lock is a descriptor, and ends only when the last thread of
-the daemon has left. The other process has no descriptor but its pipe, blocks every signal, and runs five system calls.
+**What I got wrong.** The other process first waited for the end of a pipe. But one thread of the daemon has descriptors of its own, and so
+may still be on its way out when the pipe ends. Then that thread was the last to leave, in 5 of 112 kills. It also cost a fifth run at 500 GiB its
+guests, as far as I can tell: the keeper's 20 s began at once, and the exit for which the test waited came after them. The four above were that version's
+lucky ones. With a pidfd, which waits for every thread, it happened in none of 210 kills.
+
+**The proof that the predecessor is dead is unchanged.** The host's lock is a descriptor, and ends only when the last thread
+that has the array's descriptors has left. The other process has none but its pidfd, blocks every signal, and runs five system calls.
 The daemon gives the kernel no asynchronous I/O, which would belong to the address space.

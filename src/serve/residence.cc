@@ -1,6 +1,7 @@
 #include "serve/residence.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -30,13 +31,13 @@ bool may_lock_any_amount() {
 }
 
 // It shares even the first thread's errno, so it makes only bare system calls that cannot fail.
-// The pipe ends when the daemon's last thread has left both its memory and its descriptors.
-[[clang::disable_sanitizer_instrumentation]] int outlive_daemon(void* pipe) {
+// A pidfd is readable once every thread has exited, even one that has descriptors of its own.
+[[clang::disable_sanitizer_instrumentation]] int outlive_daemon(void* pidfd) {
   syscall(SYS_prctl, PR_SET_NAME, "atsfs-memory");
-  if (pipe) syscall(SYS_dup3, pipe, 0, 0);
+  if (pidfd) syscall(SYS_dup3, pidfd, 0, 0);
   syscall(SYS_close_range, 1, ~0U, 0);
-  char nothing;
-  syscall(SYS_read, 0, &nothing, 1);
+  pollfd end{0, POLLIN};
+  syscall(SYS_ppoll, &end, 1, nullptr, nullptr, 0);
   return 0;
 }
 
@@ -62,15 +63,14 @@ Status avoid_oom_killer() {
 Status free_memory_after_exit() {
   if (!guard("memory_is_freed_after_exit")) return ok();
   alignas(16) static char stack[64 * KiB];
-  int ends[2];
-  if (pipe2(ends, O_CLOEXEC) != 0) return fail_with_errno(Code::io, "cannot make a pipe");
-  const FileDescriptor theirs(ends[0]);  // ours stays open for good
+  const FileDescriptor daemon(int(syscall(SYS_pidfd_open, getpid(), 0)));
+  if (!daemon) return fail_with_errno(Code::io, "cannot open a pidfd");
   // None of our handlers may run there.
   sigset_t all, usual;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &usual);
   const int child = __clone(outlive_daemon, std::end(stack), CLONE_VM | CLONE_FS,
-                            reinterpret_cast<void*>(intptr_t(theirs.number())));
+                            reinterpret_cast<void*>(intptr_t(daemon.number())));
   pthread_sigmask(SIG_SETMASK, &usual, nullptr);
   if (child < 0) return fail_with_errno(Code::io, "cannot start a process");
   return ok();

@@ -385,6 +385,8 @@ def test_no_restart_waits_for_the_last_daemons_memory_to_be_unmapped(make_lab, w
         holders = host.children("atsfs-memory")
         try:
             for holder in holders:
+                # It waits for every thread. The end of a pipe could come before the last.
+                assert f"Pid:\t{host.pid}\n" in Path(f"/proc/{holder}/fdinfo/0").read_text()
                 os.kill(holder, SIGSTOP)  # as if the unmapping took for ever
             host.kill_daemon().start()
             connection.sendall(message(GET_FEATURES))
