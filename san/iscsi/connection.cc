@@ -225,6 +225,7 @@ void Connection::announce_end() {
 
 void Connection::on_nop(const Pdu& pdu) {
   if (pdu.header[Field::task_tag] == no_tag) return;
+  if (session_ && !array_.answers_pings(session_)) return;
   Header header(PduKind::nop_in, final_flag, pdu.header[Field::task_tag]);
   header.set(Field::transfer_tag, no_tag);
   size_t echoed = std::min<size_t>(pdu.data.size(), login_.negotiated().send_segment_bytes);

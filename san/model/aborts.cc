@@ -84,6 +84,7 @@ void Engine::finish_abort(const JobHandle& job, bool lands) {
     record(EventKind::aborted, *job);
   }
   job->held.reset();
+  leave_place(*job);
   if (options.silent_aborts && job->done) {
     job->stage = executed;  // it stays on the books, unanswered, until its sender gives up on it
     return;

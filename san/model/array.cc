@@ -68,6 +68,11 @@ void Array::manage(const SessionHandle& session, Management function, uint32_t t
   engine_->locked_for(*job, [&] { engine_->arrive(job); });
 }
 
+bool Array::answers_pings(const SessionHandle& session) const {
+  std::shared_lock shared(engine_->lock);
+  return !engine_->faults.take(Effect::hold_connection, session->nexus, session->id);
+}
+
 void Array::disconnect(const SessionHandle& session) {
   std::shared_lock shared(engine_->lock);
   std::lock_guard own(session->mutex);

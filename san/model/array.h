@@ -63,6 +63,7 @@ class Array {
   CommandId submit(const SessionHandle& session, Request request, Completion done);
   // Completes once the commands concerned have ended. `tag` is for Management::abort_task.
   void manage(const SessionHandle& session, Management function, uint32_t tag, Completion done);
+  bool answers_pings(const SessionHandle& session) const;
   // The sender has died or hung up. Its commands complete undelivered, but still execute.
   void disconnect(const SessionHandle& session);
 

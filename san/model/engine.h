@@ -75,6 +75,14 @@ class Engine {
     std::vector<JobHandle> victims;
     Duration delay{};
   };
+  // Something of a limited rate, which serves all sessions in order of arrival.
+  struct Bottleneck {
+    Duration join(Instant now, uint64_t bytes,
+                  uint64_t bytes_per_second);  // until they are through
+
+    std::mutex mutex;
+    Instant free_at{};
+  };
   enum class Aborter { own_request, other_session, lost_nexus, lazy_login, power_cut };
 
   // pipeline.cc, in the order that a command meets them
@@ -92,6 +100,9 @@ class Engine {
   std::optional<Reply> reason_to_refuse(Job& job);
   void after(Duration delay, const JobHandle& job, Step next);
   Duration time_to_zero(uint64_t bytes);
+  Duration time_on_link(Bottleneck& direction, uint64_t data_bytes);
+  bool find_place(Job& job);
+  void leave_place(Job& job);
   Duration draw(Delay delay);
   bool hold(Job& job, Effect place);
   std::optional<Treatment> suffers(Job& job, Effect effect);
@@ -130,8 +141,8 @@ class Engine {
 
   std::array<std::atomic<uint64_t>, 1021> swaps_{};  // COMPARE AND WRITEs that won, by sector
   Instant powered_at_{};
-  std::mutex zeroing_mutex_;
-  Instant zeroing_ends_at_{};
+  Bottleneck zeroing_, inbound_, outbound_;
+  std::atomic<uint32_t> places_taken_ = 0;  // in the task set
 };
 
 void add_counters(Counters& totals, const Session& session);

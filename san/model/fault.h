@@ -18,12 +18,13 @@ enum class Effect : uint8_t {
   hold_in_fabric,
   hold_inside,
   hold_reply,
-  lose_reply,    // the command executes, and then its connection drops
-  tear,          // a WRITE lands on a random subset of its sectors, and fails (ABORTED COMMAND)
-  tear_aborted,  // a WRITE that is aborted inside the array lands on a random subset
-  medium_error,  // a command that reads or changes the medium fails, and changes nothing
-  flip_bit,      // one bit of a READ's data, or of what a WRITE stores, is wrong; status is GOOD
-  no_space,      // whatever needs space fails, as on a thin array that is full
+  hold_connection,  // the same, and pings get no answer either, as when TCP has backed off
+  lose_reply,       // the command executes, and then its connection drops
+  tear,             // a WRITE lands on a random subset of its sectors, and fails (ABORTED COMMAND)
+  tear_aborted,     // a WRITE that is aborted inside the array lands on a random subset
+  medium_error,     // a command that reads or changes the medium fails, and changes nothing
+  flip_bit,         // one bit of a READ's data, or of what a WRITE stores, is wrong; status is GOOD
+  no_space,         // whatever needs space fails, as on a thin array that is full
 
   reject_halfway,   // a WRITE SAME does half of its sectors, and fails with ILLEGAL REQUEST
   recovered_error,  // it succeeds, with CHECK CONDITION and a sense that is only a remark
@@ -51,7 +52,7 @@ enum class Effect : uint8_t {
   cut_off,     // connections drop and logins are refused; commands already sent live on
 };
 
-constexpr bool is_hold(Effect effect) { return effect <= Effect::hold_reply; }
+constexpr bool is_hold(Effect effect) { return effect <= Effect::hold_connection; }
 
 // Empty fields match everything.
 struct Scope {

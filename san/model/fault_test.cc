@@ -33,6 +33,21 @@ TEST(Faults, StallsAndDelaysGiveEveryOrderAndReplayFromTheSeed) {
   }
 }
 
+TEST(Faults, HostsShareOneLinkAndOneTaskSet) {
+  Bench slow({.link_bytes_per_second = 1000});
+  const Instant start = slow.time.now();
+  slow.a.send(write(1, 1));
+  EXPECT_TRUE(slow.b.run(write(2, 1)).good());
+  EXPECT_GT(slow.time.now() - start, 1s);
+
+  Bench small({.task_set_size = 1});
+  const FaultId hold = small.inject(Effect::hold_inside, "a");
+  small.a.send(write(1, 1));
+  EXPECT_EQ(small.b.run(write(2, 1)).status, ScsiStatus::task_set_full);
+  small.array.clear(hold);
+  EXPECT_TRUE(small.b.run(write(2, 1)).good());
+}
+
 TEST(Faults, ALooseCompareAndWriteMissesAPlainWriteButNoOtherOfItsKind) {
   for (bool loose : {false, true}) {
     for (bool rival_is_plain : {false, true}) {

@@ -44,6 +44,9 @@ struct Options {
   uint64_t cache_bytes = 256 * MiB;  // beyond this, the oldest unflushed writes become durable
 
   Delay fabric_delay, service_delay, reply_delay;
+  // All sessions share one link, with one queue each way. 0 is no limit.
+  uint64_t link_bytes_per_second = 0;
+  uint32_t task_set_size = 0;  // for all sessions together; 0 is no limit
 
   Reservations reservations = Reservations::by_nexus;
   uint32_t max_registrations = 4096;

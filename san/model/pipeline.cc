@@ -65,7 +65,8 @@ void Engine::arrive(const JobHandle& job) {
   job->sent_at = runtime.now();
   job->key_when_sent = session.access.key;
   if (interceptor) job->treatment = interceptor(job->view());
-  after(draw(options.fabric_delay), job, &Engine::leave_fabric);
+  after(draw(options.fabric_delay) + time_on_link(inbound_, job->request.data.size()), job,
+        &Engine::leave_fabric);
 }
 
 void Engine::leave_fabric(const JobHandle& job) {
@@ -82,6 +83,7 @@ bool Engine::waits_for_old_session(const Job& job) const {
 
 std::optional<Reply> Engine::reason_to_refuse(Job& job) {
   bool always_answered = ignores_attentions(opcode_of(job.request.cdb));
+  if (!find_place(job)) return Reply{.status = ScsiStatus::task_set_full};
   if (suffers(job, Effect::busy)) return Reply{.status = ScsiStatus::busy};
   if (suffers(job, Effect::aca_active)) return Reply{.status = ScsiStatus::aca_active};
   const bool is_test = opcode_of(job.request.cdb) == Opcode::test_unit_ready;
@@ -137,12 +139,31 @@ void Engine::accept(const JobHandle& job) {
 Duration Engine::time_to_zero(uint64_t bytes) {
   Duration alone = options.zeroing_per_mib * int64_t(divide_up(bytes, MiB));
   if (options.zeroing_bytes_per_second == 0) return alone;
-  double seconds = std::min(double(bytes) / double(options.zeroing_bytes_per_second), 3600.0);
-  std::lock_guard exclusive(zeroing_mutex_);
-  Instant now = runtime.now();
-  zeroing_ends_at_ =
-      std::max(zeroing_ends_at_, now) + std::chrono::duration_cast<Duration>(seconds * 1s);
-  return std::max(alone, zeroing_ends_at_ - now);
+  return std::max(alone, zeroing_.join(runtime.now(), bytes, options.zeroing_bytes_per_second));
+}
+
+Duration Engine::time_on_link(Bottleneck& direction, uint64_t data_bytes) {
+  constexpr uint64_t header_bytes = 128;
+  if (options.link_bytes_per_second == 0) return {};
+  return direction.join(runtime.now(), header_bytes + data_bytes, options.link_bytes_per_second);
+}
+
+Duration Engine::Bottleneck::join(Instant now, uint64_t bytes, uint64_t bytes_per_second) {
+  const double seconds = std::min(double(bytes) / double(bytes_per_second), 3600.0);
+  std::lock_guard exclusive(mutex);
+  free_at = std::max(free_at, now) + std::chrono::duration_cast<Duration>(seconds * 1s);
+  return free_at - now;
+}
+
+// A command has its place until it has been executed, and the reply may wait without one.
+bool Engine::find_place(Job& job) {
+  if (options.task_set_size == 0) return true;
+  job.has_place = true;
+  return ++places_taken_ <= options.task_set_size;
+}
+
+void Engine::leave_place(Job& job) {
+  if (std::exchange(job.has_place, false)) --places_taken_;
 }
 
 void Engine::leave_queue(const JobHandle& job) {
@@ -173,11 +194,13 @@ void Engine::make_durable(const JobHandle& job) {
 }
 
 void Engine::send_reply(const JobHandle& job) {
-  after(draw(options.reply_delay), job, &Engine::leave_array);
+  leave_place(*job);
+  after(draw(options.reply_delay) + time_on_link(outbound_, job->reply.data.size()), job,
+        &Engine::leave_array);
 }
 
 void Engine::leave_array(const JobHandle& job) {
-  if (!hold(*job, Effect::hold_reply)) deliver(job);
+  if (!hold(*job, Effect::hold_reply) && !hold(*job, Effect::hold_connection)) deliver(job);
 }
 
 void Engine::deliver(const JobHandle& job) {
@@ -192,6 +215,7 @@ void Engine::deliver(const JobHandle& job) {
 void Engine::end(const JobHandle& job) {
   job->stage = Job::Stage::ended;
   job->held.reset();
+  leave_place(*job);
   job->session->jobs.erase(job->id);
 }
 

@@ -27,6 +27,7 @@ struct Job {
   Management function{};
   Completion done;  // empty once called
   Stage stage = Stage::fabric;
+  bool has_place = false;  // in the task set
   Reply reply;
   std::vector<Nexus> victims;
 

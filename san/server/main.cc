@@ -77,6 +77,10 @@ void add_personality(CLI::App& serve, Options& array) {
              "What a registration belongs to; name is as on Linux LIO (default nexus)");
   serve.add_option("--max-registrations", array.max_registrations)->capture_default_str();
   serve.add_option("--max-sessions", array.max_sessions, "Refuse a login beyond so many");
+  serve.add_option("--task-set", array.task_set_size,
+                   "Answer TASK SET FULL beyond so many commands, of all hosts together");
+  add_parsed(serve, "--link-rate", array.link_bytes_per_second, parse_size,
+             "The most that moves each way in a second, for all hosts together");
   add_parsed(serve, "--zeroing-time", array.zeroing_per_mib, parse_duration,
              "Added time of UNMAP and WRITE SAME, for each MiB");
   add_parsed(serve, "--zeroing-rate", array.zeroing_bytes_per_second, parse_size,
@@ -176,7 +180,8 @@ void add_fault_options(CLI::App& fault, Order& order) {
   fault.add_option("--skip", order.skip, "Let so many commands pass first");
   fault.add_option("--count", order.count, "Only so many commands")->check(CLI::PositiveNumber);
   fault.add_option("--for", order.duration, "How long it lasts (default: until cleared)");
-  fault.add_option("--where", order.where, "stall: fabric, inside or reply")->capture_default_str();
+  fault.add_option("--where", order.where, "stall: fabric, inside, reply or connection")
+      ->capture_default_str();
   fault.add_option("--delay", order.delay, "slow-abort: how long an abort takes");
   fault.add_option("--lose", order.loss, "power-cut: random, everything or nothing")
       ->capture_default_str();

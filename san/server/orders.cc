@@ -9,10 +9,10 @@ namespace {
 
 using nlohmann::json;
 
-// In the order of Effect. The first three are the places of a stall.
+// In the order of Effect. The first four are the places of a stall.
 // clang-format off
 constexpr auto effect_names = std::to_array<std::string_view>({
-    "fabric", "inside", "reply",
+    "fabric", "inside", "reply", "connection",
     "lose-reply", "tear", "tear-aborted", "medium-error", "flip-bit", "no-space",
     "reject-halfway", "recovered-error", "deferred-error", "cut-sense", "abort-late",
     "fail-late", "not-ready", "allocating", "write-protected", "busy", "aca-active", "notice",
@@ -31,7 +31,7 @@ Result<Enum> parse_name(std::span<const std::string_view> names, std::string_vie
 
 Result<Effect> parse_effect(const Order& order) {
   if (order.kind == "stall")
-    return parse_name<Effect>(std::span(effect_names).first(3), order.where);
+    return parse_name<Effect>(std::span(effect_names).first(4), order.where);
   Result<Effect> effect = parse_name<Effect>(effect_names, order.kind);
   if (effect && !is_hold(*effect)) return effect;
   return fail(Code::invalid, "there is no fault '{}'; see atsfs-san fault --help", order.kind);
