@@ -63,7 +63,7 @@ Could our own `close()` or `sendmsg()` be made to collect a cycle that holds a l
 with or without a descriptor, while 17,000 were in flight. Each time a kernel worker lingered instead, since that release has the newer collector.
 With the older one, as we remember it, a send runs it too, and the daemon's thread sends to QEMU. Debian no longer offers such a kernel, so that is untested.
 
-**What remains.** The daemon's thread still touches guest memory, so a page that is swapped out makes it wait for that page.
+Guest memory that is swapped out has [an entry of its own](swapped-guests.md).
 
 ## The log
 

@@ -13,11 +13,20 @@ size_t Workers::default_count(size_t sessions) {
   return std::min(CPU_COUNT(&cores) / cores_for_each, sessions);
 }
 
-Workers::Workers(EventLoop& core, size_t count, Use use) : core_(core), use_(use), workers_(count) {
-  for (size_t number = 1; Worker & worker : workers_) {
-    worker.thread = std::jthread([&worker] { worker.loop.run(worker.stay()); });
-    pthread_setname_np(worker.thread.native_handle(), fmt::format("worker {}", number++).c_str());
-  }
+Workers::Workers(EventLoop& core, size_t count, Use use) : core_(core), count_(count), use_(use) {
+  while (workers_.size() < count) start_thread();
+}
+
+void Workers::start_thread() {
+  Worker& worker = workers_.emplace_back();
+  worker.thread = std::jthread([&worker] { worker.loop.run(worker.stay()); });
+  pthread_setname_np(worker.thread.native_handle(),
+                     fmt::format("worker {}", workers_.size()).c_str());
+}
+
+ThreadId Workers::next_in_turn() {
+  if (workers_.empty()) start_thread();
+  return {uint8_t(turns_++ % workers_.size() + 1)};
 }
 
 Workers::~Workers() {
@@ -34,7 +43,7 @@ EventLoop& Workers::loop(ThreadId thread) {
 
 std::vector<EventLoop*> Workers::loops() {
   std::vector<EventLoop*> loops;
-  for (Worker& worker : workers_) loops.push_back(&worker.loop);
+  for (size_t index = 0; index < count_; ++index) loops.push_back(&workers_[index].loop);
   return loops;
 }
 

@@ -25,10 +25,13 @@ class Workers {
   // Nothing may be running on them.
   ~Workers();
 
-  size_t count() const { return workers_.size(); }
+  size_t count() const { return count_; }
   bool is_eager() const { return use_ == Use::always; }
   EventLoop& loop(ThreadId thread);  // the core's too
   std::vector<EventLoop*> loops();   // of the workers, in order
+  // For work that may block, and so must keep off the core: each worker in turn. A host that has
+  // none gets a thread for this, which has no session.
+  ThreadId next_in_turn();
 
  private:
   struct Worker {
@@ -39,8 +42,12 @@ class Workers {
     std::jthread thread;
   };
 
+  void start_thread();
+
   EventLoop& core_;
+  const size_t count_;
   const Use use_;
+  size_t turns_ = 0;
   std::deque<Worker> workers_;
 };
 

@@ -29,6 +29,7 @@ UNIT_TESTS = {
 }
 
 GUEST_TESTS = {
+    "core_touches_nothing_swappable": "test_hung_swap and protected",
     "cut_off_settling_is_finished": "test_the_daemon_dies_within_a_hand_over and flushed",
     "export_checks_history": "test_an_idle_export_does_not_attach",
     "exports_are_adopted": "test_a_peer_that_keeps_asking",

@@ -1,6 +1,7 @@
 #include "serve/vhost/block_device.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/sysinfo.h>
 
 #include "base/hooks.h"
 #include "serve/vhost/balancer.h"
@@ -10,7 +11,6 @@ namespace {
 
 using Kind = BlockRequest::Kind;
 
-constexpr uint64_t max_copy_bytes = MiB, max_workers_copy_bytes = 4 * MiB;
 constexpr Duration space_retry_interval = 500ms;
 constexpr Duration complaint_interval = 10s;
 
@@ -18,12 +18,27 @@ bool lacks_space(const Status& status) {
   return failed_with(status, Code::no_space) || failed_with(status, Code::not_ready);
 }
 
+bool host_has_swap() {
+  struct sysinfo host{};
+  return sysinfo(&host) != 0 || host.totalswap > 0;
+}
+
 }  // namespace
 
 BlockDevice::BlockDevice(EventLoop& event_loop, Disk& served, Balancer* its_balancer)
-    : loop(event_loop), disk(served), balancer(its_balancer) {
+    : loop(event_loop),
+      disk(served),
+      balancer(its_balancer),
+      may_be_swapped_(balancer && host_has_swap()) {
   const size_t workers = balancer ? balancer->workers().count() : 0;
   for (ThreadId thread; thread.value <= workers; ++thread) rations_.emplace_back(loop_of(thread));
+}
+
+ThreadId BlockDevice::choose_station() {
+  const bool needs_one = may_be_swapped_ && guard("core_touches_nothing_swappable");
+  const ThreadId station = needs_one ? balancer->workers().next_in_turn() : the_core;
+  if (station.value == rations_.size()) rations_.emplace_back(loop_of(station));
+  return station;
 }
 
 EventLoop& BlockDevice::loop_of(ThreadId thread) const {
@@ -36,25 +51,12 @@ Task<bool> BlockDevice::try_bypass(const BlockRequest& request, ThreadId worker,
   if (request.kind == Kind::sync) co_return bypass->sync(worker);
   const bool is_read = request.kind == Kind::read;
   if (!is_read && request.kind != Kind::write) co_return false;
-  if (may_lend_memory()) {
-    co_return co_await (is_read ? bypass->read(worker, request.offset, request.data)
-                                : bypass->write(worker, request.offset, request.data));
-  }
-  if (request.bytes > max_workers_copy_bytes) co_return false;
-  Bytes copy(request.bytes);
-  const iovec piece = as_iovec(copy);
-  if (!is_read) {
-    gather(request.data, copy);
-    if (memory.is_lost()) co_return false;
-    co_return co_await bypass->write(worker, request.offset, {&piece, 1});
-  }
-  const bool is_done = co_await bypass->read(worker, request.offset, {&piece, 1});
-  if (is_done) scatter(copy, request.data);
-  co_return is_done;
+  co_return co_await (is_read ? bypass->read(worker, request.offset, request.data)
+                              : bypass->write(worker, request.offset, request.data));
 }
 
 bool BlockDevice::may_lend_memory() const {
-  return memory.is_stable() || !guard("unsealed_memory_is_copied");
+  return (memory.is_stable() || !guard("unsealed_memory_is_copied")) && !may_be_swapped_;
 }
 
 void BlockDevice::set_phase(Phase phase) {
@@ -75,7 +77,7 @@ Task<std::optional<uint8_t>> BlockDevice::execute(const BlockRequest& request, T
   uint64_t setbacks = 0;
   do {  // once more for each resume that overtakes it
     setbacks = disk.setbacks();
-    disk.set_thread(from);
+    disk.set_thread(balancer && from.value <= balancer->workers().count() ? from : the_core);
     status = co_await attempt(request);
     if (lacks_space(status)) status = co_await wait_for_space(request, std::move(status));
     if (!status || !is_change) break;
@@ -93,12 +95,11 @@ Task<std::optional<uint8_t>> BlockDevice::execute(const BlockRequest& request, T
 }
 
 Task<Status> BlockDevice::attempt(const BlockRequest& request) {
-  const bool direct = may_lend_memory();
   switch (request.kind) {
     case Kind::read:
-      return direct ? disk.read(request.offset, request.data) : transfer_by_copy(request);
+      return disk.read(request.offset, request.data);
     case Kind::write:
-      return direct ? disk.write(request.offset, request.data) : transfer_by_copy(request);
+      return disk.write(request.offset, request.data);
     case Kind::zero:
       return disk.zero(request.offset, request.bytes, request.zero_mode);
     case Kind::identify:
@@ -107,29 +108,6 @@ Task<Status> BlockDevice::attempt(const BlockRequest& request) {
       ATSFS_ASSERT(request.kind == Kind::sync);
       return disk.sync();
   }
-}
-
-// The array's connection is shared by all guests, and must never meet a page that has vanished.
-Task<Status> BlockDevice::transfer_by_copy(const BlockRequest& request) {
-  for (uint64_t done = 0; done < request.bytes; done += max_copy_bytes) {
-    if (done > 0) co_await loop.yield();
-    const auto part = slice(request.data, done, std::min(max_copy_bytes, request.bytes - done));
-    CO_TRY(co_await transfer_part_by_copy(request.kind, request.offset + done, part));
-  }
-  co_return ok();
-}
-
-Task<Status> BlockDevice::transfer_part_by_copy(Kind kind, uint64_t offset, Buffers part) {
-  Bytes copy(total_bytes(part));
-  iovec piece = as_iovec(copy);
-  if (kind == Kind::read) {
-    CO_TRY(co_await disk.read(offset, {&piece, 1}));
-    scatter(copy, part);
-    co_return ok();
-  }
-  gather(part, copy);
-  if (memory.is_lost()) co_return fail(Code::invalid, "the guest's memory file has shrunk");
-  co_return co_await disk.write(offset, {&piece, 1});
 }
 
 Task<Status> BlockDevice::identify(const BlockRequest& request) {

@@ -31,6 +31,10 @@ class BlockDevice {
   // With no Balancer, its queues stay on the core.
   BlockDevice(EventLoop& event_loop, Disk& served, Balancer* its_balancer);
 
+  // Touching a page that is swapped out blocks, and the core has the heartbeat to keep. So on a
+  // host with swap this names a worker, and only that one may touch the guest's memory for a queue.
+  ThreadId choose_station();
+
   // The status for the guest, or none if the request must stay in flight.
   Task<std::optional<uint8_t>> execute(const BlockRequest& request, ThreadId from);
   DiskShape shape() const { return {disk.size(), disk.is_read_only()}; }
@@ -39,6 +43,9 @@ class BlockDevice {
   // For any thread.
   EventLoop& loop_of(ThreadId thread) const;
   Ration& ration_on(ThreadId thread) { return rations_.at(thread.value); }
+  // Whether the array's connection, which all guests share, may meet this guest's pages. It must
+  // never meet one that has vanished or is swapped out.
+  bool may_lend_memory() const;
   // False if the request must go to execute().
   Task<bool> try_bypass(const BlockRequest& request, ThreadId worker,
                         std::shared_ptr<Bypass> bypass);
@@ -60,14 +67,12 @@ class BlockDevice {
   Signal changed{loop};              // something that a queue may be waiting for
 
  private:
-  bool may_lend_memory() const;
   Task<Status> attempt(const BlockRequest& request);
-  Task<Status> transfer_by_copy(const BlockRequest& request);
-  Task<Status> transfer_part_by_copy(BlockRequest::Kind kind, uint64_t offset, Buffers part);
   Task<Status> identify(const BlockRequest& request);
   Task<Status> wait_for_space(const BlockRequest& request, Status status);
   bool must_sync_changes() const;
 
+  const bool may_be_swapped_;
   Phase phase_ = Phase::running;
   Signal phase_changed_{loop};
   std::deque<Ration> rations_;  // by thread, and each is its thread's

@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "serve/vhost/balancer.h"
+#include "serve/vhost/bounce_buffer.h"
 
 namespace atsfs::vhost {
 namespace {
@@ -11,6 +12,17 @@ namespace {
 Duration work_of(const BlockRequest& request) {
   constexpr Duration for_a_request = 5us, for_a_mebibyte = 250us;
   return for_a_request + for_a_mebibyte * int64_t(request.weight()) / int64_t(MiB);
+}
+
+constexpr uint64_t bytes_copied_in_a_turn = MiB;
+
+Task<> copy_in_turns(Runtime& runtime, bool from_guest, Buffers guests, std::span<uint8_t> ours) {
+  for (uint64_t done = 0; done < ours.size(); done += bytes_copied_in_a_turn) {
+    if (done > 0) co_await runtime.yield();
+    const auto part = ours.subspan(done, std::min(bytes_copied_in_a_turn, ours.size() - done));
+    const auto pieces = slice(guests, done, part.size());
+    from_guest ? gather(pieces, part) : scatter(part, pieces);
+  }
 }
 
 }  // namespace
@@ -42,9 +54,17 @@ Task<> Queue::keep_at_home() {
   co_await calls_.wait_until_fewer_than(1);
 }
 
+void Queue::let_go() {
+  is_kept_at_home_ = false;
+  if (station_ != the_core) device_.changed.notify_all();
+}
+
 Task<> Queue::travel_to(ThreadId thread) {
   reached("queue_moved");
-  if (thread_ == the_core) access_ = device_.access();
+  if (thread_ == the_core) {
+    access_ = device_.access();
+    left_home_.notify_all();
+  }
   const int kick = kick_.release();
   EventLoop& there = device_.loop_of(thread);
   kick_ = asio::posix::stream_descriptor(there.context());
@@ -79,14 +99,20 @@ void Queue::set_enabled(bool enabled) {
   device_.changed.notify_all();
 }
 
-Status Queue::start() {
+Task<Status> Queue::attach() {
+  CO_ASSIGN(ring_, Ring::attach(device_.memory, setup));
+  mark_at_start_ = read_mark(device_.memory, setup);
+  co_return ok();
+}
+
+Task<Status> Queue::start() {
   ATSFS_ASSERT(!is_started() && thread_ == the_core);
-  ASSIGN(ring_, Ring::attach(device_.memory, setup));
+  CO_TRY(co_await run_on(device_.loop_of(station_), device_.loop, [this] { return attach(); }));
   is_started_ = true;
-  stopping_ = false;
+  stopping_ = is_marked_running_ = false;
   interrupt();  // an earlier daemon may have died between an answer and its interrupt
   tasks_.spawn(watch_ring());
-  return ok();
+  co_return ok();
 }
 
 void Queue::begin_stop() {
@@ -99,11 +125,23 @@ void Queue::begin_stop() {
 
 Task<> Queue::finish_stop() {
   ATSFS_ASSERT(stopping_);
+  while (is_parked() && is_watched_) co_await device_.loop.yield();
+  if (is_parked() && tasks_.running() > 0) {
+    co_await travel_to(station_);
+    while (tasks_.running() > 0) co_await device_.ration_on(station_).summons().wait();
+    co_await travel_to(the_core);
+  }
   co_await tasks_.wait_until_fewer_than(1);
   if (ring_) setup.next_available = ring_->next_available();
   ring_.reset();
   access_ = {};
   is_started_ = false;
+}
+
+Task<> Queue::mark_as_settled(RingStamp stamp) {
+  if (station_ != the_core) co_await device_.loop_of(station_).enter();
+  mark_settled(device_.memory, setup, stamp);
+  if (station_ != the_core) co_await device_.loop.enter();
 }
 
 bool Queue::is_open() const {
@@ -114,8 +152,6 @@ bool Queue::is_open() const {
 Task<> Queue::watch_ring() {
   is_watched_ = true;
   while (!stopping_ && !is_open()) co_await device_.changed.wait();
-  // No sooner, or the dirty log could miss it.
-  if (!stopping_) mark_running(device_.memory, setup);
   if (is_capped()) debt_ = device_.limiter->whole_debt();
   const Status status = co_await take_requests();
   if (thread_ != the_core) co_await travel_to(the_core);
@@ -127,15 +163,18 @@ Task<> Queue::watch_ring() {
 Task<Status> Queue::take_requests() {
   while (!stopping_) {
     if (!kick_.is_open()) co_return fail(Code::io, "cannot watch its kick");
-    if (thread_ == the_core && !is_open()) {
+    if (thread_ == the_core && (!is_open() || (is_parked() && is_kept_at_home_))) {
       destination_ = the_core;
       co_await device_.changed.wait();
       continue;
     }
+    if (is_parked()) destination_ = station_;
     if (const ThreadId destination = destination_; destination != thread_) {
       co_await travel_to(destination);
       continue;
     }
+    // No sooner, or the dirty log could miss it.
+    if (!std::exchange(is_marked_running_, true)) mark_running(device_.memory, setup);
     Ration& ration = device_.ration_on(thread_);
     if (!ration.has_room()) {
       co_await ration.room().wait();
@@ -223,19 +262,18 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
   EventLoop& origin = loop();
   origin.lookout().note_request(origin.now());
   device_.ration_on(here).note_start(request.weight());
-  std::optional<uint8_t> status = VIRTIO_BLK_S_OK;
   std::optional<DiskAccess> access;
-  if (here == the_core) {
-    status = co_await device_.execute(request, here);
-  } else if (!co_await device_.try_bypass(request, here, access_.bypass)) {
-    co_await device_.loop.enter();
-    status = co_await device_.execute(request, here);
-    access = device_.access();
-    co_await origin.enter();
-  }
+  const bool needs_copy =
+      (request.fills_data() || request.moves_data()) && !device_.may_lend_memory();
+  const Outcome status = co_await (needs_copy ? carry_out_on_a_copy(request, access)
+                                              : carry_out(request, here, access_.bypass, access));
   origin.lookout().note_answer(origin.now());
   device_.ration_on(here).note_end(request.weight());
-  while (here != thread_) co_await device_.loop_of(here = thread_).enter();
+  for (;;) {
+    while (here != thread_) co_await device_.loop_of(here = thread_).enter();
+    if (here != the_core || station_ == the_core) break;
+    co_await left_home_.wait();
+  }
 
   if (access) access_ = *std::move(access);
   if (status) {
@@ -249,6 +287,39 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
   if (!taking_) interrupt_if_wanted();
   pace_.note_answer();
   if (pace_.is_worth_looking()) wake();
+  if (stopping_) device_.ration_on(here).summon_queues();
+}
+
+// It ends where it began, which the queue may have left.
+Task<Queue::Outcome> Queue::carry_out(const BlockRequest& request, ThreadId here,
+                                      std::shared_ptr<Bypass> bypass,
+                                      std::optional<DiskAccess>& access) {
+  if (here == the_core) co_return co_await device_.execute(request, here);
+  if (co_await device_.try_bypass(request, here, std::move(bypass))) co_return VIRTIO_BLK_S_OK;
+  co_await device_.loop.enter();
+  const Outcome outcome = co_await device_.execute(request, here);
+  access = device_.access();
+  co_await device_.loop_of(here).enter();
+  co_return outcome;
+}
+
+Task<Queue::Outcome> Queue::carry_out_on_a_copy(BlockRequest request,
+                                                std::optional<DiskAccess>& access) {
+  const ThreadId here = thread_;
+  const std::shared_ptr<Bypass> bypass = access_.bypass;
+  BounceBuffer buffer(request.bytes);
+  const std::span copy = buffer.bytes();
+  const iovec piece = as_iovec(copy);
+  const Buffers guests = std::exchange(request.data, {&piece, 1});
+  if (!request.fills_data()) {
+    co_await copy_in_turns(device_.loop_of(here), true, guests, copy);
+    if (device_.memory.is_lost()) co_return VIRTIO_BLK_S_IOERR;
+  }
+  const Outcome outcome = co_await carry_out(request, here, bypass, access);
+  if (request.fills_data() && outcome == VIRTIO_BLK_S_OK) {
+    co_await copy_in_turns(device_.loop_of(here), false, guests, copy);
+  }
+  co_return outcome;
 }
 
 void Queue::wake() {

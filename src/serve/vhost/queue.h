@@ -6,6 +6,7 @@
 //   ends on the thread where it began, and then follows the queue to give its answer. So a move
 //   waits for no request.
 // - While it is away, nothing changes that it reads of the BlockDevice: see keep_at_home().
+// - A queue whose station is a worker touches the guest's memory only there. At home it is parked.
 #pragma once
 
 #include <atomic>
@@ -14,12 +15,13 @@
 #include "base/task_group.h"
 #include "serve/vhost/block_device.h"
 #include "serve/vhost/pace.h"
+#include "serve/vhost/ring_state.h"
 
 namespace atsfs::vhost {
 
 class Queue {
  public:
-  explicit Queue(BlockDevice& device) : device_(device) {}
+  explicit Queue(BlockDevice& device) : device_(device), station_(device.choose_station()) {}
   ~Queue();
 
   // For the Balancer. It ignores a move while it is kept at home.
@@ -29,7 +31,7 @@ class Queue {
 
   // Brings it to the core until let_go(). Everything below is only for a queue that is kept so.
   Task<> keep_at_home();
-  void let_go() { is_kept_at_home_ = false; }
+  void let_go();
 
   // Changes take effect at the next start.
   RingSetup setup;
@@ -41,18 +43,22 @@ class Queue {
 
   // A ring that the guest has broken counts as started, but serves nothing more.
   bool is_started() const { return is_started_; }
-  Status start();
+  Task<Status> start();
+  RingMark mark_at_start() const { return mark_at_start_; }
   // See Ring::has_repeats(). A broken ring has none.
   bool has_repeats() const { return ring_ && ring_->has_repeats() && is_watched_; }
   // Takes no more requests. Call it on every queue that is to stop before waiting for any.
   void begin_stop();
   // Waits for the running requests. `setup` then says where to resume.
   Task<> finish_stop();
+  Task<> mark_as_settled(RingStamp stamp);  // while stopped
 
  private:
   EventLoop& loop() const { return device_.loop_of(thread_); }
   bool is_called_away() const { return destination_.load() != thread_.load(); }
+  bool is_parked() const { return thread_.load() == the_core && station_ != the_core; }
   bool is_open() const;
+  Task<Status> attach();
   Task<> watch_ring();
   Task<Status> take_requests();
   bool is_capped() const { return device_.limiter && device_.limiter->is_capped(); }
@@ -63,17 +69,23 @@ class Queue {
   Task<> call_away(ThreadId thread);
   Result<bool> take_batch();
   Task<> serve(std::unique_ptr<Chain> chain, BlockRequest request);
+  using Outcome = std::optional<uint8_t>;  // see BlockDevice::execute()
+  Task<Outcome> carry_out(const BlockRequest& request, ThreadId here,
+                          std::shared_ptr<Bypass> bypass, std::optional<DiskAccess>& access);
+  Task<Outcome> carry_out_on_a_copy(BlockRequest request, std::optional<DiskAccess>& access);
   void wake();
   void interrupt_if_wanted();
   void interrupt();
 
   BlockDevice& device_;
+  const ThreadId station_;  // where it is unless the Balancer moves it
   std::atomic<ThreadId> thread_, destination_;
   std::atomic<Duration::rep> work_ = 0;
 
   // The core's.
   bool is_started_ = false, is_watched_ = false, is_kept_at_home_ = true;
-  Signal came_home_{device_.loop};
+  RingMark mark_at_start_;
+  Signal came_home_{device_.loop}, left_home_{device_.loop};
   TaskGroup calls_{device_.loop};
 
   // Its thread's.
@@ -83,6 +95,7 @@ class Queue {
   Descriptor call_;
   bool enabled_ = false;
   bool stopping_ = false;
+  bool is_marked_running_ = false;
   bool taking_ = false;
   bool asleep_ = false;
   Pace pace_;

@@ -253,7 +253,7 @@ Task<Status> Session::set_memory_table(Message& message) {
   std::vector<Queue*> started = started_queues();
   co_await stop(started);
   CO_TRY(device_.memory.set_table(message.as<MemoryTable>(), message.descriptors));
-  for (Queue* ring : started) CO_TRY(start(*ring));
+  for (Queue* ring : started) CO_TRY(co_await start(*ring));
   co_return ok();
 }
 
@@ -267,15 +267,15 @@ Task<Status> Session::start_ring(Message& message) {
   bool has_table =
       inflight_area_ && InflightTable::bytes_for(index + 1) <= inflight_area_->bytes().size();
   ring->setup.inflight = has_table ? &InflightTable::within(*inflight_area_, index) : nullptr;
-  co_return start(*ring);
+  co_return co_await start(*ring);
 }
 
-Status Session::start(Queue& ring) {
-  if (device_.phase() == BlockDevice::Phase::leaving) return ok();
-  TRY(ring.start());
+Task<Status> Session::start(Queue& ring) {
+  if (device_.phase() == BlockDevice::Phase::leaving) co_return ok();
+  CO_TRY(co_await ring.start());
   unsettled_.insert(&ring);
   if (!device_.claimed && claiming_.running() == 0) claiming_.spawn(claim_disk());
-  return ok();
+  co_return ok();
 }
 
 // In the background, because QEMU's main loop waits for our replies.
@@ -283,9 +283,7 @@ Task<> Session::claim_disk() {
   Instant since = device_.loop.now();
   while (!started_queues().empty()) {
     RingMark rings;
-    for (Queue* ring : started_queues()) {
-      rings = std::max(rings, read_mark(device_.memory, ring->setup));
-    }
+    for (Queue* ring : started_queues()) rings = std::max(rings, ring->mark_at_start());
     device_.claimed = co_await device_.disk.try_claim(device_.loop.now() - since, rings);
     if (device_.claimed) break;
     co_await device_.loop.sleep(claim_retry_interval);
@@ -320,7 +318,9 @@ Task<> Session::take_repeats(Queue& ring, bool is_enabled) {
   device_.set_phase(BlockDevice::Phase::draining);
   ring.set_enabled(true);
   while (ring.has_repeats() && device_.phase() != BlockDevice::Phase::leaving && is_connected()) {
+    ring.let_go();
     co_await device_.loop.sleep(repeats_interval);
+    co_await ring.keep_at_home();
   }
   ring.set_enabled(is_enabled);
 }
@@ -335,7 +335,7 @@ Task<> Session::settle(bool migrating) {
     co_await kept_->save();
     Task<Disk::Stop> stopping = migrating ? device_.disk.hand_over() : device_.disk.pause();
     if (const Disk::Stop stamp = co_await stopping) {
-      for (Queue* ring : rings) mark_settled(device_.memory, ring->setup, *stamp);
+      for (Queue* ring : rings) co_await ring->mark_as_settled(*stamp);
     }
   }
   kept_->note_settled();

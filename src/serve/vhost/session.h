@@ -44,7 +44,7 @@ class Session {
   Task<Status> start_ring(Message& message);
   Task<Result<Reply>> stop_ring(uint32_t index);
   Task<> take_repeats(Queue& ring, bool is_enabled);
-  Status start(Queue& ring);
+  Task<Status> start(Queue& ring);
   Task<> stop(std::vector<Queue*> queues);
   Task<> claim_disk();
   Task<> settle(bool migrating);
