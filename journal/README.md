@@ -48,6 +48,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The FUSE front end: one thread, no kernel cache, and batches](fuse-front-end.md)
 - [The kernel's page cache stays empty](page-cache.md)
 - [Nothing local takes a host down](local-trouble.md)
+- [Guest memory that is swapped out](swapped-guests.md)
 - [Where an append goes](appends.md)
 - [A copy is consistent, or fails](consistent-copies.md)
 - [One name, one live host](host-names.md)
@@ -76,6 +77,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Requests in convoy](convoys.md)
 - [Staying awake after an answer](staying-awake.md)
 - [A flood and its neighbours](floods.md)
+- [One window for each path](window.md)
 - [The memory of requests on the mount](request-memory.md)
 - [Capping an image](limits.md)
 - [Corking libiscsi's socket](iscsi-batching.md), and then [an initiator of our own](own-initiator.md)

@@ -259,3 +259,6 @@
 | A refused guest wrote over the newer disk after QEMU had opened its image again, or had migrated; another was resumed under an overlay, or without a disk that it had lost (P4) | a directed attack | [The verdict binds the guest](binding-the-guest.md) |
 | Two hosts were granted a shared and an exclusive lock of byte 100, and an unlock that the array refused returned 0 | a directed attack | A lease stands for all of QEMU's bytes, and both calls fail ([locks.md](locks.md)) |
 | `status` said "ok" while every guest on the host waited for a resume | a directed attack | It is critical, and names the processes |
+| On a slow shared link, heartbeats waited behind guests' data, and healthy hosts were taken over (P12) | a directed attack | [One window for each path](window.md) (`path_has_a_window`) |
+| A host kept a connection that carried no replies until it was taken over | a directed attack | It is pinged, and replaced (`stuck_connection_is_replaced`) |
+| A guest's page that was swapped out stopped the heartbeat (P12) | known, then shown with userfaultfd | [Only workers touch such memory](swapped-guests.md) (`core_touches_nothing_swappable`) |

@@ -154,6 +154,8 @@ std::shared_ptr<SharedSession> InProcessPath::share_with(Runtime& worker) {
   return connection_;
 }
 
+bool InProcessPath::ping() { return is_connected() && array_.answers_pings(connection_->session); }
+
 Task<atsfs::Reply> InProcessPath::reset_unit() {
   if (!is_connected()) co_return atsfs::Reply{Outcome::lost};
   auto connection = connection_;

@@ -24,6 +24,7 @@ class InProcessPath final : public Path {
   bool is_connected() const override;
   Task<atsfs::Reply> execute(const Command& command) override;
   Task<atsfs::Reply> reset_unit() override;
+  bool ping() override;
   std::shared_ptr<SharedSession> share_with(Runtime& worker) override;
 
  private:

@@ -70,6 +70,7 @@ std::unexpected<Error> Session::fence(std::string reason) {
 }
 
 void Session::note_heartbeat(Instant sent) {
+  device_.set_grace(superblock().grace());
   // Timed fencing waits out the longer span anyway.
   const Duration span = superblock().timed_fencing ? confirmation_span() : memory_span();
   claims_held_until_ = std::max(claims_held_until_, sent + span);

@@ -39,7 +39,7 @@ constexpr bool is_kind(Key key, KeyKind kind) { return key.value >> 56 == uint64
 
 // A command never waits on this host behind one of a later lane, `recovery` being `metadata`.
 enum class Lane {
-  control,     // heartbeats and fencing
+  control,     // heartbeats and fencing, which no window holds back
   metadata,    // the journal, claims and map pages that a request is waiting for
   data,        // guest I/O
   background,  // zeroing, checkpoints, scans
@@ -171,6 +171,9 @@ class Device {
   virtual PathBits propose_paths() = 0;
   virtual void note_announced(Sector slot, PathBits paths) = 0;
   virtual void forget_slot() = 0;
+
+  // What is in flight is held to as much as lets the control lane answer within a third of this.
+  virtual void set_grace(Duration) {}
 
   // A path that comes up reads it before it carries anything. If it has gone back, that fences.
   virtual void set_landmark(Landmark landmark) = 0;

@@ -108,7 +108,8 @@ class DeviceRig {
 
  private:
   static san::Options with_delays(san::Options options) {
-    options.fabric_delay = options.service_delay = options.reply_delay = {20us, 100us};
+    options.fabric_delay = options.reply_delay = {20us, 100us};
+    if (options.service_delay.most == 0s) options.service_delay = options.fabric_delay;
     return options;
   }
 

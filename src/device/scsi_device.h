@@ -56,6 +56,7 @@ class ScsiDevice final : public Device {
   }
   void forget_slot() override { paths_.announcement().forget_slot(); }
 
+  void set_grace(Duration grace) override { paths_.set_grace(grace); }
   void set_landmark(Landmark landmark) override { lun_.set_landmark(std::move(landmark)); }
   void recall(Duration age) override { paths_.recall(age); }
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }

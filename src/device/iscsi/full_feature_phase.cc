@@ -12,6 +12,7 @@ constexpr uint8_t read_flag = 0x40, write_flag = 0x20, simple_task = 0x01;
 constexpr uint8_t overflow_flag = 0x04, underflow_flag = 0x02, status_flag = 0x01;
 constexpr uint8_t logical_unit_reset = 5, vendors_notice = 255;
 constexpr size_t max_commands = 4096;
+constexpr uint32_t ping_tag = 0xFFFE;  // no command has that place
 constexpr size_t max_waiting_pdus = 1 << 20;
 
 auto broken(std::string_view how) {
@@ -23,8 +24,9 @@ bool carries_status(const Header& header) {
     case Opcode::data_in:
       return header.flags() & status_flag;
     case Opcode::ready_to_transfer:
-    case Opcode::nop_in:  // we send no pings of our own
       return false;
+    case Opcode::nop_in:
+      return header[Field::task_tag] == ping_tag;
     default:
       return true;
   }
@@ -51,6 +53,15 @@ void FullFeaturePhase::start(Call& call) {
   call.length = uint32_t(total_bytes(call.command->data_in) + total_bytes(call.command->data_out));
   (scsi::is_urgent(*call.command) ? urgent_ : waiting_).push_back(&call);
   send_waiting_commands();
+}
+
+void FullFeaturePhase::ping() {
+  if (std::exchange(is_pinging_, true)) return;
+  Header header = request(Opcode::nop_out, final_flag, ping_tag);
+  header.make_immediate();
+  header.set_lun(0);
+  header.set(Field::transfer_tag, no_tag);
+  outbox_.push(header);
 }
 
 bool FullFeaturePhase::window_is_open() const {
@@ -219,7 +230,8 @@ Status FullFeaturePhase::on_reset_response(const Header& header) {
 }
 
 Status FullFeaturePhase::on_ping(const Header& header) {
-  if (header[Field::transfer_tag] == no_tag) return ok();  // it only moves the window
+  if (header[Field::task_tag] == ping_tag) is_pinging_ = false;
+  if (header[Field::transfer_tag] == no_tag) return ok();  // it wants no answer
   if (outbox_.waiting_pdus() > max_waiting_pdus) return broken("pings, and reads no answers");
   Header answer = request(Opcode::nop_out, final_flag, no_tag);
   answer.make_immediate();

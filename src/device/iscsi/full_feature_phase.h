@@ -36,6 +36,7 @@ class FullFeaturePhase {
                    std::function<void(Call&)> finish);
 
   void start(Call& call);
+  void ping();  // unless the last one has yet to be answered
   // Takes every whole PDU. After an error, end() is all that is left to do.
   Status receive(Inbox& inbox);
   void note_sent();  // the Outbox has advanced
@@ -80,6 +81,7 @@ class FullFeaturePhase {
 
   std::vector<uint16_t> free_places_;  // in `sent_`
   uint16_t tags_given_ = 0;
+  bool is_pinging_ = false;
 };
 
 }  // namespace atsfs::iscsi

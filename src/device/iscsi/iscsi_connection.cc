@@ -6,7 +6,6 @@
 #include <asio/post.hpp>
 
 #include "base/hooks.h"
-#include "device/iscsi/bounce_buffer.h"
 
 namespace atsfs::iscsi {
 namespace {
@@ -167,6 +166,14 @@ Task<Reply> Connection::execute(std::shared_ptr<Connection> self, const Command*
   co_return co_await Answer{{}, *self, {.command = command}};
 }
 
+bool Connection::ping() {
+  std::scoped_lock lock(mutex_);
+  if (state_ != State::working) return false;
+  session_->ping();
+  send_soon(core_);
+  return std::exchange(has_received_, false);
+}
+
 void Connection::share_with(EventLoop& worker) {
   std::scoped_lock lock(mutex_);
   ATSFS_ASSERT(!worker_.loop || worker_.loop == &worker);
@@ -174,15 +181,7 @@ void Connection::share_with(EventLoop& worker) {
 }
 
 Task<Reply> Connection::execute_on_worker(const Command& command) {
-  const bool is_write = !command.data_out.empty();
-  BounceBuffer bounce(total_bytes(is_write ? command.data_out : command.data_in));
-  const iovec piece = as_iovec(bounce.bytes());
-  Command bounced = command;
-  (is_write ? bounced.data_out : bounced.data_in) = {&piece, 1};
-  if (is_write) gather(command.data_out, bounce.bytes());
-  const Reply reply = co_await Answer{{}, *this, {.command = &bounced, .is_workers = true}};
-  if (!is_write && reply.outcome == Outcome::good) scatter(bounce.bytes(), command.data_in);
-  co_return reply;
+  co_return co_await Answer{{}, *this, {.command = &command, .is_workers = true}};
 }
 
 void Connection::start(Call& call) {
@@ -250,6 +249,7 @@ Status Connection::receive() {
     if (count < 0) return fail(Code::io, "{}", std::strerror(errno));
     if (count == 0) return fail(Code::io, "the target closed the connection");
     inbox_.note_received(count);
+    has_received_ = true;
     if (state_ == State::logging_in) TRY(continue_login());
     if (state_ == State::working) TRY(session_->receive(inbox_));
     if (uint64_t(count) < room_bytes) break;

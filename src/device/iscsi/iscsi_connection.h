@@ -7,8 +7,8 @@
 //
 // Invariants:
 // - After close() nothing more leaves this machine, and no command's buffer is touched.
-// - Every private call is made under the lock, under which a worker never blocks or touches a
-//   guest's memory.
+// - Every private call is made under the lock, under which a worker never blocks. So no
+//   command's buffer may be memory that can be swapped out.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
@@ -33,6 +33,7 @@ class Connection final : public SharedSession, public std::enable_shared_from_th
 
   // A command, or without one a LOGICAL UNIT RESET. It keeps the connection alive while it waits.
   static Task<Reply> execute(std::shared_ptr<Connection> self, const Command* command);
+  bool ping();  // see Path
 
   void share_with(EventLoop& worker);
   Task<Reply> execute_on_worker(const Command& command) override;
@@ -79,6 +80,7 @@ class Connection final : public SharedSession, public std::enable_shared_from_th
   std::optional<asio::ip::tcp::socket> socket_;
   std::optional<asio::steady_timer> look_timer_;  // while the core has a look coming
   bool awaits_room_ = false;
+  bool has_received_ = false;  // since the last ping()
 
   Inbox inbox_;
   Outbox outbox_;

@@ -51,6 +51,8 @@ Task<Reply> IscsiPath::execute(const Command& command) {
   return iscsi::Connection::execute(connection_, &command);
 }
 
+bool IscsiPath::ping() { return connection_ && connection_->ping(); }
+
 Task<Reply> IscsiPath::reset_unit() { return iscsi::Connection::execute(connection_, nullptr); }
 
 std::shared_ptr<SharedSession> IscsiPath::share_with(Runtime& worker) {

@@ -29,6 +29,7 @@ class IscsiPath final : public Path {
 
   Task<Reply> execute(const Command& command) override;
   Task<Reply> reset_unit() override;
+  bool ping() override;
   std::shared_ptr<SharedSession> share_with(Runtime& worker) override;  // an EventLoop
 
  private:

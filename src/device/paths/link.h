@@ -60,7 +60,7 @@ struct Link {
   uint32_t holds = 0;  // it takes no new command, because a reset is about to be sent
 
   // For spreading load and noticing stalls.
-  uint32_t outstanding = 0;
+  uint32_t outstanding = 0, waiting = 0;  // the second for the path's window
   std::map<uint64_t, uint32_t> outstanding_by_tick;
   std::optional<uint64_t> workers_oldest_tick;  // of the commands sent under the loan
   uint64_t answered_at_tick = 0, noticed_at_tick = 0;

@@ -40,18 +40,21 @@ std::vector<PathState> Links::states() const {
   return states;
 }
 
+bool Links::is_fit(const Link& link, Standing needed) {
+  return link.usable && link.holds == 0 && (!link.is_established() || link.standing >= needed);
+}
+
 // The least loaded of the sessions that answer; equals take turns. One for each path is enough for
 // the core, and lets it send many commands in one system call.
 Link* Links::choose(Standing needed) {
   auto load = [&](const Link& link) {
     return std::tuple(link.silent_ticks, link.loan && link.loan->is_in_use(), is_extra(link),
-                      link.outstanding);
+                      link.outstanding + link.waiting);
   };
   Link* best = nullptr;
   for (size_t i = 0; i < links_.size(); ++i) {
     Link& link = links_[(next_link_ + i) % links_.size()];
-    if (link.is_established() && link.standing < needed) continue;
-    if (link.usable && link.holds == 0 && (!best || load(link) < load(*best))) best = &link;
+    if (is_fit(link, needed) && (!best || load(link) < load(*best))) best = &link;
   }
   if (best) next_link_ = best->index + 1;
   return best;

@@ -6,6 +6,7 @@
 // array may have lost its cache.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <span>
 #include <vector>
@@ -27,12 +28,14 @@ class Links {
   std::span<Link> extra() { return all().subspan(paths_); }
   bool is_extra(const Link& link) const { return link.index >= paths_; }
   size_t path_of(const Link& link) const { return link.index % paths_; }
+  Window& window_of(const Link& link) { return windows_[path_of(link)]; }
   // Workers take the extra sessions first, so that the core has the others to itself for longest.
   Link& of(ThreadId worker) { return links_[(paths_ + worker.value - 1) % links_.size()]; }
   std::vector<PathState> states() const;
 
   // A path that has no key, where there is none to have, is as good as any.
   Link* choose(Standing needed = Standing::established);
+  static bool is_fit(const Link& link, Standing needed);
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
@@ -68,6 +71,7 @@ class Links {
   const std::function<void()> disturbed_;
   std::vector<Link> links_;  // never resized
   const size_t paths_;
+  std::deque<Window> windows_{paths_};
   size_t next_link_ = 0;
   uint64_t tick_ = 1;
   std::optional<Error> ended_;

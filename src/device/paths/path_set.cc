@@ -14,7 +14,11 @@ constexpr uint32_t max_failed_attempts = 64;
 constexpr Duration login_head_start = 500ms;
 constexpr Duration pause_between_preemptions = 500ms;
 
-Duration backoff(uint32_t attempt) { return 100us * (1 << std::min(attempt, 10u)); }
+// A heartbeat asks a full array more often than others do, and so gets the next free place.
+Duration backoff(uint32_t attempt, Lane lane, const Reply& reply) {
+  const bool is_urgent = lane == Lane::control && reply.outcome == Outcome::busy;
+  return 100us * (1 << std::min(attempt, is_urgent ? 6u : 10u));
+}
 
 // As opposed to a stall, a notice or a lost connection.
 bool has_failed_in_array(const Reply& reply) {
@@ -35,11 +39,11 @@ PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, Duration fa
       registration_(runtime, links_),
       resetter_(runtime, links_, lun),
       keeper_(runtime, links_, lun, registration_),
-      watch_(links_, tasks_, failover_after) {
+      watch_(runtime, links_, tasks_, failover_after) {
   for (ThreadId worker{1}; worker.value <= workers_.size(); ++worker) {
     Link& link = links_.of(worker);
     link.loan =
-        std::make_unique<SessionLoan>(runtime, *workers_[worker.value - 1],
+        std::make_unique<SessionLoan>(runtime, *workers_[worker.value - 1], links_.window_of(link),
                                       std::bind_front(&PathSet::settle, this, std::ref(link)));
   }
 }
@@ -92,6 +96,11 @@ Task<> PathSet::settle(Link& link, const Command& command, Reply reply, Session 
   }
 }
 
+void PathSet::set_grace(Duration grace) {
+  for (Link& link : links_.all().first(links_.paths())) links_.window_of(link).set_grace(grace);
+  watch_.set_grace(grace);
+}
+
 void PathSet::hold_changes_after(Instant time) {
   changes_held_after_ = time;
   links_.changed().notify_all();
@@ -125,13 +134,26 @@ Task<Result<Reply>> PathSet::send(const Command& command, Route route) {
     }
     const ThreadId sender = route.via != the_core && has_session(route.via) ? route.via : the_core;
     if (sender != the_core) link = &links_.of(sender);
+    Window::Turn turn(links_.window_of(*link), runtime_, command);
+    if (lane != Lane::control && !turn.try_take()) {
+      ++link->waiting;
+      co_await turn.take(lane);
+      --link->waiting;
+      const bool is_fit = sender == the_core
+                              ? Links::is_fit(*link, announcement_.needed_for(command))
+                              : has_session(sender);
+      if (!is_fit || must_hold(command, lane) || is_recalled(lane, recalls)) continue;
+    }
     Session session = link->session;
     bool reservation_out = scsi::is_reservation_out(command);
     if (reservation_out) scsi::set_own_key(command, registration_.key_of(*link));
     bool had_key = link->is_established();
     if (scsi::changes_state(command)) link->changed_in = session;
 
+    const Instant sent = lane == Lane::control ? runtime_.now() : Instant();
     Reply reply = co_await links_.execute(*link, command, sender);
+    turn.end(reply);
+    if (lane == Lane::control && reply.outcome == Outcome::good) watch_.note_heartbeat(*link, sent);
     CO_TRY(links_.check_not_ended());
     // To PERSISTENT RESERVE OUT, a conflict may also mean that the other key is missing.
     if (reply.outcome == Outcome::reservation_conflict && had_key && !reservation_out) {
@@ -150,7 +172,8 @@ Task<Result<Reply>> PathSet::send(const Command& command, Route route) {
       CO_TRY(links_.check_not_ended());
       co_return Reply{Outcome::check_condition, reply.sense};
     }
-    if (remedy == scsi::Remedy::retry || failures > 0) co_await links_.pause(backoff(attempt));
+    if (remedy == scsi::Remedy::retry || failures > 0)
+      co_await links_.pause(backoff(attempt, lane, reply));
   }
 }
 

@@ -36,6 +36,7 @@ class PathSet {
   void recall(Duration age);
   uint64_t recalls() const { return recalls_; }
   bool is_recalled(Lane lane, uint64_t recalls_before) const;
+  void set_grace(Duration grace);
   void hold_changes_after(Instant time);
   // Also notices if one of ours is missing.
   Task<Result<std::vector<uint64_t>>> read_keys();

@@ -75,9 +75,12 @@ bool SessionLoan::end(const Sending& sending, const Reply& reply) {
 }
 
 Task<bool> SessionLoan::send(Command command) {
+  Window::Turn turn(window_, runtime(), command);
+  if (!turn.try_take()) co_await turn.take(Lane::data);
   const std::optional<Sending> sending = begin(command);
   if (!sending) co_return false;
   const Reply reply = co_await sending->shared->execute_on_worker(command);
+  turn.end(reply);
   const bool loan_stands = end(*sending, reply);
   if (reply.outcome == Outcome::good) co_return loan_stands;
   reached("worker_met_trouble");

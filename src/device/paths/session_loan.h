@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "device/channel.h"
+#include "device/paths/window.h"
 #include "device/scsi/shared_session.h"
 
 namespace atsfs {
@@ -38,8 +39,8 @@ class SessionLoan final : public Channel {
     std::optional<uint64_t> oldest_tick;
   };
 
-  SessionLoan(Runtime& core, Runtime& worker, Settle settle)
-      : core_(core), worker_(worker), settle_(std::move(settle)) {}
+  SessionLoan(Runtime& core, Runtime& worker, Window& window, Settle settle)
+      : core_(core), worker_(worker), window_(window), settle_(std::move(settle)) {}
 
   // From the core. Lending on the present terms changes nothing.
   void lend(const Terms& terms);
@@ -70,6 +71,7 @@ class SessionLoan final : public Channel {
   Task<bool> send(Command command);
 
   Runtime &core_, &worker_;
+  Window& window_;
   const Settle settle_;
 
   mutable std::mutex mutex_;

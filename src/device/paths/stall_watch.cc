@@ -9,6 +9,8 @@ namespace atsfs {
 namespace {
 
 constexpr uint64_t max_patience_ticks = 3600;
+constexpr uint32_t least_ping_patience_ticks = 2, max_doublings = 4;
+constexpr uint64_t ticks_to_forgive = 180;
 
 }  // namespace
 
@@ -62,6 +64,26 @@ void StallWatch::drop_holders_of_older_than(Duration age) {
   }
 }
 
+void StallWatch::set_grace(Duration grace) {
+  ping_patience_ticks_ = std::max(uint32_t(grace / 3 / 1s), least_ping_patience_ticks);
+}
+
+void StallWatch::note_heartbeat(Link& link, Instant sent) {
+  heartbeat_answered_ = runtime_.now();
+  heartbeat_lag_ = heartbeat_answered_ - sent;
+  links_.window_of(link).note_heartbeat(heartbeat_lag_, heartbeat_answered_);
+}
+
+// A stalled LUN still answers pings. A new login would not help there, and would end its commands.
+bool StallWatch::is_stuck(Link& link, bool is_silent) {
+  Pings& pings = pings_[link.index];
+  if (links_.tick() > pings.replaced_at_tick + ticks_to_forgive) pings.replacements = 0;
+  pings.unanswered = is_silent && !link.path->ping() ? pings.unanswered + 1 : 0;
+  if (pings.unanswered < ping_patience_ticks_ << pings.replacements) return false;
+  pings = {0, std::min(pings.replacements + 1, max_doublings), links_.tick()};
+  return true;
+}
+
 void StallWatch::inspect(Link& link) {
   if (!link.path->is_connected()) return links_.drop(link, link.session, "the connection was lost");
 
@@ -75,6 +97,9 @@ void StallWatch::inspect(Link& link) {
   if (link.silent_ticks >= failover_ticks_ && std::ranges::any_of(links_.all(), answers)) {
     reached("silent_path_dropped");
     return links_.drop(link, link.session, "it does not answer, and another path does");
+  }
+  if (is_stuck(link, oldest > 0 && quiet) && guard("stuck_connection_is_replaced")) {
+    return links_.drop(link, link.session, "its connection answers no ping");
   }
   // An array that keeps only one notice may have dropped the one that told of an abort.
   if (oldest > 1 && link.noticed_at_tick >= links_.tick() - oldest &&
@@ -94,7 +119,14 @@ void StallWatch::inspect(Link& link) {
 Task<> StallWatch::probe(Link& link) {
   const Session session = link.session;
   const bool had_key = link.usable && link.is_established();
+  const Instant sent = runtime_.now();
   const Reply reply = co_await links_.execute(link, scsi::test_unit_ready());
+  // Heartbeats avoid a path that has slow commands. A probe speaks for it, but not for the disks.
+  if (const Instant now = runtime_.now();
+      reply.outcome == Outcome::good &&
+      now - heartbeat_answered_ < WindowRule::heartbeat_is_news_for) {
+    links_.window_of(link).note_heartbeat(std::max(now - sent, heartbeat_lag_), now);
+  }
   // An array may put the conflict ahead of its news that our commands were aborted.
   if (had_key && reply.outcome == Outcome::reservation_conflict &&
       guard("conflict_to_a_probe_counts")) {

@@ -1,5 +1,6 @@
 // Notices paths that have stopped answering, and commands that the array has forgotten, and ends
 // their sessions. Time decides only when to try again, and never that a command is dead.
+// It also tells each path's Window whether what is in flight there delays a heartbeat.
 #pragma once
 
 #include "base/task_group.h"
@@ -10,25 +11,41 @@ namespace atsfs {
 class StallWatch {
  public:
   // Its probes run in `tasks`.
-  StallWatch(Links& links, TaskGroup& tasks, Duration failover_after)
-      : links_(links),
+  StallWatch(Runtime& runtime, Links& links, TaskGroup& tasks, Duration failover_after)
+      : runtime_(runtime),
+        links_(links),
         tasks_(tasks),
         failover_ticks_(uint32_t(std::max<int64_t>(failover_after / 1s, 1))) {}
 
   Task<> run();  // until the links have ended
   void drop_holders_of_older_than(Duration age);
+  void set_grace(Duration grace);
+  void note_heartbeat(Link& link, Instant sent);  // or any other answer in the control lane
 
  private:
+  struct Pings {
+    uint32_t unanswered = 0;    // ticks in a row
+    uint32_t replacements = 0;  // lately, each of which doubles the patience
+    uint64_t replaced_at_tick = 0;
+  };
+
+  bool is_stuck(Link& link, bool is_silent);
   uint64_t age_of_oldest_command(Link& link) const;  // in ticks
   void hear_from_worker(Link& link);
   void inspect(Link& link);
   Task<> probe(Link& link);
 
+  Runtime& runtime_;
   Links& links_;
   TaskGroup& tasks_;
   const uint32_t failover_ticks_;
   uint64_t patience_ticks_ = 120;
   uint64_t keyless_patience_ticks_ = 15;  // while conflicts may be hiding the news of an abort
+  uint32_t ping_patience_ticks_ = 5;
+  std::vector<Pings> pings_{links_.count()};  // by link
+  // Of the last heartbeat, on any path.
+  Instant heartbeat_answered_{};
+  Duration heartbeat_lag_{};
 };
 
 }  // namespace atsfs

@@ -73,6 +73,10 @@ class Path {
   // commands return too, as aborted or lost, even if the array drops them in silence.
   virtual Task<Reply> reset_unit() = 0;
 
+  // Asks the target for a sign of life, which even a stalled LUN gives. True if anything at all has
+  // arrived since the last call. The kernel pings its sessions itself.
+  virtual bool ping() { return true; }
+
   // The present session, for that worker too. Null if there is none, or it cannot be shared.
   virtual std::shared_ptr<SharedSession> share_with(Runtime& /*worker*/) { return nullptr; }
 
