@@ -46,7 +46,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 ## Front ends and tools
 
 - [The FUSE front end: one thread, no kernel cache, and batches](fuse-front-end.md)
-- [The kernel's page cache stays empty](page-cache.md)
+- [Cached pages are served, and dropped soon after](page-cache.md)
 - [Nothing local takes a host down](local-trouble.md)
 - [Guest memory that is swapped out](swapped-guests.md)
 - [Where an append goes](appends.md)

@@ -1,4 +1,7 @@
-# The kernel's page cache stays empty
+# Cached pages are served, and dropped soon after
+
+Reads into the kernel's page cache are served, and their pages are dropped within a moment, by the keeper and by the daemon. That holds, and overturns
+our first choice, which was to refuse them.
 
 **The problem.** Every file is `direct_io`, and we believed that this kept the kernel's cache out. It
 does so for `read` and `write` only. `sendfile` returned old data 2.5 s after a peer's write and close, and
@@ -14,25 +17,42 @@ From `fs/fuse/file.c` of 6.1 and of later kernels, and tried on 6.1 and 7.3:
 | Private `mmap`, and so exec | **cached** | **cached** |
 | `posix_fadvise`, `readahead` | **fill the cache** | **fill the cache** |
 | Loop devices, AIO, io_uring | direct | direct |
-| The fallback of `copy_file_range` | a splice, but only if we answer `EOPNOTSUPP` or `EXDEV`, which we do not | likewise |
+| `copy_file_range` to another volume | a splice | a splice |
 
 A request to fill the cache can be told from every other read: it names no lock owner. It cannot be told
 whether a mapping or a splice is behind it, and pages that one brought in serve the other.
 
 ## The options
 
-1. **Refuse every read into the cache.** Nothing can then be stale, whatever the daemon does next.
-2. **Serve it, and have the kernel drop the pages 100 ms later** ([patch](page-cache-drop-later.patch) against
-   0ff1a4b). Every program goes on working, and while the daemon ran, `sendfile` followed a peer's write. Then we
-   paused the daemon just after a read. Eight seconds later, with a stale window of three, `sendfile` still returned
-   the old bytes, and it did so again after the daemon was killed. That is just the host that gets taken over.
+1. **Refuse every read into the cache**, with `EINVAL`. Nothing can then be stale, whatever the daemon does next. We shipped this, and guessed that it would cost
+   only QEMU's `-initrd`, since callers of `sendfile` fall back on `read`. But `mmap` sends us no request, so it could not be refused at the call: QEMU with an ELF
+   `-kernel` died of `SIGBUS` too, as did `git init`. nginx has no fallback, and served an empty ISO. A copy between two volumes failed. No test ran such programs, and now one does.
+2. **Serve it, and have the daemon drop the pages 100 ms later** ([patch](page-cache-drop-later.patch) against
+   0ff1a4b). Every program goes on working. But we paused the daemon just after a read, and eight seconds later, with a stale window of three, `sendfile` still returned
+   the old bytes. That is just the host that gets taken over.
+3. **Serve it, and have the keeper drop them too.** It already holds `/dev/fuse`, and runs while the daemon is paused or dead. Once the pages are gone, the reader waits for the daemon like any other.
 
-We chose the first. The error is `EINVAL`, which is the one on which callers of `sendfile` fall back to
-`read`; a test shows BusyBox doing so. The mount is `noexec`, so that exec fails in a way that people know.
+We chose the third. Pages stay only while both processes are stopped, and no guest's disk is read this way.
 
-**The price.** `mmap` sends us no request, so a private mapping cannot be refused at the call. It gets
-`SIGBUS` at its first access, and the daemon logs why. QEMU maps the file behind `-initrd`, which must
-therefore lie elsewhere. Disks, CD images and flash go through its block layer, which reads.
+| Who drops | What | When |
+|---|---|---|
+| The keeper | The pages of each read, which the daemon names in a pipe before it answers | 100 to 200 ms later |
+| The daemon | All that it has served | Twice a second, so it needs no word back from the keeper, and survives its death |
+| The daemon | What a change has touched, in every inode of the file | Before the answer, unless it is a guest's |
+| The daemon | The whole file | Before it grants a lock other than QEMU's |
+| The kernel | The whole file | At each open |
+
+At 200 us, on a machine with a load average of 160, a file of 256 MiB was read at 284 MiB/s by `sendfile`, 231 through a mapping, and 222 by `read` of 128 KiB.
+A write of 4 KiB took 0.24 ms, or 2.2 ms over a cached page. A file with no cached pages pays one atomic load for each write, and a guest's disk not even that.
+
+## Traps on the way
+
+- **A drop waits for a page that is being read**, so one of the whole file would stop at the first page that a paused daemon owes. The keeper drops only what was answered, on 16 threads.
+  And the daemon sweeps only what it has answered, or on a slow array each page would go as it arrived.
+- **A short answer is the end of the file** to the kernel, which fills the page with zeros. If the size then rises, a mapping shows zeros that the file never had.
+  So the last page is dropped before a notice of growth, and an answer that ends before the kernel's size is read again from a new view.
+- **A short answer also lowers the kernel's size**, unseen. If a peer then restored the size, an append landed on its data. Such an answer now makes the [inode old](appends.md).
+- **Linux 6.1 drops no page at a direct write**, and no kernel drops those of another inode of the same file. Hence the drop before the answer.
 
 ## The size is a cache too
 
@@ -57,4 +77,6 @@ process now sends each notice. Not built: a child that calls `stat` instead. It 
 
 - The daemon and its keeper may both be killed while a notice waits. Its sender then keeps the connection open, and
   the mount waits until `umount -f`.
+- A guest's write reaches a mapping of its disk a moment late, where the kernel does not drop the page itself.
+- While the daemon is paused, a drop can stop at a page that was dropped and asked for again. The rest of that one read's pages then stay.
 - A paused daemon tells the kernel nothing, so an asynchronous read at the end returns 0 until it runs again.

@@ -20,7 +20,7 @@ from kernels import OldestKernel, ThisKernel
 from mounted import MiB, opened, run, set_lock, succeeds
 from processes import ROOT, program, wait_until
 
-READER_LAG = 2
+READER_LAG, PAGE_LIFE = 2, 1
 OLD, NEW = b"old!" * 1024, b"new!" * 1024
 _numbers = itertools.count()
 
@@ -74,10 +74,10 @@ def cached_reads(call):
 def test_no_read_returns_what_a_peer_has_overwritten(kernel, file):
     file.write_bytes(OLD)
     with kernel.open(file.name, "<") as call:
-        cached_reads(call)
+        assert cached_reads(call) == {"old!"}
         overwrite(file, NEW)
         time.sleep(READER_LAG)
-        assert cached_reads(call) <= {"new!", "EINVAL", "SIGBUS"}
+        assert cached_reads(call) == {"new!"}
         for route in ("sendfile", "splice", "aio", "uring"):
             assert call("read", route, 0, 4, "direct") == "new!"
 
@@ -88,7 +88,7 @@ def test_asynchronous_reads_follow_a_peer_past_the_old_end(kernel, file, size):
         overwrite(file, b"end", size - 3)
         wait_until(lambda: call("read", "aio", size - 3, 9) == "end", "the new size", 30)
         assert call("read", "uring", size - 3, 9) == "end"
-        assert call("read", "splice", size - 1, 1) in ("d", "EINVAL")  # no page came with it
+        assert call("read", "splice", size - 1, 1) == "d"  # no page came with it
 
 
 def test_a_lock_brings_the_size_at_once(kernel, file):
@@ -100,18 +100,23 @@ def test_a_lock_brings_the_size_at_once(kernel, file):
 
 def test_no_read_succeeds_after_a_delete(kernel, file):
     with kernel.open(file.name, "<") as call:
-        cached_reads(call)
+        assert cached_reads(call) == {"AAAA"}
         file.unlink()
-        assert cached_reads(call) <= {"ESTALE", "EINVAL", "SIGBUS"}
+        time.sleep(PAGE_LIFE)
+        assert cached_reads(call) <= {"ESTALE", "EIO", "SIGBUS"}
 
 
-def test_mapping_and_executing_are_refused(kernel, file):
+def test_a_file_can_be_mapped_but_not_executed(kernel, file):
     file.write_text("#!/bin/sh\necho it ran\n")
     file.chmod(0o755)
     with kernel.open(file.name, "<") as call:
-        assert call("read", "mmap", 0, 4) == "SIGBUS"
-    assert "use read() in place of mmap" in kernel.log()
+        assert call("read", "mmap", 0, 4) == "#!/b"
     assert "Permission denied" in kernel.shell(f"{kernel.directory}/{file.name}")
+
+
+def test_a_mapping_shows_a_write_through_its_own_descriptor(kernel, file):
+    with kernel.open(file.name, "<>") as call:
+        assert call("read", "mmap", 0, 8, "rewritten") == "new!AAAA"
 
 
 def test_programs_that_prefer_sendfile_still_copy(kernel, file):
@@ -508,9 +513,10 @@ def test_a_program_may_truncate_to_the_old_size(kernel, file):
 
 def test_no_read_succeeds_after_a_fence(lab, kernel, file):
     with kernel.open(file.name, "<") as call:
-        cached_reads(call)
+        assert cached_reads(call) == {"AAAA"}
         lab.atsfs("evict", lab.hosts[1].mount, kernel.name)
-        assert cached_reads(call) <= {"EIO", "EINVAL", "SIGBUS"}
+        time.sleep(PAGE_LIFE)
+        assert cached_reads(call) <= {"EIO", "SIGBUS"}
     path = f"{kernel.directory}/{file.name}"
     wait_until(lambda: kernel.shell(f"cat {path}") == "AAAAAAAA", "the host to rejoin")
 
@@ -583,12 +589,6 @@ def without_guard(make_lab, monkeypatch):
         make.lab = lab
         return ThisKernel(lab.hosts[0]), file
     return make
-
-
-def test_without_its_guard_the_page_cache_is_filled(without_guard):
-    kernel, file = without_guard("page_cache_stays_empty")
-    with kernel.open(file.name, "<") as call:
-        assert call("read", "mmap", 0, 4) == "AAAA"
 
 
 def test_without_its_guard_an_asynchronous_read_ends_early(without_guard):

@@ -33,7 +33,17 @@ const std::string own_program = "/proc/self/exe";  // even if an upgrade has rep
 
 // The descriptors that a keeper starts with, after the standard three. The ledger lists the ids of
 // the deposits.
-enum Given { device = 3, table, listener, own_daemon, last_keeper, channel, ledger, first_deposit };
+enum Given {
+  device = 3,
+  table,
+  listener,
+  own_daemon,
+  last_keeper,
+  channel,
+  ledger,
+  pages,
+  first_deposit
+};
 
 FileDescriptor new_socket() {
   return FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -213,7 +223,10 @@ std::optional<Keeper> Keeper::find(const fs::path& socket, Keepsakes& keepsakes)
   std::vector<FileDescriptor> given = receive_parcel(connection.number(), {&byte, 1}).descriptors;
   if (given.size() < 3) return std::nullopt;
   given.resize(4);
-  keepsakes = {std::move(given[0]), std::move(given[1]), std::move(given[2]), std::move(given[3])};
+  keepsakes.device = std::move(given[0]);
+  keepsakes.table = std::move(given[1]);
+  keepsakes.listener = std::move(given[2]);
+  keepsakes.program = std::move(given[3]);
   limit_waiting(connection, SO_RCVTIMEO);
   while (true) {
     std::optional<DepositNote> note = receive_note(connection.number());
@@ -249,7 +262,8 @@ Result<Keeper> Keeper::start(const KeeperOptions& options, const Keepsakes& keep
                          connection.second.number(),
                          to_relieve ? to_relieve->connection() : -1,
                          notes.second.number(),
-                         ids.number()};
+                         ids.number(),
+                         keepsakes.page_expiry.keepers_end()};
   std::vector<DepositId> listed;
   for (const auto& [id, descriptor] : deposits.list()) {
     listed.push_back(id);
@@ -289,6 +303,7 @@ Status run_keeper(const KeeperOptions& options) {
   send(last_keeper, "", 1, MSG_NOSIGNAL);
   close(last_keeper);
 
+  start_expiring_pages(device, pages);
   const Result<MountEntry> mount = find_mount(options.mountpoint);
   // Never destroyed: a last close can take long, and the mount must not wait for it.
   static Deposited& held = *new Deposited(read_ledger());

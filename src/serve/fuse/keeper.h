@@ -1,6 +1,6 @@
 // The keeper: a process that holds a mount while no daemon does. A mount lasts for as long as
 // anybody has its /dev/fuse open. The keeper never reads that, nor the table. It also holds the
-// daemon's deposits, of which it knows only the ids.
+// daemon's deposits, of which it knows only the ids, and drops cached pages (page_expiry.h).
 //
 // A daemon that serves starts a keeper of its own, which relieves the last one. So a keeper is
 // never older than its daemon, and its patience starts anew only when a daemon has served.
@@ -18,6 +18,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "serve/deposits.h"
+#include "serve/fuse/page_expiry.h"
 
 namespace atsfs::fuse {
 
@@ -38,6 +39,7 @@ struct Keepsakes {
   // These two only on the way to a daemon.
   FileDescriptor program;  // the keeper's own, which can read all the rest
   Deposited deposited;
+  PageExpiry page_expiry;  // and this only to a keeper
 };
 
 // A daemon's connection to a keeper. If it just closes, the keeper takes the daemon for dead.

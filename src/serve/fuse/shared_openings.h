@@ -15,6 +15,8 @@
 
 namespace atsfs::fuse {
 
+class CachedPages;
+
 // The least size that the kernel may have for a file. No append starts before it.
 using LeastSize = std::shared_ptr<const std::atomic<uint64_t>>;
 
@@ -22,6 +24,7 @@ struct SharedOpening {
   bool is_guests_disk = false;
   Activity::Meter* meter = nullptr;
   std::atomic<uint64_t>* changes = nullptr;
+  const CachedPages* pages = nullptr;  // unless its writes never wait for them
   // These two are null until a worker has brought a request to the core.
   std::shared_ptr<Shortcut> shortcut;
   LeastSize least_size;
