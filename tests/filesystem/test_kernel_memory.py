@@ -2,6 +2,7 @@
 the file. Each test runs under this machine's kernel and under Debian 12's."""
 
 import contextlib
+import errno
 import fcntl
 import itertools
 import os
@@ -17,7 +18,7 @@ from pathlib import Path
 import pytest
 from kernels import OldestKernel, ThisKernel
 
-from mounted import MiB, opened, run, set_lock, succeeds
+from mounted import MiB, fails_with, opened, run, set_lock, succeeds
 from processes import ROOT, program, wait_until
 
 READER_LAG, PAGE_LIFE = 2, 1
@@ -322,6 +323,15 @@ def test_a_guest_is_never_refused_at_an_old_size(lab, file, change, result, asks
             os.fstat(descriptor)
         call = run(program("file-call"), descriptor, "write", "uring", 8, "CC", pass_fds=[descriptor])
     assert (call.stdout, file.read_bytes()[8:]) == ("2\n", result)
+
+
+def test_qemus_lock_does_not_misplace_an_append(lab, file):
+    with opened(lab.hosts[0].mount / file.name, os.O_RDWR | os.O_APPEND) as descriptor:
+        shrink(file)
+        set_lock(descriptor, fcntl.F_RDLCK, 101)
+        with fails_with(errno.EBUSY):
+            os.write(descriptor, b"CC")
+    assert file.read_bytes() == b"AAAA"
 
 
 @pytest.mark.parametrize("route", ["sync", "aio", "uring"])
