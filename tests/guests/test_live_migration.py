@@ -189,24 +189,6 @@ def test_without_locks_there_is_still_one_writing_host(make_fleet):
     assert fleet.writers() == ["h0"]
 
 
-@pytest.mark.parametrize("aio", ["threads", "native", "io_uring"])
-def test_without_locks_an_image_may_grow_after_the_target_has_opened_it(make_fleet, aio):
-    """The target's kernel then has an old size, and no lock says that the writer is a guest."""
-    fleet, disk = make_fleet(), Disk("drive", "qcow2", f"locking=off,aio={aio}")
-    source = running_guest(fleet, disk)
-    target = fleet.target(fleet.lab.hosts[1], disk, arguments=["-S"])
-    target.set_capabilities("late-block-activate")
-    image = source.host.mount / source.image
-    size = image.stat().st_size
-    wait_until(lambda: image.stat().st_size > size, "the image to grow")
-    source.migrate_to(target)
-    source.kill()
-    (target.host.mount / source.image).open("rb").close()
-    target.qmp("cont")
-    target.wait_for_progress().finish_load()
-    assert "make the call again" not in target.host.log_text()
-
-
 def test_paused_guest_on_an_export_moves_when_its_source_ends(make_fleet):
     fleet = make_fleet()
     source = running_guest(fleet, VHOST)

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 from machines import IO_ERROR, Disk
+from processes import wait_until
 
 RAW = Disk("blockdev", options="locking=off")
 QCOW2 = Disk("blockdev", "qcow2", "locking=off")
@@ -42,6 +43,21 @@ def test_there_and_back_under_load(make_fleet, disk):
     machine.kill()
     assert fleet.writers() == ["h0", "h1", "h0", "h1", "h0"]
     fleet.lab.check()
+
+
+@pytest.mark.parametrize("aio", ["threads", "native", "io_uring"])
+def test_an_image_may_grow_after_the_target_has_opened_it(make_fleet, aio):
+    """The target's kernel then has an old size for it, and QEMU does not always repeat a write."""
+    fleet, disk = make_fleet(), Disk("blockdev", "qcow2", f"locking=off,aio={aio}")
+    source = running_guest(fleet, disk)
+    target = named_target(fleet, fleet.lab.hosts[1], disk)
+    target.status()
+    image = source.host.mount / source.image
+    size = image.stat().st_size
+    wait_until(lambda: image.stat().st_size > size, "the image to grow")
+    source.migrate_to(target)
+    target.wait_for_progress().finish_load()
+    assert "make the call again" not in target.host.log_text()
 
 
 @both_formats
