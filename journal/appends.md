@@ -25,7 +25,7 @@ cut off what a peer had written and closed. The request is the same as that of `
 - No notice lowers a size. While the file is shorter than some size that the kernel may have, the answer is `EBUSY`.
 - An inode is current again once the kernel has taken the true size under the inode's lock, which an append holds from when it is placed until it
   has been sent. We know of two such moments: an `ftruncate`, and `lseek(SEEK_END)`, the only `GETATTR` that names a descriptor.
-- QEMU never appends, so writes under its lock on byte 101 are not asked for again.
+- QEMU does not use `RWF_APPEND`, so its writes without `O_APPEND` are not asked for again. We know it by its lock on byte 101, or by its process's name.
 
 A guest's overwrite pays for a hash lookup and two comparisons.
 
@@ -51,6 +51,7 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 - **Refuse every old descriptor.** It broke `atsfs handoff`, SQLite, and data that follows a lock.
 - **Old for good**, as our first prototype had it. A QEMU that takes no locks opens a qcow2 image, which then grows on the source. Every later write would get `EINTR`
   once, which `aio=native` hands to the guest. Hence the `lseek`, which QEMU makes when it opens an image and again when it activates it.
+  That does not help after a shrink, which a history then met, so the name counts too. The `lseek` still serves a QEMU under another name, and its `ftruncate`.
 - **Believe an answer to `stat`.** The kernel may drop it, and may have placed an append just before it. A test holds such an append in a page fault
   for as long as it likes.
 - Not built: **take the lease at open.** A migration's target opens its console log while the source still writes it.
@@ -66,7 +67,7 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 
 ## What remains
 
-- A guest that takes no locks gets `EBUSY` if its image *shrinks* between the target's start and the switchover.
+- A guest that we do not know for one, by lock or name, gets `EBUSY` if its image *shrinks* between the target's start and the switchover.
 - From reading the kernel: it reads its size twice, to place an asynchronous append and to decide whether to wait for it. If the size rises in between, the append
   lets go of the lock before we have it, and a plain write at the same offset, or an `lseek`, could overtake it and vouch for it. We cannot provoke that.
 

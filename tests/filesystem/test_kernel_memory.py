@@ -325,6 +325,19 @@ def test_a_guest_is_never_refused_at_an_old_size(lab, file, change, result, asks
     assert (call.stdout, file.read_bytes()[8:]) == ("2\n", result)
 
 
+@pytest.mark.parametrize("aio", ["native", "io_uring"])
+@pytest.mark.parametrize("size", [MiB, 3 * MiB], ids=["shrunk", "grown"])
+def test_qemu_without_locks_is_never_refused(lab, file, size, aio):
+    os.truncate(file, 2 * MiB)
+    options = f"driver=file,filename={lab.hosts[0].mount / file.name},locking=off"
+    words = ["qemu-io", "--nocache", f"--aio={aio}", "--image-opts", options]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as qemu:
+        assert qemu.stdout.read(len("qemu-io> ")) == "qemu-io> "
+        os.truncate(file, size)
+        assert "wrote 4096/4096" in qemu.communicate("write -P 67 4k 4k\n")[0]
+    assert file.read_bytes()[4096:8192] == b"C" * 4096
+
+
 def test_qemus_lock_does_not_misplace_an_append(lab, file):
     with opened(lab.hosts[0].mount / file.name, os.O_RDWR | os.O_APPEND) as descriptor:
         shrink(file)

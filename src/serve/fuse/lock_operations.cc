@@ -281,8 +281,9 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
   // What the lock's last holder appended. Under QEMU's lease that needs no command.
   if (*answer == 0 && (!lock.is_qemus() || opening.access() != Access::none)) {
     co_await filesystem.size_refresher.refresh(opening.handle->id());
-    co_await opening.file.pages->drop(filesystem.notices, every_byte);
   }
+  if (*answer == 0 && !lock.is_qemus())
+    co_await opening.file.pages->drop(filesystem.notices, every_byte);
   co_return request.reply_errno(*answer);
 }
 

@@ -22,9 +22,10 @@ using LeastSize = std::shared_ptr<const std::atomic<uint64_t>>;
 
 struct SharedOpening {
   bool is_guests_disk = false;
+  bool is_qemus = false;  // see OpenFiles
   Activity::Meter* meter = nullptr;
   std::atomic<uint64_t>* changes = nullptr;
-  const CachedPages* pages = nullptr;  // unless its writes never wait for them
+  const CachedPages* pages = nullptr;
   // These two are null until a worker has brought a request to the core.
   std::shared_ptr<Shortcut> shortcut;
   LeastSize least_size;
