@@ -491,7 +491,8 @@ def test_the_daemon_looks_into_no_caller(make_lab, tmp_path):
         finally:
             tracer.terminate()
     assert "process_vm_readv" not in trace.read_text()
-    assert set(re.findall(r'"/proc/\d+/([^"]*)"', trace.read_text())) == {"task"}
+    looked_at = set(re.findall(r'"/proc/\d+/([^"]*)"', trace.read_text()))
+    assert looked_at and looked_at <= {"comm", "task"}  # neither takes a lock that a user can hold
 
 
 def test_appenders_on_two_hosts_lose_nothing_while_others_ask_for_the_size(lab, file):
