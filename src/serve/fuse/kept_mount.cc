@@ -23,7 +23,6 @@ KeptMount::Table::~Table() { munmap(memory.bytes().data(), memory.bytes().size()
 
 std::unique_ptr<KeptMount> KeptMount::inherit(KeeperOptions options) {
   std::unique_ptr<KeptMount> mount(new KeptMount(std::move(options)));
-  TRY(mount->keepsakes_.page_expiry.open());
   const std::optional<MountEntry> entry = mount_on(mount->mountpoint());
   if (entry) mount->keeper_ = Keeper::find(entry->keeper_socket(), mount->keepsakes_);
   if (!mount->keeper_) return mount;
