@@ -164,10 +164,10 @@ def test_a_host_logs_in_again_under_the_same_identity(make_lab):
     def is_back():
         logins = [event["isid"] for event in lab.san.audit()
                   if event["event"] == "login" and event["host"] == "h0"]
-        return len(logins) > 1 and len(set(logins)) == 1
+        return len(logins) >= 8 and set(logins[4:]) == set(logins[:4]) and len(set(logins)) == 4
 
     lab.san.fault("drop", host="h0")
-    wait_until(is_back, "a second login", 60)
+    wait_until(is_back, "a second login of each session", 60)
 
 
 @pytest.mark.parametrize("removed_guard", ["", "login_stays_in_its_portal_group"])
