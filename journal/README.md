@@ -72,7 +72,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Threads on the data path](data-path-threads.md)
 - [One host, all of its cores](workers.md)
 - [Several readers of one mount](fuse-readers.md)
-- [Workers' sessions leave a place free for a host that joins](spare-place.md)
+- [A fixed number of sessions, shared with the core](fixed-sessions.md), in place of [a spare place](spare-place.md)
 - [First writes on workers](first-writes-on-workers.md)
 - [Requests in convoy](convoys.md)
 - [Staying awake after an answer](staying-awake.md)

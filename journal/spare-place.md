@@ -1,5 +1,7 @@
 # Workers' sessions leave a place free for a host that joins
 
+**Overturned.** It made reservation commands routine, and is gone: a host now has [a fixed number of sessions](fixed-sessions.md).
+
 ## The problem
 
 Each [worker](workers.md) costs the array a session and a registration. 48 hosts with eight workers and two paths would take 480,

@@ -1,5 +1,7 @@
 # One host, all of its cores
 
+**Partly overturned:** a worker no longer has a session of its own, but [shares one of a fixed number](fixed-sessions.md) with the core.
+
 **The problem.** One thread served all of a host's guests. Eight guests at depth 32 got 77,000 reads a second from it,
 and 317,000 from eight QEMUs on a thick LUN. The daemon was at 100% of a core, mostly in system calls.
 
