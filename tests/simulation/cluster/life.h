@@ -58,6 +58,7 @@ class Life {
   const std::optional<Error>& error() const { return error_; }
 
   Volume& volume() { return *volume_; }
+  Device& device() { return *device_; }
   Machine& machine() { return machine_; }
   VirtualHost& runtime() { return machine_.runtime; }
   size_t workers() const { return workers_.size(); }

@@ -353,7 +353,9 @@ void die_while_burying_a_write(Story& story, Duration after) {
                                    .duration = 1min,
                                    .delay = 25s});
   story.cut_off_worker();
-  story.cluster.run_for(after);
+  story.cluster.run_for(after / 2);
+  story.must(story.host.device().registered_keys());  // as a janitor would
+  story.cluster.run_for(after / 2);
   story.faults.crash(story.host);
   story.wait_for_recovery(story.host);
   story.finish();
@@ -374,7 +376,8 @@ SCENARIO(a_worker_changes_nothing_until_the_slot_names_its_path) {
                        {.portal = story.host.portal_of(worker), .operations = {Operation::write}},
                        1min});
   story.cluster.array().clear(outage);
-  story.cluster.run_for(520ms);
+  story.wait_until([&] { return story.host.device().paths()[0].sessions == 2; }, "it is back");
+  story.must(story.image.read(0, KiB));  // which brings a Shortcut back
   story.begin(story.image.write(0, KiB));
   story.cluster.run_for(20ms);
   die_while_burying_a_write(story, 1s);
