@@ -262,3 +262,6 @@
 | On a slow shared link, heartbeats waited behind guests' data, and healthy hosts were taken over (P12) | a directed attack | [One window for each path](window.md) (`path_has_a_window`) |
 | A host kept a connection that carried no replies until it was taken over | a directed attack | It is pinged, and replaced (`stuck_connection_is_replaced`) |
 | A guest's page that was swapped out stopped the heartbeat (P12) | known, then shown with userfaultfd | [Only workers touch such memory](swapped-guests.md) (`core_touches_nothing_swappable`) |
+| Workers' sessions that came and went deadlocked SCST, and took the places of hosts that were cut off | a real target, a directed attack | A fixed number of sessions ([fixed-sessions.md](fixed-sessions.md)) |
+| A list of keys that arrived late made a lone host fence itself | a directed attack | A list says nothing of a path that has registered since it was asked for |
+| Keys of hosts and commands that had left filled the array's table | recorded histories, seed 72011 | A leaver keeps one key, and removes earlier leavers' ([fixed-sessions.md](fixed-sessions.md#leaving)) |

@@ -2,7 +2,7 @@
 
 A tester who wrote none of the workers listed the promises, added what [the history checker](../tests/history/README.md) lacked,
 and recorded clients on both front ends under faults. **No run shows a lost, stale or foreign byte, a second writer or a late write.**
-Three faults of the system were found, all on the safe side. Two are fixed, and **the third is not**.
+Three faults of the system were found, all on the safe side. Two were fixed at once, and the third later.
 
 ## What is promised
 
@@ -56,7 +56,7 @@ hosts and the array were frozen, and hosts were cut off both ways and one way.
 |---|---|---|
 | 1 | A guest that writes through was refused its resume, although only a change that was never answered could be lost. 26 times in 14 runs, first at seed 71100 | Fixed in 716fa9b, and not seen since |
 | 2 | `rmdir` got `EBUSY` when another host had died in its own. Seed 71311 | Fixed in a7706f1. It came only once, so its absence since shows little |
-| 3 | An orderly unmount and `atsfs evict` leave their key, which only a mounted host removes, two graces later. At seed 72011 such keys held 6 of 12 places, and two evicted hosts could not rejoin before a 90 s stall began. With room for 5 keys, mount and unmount four hosts in turn: a fifth cannot mount, although nothing is mounted, until one of the four does | **Not fixed.** The run stays red. Later runs with few keys passed by luck of timing |
+| 3 | An orderly unmount and `atsfs evict` leave their key, which only a mounted host removes, two graces later. At seed 72011 such keys held 6 of 12 places, and two evicted hosts could not rejoin before a 90 s stall began. With room for 5 keys, mount and unmount four hosts in turn: a fifth cannot mount, although nothing is mounted, until one of the four does | Fixed later: [a leaver removes earlier leavers' keys](fixed-sessions.md#leaving). Until then, runs with few keys passed by luck of timing |
 
 Two more red runs were the tester's mistake. Seeds 71801 and 71821 had exports on a volume that stayed full, where a write may wait ten minutes,
 so their clients outlasted the run. Seed 71611 also demanded workers on every host of an array with few keys, which nothing promises.

@@ -85,7 +85,7 @@ TEST(KeyList, AStaleOneFencesNobody) {
     return cluster.array.inject(
         {.effect = effect, .scope = {"alpha", portal, {operation}}, .count = 1});
   };
-  const san::FaultId login = on_path(2, Effect::hold_in_fabric, Operation::reserve_in);
+  const san::FaultId login = on_path(2, Effect::hold_in_fabric, Operation::other);
   const san::FaultId preemption = on_path(1, Effect::hold_reply, Operation::reserve_out);
   on_path(2, Effect::lose_reply, Operation::write);
   for (uint64_t sector : {5, 6}) cluster.start(DeviceRig::fill(host, {{sector}, 1}, 1));

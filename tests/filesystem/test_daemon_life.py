@@ -137,7 +137,7 @@ def test_looking_disturbs_no_host(make_lab):
                 lab.atsfs(command, target)
                 os.write(image, b"undisturbed")
     logins = [event for event in lab.san.audit() if event["event"] == "login"]
-    assert sum(event["host"] == host.name for event in logins) == 1
+    assert sum(event["host"] == host.name for event in logins) == 4  # one for each session
 
     host.kill()
     assert "not running" in lab.atsfs("status", host.mount, check=False).stdout
