@@ -54,4 +54,4 @@ is a takeover without a reservation, so a recoverer now looks after its preempti
 The janitor reads the keys once in a grace. A key that no slot names therefore goes after two to three graces, and not after two.
 
 A list is now compared only with paths that have not registered since it was asked for. It was compared with those that had not *logged in* since, and
-a path can lose its key and get it back within one login.
+a path can lose its key and get it back within one login. Reading found the same fault where a new path looks for a witness, and it now asks again.

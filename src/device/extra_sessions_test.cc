@@ -102,6 +102,29 @@ TEST(KeyList, AStaleOneFencesNobody) {
   EXPECT_EQ(cluster.keys(), 2);
 }
 
+// A path that is coming up gets a list from before the only key that the host now has.
+TEST(KeyList, AStaleOneOnANewPathFencesNobody) {
+  expect_guarded("stale_list_lacks_no_witness", [] {
+    Cluster cluster;
+    const san::FaultId second = cluster.cut_off("alpha", 2), third = cluster.cut_off("alpha", 3);
+    Device& host = **cluster.mount("alpha", 3, 3);
+    host.trust_preemption_on(host.info().fingerprint);
+    const san::FaultId list = cluster.array.inject(
+        {.effect = Effect::hold_reply, .scope = {"alpha", 2, {Operation::reserve_in}}, .count = 1});
+    cluster.hold_next(Operation::write, Effect::hold_in_fabric, "alpha");
+    cluster.start(DeviceRig::fill(host, {{5}, 1}, 1));
+    for (san::FaultId outage : {second, third}) {
+      cluster.array.clear(outage);
+      cluster.world.run_for(600ms);
+    }
+    cluster.cut_off("alpha", 1);
+    cluster.world.run_for(1s);
+    cluster.array.clear(list);
+    cluster.world.run_for(1s);
+    return cluster.write(host, 5, 2).has_value();
+  });
+}
+
 TEST(Leaving, OnlyTheLastLeaversOneKeyStays) {
   expect_guarded("leaver_removes_old_keys", [] {
     Cluster cluster;

@@ -91,28 +91,28 @@ Task<Status> Registration::establish(Link& link) {
     }
   } else {
     CO_TRY(co_await register_until_confirmed(link));
-    const bool needs_witness = registered_;
-    CO_ASSIGN(auto present, co_await read_keys_on(runtime_, *link.path));
-    if (needs_witness && guard("new_path_needs_witness")) CO_TRY(check_witness(present));
+    CO_TRY(co_await read_keys_with_witness(link, registered_ && guard("new_path_needs_witness")));
     if (registered_) reached("path_registered_again");
     if (key_) link.standing = Standing::established, ++link.registrations;
   }
+  const bool was_seen = reservation_seen_;
   auto command = scsi::read_reservation();
   Reply reply = co_await execute_patiently(runtime_, *link.path, command);
   CO_TRY(scsi::to_status(reply, "read the reservation"));
   Result<bool> reserved = scsi::parse_is_reserved(command.received(reply));
   // To a host that has relied on ours, a reservation of another type is as good as none.
   if (!reservation_seen_ || !failed_with(reserved, Code::unsupported)) CO_TRY(reserved);
-  co_return note_reservation(reserved.value_or(false));
+  // Otherwise the answer may be from before this host reserved the LUN.
+  if (was_seen || reserved.value_or(false)) CO_TRY(note_reservation(reserved.value_or(false)));
+  co_return links_.check_not_ended();
 }
 
 Task<Status> Registration::register_until_confirmed(Link& link) {
   // Until register_key() returns, no slot names the key and so nobody can have fenced it. Keys
   // that were asked for before then need no witness, and may show none.
   for (HandoverWait handover(runtime_);;) {
-    const bool needs_witness = registered_;
-    CO_ASSIGN(auto present, co_await read_keys_on(runtime_, *link.path));
-    if (needs_witness) CO_TRY(check_witness(present));  // spares the array a key of no use
+    // A witness here spares the array a key of no use.
+    CO_ASSIGN(auto present, co_await read_keys_with_witness(link, registered_));
     CO_TRY(co_await register_path(link, present));
     if (!key_ || !guard("registration_is_confirmed")) co_return ok();
     CO_ASSIGN(const bool confirmed, co_await has_key(runtime_, *link.path, key_of(link)));
@@ -148,12 +148,26 @@ Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>
   co_return scsi::to_status(reply, "register a key that persists through power loss");
 }
 
-Status Registration::check_witness(const std::vector<uint64_t>& present) {
-  auto witnesses = [&](const Link& link) {
-    return link.is_established() && std::ranges::count(present, key_of(link)) > 0;
+Task<Result<std::vector<uint64_t>>> Registration::read_keys_with_witness(Link& link,
+                                                                         bool needs_witness) {
+  auto registrations = [&] {
+    uint64_t sum = 0;
+    for (const Link& each : links_.all()) sum += each.registrations;
+    return sum;
   };
-  if (std::ranges::none_of(links_.all(), witnesses)) links_.end(std::string(preempted));
-  return links_.check_not_ended();
+  const uint64_t before = registrations();
+  CO_ASSIGN(auto present, co_await read_keys_on(runtime_, *link.path));
+  auto witnesses = [&](const Link& other) {
+    return other.is_established() && std::ranges::count(present, key_of(other)) > 0;
+  };
+  if (needs_witness && std::ranges::none_of(links_.all(), witnesses)) {
+    if (registrations() != before && guard("stale_list_lacks_no_witness")) {
+      co_return fail(Code::not_ready, "the list of keys came too late");
+    }
+    links_.end(std::string(preempted));
+  }
+  CO_TRY(links_.check_not_ended());
+  co_return present;
 }
 
 Status Registration::note_reservation(bool reserved) {

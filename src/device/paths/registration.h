@@ -43,7 +43,7 @@ class Registration {
  private:
   Task<Status> register_until_confirmed(Link& link);
   Task<Status> register_path(Link& link, const std::vector<uint64_t>& present);
-  Status check_witness(const std::vector<uint64_t>& present);
+  Task<Result<std::vector<uint64_t>>> read_keys_with_witness(Link& link, bool needs_witness);
 
   Runtime& runtime_;
   Links& links_;
