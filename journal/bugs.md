@@ -265,3 +265,5 @@
 | Workers' sessions that came and went deadlocked SCST, and took the places of hosts that were cut off | a real target, a directed attack | A fixed number of sessions ([fixed-sessions.md](fixed-sessions.md)) |
 | A list of keys that arrived late made a lone host fence itself | a directed attack | A list says nothing of a path that has registered since it was asked for |
 | Keys of hosts and commands that had left filled the array's table | recorded histories, seed 72011 | A leaver keeps one key, and removes earlier leavers' ([fixed-sessions.md](fixed-sessions.md#leaving)) |
+| Any user could make the daemon unkillable, by having it read memory that never came | a directed attack | Nobody reads a caller's system call or memory ([appends.md](appends.md)) |
+| QEMU with `-initrd` and git died of `SIGBUS`, and nginx served an empty ISO | a directed attack | Reads into the page cache are served, and their pages dropped soon after ([page-cache.md](page-cache.md)) |

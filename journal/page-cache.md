@@ -44,6 +44,7 @@ We chose the third. Pages stay only while both processes are stopped, and no gue
 
 At 200 us, on a machine with a load average of 160, a file of 256 MiB was read at 284 MiB/s by `sendfile`, 231 through a mapping, and 222 by `read` of 128 KiB.
 A write of 4 KiB took 0.24 ms, or 2.2 ms over a cached page. A file with no cached pages pays one atomic load for each write, and a guest's disk not even that.
+Random writes of 4 KiB at depth 32 cost the daemon 8.0 us each (7.1-10.2, six runs), against 8.9 (5.9-10.9) before this and the [new rule for appends](appends.md): no difference that we could see.
 
 ## Traps on the way
 
@@ -78,5 +79,6 @@ process now sends each notice. Not built: a child that calls `stat` instead. It 
 - The daemon and its keeper may both be killed while a notice waits. Its sender then keeps the connection open, and
   the mount waits until `umount -f`.
 - A guest's write reaches a mapping of its disk a moment late, where the kernel does not drop the page itself.
+- Since Linux 6.6 the kernel itself makes a write wait for a page of the same inode that is being read. Only somebody who maps or sends a running guest's disk can cause that.
 - While the daemon is paused, a drop can stop at a page that was dropped and asked for again. The rest of that one read's pages then stay.
 - A paused daemon tells the kernel nothing, so an asynchronous read at the end returns 0 until it runs again.
