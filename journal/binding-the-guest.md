@@ -37,6 +37,7 @@ We meant to give a suspended guest a suspended descriptor. Failing the open is p
 permission to write, so **the migration fails at its source**. We had believed that nothing at the source could stop one, since QEMU ignores a failed unlock.
 It holds only with `auto-read-only`, so the hook is still needed. The first version also crashed QEMU 7.2, which locks byte 201 again after that
 failure, runs on although that fails, and asserts at its next write. So a holder of byte 101 gets QEMU's other bytes even while it is suspended.
+A raw disk then survives the attempt, and can be resumed. A qcow2 disk does not: QEMU fails to read its header again, and gives it up.
 
 ## A reader as a rival
 
