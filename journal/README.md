@@ -21,6 +21,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [What a host may answer from memory](memory-and-takeover.md)
 - [Two deadlines](two-deadlines.md)
 - [A recoverer that is stuck](stuck-recoverer.md)
+- [A reset must not lead to another](reset-storm.md)
 - [How a restarted daemon knows that its predecessor is dead](proof-of-a-dead-predecessor.md)
 - [A restarted daemon adopts its claims](adoption.md)
 - [The mount outlives its daemon](keeper.md)

@@ -267,3 +267,4 @@
 | Keys of hosts and commands that had left filled the array's table | recorded histories, seed 72011 | A leaver keeps one key, and removes earlier leavers' ([fixed-sessions.md](fixed-sessions.md#leaving)) |
 | Any user could make the daemon unkillable, by having it read memory that never came | a directed attack | Nobody reads a caller's system call or memory ([appends.md](appends.md)) |
 | QEMU with `-initrd` and git died of `SIGBUS`, and nginx served an empty ISO | a directed attack | Reads into the page cache are served, and their pages dropped soon after ([page-cache.md](page-cache.md)) |
+| With no verdict on draining, one reset led to others without end, as hosts preempted sessions that were only queueing for a login (P9) | 48 real hosts | Only a failed path is preempted ([reset-storm.md](reset-storm.md)) |

@@ -189,6 +189,15 @@ bool Engine::is_out_of_sessions() const {
          std::ranges::count_if(sessions, is_connected) >= options.max_sessions;
 }
 
+void Engine::queue_login(Login request) {
+  if (options.login_time == Duration::zero()) return login(std::move(request));
+  logins_end_at_ = std::max(logins_end_at_, runtime.now()) + options.login_time;
+  runtime.schedule(logins_end_at_ - runtime.now(), [this, request] {
+    std::lock_guard exclusive(lock);
+    login(request);
+  });
+}
+
 void Engine::login(Login request) {
   if (runtime.now() < powered_at_ ||
       faults.take(Effect::cut_off, request.nexus, last_session + 1)) {

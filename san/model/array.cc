@@ -38,7 +38,7 @@ Array::~Array() = default;
 void Array::login(Nexus nexus, std::function<void(SessionHandle)> done,
                   std::function<void()> dropped) {
   std::lock_guard lock(engine_->lock);
-  engine_->login({std::move(nexus), std::move(done), std::move(dropped)});
+  engine_->queue_login({std::move(nexus), std::move(done), std::move(dropped)});
 }
 
 bool Array::is_out_of_sessions() const {

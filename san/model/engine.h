@@ -49,6 +49,7 @@ class Engine {
     std::function<void()> dropped;
   };
   bool is_out_of_sessions() const;
+  void queue_login(Login request);
   void login(Login request);
   void disconnect(Session& session, bool tell_sender);
   void power_cut(const PowerCut& cut);
@@ -140,7 +141,7 @@ class Engine {
   Sense reset_notice() const;
 
   std::array<std::atomic<uint64_t>, 1021> swaps_{};  // COMPARE AND WRITEs that won, by sector
-  Instant powered_at_{};
+  Instant powered_at_{}, logins_end_at_{};
   Bottleneck zeroing_, inbound_, outbound_;
   std::atomic<uint32_t> places_taken_ = 0;  // in the task set
 };

@@ -72,6 +72,7 @@ struct Options {
   bool silent_aborts = false;   // TAS=0: a command that another session aborted gets no status
   bool login_attention = true;  // a new session hears of the power-on or of its lost nexus
 
+  Duration login_time{};  // logins are served one at a time, and each takes this long
   LoginWait login_wait = LoginWait::login;
   Duration old_session_lingers{};  // unless the login waits: how long its commands take to land
   // As on SCST: for this long after that, the path's key is listed but still the old session's.

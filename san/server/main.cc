@@ -118,6 +118,8 @@ void add_personality(CLI::App& serve, Options& array) {
              "What waits for an old session's commands; commands is as on SCST (default login)");
   add_parsed(serve, "--old-session-lingers", array.old_session_lingers, parse_duration,
              "If the login does not wait, how long after it the old session's commands land");
+  add_parsed(serve, "--login-time", array.login_time, parse_duration,
+             "Serve logins one at a time, each in this long");
   add_parsed(serve, "--key-handover", array.key_handover, parse_duration,
              "How long a new session cannot use its path's key, as on SCST");
   serve.add_flag("--vague-resets", array.vague_resets, "Announce a reset like a power loss");

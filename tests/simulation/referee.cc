@@ -28,6 +28,7 @@ void Referee::note_impaired(Life& life, Duration duration) {
 }
 
 void Referee::note_delayed(Life& life, Duration duration) {
+  faults_began_.push_back(now().time);
   note_disturbance();
   life.fate.impaired_until = std::max(life.fate.impaired_until, now().time + duration);
 }
@@ -40,6 +41,12 @@ void Referee::note_doomed(Life& life) {
 void Referee::note_all_stalled(Duration duration) {
   note_disturbance();
   all_stalled_until_ = std::max(all_stalled_until_, now().time + duration);
+}
+
+void Referee::note_outage(Duration duration) {
+  faults_began_.push_back(now().time);
+  outage_until_ = std::max(outage_until_, now().time + duration);
+  note_all_stalled(duration);
 }
 
 void Referee::note_failing_commands() {
@@ -118,6 +125,18 @@ void Referee::check_prompt(Life& life, Interval request, bool may_need_space) {
 void Referee::check_carried(const Life& dead, Life& heir, FileId id) {
   file(id).leases.check_carried(dead.fate, heir.fate, heir.volume().adopted(id).writer,
                                 handoffs_.first_release(id, heir.machine().name, dead.fate.ended));
+}
+
+void Referee::check_reset(const Life& sender, Duration sent) {
+  if (sent <= std::max(sender.fate.impaired_until, outage_until_)) return;
+  for (const Life& victim : cluster_.lives()) {
+    const Fate& fate = victim.fate;
+    if (sent < fate.deposed.time || sent > fate.shut_out.time) continue;
+    const size_t faults =
+        faults_began_.end() - std::ranges::lower_bound(faults_began_, fate.deposed.time);
+    if (resets_for_[fate.name] < 2 + faults) return void(++resets_for_[fate.name]);
+  }
+  report_broken("P9", fmt::format("{} reset the LUN with no cause", sender.fate.name));
 }
 
 void Referee::check_survival(Life& life) {

@@ -50,6 +50,7 @@ class Referee {
   void note_delayed(Life& life, Duration duration);   // the same, but its heartbeat is spared
   void note_doomed(Life& life);                       // it may be fenced, however well it is
   void note_all_stalled(Duration duration);           // excuses delays, and nothing else (P8)
+  void note_outage(Duration duration);                // every host's paths fail
   void note_disturbance() { is_disturbed_ = true; }   // some writer may be late to publish
   void note_array_full(Life& life) { life.fate.met_full_array = now().time; }
   void note_failing_commands();                // the array fails commands from now on
@@ -70,6 +71,10 @@ class Referee {
   void check_prompt(Life& life, Interval request, bool may_need_space);
   // P4, for a lease that `heir` says it has adopted. This may be asked long after it has mounted.
   void check_carried(const Life& dead, Life& heir, FileId id);
+  // P9: a reset disturbs every host, so each needs a cause, and another reset is none. It is for a
+  // fault on its sender's paths, or for a host that has yet to be drained. Such a host causes two
+  // at most, and one more for each fault that strikes meanwhile.
+  void check_reset(const Life& sender, Duration sent);
   // P8: nobody is deposed, and nobody fences itself, without a cause.
   void check_survival(Life& life);
 
@@ -86,7 +91,9 @@ class Referee {
   HandoffHistory handoffs_{std::chrono::duration_cast<Duration>(58s / max_clock_rate)};
   uint64_t stamps_ = 0, requests_ = 0, new_files_ = 0;
 
-  Duration all_stalled_until_ = -1h;
+  std::vector<Duration> faults_began_;
+  std::map<std::string, size_t> resets_for_;  // by the name of a life
+  Duration all_stalled_until_ = -1h, outage_until_ = -1h;
   bool is_disturbed_ = false, commands_may_fail_ = false, is_roomy_ = true;
 };
 

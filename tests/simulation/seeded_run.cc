@@ -104,6 +104,13 @@ void draw_workers(ClusterOptions& options) {
     options.array.max_registrations = options.hosts * options.paths + dice.between(2, 5);
 }
 
+// After a reset, the last of the cluster's sessions is back in 0.9 s.
+void draw_login_time(ClusterOptions& options) {
+  if (!Dice(options.seed * 7 + 3).one_in(4)) return;
+  const size_t sessions = options.hosts * (options.paths + options.workers);
+  options.array.login_time = Duration(900ms) / sessions;
+}
+
 WorkloadOptions draw_workload(Dice& dice, size_t hosts, Duration duration) {
   WorkloadOptions options;
   options.users_per_host = dice.between(1, 3);
@@ -149,6 +156,7 @@ RunSummary run_seed(uint64_t seed, RunOptions options) {
   bool is_tight = dice.one_in(3);
   ClusterOptions drawn = draw_cluster(seed, dice, is_tight);
   if (!options.without_workers) draw_workers(drawn);
+  draw_login_time(drawn);
   SimulatedCluster cluster(std::move(drawn));
   Referee referee(cluster);
   if (is_tight) referee.note_scarcity();

@@ -1,6 +1,9 @@
 """Whether a takeover resets the LUN follows from what the array was seen to do, not from its name."""
 
+import os
 import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from storage_support import atsfs, succeed
@@ -61,3 +64,34 @@ def test_a_volume_that_was_not_qualified_is_reset_until_a_verdict_is_recorded(ma
         result = atsfs("qualify", shallow.url, "--registrations", 4, "--record-in", lab.url)
     assert result.returncode == 0 and "also reset" in result.stdout
     assert drains_on() == 0
+
+
+def test_a_takeovers_reset_leads_to_no_other_and_is_no_warning(make_lab):
+    lab = make_lab(hosts=4, latency="10ms-30ms", cache="protected", format_options=["--skip-qualify"],
+                   san_options={"portals": 2, "login_time": "120ms"})
+    victim, *survivors = lab.hosts
+    is_over = threading.Event()
+
+    def keep_writing(image):
+        with open(image, "wb", buffering=0) as file:
+            while not is_over.is_set():
+                os.pwrite(file.fileno(), bytes(4096), 0)
+
+    def paths_are_back():
+        return all("is down" in (log := host.log.read_text()) and log.count("is up") >= log.count("is down")
+                   for host in survivors)
+
+    with ThreadPoolExecutor(8 * len(survivors)) as pool:
+        guests = [pool.submit(keep_writing, host.mount / f"{host.name}-{number}")
+                  for host in survivors for number in range(8)]
+        try:
+            victim.kill()
+            succeed("evict", survivors[0].mount, victim.name)
+            wait_until(paths_are_back, "every session to log in again")
+        finally:
+            is_over.set()
+    for guest in guests:
+        guest.result()
+    assert resets(lab.san) == 1
+    for host in survivors:
+        assert not re.search(r"warn.*path", host.log.read_text())

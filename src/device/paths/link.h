@@ -43,7 +43,10 @@ struct Link {
   Session changed_in;    // the last session that was given a change to carry
   Session keyed_in;      // the last session that has looked after its key
   Session burying;       // the last session that a task is making sure of
+  Session reset_in;      // the last session that a reset of the LUN has ended
   bool usable = false;
+  // Since it was last usable, it has been silent or has failed to come up, while another worked.
+  bool has_failed = false;
 
   uint64_t attempts = 0;  // to make it usable, that have ended
   Status last_attempt;

@@ -61,6 +61,7 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     }
     Session before = link.session;
     const bool is_new_extra = links_.is_extra(link) && link.registrations == 0;
+    const std::optional<uint64_t> uptime = links_.uptime();
     Status status = co_await bring_up(link);
     if (status) status = co_await check_landmark(link);
     links_.changed().notify_all();
@@ -80,6 +81,9 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       links_.put_to_use(link);
       continue;
     }
+    const bool did_another_work = uptime && uptime == links_.uptime();
+    link.has_failed |= did_another_work || !guard("outage_is_no_failure_of_a_path");
+    links_.changed().notify_all();
     link.path->disconnect();
     if (is_new_extra && link.was_refused() && guard("refused_session_is_done_without")) {
       do_without(link);

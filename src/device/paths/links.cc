@@ -113,7 +113,7 @@ void Links::heed(Link& link, Session session, const Reply& reply) {
   if (scsi::is_low_space_notice(reply))
     spdlog::warn("the array's thin pool is running low; add space");
   if (scsi::is_unit_attention(reply)) link.noticed_at_tick = tick_;
-  if (scsi::is_reset_notice(reply)) note_reset();
+  if (scsi::is_reset_notice(reply)) note_reset(link, session);
   if (link.resets > 0 && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
     link.notice_deferred = true;
@@ -134,6 +134,7 @@ void Links::advance_tick() {
 
 void Links::put_to_use(Link& link) {
   link.usable = true;
+  link.has_failed = false;
   link.silent_ticks = 0;
   if (link.loan) link.shared = link.path->share_with(link.loan->runtime());
   if (link.shared) link.notices_heeded = link.shared->notices();
@@ -147,12 +148,17 @@ void Links::put_away(Link& link) {
   link.path->disconnect();
 }
 
+std::optional<uint64_t> Links::uptime() const {
+  return std::ranges::any_of(links_, &Link::usable) ? std::optional(outages_) : std::nullopt;
+}
+
 void Links::suspect_lost_cache() {
   if (!ended_) disturbed_();
 }
 
 // At once: a path that is carrying a reset of ours stays in use, and could carry a flush.
-void Links::note_reset() {
+void Links::note_reset(Link& link, Session session) {
+  link.reset_in = std::max(link.reset_in, session);
   lun_.note_reset();
   if (guard("reset_may_lose_the_cache")) suspect_lost_cache();
 }
@@ -163,7 +169,16 @@ void Links::drop(Link& link, Session session, std::string_view why) {
   if (link.loan) link.loan->recall();
   link.path->disconnect();
   if (!std::exchange(link.usable, false)) return;
-  spdlog::warn("path {} is down: {}", link.path->name(), why);
+  const bool was_reset = link.reset_in == session;
+  if (!uptime()) {
+    ++outages_;
+    // So it was the array that had failed, and we were only slow to learn that here.
+    for (Link& other : links_) other.has_failed &= was_reset;
+  }
+  // Where preemption is not known to drain, every takeover resets the LUN.
+  const bool is_expected = was_reset && !lun_.info().preemption_drains;
+  spdlog::log(is_expected ? spdlog::level::info : spdlog::level::warn, "path {} is down: {}",
+              link.path->name(), why);
   disturbed_();
   changed_.notify_all();
 }

@@ -43,8 +43,11 @@ class Links {
   // For a command that a worker has sent; execute() does it by itself.
   void note_reply(Link& link, Session session, const Reply& reply);
 
+  // Numbers the spells in which some session is usable. Empty between them.
+  std::optional<uint64_t> uptime() const;
+
   void suspect_lost_cache();
-  void note_reset();  // by anyone
+  void note_reset(Link& link, Session session);  // by anyone, and heard of there
   void put_to_use(Link& link);
   void put_away(Link& link);  // for good, by a host that has nothing more to write
   // Does nothing if the path has gone on to a later session.
@@ -73,7 +76,7 @@ class Links {
   const size_t paths_;
   std::deque<Window> windows_{paths_};
   size_t next_link_ = 0;
-  uint64_t tick_ = 1;
+  uint64_t tick_ = 1, outages_ = 0;
   std::optional<Error> ended_;
   Signal changed_{runtime_}, ending_{runtime_};
 };

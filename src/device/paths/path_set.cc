@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t max_failed_attempts = 64;
 // A login is the gentler way to end a session, so it gets this long before a preemption is tried.
 constexpr Duration login_head_start = 500ms;
+// Many times what 48 hosts need to log in again.
+constexpr Duration login_head_start_after_a_reset = 30s;
 constexpr Duration pause_between_preemptions = 500ms;
 
 // A heartbeat asks a full array more often than others do, and so gets the next free place.
@@ -33,6 +35,7 @@ bool has_failed_in_array(const Reply& reply) {
 PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, Duration failover_after,
                  std::function<void()> disturbed)
     : runtime_(runtime),
+      lun_(lun),
       workers_(sessions.workers),
       links_(runtime, std::move(sessions), lun, std::move(disturbed)),
       tasks_(runtime),
@@ -205,20 +208,29 @@ Task<> PathSet::wait_until_dead(Link& link, Session session) {
   while (!links_.have_ended() && link.dead_through < session) co_await links_.changed().wait();
 }
 
-// Ends a session from another path, unless its own path comes up again first.
+// Ends a session from another path, if its own path has failed. A slow login is no failure: a reset
+// makes every host's slow, and ending a session can take a reset.
 Task<> PathSet::bury(Link& link, Session session) {
+  const Instant lost_at = runtime_.now();
+  const uint64_t attempts = link.attempts;
   auto settled = [&] { return links_.have_ended() || link.dead_through >= session; };
-  Instant deadline = runtime_.now() + login_head_start;
-  uint64_t attempts = link.attempts;
-  while (!settled() && link.attempts == attempts && runtime_.now() < deadline) {
-    co_await links_.changed().wait_for(deadline - runtime_.now());
-  }
+  auto head_start = [&] {
+    const bool takes_a_reset = !lun_.info().preemption_drains || link.preemptions_in_doubt > 0;
+    if (takes_a_reset && link.reset_in >= session && guard("reset_leads_to_no_reset")) {
+      return login_head_start_after_a_reset;
+    }
+    return link.attempts == attempts ? login_head_start : 0s;
+  };
   while (!settled()) {
+    const bool has_failed = link.has_failed || !guard("slow_login_is_no_failure");
     // Without a reservation, losing its key would not stop a command that is still on its way.
-    const bool can_preempt = registration_.key() && registration_.has_seen_reservation();
+    const bool can_preempt =
+        has_failed && registration_.key() && registration_.has_seen_reservation();
     Link* helper = can_preempt ? links_.choose() : nullptr;
     if (!helper) {
       co_await links_.changed().wait();
+    } else if (const Duration left = lost_at + head_start() - runtime_.now(); left > 0s) {
+      co_await links_.changed().wait_for(left);
     } else if (co_await preempt_own_path(link, session, *helper)) {
       reached("own_path_preempted");
       link.dead_through = std::max(link.dead_through, session);

@@ -58,6 +58,7 @@ class PathSet {
   Task<bool> preempt_own_path(Link& link, Session session, Link& helper);
 
   Runtime& runtime_;
+  const KnownLun& lun_;
   const std::vector<Runtime*> workers_;
   Links links_;
   TaskGroup tasks_;

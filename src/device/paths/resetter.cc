@@ -46,7 +46,8 @@ Task<Status> Resetter::send_reset() {
     co_await let_commands_end(*link);
     Reply reply = co_await link->path->reset_unit();
     CO_TRY(links_.check_not_ended());
-    links_.note_reset();
+    // Without a reply it may have happened, but it may also be the path that has failed.
+    links_.note_reset(*link, reply.outcome == Outcome::lost ? Session{} : session);
     if (--link->resets == 0 && std::exchange(link->notice_deferred, false)) {
       links_.drop(*link, session, "this host has reset the LUN");
     }

@@ -96,6 +96,7 @@ void StallWatch::inspect(Link& link) {
   };
   if (link.silent_ticks >= failover_ticks_ && std::ranges::any_of(links_.all(), answers)) {
     reached("silent_path_dropped");
+    link.has_failed = true;
     return links_.drop(link, link.session, "it does not answer, and another path does");
   }
   if (is_stuck(link, oldest > 0 && quiet) && guard("stuck_connection_is_replaced")) {

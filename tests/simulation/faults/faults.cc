@@ -34,6 +34,10 @@ void Faults::observe(Life& life, const san::AuditEvent& event) {
     referee_.note_all_stalled(std::max(aborts_end_ - cluster_.world().elapsed(), reconnection));
   }
   if (event.kind != san::EventKind::executed) return;
+  if (command.operation == san::Operation::management) {
+    referee_.check_reset(life,
+                         cluster_.world().elapsed() - (cluster_.world().now() - command.sent_at));
+  }
   if (event.reply->sense == san::sense::space_allocation_failed) referee_.note_array_full(life);
   if (command.operation == san::Operation::flush && event.reply->good())
     unflushed_metadata_.clear();
@@ -90,7 +94,7 @@ void Faults::stall(Life& life, san::Effect place, Duration duration) {
 
 void Faults::stall_all(san::Effect place, Duration duration) {
   trace("all stall at {} for {}", int(place), format_duration(duration));
-  referee_.note_all_stalled(duration);
+  referee_.note_outage(duration);
   cluster_.array().inject({.effect = place, .duration = duration});
 }
 
@@ -175,7 +179,7 @@ void Faults::meddle(san::Management function) {
 void Faults::power_cut(san::PowerCut cut) {
   bool garbage = std::exchange(cut.garbage, false) && cluster_.array().options().volatile_cache &&
                  cut.loss == san::PowerCut::Loss::random;
-  referee_.note_all_stalled(cut.outage + reconnection);
+  referee_.note_outage(cut.outage + reconnection);
   outage_ends_ = cluster_.world().elapsed() + cut.outage;
   cluster_.power_cut(cut);
   if (!garbage) unflushed_metadata_.clear();

@@ -1,0 +1,132 @@
+// A reset ends every session of every host, and they all queue for their logins. That must never
+// lead to another reset, on a volume where each preemption needs one.
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+using enum san::Effect;
+
+// Every host but the first keeps writes in flight on both of its paths.
+class BusyCluster : public Stage {
+ public:
+  // `queue` is how long the array takes to log all of them in.
+  BusyCluster(uint64_t seed, size_t hosts, Duration queue)
+      : Stage(options_for(seed, hosts, queue)) {
+    for (size_t host = 0; host < hosts; ++host) mount(host);
+    for (size_t host = 1; host < hosts; ++host) {
+      CheckedFile& image = create(host, fmt::format("image{}", host));
+      populate(image, 0, 1);
+      images_.push_back(&image);
+    }
+    cluster.run_for(2s);
+    for (CheckedFile* image : images_) {
+      for (uint64_t place = 0; place < depth; ++place) begin(keep_writing(*image, place * KiB));
+    }
+    calm_writes_ = writes_in(2s);
+  }
+
+  uint64_t resets() {
+    uint64_t count = 0;
+    for (const auto& [host, counters] : cluster.array().counters()) {
+      count += counters[size_t(san::Operation::management)].commands;
+    }
+    return count;
+  }
+
+  uint64_t writes_in(Duration span) {
+    const uint64_t before = writes_;
+    cluster.run_for(span);
+    return writes_ - before;
+  }
+
+  void require_quiet(uint64_t most_resets, Duration after) {
+    cluster.run_for(after);
+    require(resets() <= most_resets, "P9", "{} resets, where {} would do", resets(), most_resets);
+    require(writes_in(2s) >= calm_writes_ * 9 / 10, "P9", "writes are not back");
+    is_over_ = true;
+    finish({});
+  }
+
+ private:
+  static constexpr uint64_t depth = 4;
+
+  static ClusterOptions options_for(uint64_t seed, size_t hosts, Duration queue) {
+    ClusterOptions options = small_cluster(seed, hosts);
+    options.paths = 2;
+    options.qualified = options.mount_all = options.array.volatile_cache = false;
+    options.array.silent_aborts = seed % 2 == 0;
+    options.array.service_delay = {20ms, 60ms};
+    options.array.login_time = queue / (2 * hosts);
+    options.format.grace = default_grace;
+    options.format.stale_window = default_stale_window;
+    fit_array(options, 4 * hosts);
+    return options;
+  }
+
+  Task<Status> keep_writing(CheckedFile& image, uint64_t offset) {
+    for (; !is_over_; ++writes_) CO_TRY(co_await image.write(offset, KiB));
+    co_return ok();
+  }
+
+  std::vector<CheckedFile*> images_;
+  uint64_t writes_ = 0, calm_writes_ = 0;
+  bool is_over_ = false;
+};
+
+SCENARIO(one_death_among_48_busy_hosts_costs_one_reset) {
+  BusyCluster stage(seed, 48, 2s);
+  Life& victim = stage.life(0);
+  stage.faults.crash(victim);
+  stage.must(stage.client(1).evict(victim));
+  stage.require_quiet(1, 5s);
+}
+
+// The queue is longer than a host waits for a login, so some of them fail.
+SCENARIO(a_reset_leads_to_no_other_although_logins_time_out) {
+  BusyCluster stage(seed, 6, 9s);
+  stage.faults.meddle(san::Management::reset);
+  stage.referee.note_all_stalled(20s);
+  stage.require_quiet(0, 20s);
+}
+
+SCENARIO(a_slow_login_is_no_reason_for_a_reset) {
+  BusyCluster stage(seed, 6, 3s);
+  stage.referee.note_all_stalled(5s);
+  stage.cluster.array().drop_connections({});
+  stage.require_quiet(0, 5s);
+}
+
+SCENARIO(an_outage_of_the_array_is_no_reason_for_a_reset) {
+  BusyCluster stage(seed, 6, 2s);
+  stage.faults.power_cut({.outage = 3s});
+  stage.referee.note_all_stalled(10s);
+  stage.require_quiet(0, 10s);
+}
+
+SCENARIO(a_path_that_fails_costs_one_reset) {
+  BusyCluster stage(seed, 6, 1s);
+  stage.faults.hinder(stage.life(1), {cut_off, {.portal = 2}, 1h});
+  stage.require_quiet(1, 5s);
+}
+
+SCENARIO(a_port_that_fails_for_all_hosts_costs_each_two_resets_at_most) {
+  BusyCluster stage(seed, 12, 1s);
+  for (size_t host = 0; host < 12; ++host) {
+    stage.faults.hinder(stage.life(host), {cut_off, {.portal = 2}, 1h});
+  }
+  stage.require_quiet(2 * 11, 30s);
+}
+
+SCENARIO(a_path_that_fails_just_after_a_reset_is_given_up_in_the_end) {
+  BusyCluster stage(seed, 3, 3s);
+  stage.faults.meddle(san::Management::reset);
+  stage.cluster.run_for(100ms);
+  stage.referee.note_all_stalled(40s);
+  stage.faults.hinder(stage.life(1), {cut_off, {.portal = 2}, 1h});
+  stage.require_quiet(1, 40s);
+}
+
+}  // namespace
+}  // namespace atsfs::sim
