@@ -40,6 +40,7 @@ queue their logins. With the old rule, 2 of the first 600 seeds were red.
 
 - I marked only the very session that had heard the notice. A second reset was heard by the *next* session of that path, as it came up, and so lifted the rule.
 - "Another session was usable" was at first asked once, as a login began. After a power cut an idle session looks usable until it is probed, so one path counted as failed.
+  In a stall it looks usable for ever, which the referee found in seed 2364. So it must also be answering at the end.
 
 ## What is left
 

@@ -61,9 +61,11 @@ or `any_one_command_of_a_takeover_may_be_stuck`, with a guard removed.
 
 | For an overdue flush | Slow flushes | One lost flush |
 |---|---|---|
-| End its session (`flush_is_not_recalled`) | a host is lost | recovered in time |
+| End its session (`flush_is_not_recalled`) | a host is lost, or the replay never ends | recovered in time |
 | Just wait (`overdue_flush_is_sent_again`) | no loss | P5 is missed |
 | **Send another beside it** | no loss | recovered in time |
+
+My first rule was "no recall while a flush is awaited". A seed showed a flush that had never been sent, as it waited behind a stuck resend of an unflushed write. That is recalled.
 
 A write must still be ended, and a slow abort can silence its sender. So a takeover no longer counts as a need for a recoverer that has said it is
 overdue: preempting it would wait for the same abort. With aborts of 25 s, a grace of 8 s and a window of 60 s that took the losses from one host to none.

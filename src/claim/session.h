@@ -107,7 +107,7 @@ class Session {
     co_return outcome;
   }
   void recall_recovery(Duration age);
-  bool is_flushing_a_replay() const { return replay_flushes_ > 0; }
+  bool is_flushing_a_replay() const { return replay_flushes_ > 0 && !device_.is_resending(); }
   uint64_t recovery_writes() const { return recovery_writes_; }
 
   // Passes on the outcome of a Device call, fencing the session if the device is.

@@ -29,11 +29,12 @@ Lane lane_for(const Session& session) {
   return is_timed && guard("overdue_recoverer_is_held") ? Lane::metadata : Lane::control;
 }
 
-Task<Status> preempt(Session& session, SlotRecord victim) {
+Task<Status> preempt(Session& session, SlotRecord victim, std::function<bool()> is_awaited) {
   Device& device = session.device();
   CO_ASSIGN(Preemption outcome,
             session.watch(co_await device.preempt(Key{victim.key}, victim.paths)));
   if (outcome == Preemption::key_missing && guard("reset_when_key_missing")) {
+    if (!is_awaited()) co_return fail(recalled());  // the next recoverer sends its own
     reached("reset_for_missing_key");
     CO_TRY(session.watch(co_await device.reset()));
   }
@@ -262,7 +263,8 @@ Task<Status> Takeovers::shut_out_in_time(const SlotRecord& victim) {
 }
 
 Task<> Takeovers::shut_out(SlotRecord victim, std::shared_ptr<std::optional<Status>> outcome) {
-  *outcome = co_await preempt(session_, std::move(victim));
+  auto is_awaited = [&] { return outcome.use_count() > 1; };
+  *outcome = co_await preempt(session_, std::move(victim), is_awaited);
   finished_.notify_all();
 }
 

@@ -182,6 +182,8 @@ class Device {
   // then sent again as ever, but for those now in the recovery lane: once no copy of them is left,
   // they fail with Code::recalled.
   virtual void recall(Duration age) = 0;
+  // Unflushed writes are being sent again, and flushes wait here for them.
+  virtual bool is_resending() const { return false; }
 
   // For timed fencing. After `time`, and until a call names a later one, nothing that changes the
   // LUN is sent outside the control lane, for the first time or again.

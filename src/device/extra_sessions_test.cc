@@ -89,6 +89,7 @@ TEST(KeyList, AStaleOneFencesNobody) {
   const san::FaultId preemption = on_path(1, Effect::hold_reply, Operation::reserve_out);
   on_path(2, Effect::lose_reply, Operation::write);
   for (uint64_t sector : {5, 6}) cluster.start(DeviceRig::fill(host, {{sector}, 1}, 1));
+  cluster.array.inject({.effect = Effect::cut_off, .scope = {"alpha", 2}, .duration = 1ms});
   cluster.world.run_for(600ms);
   ASSERT_EQ(cluster.keys(), 1);
   const san::FaultId list = on_path(1, Effect::hold_reply, Operation::reserve_in);

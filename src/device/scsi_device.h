@@ -59,6 +59,7 @@ class ScsiDevice final : public Device {
   void set_grace(Duration grace) override { paths_.set_grace(grace); }
   void set_landmark(Landmark landmark) override { lun_.set_landmark(std::move(landmark)); }
   void recall(Duration age) override { paths_.recall(age); }
+  bool is_resending() const override { return resending_; }
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   size_t workers() const override { return worker_budgets_.size(); }
   Channel& channel(ThreadId worker) override { return paths_.channel(worker); }

@@ -129,14 +129,27 @@ void Referee::check_carried(const Life& dead, Life& heir, FileId id) {
 
 void Referee::check_reset(const Life& sender, Duration sent) {
   if (sent <= std::max(sender.fate.impaired_until, outage_until_)) return;
-  for (const Life& victim : cluster_.lives()) {
-    const Fate& fate = victim.fate;
-    if (sent < fate.deposed.time || sent > fate.shut_out.time) continue;
-    const size_t faults =
-        faults_began_.end() - std::ranges::lower_bound(faults_began_, fate.deposed.time);
-    if (resets_for_[fate.name] < 2 + faults) return void(++resets_for_[fate.name]);
+  std::vector<Interval> drainings;
+  for (const Life& life : cluster_.lives()) {
+    for (const auto& [slot, when] : life.fate.drainings) {
+      if (when.began.time <= sent) drainings.push_back(when);
+    }
   }
-  report_broken("P9", fmt::format("{} reset the LUN with no cause", sender.fate.name));
+  // A reset does not say whom it is for, so takeovers that overlap share their allowance.
+  std::ranges::sort(drainings, std::greater{}, &Interval::ended);
+  Duration since = sent;
+  ptrdiff_t victims = 0;
+  for (const Interval& when : drainings) {
+    if (when.ended.time < since) break;
+    since = std::min(since, when.began.time);
+    ++victims;
+  }
+  auto is_recent = [&](Duration time) { return time >= since; };
+  takeovers_resets_.push_back(sent);
+  const ptrdiff_t resets = std::ranges::count_if(takeovers_resets_, is_recent);
+  const ptrdiff_t retries = std::ranges::count_if(faults_began_, is_recent) + (sent - since) / 30s;
+  require(victims > 0 && resets <= 2 * victims + retries, "P9", "{} reset the LUN with no cause",
+          sender.fate.name);
 }
 
 void Referee::check_survival(Life& life) {

@@ -73,7 +73,7 @@ class Referee {
   void check_carried(const Life& dead, Life& heir, FileId id);
   // P9: a reset disturbs every host, so each needs a cause, and another reset is none. It is for a
   // fault on its sender's paths, or for a host that has yet to be drained. Such a host causes two
-  // at most, and one more for each fault that strikes meanwhile.
+  // at most, and one more for each fault meanwhile and each 30 s that an abort keeps it waiting.
   void check_reset(const Life& sender, Duration sent);
   // P8: nobody is deposed, and nobody fences itself, without a cause.
   void check_survival(Life& life);
@@ -91,8 +91,7 @@ class Referee {
   HandoffHistory handoffs_{std::chrono::duration_cast<Duration>(58s / max_clock_rate)};
   uint64_t stamps_ = 0, requests_ = 0, new_files_ = 0;
 
-  std::vector<Duration> faults_began_;
-  std::map<std::string, size_t> resets_for_;  // by the name of a life
+  std::vector<Duration> faults_began_, takeovers_resets_;
   Duration all_stalled_until_ = -1h, outage_until_ = -1h;
   bool is_disturbed_ = false, commands_may_fail_ = false, is_roomy_ = true;
 };

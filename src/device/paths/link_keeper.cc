@@ -81,7 +81,9 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       links_.put_to_use(link);
       continue;
     }
-    const bool did_another_work = uptime && uptime == links_.uptime();
+    auto answers = [](const Link& other) { return other.usable && other.silent_ticks == 0; };
+    const bool did_another_work =
+        uptime && uptime == links_.uptime() && std::ranges::any_of(links_.all(), answers);
     link.has_failed |= did_another_work || !guard("outage_is_no_failure_of_a_path");
     links_.changed().notify_all();
     link.path->disconnect();

@@ -161,6 +161,10 @@ void FenceWatcher::observe_slot(const SlotWrite& write) {
   }
   recoverers_[index] = slot.state == SlotState::fencing ? slot.recoverer : Incarnation{};
   deposed_.insert(entry->first);
+  Interval& draining = owner.drainings[index.value];
+  draining.began = std::min(draining.began, timeline_.now());
+  if (slot.drained || slot.state == SlotState::recovered)
+    draining.ended = std::min(draining.ended, timeline_.now());
   reach(owner, owner.deposed, "deposed");
   if (slot.drained || slot.state == SlotState::recovered) reach(owner, owner.shut_out, "shut out");
   if (slot.state == SlotState::recovered) {

@@ -5,6 +5,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -40,13 +41,14 @@ class Timeline {
 // One life of one host, as seen from outside.
 struct Fate {
   std::string name;
-  Moment ended;                    // it crashed or began to unmount
-  Moment deposed;                  // a peer moved its slot out of LIVE
-  Moment shut_out;                 // its slot says that its commands have drained
-  Moment recovered;                // its slot says that its claims are free
-  Moment continued;                // a later life has mounted with its Lineage
-  std::vector<const Fate*> heirs;  // later lives that were started to adopt its claims
-  Duration impaired{};             // how long faults aimed at this host alone have held it up
+  Moment ended;                            // it crashed or began to unmount
+  Moment deposed;                          // a peer moved its slot out of LIVE
+  Moment shut_out;                         // its slot says that its commands have drained
+  Moment recovered;                        // its slot says that its claims are free
+  Moment continued;                        // a later life has mounted with its Lineage
+  std::vector<const Fate*> heirs;          // later lives that were started to adopt its claims
+  std::map<uint16_t, Interval> drainings;  // from deposed to drained, for each slot that it had
+  Duration impaired{};  // how long faults aimed at this host alone have held it up
   Duration impaired_until{};
   bool has_slot = false;    // live, or being fenced
   bool is_leaving = false;  // it has begun to unmount

@@ -105,6 +105,20 @@ SCENARIO(an_outage_of_the_array_is_no_reason_for_a_reset) {
   stage.require_quiet(0, 10s);
 }
 
+// The logins of the sessions that were lost time out, while the others only seem to work.
+SCENARIO(a_stall_of_the_array_is_no_reason_for_a_reset) {
+  BusyCluster stage(seed, 6, 0s);
+  stage.faults.stall_all(hold_in_fabric, 12s);
+  stage.cluster.array().drop_connections({.portal = 2});
+  stage.require_quiet(0, 15s);
+}
+
+SCENARIO(a_host_that_was_cut_off_needs_no_reset) {
+  BusyCluster stage(seed, 3, 4s);
+  stage.faults.hinder(stage.life(1), {cut_off, {}, 10s});
+  stage.require_quiet(0, 15s);
+}
+
 SCENARIO(a_path_that_fails_costs_one_reset) {
   BusyCluster stage(seed, 6, 1s);
   stage.faults.hinder(stage.life(1), {cut_off, {.portal = 2}, 1h});

@@ -124,6 +124,23 @@ SCENARIO(the_only_survivor_gets_past_a_stuck_write) {
   outage.go_on_and_finish();
 }
 
+// The replay's flush waits for it, so it is the flush that seems overdue.
+SCENARIO(the_only_survivor_gets_past_a_stuck_resend) {
+  Outage outage(seed, 2);
+  Stage& stage = outage.stage;
+  outage.on_first_step([&](Life& recoverer) {
+    const auto hold =
+        stage.cluster.array().inject({hold_in_fabric, {.operations = {reserve_out, flush}}});
+    stage.must(outage.guests[0]->write(0, KiB));
+    stage.faults.hinder(recoverer, {hold_in_fabric, {.operations = {write}}, 1h, 1});
+    stage.faults.drop_connections(recoverer, 1);
+    stage.cluster.array().clear(hold);
+  });
+  outage.require_recovery_in_time();
+  outage.require_losses_of_at_most(0);
+  outage.go_on_and_finish();
+}
+
 SCENARIO(a_recoverer_whose_writes_all_stick_yields_and_lives) {
   Outage outage(seed, 3);
   outage.on_first_step([&](Life& recoverer) {
