@@ -85,11 +85,13 @@ TEST(KeyList, AStaleOneFencesNobody) {
     return cluster.array.inject(
         {.effect = effect, .scope = {"alpha", portal, {operation}}, .count = 1});
   };
-  const san::FaultId login = on_path(2, Effect::hold_in_fabric, Operation::other);
+  on_path(2, Effect::hold_in_fabric, Operation::other);
   const san::FaultId preemption = on_path(1, Effect::hold_reply, Operation::reserve_out);
   on_path(2, Effect::lose_reply, Operation::write);
   for (uint64_t sector : {5, 6}) cluster.start(DeviceRig::fill(host, {{sector}, 1}, 1));
+  // Its first login fails, and its second is held.
   cluster.array.inject({.effect = Effect::cut_off, .scope = {"alpha", 2}, .duration = 1ms});
+  const san::FaultId login = on_path(2, Effect::hold_in_fabric, Operation::other);
   cluster.world.run_for(600ms);
   ASSERT_EQ(cluster.keys(), 1);
   const san::FaultId list = on_path(1, Effect::hold_reply, Operation::reserve_in);
