@@ -128,7 +128,9 @@ void Referee::check_carried(const Life& dead, Life& heir, FileId id) {
 }
 
 void Referee::check_reset(const Life& sender, Duration sent) {
-  if (sent <= std::max(sender.fate.impaired_until, outage_until_)) return;
+  const Duration impaired = sender.fate.impaired_until > 0s ? sender.fate.impaired_until : -1h;
+  constexpr Duration preemption = 1s;  // which comes first, and may end only with the fault
+  if (sent <= std::max(impaired, outage_until_) + preemption) return;
   std::vector<Interval> drainings;
   for (const Life& life : cluster_.lives()) {
     for (const auto& [slot, when] : life.fate.drainings) {

@@ -33,10 +33,15 @@ void Faults::observe(Life& life, const san::AuditEvent& event) {
   if (command.operation == san::Operation::management) {
     referee_.note_all_stalled(std::max(aborts_end_ - cluster_.world().elapsed(), reconnection));
   }
+  // An abort has held its reset up, and so any other that it had asked for meanwhile.
+  const Duration age = cluster_.world().now() - command.sent_at;
+  if (command.operation == san::Operation::management && event.kind == san::EventKind::drained &&
+      age > 15s) {
+    referee_.note_delayed(life, 0s);
+  }
   if (event.kind != san::EventKind::executed) return;
   if (command.operation == san::Operation::management) {
-    referee_.check_reset(life,
-                         cluster_.world().elapsed() - (cluster_.world().now() - command.sent_at));
+    referee_.check_reset(life, cluster_.world().elapsed() - age);
   }
   if (event.reply->sense == san::sense::space_allocation_failed) referee_.note_array_full(life);
   if (command.operation == san::Operation::flush && event.reply->good())
