@@ -34,14 +34,16 @@ of full size. The array took 200 us, the daemon got SIGKILL, and the machine had
 | nothing, before | 3 | 17 to 33 ms | 0.29 to 0.35 s |
 | 500 GiB, before | 1 | 37.3 s | 37.7 s |
 | nothing | 3 | 5 to 29 ms | 0.29 to 0.37 s |
-| 500 GiB | 4 | 6 to 25 ms | 0.25 to 0.52 s |
+| 500 GiB, with a pipe (see below) | 4 | 6 to 25 ms | 0.25 to 0.52 s |
+| **500 GiB** | 2 | 9 and 10 ms | 0.34 and 0.41 s |
 
-What is left is the start of a daemon with 125 exports, on a machine that was several times overloaded.
+What is left is the start of a daemon with 125 exports, on a machine that was several times overloaded. Some of that was the kernel
+doubling our table of descriptors, which waits for an RCU grace period once there are threads. The table is now made large first: the median of 30
+alternating restarts fell from 0.27 to 0.22 s, at a load of 48, and the longest stayed at 0.44 s.
 
 **What I got wrong.** The other process first waited for the end of a pipe. But one thread of the daemon has descriptors of its own, and so
 may still be on its way out when the pipe ends. Then that thread was the last to leave, in 5 of 112 kills. It also cost a fifth run at 500 GiB its
-guests, as far as I can tell: the keeper's 20 s began at once, and the exit for which the test waited came after them. The four above were that version's
-lucky ones. With a pidfd, which waits for every thread, it happened in none of 210 kills.
+guests, as far as I can tell: the keeper's 20 s began at once, and the exit for which the test waited came after them. With a pidfd, which waits for every thread, it happened in none of 210 kills.
 
 **The proof that the predecessor is dead is unchanged.** The host's lock is a descriptor, and ends only when the last thread
 that has the array's descriptors has left. The other process has none but its pidfd, blocks every signal, and runs five system calls.

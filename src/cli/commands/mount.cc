@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -70,6 +71,16 @@ Result<fs::path> choose_run_directory(const Options& options, OpenOptions device
          fmt::format("{}-{:016x}", options.mount.host_name, XXH3_64bits(lun.data(), lun.size()));
 }
 
+// Each export takes some twenty. Once there are threads, each doubling of the kernel's table of
+// them takes tens of milliseconds, which guests would wait for at a restart.
+void make_room_for_descriptors() {
+  constexpr long most_expected = 16384;
+  raise_descriptor_limit();
+  const FileDescriptor any(open("/", O_PATH | O_CLOEXEC));
+  const FileDescriptor highest(
+      fcntl(any.number(), F_DUPFD_CLOEXEC, std::min(most_expected, sysconf(_SC_OPEN_MAX)) - 1));
+}
+
 std::vector<std::string> command_line() {
   std::vector<std::string> words;
   std::ifstream file("/proc/self/cmdline");
@@ -140,8 +151,6 @@ Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMou
 }
 
 Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
-  raise_descriptor_limit();  // each exported image takes several
-
   ASSIGN(options.mount.host_name, choose_host_name(options.mount.host_name));
   DaemonOptions daemon{.device = login_options(), .on_ready = [&] { startup.announce_ready(log); }};
   daemon.exit_at_once = [&](const Error& error) {
@@ -196,6 +205,7 @@ Result<int> run(Options options) {
   if (const Status started = free_memory_after_exit(); !started) {
     spdlog::warn("guests will wait longer for a restart: {}", started.error().message);
   }
+  make_room_for_descriptors();
   DaemonLog log;
   const Status status = run_daemon(std::move(options), startup, log);
   if (!log.finish()) _exit(status ? 0 : 1);
