@@ -12,6 +12,7 @@ from history.settings import MIB
 
 CHANGING = {"write", "compare_and_write", "unmap", "write_same"}
 FAILURES = ("03/", "04/", "07/")  # sense keys: medium error, hardware error, data protect
+LEFT = 0xFF  # ends the key that stays behind when a host leaves. Its removal fences nobody.
 KEPT_BYTES = 256 * MIB
 POLL_SECONDS = 0.02
 BACKLOG_LINES = 1000
@@ -81,7 +82,8 @@ class Auditor:
             by_a_peer = self.owners[key] != line["host"]
             if by_a_peer and line["event"] == "executed":
                 self.unreset[key] = line
-                yield "fence", {"target": self.owners[key], "result": line["host"]}
+                if key & LEFT != LEFT:
+                    yield "fence", {"target": self.owners[key], "result": line["host"]}
             if by_a_peer or line["event"] == "executed":
                 self.undrained[key] = self.fenced_keys if by_a_peer else self.withdrawn_keys
             if key in self.undrained and (line["event"] == "drained" or action == "preempt"):

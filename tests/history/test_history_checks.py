@@ -536,6 +536,18 @@ def test_audit_takes_a_reset_for_the_end_of_a_preemption_that_does_not_drain():
     assert events == ["fence", "undrained_write", "reset", "late_write"]
 
 
+def test_audit_takes_the_removal_of_a_leavers_key_for_no_fence_and_allows_it_no_write():
+    key = "a7750fdab05997ff"
+    order = dict(event="executed", op="reserve_out", action_key=key)
+    lines = [
+        dict(order, host="h0", action="register"),
+        dict(order, host="h1", action="preempt"),
+        dict(event="executed", op="write", host="h0", sent_key=key, key=key, changed=True),
+    ]
+    auditor = Auditor()
+    assert [kind for line in lines for kind, _ in auditor.digest(line)] == ["late_write"]
+
+
 @pytest.mark.parametrize("sense, failed", [("03/0c00", True), ("02/0401", False)])
 def test_audit_tells_a_failed_flush_from_one_that_is_put_off(sense, failed):
     line = dict(event="refused", op="flush", host="h0", status="error", sense=sense)
