@@ -36,6 +36,14 @@ stuck, the core's flush would vouch for a cache that is gone. So the session cou
 
 A login of any session now has the unflushed writes sent again. Two guards spared workers' logins and logouts that, and went with the logins.
 
+Sixteen guests on exports and four workers, at 200 us, in medians of five rounds. Before, the core had a fifth session. **The machine was overloaded,
+and single rounds differ by a factor of two**, so this shows only that nothing collapsed. The CPU time was higher in all three.
+
+| Thousands a second; CPU us for each | Reads | Overwrites | First writes |
+|---|---|---|---|
+| 029c4ce | 205; 10.2 | 193; 9.9 | 26.8; 30.4 |
+| Four shared sessions | 215; 11.0 | 187; 10.4 | 32.8; 34.4 |
+
 ## Leaving
 
 The last key of a LUN must stay, and two leavers cannot agree on whose by looking: each may see the other's, and unregister. So nobody unregisters.
