@@ -268,3 +268,4 @@
 | Any user could make the daemon unkillable, by having it read memory that never came | a directed attack | Nobody reads a caller's system call or memory ([appends.md](appends.md)) |
 | QEMU with `-initrd` and git died of `SIGBUS`, and nginx served an empty ISO | a directed attack | Reads into the page cache are served, and their pages dropped soon after ([page-cache.md](page-cache.md)) |
 | With no verdict on draining, one reset led to others without end, as hosts preempted sessions that were only queueing for a login (P9) | 48 real hosts | Only a failed path is preempted ([reset-storm.md](reset-storm.md)) |
+| A descriptor that was opened just after another host had cut the file got `EBUSY`, as if it had been open during the cut | histories | A truncate that shrinks a file publishes it |
