@@ -345,6 +345,11 @@ Task<Status> Custody::name_successor(Incarnation successor, bool with_release) {
   co_return co_await lease_.name_successor(successor, with_release);
 }
 
+Task<Status> Custody::cancel_successor(Incarnation successor) {
+  auto step = co_await steps_.acquire();
+  co_return co_await lease_.cancel_successor(successor);
+}
+
 Task<Status> Custody::reload_lease() {
   auto step = co_await steps_.acquire();
   co_return state_ == writing ? co_await lease_.reload() : ok();

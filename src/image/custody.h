@@ -61,6 +61,7 @@ class Custody {
   void mark_as_directory() { kind_ = FileKind::directory; }
   void set_linked(bool linked);
   Task<Status> name_successor(Incarnation successor, bool with_release);
+  Task<Status> cancel_successor(Incarnation successor);
   // For a writer, to learn what other hosts have put into its record.
   Task<Status> reload_lease();
   // The journal's tail must not pass this file's records until its lease says that it has a root.

@@ -11,6 +11,13 @@ constexpr Duration successor_wait_after_takeover = 30s;
 // A guest is waiting for its source to let go, and a source that is well has done so by then.
 constexpr Duration prompt_release = 250ms, look_for_prompt_release = 4ms;
 
+void forget_successor(LeaseRecord& lease) {
+  lease.successor = {};
+  lease.successor_deadline = 0;
+  lease.awaits_release = lease.taken_back = false;
+  lease.is_name_only = lease.awaits_source = lease.is_asked_for = false;
+}
+
 }  // namespace
 
 Lease::Lease(ImageContext& context, FileId file)
@@ -126,11 +133,7 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
   // A source that takes its image back may only have been restarted, and still be migrating.
   next.taken_back = next.successor != self && has_successor(next, context_.registry) &&
                     guard("name_outlives_a_resumption");
-  if (!next.taken_back) {
-    next.successor = {};
-    next.successor_deadline = 0;
-    next.awaits_release = false;
-  }
+  if (!next.taken_back) forget_successor(next);
   next.readers = {};
   if (standing_.reader) next.readers[self.slot.value] = reader_mark(self.number);
 }
@@ -253,14 +256,12 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
                   "another host holds this image, or held it last; run the handoff there (see "
                   "'atsfs ls'), or add --name-only");
     }
+    forget_successor(next);
     next.successor = successor;
-    next.taken_back = false;
-    next.successor_deadline = 0;
     // The minute also runs from now, since the writer may not live to release.
     if (successor && guard("name_holds_from_the_handoff")) keep_for_successor(next, successor_wait);
     next.awaits_release =
         successor && !next.background && !context_.registry.has_ended(next.writer);
-    next.is_asked_for = false;
     if (!session_.has(Feature::locks)) return Decision::write;
     next.handoffs += bool(successor);
     next.is_name_only = successor && !with_release;
@@ -273,6 +274,14 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
   CO_TRY(co_await context_.registry.refresh(claim_->writer));
   if (context_.registry.has_ended(claim_->writer)) context_.tidy_queue.add(file_);
   co_return ok();
+}
+
+Task<Status> Lease::cancel_successor(Incarnation successor) {
+  co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_) || next.successor != successor) return Decision::leave;
+    forget_successor(next);
+    return Decision::write;
+  });
 }
 
 Task<Result<bool>> Lease::has_other_readers() {

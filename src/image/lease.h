@@ -54,6 +54,7 @@ class Lease {
   Task<Status> record_root();
   // Needs no lease. But only the host that held it last can vouch for its release.
   Task<Status> name_successor(Incarnation successor, bool with_release);
+  Task<Status> cancel_successor(Incarnation successor);  // if it is the one that is named
   Task<Status> reload() { return claim_.load(); }
   Task<Result<bool>> has_other_readers();
 

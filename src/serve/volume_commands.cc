@@ -31,8 +31,13 @@ Task<Result<Json>> handoff(Daemon* daemon, Json request) {
   CO_ASSIGN(std::string host, field<std::string>(request, "to"));
   CO_ASSIGN(bool name_only, field<bool>(request, "name_only"));
   std::shared_ptr<Volume> volume = daemon->volume();
-  CO_TRY(co_await volume->handoff(FileId::from_inode_number(inode), host,
-                                  name_only ? HandoffMode::name_only : HandoffMode::release));
+  const FileId file = FileId::from_inode_number(inode);
+  if (request.contains("cancel") && request["cancel"] == true && !host.empty()) {
+    CO_TRY(co_await volume->cancel_handoff(file, host));
+  } else {
+    CO_TRY(co_await volume->handoff(file, host,
+                                    name_only ? HandoffMode::name_only : HandoffMode::release));
+  }
   co_return Json::object();
 }
 

@@ -340,6 +340,15 @@ Task<Result<bool>> Volume::was_committed(const CommitNote& note) {
   return atsfs::was_committed(parts_->session, note);
 }
 
+Task<Status> Volume::cancel_handoff(FileId file, std::string host) {
+  CO_TRY(co_await read_file(parts_->session, file));
+  CO_TRY(co_await parts_->registry.refresh());
+  const Peer* named = parts_->registry.find_live(host);
+  if (!named) co_return ok();  // a name ends with its host
+  const std::shared_ptr<Image> image = parts_->images.get(file);
+  co_return co_await image->custody().cancel_successor(named->incarnation());
+}
+
 Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
   CO_ASSIGN(FileRecords records, co_await read_file(parts_->session, file));
   if (records.inode.kind == FileKind::directory) {

@@ -149,6 +149,8 @@ class Volume {
 
   // Keeps the image for `host` for a minute after its next release. An empty name cancels that.
   Task<Status> handoff(FileId file, std::string host, HandoffMode mode);
+  // Cancels a handoff only if it names `host`.
+  Task<Status> cancel_handoff(FileId file, std::string host);
   // The name of the live host that is writing the file, or nothing.
   Task<Result<std::string>> writer_of(FileId file);
   // Takes `host` over now, stale or not, and returns once it has been recovered.

@@ -187,3 +187,31 @@ def test_a_rejoined_host_cannot_hand_off_an_image_that_another_has_taken(make_la
         os.write(third, b"third")
         refused = lab.atsfs("handoff", paths[0], "--to", "h1", check=False)
         assert refused.returncode != 0 and "--name-only" in refused.stderr
+
+
+def name_successor(lab, image):
+    lab.atsfs("handoff", image, "--here", "--name-only")
+
+
+def test_a_target_with_no_locks_opens_an_image_that_has_just_been_cut(pair, here, there):
+    with opened(here / "image") as source:
+        os.ftruncate(source, 8 * MiB)
+        os.close(os.dup(source))  # which shows every host that size
+        os.ftruncate(source, 4 * MiB)
+        with opened(there / "image") as target:
+            name_successor(pair, there / "image")
+            assert os.lseek(target, 0, os.SEEK_END) == 4 * MiB
+            os.pwrite(target, b"arrived", 0)
+
+
+def test_a_host_cancels_only_its_own_name(pair, here, there):
+    with opened(here / "image") as source, opened(there / "image") as target:
+        os.pwrite(source, b"source", 0)
+        name_successor(pair, there / "image")
+        pair.atsfs("handoff", there / "image", "--here", "--cancel")
+        os.lseek(target, 0, os.SEEK_END)
+        with fails_with(errno.EBUSY):
+            os.pwrite(target, b"target", 0)
+        name_successor(pair, there / "image")
+        pair.atsfs("handoff", here / "image", "--here", "--cancel")
+        os.pwrite(target, b"target", 0)

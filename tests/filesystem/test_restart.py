@@ -823,3 +823,18 @@ def test_on_the_oldest_kernel(new_lab, tmp_path):
         assert host.run("cat /tmp/writes") == "right"
         assert host.run("cat /tmp/churn").startswith("right after")
     lab.check()
+
+
+def test_a_source_with_no_locks_lets_go_for_good_across_restarts(new_lab, start_program):
+    lab = new_lab(hosts=2)
+    host, there = lab.hosts[0], lab.hosts[1].mount / "image"
+    source = start_program(host)
+    source.do("image = os.open('image', os.O_RDWR | os.O_CREAT); os.ftruncate(image, 4 * MiB)")
+    lab.atsfs("handoff", there, "--here", "--name-only")
+    host.kill_daemon().start()
+    with opened(there) as target:
+        source.do("os.pwrite(image, b'flushed', MiB); os.fsync(image)")
+        assert os.pread(target, 7, MiB) == b"flushed"
+        os.pwrite(target, b"arrived", 0)
+    host.kill_daemon().start()
+    assert source.ask("os.pwrite(image, b'too late', 0)") == "EBUSY"

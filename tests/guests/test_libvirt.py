@@ -230,6 +230,11 @@ def test_hook_keeps_a_third_host_out_between_release_and_claim(make_site):
     second.virsh("resume", "guest")
     wait_for_progress(second)
 
+    second.virsh(*site.migration(second, first, "--live", "--suspend"))
+    assert site.image()["successor"] == first.host.name
+    first.virsh("destroy", "guest")
+    wait_until(lambda: site.image()["successor"] is None, "the name to end with its target", seconds=20)
+
 
 def test_hook_exports_the_disk_wherever_the_guest_goes(make_site):
     site = make_site("vhost")

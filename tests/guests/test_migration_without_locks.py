@@ -60,7 +60,7 @@ def test_an_image_may_grow_after_the_target_has_opened_it(make_fleet, aio):
     assert "make the call again" not in target.host.log_text()
 
 
-@both_formats
+@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS], ids=str)
 def test_source_runs_on_after_a_cancellation_and_after_a_failure(make_fleet, disk):
     fleet = make_fleet()
     source, other = running_guest(fleet, disk), fleet.lab.hosts[1]
@@ -93,7 +93,7 @@ def test_source_runs_on_if_the_targets_host_is_killed(make_fleet, disk):
     source.wait_for_progress().finish_load()
 
 
-@both_formats
+@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS], ids=str)
 def test_source_never_writes_again_though_the_targets_host_is_killed(make_fleet, disk):
     fleet = make_fleet(stale_window="3s")
     source = running_guest(fleet, disk)

@@ -21,8 +21,11 @@ Result<int> run(Options options) {
   TRY(call_daemon(options.image, {{"command", "handoff"},
                                   {"inode", inode},
                                   {"to", options.successor},
+                                  {"cancel", options.cancel},
                                   {"name_only", options.name_only || options.cancel}}));
-  if (options.cancel) {
+  if (options.cancel && !options.successor.empty()) {
+    say("{} is not kept for {} now.\n", options.image, options.successor);
+  } else if (options.cancel) {
     say("{} has no named successor now.\n", options.image);
   } else {
     say("{} is kept for {} for a minute after its release.\n", options.image, options.successor);
@@ -38,8 +41,9 @@ Action define(CLI::App& app) {
   app.add_flag("--name-only", options->name_only,
                "Release it only when that host first writes, as a migration without locks needs. "
                "An image that QEMU has locked is never released early");
-  CLI::Option* here = app.add_flag("--here", options->here, "The next is this host")->excludes(to);
-  app.add_flag("--cancel", options->cancel, "Let any host be the next again")->excludes(to, here);
+  app.add_flag("--here", options->here, "The next is this host")->excludes(to);
+  app.add_flag("--cancel", options->cancel,
+               "Let any host be the next again. With --to or --here, only if that host is named");
   add_examples(app, {"atsfs handoff /srv/vms/web.raw --to host7",
                      "atsfs handoff /srv/vms/web.raw --here --name-only",
                      "atsfs handoff /srv/vms/web.raw --cancel"});
