@@ -36,6 +36,9 @@ through for 30 s. With a verdict the rule does not apply, since the preemption t
 The referee now wants a cause for each reset in every seed: a fault on its sender's paths, or a host that is not yet drained, which may cause two. A quarter of the seeds
 queue their logins. With the old rule, 2 of the first 600 seeds were red.
 
+On 48 real daemons, 47 of them busy, with 188 sessions that log in one at a time in 15 ms each, one death cost **1 reset**. The 11 s that held the takeover
+had 93% of the writes of before, and the next 10 s had 104%. No heartbeat was older than 2 s. That is one run, on a busy machine.
+
 ## Wrong guesses
 
 - I marked only the very session that had heard the notice. A second reset was heard by the *next* session of that path, as it came up, and so lifted the rule.
