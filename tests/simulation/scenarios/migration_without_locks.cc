@@ -216,8 +216,9 @@ SCENARIO(a_journal_that_is_misread_leads_into_no_reused_block) {
     stage.must(image.write(0, KiB));
     const Geometry& geometry = stage.cluster.geometry();
     for (int copy : {0, 1}) {
-      const san::SectorRange ring{geometry.journal({0}, {}, copy).value,
-                                  geometry.journal_capacity * page_sectors};
+      const san::SectorRange ring{
+          geometry.journal(stage.life(0).volume().incarnation().slot, {}, copy).value,
+          geometry.journal_capacity * page_sectors};
       stage.faults.fail_commands({.effect = flip_bit,
                                   .scope = {.operations = {san::Operation::write}, .sectors = ring},
                                   .count = 1});
