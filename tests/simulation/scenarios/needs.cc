@@ -82,11 +82,13 @@ SCENARIO(a_request_that_a_live_host_refuses_too_is_no_need) {
   Silence stage(seed, 3);
   stage.close(stage.create(0, "base"));
   for (size_t host : {0, 1}) stage.must(stage.open(host, "base").set_access(Access::shared));
-  stage.faults.stall(stage.victim, hold_in_fabric, 60s);
-  stage.run_until(stage.grace_ends() + 2s);
+  auto slot_of = [&](size_t host) { return stage.cluster.volume(host).incarnation().slot; };
+  Life& silent = stage.life(slot_of(0) < slot_of(1) ? 0 : 1);  // the one that is met first
+  stage.faults.stall(silent, hold_in_fabric, 60s);
+  stage.cluster.run_for(default_grace + 3s);
   require(failed_with(stage.cluster.run(stage.client(2).unlink(in_root("base"))), Code::busy), "P4",
           "a backing file was deleted");
-  require(!stage.victim.fate.deposed.has_come(), "P8", "a hopeless request cost a host");
+  require(!silent.fate.deposed.has_come(), "P8", "a hopeless request cost a host");
   stage.finish({});
 }
 
