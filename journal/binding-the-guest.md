@@ -31,7 +31,8 @@ What such a process opens only for writing is a log, and binds nobody.
 
 It costs a guest one create and one unlink in the run directory for each image, and the array nothing. A process is its id and the number of its pidfd.
 The start time in `/proc/PID/stat` would do as well, but reading that takes a reference to the process's memory, and can wait for it. Kernels before 6.9
-have no such number, so there we read the start time at an open or a connection, and never to learn whether a process lives.
+have no such number, so there we read the start time at an open or a connection, and never to learn whether a process lives. Instead each guest is looked at
+every few seconds, long before its id can come round again. At first that waited for a `status`, which could then have told the operator to end a stranger.
 
 We meant to give a suspended guest a suspended descriptor. Failing the open is plainer, and turned out to do more: QEMU then cannot give up its
 permission to write, so **the migration fails at its source**. We had believed that nothing at the source could stop one, since QEMU ignores a failed unlock.
@@ -45,7 +46,14 @@ The lease record shows a reader only while it reads. It now also keeps the last 
 The last writer's own host is left out, so that a look at the image on the fenced host neither costs the guest its resume nor hides a peer's overlay.
 A tenure would not do for the count: a tidier's can overlap a reader, and then become the guest's.
 
-The price is that `qemu-img info` or a backup on another host, between the takeover and the resume, costs the guest its resume. Nothing tells them from an overlay.
+The price is that `qemu-img info` or a backup on another host, between the takeover and the resume, costs the guest its resume. Nothing tells a backup from an overlay.
+`qemu-img info` could be told, since it locks bytes 201 and 203 without 100. But it locks nothing on a raw image, `-U` avoids it, and it would take a second kind of reader lease.
+
+On the fenced host itself a waiting guest's locks keep an overlay's QEMU out. An export gives its locks up at the fence, and a review started an overlay there and
+resumed the guest beneath it. Such a reader is now refused too. Counting it would have been less code, but then a look at the image would cost the guest its resume.
+
+An overlay whose QEMU takes no locks stays unnoticed. All that we see of it is a read-only open and reads, as of a migration's target or a backup, and it can start
+while the guest still runs or its host is merely stalled. Counting such opens would close only part of that, for a compare-and-write at every start of a guest.
 
 ## The hook does not know the source
 

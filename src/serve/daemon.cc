@@ -174,6 +174,11 @@ bool Daemon::is_exported_to(Process process) {
                              [&](const auto& service) { return service->is_exported_to(process); });
 }
 
+bool Daemon::awaits_its_writer(FileId file) {
+  return std::ranges::any_of(services_,
+                             [&](const auto& service) { return service->awaits_its_writer(file); });
+}
+
 std::vector<StoppedDisk> Daemon::stopped_disks() {
   std::vector<StoppedDisk> disks;
   for (const auto& service : services_) service->list_stopped_disks(disks);

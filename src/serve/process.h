@@ -14,7 +14,8 @@ namespace atsfs {
 
 // Of any of its threads. All that are hidden from us, in another PID namespace, count as one.
 Process process_of(pid_t thread);
-// One that is hidden may be. Before Linux 6.9, so is one whose id has been reused.
+// One that is hidden may be. Before Linux 6.9, so is one whose id has been reused: so
+// whoever remembers a process asks every few seconds, and not only when the answer is wanted.
 bool is_alive(Process process);
 // By its name, which is all that shows a QEMU that takes no locks. Proxmox calls it "kvm".
 bool is_qemu(Process process);

@@ -106,6 +106,17 @@ def test_a_source_without_locks_does_not_run_on_over_its_targets_writes(make_fle
     assert is_as_written_elsewhere(source.host.mount / "disk")
 
 
+def test_an_ended_guest_is_forgotten_before_its_id_can_be_reused(make_fleet):
+    """Though nobody asks. Before Linux 6.9 only the id says whether it lives."""
+    fleet = make_fleet()
+    machine = wake_and_write(fleet, MOUNT)
+    evict_and_rejoin(fleet.lab)
+    (entries,) = machine.host.directory.glob("**/guests")
+    assert os.listdir(entries)
+    machine.kill()
+    wait_until(lambda: not os.listdir(entries), "the guest to be forgotten", seconds=20)
+
+
 def test_a_process_that_locks_as_qemu_does_is_bound_and_an_ordinary_one_is_not(make_lab):
     lab = make_lab(hosts=2)
     mount = lab.hosts[0].mount
@@ -142,6 +153,29 @@ def test_a_guest_is_not_resumed_under_an_overlay(make_fleet, disk):
     guest = resume(lab, host.mount)[1][machine.process.pid]
     assert guest["state"] == "refused" and guest["taken"], guest
     assert f"{peer.name} has held the file since, perhaps under an overlay" in guest["problem"]
+
+
+@pytest.mark.parametrize("disk", [MOUNT, VHOST], ids=str)
+def test_no_overlay_starts_on_the_fenced_host_while_its_guest_waits(make_fleet, disk):
+    fleet = make_fleet()
+    lab, host = fleet.lab, fleet.lab.hosts[0]
+    machine = wake_and_write(fleet, disk)
+    evict_and_rejoin(lab)
+    top = host.mount / "top"
+    subprocess.run(["qemu-img", "create", "-qu", "-fqcow2", "-Fraw", "-bdisk", top, "1M"], check=True)
+
+    def start_overlay():
+        return subprocess.run(
+            ["qemu-system-x86_64", "-S", "-nodefaults", "-display", "none", "-monitor", "stdio",
+             "-drive", f"if=virtio,file={top}"], input="quit\n", capture_output=True, text=True)
+
+    assert "lock" in start_overlay().stderr
+    host.kill_daemon(RESTART).start()
+    assert "lock" in start_overlay().stderr
+    assert resume(lab, host.mount)[0] == 0
+    evict_and_rejoin(lab)
+    machine.kill()
+    wait_until(lambda: start_overlay().returncode == 0, "the image to be free")
 
 
 @pytest.mark.parametrize("how", ["unplugged", "lost with the mount"])

@@ -63,6 +63,12 @@ class ExportService final : public Service {
       return record.connected && record.guest == process;
     });
   }
+  bool awaits_its_writer(FileId file) override {
+    return std::ranges::any_of(exports_, [&](const auto& entry) {
+      const ImageDisk& disk = entry.second->disk();
+      return disk.record().options.file == file && disk.may_resume_writing();
+    });
+  }
   void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
     for (auto& [socket, served] : exports_) served->disk().list_if_stopped(disks);
   }

@@ -35,6 +35,7 @@ class ImageDisk final : public Disk {
   // From here on, the record stays as the next daemon needs it.
   void begin_leaving();
   bool holds_requests() const;
+  bool may_resume_writing() const;
   void list_if_stopped(std::vector<StoppedDisk>& disks);
   // Lets the image go. No request may be running.
   Task<> close();

@@ -14,6 +14,10 @@ bool ImageDisk::holds_requests() const {
          is_alive(record_.guest);
 }
 
+bool ImageDisk::may_resume_writing() const {
+  return is_suspended() && !is_read_only() && !record_.resume_was_refused;
+}
+
 void ImageDisk::list_if_stopped(std::vector<StoppedDisk>& disks) {
   look_around();
   if (!record_.connected || record_.refusal.empty() || leaving_) return;

@@ -24,7 +24,7 @@ GuestFiles::GuestFiles(fs::path directory) : directory_(std::move(directory)) {
       files_[guest].insert(FileId::from_inode_number(inode));
     }
   }
-  forget_ended_guests();
+  forget_ended_guests(files_.size());
 }
 
 fs::path GuestFiles::path_of(Process guest, FileId file) const {
@@ -38,7 +38,7 @@ bool GuestFiles::has(Process guest, FileId file) const {
 
 Status GuestFiles::add(Process guest, FileId file) {
   if (guest.id == 0 || has(guest, file)) return ok();
-  if (files_.size() > 2 * living_guests_) forget_ended_guests();
+  forget_ended_guests();
   std::set<FileId>& files = files_[guest];
   if (files.size() >= max_files_of_a_guest) {
     return fail(Code::no_space, "a guest can have {} disks, and process {} has them; end it",
@@ -60,18 +60,19 @@ void GuestFiles::remove(Process guest, FileId file) {
 }
 
 const std::map<Process, std::set<FileId>>& GuestFiles::of_living_guests() {
-  forget_ended_guests();
+  forget_ended_guests(files_.size());
   return files_;
 }
 
-void GuestFiles::forget_ended_guests() {
-  std::erase_if(files_, [this](const auto& entry) {
-    const auto& [guest, files] = entry;
-    if (is_alive(guest)) return false;
-    for (FileId file : files) unlink(path_of(guest, file).c_str());
-    return true;
-  });
-  living_guests_ = files_.size();
+void GuestFiles::forget_ended_guests(size_t looks) {
+  for (looks = std::min(looks, files_.size()); looks > 0; --looks) {
+    auto next = files_.upper_bound(last_looked_at_);
+    if (next == files_.end()) next = files_.begin();
+    last_looked_at_ = next->first;
+    if (is_alive(next->first)) continue;
+    for (FileId file : next->second) unlink(path_of(next->first, file).c_str());
+    files_.erase(next);
+  }
 }
 
 }  // namespace atsfs::fuse

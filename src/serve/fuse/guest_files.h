@@ -25,14 +25,15 @@ class GuestFiles {
   Status add(Process guest, FileId file);
   void remove(Process guest, FileId file);
   const std::map<Process, std::set<FileId>>& of_living_guests();
+  // Looks at the next few in turn. Call it often: see is_alive().
+  void forget_ended_guests(size_t looks = 8);
 
  private:
   std::filesystem::path path_of(Process guest, FileId file) const;
-  void forget_ended_guests();
 
   const std::filesystem::path directory_;
   std::map<Process, std::set<FileId>> files_;
-  size_t living_guests_ = 0;  // at the last look
+  Process last_looked_at_;
 };
 
 }  // namespace atsfs::fuse

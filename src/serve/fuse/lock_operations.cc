@@ -165,14 +165,22 @@ Migration migration_of(const Opening& opening) {
 }
 
 // For a lock on one of QEMU's bytes. Code::busy or Code::superseded if it cannot have its lease.
-Task<Status> take_lease(Opening& opening, const ByteLock& lock) {
+Task<Status> take_lease(Host& host, Opening& opening, const ByteLock& lock) {
   // Even while it is suspended. A QEMU whose migration has failed for that locks these again, and
   // aborts if it cannot.
   if (opening.access() == Access::exclusive && lock.range != qemu_writes) co_return ok();
   ByteLocks after = *opening.file.locks;
   after.lock(lock);
   const Access before = opening.access();
-  CO_TRY(co_await set_access(opening, after.access_for(opening.id())));
+  const Access wanted = after.access_for(opening.id());
+  // It may be an overlay, and no verdict counts this host's readers. On the mount, the locks of a
+  // guest that waits keep it out.
+  if (wanted == Access::shared && wanted > before &&
+      after.holds_exactly(opening.id(), qemu_reads) &&
+      host.awaits_its_writer(opening.handle->id()) && guard("waiting_export_keeps_overlays_out")) {
+    co_return fail(Code::busy, "its exported guest waits for 'atsfs resume'; resume or end that");
+  }
+  CO_TRY(co_await set_access(opening, wanted));
   Status allowed;
   if (opening.access() > before) {
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
@@ -199,7 +207,7 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
       co_return fail(Code::unsupported, "byte {} is one of QEMU's, and can only be shared",
                      lock.range.first);
     }
-    Status leased = co_await take_lease(opening, lock);
+    Status leased = co_await take_lease(filesystem.host, opening, lock);
     if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {
       filesystem.failures.report(leased.error(), opening.handle->id());
       co_return false;
