@@ -245,3 +245,24 @@ def test_only_a_guest_whose_disk_was_taken_is_ended_and_only_if_asked(make_fleet
             assert machine.process.wait() == -signal.SIGKILL
         else:
             machine.status()
+
+
+@pytest.mark.parametrize("way", ["blockdev", "drive"])
+def test_a_source_that_its_successor_made_let_go_is_never_ended_and_never_writes(make_fleet, way):
+    fleet = make_fleet()
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    source = wake_and_write(fleet, Disk(way, options="locking=off"))
+    lab.atsfs("handoff", peer.mount / "disk", "--here", "--name-only")
+    with opened(peer.mount / "disk") as target:
+        os.write(target, b"N" * 512)
+    host.kill_daemon(RESTART).start()
+    migrate_to_nowhere(source)
+    try_to_run_on(source)
+    assert is_as_written_elsewhere(host.mount / "disk")
+    evict_and_rejoin(lab)
+    write_elsewhere(peer.mount / "disk")
+    assert resume(lab, host.mount, "--end-taken")[1][source.process.pid]["state"] == "refused"
+    migrate_to_nowhere(source)
+    try_to_run_on(source)
+    assert is_as_written_elsewhere(host.mount / "disk")
+    source.status()
