@@ -155,3 +155,10 @@ A reader who wrote none of them judged these from the diffs and the runs' fault 
 
 The long-window and replay histories now run both ways, with their old settings and with a protected cache.
 The restart test on the oldest kernel picks the daemon by its threads as well as its name, since a passing process of that name once ended before the kill. A reader who did not write that found it as strict.
+
+## A reader as a rival
+
+| Edit | Verdict |
+|---|---|
+| `checks/resumes.py` and `test_resume_checks.py` (8b74ee6) | As strict, for a changed rule. Another host's reader of a disk that the guest wrote now excuses a refusal, and makes a resume a violation. A refusal for the reader of a backing image is still one. Each has a doctored story. |
+| `users/guest.*` (8b74ee6) | Likewise. A mere request for a reader lease excuses a refusal, since it may have won unseen. For a guest without locks, "it writes the disk" is read from the product's own token, so there the checker is not independent. |
