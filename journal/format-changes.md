@@ -1,5 +1,8 @@
 # Changing the format under running hosts
 
+**Result.** Whatever is added to the format waits behind a feature flag, which goes on only when every host knows it; unknown bytes are refused.
+This holds. The conversion from format 1 and the first five flags [have been removed](#what-was-removed).
+
 ## The problem
 
 Format 1 had a version number and nothing else. A daemon decoded the fields that it knew and wrote
@@ -64,3 +67,10 @@ refused. `format` never chose so little by itself.
 A new field goes at the end of its record, a new kind of journal record after the last, and either is
 written only under `Session::has()`. The features come second in the superblock and are checked before
 the rest, so a feature may also widen a limit, or be one that only `format` can set. There are 32 bits.
+
+## What was removed
+
+Format 1 was never released, and its conversion cost 1,100 lines of product and 1,300 of tests. Each of the first five flags cost a second behaviour
+to test and to explain, for volumes that nobody has. So the conversion went, and the five bits are now part of the format: always on, and a volume without them is refused.
+We kept the bytes as they were, and did not begin a format 3, so that a volume of 0.2 mounts as it is and its hosts can be upgraded one at a time.
+The switch itself stays, tested by a feature that adds nothing.

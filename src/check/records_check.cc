@@ -43,7 +43,7 @@ void check_lease(FileIndex index, const Catalog& catalog, const Registry& regist
   }
   if (lease.in_use && lease.damaged) {
     findings.add({Problem::damaged_map, index.value, lease.generation},
-                 "a replay or an upgrade could not complete the map of {}", catalog.path_of(index));
+                 "a replay could not complete the map of {}", catalog.path_of(index));
   }
   if (!registry.is_active(lease.writer) || lease.background) return;
   for (Incarnation reader : registry.readers_of(lease)) {

@@ -114,10 +114,7 @@ class Claim : public ClaimedSector {
 
   SectorBytes encode_next(const R& next) const {
     Receipts receipts = receipts_;
-    // Those that are there show that the feature is on, even if this host has not heard yet.
-    if (KeepsReceipts<R> && (session_.has(Feature::receipts) || !receipts.empty())) {
-      receipts.add(receipt_for(bytes_));
-    }
+    if (KeepsReceipts<R>) receipts.add(receipt_for(bytes_));
     SectorBytes bytes;
     encode(next, session_.geometry(), address_, {version() + 1, session_.self()}, bytes, receipts);
     return bytes;

@@ -5,4 +5,4 @@ pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 file(GLOB sources CONFIGURE_DEPENDS *.cc commands/*.cc)
 add_executable(atsfs ${sources})
 target_link_libraries(atsfs PRIVATE atsfs_check atsfs_export atsfs_fuse atsfs_qualify atsfs_repair
-                                    atsfs_upgrade CLI11::CLI11 PkgConfig::systemd PkgConfig::toml)
+                                    CLI11::CLI11 PkgConfig::systemd PkgConfig::toml)

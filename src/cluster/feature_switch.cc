@@ -100,9 +100,6 @@ Task<Result<bool>> try_deadlines(Session& session, Claim<Superblock>& superblock
 Task<Result<Deadlines>> change_deadlines(Session& session, Deadlines asked) {
   Claim<Superblock> superblock(session, superblock_address), copy(session, superblock_copy_address);
   CO_TRY(co_await superblock.load());
-  if (!superblock->features.has(Feature::two_deadlines)) {
-    co_return fail(Code::unsupported, "this volume has only one deadline yet; run 'atsfs upgrade'");
-  }
   Deadlines wanted = asked;
   if (asked.stale_window == 0s) wanted.stale_window = superblock->stale_window;
   if (asked.grace == 0s) wanted.grace = std::min(superblock->grace(), wanted.stale_window);

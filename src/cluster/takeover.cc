@@ -343,10 +343,8 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
                     .took = session_.runtime().now() - began,
                     .records_replayed = replayed.records,
                     .victim_name = slot->name,
-                    .recoverer_name = registry_.name_of(self)};
-  if (session_.has(Feature::event_versions) || !guard("new_field_waits_for_its_feature")) {
-    event.victim_version = slot->version;
-  }
+                    .recoverer_name = registry_.name_of(self),
+                    .victim_version = slot->version};
   co_await record_event(session_, event, Lane::recovery);
 
   CO_TRY(co_await tracked(slot.update([&](SlotRecord& next) {

@@ -89,7 +89,7 @@ Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, uint
     auto inode =
         decode<InodeRecord>(sector_at(table, 2 * step + 1), geometry, geometry.inode(index));
     if (!lease || !inode || lease->record.in_use || inode->record.linked) continue;
-    if (inode->record.generation > lease->record.generation) continue;  // wiped, and then upgraded
+    if (inode->record.generation > lease->record.generation) continue;  // damage, for a repair
     if (lease->record.generation == UINT32_MAX || index == root_directory.index) continue;
 
     // An Image that exists already is another create of ours.

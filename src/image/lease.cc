@@ -31,10 +31,8 @@ bool Lease::is_ours(const LeaseRecord& lease) const {
 }
 
 void Lease::note_hold(LeaseRecord& lease) const {
-  if (session_.has(Feature::resume)) {
-    lease.earlier_hold = lease.last_hold_by_other_than(host_tag());
-    lease.last_held_in = lease.tenure;
-  }
+  lease.earlier_hold = lease.last_hold_by_other_than(host_tag());
+  lease.last_held_in = lease.tenure;
   lease.last_holder = host_tag();
 }
 
@@ -125,7 +123,7 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
   if (!standing_.writer) ++next.tenure;
   next.writer = self;
   next.background = purpose == Purpose::tidy;
-  next.is_locked = purpose == Purpose::lock && session_.has(Feature::locks);
+  next.is_locked = purpose == Purpose::lock;
   if (next.background) return;
   note_hold(next);
   next.awaits_release |= is_late_source(next, context_.registry, self, claimant);
@@ -219,7 +217,7 @@ Task<Status> Lease::amend(Amend change) {
 }
 
 Task<Status> Lease::note_lock() {
-  if (claim_->is_locked || !session_.has(Feature::locks)) co_return ok();
+  if (claim_->is_locked) co_return ok();
   co_return co_await amend([](LeaseRecord& next) { next.is_locked = true; });
 }
 

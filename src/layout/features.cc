@@ -7,32 +7,29 @@
 namespace atsfs {
 
 Features Features::of_this_program() {
-  Features known = all();
 #ifdef ATSFS_TEST_HOOKS
-  const char* lacking = std::getenv("ATSFS_LACKS_FEATURES");
-  for (uint8_t bit = 0; lacking && bit < feature_names.size(); ++bit) {
-    if (std::string_view(lacking).contains(feature_names[bit])) known = known - of(Feature(bit));
-  }
+  if (std::getenv("ATSFS_PLAYS_NEWER")) return of_the_format() | of(Feature::for_tests);
 #endif
-  return known;
+  return of_the_format();
 }
 
 std::vector<std::string> Features::names() const {
   std::vector<std::string> names;
   for (size_t bit = 0; bit < 8 * sizeof bits; ++bit) {
-    if (!has(Feature(bit))) continue;
-    names.push_back(bit < feature_names.size() ? std::string(feature_names[bit])
-                                               : fmt::format("feature_{}", bit));
+    if ((*this - of_the_format()).has(Feature(bit)))
+      names.push_back(fmt::format("feature_{}", bit));
   }
   return names;
 }
 
 std::string version_of_this_program() {
-  return Features::of_this_program() == Features::all() ? ATSFS_VERSION : ATSFS_VERSION "~older";
+  return Features::of_this_program().has(Feature::for_tests) ? ATSFS_VERSION "~newer"
+                                                             : ATSFS_VERSION;
 }
 
 std::string to_string(Features features) {
-  return features ? fmt::to_string(fmt::join(features.names(), ", ")) : "none";
+  const std::vector<std::string> names = features.names();
+  return names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "));
 }
 
 }  // namespace atsfs

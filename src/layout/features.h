@@ -6,32 +6,24 @@
 // - A feature goes on only when every host knows it, and never goes off.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <string>
-#include <string_view>
 #include <vector>
 
 namespace atsfs {
 
-// The value is the bit on the disk, so new ones go at the end.
+// The value is the bit on the disk. Bits 0 to 4 were features once. They are part of the format
+// now, and on in every volume, so the first new one is 5.
 enum class Feature : uint8_t {
-  event_versions,  // a takeover's event says which version of atsfs its victim ran
-  locks,           // file locks exclude across hosts
-  resume,          // a lease says when each of its last two hosts held it
-  two_deadlines,   // the grace can be shorter than the stale window, and both can be changed
-  receipts,        // an inode or an xattr record says who wrote its earlier versions
+  for_tests = 31,  // adds nothing, and only a build with test hooks can know it
 };
-inline constexpr std::array<std::string_view, 5> feature_names{"event_versions", "locks", "resume",
-                                                               "two_deadlines", "receipts"};
 
 struct Features {
   uint32_t bits = 0;
 
   static constexpr Features of(Feature feature) { return {uint32_t(1) << uint8_t(feature)}; }
-  static constexpr Features all() { return {(uint32_t(1) << feature_names.size()) - 1}; }
-  // All of them. A build with test hooks plays an older version: it lacks those that the
-  // environment variable ATSFS_LACKS_FEATURES names.
+  static constexpr Features of_the_format() { return {0b11111}; }
+  // A build with test hooks plays a newer version if ATSFS_PLAYS_NEWER is in its environment.
   static Features of_this_program();
 
   bool operator==(const Features&) const = default;
@@ -41,7 +33,7 @@ struct Features {
   constexpr Features operator-(Features other) const { return {bits & ~other.bits}; }
   bool has(Feature feature) const { return !(of(feature) - *this); }
 
-  // One that this program has never heard of is called by its number.
+  // Of those beyond the format. One that this program has never heard of is called by its number.
   std::vector<std::string> names() const;
 };
 

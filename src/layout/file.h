@@ -50,7 +50,7 @@ struct LeaseRecord {
   // Raised before a block that a published map once showed is freed. See image/views.h.
   uint32_t reuse_count = 0;
   bool tidy_due = false;  // it was released with blocks still to be given back
-  bool damaged = false;   // a replay or an upgrade could not read its map, so it is incomplete
+  bool damaged = false;   // a replay could not read its map, so it is incomplete
 
   // While `awaits_release`, and until the successor's slot shows `successor_deadline` beats, only
   // the successor may take the lease, or `last_holder` if it asks outright.
@@ -66,11 +66,10 @@ struct LeaseRecord {
   // set before any journal record of the file is given up, and until then a replay needs no root.
   bool has_root = false;
 
-  // With Feature::resume.
   Tenure last_held_in;  // by `last_holder`
   Hold earlier_hold;    // by the host before it
 
-  // With Feature::locks. The writer asked for it outright, as a guest does by QEMU's lock, and has
+  // The writer asked for it outright, as a guest does by QEMU's lock, and has
   // not merely changed the file.
   bool is_locked = false;
 

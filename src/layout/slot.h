@@ -48,7 +48,7 @@ struct Bulletin {
 };
 
 struct SlotRecord {
-  static constexpr Magic magic{'H', 'O', 'S', 'T'}, format_one_magic{'S', 'L', 'O', 'T'};
+  static constexpr Magic magic{'H', 'O', 'S', 'T'};
   static constexpr const char* title = "host slot";
   static constexpr bool may_be_blank = false;
 
@@ -105,8 +105,7 @@ inline std::vector<std::string> mounted_hosts(std::span<const uint8_t> table) {
   for (uint64_t index = 0; index < most_slots; ++index) {
     const auto bytes = table.subspan(index * sector_bytes, sector_bytes);
     const auto envelope = open_envelope(bytes);
-    const Magic magic = envelope ? envelope->magic : Magic{};
-    if (magic != SlotRecord::magic && magic != SlotRecord::format_one_magic) continue;
+    if (!envelope || envelope->magic != SlotRecord::magic) continue;
     SlotRecord slot;
     Decoder{bytes.subspan(envelope_bytes)}(slot);
     if (!slot.is_reusable()) names.push_back(slot.name);
@@ -126,7 +125,7 @@ struct EventRecord {
   Duration took{};
   uint64_t records_replayed = 0;
   std::string victim_name, recoverer_name;
-  std::string victim_version;  // with Feature::event_versions
+  std::string victim_version;
 
   static void fields(auto& codec, auto& self) {
     codec(self.victim, self.recoverer, self.reason, self.time, self.took, self.records_replayed,

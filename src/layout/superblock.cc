@@ -4,11 +4,18 @@ namespace atsfs {
 namespace {
 
 Status require_format(uint32_t format, Features features, Features known) {
-  if (format == current_format) return require_features(features, known);
-  return fail(Code::unsupported, "the volume has format {} and this atsfs uses format {}; {}",
-              format, current_format,
-              format > current_format ? "install a newer atsfs"
-                                      : "unmount it on every host, and run 'atsfs upgrade'");
+  if (format > current_format) {
+    return fail(Code::unsupported,
+                "the volume has format {} and this atsfs uses format {}; install a newer atsfs",
+                format, current_format);
+  }
+  if (format < current_format || Features::of_the_format() - features) {
+    return fail(
+        Code::unsupported,
+        "the volume has a format from before atsfs 0.2, which this version does not read; "
+        "copy its files to a new volume, or convert it with 'atsfs upgrade' of version 0.2");
+  }
+  return require_features(features, known);
 }
 
 }  // namespace
@@ -42,11 +49,6 @@ Status require_features(Features used, Features known) {
   return fail(Code::unsupported,
               "the volume uses features that this atsfs lacks ({}); install a newer atsfs",
               to_string(used - known));
-}
-
-Status require_converted(const Superblock& superblock) {
-  if (superblock.conversion_stage == 0) return ok();
-  return fail(Code::unsupported, "an upgrade of this volume has not finished; run 'atsfs upgrade'");
 }
 
 Result<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sector address,

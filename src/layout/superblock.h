@@ -31,11 +31,9 @@ struct Superblock {
 
   // These two come first for ever, so that a newer volume is recognised whatever else it changes.
   uint32_t format = current_format;
-  Features features;
+  Features features = Features::of_the_format();
   Features proposed;  // about to go on, unless a joiner that lacks one objects
-  // While a volume of format 1 is being converted, and nobody may mount: see upgrade/convert.h.
-  uint8_t conversion_stage = 0;
-  uint64_t converter = 0;
+  std::array<uint8_t, 9> reserved{};
   Shape shape;
   Duration stale_window{};
   bool timed_fencing = false;
@@ -46,12 +44,11 @@ struct Superblock {
   // volume on another LUN keeps the number, which then matches nothing.
   uint64_t drains_on = 0;
   std::string label;
-  // With Feature::two_deadlines.
   Duration shorter_grace{};  // 0 if the grace is the stale window
   bool is_retiming = false;  // the pace is about to change, unless a joiner objects
 
   static void fields(auto& codec, auto& self) {
-    codec(self.format, self.features, self.proposed, self.conversion_stage, self.converter);
+    codec(self.format, self.features, self.proposed, self.reserved);
     codec(self.shape, self.stale_window, self.timed_fencing, self.max_io_delay, self.created,
           self.under_repair, self.drains_on, self.label);
     codec(self.shorter_grace, self.is_retiming);
@@ -77,7 +74,5 @@ Result<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sect
                                             Features known = Features::of_this_program());
 
 Status require_features(Features used, Features known);
-// Code::unsupported while a conversion is under way, since the tables are then of neither format.
-Status require_converted(const Superblock& superblock);
 
 }  // namespace atsfs

@@ -59,12 +59,6 @@ FileLocks::FileLocks(std::shared_ptr<Image> image, std::shared_ptr<ByteLocks> ta
       record_(session_, session_.geometry().directory(image_->id().index)),
       changing_(session_.runtime()) {}
 
-Status FileLocks::require_feature() const {
-  if (session_.has(Feature::locks) || !guard("locks_wait_for_their_feature")) return ok();
-  return fail(Code::unsupported,
-              "this volume cannot lock files across hosts yet; run 'atsfs upgrade'");
-}
-
 // A record is handed down with its index, and a lock is void once its host has ended.
 Result<Roster> FileLocks::roster_of(const LockRecord& record) const {
   const uint32_t generation = image_->id().generation;
@@ -150,7 +144,6 @@ Task<Result<bool>> FileLocks::try_once(Handle& handle, ByteLock wanted, Waiter* 
   ATSFS_ASSERT(&handle.image() == image_.get());
   CO_TRY(handle.check_awake());
   CO_TRY(co_await session_.confirmed());
-  CO_TRY(require_feature());
   // A lock file is often created or truncated first. Its holder may want to write to it meanwhile.
   handle.user().amend([](Token& token) { token.takes_turns = true; });
   if (handle.user().has_changed) CO_TRY(co_await image_->end_turn());

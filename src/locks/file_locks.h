@@ -90,7 +90,6 @@ class FileLocks {
  private:
   using FindRival = std::function<std::optional<Roster::Obstacle>(const Roster&)>;
 
-  Status require_feature() const;
   Result<Roster> roster_of(const LockRecord& record) const;
   Task<Result<Roster>> confirm_rival(const FindRival& find_rival);
   std::vector<LockedRange> awaited(const Waiter* except = nullptr) const;

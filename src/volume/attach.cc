@@ -32,7 +32,6 @@ Task<Result<VolumeDescription>> read_description(Device& device) {
     }
   }
   CO_TRY(volume);
-  CO_TRY(require_converted(volume->superblock));
   if (volume->geometry.end().value > device.info().sectors) {
     co_return fail(Code::invalid, "the volume takes {} but the LUN has only {}; restore its size",
                    format_size(volume->geometry.end().value * sector_bytes),

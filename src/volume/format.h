@@ -27,7 +27,6 @@ struct FormatOptions {
   uint64_t drains_on = 0;  // as in the Superblock; 0 keeps what a volume on this LUN has recorded
 
   Deadlines deadlines() const {
-    if (!features.has(Feature::two_deadlines)) return {stale_window, stale_window};
     return {grace == 0s ? std::min(default_grace, stale_window) : grace, stale_window};
   }
 };

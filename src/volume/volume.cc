@@ -269,11 +269,6 @@ Task<std::optional<Refusal>> Volume::resume(std::vector<Handle*> handles, LastCh
     if (!obstacle && !handle->waking().is_free()) {
       obstacle = {handle->id(), {Code::not_ready, "it is being closed or unlocked; try again"}};
     }
-    if (!obstacle && !parts_->session.has(Feature::resume)) {
-      obstacle = {handle->id(),
-                  {Code::superseded,
-                   "this volume does not record who has held a file; 'atsfs upgrade' mends that"}};
-    }
   }
   if (obstacle) co_return obstacle;
   co_return co_await wake(parts_->membership, std::move(handles), Occasion::resume,

@@ -32,7 +32,7 @@ void lock_a(Scene& s, LockRecord locks) {
   s.edit<LockRecord>(s.geometry().directory(s.a.index), [&](LockRecord& old) { old = locks; });
 }
 
-// What an upgrade makes of sectors that were wiped in format 1.
+// As a restore of some sectors from an early copy of the volume would.
 void make_unused(Scene& s, Sector first, uint64_t sectors = 1) {
   for (Sector address = first; address < first + sectors; ++address) {
     SectorBytes bytes;
@@ -41,7 +41,7 @@ void make_unused(Scene& s, Sector first, uint64_t sectors = 1) {
   }
 }
 
-List records_wiped_before_an_upgrade() {
+List records_made_unused() {
   return {
       {"UnusedLease", [](Scene& s) { make_unused(s, lease_of_a(s)); }, damaged_record},
       {"UnusedInode", [](Scene& s) { make_unused(s, inode_of_a(s)); }, bad_name, moved},
@@ -221,8 +221,8 @@ List wrong_claims_and_names() {
 const List& all_damage() {
   static const List all = [] {
     List list;
-    for (const List& part : {destroyed_records(), records_wiped_before_an_upgrade(), wrong_space(),
-                             wrong_claims_and_names()}) {
+    for (const List& part :
+         {destroyed_records(), records_made_unused(), wrong_space(), wrong_claims_and_names()}) {
       list.insert(list.end(), part.begin(), part.end());
     }
     return list;

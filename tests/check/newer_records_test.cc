@@ -116,6 +116,19 @@ TEST(NewerRecords, AFeatureKeepsEveryCommandOut) {
   EXPECT_TRUE(failed_with(scene.repair(), Code::unsupported));
 }
 
+TEST(OlderVolumes, AreRefusedWithANextStep) {
+  const std::function<void(Superblock&)> ages[] = {
+      [](Superblock& next) { next.format = 1; },
+      [](Superblock& next) { next.features.bits = 0b01111; }};
+  for (const auto& make_old : ages) {
+    Scene scene;
+    scene.unmount_all();
+    scene.edit<Superblock>(superblock_address, make_old);
+    EXPECT_THAT(scene.mount(0).error().message, HasSubstr("copy its files to a new volume"));
+    EXPECT_TRUE(failed_with(scene.repair(), Code::unsupported));
+  }
+}
+
 TEST(NewerRecords, TheFullestSlotFitsInItsSector) {
   EXPECT_TRUE(fits_in_sector(
       SlotRecord{.name = std::string(max_host_name_bytes, 'n'),

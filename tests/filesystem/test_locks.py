@@ -487,14 +487,3 @@ def test_a_lock_ends_with_its_daemon(make_lab):
         fcntl.flock(held, fcntl.LOCK_EX)
         lab.hosts[0].stop()
         fcntl.flock(theirs, fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-
-def test_without_the_feature_a_lock_is_refused_and_qemu_still_works(make_lab, monkeypatch):
-    monkeypatch.setenv("ATSFS_LACKS_FEATURES", "locks")
-    lab = make_lab(hosts=1, bin_directory=ROOT / "build-hooks/bin")
-    with opened(lab.hosts[0].mount / "file") as file:
-        for lock in KINDS.values():
-            with fails_with(errno.ENOLCK):
-                lock(file, fcntl.F_WRLCK)
-        set_lock(file, fcntl.F_RDLCK, QEMU_WRITES)
-    assert "atsfs upgrade" in lab.hosts[0].log_tail()

@@ -12,7 +12,7 @@ const InodeRecord* CatalogEntry::current_inode() const {
 
 bool CatalogEntry::is_damaged() const {
   if (!lease || !inode) return true;
-  // A lease that was wiped before an upgrade looks unused, and only the inode gives it away.
+  // A lease that has been put back to its unused form is given away only by the inode.
   const InodeRecord& named = inode->record;
   return named.generation > lease->record.generation ||
          (named.generation == lease->record.generation && named.linked && !is_in_use());

@@ -94,7 +94,6 @@ Task<Result<Reader>> Reader::open(Runtime& runtime, Device& device) {
 
   Reader reader(runtime, device);
   reader.volume_ = original ? *original : *copy;
-  CO_TRY(require_converted(reader.superblock()));
   if (!original) {
     reader.flaws_.push_back({superblock_address, "the superblock is damaged; its copy is intact"});
   } else if (!copy || !is_copy_of(*copy, *original)) {

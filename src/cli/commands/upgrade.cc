@@ -1,18 +1,10 @@
 #include "cli/command.h"
 #include "cli/target.h"
 #include "cluster/feature_switch.h"
-#include "upgrade/convert.h"
 #include "volume/attach.h"
 
 namespace atsfs::cli {
 namespace {
-
-Task<Result<int>> convert(Runtime& runtime, Device& device) {
-  ConversionProgress progress = [](std::string_view what) { say(stderr, "{}\n", what); };
-  CO_ASSIGN(const bool converted, co_await convert_volume(runtime, device, progress));
-  if (converted) say("The volume now has format {}, which atsfs 0.1 refuses.\n", current_format);
-  co_return 0;
-}
 
 int report(Features switched_on) {
   if (switched_on) {
@@ -30,23 +22,10 @@ Task<Result<int>> switch_on(Volume& volume) {
 }
 
 Result<int> upgrade(const std::string& target) {
-  if (is_device_url(target)) {
-    TRY(with_device(target, convert));
-    return as_member(target, switch_on);
-  }
-  const Result<Json> answer =
-      call_daemon(target, {{"command", "upgrade"}, {"features", Features::of_this_program().bits}});
-  if (!answer) {
-    if (const Result<Target> resolved = resolve_target(target);
-        resolved && resolved->daemon && !resolved->daemon->contains("version")) {
-      return fail(Code::busy,
-                  "the daemon there is atsfs 0.1; unmount the volume on every host, and run "
-                  "'atsfs upgrade {}'",
-                  resolved->url);
-    }
-    return fail(answer.error());
-  }
-  ASSIGN(const uint64_t bits, field<uint64_t>(*answer, "switched_on"));
+  if (is_device_url(target)) return as_member(target, switch_on);
+  ASSIGN(const Json answer, call_daemon(target, {{"command", "upgrade"},
+                                                 {"features", Features::of_this_program().bits}}));
+  ASSIGN(const uint64_t bits, field<uint64_t>(answer, "switched_on"));
   return report(Features{uint32_t(bits)});
 }
 
@@ -108,8 +87,8 @@ Action define(CLI::App& app) {
                 "atsfs upgrade iscsi://san/iqn.2027-01.com.example:vms/0"});
   app.footer(
       "Run it once every host has the new atsfs. It refuses until then, and cannot be undone.\n"
-      "A volume made by atsfs 0.1 must first be unmounted everywhere, and be given by its URL.\n"
-      "So must one whose grace changes from or to less than 8s, or at all under timed fencing.\n"
+      "To change the grace from or to less than 8s, or at all under timed fencing, unmount the\n"
+      "volume everywhere and give its URL.\n"
       "If it is interrupted, run it again.\n\n" +
       app.get_footer());
   return [options] { return run(*options); };

@@ -1,6 +1,5 @@
 #include "tests/simulation/cluster/feature_watcher.h"
 
-#include "layout/slot.h"
 #include "layout/superblock.h"
 
 namespace atsfs::sim {
@@ -8,7 +7,7 @@ namespace atsfs::sim {
 Features features_on(san::Array& array) {
   SectorBytes bytes;
   array.peek(superblock_address, bytes);
-  const auto volume = decode_superblock(bytes, superblock_address);
+  const auto volume = decode_superblock(bytes, superblock_address, newer_features);
   return volume ? volume->superblock.features : Features{};
 }
 
@@ -17,17 +16,11 @@ void check_features(san::Array& array, const Geometry& geometry, const Life& sen
   if (command.ranges.empty()) return;
   const Sector address{command.ranges.front().first};
   const bool is_at_work = sender.has_mounted() || address >= geometry.journal_area;
-  if (is_at_work && sender.known_features != Features::all()) {
+  if (is_at_work && sender.known_features != newer_features) {
     const Features lacking = features_on(array) - sender.known_features;
     require(!lacking, "format", "{} wrote sector {}, though it lacks {}", sender.fate.name, address,
             to_string(lacking));
   }
-  if (address < geometry.event_table || address >= geometry.journal_area) return;
-  const auto event =
-      decode<EventRecord>(std::span(command.request.data).last(sector_bytes), geometry, address);
-  require(!event || event->record.victim_version.empty() ||
-              features_on(array).has(Feature::event_versions),
-          "format", "{} wrote a field whose feature is off", sender.fate.name);
 }
 
 }  // namespace atsfs::sim

@@ -1,5 +1,4 @@
-// Trap 18, seen from the array: a host that lacks a feature that is on never gets to work, and
-// nothing that a feature adds is written while it is off.
+// Trap 18, seen from the array: a host that lacks a feature that is on never gets to work.
 #pragma once
 
 #include "layout/geometry.h"

@@ -139,19 +139,6 @@ SCENARIO(a_lock_ends_with_the_takeover_and_no_sooner) {
   stage.finish();
 }
 
-SCENARIO(locks_are_refused_until_their_feature_is_on) {
-  ClusterOptions options = small_cluster(seed, 2);
-  options.format.features = Features::all() - Features::of(Feature::locks);
-  LockStage stage(options);
-  Locker first(stage, 0), second(stage, 1);
-  require(failed_with(stage.cluster.run(first.lock(alone)), Code::unsupported), "format",
-          "a lock was not refused, although older hosts may be mounted");
-  stage.must(stage.life(1).volume().switch_on({}));
-  stage.must(first.lock(alone));
-  stage.require_refusal(second.lock(alone));
-  stage.finish();
-}
-
 ClusterOptions one_free_index(uint64_t seed) {
   ClusterOptions options = small_cluster(seed, 3);
   options.format.max_files = 2;

@@ -6,7 +6,7 @@
 namespace atsfs::sim {
 namespace {
 
-constexpr Features added = Features::of(Feature::event_versions);
+constexpr Features added = Features::of(Feature::for_tests);
 
 // Every machine has the old version, and none has mounted.
 ClusterOptions before_the_upgrade(uint64_t seed, size_t hosts) {
@@ -17,7 +17,7 @@ ClusterOptions before_the_upgrade(uint64_t seed, size_t hosts) {
 }
 
 void mount_new(Stage& stage, size_t host) {
-  stage.cluster.machine(host).mount.known_features = Features::all();
+  stage.cluster.machine(host).mount.known_features = newer_features;
   stage.mount(host);
 }
 
@@ -26,11 +26,11 @@ Task<Status> upgrade(Life& life) {
   co_return ok();
 }
 
-bool is_on(Stage& stage) { return features_on(stage.cluster.array()) == Features::all(); }
+bool is_on(Stage& stage) { return features_on(stage.cluster.array()) == newer_features; }
 
 void finish_upgraded(Stage& stage) {
   for (size_t host = 0; host < stage.cluster.hosts(); ++host) {
-    stage.cluster.machine(host).mount.known_features = Features::all();
+    stage.cluster.machine(host).mount.known_features = newer_features;
   }
   stage.finish({});
 }
@@ -53,7 +53,7 @@ SCENARIO(hosts_are_upgraded_one_at_a_time) {
   }
   require(stage.must(stage.life(1).volume().switch_on({})) == added, "format", "nothing went on");
   for (size_t host : {0, 1, 2}) {
-    require(stage.life(host).volume().features() == Features::all(), "format", "h{} has not heard",
+    require(stage.life(host).volume().features() == newer_features, "format", "h{} has not heard",
             host);
   }
   stage.must(stage.life(2).unmount());

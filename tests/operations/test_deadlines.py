@@ -4,10 +4,6 @@ import time
 
 import pytest
 
-from processes import ROOT
-
-WITH_HOOKS = ROOT / "build-hooks/bin"
-
 
 def deadlines(lab):
     volume = lab.json("status")["volume"]
@@ -31,14 +27,9 @@ def test_the_grace_is_never_longer_than_the_window(make_lab):
     assert deadlines(lab) == (3, 3)
 
 
-def test_an_older_volume_gets_both_deadlines(make_lab, monkeypatch):
-    with monkeypatch.context() as older:
-        older.setenv("ATSFS_LACKS_FEATURES", "two_deadlines")
-        lab = make_lab(hosts=2, size="4G", stale_window="3s", bin_directory=WITH_HOOKS)
+def test_the_deadlines_can_be_changed(make_lab):
+    lab = make_lab(hosts=2, size="4G", stale_window="3s")
     first, second = lab.hosts
-    assert "lack it" in refusal(lab, "upgrade", lab.url, "--stale-window", "1h")
-    for host in lab.hosts:
-        host.restart()
     assert deadlines(lab) == (3, 3)
 
     for target in (first.mount, lab.url):

@@ -1,1 +1,0 @@
-atsfs_library(atsfs_upgrade LINK atsfs_volume)
