@@ -6,3 +6,10 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc commands/*.cc)
 add_executable(atsfs ${sources})
 target_link_libraries(atsfs PRIVATE atsfs_check atsfs_export atsfs_fuse atsfs_qualify atsfs_repair
                                     CLI11::CLI11 PkgConfig::systemd PkgConfig::toml)
+
+add_custom_target(atsfs_commit BYPRODUCTS commit.h
+                  COMMAND ${CMAKE_COMMAND} -DSOURCE=${CMAKE_SOURCE_DIR}
+                          -DOUTPUT=${CMAKE_CURRENT_BINARY_DIR}/commit.h
+                          -P ${CMAKE_SOURCE_DIR}/cmake/commit.cmake)
+add_dependencies(atsfs atsfs_commit)
+set_property(SOURCE version.cc PROPERTY INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR})

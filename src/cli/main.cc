@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/config.h"
 #include "cli/target.h"
+#include "cli/version.h"
 
 namespace atsfs::cli {
 namespace {
@@ -16,7 +17,7 @@ constexpr int exit_failure = 1, exit_usage = 2;
 
 int run(int argument_count, char** arguments) {
   CLI::App app("A clustered filesystem for VM images on one shared SCSI LUN", "atsfs");
-  app.set_version_flag("--version", "atsfs " + version_of_this_program());
+  app.set_version_flag("--version", "atsfs " + version_and_commit());
   app.require_subcommand(0, 1);
   app.footer("`atsfs COMMAND --help` has the options and examples of a command.");
   app.fallthrough();

@@ -1,6 +1,7 @@
 #include "cli/target.h"
 
 #include <unistd.h>
+#include "cli/version.h"
 
 #include <asio/signal_set.hpp>
 #include <functional>
@@ -101,7 +102,8 @@ Result<int> as_member(const std::string& url, const MemberWork& work) {
   uint64_t identity = loop.random() | 1;
   std::string name = fmt::format("atsfs-tool-{:06x}", identity >> 40);
   // It logs in as an observer, so as not to disturb the paths of a daemon on this machine.
-  Rejoiner rejoiner(loop, options_for(url), {.host_name = name, .machine_id = identity},
+  Rejoiner rejoiner(loop, options_for(url),
+                    {.host_name = name, .machine_id = identity, .version = version_and_commit()},
                     KeyKind::observer);
   return loop.run(join_and_run(rejoiner, work));
 }

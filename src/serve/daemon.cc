@@ -214,7 +214,7 @@ Json Daemon::state() {
           {"state", volume()->is_fenced() ? "rejoining" : "mounted"},
           {"slot", volume()->incarnation().slot.value},
           {"incarnation", volume()->incarnation().number},
-          {"version", version_of_this_program()},
+          {"version", options_.mount.version},
           {"saved_state_version", saved_state_version},
           {"is_supervised", options_.is_supervised},
           {"rejoins", rejoiner_.rejoins()},

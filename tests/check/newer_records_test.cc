@@ -117,13 +117,11 @@ TEST(NewerRecords, AFeatureKeepsEveryCommandOut) {
 }
 
 TEST(OlderVolumes, AreRefusedWithANextStep) {
-  const std::function<void(Superblock&)> ages[] = {
-      [](Superblock& next) { next.format = 1; },
-      [](Superblock& next) { next.features.bits = 0b01111; }};
-  for (const auto& make_old : ages) {
+  constexpr ptrdiff_t format = envelope_bytes, features = format + 4;
+  for (const ptrdiff_t field : {format, features}) {
     Scene scene;
     scene.unmount_all();
-    scene.edit<Superblock>(superblock_address, make_old);
+    set_byte(scene, superblock_address, field, 1);
     EXPECT_THAT(scene.mount(0).error().message, HasSubstr("copy its files to a new volume"));
     EXPECT_TRUE(failed_with(scene.repair(), Code::unsupported));
   }

@@ -123,4 +123,7 @@ int run(int argc, char** argv) {
 }  // namespace
 }  // namespace atsfs::sim
 
-int main(int argc, char** argv) { return atsfs::sim::run(argc, argv); }
+int main(int argc, char** argv) {
+  setenv("ATSFS_PLAYS_NEWER", "1", 1);  // so that there is a feature for some hosts to lack
+  return atsfs::sim::run(argc, argv);
+}

@@ -86,8 +86,7 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
     options.array.reservations = san::Reservations::none;
     options.array.lio_preemption = false;
   }
-  format.features = dice.one_in(3) ? older_features : newer_features;
-  options.mount.known_features = newer_features;
+  if (dice.one_in(3)) format.features = older_features;
   fit_array(options, regions);
   return options;
 }

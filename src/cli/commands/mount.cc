@@ -14,6 +14,7 @@
 #include "cli/config.h"
 #include "cli/startup.h"
 #include "cli/target.h"
+#include "cli/version.h"
 #include "serve/daemon.h"
 #include "serve/export/export_service.h"
 #include "serve/fuse/fuse_service.h"
@@ -36,7 +37,7 @@ struct Options {
   std::string metrics{default_metrics_address};
   std::string subtype = "atsfs";
   bool background = false, verbose = false;
-  MountOptions mount;
+  MountOptions mount{.version = version_and_commit()};
   uint64_t waiting_bytes = std::max(sixteenth_of_memory(), fuse::Backlog::least_bound);
   size_t sessions = 4;
   std::optional<size_t> workers;

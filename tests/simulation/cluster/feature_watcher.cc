@@ -7,7 +7,7 @@ namespace atsfs::sim {
 Features features_on(san::Array& array) {
   SectorBytes bytes;
   array.peek(superblock_address, bytes);
-  const auto volume = decode_superblock(bytes, superblock_address, newer_features);
+  const auto volume = decode_superblock(bytes, superblock_address);
   return volume ? volume->superblock.features : Features{};
 }
 
