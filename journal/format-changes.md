@@ -73,4 +73,7 @@ the rest, so a feature may also widen a limit, or be one that only `format` can 
 Format 1 was never released, and its conversion cost 1,100 lines of product and 1,300 of tests. Each of the first five flags cost a second behaviour
 to test and to explain, for volumes that nobody has. So the conversion went, and the five bits are now part of the format: always on, and a volume without them is refused.
 We kept the bytes as they were, and did not begin a format 3, so that a volume of 0.2 mounts as it is and its hosts can be upgraded one at a time.
-The switch itself stays, tested by a feature that adds nothing.
+The switch itself stays, and the simulation tries it with a feature that adds nothing.
+
+We first let the fields for a migration without locks into the format as well, with no flag. A host of 0.2 would then have refused every lease that a newer
+host had shared or handed off, in the middle of a rolling upgrade. They are the feature `handoffs` now.

@@ -133,7 +133,8 @@ Task<Status> Image::hold(User& user, Purpose purpose, FileKind kind) {
   const Duration wait = waits_it_out ? session_.patience() : lease_wait;
   Status status = co_await custody_.take(
       purpose, context_.deadline(wait), yields ? Custody::Readers::refuse : Custody::Readers::allow,
-      purpose == Purpose::write && session_.has(Feature::locks) ? claimant_of(user) : Claimant{});
+      purpose == Purpose::write && session_.has(Feature::handoffs) ? claimant_of(user)
+                                                                   : Claimant{});
   if (status && is_refused()) status = fail(superseded());
   if (status && !(purpose == Purpose::remove && custody_.condition() == Condition::damaged)) {
     status = custody_.usability();

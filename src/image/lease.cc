@@ -115,7 +115,7 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
   const Incarnation self = session_.self();
   if (purpose == Purpose::read) {
     next.readers[self.slot.value] = reader_mark(self.number);
-    if (next.last_holder != host_tag() && session_.has(Feature::resume)) {
+    if (next.last_holder != host_tag() && session_.has(Feature::handoffs)) {
       next.last_sharing = {host_tag(), next.last_sharing.count + 1};
     }
     return;
@@ -260,7 +260,7 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
     if (successor && guard("name_holds_from_the_handoff")) keep_for_successor(next, successor_wait);
     next.awaits_release =
         successor && !next.background && !context_.registry.has_ended(next.writer);
-    if (!session_.has(Feature::locks)) return Decision::write;
+    if (!session_.has(Feature::handoffs)) return Decision::write;
     next.handoffs += bool(successor);
     next.is_name_only = successor && !with_release;
     next.awaits_source = next.is_name_only && !next.awaits_release;

@@ -8,16 +8,17 @@ namespace atsfs {
 
 Features Features::of_this_program() {
 #ifdef ATSFS_TEST_HOOKS
-  if (std::getenv("ATSFS_PLAYS_NEWER")) return of_the_format() | of(Feature::for_tests);
+  if (std::getenv("ATSFS_PLAYS_NEWER")) return released() | of(Feature::for_tests);
 #endif
-  return of_the_format();
+  return released();
 }
 
 std::vector<std::string> Features::names() const {
   std::vector<std::string> names;
   for (size_t bit = 0; bit < 8 * sizeof bits; ++bit) {
-    if ((*this - of_the_format()).has(Feature(bit)))
-      names.push_back(fmt::format("feature_{}", bit));
+    if (!(*this - of_the_format()).has(Feature(bit))) continue;
+    names.push_back(Feature(bit) == Feature::handoffs ? "handoffs"
+                                                      : fmt::format("feature_{}", bit));
   }
   return names;
 }

@@ -13,8 +13,9 @@
 namespace atsfs {
 
 // The value is the bit on the disk. Bits 0 to 4 were features once. They are part of the format
-// now, and on in every volume, so the first new one is 5.
+// now, and on in every volume.
 enum class Feature : uint8_t {
+  handoffs = 5,    // a lease can be asked for by a named successor, and says who has last shared it
   for_tests = 31,  // adds nothing, and only a build with test hooks can know it
 };
 
@@ -23,6 +24,7 @@ struct Features {
 
   static constexpr Features of(Feature feature) { return {uint32_t(1) << uint8_t(feature)}; }
   static constexpr Features of_the_format() { return {0b11111}; }
+  static constexpr Features released() { return of_the_format() | of(Feature::handoffs); }
   // A build with test hooks plays a newer version if ATSFS_PLAYS_NEWER is in its environment.
   static Features of_this_program();
 

@@ -73,13 +73,13 @@ struct LeaseRecord {
   // not merely changed the file.
   bool is_locked = false;
 
-  // For a migration with no locks. See image/successor_watch.h.
+  // With Feature::handoffs, for a migration with no locks. See image/successor_watch.h.
   uint32_t handoffs = 0;       // that have named a successor
   bool is_name_only = false;   // the last of those released nothing
   bool awaits_source = false;  // the name was given while nobody wrote, and nobody has since
   bool is_asked_for = false;   // by the successor's first change
 
-  Sharing last_sharing;  // with Feature::resume
+  Sharing last_sharing;  // with Feature::handoffs
 
   // No host's own use of the lease changes what this says to it.
   Hold last_hold_by_other_than(HostTag host) const {

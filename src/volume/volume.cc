@@ -270,6 +270,11 @@ Task<std::optional<Refusal>> Volume::resume(std::vector<Handle*> handles, LastCh
       obstacle = {handle->id(), {Code::not_ready, "it is being closed or unlocked; try again"}};
     }
   }
+  if (!obstacle && !handles.empty() && !parts_->session.has(Feature::handoffs)) {
+    obstacle = {handles.front()->id(),
+                {Code::superseded,
+                 "this volume does not record who has read a file; 'atsfs upgrade' mends that"}};
+  }
   if (obstacle) co_return obstacle;
   co_return co_await wake(parts_->membership, std::move(handles), Occasion::resume,
                           std::move(last_check));

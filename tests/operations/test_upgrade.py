@@ -95,7 +95,7 @@ def test_hosts_are_upgraded_one_at_a_time_under_load(make_lab, monkeypatch):
         for guest, host in zip(guests, hosts):
             running.callback(guest.stop)
             guest.run_on(host)
-        assert lab.json("status")["volume"]["features"] == []
+        assert lab.json("status")["volume"]["features"] == ["handoffs"]
         assert set(listed("version").values()) == {lab.atsfs("--version").stdout.split()[1]}
         monkeypatch.setenv(*next(iter(AS_NEWER.items())))  # for whatever starts from now on
 
@@ -110,7 +110,7 @@ def test_hosts_are_upgraded_one_at_a_time_under_load(make_lab, monkeypatch):
                     guest.run_on(neighbour)
             host.stop()
             host.start()
-            assert listed("known_features")[host.name] and not listed("known_features")[dying.name]
+            assert listed("known_features")[host.name] > listed("known_features")[dying.name]
 
         assert f"lack it: {dying.name} (atsfs" in refusal(WITH_HOOKS, "upgrade", hosts[0].mount)
         assert "~newer" not in take_over(dying)

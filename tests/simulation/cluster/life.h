@@ -16,7 +16,7 @@
 namespace atsfs::sim {
 
 // What an older version of atsfs would know.
-inline constexpr Features older_features = Features::of_the_format();
+inline constexpr Features older_features = Features::released();
 inline constexpr Features newer_features = older_features | Features::of(Feature::for_tests);
 
 class Life;
