@@ -1,7 +1,10 @@
 # Journal
 
 One file for each design decision: the problem, the options, the numbers where there are any, and
-the wrong guesses. An entry describes the day on which it was written; docs/ describes the present.
+the wrong guesses. Each begins with its result and whether that still holds. The rest describes the day
+on which it was written; docs/ describes the present. "Trap 3" is a row of [the table of traps](../docs/testing.md#traps),
+and P1 to P12 are [the promises](../docs/guarantees.md); P11 is kept for snapshots.
+"The number" is the p99 of a first write and fsync while 40 hosts grow.
 A `.patch` is a design that was built and lost, against the commit that its entry names.
 
 ## The protocol
@@ -25,15 +28,16 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [How a restarted daemon knows that its predecessor is dead](proof-of-a-dead-predecessor.md)
 - [A restarted daemon adopts its claims](adoption.md)
 - [The mount outlives its daemon](keeper.md)
+  - [Receipts: how a host learns that its change of a record won](keeper.md#requests-in-flight)
 - [Exports outlive their daemon](kept-exports.md)
 - [A restart does not wait for the last daemon's memory](restart-pause.md)
 - [One version for all saved state](saved-state.md)
-- [A user's share of locks and open files](lock-storm.md)
 - [One verdict, and resuming after a takeover](resume.md)
 - [A verdict binds the guest](binding-the-guest.md)
 
 ## The device
 
+- [An iSCSI initiator of our own](own-initiator.md)
 - [UNMAP is advice](unmap-is-advice.md)
 - [ENOSPC from an array that had room again](old-refusals.md)
 - [A key for each path](path-keys.md)
@@ -49,11 +53,15 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The FUSE front end: one thread, no kernel cache, and batches](fuse-front-end.md)
 - [Cached pages are served, and dropped soon after](page-cache.md)
 - [Nothing local takes a host down](local-trouble.md)
+  - [The porter, which inspects and closes strangers' descriptors](local-trouble.md#a-close-that-no-signal-ends), and [what it cost](failover-time.md#when-a-guests-start-became-dear)
+- [A user's share of locks and open files](lock-storm.md)
 - [Guest memory that is swapped out](swapped-guests.md)
 - [Where an append goes](appends.md)
 - [A copy is consistent, or fails](consistent-copies.md)
 - [One name, one live host](host-names.md)
 - [When an export holds the lease, and when its guest may go on](export-lease.md)
+  - Showing a guest no write cache: [what a needless flush cost](staying-awake.md), [how it is measured](benchmark.md#measuring-one-host),
+    [where the mode is kept](export-lease.md#the-cache-switch), and [what it means for a resume](resume.md#lost-but-never-answered)
 - [A successor's name when the source dies](handoff-and-takeover.md)
 - [Migration for a QEMU that takes no locks](migration-without-locks.md)
 - [Checking a volume that is in use](check-in-use.md)
@@ -70,10 +78,11 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Where a handoff's time goes](handoff-time.md)
 - [Region size, and how far ahead to claim](region-size.md)
 - [A second round trip, hidden in first writes](second-round-trip.md)
-- [Threads on the data path](data-path-threads.md)
+- [Threads on the data path](data-path-threads.md). **No longer holds.**
 - [One host, all of its cores](workers.md)
 - [Several readers of one mount](fuse-readers.md)
-- [A fixed number of sessions, shared with the core](fixed-sessions.md), in place of [a spare place](spare-place.md)
+- [A fixed number of sessions, shared with the core](fixed-sessions.md)
+- [A spare place for a host that joins](spare-place.md). **No longer holds.**
 - [First writes on workers](first-writes-on-workers.md)
 - [Requests in convoy](convoys.md)
 - [Staying awake after an answer](staying-awake.md)
@@ -81,7 +90,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [One window for each path](window.md)
 - [The memory of requests on the mount](request-memory.md)
 - [Capping an image](limits.md)
-- [Corking libiscsi's socket](iscsi-batching.md), and then [an initiator of our own](own-initiator.md)
+- [Corking libiscsi's socket](iscsi-batching.md). **No longer holds.**
 - [How large a discard an export takes](discard-limit.md)
 - [At the limits of the format](beyond-48-hosts.md)
 

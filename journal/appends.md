@@ -1,7 +1,8 @@
 # Where an append goes
 
-When another host changes a file's size, the kernel's inode for it becomes old, and a write through it anywhere but at the true end is
-asked for again with `EINTR`. Nobody reads a caller's system call or memory, and no write is moved. This holds, and overturns our first rule (below).
+**Result.** When another host changes a file's size, the kernel's inode for it becomes old, and a write through it anywhere but at
+the true end is asked for again with `EINTR`. Nobody reads a caller's system call or memory, and no write is moved. This holds;
+[the first rule](#the-first-rule-ask-the-caller) did not.
 
 **The problem.** The kernel turns an append into a write at the size that it last heard of. It does not ask
 first, and it does not say that the write was an append. The request has only the descriptor's flags.

@@ -1,5 +1,8 @@
 # Keeping the benchmark fair
 
+**Result.** QEMU is measured in the best set-up that we could find for it, which for the fleet is few daemons with many images
+each. Several of our first figures measured the tool and not the system, and were corrected. This holds.
+
 **The problem.** Most targets are ratios to QEMU, so a badly set-up QEMU would meet them for us. The
 first fleet figures showed it: thick's p99 was 4 to 10 times ours.
 

@@ -1,5 +1,9 @@
 # At the limits of the format: 256 hosts, 1 PiB, 32,000 images
 
+**Result.** In the simulation an idle host sends as many commands among 256 hosts as among 4, and only the bytes of the slot table
+grow. At 1,000 hosts the format and the array's limit on registrations would break first. It holds, but for the reservation
+queries, which are [now rarer](fixed-sessions.md#reading-seldom), and the registrations, which are now one for each session.
+
 **The question.** Hosts coordinate only through the LUN, and each reads every other's slot. What
 does that cost each host as hosts are added, and what would break first at 1,000?
 

@@ -1,7 +1,8 @@
 # A verdict binds the guest
 
-A guest's new descriptor inherits what its last one knew, and it gets none while that one is suspended or lost. After a takeover another host's
-reader counts as a rival, and the libvirt hook fails a migration whose source does not hold the image. It still holds.
+**Result.** A guest's new descriptor inherits what its last one knew, and it gets none while that one is suspended or lost. After
+a takeover another host's reader counts as a rival, and the libvirt hook fails a migration whose source does not hold the image.
+This holds.
 
 ## The problem
 

@@ -64,6 +64,6 @@ so their clients outlasted the run. Seed 71611 also demanded workers on every ho
 ## Not checked
 
 - Two faults that were found by reading, and fixed in da490b0 and 58090ff, were in the earlier runs' code. No run met them.
-- P11, P12, fairness, caps on bytes, a guest that switches its cache, few sessions, and workers that are given back when idle.
+- Snapshots (P11, not built yet), P12, fairness, caps on bytes, a guest that switches its cache, few sessions, and workers that are given back when idle.
 - The busy guests' extra load is reads of one place, which are only compared with each other. Recorded writes come at a few thousand a second at most.
 - Real QEMU, a real array, two paths between separate machines, more than 10 hosts, and runs of an hour.

@@ -1,5 +1,8 @@
 # Claims in doubt, and writes that are not over
 
+**Result.** A claim is in doubt from the moment that it is sent, and a lease is given up by one function, after a flush of
+whatever was written. A write that waits for space holds no range meanwhile. This holds.
+
 Two classes of bug kept coming back, each time fixed where it was met. This is the attempt to close
 the classes.
 

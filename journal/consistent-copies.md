@@ -1,5 +1,8 @@
 # A copy is consistent, or fails
 
+**Result.** `atsfs cp` reads its source twice and compares, unless the kernel's read lease shows that nobody wrote. If the source
+changed, the copy fails. This holds.
+
 **The problem.** `atsfs cp` took the lock that QEMU takes on a backing file, and trusted it. On atsfs that
 keeps out other hosts, exports and later writers, but not a program on the same host that already has the
 writer lease. On any other source it keeps out only QEMU. A test holds the copy half way and changes the

@@ -1,5 +1,9 @@
 # Requests in convoy
 
+**Result.** A guest's 32 requests travelled as one lump, so each stage waited for the whole of the one before. Batches that start
+small and grow, and a short look at the ring after answers, took overwrites at 200 us from 65,000 to 85,000 a second. It holds,
+but for the sizes of the batches, which [now grow more slowly](workers.md#pacing-on-a-worker).
+
 **The problem.** With one image at depth 32 through vhost-user-blk and a 1 ms array, overwrites reached
 0.84 of thick, although they cost a third of its CPU time. Nobody knew why.
 

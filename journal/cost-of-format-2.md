@@ -1,5 +1,9 @@
 # What format 2 and the new checks cost the number
 
+**Result.** On a quiet machine format 2 added some 2% to the p99 of a first write and fsync ("the number"), which is within the
+spread. With too few cores it added 15% to 110%. This holds for the commits that were measured, which had no
+[workers](workers.md).
+
 A first write now sends three commands side by side where it sent two, and 8 KiB of journal where it sent one
 ([journal-pages.md](journal-pages.md)). Every answer is [vouched for](memory-and-takeover.md), and the
 [initiator](own-initiator.md) is new. We expected the first to show and the last to hide it.

@@ -1,5 +1,9 @@
 # Threads on the data path
 
+**Result.** A second thread in series made a quiet guest slower, so one thread did everything, in batches of eight and with no
+spinning. It no longer holds: quiet guests are still served so, but busy ones move to [workers](workers.md), the
+[batches grow](convoys.md), and the loop [stays awake after an answer](staying-awake.md).
+
 **The problem.** One thread does everything for a host: front ends, maps, journal and iSCSI. With one
 image at depth 32 it reached about three quarters of the bare LUN's rate, yet was busy only half of
 the time. The profile put a quarter of its CPU time in being woken (`finish_task_switch`), and a

@@ -1,5 +1,9 @@
 # A pool that runs dry
 
+**Result.** The pool of zeroed blocks ran dry because of our own limits, and not the array's. With overlapping zeroings and a
+depth that follows demand, the p99 of 4,000 first writes a second on an array that zeroes slowly fell from 453 to 0.63 ms. This
+holds.
+
 ## The problem
 
 On an array that zeroes a MiB in 1 ms, 4,000 first writes a second had a p99 of 0.5 to 1.4 s. We

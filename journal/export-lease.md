@@ -1,5 +1,10 @@
 # When an export holds the lease, and when its guest may go on
 
+**Result.** An export lets go of its lease when the rings stop while the dirty log is on. A target whose memory may be older than
+the disk is refused, by the tenure that last wrote and by a stamp in its ring. It holds, but for how a guest's process is known,
+and the migration of a fenced guest, which [is now refused](binding-the-guest.md). A restart
+[no longer disconnects QEMU](kept-exports.md).
+
 vhost-user has no locks, and no word for "I am migrating". These choices were made by argument and
 then tested with real guests (`tests/guests/`); none was a matter of speed, so there are no numbers.
 
@@ -45,7 +50,7 @@ guest that was migrated while paused runs on in the *same* tenure, so every resu
 
 ## The targets that still got in
 
-The review and the last check (finding F) left five. Three now have a test with real guests that failed first.
+The review and [the third check](third-check.md) (finding F) left five. Three now have a test with real guests that failed first.
 
 **A target with unused rings**, as between the firmware and the kernel. We had exempted those, so that a
 guest that boots could queue behind others. QEMU sends the same messages for both until a driver starts.

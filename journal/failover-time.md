@@ -1,5 +1,10 @@
 # Where a failover's time goes, and who feels it
 
+**Result.** Beyond the wait for the dead host, most of a failover goes into judging it and restarting its guests, and little into
+fencing and replay. A recoverer reads journals in parts, which cut its own guests' slowest request from up to 101 ms to 19. It
+holds, but for the wait, which is [now the grace](two-deadlines.md) if somebody needs the host, and the replay, which
+[no longer reads the whole ring](journal-pages.md#numbers).
+
 ## The problem
 
 Images must be writable elsewhere within the stale window plus 3 s, and the survivors' p99 must stay

@@ -1,6 +1,6 @@
 # The fourth and last independent check
 
-A fourth tester, who did not read `src/`, listed the promises of the design and the user documents, added
+A fourth tester, who did not read `src/`, listed the [promises](../docs/guarantees.md) and those of the user documents, added
 to [the history checker](../tests/history/README.md) what [the third check](third-check.md) lacked, and recorded what
 clients sent and got back, through FUSE and vhost-user-blk, at 48 hosts under faults. All of its runs are below.
 
@@ -124,7 +124,7 @@ Of a group of like reports only the first few were traced. The test's mistakes w
 - A real array; kernel block devices; real QEMU and libvirt; timed fencing; hosts on separate machines,
   which the third check had on an older commit. The middle three have tests of their own.
 - Media errors, garbage in torn sectors and a thin array that is full, which only the simulation has.
-- Volumes over 24 GiB, and the design's rate of requests.
+- Volumes over 24 GiB, and a full fleet's rate of requests.
 - P7's EAGAIN, and ENOSPC under load: even the full hour had no EAGAIN, and only three ENOSPC more than the final
   fill always brings. That fill is the sharp test.
 - Short delays. P9 is held to 60% of a window, and not within a window of a fault of the array.

@@ -1,5 +1,9 @@
 # First writes on workers
 
+**Result.** For a busy guest's first write the core only maps the block, and the worker sends the data beside the record. Eight
+guests went from 85,000 to 216,000 a second, against 263,000 on a thick LUN. It holds, but for the worker's session, which it
+[now shares with the core](fixed-sessions.md).
+
 **The problem.** Workers took reads and overwrites off the core, but every first write still ran there from end to end: the data, the
 journal and the answer. Eight guests made 85,000 a second, against 263,000 on a thick LUN.
 

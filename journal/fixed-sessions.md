@@ -1,7 +1,8 @@
 # A fixed number of sessions, shared with the core
 
-A host opens its sessions as it mounts and keeps them, and a worker shares one with the core under a lock. At rest 48 hosts now change no key,
-where they changed 4.8 a second, and send 0.47 reservation commands a second that only read, where they sent 39. This still holds.
+**Result.** A host opens its sessions as it mounts and keeps them, and a worker shares one with the core under a lock. At rest 48
+hosts now change no key, where they changed 4.8 a second, and send 0.47 reservation commands a second that only read, where they
+sent 39. This holds.
 
 ## The problem
 

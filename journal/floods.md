@@ -1,5 +1,9 @@
 # A flood and its neighbours
 
+**Result.** Each image waits in a line of its own, with at most 64 commands and 2 MiB in flight while others are in use. A quiet
+guest's p99 beside a flood of large writes fell from 31 to 2.2 ms. It holds, but for the mount's buffers, which are
+[now bounded](request-memory.md), and the single session: a host [now has several](fixed-sessions.md).
+
 **The problem.** A quiet image's p99 was several ms beside one at depth 128. Most of that was the
 benchmark: both guests were one thread. With a process each, the real fault showed. Beside 1 MiB
 writes at depth 32 the quiet p99 was 25 to 35 ms. An image could have 64 commands under way, whatever

@@ -1,5 +1,8 @@
 # The file is its own free list
 
+**Result.** A discarded block stays in its file's map, flagged, until one journal record frees it. So freeing needs no list and no
+space, and a replay cannot free a block twice. This holds.
+
 ## The problem
 
 After migrations an image's blocks lie in regions that belong to anyone. A free must happen exactly
@@ -8,7 +11,7 @@ full volume. This was decided on paper, before there was code to measure.
 
 ## Options
 
-1. **A durable list for each host**, as the first design had it. A discard moves blocks from the map
+1. **A durable list for each host**, as we first meant to have. A discard moves blocks from the map
    to the list, and a later record from the list to the region. The list needs space set aside, has
    to outlive its host's slot, and needs its own claim, adoption, checkpoint and replay. Deleting a
    4 TiB image copies 16 MiB of block numbers before anything is freed.

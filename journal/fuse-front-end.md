@@ -1,5 +1,9 @@
 # The FUSE front end: one thread, no kernel cache, and batches
 
+**Result.** We read `/dev/fuse` ourselves, in batches on the event loop, and let the kernel cache no names, attributes or data. It
+holds, but for busy guests, who now get [several readers](fuse-readers.md), and for mappings and `sendfile`, whose
+[pages are cached for a moment](page-cache.md).
+
 **The problem.** Stock QEMU needs a file, so every guest request crosses `/dev/fuse`. The core is
 single-threaded so that it can be simulated, and any host may change any name or byte, so nothing
 that the kernel remembers can be trusted.

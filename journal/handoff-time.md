@@ -1,5 +1,9 @@
 # Where a handoff's time goes
 
+**Result.** A handoff through an export took 21 commands in series, of which 7 were the hand-over and the claim. None was worth
+removing, and a migration that seemed three times slower had measured the test machine's disk. This holds, although the commands
+have not been counted again since b3e0802.
+
 ## A migration that seemed three times slower
 
 The storage's share of a real migration on an export was 4.6 ms at 9c051e5, and 15 ms later. We suspected the

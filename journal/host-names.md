@@ -1,5 +1,8 @@
 # One name, one live host
 
+**Result.** A joiner's slot only asks for its host's name, and takes it once it has seen no other live slot that has it or asks
+for it. So no two live hosts share a name, whatever their clocks do. This holds.
+
 **The problem.** A joiner watched a live slot with its name for three heartbeats, and went ahead if it did not
 move. So a stall of 6 s left two live hosts with one name, and `atsfs handoff` and `atsfs evict` choose by name.
 Two machines that joined at the same moment did not see each other at all. A clock was deciding.

@@ -1,5 +1,8 @@
 # An open file as a state machine
 
+**Result.** An open file is in one of eight states, and one object changes its lease, under a lock that is never held across a
+long wait. That removed three workarounds, and made the code longer. This holds.
+
 ## The problem
 
 `Image` was one class in four files. What it might do next followed from a phase, four flags, an error code, three

@@ -1,5 +1,8 @@
 # Corking libiscsi's socket
 
+**Result.** Corking libiscsi's socket made writes at depth 32 two and a half times as fast, so we kept the library. It no longer
+holds: [an initiator of our own](own-initiator.md) replaced it.
+
 **The problem.** One thread does all of a host's I/O. libiscsi sends each header and each payload with its
 own system call, on a socket with Nagle's algorithm off, so a write is two packets.
 

@@ -1,5 +1,9 @@
 # A journal of whole pages, in two places
 
+**Result.** Each write of the journal has a 4 KiB page of its own, whose two copies go out together to places a MiB or more apart.
+A ruined physical sector or a lost MiB then loses nothing, for 1 to 3% at the p99. It holds, but for what it says of upgraded
+volumes: the conversion from format 1 [is gone](format-changes.md).
+
 ## The problem
 
 A journal record was a 512-byte sector with its copy in the next one, so four records and all their

@@ -1,5 +1,9 @@
 # The journal is a prefix, and a release checkpoints only its own object
 
+**Result.** Journal writes overlap but are acknowledged in order, and replay stops at the first gap. A release checkpoints only
+its own object, and each map page is written twice with a flush between. It holds, but for a record's two copies, which are
+[now whole pages in two places](journal-pages.md).
+
 Decided on paper, before there was code to measure.
 
 ## Gaps
@@ -21,7 +25,7 @@ not a gap either.
 
 ## Release
 
-The first design moved the journal's tail past every record of an object before releasing it. That
+We first meant to move the journal's tail past every record of an object before releasing it. That
 makes a handoff wait for a checkpoint of all 125 images on the host, and a heartbeat.
 
 Replay has to check owner and tenure anyway. If it checks them for the file half and the region half

@@ -1,7 +1,8 @@
 # The mount outlives its daemon
 
-A keeper process holds the mount between daemons, and a planned restart is a kill. A start that fails is a kill too,
-and nothing that guests can do without may fail one. This still holds.
+**Result.** A keeper process holds the mount between daemons, and a planned restart is a kill. A start that fails is a kill too,
+and nothing that guests can do without may fail one. It holds, but for the feature flag of receipts, which are
+[now part of the format](format-changes.md).
 
 A restart of the daemon ended every guest on the mount, which is the only front end that Proxmox can use.
 A FUSE mount lasts while anybody holds its `/dev/fuse`, so the questions were who holds it, what the next

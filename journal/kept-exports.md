@@ -1,5 +1,8 @@
 # Exports outlive their daemon
 
+**Result.** The keeper holds a copy of each export's descriptors and state, so QEMU never sees a restart of the daemon. A loaded
+guest's longest request across a kill fell from over 1 s to 0.14 s. This holds.
+
 ## The problem
 
 A restart used to disconnect QEMU, which reconnected a second later. The campaign of 200 kills failed on that in two ways, both QEMU 7.2's.

@@ -1,8 +1,11 @@
 # Kernel devices: pass-through on each path, and no io_uring
 
+**Result.** On a kernel device we send SG_IO from threads to each path, and use neither the multipath map nor io_uring. The block
+layer resends commands unseen, and let an fsync succeed after a write was lost. This holds.
+
 ## The problem
 
-The plan was to open `/dev/mapper/X`, send data through io_uring, and use pass-through only for
+We had meant to open `/dev/mapper/X`, send data through io_uring, and use pass-through only for
 COMPARE AND WRITE and reservations. But `src/device/device.h` promises that no copy of a command is
 left when a call returns, that nothing of an earlier incarnation is alive when a new one registers,
 and that a flush never vouches for a lost write. Between us and the array, the kernel queues, retries
@@ -33,7 +36,7 @@ From reading 6.1's source, not from experiment:
 
 | | For | Against |
 |---|---|---|
-| Through the map | multipathd does the failover | It resends a write on another path while the first copy may still land (trap 3), and `queue_if_no_path` keeps writes without bound. |
+| Through the map | multipathd does the failover | It resends a write on another path while the first copy may still land ([trap 3](../docs/testing.md#traps)), and `queue_if_no_path` keeps writes without bound. |
 | io_uring on the members | no threads | The experiment above. Errors become an errno, and the size is what the kernel last read, which under a reservation may be nothing. |
 | `/dev/sg*`, asynchronously | no thread for each command | A dead process's commands stay in the kernel, and we found nothing that tells when they have ended. |
 | **SG_IO from threads** | No retries, the array's own answer, and a killed process cannot finish dying before its commands do. | A thread, two wake-ups and a copy for each command. A killed daemon lingers. |

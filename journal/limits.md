@@ -1,5 +1,8 @@
 # Capping an image
 
+**Result.** An image's caps are kept in a `trusted.` attribute. On an export a capped request waits in the guest's ring, and on
+the mount a write is made at once and its answer waits. This holds.
+
 **The problem.** Fair shares keep a flood from hurting its neighbours on one host. They do not let an operator sell a guest less, or
 calm one that is loading the array for all hosts. QEMU's own throttling does not reach an export. Only the choices in bold were built, so there are no numbers to compare.
 

@@ -1,7 +1,11 @@
 # Linux LIO: two defects that a first test missed
 
+**Result.** Linux LIO's PREEMPT AND ABORT does not drain, so a reset follows it. Its own COMPARE AND WRITE stops being atomic once
+one has been refused, so `qualify` refuses the iblock backstore and passes `user`. It holds, but for knowing LIO by its name:
+every array now gets the reset [unless it was shown to drain](shown-to-drain.md).
+
 **The problem.** Our simulator cannot show that atsfs works on an array that we did not write. LIO is the
-one at hand. The design's own trials had found it sound (16 sessions racing on a counter, 281 wins, counter
+one at hand. Trials before the project had found it sound (16 sessions racing on a counter, 281 wins, counter
 281), and the first `atsfs qualify` passed it on every check. Both were wrong. All of this was measured on
 Debian's 6.1.197 under QEMU, with the iblock backstore, except where it says otherwise.
 

@@ -1,5 +1,8 @@
 # Nothing local takes a host down
 
+**Result.** The thread that keeps the heartbeat closes none of a stranger's descriptors, frees no guest's memory and waits for no
+log. Other threads do that, and a separate process, the porter, first inspects each descriptor that an export is sent. This holds.
+
 **The problem.** One thread keeps a host's heartbeat, and we had only kept the *array* from blocking it. An outside
 reviewer stopped it from the inside: an export's unprivileged owner for 25 s, which got the host taken over, and a killed
 QEMU for 57 to 100 ms for each GiB of its memory. A full pipe on stderr would have done the same.
@@ -76,7 +79,7 @@ printed directly, under an alarm.
 The run directory, and so the lock that keeps a second daemon out, was named after the URL's spelling. A second daemon
 logged in under the first one's ISID and replaced its key. And a daemon that came back with another list of paths found no exports.
 
-The plan was to name it after the volume's id. But reading that takes a key, and on Linux LIO and on kernel devices a
+We had meant to name it after the volume's id. But reading that takes a key, and on Linux LIO and on kernel devices a
 second key under the same name is exactly what does the harm. So it is named after the LUN's own identity, which INQUIRY gives
 to anyone, on a session with a random ISID. For a kernel device, sysfs has it. A volume's clone on another LUN can therefore be
 mounted beside it. That the LUN still holds the same volume is checked later, by `Succession`.

@@ -1,7 +1,7 @@
 # A user's share of locks and open files
 
-A user other than root has a bounded number of open files and of QEMU's locks, and its lock calls on a crowded file take turns.
-A storm of locks then costs a guest about a millisecond, where it used to get the host taken over. This still holds.
+**Result.** A user other than root has a bounded number of open files and of QEMU's locks, and its lock calls on a crowded file
+take turns. A storm of locks then costs a guest about a millisecond, where it used to get the host taken over. This holds.
 
 ## The problem
 

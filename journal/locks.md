@@ -1,5 +1,9 @@
 # Locks across hosts, and data that follows them
 
+**Result.** `fcntl` and `flock` locks exclude across hosts, through one record for each file, and the next holder sees what the
+last one wrote. QEMU's own locks stay out of that record, since the leases stand for them. It holds, but for the feature flag,
+which is [now part of the format](format-changes.md).
+
 ## The problem
 
 `fcntl` and `flock` locks were kept for each host alone, which the documents said and no program could

@@ -1,5 +1,8 @@
 # When the array may have lost its cache
 
+**Result.** A host keeps each unflushed write in a mapped file, and it or its successor sends them all again whenever the array
+may have lost its cache. No flush then vouches for a lost write, for 70 to 90 ns more on each small one. This holds.
+
 **The problem.** A write is acknowledged, the array loses power, and a later flush succeeds. The guest then
 believes in data that is gone. `Cache.AFlushNeverVouchesForLostWrites` shows it with the guard removed.
 
@@ -14,7 +17,7 @@ believes in data that is gone. `Cache.AFlushNeverVouchesForLostWrites` shows it 
 
 The alternatives were argued and not measured.
 
-The plan was to wait for all commands to end, and then to resend in the original order. Two things changed:
+We had meant to wait for all commands to end, and then to resend in the original order. Two things changed:
 
 - Resending in order puts old data over new for a moment, even when nothing was lost. A crash at that moment
   would take back a write under a running guest. So only the newest content of each sector is sent, in any order.

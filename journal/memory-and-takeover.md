@@ -1,5 +1,8 @@
 # What a host may answer from memory
 
+**Result.** A host answers from memory only for 1.5 heartbeats after its last good one, and otherwise asks the array first. No
+takeover ends until 3 heartbeats after the victim's last, so a host that has been taken over gives no stale answer. This holds.
+
 ## The problem
 
 The array refuses a fenced host's commands, but a hole, a size, a discard that changes nothing and an fsync on a

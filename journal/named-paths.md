@@ -1,5 +1,8 @@
 # A slot names the paths that a recoverer must drain
 
+**Result.** A host's slot names each path before that carries a change, so a recoverer knows which keys it must preempt. A path
+that is down or on standby no longer makes a takeover reset the LUN. This holds.
+
 ## The problem
 
 A recoverer may call its victim drained only if it has itself preempted the key of every path that can hold

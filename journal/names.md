@@ -1,5 +1,8 @@
 # A file's name is in its inode
 
+**Result.** A file's one name is in its inode, and a directory's entries are only an index. Every create, rename and unlink
+commits with one compare-and-write, and there are no hard links. This holds.
+
 ## The problem
 
 Create, rename and rmdir must be atomic across a crash and never leave a file with two names, while

@@ -1,5 +1,8 @@
 # The core sees no timeouts, and no task is ever cancelled
 
+**Result.** A command returns only when no copy of it can still land, and no task is ever cancelled. The price is that a request
+can hang for as long as the array is away. This holds.
+
 ## The problem
 
 A command that timed out may still land, after its retry, after a handoff, or after its block has

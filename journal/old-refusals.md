@@ -1,5 +1,8 @@
 # ENOSPC from an array that had room again
 
+**Result.** The journal gave a full array's last refusal to later callers, for up to a second after there was room again. A
+refusal now binds only those who were waiting when that try was sent. This holds.
+
 ## The problem
 
 Seen once, under load: a thin array ran out of space, and for about a second after it had room again, overwrites on two
@@ -9,7 +12,7 @@ healthy hosts still failed at once with ENOSPC (P7).
 the array's last refusal until a write succeeded, and gave it to every caller meanwhile. An overwrite needs no record of its
 own, but waits for its file's latest, and that was the record of the first write which had just been refused.
 
-The stall, the volatile cache and the two paths of the report are not needed. We suspected the resending of unflushed
+The stall, the volatile cache and the two paths of that run are not needed. We suspected the resending of unflushed
 writes, but a refused resend then fenced the host, and these were healthy. `an_array_with_room_again_refuses_nothing` shows the
 fault at the first try. We have no record of the original run, so that it is the same fault rests on the symptoms.
 

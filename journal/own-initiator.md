@@ -1,5 +1,8 @@
 # An iSCSI initiator of our own
 
+**Result.** We wrote our own iSCSI initiator, because libiscsi let failed and short commands pass for successes. It also doubled
+small reads at depth 64. This holds.
+
 **The problem.** An outside reviewer put a proxy between a host and the array, made commands fail harmlessly,
 and rewrote their replies in ways that RFC 7143 allows. With the response code Target Failure beside status GOOD,
 or with GOOD and a residual, a read returned another file's bytes, a synced write was lost, and two hosts held

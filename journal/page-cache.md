@@ -1,7 +1,7 @@
 # Cached pages are served, and dropped soon after
 
-Reads into the kernel's page cache are served, and their pages are dropped within a moment, by the keeper and by the daemon. That holds, and overturns
-our first choice, which was to refuse them.
+**Result.** Reads into the kernel's page cache are served, and their pages are dropped within a moment, by the keeper and by the
+daemon. This holds; our first choice, which was to refuse them, did not.
 
 **The problem.** Every file is `direct_io`, and we believed that this kept the kernel's cache out. It
 does so for `read` and `write` only. `sendfile` returned old data 2.5 s after a peer's write and close, and

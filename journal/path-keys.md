@@ -1,5 +1,9 @@
 # A key for each path
 
+**Result.** Each path has a reservation key of its own, so a host can preempt its own dead path before it sends a lost write on
+another. It holds, but for the number of paths in the key: [the slot now names them](named-paths.md). And a path is preempted
+[only once it has failed](reset-storm.md).
+
 **The problem.** A write is on a path that has died. It may still land, so it cannot be sent on another path
 until it is known to be dead, or it could overwrite a later write. `Multipath.AStrandedWriteNeverLandsAfterItsRetry`
 shows that happening when the wait is removed.

@@ -1,5 +1,8 @@
 # A zeroed pool, or a bitmap of written sectors
 
+**Result.** New blocks come from a pool that is zeroed ahead of need. A bitmap of written sectors, which we also built, took
+3.87 ms against 2.23 for a first write, and won only where the array's zeroing fell behind. This holds.
+
 ## The problem
 
 A new block must not show what it held before (P6). Either it is zeroed ahead of need, or each block

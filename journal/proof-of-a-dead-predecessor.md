@@ -1,5 +1,8 @@
 # How a restarted daemon knows that its predecessor is dead
 
+**Result.** A daemon's identity is made from the very lock that it holds, so an equal identity proves that the last daemon has
+ended. It then recovers that life at once, and any mistake only makes it wait. This holds.
+
 **The problem.** A daemon that restarts should recover its own last life at once, not after a stale
 window: guests on an export are paused meanwhile. To skip the wait it needs proof that this life has
 ended. A false proof evicts a healthy host. Worse, the path identity follows from the same id, so

@@ -1,5 +1,8 @@
 # What proves that an old session is dead
 
+**Result.** A new login does not prove that the old session's writes are dead. We take a read of one sector, under the key and on
+the new session, as the proof. This holds.
+
 ## The problem
 
 A lost write may be sent again only when its first copy cannot land. We took a new login under the same name

@@ -1,7 +1,7 @@
 # How a reader with no lease keeps up with a writer
 
-It lays the writer's journal records over the last checkpoint, so no read waits for a writer, and one that is open for writing lags by nothing.
-This still holds. It overturns our earlier choice, which was to wait for the writer's next checkpoint.
+**Result.** A reader lays the writer's journal records over the last checkpoint, so no read waits for a writer, and one that is
+open for writing lags by nothing. This holds; our earlier choice, which was to wait for the writer's next checkpoint, did not.
 
 ## The problem
 
@@ -15,7 +15,7 @@ writer had just stalled, when the reader had just mounted, and after an outage o
    a new host has seen none, and a writer can beat before it has checkpointed.
 2. **Promise less.** We did that next, and the checker grew three excuses. The safety review pointed
    out that this was changing the test to fit the system.
-3. **Read the journal only to learn how far it goes for this file, and wait for the tail to pass.** What we had for two rounds. A reader of a growing image
+3. **Read the journal only to learn how far it goes for this file, and wait for the tail to pass.** What we had up to 029c4ce. A reader of a growing image
    waited up to a second, and behind a dead writer for the stale window. So that QEMU could still start, it grew a second look for just the wanted bytes,
    partial views, and a second line to wait in. With no lag allowed, each read of a migration's target could have waited that second.
 4. **Checkpoint at each fsync.** Every guest would pay two page writes and two flushes for the sake of a rare reader.

@@ -1,5 +1,9 @@
 # Region size, and how far ahead to claim
 
+**Result.** On an array that zeroes quickly, neither the region's size nor the pool's made a difference that we could measure. The
+defaults stay at 1 GiB and 1,024 blocks. It holds, but for slow zeroing, where the pool
+[no longer runs dry at 4,000 first writes a second](dry-pool.md).
+
 **The question.** Small regions mean more claims and more races; large ones, and a large pool, mean
 more space that peers must ask for when the volume is nearly full. Both are options
 (`atsfs format --region-size`, `atsfs mount --pool-blocks`), so no patch is needed to repeat this:

@@ -1,5 +1,8 @@
 # What a repair may decide
 
+**Result.** A repair believes inodes and map pages, and rebuilds everything else from them. It never guesses who owns a block that
+two files claim: the operator must say. This holds.
+
 **The problem.** After damage, some records must be believed over others, and a wrong choice gives one
 guest another's data, or silently gives it zeros. None of this was measured; it is a matter of which
 failure is worse.

@@ -1,7 +1,7 @@
 # A reset must not lead to another
 
-A host preempts a session of its own only if that session has *failed* while another worked, and does not reset the LUN for one that a reset
-has just ended. One death among 48 busy hosts now costs one reset, and this holds.
+**Result.** A host preempts a session of its own only if that session has *failed* while another worked, and does not reset the
+LUN for one that a reset has just ended. One death among 48 busy hosts now costs one reset. This holds.
 
 ## The problem
 

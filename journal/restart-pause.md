@@ -1,7 +1,7 @@
 # A restart does not wait for the last daemon's memory
 
-A second process shares the daemon's address space and exits after it, so the kernel unmaps the guests' memory in that
-process and nobody waits. The pause no longer depends on how much of it the daemon has touched. This still holds.
+**Result.** A second process shares the daemon's address space and exits after it, so the kernel unmaps the guests' memory in that
+process and nobody waits. The pause no longer depends on how much of it the daemon has touched. This holds.
 
 ## The problem
 

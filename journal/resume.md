@@ -1,6 +1,8 @@
 # One verdict, and resuming after a takeover
 
-One comparison of tenures answers it, for a release, a migration, a restart and a resume. That still holds, but
+**Result.** One comparison of tenures says whether the disk has changed since a guest last saw it, for a release, a migration, a
+restart and a resume. A fenced guest may resume if no other host has had its disk, and its unflushed writes read back intact. It
+holds, but for whom it binds:
 [a token now passes to a guest's next descriptor, and a reader can be a rival](binding-the-guest.md).
 
 "Has the disk changed since this guest last saw it?" had four answers: a write count kept at each release, two

@@ -39,7 +39,7 @@ their commits are approximate.
 | 73000 to 73023, a few kinds of fault only | near 29f1d54 | 24 | 651 | 5 (c), 3 (d), 1 (e), 1 (f) |
 | 74000 to 74015 | near 0d5b90c | 16 | 459 | 1 (d) |
 | 75000 to 75023, 75124 to 75147; two thirds with a few kinds only | 2e9708b | 48 | 1,484 | none, though (d) was not yet fixed |
-| 76200 to 76271, the last round; in eight the only fault of a host was a full array | 6e1ef76 | 72 | 2,263 | 2 (g), 1 (h), 6 more (i) |
+| 76200 to 76271, the last runs; in eight the only fault of a host was a full array | 6e1ef76 | 72 | 2,263 | 2 (g), 1 (h), 6 more (i) |
 
 The void runs filled their machine's memory: without WRITE SAME, a full LUN takes its whole size.
 

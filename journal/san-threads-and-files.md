@@ -1,5 +1,8 @@
 # The simulated SAN: threads, locks and files
 
+**Result.** The simulated array has a thread for each connection, shared locks, and a LUN that is striped over files. It serves a
+million small writes a second, and pays for the stripes with a third of its rate of flushes. This holds.
+
 **Problem.** Every benchmark runs through `atsfs-san`, so it must be far faster than the 150,000
 requests/s that 48 hosts send. Yet the same model must run single-threaded from a seed, and an abort
 must be exact: when PREEMPT AND ABORT is answered, no victim may be halfway onto the medium.

@@ -1,7 +1,8 @@
 # One version for all saved state
 
-All that a daemon saves for the next has one version, and a test fails if a layout changes within it. A planned restart refuses
-a program of another version, and one that is started all the same runs the keeper's program in its place. This still holds.
+**Result.** All that a daemon saves for the next has one version, and a test fails if a layout changes within it. A planned
+restart refuses a program of another version, and one that is started all the same runs the keeper's program in its place. This
+holds.
 
 ## The problem
 

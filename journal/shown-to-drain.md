@@ -1,5 +1,8 @@
 # A preemption is trusted only where it was shown to drain
 
+**Result.** A preemption is followed by a reset of the LUN, unless `qualify` has seen this array and firmware end writes that were
+in flight. A test that proves nothing then costs resets, and not data. This holds.
+
 ## The problem
 
 Linux LIO's PREEMPT AND ABORT returns while the victim's writes are still on their way to its disk, so atsfs

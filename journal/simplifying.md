@@ -1,5 +1,9 @@
 # Simplifying the first version
 
+**Result.** Two passes split the longest files, gave each repeated idea one home, and made a test of the order of includes. They
+found three bugs and little dead code. It holds, but for its figures and names of files, which are of that day, and for libiscsi,
+which [was replaced](own-initiator.md).
+
 The first version (99430f1) was written by many hands at once. This pass asked what an heir would
 trip over. Its figures are of ed18a08, which also has that day's fixes and speed work, so the total rose.
 

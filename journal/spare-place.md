@@ -1,6 +1,8 @@
 # Workers' sessions leave a place free for a host that joins
 
-**Overturned.** It made reservation commands routine, and is gone: a host now has [a fixed number of sessions](fixed-sessions.md).
+**Result.** Workers took sessions when they were busy, and a spare session proved every 30 s that a place was left for a host that
+joins. It no longer holds: it made reservation commands routine, and a host now has
+[a fixed number of sessions](fixed-sessions.md).
 
 ## The problem
 

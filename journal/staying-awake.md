@@ -1,5 +1,9 @@
 # Staying awake after an answer
 
+**Result.** After an answer the loop stays awake for up to 250 us, if the guest's next request has usually come that soon. That
+gained up to 38% where threads wake slowly, and lost 8 to 18% with every core busy. It holds, but for its guess that giving up
+the core would cure slow overwrites, which [was wrong](workers.md#pacing-on-a-worker).
+
 **The problem.** Through vhost-user-blk, a host with four first writes in flight, each followed by a
 flush, made 0.76 to 0.85 of thick's rate. Nobody had traced it.
 

@@ -1,7 +1,7 @@
 # A recoverer that is stuck
 
-A stuck recoverer ends its own command and gives the job up, and a flush is sent again instead of being ended. That holds; **option 1
-below, peers fencing it, was overturned and removed** ([why](#slow-flushes-overturned-option-1)).
+**Result.** A stuck recoverer ends its own command and gives the job up, and a flush is sent again instead of being ended. This
+holds; option 1 below, in which peers fence it, [was overturned and removed](#slow-flushes-overturned-option-1).
 
 ## The problem
 

@@ -1,5 +1,8 @@
 # Two faults of the emulator that looked like ours
 
+**Result.** Crashes after a migration and a hung disk were faults of QEMU's emulator, and not ours. Test guests avoid them with
+8 KiB more memory and room for a second processor. This holds.
+
 ## Guests crashed after a migration
 
 **Problem.** The first live migration over our vhost-user server ended in a guest panic: a corrupt

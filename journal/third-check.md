@@ -3,7 +3,7 @@
 This is as it was written then. [The fourth check](final-check.md) came after the fixes to C, E, F and
 mistake 11, and "final" below means final at that time.
 
-A third tester, who did not read `src/`, listed the promises of the design and the user documents,
+A third tester, who did not read `src/`, listed the [promises](../docs/guarantees.md) and those of the user documents,
 added what [the history checker](../tests/history/README.md) lacked, and recorded what clients sent
 and got back, through FUSE and vhost-user-blk, at 48 hosts under faults. Every long run is below.
 
@@ -158,7 +158,7 @@ dropped is in `contents.py` unchanged. It had no doctored record, and now has on
 - An hour on the very last commit; a real array; kernel block devices; real QEMU and libvirt; timed fencing.
   The last three have tests of their own.
 - Media errors, garbage in torn sectors and a thin array that is full, which only the simulation has.
-- Volumes over 32 GiB and the design's rate of requests. A run makes about 2,000 a second.
+- Volumes over 32 GiB and a full fleet's rate of requests. A run makes about 2,000 a second.
 - Short delays. P9 is held to 60% of a window, and not within a window of a fault of the array.
 - P7's EAGAIN, which never came, and ENOSPC under load, which seldom did: something was always pending.
   The bound on space in use ignores discards, so the final fill is the sharp test.

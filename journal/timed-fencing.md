@@ -1,5 +1,8 @@
 # Fencing by the device, or by waiting
 
+**Result.** The array fences by default, and waiting is an option for a LUN with no reservations. To cover stalls of 90 s by
+waiting takes a failover from 16 to 114 s, and a longer stall still corrupts data. This holds.
+
 **The problem.** A write that a host has queued has passed every check that the host can make. Either
 the array refuses it (persistent reservations), or the survivors wait until it must have landed, as
 VMFS and sanlock do. Some LUNs have no reservations, so both are built; `--fencing timed

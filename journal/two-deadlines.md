@@ -1,5 +1,9 @@
 # Two deadlines
 
+**Result.** A silent host is taken over after the grace, 15 s, if somebody needs it, and otherwise only after the stale window,
+120 s. So a stall of 90 s costs a host nothing while nobody wants its images. It holds, but for the readers that waited for a
+silent writer: they [now read through its journal](reader-lag.md).
+
 With one deadline of 15 s, a host whose paths dropped for 90 s lost every guest, although nobody wanted their
 images. With one of 120 s, a dead host's guests could not be restarted for two minutes. So there are two: the grace,
 after which a silent host is taken over if somebody needs it, and the stale window.

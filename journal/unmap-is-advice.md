@@ -1,5 +1,9 @@
 # UNMAP is advice
 
+**Result.** An array may ignore an UNMAP, so blocks are zeroed only by WRITE SAME or by writes, and UNMAP only gives space back.
+With one UNMAP in ten dropped, new blocks that showed old data fell from 76 of 800 to none. It holds, but for its last paragraph:
+the conversion from format 1 [is gone](format-changes.md).
+
 ## The problem
 
 A new block must read as zeros (P6). We zeroed by UNMAP wherever the LUN reported LBPRZ=1, and had read that bit as

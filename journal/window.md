@@ -1,7 +1,8 @@
 # One window for each path
 
-**Result.** A path may have in flight what it had answered in the last third of a second, or twice what a punctual heartbeat overtook,
-and less than a full array held. Forty hosts that copy over 100 Mbit/s now delay a heartbeat by 3.9 s, where it was over 13. It holds.
+**Result.** A path may have in flight what it had answered in the last third of a second, or twice what a punctual heartbeat
+overtook, and less than a full array held. Forty hosts that copy over 100 Mbit/s now delay a heartbeat by 3.9 s, where it was
+over 13. This holds.
 
 ## The problem
 

@@ -1,5 +1,8 @@
 # Telling a wiped root page from one that was never written
 
+**Result.** A flag in the lease says that a file has a root page, so zeros there are damage and not an empty file. It is set late,
+and costs a create and a first write nothing. This holds.
+
 **The problem.** A new file has no root page until its first checkpoint, so zeros there meant "empty".
 Zeros over both copies, from an array that dropped an extent or a stray `dd`, therefore gave a guest an
 empty disk and no error. Some other record has to say that the page exists.

@@ -1,6 +1,9 @@
 # One host, all of its cores
 
-**Partly overturned:** a worker no longer has a session of its own, but [shares one of a fixed number](fixed-sessions.md) with the core.
+**Result.** One thread decides everything, and a busy guest's requests move to a worker thread, which serves whatever simply
+succeeds. Eight guests went from 77,000 to over 400,000 reads a second. It holds, but for the sessions: a worker no longer has its
+own, but [shares one of a fixed number](fixed-sessions.md) with the core. On a host with swap,
+[quiet guests are on workers too](swapped-guests.md).
 
 **The problem.** One thread served all of a host's guests. Eight guests at depth 32 got 77,000 reads a second from it,
 and 317,000 from eight QEMUs on a thick LUN. The daemon was at 100% of a core, mostly in system calls.

@@ -1,5 +1,9 @@
 # Zeros are damage
 
+**Result.** Zeros are never a valid record or leaf: `format` writes empty records, and a checkpoint writes empty leaves before the
+root names them. A wiped MiB of metadata then never reads as holes or as missing files. It holds, but for
+[the conversion](#the-conversion) from format 1, which [is gone](format-changes.md).
+
 ## The problem
 
 Format 1 let zeros stand for an empty record, so that a leaf needed no allocation and `format` wrote

@@ -1,4 +1,4 @@
-// Directed stories: the customer's three failures, the traps of the design, and timed fencing.
+// Directed stories: the customer's three failures, timed fencing, and docs/testing.md's traps.
 // The seed varies only their timing. Each returns only if every promise was kept.
 #pragma once
 
