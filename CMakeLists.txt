@@ -45,7 +45,8 @@ enable_testing()
 include(cmake/targets.cmake)
 
 # Each layer may include only those before it, which tests/tree/test_layers.py checks.
-foreach(layer base device layout qualify claim cluster redo space image locks names volume check serve cli)
+foreach(layer base device layout qualify claim cluster redo space lease map image locks names volume
+              check machine restart guest fuse vhost export daemon cli)
   add_subdirectory(src/${layer})
 endforeach()
 add_subdirectory(san)

@@ -53,7 +53,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The FUSE front end: one thread, no kernel cache, and batches](fuse-front-end.md)
 - [Cached pages are served, and dropped soon after](page-cache.md)
 - [Nothing local takes a host down](local-trouble.md)
-  - [The porter, which inspects and closes strangers' descriptors](local-trouble.md#a-close-that-no-signal-ends), and [what it cost](failover-time.md#when-a-guests-start-became-dear)
+  - [The fd proxy, which inspects and closes strangers' descriptors](local-trouble.md#a-close-that-no-signal-ends), and [what it cost](failover-time.md#when-a-guests-start-became-dear)
 - [A user's share of locks and open files](lock-storm.md)
 - [Guest memory that is swapped out](swapped-guests.md)
 - [Where an append goes](appends.md)
@@ -108,17 +108,17 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## What the checks found
 
-- [Every bug, and the layer that found it](bugs.md)
-- [What the simulation found, and what it hid](simulation.md)
-- [The independent check on real processes](real-processes.md)
-- [An independent review of the safety argument](safety-review.md)
-- [A review of the front ends](safety-review-front-ends.md)
-- [A review of format 2](reviews-of-the-disk.md)
-- [A review of the history checker, and runs with it](reviews-of-the-histories.md)
-- [A review of the array's side, and of the fault tests that it changed](reviews-of-the-array.md)
-- [The fault tests that changed with the two deadlines, the keeper and resuming](reviews-of-changed-tests.md)
-- [Checks that wore away, and what now stops that](eroded-checks.md)
-- [The second independent check](second-check.md)
-- [The third independent check](third-check.md)
-- [The fourth independent check](final-check.md)
-- [The independent check with workers](check-with-workers.md)
+- [Every bug, and the layer that found it](reviews/bugs.md)
+- [What the simulation found, and what it hid](reviews/simulation.md)
+- [The independent check on real processes](reviews/real-processes.md)
+- [An independent review of the safety argument](reviews/safety-review.md)
+- [A review of the front ends](reviews/safety-review-front-ends.md)
+- [A review of format 2](reviews/reviews-of-the-disk.md)
+- [A review of the history checker, and runs with it](reviews/reviews-of-the-histories.md)
+- [A review of the array's side, and of the fault tests that it changed](reviews/reviews-of-the-array.md)
+- [The fault tests that changed with the two deadlines, the keeper and resuming](reviews/reviews-of-changed-tests.md)
+- [Checks that wore away, and what now stops that](reviews/eroded-checks.md)
+- [The second independent check](reviews/second-check.md)
+- [The third independent check](reviews/third-check.md)
+- [The fourth independent check](reviews/final-check.md)
+- [The independent check with workers](reviews/check-with-workers.md)

@@ -48,4 +48,4 @@ A create loses at most about one race, because it tries only once to update its 
    0.5 MiB/s for each host and 500 MiB/s in all, every sector of it checksummed by every host. Having
    each host watch only a few neighbours, with one summary for the bulletins, would remove that.
 4. A restart of all hosts on new machines. Each takeover that finds its key gone resets the LUN. At 48
-   hosts that already made a storm, until a host's resets were shared ([bugs.md](bugs.md)).
+   hosts that already made a storm, until a host's resets were shared ([bugs.md](reviews/bugs.md)).

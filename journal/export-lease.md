@@ -50,7 +50,7 @@ guest that was migrated while paused runs on in the *same* tenure, so every resu
 
 ## The targets that still got in
 
-The review and [the third check](third-check.md) (finding F) left five. Three now have a test with real guests that failed first.
+The review and [the third check](reviews/third-check.md) (finding F) left five. Three now have a test with real guests that failed first.
 
 **A target with unused rings**, as between the firmware and the kernel. We had exempted those, so that a
 guest that boots could queue behind others. QEMU sends the same messages for both until a driver starts.

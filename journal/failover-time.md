@@ -84,7 +84,7 @@ each cell. Mean ms, and the range:
 | The same, 1 ms | 40 (24 to 62) | 115 (92 to 137) |
 
 Then the `failures` scenario itself, with 48 hosts on a quiet machine, three outages for each cell
-([failover-steps.patch](failover-steps.patch) adds the clocks to 207c288). In ms:
+([failover-steps.patch](patches/failover-steps.patch) adds the clocks to 207c288). In ms:
 
 | | | Judged | Replay | Restarting the guests |
 |---|---|---|---|---|
@@ -107,27 +107,27 @@ replay's 75 ms buy the recoverer's guests their tail.
 
 ## When a guest's start became dear
 
-With kept exports and the porter, eight failures took 4.8 to 5.9 s on a busy machine, all of the rise through vhost-user-blk.
+With kept exports and the fd proxy, eight failures took 4.8 to 5.9 s on a busy machine, all of the rise through vhost-user-blk.
 We timed an export, a connection and a first write, for 60 to 100 images in turn, at 200 us. Medians of each run, on a busy machine:
 
-| For each guest | 6fe1109 | With the porter | After the changes below |
+| For each guest | 6fe1109 | With the fd proxy | After the changes below |
 |---|---|---|---|
 | Connecting, starting and the first write, ms | 4.1, 4.8 | 38, 45 | **5.9, 6.7** |
-| CPU time of the daemon, keeper and porter, ms | 2.7, 2.9 | 15.7, 17.5 | **4.5, 5.6** |
+| CPU time of the daemon, keeper and fd proxy, ms | 2.7, 2.9 | 15.7, 17.5 | **4.5, 5.6** |
 | Wake-ups of the daemon's thread | 19, 21 | 132, 154 | **10, 33** |
 | Inspections, of 5 descriptors (under strace) | | 9 | **5** |
 | Threads started (under strace) | | 24 | **3** |
 
 The middle column depends on the load: two earlier runs, which also wrote the note of no cache, had 12 ms and 9 to 10 ms of CPU time.
 
-- **Each errand of the porter, and nearly each close, started a thread.** A new thread waits its turn for a core, and the guest waited for it.
-  The porter now keeps up to four free threads, and always one. A `Disposal`'s thread stays for 10 ms, and is woken only if things pile up.
-- **The daemon looked for the porter's answer every 200 us**, so the slower the porter, the busier the daemon. It now waits on the descriptor.
+- **Each errand of the fd proxy, and nearly each close, started a thread.** A new thread waits its turn for a core, and the guest waited for it.
+  The fd proxy now keeps up to four free threads, and always one. A `BackgroundCloser`'s thread stays for 10 ms, and is woken only if things pile up.
+- **The daemon looked for the fd proxy's answer every 200 us**, so the slower the fd proxy, the busier the daemon. It now waits on the descriptor.
 - **Linux shows a message the descriptors of a later one**, and each such message had them inspected again. A verdict now stands until the
   kernel reports that a read has dropped descriptors.
 - **An image's caps were read at the connection and at the claim.** No request comes before the claim, so the first read is gone.
 
-Two suspects were innocent. A deposit costs no round trip, and the keeper takes 0.2 ms of CPU time for a guest. The note of no cache
+Two suspects were innocent. A stored descriptor costs no round trip, and the keeper takes 0.2 ms of CPU time for a guest. The note of no cache
 is written only for an image's first guest, so not in a failover.
 
 On a quiet machine, in turns, the 1,000 images were then writable **2.23 and 2.36 s** after the grace, and with 6fe1109 after 1.85, 1.97 and 2.01 s.

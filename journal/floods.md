@@ -20,7 +20,7 @@ wait before it is sent. vhost-user-blk, 200 us, medians of five rounds on a shar
 | **64 commands, 2 MiB** | 0.58; 200,000 | 1.37; 1,310 |
 | 32 commands, 1 MiB | 0.56; 113,000 | 0.75; 1,070 |
 
-Alone, the quiet p99 was 0.49 ms. The losers differ only in `most_in_company` (`image/fair_share.cc`).
+Alone, the quiet p99 was 0.49 ms. The losers differ only in `most_in_company` (`map/fair_share.cc`).
 
 **Chosen.** Each image has a line of its own. Alone on its host it may have 64 commands and 8 MiB in
 flight. For 5 s after another image was used, 2 MiB. Several busy images divide 64 commands and 4 MiB
@@ -63,7 +63,7 @@ used the same pool, shuffled it and overflowed it.
 So the p99 is one stall in a round of one second. A guest that writes in bursts would cause it each time.
 
 **Tried.** A quiet machine, 200 us, three runs of three rounds. The median of the runs' medians, and the
-worst round. All are in [floods-fuse.patch](floods-fuse.patch), against 207c288, behind `X_` variables.
+worst round. All are in [floods-fuse.patch](patches/floods-fuse.patch), against 207c288, behind `X_` variables.
 
 | | Beside 1 MiB: p99 ms; MiB/s | Beside 4 KiB: p99 ms; writes/s |
 |---|---|---|

@@ -49,7 +49,7 @@ and only then trusts that the slots are idle. If a host got in after all, it put
 back. It also looks once before it fences, so as not to stop guests that have just started.
 
 With timed fencing there are no keys, and it waits instead. That did not keep out an old daemon whose paths were
-down for longer, so the conversion [now closes the slots](reviews-of-the-disk.md) to it as well.
+down for longer, so the conversion [now closes the slots](reviews/reviews-of-the-disk.md) to it as well.
 
 **A crashed host's journal is refused, not replayed.** Replay would need the old journal and the old
 maps, a second copy of the most delicate code, to be run once. Translating the journal in place cannot
@@ -65,7 +65,7 @@ refused. `format` never chose so little by itself.
 ## What later changes need
 
 A new field goes at the end of its record, a new kind of journal record after the last, and either is
-written only under `Session::has()`. The features come second in the superblock and are checked before
+written only under `HostSession::has()`. The features come second in the superblock and are checked before
 the rest, so a feature may also widen a limit, or be one that only `format` can set. There are 32 bits.
 
 ## What was removed

@@ -28,7 +28,7 @@ How to read `/dev/fuse`, with no added latency and five runs each:
 | | Depth 1, writes/s | Depth 32, writes/s | Depth 32, daemon CPU for each |
 |---|---|---|---|
 | **Wait, then read up to 64 requests** | 8,031 (5,458-14,475) | 42,230 (40,440-56,053) | 15.5 us (12.0-16.6) |
-| A chain of `async_read_some` ([patch](fuse-front-end-read-chain.patch) against 359c287) | 7,250 (3,603-7,330) | 26,110 (23,268-27,713) | 30.3 us (28.4-33.3) |
+| A chain of `async_read_some` ([patch](patches/fuse-front-end-read-chain.patch) against 359c287) | 7,250 (3,603-7,330) | 26,110 (23,268-27,713) | 30.3 us (28.4-33.3) |
 
 The guess was that the chain would win at depth 1, because Asio's `async_wait` costs an `epoll_ctl`
 each time. No gain showed through the noise, and at depth 32 the chain doubles the cost, probably

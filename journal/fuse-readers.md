@@ -34,7 +34,7 @@ Now the workers take turns. A *watch* is a coroutine that reads a batch on one t
 
 **Pinned images against shared maps.** Pinned, the reader passes each request to its image's own worker. That costs 1 to 4 us more, is no
 faster beyond the noise, and would hold one image to one thread. So a request is served where it was read. The pinned variant still took the map's
-lock, uncontended. The losers are in [fuse-readers.patch](fuse-readers.patch), behind `X_` variables, against 886682d.
+lock, uncontended. The losers are in [fuse-readers.patch](patches/fuse-readers.patch), behind `X_` variables, against 886682d.
 
 ## What several readers must not change
 

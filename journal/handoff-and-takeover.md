@@ -3,7 +3,7 @@
 **Result.** A successor's name outlives the takeover of its source: it lasts a minute from the handoff, or half a minute from the
 takeover if that is later. The source is known by its host's name, so it may take the image back after a restart. This holds.
 
-**The problem.** Twice in the [third check](third-check.md) (finding E) `atsfs handoff` exited 0 and a third
+**The problem.** Twice in the [third check](reviews/third-check.md) (finding E) `atsfs handoff` exited 0 and a third
 host took the image. The minute began only at the release, so a source that was taken over, or had
 been and had rejoined, left a name with no time at all. We first wrote that into P4. The simulation had
 no check for the rule; with one, the old code was red in 24 of 1,500 seeds.

@@ -22,7 +22,7 @@ Worker threads and snapshots both need to stop an image's requests, and would ha
 order, each with its own result, and the task would have to interleave a contest, a wait for changes and the orders that may overtake
 them. That is a scheduler, written by hand. It was sketched and not built.
 
-**One object, whose lock is never held across a long wait.** `Custody` takes a lease in *attempts*, each a read and a CAW, and
+**One object, whose lock is never held across a long wait.** `LeaseHolder` takes a lease in *attempts*, each a read and a CAW, and
 the one who asked sleeps between them. A release first moves to the state `finishing`, and waits for the changes there,
 with no lock. Whatever holds the lock now waits only for the array, so anybody may simply queue for it, and the three
 ways round it are gone. This was built.
@@ -36,10 +36,10 @@ writer could put off a handoff for ever. So there is no move from `finishing` ba
 |---|---|
 | `image_state.h` | eight states, the moves between them, and what each admits. Every move is asserted. |
 | `Admission` | the fast path's one question, and the barrier |
-| `Custody` | the only code that touches the `Lease` |
+| `LeaseHolder` | the only code that touches the `Lease` |
 | `Contest` | when a request gives up waiting for another host |
 | `Views` | reading with no lease. Its loads take no lock now: each draws a ticket, and the latest wins. |
-| `Spell` | the tidier's turn, and when it gives way |
+| `TidyTurn` | the tidier's turn, and when it gives way |
 | `Image` | what each request of a user needs |
 
 Of the flags, `tidying_` turned out to be true exactly while the lease was a background one, and

@@ -35,7 +35,7 @@ Two scenarios now do, and both broke P1 on the old journal:
 One host extends 256 images at random moments, on the simulated array, where a command takes 100 to
 300 us. Each write costs one record, as a first write does, but needs no zeroed block. Times are
 virtual, so they leave out the processor's cost of the second command, which we have not measured.
-[journal-pages.patch](journal-pages.patch), against 6703402, has the scenario and the variants. The
+[journal-pages.patch](patches/journal-pages.patch), against 6703402, has the scenario and the variants. The
 rows for sectors are the same scenario on 83db35a.
 
 A write and its fsync, 1,000 times a second. The second p99 is with a further delay on every command,

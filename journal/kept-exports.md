@@ -21,10 +21,10 @@ make it pass. The cure is that QEMU never sees a disconnection, and the campaign
 | The keeper speaks vhost-user, and relays | It would parse strangers' messages, and could never be replaced without the same problem. |
 | They wait as `SCM_RIGHTS` in a socket that the keeper merely holds | The least code. But descriptors in flight are counted for the whole *user*: 125 guests would have some 1,500, and then no process of root's with the usual limit of 1,024 and without capabilities could pass one. |
 | The keeper shares the daemon's table (`CLONE_FILES`) | It would keep the array's sessions and the host's lock too, and could not be a new program. |
-| **The daemon deposits a copy of each with the keeper** | A second channel, and twice the descriptors in the daemon. |
+| **The daemon stored descriptors a copy of each with the keeper** | A second channel, and twice the descriptors in the daemon. |
 
-Only the last was built. The keeper knows ids and nothing else. A deposit is safe once it has been *sent*, so a message
-costs no round trip. A new keeper inherits all deposits when it is spawned, so none is ever half filled.
+Only the last was built. The keeper knows ids and nothing else. A stored descriptor is safe once it has been *sent*, so a message
+costs no round trip. A new keeper inherits all stored descriptors when it is spawned, so none is ever half filled.
 The keeper confirms each withdrawal, and only then does the daemon close its own copy: the last close
 can take as long as a stranger likes, and must not fall to the one process that all mounts' users depend on.
 
@@ -62,10 +62,10 @@ A loaded guest's longest request took 0.14 s over 10 kills, where waiting for QE
 Chance seldom hits a window of microseconds, so `test_kept_exports.py` also has strace kill both daemons before, and
 then after, every answer of a migration, and kills the source's at each step of its hand-over.
 
-My one bug was an order: the deposits that nobody had claimed were dropped before the sessions had claimed theirs.
+My one bug was an order: the stored descriptors that nobody had claimed were dropped before the sessions had claimed theirs.
 
 ## What still disconnects QEMU
 
 An orderly stop, the death of both processes, a keeper that has given up, or a state of another version. A front end without an inflight
 area is disconnected too. QEMU's two faults remain for those, and [docs/guests.md](../docs/guests.md#the-fast-path) says so.
-A connection that is accepted and not yet deposited is hung up as well, but a QEMU that is starting tries again.
+A connection that is accepted and not yet stored is hung up as well, but a QEMU that is starting tries again.

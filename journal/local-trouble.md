@@ -1,7 +1,7 @@
 # Nothing local takes a host down
 
 **Result.** The thread that keeps the heartbeat closes none of a stranger's descriptors, frees no guest's memory and waits for no
-log. Other threads do that, and a separate process, the porter, first inspects each descriptor that an export is sent. This holds.
+log. Other threads do that, and a separate process, the fd proxy, first inspects each descriptor that an export is sent. This holds.
 
 **The problem.** One thread keeps a host's heartbeat, and we had only kept the *array* from blocking it. An outside
 reviewer stopped it from the inside: an export's unprivileged owner for 25 s, which got the host taken over, and a killed
@@ -11,7 +11,7 @@ QEMU for 57 to 100 ms for each GiB of its memory. A full pipe on stderr would ha
 
 We had a list of descriptors that are safe to close: memory, eventfds and Unix sockets. It was wrong twice. The last
 reference to a memory file frees all of it, and a Unix socket closes whatever is queued in it, such as a TCP socket that lingers.
-So all that came from a front end goes to that export's `Disposal`.
+So all that came from a front end goes to that export's `BackgroundCloser`.
 
 | Option | Verdict |
 |---|---|
@@ -30,7 +30,7 @@ Descriptors are closed in more places than `close()`, and a test delivers a ling
 - Closing a connection drops those in messages that we never read, also if we turn it away.
 
 Two more come from reading the kernel, and have no test. Early releases of Linux 6.1 collect sockets that any user has left in a cycle
-inside whoever next closes a Unix socket, so the control socket's connections go to a `Disposal` too. And one `munmap`
+inside whoever next closes a Unix socket, so the control socket's connections go to a `BackgroundCloser` too. And one `munmap`
 holds up every thread that maps memory, so it goes in steps of 128 MiB.
 
 ## A close that no signal ends
@@ -46,16 +46,16 @@ such a file blocks too, if the mount caches writes, and that may be a message th
 | A thread with a table of descriptors of its own | It frees the lock, but the process still never exits. |
 | A `vfork()` for each close | The daemon must close its own copy too. And a stuck child keeps every guest's memory mapped. |
 | A process that relays each connection | It works, but its death would disconnect every guest. |
-| **A porter, which looks first** | Chosen. It holds nothing between errands, so it may die at any time. |
+| **A fd proxy, which looks first** | Chosen. It holds nothing between errands, so it may die at any time. |
 
-Only the last was built. The daemon peeks at each piece with no room for descriptors, which says whether there are any. If so, the porter
+Only the last was built. The daemon peeks at each piece with no room for descriptors, which says whether there are any. If so, the fd proxy
 peeks with room, and the daemon reads them only if all are eventfds, memory, or a back channel that can no longer receive. So a list
-of harmless kinds is back, but only of those whose close *ends*. Any other closes the connection. The porter also empties each
+of harmless kinds is back, but only of those whose close *ends*. Any other closes the connection. The fd proxy also empties each
 connection and listener that we hang up, so the last reference to what was queued is dropped there. At a crash the keeper's copies of those sockets
 keep the dying daemon from dropping it.
 
-That left the instant between accepting a connection and depositing it, which an owner who keeps calling can make common. So the porter
-accepts, and holds its copy until the deposit has been sent. If the daemon hangs up sooner, the porter empties the connection. The keeper could not
+That left the instant between accepting a connection and storing it, which an owner who keeps calling can make common. So the fd proxy
+accepts, and holds its copy until the stored descriptor has been sent. If the daemon hangs up sooner, the fd proxy empties the connection. The keeper could not
 accept in its place, since it must never be the one that sticks. A test has strace kill the daemon in that instant.
 What remains takes two deaths: the daemon's together with its keeper's, while such a file is unread.
 

@@ -27,7 +27,7 @@ whether a mapping or a splice is behind it, and pages that one brought in serve 
 1. **Refuse every read into the cache**, with `EINVAL`. Nothing can then be stale, whatever the daemon does next. We shipped this, and guessed that it would cost
    only QEMU's `-initrd`, since callers of `sendfile` fall back on `read`. But `mmap` sends us no request, so it could not be refused at the call: QEMU with an ELF
    `-kernel` died of `SIGBUS` too, as did `git init`. nginx has no fallback, and served an empty ISO. A copy between two volumes failed. No test ran such programs, and now one does.
-2. **Serve it, and have the daemon drop the pages 100 ms later** ([patch](page-cache-drop-later.patch) against
+2. **Serve it, and have the daemon drop the pages 100 ms later** ([patch](patches/page-cache-drop-later.patch) against
    0ff1a4b). Every program goes on working. But we paused the daemon just after a read, and eight seconds later, with a stale window of three, `sendfile` still returned
    the old bytes. That is just the host that gets taken over.
 3. **Serve it, and have the keeper drop them too.** It already holds `/dev/fuse`, and runs while the daemon is paused or dead. Once the pages are gone, the reader waits for the daemon like any other.

@@ -55,7 +55,7 @@ port, where a login used to be enough.
 
 ## What else the meaner array broke
 
-Each has a test in `src/device/sessions_test.cc`, and a row in [bugs.md](bugs.md). One was found only by the
+Each has a test in `src/device/sessions_test.cc`, and a row in [bugs.md](reviews/bugs.md). One was found only by the
 random mix: an array that puts a conflict ahead of its notices never let a joiner hear the notice of its own
 login, so the joiner logged in for ever. That was one seed in ten. We had expected this habit to be harmless
 once a probe understood the conflict.

@@ -101,7 +101,7 @@ or an empty resend, passed for proof. The simulation showed a guest going on wit
 | an export that died of a flush is never resumed | it leaves the mount's guests, and neighbours whose writes the same flush covered |
 | every failed flush breaks the lineage | the next life of the host usually sends the writes again, and that is proof |
 | read back with FUA | it trusts the array at the very point where it has just failed |
-| **the device notes, beside the saved writes, what would still make up for it** | chosen: one word, `Redress`, stored before anybody hears of the failure |
+| **the device notes, beside the saved writes, what would still make up for it** | chosen: one word, `ResendPolicy`, stored before anybody hears of the failure |
 
 A flush that failed for a *peer* is not known here. So the comparison begins with a flush of its own, and once that has succeeded,
 whatever a read shows is on the medium. A write that the array dropped is then found missing (`a_flush_that_failed_for_a_peer_hides_no_loss`).

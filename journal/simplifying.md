@@ -12,7 +12,7 @@ trip over. Its figures are of ed18a08, which also has that day's fixes and speed
 | Lines, in files | 27,046 in 316 | 28,657 in 360 |
 | Files of more than 250 lines; the longest | 9; 411 | 3; 299 |
 | The longest file of `image`, `names`, `space` and `volume` | 352, 411, 284, 271 | 256, 182, 191, 238 |
-| Files side by side in `device`, `check`, `serve/vhost` and `cli` | 42, 37, 37, 36 | at most 27 |
+| Files side by side in `device`, `check`, `vhost` and `cli` | 42, 37, 37, 36 | at most 27 |
 
 ## The core
 
@@ -24,7 +24,7 @@ trip over. Its figures are of ed18a08, which also has that day's fixes and speed
   attempt gives back all that it took in one place.
 - **Claims that won unseen** had three separate remedies. Regions and name locks now share
   `claim/doubts.h`, and a lease is given up by one function. That fixed two bugs, and a third
-  followed (53ac1ad); all are in [bugs.md](bugs.md).
+  followed (53ac1ad); all are in [bugs.md](reviews/bugs.md).
 - **`volume`** (c4d3368) lost its checkpointer and its plan to files of their own, and `space` was split
   with [its speed work](dry-pool.md).
 
@@ -34,7 +34,7 @@ a blank sector, and does not care who wins.
 ## Around it
 
 - **Directories.** `device` has `scsi/`, `paths/`, `iscsi/` and `kernel/`. The vhost-user protocol, which
-  knows nothing of leases, is apart from `serve/export/`, which decides them. `check` has `reading/`
+  knows nothing of leases, is apart from `export/`, which decides them. `check` has `reading/`
   and `views/`, `cli` has `commands/`, and the simulation has `users/`, `faults/` and `crashes/`.
 - **Written once** (cd4a0c8, 34 lines fewer): the owner of a descriptor, an error from errno, a parsed
   option, raising the limit on descriptors, and awaiting Asio. In Python: finding and waiting for

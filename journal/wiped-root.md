@@ -30,5 +30,5 @@ the protection.
 **A wrong guess.** That the checkpoint could use the lease's own claim. That needs the image's lock,
 which a release holds while it waits for a write, which may be waiting for this very checkpoint.
 
-**Added later.** A close [now sets the flag too](reviews-of-the-disk.md), since a peer's `stat` may follow at once. And
+**Added later.** A close [now sets the flag too](reviews/reviews-of-the-disk.md), since a peer's `stat` may follow at once. And
 a wiped *leaf*, which [came later](zeros-are-damage.md).

@@ -19,7 +19,7 @@ own, to which a busy guest's queue moves. It does only what simply succeeds, and
 | `base/threads.h` | `run_on()`: a coroutine goes to another thread and comes back. It is the only way that threads call each other. |
 | `device/scsi/remote_path.h` | A worker's session is one more path of the host. The core logs it in, registers it, names it in the slot, probes it and buries it, with the code that it has for any path. |
 | `device/paths/session_loan.h` | While that path is well and nothing disturbs the array, the worker may send READ and WRITE on it. Any reply but GOOD goes to the core. |
-| `image/shortcut.h` | A handle's reads and overwrites, served from the core's own map under a short lock. To the core it is one long request, which holds a Pass and a share of every byte. |
+| `map/shortcut.h` | A handle's reads and overwrites, served from the core's own map under a short lock. To the core it is one long request, which holds a Pass and a share of every byte. |
 
 So there is one new barrier, the *recall*. A release, a discard, a truncate and a fence recall the shortcut, and then wait for it as they
 wait for any request. A disturbance of the array recalls the loans.
@@ -30,7 +30,7 @@ since it enters the log of unflushed writes. If it is large, its data still trav
 ## Why guests start on the core
 
 A first write needs the core, so on a worker it costs two more wake-ups, and an idle worker would still cost the array a registration.
-So a queue moves only when it takes 6% of a core, or when the core's guests take 20% together (`serve/vhost/balance.cc`), and comes home
+So a queue moves only when it takes 6% of a core, or when the core's guests take 20% together (`vhost/balance.cc`), and comes home
 when its peak has faded. A move waits for no request: one that ends after it follows the queue to give its answer. Every message from
 QEMU first brings the disk's queues home, so a worker never sees the memory table, the log or the features change.
 
@@ -41,7 +41,7 @@ no lock, but costs memory for each and a protocol to fill and empty it. [The mou
 ## Pacing on a worker
 
 At 1 ms, a guest at depth 32 still got less than thick's rate, as [before](convoys.md). We tried the cures that were left over, behind
-switches ([the patch](workers-pacing.patch), against 9b9e4c5). Thousands of reads a second, and CPU us for each, in three runs on a quiet machine:
+switches ([the patch](patches/workers-pacing.patch), against 9b9e4c5). Thousands of reads a second, and CPU us for each, in three runs on a quiet machine:
 
 | | 1 ms, 1 guest | 1 ms, 8 | 200 us, 1 | 200 us, 8 |
 |---|---|---|---|---|
@@ -57,7 +57,7 @@ eight turns before they grow, and reach 8 only on a worker that cannot keep up. 
 
 ## What the simulation showed
 
-Random seeds found that a login held up all I/O, but neither of the two ways to wrong data ([bugs.md](bugs.md)). Both were in the time that news takes to reach
+Random seeds found that a login held up all I/O, but neither of the two ways to wrong data ([bugs.md](reviews/bugs.md)). Both were in the time that news takes to reach
 another thread: the core knew of a cache and a worker did not, or a worker knew of a reset and the core did not. Each window is a round
 trip wide and needs a rare fault, so every barrier has a scenario of its own in `tests/simulation/scenarios/workers.cc`.
 

@@ -1,4 +1,4 @@
-/* One guest with two disks, its tokens and the verdict of src/image/token.cc.
+/* One guest with two disks, its tokens and the verdict of src/lease/token.cc.
  *
  * The guest begins as a migration's target. It runs, lets go, is restarted, is taken over and is
  * resumed, in any order, and may open a disk again at any time. Meanwhile another host, another

@@ -87,7 +87,7 @@ class Host:
         wait_until(lambda: self.state()["rejoins"] >= rejoins, f"{self.name} to rejoin", seconds)
 
     def call(self, command, **fields):
-        """One command of the control socket (src/serve/control.h)."""
+        """One command of the control socket (src/machine/control.h)."""
         root = "/run/atsfs" if os.geteuid() == 0 else f"/tmp/atsfs-{os.geteuid()}"
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(60)
@@ -138,9 +138,9 @@ class Host:
                 return re.match(rf"\d+ \({name}\) [^Z] {self.pid} ", (process / "stat").read_text())
         return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_one(process)]
 
-    def porters(self):
+    def fd_proxies(self):
         """The child that handles what the exports' clients send. There is one, or none."""
-        return self.children("atsfs-porter")
+        return self.children("atsfs-fd-proxy")
 
     def pause(self):
         self.signal(signal.SIGSTOP)

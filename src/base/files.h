@@ -73,4 +73,9 @@ struct DirectoryEntry {
   FileKind kind = FileKind::regular;
 };
 
+enum class ZeroMode {
+  punch,    // whole blocks are given back
+  reserve,  // the range ends up allocated
+};
+
 }  // namespace atsfs

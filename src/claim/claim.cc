@@ -16,7 +16,7 @@ bool is_of_volume(const SectorBytes& bytes, const Geometry& geometry) {
 
 // A flush waits for resends, and those may wait for a heartbeat: one that names their path or, with
 // timed fencing, one that confirms this host.
-bool may_wait_for_a_flush(const Session& session, Sector address, Lane lane) {
+bool may_wait_for_a_flush(const HostSession& session, Sector address, Lane lane) {
   if (lane != Lane::control) return true;
   if (session.superblock().timed_fencing) return false;
   const bool is_own_slot =

@@ -10,7 +10,7 @@
 
 #include <algorithm>
 
-#include "claim/session.h"
+#include "claim/host_session.h"
 #include "layout/envelope.h"
 
 namespace atsfs {
@@ -18,12 +18,12 @@ namespace atsfs {
 // Waits that start short and double, at random so that contenders spread out.
 class Backoff {
  public:
-  Backoff(Session& session, Duration first, Duration longest)
+  Backoff(HostSession& session, Duration first, Duration longest)
       : session_(session), next_(first), longest_(longest) {}
   Task<Status> pause();
 
  private:
-  Session& session_;
+  HostSession& session_;
   Duration next_, longest_;
 };
 
@@ -34,14 +34,14 @@ class ClaimedSector {
   enum class Damage { fail, overwrite };
 
  protected:
-  ClaimedSector(Session& session, Sector address, Lane lane)
+  ClaimedSector(HostSession& session, Sector address, Lane lane)
       : session_(session), address_(address), lane_(lane) {}
 
   Task<Result<SectorBytes>> fetch();
   // Tries to replace `bytes_`. Returns what the sector is then known to hold.
   Task<Result<SectorBytes>> exchange(const SectorBytes& desired, Damage damage);
 
-  Session& session_;
+  HostSession& session_;
   Sector address_;
   Lane lane_;
   SectorBytes bytes_{};
@@ -52,7 +52,7 @@ enum class Decision { write, leave };
 template <typename R>
 class Claim : public ClaimedSector {
  public:
-  Claim(Session& session, Sector address, Lane lane = Lane::metadata)
+  Claim(HostSession& session, Sector address, Lane lane = Lane::metadata)
       : ClaimedSector(session, address, lane) {}
 
   const R& record() const { return stamped_.record; }

@@ -8,7 +8,7 @@
 #include <functional>
 #include <set>
 
-#include "claim/session.h"
+#include "claim/host_session.h"
 
 namespace atsfs {
 
@@ -21,7 +21,7 @@ template <typename Key>
 class Doubts {
  public:
   // `give_up` takes this host's name off the record, if it is there.
-  Doubts(Session& session, std::function<Task<Status>(Key)> give_up)
+  Doubts(HostSession& session, std::function<Task<Status>(Key)> give_up)
       : session_(session), give_up_(std::move(give_up)) {}
 
   void add(Key key) {
@@ -37,7 +37,7 @@ class Doubts {
     keys_.erase(key);
   }
 
-  Session& session_;
+  HostSession& session_;
   std::function<Task<Status>(Key)> give_up_;
   std::set<Key> keys_;
 };

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "serve/mount_table.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {

@@ -6,8 +6,8 @@
 #include <asio/signal_set.hpp>
 #include <functional>
 
-#include "serve/mount_table.h"
-#include "serve/rejoiner.h"
+#include "daemon/rejoiner.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {

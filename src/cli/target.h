@@ -7,7 +7,7 @@
 
 #include "base/event_loop.h"
 #include "device/open.h"
-#include "serve/control.h"
+#include "machine/control.h"
 #include "volume/volume.h"
 
 namespace atsfs::cli {

@@ -7,7 +7,7 @@
 namespace atsfs {
 
 // Nothing waits for an event, so a failure is not reported.
-inline Task<> record_event(Session& session, EventRecord event, Lane lane) {
+inline Task<> record_event(HostSession& session, EventRecord event, Lane lane) {
   Claim<EventRecord> claim(session, session.geometry().event(event.victim), lane);
   Status loaded = co_await claim.load();
   if (loaded || failed_with(loaded, Code::damaged)) {

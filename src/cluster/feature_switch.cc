@@ -8,7 +8,7 @@ namespace {
 constexpr int max_proposals = 16;
 
 // From a fresh read of the whole table, where the registry's copy may be old or partial.
-Task<Status> require_of_every_host(Session& session, Features wanted) {
+Task<Status> require_of_every_host(HostSession& session, Features wanted) {
   const Geometry& geometry = session.geometry();
   CO_ASSIGN(const Bytes table, co_await session.read_table(geometry.slot_table,
                                                            geometry.slot_count(), Lane::metadata));
@@ -27,7 +27,7 @@ Task<Status> require_of_every_host(Session& session, Features wanted) {
 }
 
 // False if somebody else has written to the superblock meanwhile.
-Task<Result<bool>> propose_and_commit(Session& session, Claim<Superblock>& superblock,
+Task<Result<bool>> propose_and_commit(HostSession& session, Claim<Superblock>& superblock,
                                       Features wanted) {
   CO_TRY(co_await require_of_every_host(session, wanted));  // so that a refusal writes nothing
   Superblock next = superblock.record();
@@ -49,8 +49,8 @@ Task<Result<bool>> propose_and_commit(Session& session, Claim<Superblock>& super
   co_return co_await superblock.try_write(next);
 }
 
-Task<Status> wait_until_all_have_heard(Session& session, Registry& registry, Heartbeat& heartbeat,
-                                       Features wanted) {
+Task<Status> wait_until_all_have_heard(HostSession& session, Registry& registry,
+                                       Heartbeat& heartbeat, Features wanted) {
   const Duration deadline = heartbeat.healthy_time() + session.patience();
   auto has_not_heard = [&](const Peer& peer) {
     return peer.is_live() && !registry.is_past_its_grace(peer) &&
@@ -68,7 +68,7 @@ Task<Status> wait_until_all_have_heard(Session& session, Registry& registry, Hea
   }
 }
 
-Task<Status> require_no_hosts(Session& session) {
+Task<Status> require_no_hosts(HostSession& session) {
   CO_ASSIGN(const Bytes table,
             co_await session.read_table({any_slot_table}, most_slots, Lane::metadata));
   const std::vector<std::string> hosts = mounted_hosts(table);
@@ -80,7 +80,7 @@ Task<Status> require_no_hosts(Session& session) {
 }
 
 // False if somebody else has written to the superblock meanwhile.
-Task<Result<bool>> try_deadlines(Session& session, Claim<Superblock>& superblock,
+Task<Result<bool>> try_deadlines(HostSession& session, Claim<Superblock>& superblock,
                                  Deadlines wanted) {
   Superblock next = superblock.record();
   if (!next.has_the_pace_of(wanted)) {
@@ -97,7 +97,7 @@ Task<Result<bool>> try_deadlines(Session& session, Claim<Superblock>& superblock
 
 }  // namespace
 
-Task<Result<Deadlines>> change_deadlines(Session& session, Deadlines asked) {
+Task<Result<Deadlines>> change_deadlines(HostSession& session, Deadlines asked) {
   Claim<Superblock> superblock(session, superblock_address), copy(session, superblock_copy_address);
   CO_TRY(co_await superblock.load());
   Deadlines wanted = asked;
@@ -118,7 +118,7 @@ Task<Result<Deadlines>> change_deadlines(Session& session, Deadlines asked) {
   co_return wanted;
 }
 
-Task<Status> confirm_features(Session& session) {
+Task<Status> confirm_features(HostSession& session) {
   const Features known = session.known_features();
   Claim<Superblock> superblock(session, superblock_address, Lane::control);
   CO_TRY(co_await superblock.load_and_update([&](Superblock& next) -> Result<Decision> {
@@ -139,7 +139,7 @@ Task<Status> confirm_features(Session& session) {
   co_return ok();
 }
 
-Task<Result<Features>> switch_on(Session& session, Registry& registry, Heartbeat& heartbeat,
+Task<Result<Features>> switch_on(HostSession& session, Registry& registry, Heartbeat& heartbeat,
                                  Features wanted) {
   Claim<Superblock> superblock(session, superblock_address);
   CO_TRY(co_await superblock.load());
@@ -161,7 +161,7 @@ Task<Result<Features>> switch_on(Session& session, Registry& registry, Heartbeat
   co_return were_off;
 }
 
-bool is_behind_on_features(const Session& session, const Registry& registry) {
+bool is_behind_on_features(const HostSession& session, const Registry& registry) {
   return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
     return bool(peer.record.features_in_use - session.features());
   });

@@ -16,18 +16,18 @@
 namespace atsfs {
 
 // For a host that has just taken a slot. Code::unsupported if it lacks a feature, and must leave.
-Task<Status> confirm_features(Session& session);
+Task<Status> confirm_features(HostSession& session);
 
 // Returns those that were off, once every live host has heard. Code::busy, with nothing switched
 // on, if some host that is mounted or not yet recovered lacks one of `wanted`.
-Task<Result<Features>> switch_on(Session& session, Registry& registry, Heartbeat& heartbeat,
+Task<Result<Features>> switch_on(HostSession& session, Registry& registry, Heartbeat& heartbeat,
                                  Features wanted);
 
 // A zero keeps that deadline, though a grace shrinks to fit the window. Hosts hear within four
 // heartbeats. Code::busy if the pace would change while any host has a slot. The caller needs none.
-Task<Result<Deadlines>> change_deadlines(Session& session, Deadlines asked);
+Task<Result<Deadlines>> change_deadlines(HostSession& session, Deadlines asked);
 
 // Whether some peer uses a feature that this host has not heard of yet.
-bool is_behind_on_features(const Session& session, const Registry& registry);
+bool is_behind_on_features(const HostSession& session, const Registry& registry);
 
 }  // namespace atsfs

@@ -29,7 +29,7 @@ SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallT
           .is_joining = true};
 }
 
-Heartbeat::Heartbeat(Session& session, Registry& registry, std::function<void()> on_rewritten)
+Heartbeat::Heartbeat(HostSession& session, Registry& registry, std::function<void()> on_rewritten)
     : session_(session),
       registry_(registry),
       on_rewritten_(std::move(on_rewritten)),
@@ -171,7 +171,7 @@ void Heartbeat::note_durable() {
     const auto slot = decode<SlotRecord>(bytes, geometry, sector);
     return slot && slot->stamp.version < version;
   };
-  session_.device().set_landmark({sector, std::move(has_gone_back)});
+  session_.device().set_rollback_mark({sector, std::move(has_gone_back)});
 }
 
 Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {

@@ -22,7 +22,7 @@ SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallT
 class Heartbeat {
  public:
   // `on_rewritten` is called when a change of ours is durable, and in the registry.
-  Heartbeat(Session& session, Registry& registry, std::function<void()> on_rewritten);
+  Heartbeat(HostSession& session, Registry& registry, std::function<void()> on_rewritten);
 
   // Takes the lowest free slot, or else a rescue slot, and starts beating. False if there is none.
   // If this host has `kept` a slot for itself, it takes only that.
@@ -54,7 +54,7 @@ class Heartbeat {
   void note_durable();  // the slot, as this host has it
   Task<Status> rewrite_slot(SlotState state, bool scheduled);
 
-  Session& session_;
+  HostSession& session_;
   Registry& registry_;
   std::function<void()> on_rewritten_;
   std::unique_ptr<Claim<SlotRecord>> slot_;

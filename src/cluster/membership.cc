@@ -14,13 +14,14 @@ constexpr int ticks_before_telling_of_a_wait = 3;
 
 }  // namespace
 
-Membership::Membership(Session& session, LastingMemory* memory, Replay replay, Estate estate)
+Membership::Membership(HostSession& session, LastingMemory* memory, Replay replay,
+                       Estate inherited_files)
     : session_(session),
       registry_(session),
       succession_(session, registry_, memory),
       heartbeat_(session, registry_, [this] { succession_.note_own_slot(); }),
       takeovers_(session, registry_, heartbeat_, succession_, std::move(replay),
-                 std::move(estate)) {}
+                 std::move(inherited_files)) {}
 
 bool Membership::is_predecessor(const Peer& peer) const {
   return peer.record.name == identity_.name && peer.record.key != identity_.key.value &&
@@ -30,7 +31,7 @@ bool Membership::is_predecessor(const Peer& peer) const {
 Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
   identity_ = std::move(identity);
   CO_TRY(co_await registry_.refresh());
-  CO_TRY(co_await succession_.read_will(identity_));
+  CO_TRY(co_await succession_.read_record(identity_));
 
   // In a crowd, each slot that comes free may go to another joiner.
   const uint32_t attempts = spare_join_attempts + session_.geometry().slot_count();
@@ -60,7 +61,7 @@ Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
     Status freed = co_await wait_for_host_slot();
     co_await takeovers_.stop();
     kept = co_await takeovers_.pass_to_next_life();
-    co_await succession_.say_farewell();
+    co_await succession_.note_clean_exit();
     CO_TRY(co_await heartbeat_.leave());
     session_.become({});
     session_.confirm_until(Instant::max());
@@ -72,7 +73,7 @@ Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
 Task<Status> Membership::leave() {
   co_await takeovers_.stop();
   CO_TRY(co_await session_.quiesce());
-  co_await succession_.say_farewell();
+  co_await succession_.note_clean_exit();
   co_return co_await heartbeat_.leave();
 }
 

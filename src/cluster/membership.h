@@ -7,7 +7,7 @@ namespace atsfs {
 
 class Membership {
  public:
-  Membership(Session& session, LastingMemory* memory, Replay replay, Estate estate);
+  Membership(HostSession& session, LastingMemory* memory, Replay replay, Estate inherited_files);
 
   Registry& registry() { return registry_; }
   Heartbeat& heartbeat() { return heartbeat_; }
@@ -32,7 +32,7 @@ class Membership {
   Task<Status> free_a_rescue_slot();
   Error registry_full() const;
 
-  Session& session_;
+  HostSession& session_;
   Registry registry_;
   Succession succession_;
   Heartbeat heartbeat_;

@@ -16,7 +16,7 @@ namespace atsfs {
 
 class Progress {
  public:
-  Progress(Session& session, Registry& registry, Heartbeat& heartbeat)
+  Progress(HostSession& session, Registry& registry, Heartbeat& heartbeat)
       : session_(session), registry_(registry), heartbeat_(heartbeat) {}
 
   // After each tick.
@@ -30,7 +30,7 @@ class Progress {
  private:
   static constexpr Duration first_patience = 15s;
 
-  Session& session_;
+  HostSession& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Duration patience_ = first_patience;

@@ -16,7 +16,7 @@ constexpr Duration wait_for_takeover = 5s;
 
 }  // namespace
 
-Registry::Registry(Session& session) : session_(session) {
+Registry::Registry(HostSession& session) : session_(session) {
   for (uint32_t slot = 0; slot < session.geometry().slot_count(); ++slot) {
     peers_.push_back({.slot = {uint16_t(slot)}});
   }

@@ -39,7 +39,7 @@ enum class Punctuality { punctual, late, stalled };
 
 class Registry {
  public:
-  explicit Registry(Session& session);
+  explicit Registry(HostSession& session);
 
   const std::vector<Peer>& peers() const { return peers_; }  // every slot, our own too
   const Peer& peer(SlotIndex slot) const { return peers_[slot.value]; }
@@ -81,7 +81,7 @@ class Registry {
   bool may_share_our_stall(const Peer& peer) const;
   Task<Status> read_slots(uint32_t first, uint32_t count);
 
-  Session& session_;
+  HostSession& session_;
   std::vector<Peer> peers_;
   std::function<void()> on_need_;
   uint64_t refreshes_ = 0, resets_noticed_ = 0;

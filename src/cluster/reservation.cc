@@ -16,7 +16,7 @@ bool is_named(const Registry& registry, Key key) {
 }
 
 // `unnamed_since` is in the heartbeat's healthy time.
-Task<Status> sweep_keys(Session& session, Registry& registry, Duration now,
+Task<Status> sweep_keys(HostSession& session, Registry& registry, Duration now,
                         std::map<Key, Duration>& unnamed_since) {
   CO_ASSIGN(auto keys, session.watch(co_await session.device().registered_keys()));
   std::erase_if(unnamed_since, [&](auto& entry) {
@@ -38,7 +38,7 @@ Task<Status> sweep_keys(Session& session, Registry& registry, Duration now,
 
 }  // namespace
 
-Task<> watch_reservation(Session& session, Registry& registry, Heartbeat& heartbeat) {
+Task<> watch_reservation(HostSession& session, Registry& registry, Heartbeat& heartbeat) {
   std::map<Key, Duration> unnamed_since;
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
     // A joiner that finds every slot taken has to wait, so its time begins again.

@@ -12,6 +12,6 @@
 namespace atsfs {
 
 // Runs until the session is fenced, and fences it if the reservation is gone.
-Task<> watch_reservation(Session& session, Registry& registry, Heartbeat& heartbeat);
+Task<> watch_reservation(HostSession& session, Registry& registry, Heartbeat& heartbeat);
 
 }  // namespace atsfs

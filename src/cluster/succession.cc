@@ -11,7 +11,7 @@ namespace {
 constexpr size_t parallel_writes = 128;
 constexpr std::string_view flush_has_failed = "the array failed a flush of them";
 
-uint64_t place_of(const Session& session, const HostIdentity& identity) {
+uint64_t place_of(const HostSession& session, const HostIdentity& identity) {
   std::string text =
       fmt::format("{} {} {} ", identity.machine_id, identity.name, session.geometry().volume_id);
   if (guard("will_names_its_lun")) {
@@ -23,27 +23,27 @@ uint64_t place_of(const Session& session, const HostIdentity& identity) {
 
 }  // namespace
 
-Succession::Succession(Session& session, Registry& registry, LastingMemory* memory)
+Succession::Succession(HostSession& session, Registry& registry, LastingMemory* memory)
     : session_(session), registry_(registry) {
-  static_assert(Lasting<Will>::bytes <= SavedWrites::bytes_left_to_owner);
+  static_assert(Lasting<RestartRecord>::bytes <= SavedWrites::bytes_left_to_owner);
   if (!memory) return;
-  memory_.emplace(Lasting<Will>(memory->bytes().first<Lasting<Will>::bytes>()),
+  memory_.emplace(Lasting<RestartRecord>(memory->bytes().first<Lasting<RestartRecord>::bytes>()),
                   SavedWrites(*memory));
 }
 
-Task<Status> Succession::read_will(const HostIdentity& identity) {
+Task<Status> Succession::read_record(const HostIdentity& identity) {
   identity_ = identity;
   if (memory_) session_.device().save_writes_in(memory_->writes);
-  const std::optional<Will> found = memory_ ? memory_->will.load() : std::nullopt;
+  const std::optional<RestartRecord> found = memory_ ? memory_->will.load() : std::nullopt;
   if (!found || found->place != place_of(session_, identity_) ||
       !session_.geometry().has_slot(found->life())) {
     begin_history();
     co_return ok();
   }
-  will_ = *found;
-  if (will_.key == 0) co_return ok();
+  record_ = *found;
+  if (record_.key == 0) co_return ok();
 
-  Claim<SlotRecord> slot(session_, session_.geometry().slot(will_.life().slot), Lane::control);
+  Claim<SlotRecord> slot(session_, session_.geometry().slot(record_.life().slot), Lane::control);
   const Status loaded = co_await slot.load();
   CO_TRY(session_.alive());
   if (!loaded) {
@@ -61,25 +61,26 @@ Task<Status> Succession::read_will(const HostIdentity& identity) {
 
 // A takeover on a clone raises the version there too, but not the count of heartbeats.
 bool Succession::has_gone_back(const Claim<SlotRecord>& slot) const {
-  if (slot.version() < will_.version || slot->number < will_.number) return true;
-  return slot->number == will_.number && (slot->key != will_.key || slot->beats < will_.beats);
+  if (slot.version() < record_.version || slot->number < record_.number) return true;
+  return slot->number == record_.number &&
+         (slot->key != record_.key || slot->beats < record_.beats);
 }
 
 // A slot that is left is free at once. Once it is reused, only the farewell tells this LUN from a
 // clone on which that life was taken over, or never began.
 Task<bool> Succession::has_left_in_order(const SlotRecord& slot) {
-  if (will_.farewell == 0) co_return false;
-  if (slot.number == will_.number && slot.state == SlotState::left) co_return true;
+  if (record_.farewell == 0) co_return false;
+  if (slot.number == record_.number && slot.state == SlotState::left) co_return true;
   if (!guard("reused_slot_needs_a_farewell")) co_return true;
-  Claim<EventRecord> event(session_, session_.geometry().event(will_.life()), Lane::control);
+  Claim<EventRecord> event(session_, session_.geometry().event(record_.life()), Lane::control);
   const Status loaded = co_await event.load();
-  co_return loaded && event->is_farewell() && event->victim == will_.life() &&
-      event->time.time_since_epoch().count() == will_.farewell;
+  co_return loaded && event->is_farewell() && event->victim == record_.life() &&
+      event->time.time_since_epoch().count() == record_.farewell;
 }
 
 Task<Status> Succession::inherit(Incarnation victim) {
   auto turn = co_await settling_.acquire();
-  if (victim != will_.life()) co_return ok();
+  if (victim != record_.life()) co_return ok();
   if (!owes_writes_) {
     name_self();  // it had said farewell, and this recovery's event will replace that
     co_return ok();
@@ -95,7 +96,8 @@ Task<Status> Succession::inherit(Incarnation victim) {
 }
 
 Task<Status> Succession::send_saved_writes() {
-  if (memory_->writes.redress() == Redress::none) co_return fail(Code::io, "{}", flush_has_failed);
+  if (memory_->writes.resend_policy() == ResendPolicy::none)
+    co_return fail(Code::io, "{}", flush_has_failed);
   CO_ASSIGN(const std::vector<Piece> saved, memory_->writes.read());
   if (saved.empty() || !guard("inherited_writes_are_sent")) co_return ok();
   reached("inherited_writes_sent");
@@ -138,12 +140,12 @@ Task<> Succession::begin(const FindLosses& find_losses) {
 Task<> Succession::give_up_writes(const FindLosses& find_losses) {
   const Result<std::vector<Piece>> saved = memory_->writes.read();
   if (!saved) co_return break_lineage(saved.error().message);
-  const Result<std::vector<FileIndex>> lost = co_await find_losses(will_.life(), *saved);
+  const Result<std::vector<FileIndex>> lost = co_await find_losses(record_.life(), *saved);
   if (session_.is_fenced()) co_return;  // the next life compares them
   if (!lost) co_return break_lineage(lost.error().message);
   // Only now, for a flush may also have failed during the comparison.
-  const Redress enough = saved->empty() ? Redress::resend : Redress::compare;
-  if (memory_->writes.redress() > enough && guard("failed_flush_is_not_compared_away")) {
+  const ResendPolicy enough = saved->empty() ? ResendPolicy::resend : ResendPolicy::compare;
+  if (memory_->writes.resend_policy() > enough && guard("failed_flush_is_not_compared_away")) {
     co_return break_lineage(flush_has_failed);
   }
   break_lineage("a peer took it over", &*lost);
@@ -152,19 +154,19 @@ Task<> Succession::give_up_writes(const FindLosses& find_losses) {
 void Succession::note_own_slot() {
   if (!names_self()) return;
   const Peer& own = registry_.peer(session_.self().slot);
-  Will will = will_;
+  RestartRecord will = record_;
   will.version = own.version;
   will.beats = own.record.beats;
   store(will);
 }
 
-Task<> Succession::say_farewell() {
+Task<> Succession::note_clean_exit() {
   if (!memory_ || !names_self()) co_return;
   const EventRecord farewell{.victim = session_.self(),
                              .recoverer = session_.self(),
                              .time = session_.runtime().wall_time(),
                              .victim_name = identity_.name};
-  Will will = will_;
+  RestartRecord will = record_;
   will.farewell = farewell.time.time_since_epoch().count();
   store(will);
   memory_->writes.clear();
@@ -177,7 +179,8 @@ void Succession::begin_history() {
 
 void Succession::break_lineage(std::string_view why, const std::vector<FileIndex>* lost) {
   reached("lineage_broken");
-  Will will{will_.place, {will_.lineage.history, will_.lineage.breaks + 1}, will_.losses};
+  RestartRecord will{
+      record_.place, {record_.lineage.history, record_.lineage.breaks + 1}, record_.losses};
   if (lost) {
     spdlog::info("the last mount's guests wait for 'atsfs resume', as {}. {} files lost writes",
                  why, lost->size());
@@ -192,15 +195,15 @@ void Succession::break_lineage(std::string_view why, const std::vector<FileIndex
 }
 
 bool Succession::names_self() const {
-  return will_.key == identity_.key.value && will_.life() == session_.self();
+  return record_.key == identity_.key.value && record_.life() == session_.self();
 }
 
 void Succession::name_self() {
   if (memory_) memory_->writes.clear();
   const Peer& own = registry_.peer(session_.self().slot);
-  store({.place = will_.place,
-         .lineage = will_.lineage,
-         .losses = will_.losses,
+  store({.place = record_.place,
+         .lineage = record_.lineage,
+         .losses = record_.losses,
          .key = identity_.key.value,
          .slot = own.slot.value,
          .number = session_.self().number,
@@ -209,9 +212,9 @@ void Succession::name_self() {
   owes_writes_ = false;
 }
 
-void Succession::store(const Will& will) {
-  will_ = will;
-  if (memory_) memory_->will.store(will_);
+void Succession::store(const RestartRecord& will) {
+  record_ = will;
+  if (memory_) memory_->will.store(record_);
 }
 
 }  // namespace atsfs

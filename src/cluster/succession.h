@@ -5,13 +5,14 @@
 // predecessor was told of is on the LUN. Either it left in order, or its successor has sent those
 // writes again and flushed. No notice from the array is needed, and none is asked for. After a
 // peer's takeover they are only compared with the LUN, and the Losses say where a resume is safe.
-// That will not do once the array has failed a flush of them: see Redress.
+// That will not do once the array has failed a flush of them: see ResendPolicy.
 //
 // Invariants:
-// - The writes are sent only to the LUN that the will describes, and only by the recoverer that the
+// - The writes are sent only to the LUN that the record describes, and only by the recoverer that
+// the
 //   slot names, after the drain, and before anyone has begun the replay. Until then all that the
 //   dead incarnation held is still its own, so this is what it could have done itself.
-// - The saved writes are those of the life that the will names. They are cleared before it names
+// - The saved writes are those of the life that the record names. They are cleared before it names
 //   another, and it names another or none before the replay begins.
 #pragma once
 
@@ -29,10 +30,10 @@ using FindLosses = std::function<Task<Result<std::vector<FileIndex>>>(
 class Succession {
  public:
   // With no `memory` nothing is inherited or left, and every incarnation has a history of its own.
-  Succession(Session& session, Registry& registry, LastingMemory* memory);
+  Succession(HostSession& session, Registry& registry, LastingMemory* memory);
 
   // Before joining, which may reuse the predecessor's slot.
-  Task<Status> read_will(const HostIdentity& identity);
+  Task<Status> read_record(const HostIdentity& identity);
   // As the recoverer of a drained `victim`, which only this host's own lives have been recovering.
   // It fails only if this host is fenced.
   Task<Status> inherit(Incarnation victim);
@@ -40,13 +41,13 @@ class Succession {
   Task<> begin(const FindLosses& find_losses);
   void note_own_slot();  // after each change to it
   // Every write is flushed, and the slot is about to be left.
-  Task<> say_farewell();
+  Task<> note_clean_exit();
 
-  Lineage lineage() const { return will_.lineage; }
-  const Losses& losses() const { return will_.losses; }
+  Lineage lineage() const { return record_.lineage; }
+  const Losses& losses() const { return record_.losses; }
 
  private:
-  struct Will {
+  struct RestartRecord {
     uint64_t place = 0;  // a hash of the machine, the host's name, the LUN and the volume
     Lineage lineage;
     Losses losses;
@@ -58,7 +59,7 @@ class Succession {
     Incarnation life() const { return {{uint16_t(slot)}, uint32_t(number)}; }
   };
   struct Memory {
-    Lasting<Will> will;
+    Lasting<RestartRecord> will;
     SavedWrites writes;
   };
 
@@ -72,14 +73,14 @@ class Succession {
   void break_lineage(std::string_view why, const std::vector<FileIndex>* lost = nullptr);
   bool names_self() const;
   void name_self();
-  void store(const Will& will);
+  void store(const RestartRecord& will);
 
-  Session& session_;
+  HostSession& session_;
   Registry& registry_;
   std::optional<Memory> memory_;
   HostIdentity identity_;
-  Will will_;
-  bool owes_writes_ = false;  // the will names an earlier life, whose writes have yet to be sent
+  RestartRecord record_;
+  bool owes_writes_ = false;  // the record names an earlier life, whose writes have yet to be sent
   Semaphore settling_{session_.runtime()};
 };
 

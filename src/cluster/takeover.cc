@@ -24,12 +24,12 @@ bool is_job_of(const SlotRecord& record, Incarnation recoverer) {
 }
 
 // The control lane is not held back with an overdue heartbeat, so only a key can stop it (P3).
-Lane lane_for(const Session& session) {
+Lane lane_for(const HostSession& session) {
   const bool is_timed = session.superblock().timed_fencing;
   return is_timed && guard("overdue_recoverer_is_held") ? Lane::metadata : Lane::control;
 }
 
-Task<Status> preempt(Session& session, SlotRecord victim, std::function<bool()> is_awaited) {
+Task<Status> preempt(HostSession& session, SlotRecord victim, std::function<bool()> is_awaited) {
   Device& device = session.device();
   CO_ASSIGN(Preemption outcome,
             session.watch(co_await device.preempt(Key{victim.key}, victim.paths)));
@@ -43,14 +43,14 @@ Task<Status> preempt(Session& session, SlotRecord victim, std::function<bool()> 
 
 }  // namespace
 
-Takeovers::Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat,
-                     Succession& succession, Replay replay, Estate estate)
+Takeovers::Takeovers(HostSession& session, Registry& registry, Heartbeat& heartbeat,
+                     Succession& succession, Replay replay, Estate inherited_files)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),
       succession_(succession),
       replay_(std::move(replay)),
-      estate_(std::move(estate)),
+      inherited_files_(std::move(inherited_files)),
       finished_(session.runtime()),
       tasks_(session.runtime()) {
   registry_.on_need([this] { begin_what_is_due(); });
@@ -283,15 +283,16 @@ Task<Status> Takeovers::wait_until_mute(Slot& slot, Incarnation victim) {
 Task<Result<Replayed>> Takeovers::replay(Incarnation victim, Sequence tail, bool is_restart) {
   const bool is_in_rescue_slot = heir().slot.value >= session_.geometry().host_slots;
   const bool passes = is_restart && !(is_in_rescue_slot && session_.superblock().timed_fencing);
-  if (passes && !guard("claims_pass_after_the_replay")) co_await estate_.pass(victim, heir());
+  if (passes && !guard("claims_pass_after_the_replay"))
+    co_await inherited_files_.pass(victim, heir());
   CO_ASSIGN(const Replayed replayed, co_await replay_(victim, tail));
-  if (passes) co_await estate_.pass(victim, heir());
+  if (passes) co_await inherited_files_.pass(victim, heir());
   co_return replayed;
 }
 
 // With timed fencing nothing would stop this life if a peer took the next one over.
 bool Takeovers::should_keep_slot(const SlotRecord& victim) const {
-  return heir().slot.value >= session_.geometry().host_slots && !estate_.is_empty &&
+  return heir().slot.value >= session_.geometry().host_slots && !inherited_files_.is_empty &&
          !session_.superblock().timed_fencing && victim.number < UINT32_MAX - lives_per_mark &&
          guard("restart_keeps_the_last_slot");
 }
@@ -308,7 +309,7 @@ SlotRecord Takeovers::next_life_in(const SlotRecord& recovered) const {
 }
 
 Task<Incarnation> Takeovers::pass_to_next_life() {
-  if (next_life_) co_await estate_.pass(session_.self(), next_life_);
+  if (next_life_) co_await inherited_files_.pass(session_.self(), next_life_);
   co_return std::exchange(next_life_, {});
 }
 
@@ -334,7 +335,7 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
     CO_ASSIGN(replayed, std::move(outcome));
     CO_TRY(co_await wait_until_mute(slot, victim));
   } else if (is_restart && guard("rescue_slot_passes_its_claims_on")) {
-    co_await estate_.pass(victim, heir());
+    co_await inherited_files_.pass(victim, heir());
   }
   EventRecord event{.victim = victim,
                     .recoverer = self,

@@ -35,8 +35,8 @@ struct Estate {
 
 class Takeovers {
  public:
-  Takeovers(Session& session, Registry& registry, Heartbeat& heartbeat, Succession& succession,
-            Replay replay, Estate estate);
+  Takeovers(HostSession& session, Registry& registry, Heartbeat& heartbeat, Succession& succession,
+            Replay replay, Estate inherited_files);
 
   // Looks at the slots after every tick and every need, until stop().
   void start();
@@ -47,8 +47,8 @@ class Takeovers {
   Task<Status> advance(Incarnation victim, TakeoverReason reason);
 
   // A host in a rescue slot does not free its predecessor's slot, but puts its own next life there,
-  // since the readers' marks can go nowhere else. This passes the rest of the estate to that life,
-  // and returns it, or none. Only after stop().
+  // since the readers' marks can go nowhere else. This passes the rest of the inherited files to
+  // that life, and returns it, or none. Only after stop().
   Task<Incarnation> pass_to_next_life();
   bool has_next_life() const { return bool(next_life_); }
 
@@ -82,13 +82,13 @@ class Takeovers {
   bool should_keep_slot(const SlotRecord& victim) const;
   SlotRecord next_life_in(const SlotRecord& recovered) const;
 
-  Session& session_;
+  HostSession& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Succession& succession_;
   Progress progress_{session_, registry_, heartbeat_};
   Replay replay_;
-  Estate estate_;
+  Estate inherited_files_;
   Semaphore inheriting_{session_.runtime()};  // so that the heir stays the same during a recovery
   Incarnation next_life_;
   bool stopping_ = false;

@@ -100,7 +100,7 @@ enum class Preemption {
 };
 
 // A sector that only moves on. A clone of the LUN has its identity and its keys, but not that.
-struct Landmark {
+struct RollbackMark {
   Sector sector;
   std::function<bool(const SectorBytes&)> has_gone_back;
 };
@@ -176,7 +176,7 @@ class Device {
   virtual void set_grace(Duration) {}
 
   // A path that comes up reads it before it carries anything. If it has gone back, that fences.
-  virtual void set_landmark(Landmark landmark) = 0;
+  virtual void set_rollback_mark(RollbackMark rollback_mark) = 0;
 
   // Ends each session that has had a command for `age`, where a session can be ended. Commands are
   // then sent again as ever, but for those now in the recovery lane: once no copy of them is left,

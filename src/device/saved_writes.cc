@@ -101,23 +101,24 @@ Result<std::vector<Piece>> SavedWrites::read() const {
 
 void SavedWrites::clear() {
   lasting_ends_.store(ends_ = {});
-  set_redress(Redress::compare);
+  set_resend_policy(ResendPolicy::compare);
   memory_.shrink();
 }
 
 // One word needs no checksum against a kill.
-std::atomic_ref<uint64_t> SavedWrites::redress_word() const {
+std::atomic_ref<uint64_t> SavedWrites::resend_policy_word() const {
   constexpr uint64_t offset = bytes_left_to_owner + Lasting<Ends>::bytes;
   static_assert(offset + sizeof(uint64_t) <= LastingMemory::always_backed_bytes);
   return std::atomic_ref(*reinterpret_cast<uint64_t*>(&memory_.bytes()[offset]));
 }
 
-Redress SavedWrites::redress() const {
-  return std::min(Redress{redress_word().load()}, Redress::none);
+ResendPolicy SavedWrites::resend_policy() const {
+  return std::min(ResendPolicy{resend_policy_word().load()}, ResendPolicy::none);
 }
 
-void SavedWrites::set_redress(Redress redress) {
-  if (redress != this->redress()) redress_word().store(std::to_underlying(redress));
+void SavedWrites::set_resend_policy(ResendPolicy resend_policy) {
+  if (resend_policy != this->resend_policy())
+    resend_policy_word().store(std::to_underlying(resend_policy));
 }
 
 std::optional<Piece> SavedWrites::add(Extent extent, Buffers data, Label label, bool is_in_doubt) {

@@ -4,7 +4,7 @@
 // - An entry is whole before the queue's end passes it, and its room is reused only after the
 //   queue's start has. So a kill leaves the queue as it was before a call, or as it is after.
 // - read() returns every entry as it was added, or fails.
-// - A failed flush is in the Redress before anybody is told of it.
+// - A failed flush is in the ResendPolicy before anybody is told of it.
 #pragma once
 
 #include <vector>
@@ -28,7 +28,7 @@ std::vector<Piece> newest_content(std::span<const Piece> oldest_first);
 
 // What it takes to be sure that every write which was acknowledged is on the LUN, if no flush says
 // so.
-enum class Redress : uint64_t {
+enum class ResendPolicy : uint64_t {
   compare,  // the saved writes with the LUN, or else send them again
   resend,   // a flush has failed, so a read may show what the array will never write out
   none,     // and some of the writes that it should have covered were not saved
@@ -50,8 +50,8 @@ class SavedWrites {
   void begin_saving() { is_saving_ = true; }
   bool is_saving() const { return is_saving_; }
 
-  Redress redress() const;
-  void set_redress(Redress redress);
+  ResendPolicy resend_policy() const;
+  void set_resend_policy(ResendPolicy resend_policy);
 
   // With no `data`, zeros. Nothing is returned if there is no room.
   std::optional<Piece> add(Extent extent, Buffers data, Label label = {}, bool is_in_doubt = false);
@@ -64,7 +64,7 @@ class SavedWrites {
   };
   struct Header;
 
-  std::atomic_ref<uint64_t> redress_word() const;
+  std::atomic_ref<uint64_t> resend_policy_word() const;
   uint8_t* at(Position position) const { return &ring_[position.value % ring_.size()]; }
   Position next_lap(Position position) const;
   bool back(Position position, uint64_t bytes) const;

@@ -57,7 +57,9 @@ class ScsiDevice final : public Device {
   void forget_slot() override { paths_.announcement().forget_slot(); }
 
   void set_grace(Duration grace) override { paths_.set_grace(grace); }
-  void set_landmark(Landmark landmark) override { lun_.set_landmark(std::move(landmark)); }
+  void set_rollback_mark(RollbackMark rollback_mark) override {
+    lun_.set_rollback_mark(std::move(rollback_mark));
+  }
   void recall(Duration age) override { paths_.recall(age); }
   bool is_resending() const override { return resending_; }
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }

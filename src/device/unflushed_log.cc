@@ -34,8 +34,9 @@ void UnflushedLog::note_doubt(Extent extent, Buffers data, Label label) {
 // The array's cache is shared, so this also counts against the predecessor's writes.
 void UnflushedLog::note_failed_flush(bool is_complete) {
   if (!saved_ || !(is_saving() || guard("successor_notes_failed_flushes"))) return;
-  const Redress needed = is_complete || !is_saving() ? Redress::resend : Redress::none;
-  saved_->set_redress(std::max(saved_->redress(), needed));
+  const ResendPolicy needed =
+      is_complete || !is_saving() ? ResendPolicy::resend : ResendPolicy::none;
+  saved_->set_resend_policy(std::max(saved_->resend_policy(), needed));
 }
 
 void UnflushedLog::note_flush(Mark covered) {
@@ -46,7 +47,8 @@ void UnflushedLog::note_flush(Mark covered) {
     entries_.pop_front();
   }
   if (saved_until && guard("flushed_writes_are_not_inherited")) saved_->forget_before(*saved_until);
-  if (is_saving() && saved_->redress() == Redress::resend) saved_->set_redress(Redress::compare);
+  if (is_saving() && saved_->resend_policy() == ResendPolicy::resend)
+    saved_->set_resend_policy(ResendPolicy::compare);
 }
 
 bool UnflushedLog::touches(Extent extent) const {

@@ -6,8 +6,8 @@
 
 #include "base/gate.h"
 #include "base/hooks.h"
-#include "image/content.h"
 #include "image/image_state.h"
+#include "map/content.h"
 
 namespace atsfs {
 

@@ -1,7 +1,7 @@
 #include "image/freeing.h"
 
 #include "base/hooks.h"
-#include "image/spell.h"
+#include "image/tidy_turn.h"
 
 namespace atsfs {
 namespace {
@@ -15,37 +15,37 @@ constexpr size_t orphan_batch_blocks = 64 * 1024;
 // and closing the file.
 constexpr uint32_t turns_that_give_way = 3;
 
-// What is done in one spell.
+// What is done in one turn.
 struct Turn {
   Image& image;
-  Spell& spell;
+  TidyTurn& tidy_turn;
   Regions& regions;
   TidyQueue::Job& job;
 
-  Task<Result<Tidied>> tidy(Spell::Kind kind);
-  Task<Status> free_batch(size_t limit, Spell::Release release);
+  Task<Result<Tidied>> tidy(TidyTurn::Kind kind);
+  Task<Status> free_batch(size_t limit, TidyTurn::Release release);
   Task<Result<RegionPointer>> borrow(Block block);
   Task<Status> free_in_region(std::span<const Discarded> blocks);
   Task<Result<Tidied>> remove_orphan();
 };
 
-Task<Result<Tidied>> Turn::tidy(Spell::Kind kind) {
+Task<Result<Tidied>> Turn::tidy(TidyTurn::Kind kind) {
   const std::shared_ptr<Content> content = image.content();
-  const bool orphan = kind == Spell::Kind::orphan;
+  const bool orphan = kind == TidyTurn::Kind::orphan;
   {
-    CO_ASSIGN(Pass pass, spell.step());
+    CO_ASSIGN(Pass pass, tidy_turn.step());
     CO_TRY(co_await (orphan ? pass->discard_everything() : pass->scrub()));
   }
   if (job.cursor == LogicalBlock{}) job.wanted_in_pass.clear();
-  const bool insists = kind == Spell::Kind::shared_with_users &&
+  const bool insists = kind == TidyTurn::Kind::shared_with_users &&
                        job.turns_cut_short >= turns_that_give_way &&
                        guard("releases_do_not_starve_frees");
-  auto release = insists ? Spell::Release::waits : Spell::Release::goes_first;
+  auto release = insists ? TidyTurn::Release::waits : TidyTurn::Release::goes_first;
   do {
     job.pending_blocks = content->root().discarded_blocks;
     CO_TRY(co_await free_batch(orphan ? orphan_batch_blocks : batch_blocks,
-                               std::exchange(release, Spell::Release::goes_first)));
-  } while (job.cursor < logical_end && kind != Spell::Kind::background);
+                               std::exchange(release, TidyTurn::Release::goes_first)));
+  } while (job.cursor < logical_end && kind != TidyTurn::Kind::background);
   job.pending_blocks = content->root().discarded_blocks;
   if (job.cursor < logical_end) co_return Tidied::more;
 
@@ -56,24 +56,24 @@ Task<Result<Tidied>> Turn::tidy(Spell::Kind kind) {
   co_return outcome;
 }
 
-Task<Status> Turn::free_batch(size_t limit, Spell::Release release) {
+Task<Status> Turn::free_batch(size_t limit, TidyTurn::Release release) {
   std::optional<Pass> awaited;
-  if (release == Spell::Release::waits) {
-    CO_ASSIGN(awaited, spell.step(release));
+  if (release == TidyTurn::Release::waits) {
+    CO_ASSIGN(awaited, tidy_turn.step(release));
   }
   std::vector<Discarded> blocks;
   {
-    CO_ASSIGN(Pass pass, spell.step());
+    CO_ASSIGN(Pass pass, tidy_turn.step());
     CO_ASSIGN(blocks, co_await pass->discards().collect(job.cursor, limit));
     if (blocks.empty()) co_return ok();
     if (guard("discard_is_published_before_free")) CO_TRY(co_await pass->publish());
   }
-  CO_TRY(co_await spell.raise_reuse_count(release));
+  CO_TRY(co_await tidy_turn.raise_reuse_count(release));
 
   std::ranges::sort(blocks, {}, &Discarded::block);
   const Geometry& geometry = image.context().geometry();
   TaskGroup group(image.context().session.runtime());
-  for (auto first = blocks.begin(); first != blocks.end() && spell.step();) {
+  for (auto first = blocks.begin(); first != blocks.end() && tidy_turn.step();) {
     auto end = std::find_if(first, blocks.end(), [&](const Discarded& other) {
       return geometry.region_of(other.block) != geometry.region_of(first->block);
     });
@@ -98,7 +98,7 @@ Task<Status> Turn::free_in_region(std::span<const Discarded> blocks) {
   if (!region) co_return ok();
   Status status;
   for (const Discarded& discarded : blocks) {
-    auto pass = spell.step();
+    auto pass = tidy_turn.step();
     if (!pass) break;
     status = co_await (*pass)->discards().free(discarded, *region);
     if (!status) break;
@@ -113,7 +113,7 @@ Task<Result<Tidied>> Turn::remove_orphan() {
     co_return fail(Code::damaged, "its map and its count of blocks disagree; run 'atsfs check'");
   }
   // A replay must not write to leaves in a block that has been reused.
-  if (image.content()->root().map_block_count() > 0) CO_TRY(co_await spell.renew());
+  if (image.content()->root().map_block_count() > 0) CO_TRY(co_await tidy_turn.renew());
 
   bool blocked = false;
   for (uint32_t index = 0; index < max_map_blocks; ++index) {
@@ -122,14 +122,14 @@ Task<Result<Tidied>> Turn::remove_orphan() {
     blocked |= !region;
     if (!region) continue;
     Status status = fail(Code::not_ready, "the lease was released");
-    if (auto pass = spell.step()) {
+    if (auto pass = tidy_turn.step()) {
       status = co_await (*pass)->discards().free_map_block(index, *region);
     }
     CO_TRY(co_await regions.give_back(std::move(region)));
     CO_TRY(status);
   }
   if (blocked) co_return Tidied::blocked;
-  CO_TRY(co_await spell.destroy());
+  CO_TRY(co_await tidy_turn.destroy());
   co_return Tidied::done;
 }
 
@@ -137,7 +137,7 @@ Task<Result<Tidied>> Turn::remove_orphan() {
 
 Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
                                TidyQueue::Job& job) {
-  Session& session = image->context().session;
+  HostSession& session = image->context().session;
   if (!image->is_writer()) {
     // Most files that a sweep brings need nothing, and their leases are wanted elsewhere.
     CO_ASSIGN(FileRecords records, co_await read_file(session, image->id()));
@@ -149,20 +149,20 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
                                 guard("sweep_starts_successors_time");
     if (records.is_linked() && !needs_tidying(root.page) && !awaits_release) co_return Tidied::done;
   }
-  Spell spell(*image);
-  const Result<Spell::Kind> kind = co_await spell.begin();
+  TidyTurn tidy_turn(*image);
+  const Result<TidyTurn::Kind> kind = co_await tidy_turn.begin();
   Result<Tidied> outcome = Tidied::blocked;
   if (kind) {
-    Turn turn{*image, spell, regions, job};
+    Turn turn{*image, tidy_turn, regions, job};
     outcome = co_await turn.tidy(*kind);
-    const bool cut_short = failed_with(outcome, Code::not_ready) || !spell.step();
+    const bool cut_short = failed_with(outcome, Code::not_ready) || !tidy_turn.step();
     job.turns_cut_short = cut_short ? job.turns_cut_short + 1 : 0;
   } else {
     outcome = fail(kind.error());
   }
   // Nobody else wants a deleted file, so its lease and its map are kept between turns.
-  if (kind == Spell::Kind::orphan && outcome) co_return outcome;
-  CO_TRY(co_await spell.end());
+  if (kind == TidyTurn::Kind::orphan && outcome) co_return outcome;
+  CO_TRY(co_await tidy_turn.end());
   co_return outcome;
 }
 

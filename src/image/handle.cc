@@ -23,7 +23,7 @@ template <typename Ask>
 Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = nullptr) {
   if (handle.user().is_suspended) co_return fail(suspended(handle.user()));
   Image& image = handle.image();
-  Session& session = image.context().session;
+  HostSession& session = image.context().session;
   const Instant asked = session.runtime().now();
   const bool is_current =
       handle.token().is_open_for_writing && guard("writable_handle_does_not_lag");
@@ -56,7 +56,7 @@ Task<Result<T>> change(Handle& handle, Apply apply) {
   Image& image = handle.image();
   User& user = handle.user();
   if (user.is_suspended) co_return fail(suspended(user));
-  Session& session = image.context().session;
+  HostSession& session = image.context().session;
   const Instant asked = session.runtime().now();
   std::optional<Pass> pass = image.try_change(user);
   if (!pass) {
@@ -135,7 +135,7 @@ void Handle::note_fence() {
 
 void Handle::note_opened() {
   user_->token.opened_during = image_->writers_tenure();
-  user_->token.handoffs_at_open = image_->custody().basis().handoffs;
+  user_->token.handoffs_at_open = image_->lease_holder().basis().handoffs;
   note_lease();
 }
 
@@ -218,7 +218,8 @@ Task<Status> Handle::prepare_change() {
 bool Handle::can_change_at_once() const { return image_->try_change(*user_).has_value(); }
 
 bool Handle::is_held_up() const {
-  return image_->custody().is_contested() || (image_->content() && image_->content()->is_starved());
+  return image_->lease_holder().is_contested() ||
+         (image_->content() && image_->content()->is_starved());
 }
 
 bool Handle::can_write_at_once(uint64_t offset, uint64_t length) const {
@@ -237,7 +238,7 @@ Task<Result<uint64_t>> Handle::append(Buffers from) {
 Task<Status> Handle::sync() {
   CO_TRY(check_awake());
   if (!guard("sync_flushes")) co_return ok();
-  Session& session = image_->context().session;
+  HostSession& session = image_->context().session;
   const Instant asked = session.runtime().now();
   std::shared_ptr<Content> content = image_->content();
   CO_TRY(co_await content->sync());
@@ -298,7 +299,7 @@ Task<Status> Handle::close() {
     auto permit = co_await waking_.acquire();
   }
   image_->remove_user(*std::exchange(user_, nullptr));
-  CO_TRY(co_await image_->custody().settle());
+  CO_TRY(co_await image_->lease_holder().settle());
   // Another handle may keep the lease, and this one may have written before it lowered its access.
   co_return co_await image_->publish();
 }

@@ -22,7 +22,7 @@
 #include "base/result.h"
 #include "base/semaphore.h"
 #include "base/threads.h"
-#include "image/token.h"
+#include "lease/token.h"
 
 namespace atsfs {
 
@@ -30,11 +30,6 @@ class Image;
 class Shortcut;
 class LateBuffer;
 struct User;
-
-enum class ZeroMode {
-  punch,    // whole blocks are given back
-  reserve,  // the range ends up allocated
-};
 
 // Changes whenever a new holder of the lease first writes.
 struct WriteMark {

@@ -42,28 +42,28 @@ Image::Image(ImageContext& context, FileId id)
     : context_(context),
       session_(context.session),
       id_(id),
-      custody_(context, id, users_),
-      views_(context, id, custody_),
-      watch_(context, id, custody_, users_) {}
+      lease_holder_(context, id, users_),
+      views_(context, id, lease_holder_),
+      watch_(context, id, lease_holder_, users_) {}
 
 bool Image::is_writer() const {
-  return custody_.lease().is_writer() && custody_.state() != ImageState::withdrawing;
+  return lease_holder_.lease().is_writer() && lease_holder_.state() != ImageState::withdrawing;
 }
 
 bool Image::holds_nothing() const {
-  return custody_.state() == ImageState::unleased && !custody_.lease().is_in_doubt();
+  return lease_holder_.state() == ImageState::unleased && !lease_holder_.lease().is_in_doubt();
 }
 
 std::optional<Pass> Image::try_read() {
   if (!session_.is_confirmed()) return std::nullopt;
-  return custody_.admit(&Admits::reads, Admission::Counts::otherwise);
+  return lease_holder_.admit(&Admits::reads, Admission::Counts::otherwise);
 }
 
 std::optional<Pass> Image::try_change(const User& user) {
   if (!user.has_changed || !content()->is_touched() || !session_.is_confirmed()) {
     return std::nullopt;
   }
-  return custody_.admit(&Admits::changes, Admission::Counts::as_a_change);
+  return lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);
 }
 
 std::shared_ptr<Shortcut> Image::shortcut(const User& user) {
@@ -97,17 +97,18 @@ void Image::remove_user(const User& user) {
 
 Task<Result<std::optional<View>>> Image::view(Lag lag) {
   CO_TRY(co_await session_.confirmed());
-  CO_TRY(co_await custody_.await_reading());
+  CO_TRY(co_await lease_holder_.await_reading());
   co_return co_await views_.get(lag);
 }
 
 Task<Status> Image::refresh() {
   CO_TRY(co_await session_.confirmed());
-  if (custody_.lease().is_held()) CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
+  if (lease_holder_.lease().is_held())
+    CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
   for (int attempt = 0; attempt < max_refresh_attempts; ++attempt) {
-    const Status readable = co_await custody_.await_reading();
-    if (custody_.is_directory()) co_return fail(Code::is_directory, "a directory");
-    if (!readable || !custody_.is_viewed()) co_return readable;
+    const Status readable = co_await lease_holder_.await_reading();
+    if (lease_holder_.is_directory()) co_return fail(Code::is_directory, "a directory");
+    if (!readable || !lease_holder_.is_viewed()) co_return readable;
     CO_ASSIGN(const bool is_shown, co_await views_.refresh());
     if (is_shown) co_return ok();
   }
@@ -115,9 +116,9 @@ Task<Status> Image::refresh() {
 }
 
 Tenure Image::writers_tenure() const {
-  const Lease& lease = custody_.lease();
-  if (!custody_.is_viewed()) return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
-  const LeaseRecord& seen = custody_.basis();
+  const Lease& lease = lease_holder_.lease();
+  if (!lease_holder_.is_viewed()) return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
+  const LeaseRecord& seen = lease_holder_.basis();
   return seen.writer && !seen.background ? seen.tenure : Tenure{};
 }
 
@@ -131,15 +132,16 @@ Task<Status> Image::hold(User& user, Purpose purpose, FileKind kind) {
   // Only a remover holds a directory, and not for longer than it takes to finish or be taken over.
   const bool waits_it_out = kind == FileKind::directory && guard("remover_waits_for_a_remover");
   const Duration wait = waits_it_out ? session_.patience() : lease_wait;
-  Status status = co_await custody_.take(
-      purpose, context_.deadline(wait), yields ? Custody::Readers::refuse : Custody::Readers::allow,
+  Status status = co_await lease_holder_.take(
+      purpose, context_.deadline(wait),
+      yields ? LeaseHolder::Readers::refuse : LeaseHolder::Readers::allow,
       purpose == Purpose::write && session_.has(Feature::handoffs) ? claimant_of(user)
                                                                    : Claimant{});
   if (status && is_refused()) status = fail(superseded());
-  if (status && !(purpose == Purpose::remove && custody_.condition() == Condition::damaged)) {
-    status = custody_.usability();
+  if (status && !(purpose == Purpose::remove && lease_holder_.condition() == Condition::damaged)) {
+    status = lease_holder_.usability();
   }
-  if (!status) (void)co_await custody_.settle();
+  if (!status) (void)co_await lease_holder_.settle();
   co_return status;
 }
 
@@ -147,7 +149,7 @@ Task<Result<Pass>> Image::begin_change(User& user) {
   CO_TRY(co_await session_.confirmed());
   CO_TRY(co_await hold(user, Purpose::write));
   user.has_changed = true;
-  std::optional<Pass> pass = custody_.admit(&Admits::changes, Admission::Counts::as_a_change);
+  std::optional<Pass> pass = lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);
   ATSFS_ASSERT(pass);
   watch_for_successor();
   if (!(*pass)->is_touched()) CO_TRY(co_await (*pass)->touch());
@@ -168,7 +170,7 @@ Task<Status> Image::set_access(User& user, Access access) {
     }
   }
   user.access = access;
-  co_return co_await custody_.settle();
+  co_return co_await lease_holder_.settle();
 }
 
 Task<Status> Image::publish() {
@@ -178,25 +180,25 @@ Task<Status> Image::publish() {
   if (!is_writer() || !published || !guard("close_publishes")) co_return ok();
   CO_TRY(co_await published->publish());
   // Peers now go by the root page, so they must know that a blank one is damage.
-  co_return custody_.is_root_unrecorded() ? co_await custody_.record_root() : ok();
+  co_return lease_holder_.is_root_unrecorded() ? co_await lease_holder_.record_root() : ok();
 }
 
 Task<Status> Image::end_turn() {
   users_.end_turns();
   if (content()) content()->shortcuts().recall_all();
-  CO_TRY(co_await custody_.settle());
+  CO_TRY(co_await lease_holder_.settle());
   co_return co_await publish();  // a user that takes no turns may keep the lease
 }
 
 Task<Status> Image::adopt(User& user) {
-  CO_TRY(co_await custody_.adopt());
-  user.has_changed = custody_.lease().is_writer();
-  if (custody_.lease().is_reader()) user.access = Access::shared;
+  CO_TRY(co_await lease_holder_.adopt());
+  user.has_changed = lease_holder_.lease().is_writer();
+  if (lease_holder_.lease().is_reader()) user.access = Access::shared;
   co_return ok();
 }
 
 Task<Result<bool>> Image::create(User& user, std::span<const uint8_t> lease_bytes) {
-  CO_ASSIGN(user.has_changed, co_await custody_.create(lease_bytes));
+  CO_ASSIGN(user.has_changed, co_await lease_holder_.create(lease_bytes));
   co_return user.has_changed;
 }
 
@@ -208,7 +210,7 @@ Task<Status> Image::hold_for_removal(User& user, FileKind kind) {
 
 Task<Status> Image::hand_off(Incarnation successor, bool now) {
   const bool with_release = now && successor && successor != session_.self();
-  CO_TRY(co_await custody_.name_successor(successor, with_release));
+  CO_TRY(co_await lease_holder_.name_successor(successor, with_release));
   if (!with_release) {
     watch_for_successor();
     co_return co_await watch_.tell_the_writer();
@@ -216,7 +218,7 @@ Task<Status> Image::hand_off(Incarnation successor, bool now) {
   if (users_.any_has(Access::exclusive)) co_return ok();
   users_.forget_changes();
   if (content()) content()->shortcuts().recall_all();
-  co_return co_await custody_.settle();
+  co_return co_await lease_holder_.settle();
 }
 
 }  // namespace atsfs

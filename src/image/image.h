@@ -1,12 +1,13 @@
 // One file as this host has it open: its users, and what each of their requests needs of the lease.
 //
-//   Custody    owns the lease and the Content, and is the state machine (image_state.h)
+//   LeaseHolder    owns the lease and the Content, and is the state machine (image_state.h)
 //   Admission  says whether a request may go, and when none is left
 //   Views      serve reads while there is no lease
 //   SuccessorWatch  lets go when a migration's target asks
-//   Spell      is the tidier's turn with the lease
+//   TidyTurn      is the tidier's turn with the lease
 #pragma once
 
+#include "image/handle.h"
 #include "image/successor_watch.h"
 #include "image/views.h"
 
@@ -18,16 +19,16 @@ class Image : public std::enable_shared_from_this<Image> {
 
   FileId id() const { return id_; }
   ImageContext& context() const { return context_; }
-  Custody& custody() { return custody_; }
+  LeaseHolder& lease_holder() { return lease_holder_; }
   Views& views() { return views_; }
   // Null until something has been loaded.
-  const std::shared_ptr<Content>& content() const { return custody_.content(); }
+  const std::shared_ptr<Content>& content() const { return lease_holder_.content(); }
   bool is_writer() const;
   bool holds_nothing() const;
   bool has_users() const { return !users_.is_empty(); }
 
   User& add_user() { return users_.add(); }
-  // Does no I/O; Custody::settle() gives up what is no longer needed.
+  // Does no I/O; LeaseHolder::settle() gives up what is no longer needed.
   void remove_user(const User& user);
 
   // The fast path, which never waits.
@@ -48,7 +49,7 @@ class Image : public std::enable_shared_from_this<Image> {
   // Just after a refresh: the tenure of the writer that is using the file, or 0.
   Tenure writers_tenure() const;
   // Under a lease, or just after a refresh.
-  Finding finding() const { return custody_.finding(); }
+  Finding finding() const { return lease_holder_.finding(); }
 
   // For locks. Afterwards other hosts see every change that has returned here, and the users that
   // take turns no longer keep them from writing. Reads after Views::expire() see the same of them.
@@ -67,10 +68,10 @@ class Image : public std::enable_shared_from_this<Image> {
   Task<Status> hold(User& user, Purpose purpose, FileKind kind = FileKind::regular);
 
   ImageContext& context_;
-  Session& session_;
+  HostSession& session_;
   const FileId id_;
   Users users_;
-  Custody custody_;
+  LeaseHolder lease_holder_;
   Views views_;
   SuccessorWatch watch_;
 };

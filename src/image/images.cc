@@ -10,7 +10,7 @@ constexpr size_t parallel_checkpoints = 4;
 constexpr size_t parallel_releases = 32;
 
 Task<Status> settle_image(std::shared_ptr<Image> image) {
-  co_return co_await image->custody().settle();
+  co_return co_await image->lease_holder().settle();
 }
 
 }  // namespace
@@ -50,7 +50,7 @@ Task<Result<std::unique_ptr<Handle>>> Images::open(FileId file) {
 }
 
 Task<Result<std::unique_ptr<Handle>>> Images::create() {
-  Session& session = context_.session;
+  HostSession& session = context_.session;
   const uint32_t files = context_.geometry().files;
   const Duration deadline = context_.deadline(session.patience());
   // As for blocks, the table is full only if no deletion was under way before it was read.
@@ -114,7 +114,7 @@ Task<Status> Images::checkpoint() {
   for (const auto& [file, image] : images_) {
     const auto& content = image->content();
     if (content && content->map()->needs_checkpoint()) changed.push_back(content->map());
-    if (image->custody().is_unsettled()) unsettled.push_back(image);
+    if (image->lease_holder().is_unsettled()) unsettled.push_back(image);
   }
   for (auto& image : unsettled) context_.session.background().spawn(settle_image(std::move(image)));
 
@@ -134,12 +134,12 @@ Task<Status> Images::checkpoint() {
 Task<Status> Images::record_roots() {
   std::vector<std::shared_ptr<Image>> unrecorded;
   for (const auto& [file, image] : images_) {
-    if (image->custody().is_root_unrecorded()) unrecorded.push_back(image);
+    if (image->lease_holder().is_root_unrecorded()) unrecorded.push_back(image);
   }
   TaskGroup group(context_.session.runtime());
   for (const auto& image : unrecorded) {
     co_await group.wait_until_fewer_than(parallel_releases);
-    group.spawn(image->custody().record_root());
+    group.spawn(image->lease_holder().record_root());
   }
   co_return co_await group.join();
 }

@@ -10,13 +10,13 @@ constexpr Duration look_period = 20ms;
 }  // namespace
 
 bool SuccessorWatch::may_be_asked() const {
-  const LeaseRecord& lease = custody_.lease().record();
-  return custody_.state() == ImageState::writing && custody_.condition() == Condition::sound &&
-         !lease.is_locked && !context_.closing;
+  const LeaseRecord& lease = lease_holder_.lease().record();
+  return lease_holder_.state() == ImageState::writing &&
+         lease_holder_.condition() == Condition::sound && !lease.is_locked && !context_.closing;
 }
 
 bool SuccessorWatch::is_named() const {
-  const LeaseRecord& lease = custody_.lease().record();
+  const LeaseRecord& lease = lease_holder_.lease().record();
   return lease.successor != context_.session.self() && has_successor(lease, context_.registry);
 }
 
@@ -29,12 +29,12 @@ void SuccessorWatch::start_if_due(std::shared_ptr<void> owner) {
 
 // After a failure, the next heartbeat starts it again.
 Task<> SuccessorWatch::run(std::shared_ptr<void>) {
-  while (co_await custody_.reload_lease() && may_be_asked() && is_named()) {
+  while (co_await lease_holder_.reload_lease() && may_be_asked() && is_named()) {
     // A lock may be on its way into the record, or be that of a handle that is being woken.
-    if (custody_.lease().record().is_asked_for && !users_.any_has(Access::exclusive)) {
+    if (lease_holder_.lease().record().is_asked_for && !users_.any_has(Access::exclusive)) {
       reached("source_let_go");
       users_.let_go();
-      (void)co_await custody_.settle();  // a release that fails is finished in the background
+      (void)co_await lease_holder_.settle();  // a release that fails is finished in the background
       break;
     }
     if (!co_await context_.session.sleep(look_period)) break;
@@ -43,9 +43,9 @@ Task<> SuccessorWatch::run(std::shared_ptr<void>) {
 }
 
 Task<Status> SuccessorWatch::tell_the_writer() {
-  Session& session = context_.session;
+  HostSession& session = context_.session;
   Registry& registry = context_.registry;
-  const LeaseRecord lease = custody_.lease().record();
+  const LeaseRecord lease = lease_holder_.lease().record();
   if (!lease.awaits_release || lease.is_locked || lease.writer == session.self() ||
       lease.writer == lease.successor || !session.has(Feature::handoffs)) {
     co_return ok();

@@ -8,14 +8,14 @@
 // - The users' tokens say that they have let go before the release begins.
 #pragma once
 
-#include "image/custody.h"
+#include "image/lease_holder.h"
 
 namespace atsfs {
 
 class SuccessorWatch {
  public:
-  SuccessorWatch(ImageContext& context, FileId file, Custody& custody, Users& users)
-      : context_(context), file_(file), custody_(custody), users_(users) {}
+  SuccessorWatch(ImageContext& context, FileId file, LeaseHolder& lease_holder, Users& users)
+      : context_(context), file_(file), lease_holder_(lease_holder), users_(users) {}
 
   // `owner` keeps this alive.
   void start_if_due(std::shared_ptr<void> owner);
@@ -30,7 +30,7 @@ class SuccessorWatch {
 
   ImageContext& context_;
   const FileId file_;
-  Custody& custody_;
+  LeaseHolder& lease_holder_;
   Users& users_;
   bool is_running_ = false;
 };

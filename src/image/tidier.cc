@@ -8,7 +8,7 @@ namespace atsfs {
 namespace {
 
 constexpr uint32_t max_jobs = 8;
-constexpr Duration gap_between_spells = 100ms;
+constexpr Duration gap_between_turns = 100ms;
 
 }  // namespace
 
@@ -90,7 +90,7 @@ Task<> Tidier::work(FileId file, Job& job) {
     }
     if (job.additions == additions || !outcome) queue_.jobs().erase(file);
   } else {
-    Duration delay = outcome == Tidied::more ? gap_between_spells : session_.beat_interval() / 2;
+    Duration delay = outcome == Tidied::more ? gap_between_turns : session_.beat_interval() / 2;
     job.not_before = std::max(job.not_before, context_.deadline(delay));
   }
   queue_.changed().notify_all();

@@ -21,7 +21,7 @@ class Tidier {
   Task<> work(FileId file, Job& job);
 
   ImageContext& context_;
-  Session& session_;
+  HostSession& session_;
   TidyQueue& queue_;
   Images& images_;
   Regions& regions_;

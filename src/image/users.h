@@ -6,7 +6,7 @@
 #include <list>
 
 #include "base/hooks.h"
-#include "image/token.h"
+#include "lease/token.h"
 
 namespace atsfs {
 

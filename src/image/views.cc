@@ -25,11 +25,11 @@ bool ends_too_soon(const PeerJournal& journal, const PeerJournal::Records& found
 
 }  // namespace
 
-Views::Views(ImageContext& context, FileId id, Custody& custody)
+Views::Views(ImageContext& context, FileId id, LeaseHolder& lease_holder)
     : context_(context),
       session_(context.session),
       id_(id),
-      custody_(custody),
+      lease_holder_(lease_holder),
       loading_(session_.runtime()) {}
 
 void Views::expire() {
@@ -41,9 +41,9 @@ void Views::expire() {
 Task<Result<std::optional<View>>> Views::get(Lag lag) {
   const Instant asked = session_.runtime().now();
   const uint64_t earlier_tickets = tickets_;
-  auto is_of_this_state = [&] { return source_ && custody_.moves() == moves_when_shown_; };
+  auto is_of_this_state = [&] { return source_ && lease_holder_.moves() == moves_when_shown_; };
   auto needs_loading = [&] {
-    return custody_.is_viewed() && (asked >= expires_ || !is_of_this_state());
+    return lease_holder_.is_viewed() && (asked >= expires_ || !is_of_this_state());
   };
   auto is_behind = [&] {
     return lag == Lag::none && is_of_this_state() && source_->journal.is_open() &&
@@ -57,17 +57,17 @@ Task<Result<std::optional<View>>> Views::get(Lag lag) {
       if (!is_shown) co_return std::nullopt;
     }
   }
-  if (!custody_.is_viewed() || !is_of_this_state()) co_return std::nullopt;
-  co_return View{custody_.content(), custody_.basis()};
+  if (!lease_holder_.is_viewed() || !is_of_this_state()) co_return std::nullopt;
+  co_return View{lease_holder_.content(), lease_holder_.basis()};
 }
 
 Task<Result<bool>> Views::load() {
-  if (!custody_.is_viewed()) co_return false;
+  if (!lease_holder_.is_viewed()) co_return false;
   const uint64_t ticket = ++tickets_;
   const Instant began = session_.runtime().now();
-  const uint64_t moves = custody_.moves();
+  const uint64_t moves = lease_holder_.moves();
   CO_ASSIGN(FileRecords records, co_await read_file(session_, id_));
-  if (!records.is_linked() && custody_.moves() != moves) co_return false;  // our own orphan
+  if (!records.is_linked() && lease_holder_.moves() != moves) co_return false;  // our own orphan
   if (!records.is_linked()) co_return fail(file_is_gone());
   if (records.inode.kind == FileKind::directory) co_return fail(Code::is_directory, "a directory");
   if (records.lease.damaged) co_return fail(map_is_incomplete());
@@ -80,13 +80,13 @@ Task<Result<bool>> Views::load() {
     if (changes) break;
     CO_ASSIGN(root, co_await read_root(session_, id_, records.lease.has_root));
   } while (!journal.is_overtaken() && guard("reader_reads_writers_journal"));
-  if (custody_.moves() != moves) co_return false;
+  if (lease_holder_.moves() != moves) co_return false;
   if (changes && ends_too_soon(journal, *changes, root.page)) co_return false;
 
   // Else a load that began later has been shown already, and has all that this one has.
   if (ticket > shown_) {
-    custody_.show_view(root, records.lease);
-    if (changes) custody_.content()->unpublished().add(*changes);
+    lease_holder_.show_view(root, records.lease);
+    if (changes) lease_holder_.content()->unpublished().add(*changes);
     source_ = std::make_shared<Source>(journal, ticket);
     shown_ = ticket;
     moves_when_shown_ = moves;
@@ -98,7 +98,7 @@ Task<Result<bool>> Views::load() {
 
 Task<Result<bool>> Views::catch_up() {
   const std::shared_ptr<Source> source = source_;
-  const std::shared_ptr<Content> content = custody_.content();
+  const std::shared_ptr<Content> content = lease_holder_.content();
   const uint64_t ticket = ++tickets_;
   // On a copy, since this view must not go on from a later map than its own.
   PeerJournal journal = source->journal;
@@ -122,7 +122,7 @@ Task<Result<bool>> Views::is_still_true(const View& view) {
   }
   if (is_true) co_return true;
   reached("reader_view_outdated");
-  if (view.content == custody_.content()) expires_ = {};
+  if (view.content == lease_holder_.content()) expires_ = {};
   co_return false;
 }
 

@@ -6,7 +6,7 @@
 // writer that has now ended.
 #pragma once
 
-#include "image/custody.h"
+#include "image/lease_holder.h"
 #include "redo/peer_journal.h"
 
 namespace atsfs {
@@ -22,7 +22,7 @@ enum class Lag { bounded, none };
 
 class Views {
  public:
-  Views(ImageContext& context, FileId id, Custody& custody);
+  Views(ImageContext& context, FileId id, LeaseHolder& lease_holder);
 
   // Nothing if this host has had a lease meanwhile.
   Task<Result<std::optional<View>>> get(Lag lag);
@@ -43,9 +43,9 @@ class Views {
   Task<Result<bool>> catch_up();
 
   ImageContext& context_;
-  Session& session_;
+  HostSession& session_;
   const FileId id_;
-  Custody& custody_;
+  LeaseHolder& lease_holder_;
   std::shared_ptr<Source> source_;
   // Loads overlap, and each draws a ticket as it begins.
   uint64_t tickets_ = 0, shown_ = 0, expired_ = 0;

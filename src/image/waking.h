@@ -7,7 +7,7 @@
 #pragma once
 
 #include "image/handle.h"
-#include "image/token.h"
+#include "lease/token.h"
 
 namespace atsfs {
 

@@ -1,7 +1,7 @@
 // How the format changes while hosts run. journal/format-changes.md says why.
 //
 // - Nothing that an older atsfs would not understand is written until its feature is on: no field,
-//   no kind of record, no value out of the old range. Ask Session::has().
+//   no kind of record, no value out of the old range. Ask HostSession::has().
 // - A program that knows a feature reads it always, since it may hear late that it is on.
 // - A feature goes on only when every host knows it, and never goes off.
 #pragma once

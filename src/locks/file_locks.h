@@ -106,7 +106,7 @@ class FileLocks {
   const std::shared_ptr<Image> image_;
   const std::shared_ptr<ByteLocks> table_;
   LockTraffic& traffic_;
-  Session& session_;
+  HostSession& session_;
   Registry& registry_;
   Claim<LockRecord> record_;
   Holdings claimed_;     // the table's sum, and what has left it but has yet to be handed over

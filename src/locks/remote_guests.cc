@@ -1,8 +1,8 @@
 #include "locks/remote_guests.h"
 
 #include "base/hooks.h"
-#include "image/file_records.h"
-#include "image/lease_rules.h"
+#include "lease/file_records.h"
+#include "lease/lease_rules.h"
 #include "locks/byte_locks.h"
 
 namespace atsfs {

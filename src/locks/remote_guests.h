@@ -7,8 +7,8 @@
 
 #include <optional>
 
-#include "image/context.h"
 #include "layout/locks.h"
+#include "map/context.h"
 
 namespace atsfs {
 

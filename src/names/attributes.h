@@ -38,7 +38,7 @@ class FileAttributes {
   Task<Result<std::vector<Xattr>>> read_xattrs(FileId file, Sector first, uint32_t sectors);
 
   ImageContext& context_;
-  Session& session_;
+  HostSession& session_;
   Images& images_;
 };
 

@@ -7,7 +7,7 @@ namespace atsfs {
 namespace {
 
 template <typename R>
-Task<Result<bool>> has_been(Session& session, Sector address, Receipt attempt) {
+Task<Result<bool>> has_been(HostSession& session, Sector address, Receipt attempt) {
   Claim<R> record(session, address);
   CO_TRY(co_await record.load());
   if (const std::optional<bool> known = record.has_been(attempt)) co_return *known;
@@ -18,7 +18,7 @@ Task<Result<bool>> has_been(Session& session, Sector address, Receipt attempt) {
 
 }  // namespace
 
-Task<Result<bool>> was_committed(Session& session, CommitNote note) {
+Task<Result<bool>> was_committed(HostSession& session, CommitNote note) {
   if (note.state == CommitNote::State::unsent || !guard("inherited_change_is_made_once")) {
     co_return false;
   }

@@ -8,6 +8,6 @@ namespace atsfs {
 
 // The note's author has been recovered, so its command has landed or never will. Code::io if the
 // daemon died with that command on its way, and the record's receipts no longer reach back to it.
-Task<Result<bool>> was_committed(Session& session, CommitNote note);
+Task<Result<bool>> was_committed(HostSession& session, CommitNote note);
 
 }  // namespace atsfs

@@ -11,7 +11,7 @@ constexpr size_t parallel_inode_reads = 64;
 // index, and a lookup of that name fails as the inode does.
 constexpr std::string_view stand_in = "atsfs-damaged-file-";
 
-Task<Status> load_inode(Session& session, FileIndex index) {
+Task<Status> load_inode(HostSession& session, FileIndex index) {
   Claim<InodeRecord> inode(session, session.geometry().inode(index));
   co_return co_await inode.load();
 }
@@ -90,7 +90,7 @@ Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name,
 
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await images_.create());
   const FileId file = handle->id();
-  if (kind == FileKind::directory) handle->image().custody().mark_as_directory();
+  if (kind == FileKind::directory) handle->image().lease_holder().mark_as_directory();
   Move first_name{.file = file,
                   .kind = kind,
                   .directory = directory,

@@ -34,7 +34,7 @@ class Directories {
   Result<Gate::Entry> begin_change();
   Task<Status> list_entry(FileId directory, NameEntry entry, std::vector<DirectoryEntry>& into);
 
-  Session& session_;
+  HostSession& session_;
   Images& images_;
   FileAttributes& attributes_;
   NameIndex index_;

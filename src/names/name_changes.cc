@@ -111,8 +111,8 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
   CO_TRY(co_await commit(move));
   note_win(move.note);
   // While the name is still locked, or an unlink on this host could come first.
-  if (!move.from) images_.get(move.file)->custody().set_linked(true);
-  if (victim) victim->image().custody().set_linked(false);
+  if (!move.from) images_.get(move.file)->lease_holder().set_linked(true);
+  if (victim) victim->image().lease_holder().set_linked(false);
   attempt.changed_directories.push_back(move.directory);
   co_return true;
 }
@@ -136,7 +136,7 @@ NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory,
   if (!unlinked) context_.tidy_queue.add(seen.id);  // it may have won, and the tidier will look
   CO_TRY(unlinked);
   note_win(note);
-  attempt.victim->image().custody().set_linked(false);
+  attempt.victim->image().lease_holder().set_linked(false);
   attempt.changed_directories.push_back(directory);
   co_return true;
 }

@@ -59,7 +59,7 @@ class NameChanges {
   Task<> note_change(FileId directory);
 
   ImageContext& context_;
-  Session& session_;
+  HostSession& session_;
   Images& images_;
   NameIndex& index_;
   NameLocks& locks_;

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "claim/claim.h"
-#include "image/file_records.h"
 #include "layout/bucket.h"
+#include "lease/file_records.h"
 
 namespace atsfs {
 
@@ -42,7 +42,7 @@ class NameIndex {
     NameEntry* find(NameHash hash);
   };
 
-  explicit NameIndex(Session& session) : session_(session) {}
+  explicit NameIndex(HostSession& session) : session_(session) {}
 
   Name name_of(FileId directory, std::string_view text) const;
 
@@ -56,7 +56,7 @@ class NameIndex {
   Task<Result<std::optional<Named>>> read_if_named(Name name, uint16_t file);
 
  private:
-  Session& session_;
+  HostSession& session_;
 };
 
 }  // namespace atsfs

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "claim/doubts.h"
-#include "image/context.h"
+#include "map/context.h"
 #include "names/name_index.h"
 
 namespace atsfs {
@@ -36,7 +36,7 @@ class NameLocks {
   Task<Result<uint16_t>> choose_winner(Name name, NameEntry entry);
 
   ImageContext& context_;
-  Session& session_;
+  HostSession& session_;
   NameIndex& index_;
   std::set<Name> locked_here_;
   Doubts<Name> doubts_;

@@ -27,7 +27,7 @@ class TreeRules {
   Task<Status> check_not_replaced(FileId directory, InodeRecord inode);
 
   ImageContext& context_;
-  Session& session_;
+  HostSession& session_;
   NameIndex& index_;
   NameLocks& locks_;
 };

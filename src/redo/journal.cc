@@ -17,7 +17,7 @@ constexpr int max_attempts = 64;
 
 }  // namespace
 
-Journal::Journal(Session& session, Heartbeat& heartbeat)
+Journal::Journal(HostSession& session, Heartbeat& heartbeat)
     : session_(session),
       heartbeat_(heartbeat),
       sendable_(session.runtime()),

@@ -25,7 +25,7 @@ class Journal {
     int64_t used = 0;
   };
 
-  Journal(Session& session, Heartbeat& heartbeat);
+  Journal(HostSession& session, Heartbeat& heartbeat);
   Task<Status> start(Sequence first);
 
   // Room for one step of up to records_per_page records.
@@ -75,7 +75,7 @@ class Journal {
   Task<> write_batch(Sequence first, uint32_t count);
   Task<Status> write_copy(Sector first, const Bytes& bytes);
 
-  Session& session_;
+  HostSession& session_;
   Heartbeat& heartbeat_;
   std::deque<Unwritten> unwritten_;  // from written_end_ on
   Sequence durable_end_, written_end_, sent_end_;

@@ -6,8 +6,8 @@ namespace {
 constexpr uint32_t first_read_pages = 8;
 constexpr uint32_t max_read_pages = 128;
 
-Task<Result<Bytes>> read_pages(Session& session, Incarnation writer, Sequence first, uint32_t count,
-                               int copy) {
+Task<Result<Bytes>> read_pages(HostSession& session, Incarnation writer, Sequence first,
+                               uint32_t count, int copy) {
   return session.read_table(session.geometry().journal(writer.slot, first, copy),
                             count * page_sectors, Lane::metadata);
 }
@@ -19,7 +19,7 @@ std::span<const uint8_t> page_at(std::span<const uint8_t> run, uint32_t index) {
 
 }  // namespace
 
-Task<Result<bool>> has_ended_by_now(Session& session, Registry& registry, Incarnation writer) {
+Task<Result<bool>> has_ended_by_now(HostSession& session, Registry& registry, Incarnation writer) {
   if (registry.has_ended(writer)) co_return true;
   const Sector address = session.geometry().slot(writer.slot);
   CO_ASSIGN(const Bytes bytes, co_await session.read_table(address, 1, Lane::metadata));
@@ -30,7 +30,7 @@ Task<Result<bool>> has_ended_by_now(Session& session, Registry& registry, Incarn
   co_return fail(Code::io, "cannot read the slot of this file's writer; run 'atsfs check'");
 }
 
-PeerJournal::PeerJournal(Session& session, Registry& registry, FileIndex file,
+PeerJournal::PeerJournal(HostSession& session, Registry& registry, FileIndex file,
                          const LeaseRecord& lease)
     : session_(session), registry_(registry), file_(file), tenure_(lease.tenure) {
   // A rescue slot has a lease only in passing, after the replay, and writes nothing.

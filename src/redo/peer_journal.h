@@ -15,7 +15,7 @@ class PeerJournal {
   using Records = std::vector<JournalRecord>;
 
   // Of the writer that `lease` names. It is empty if that is this host, or only tidies.
-  PeerJournal(Session& session, Registry& registry, FileIndex file, const LeaseRecord& lease);
+  PeerJournal(HostSession& session, Registry& registry, FileIndex file, const LeaseRecord& lease);
 
   // The records from next() to the journal's end. Nothing if the map on the disk has overtaken
   // next(), as it has at the first call: that map must be read again, and then this goes on from
@@ -35,7 +35,7 @@ class PeerJournal {
 
   Task<Result<Scanned>> scan() const;
 
-  Session& session_;
+  HostSession& session_;
   Registry& registry_;
   const FileIndex file_;
   const Tenure tenure_;
@@ -45,6 +45,6 @@ class PeerJournal {
 };
 
 // Reads its slot, on a lane that heartbeats do not use: any user can cause this.
-Task<Result<bool>> has_ended_by_now(Session& session, Registry& registry, Incarnation writer);
+Task<Result<bool>> has_ended_by_now(HostSession& session, Registry& registry, Incarnation writer);
 
 }  // namespace atsfs

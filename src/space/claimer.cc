@@ -11,7 +11,7 @@ constexpr Duration crowded_rest = 60s;
 
 }  // namespace
 
-Claimer::Claimer(Session& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
+Claimer::Claimer(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
                  Waiters& waiters)
     : session_(session),
       registry_(registry),

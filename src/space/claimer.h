@@ -11,7 +11,7 @@ namespace atsfs {
 
 class Claimer {
  public:
-  Claimer(Session& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
+  Claimer(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
           Waiters& waiters);
 
   // Begins the claims, or the search, that would bring `held` free blocks up to `wanted`.
@@ -33,7 +33,7 @@ class Claimer {
   Task<Status> search_and_judge();
   void set_hungry(bool hungry);
 
-  Session& session_;
+  HostSession& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Regions& regions_;

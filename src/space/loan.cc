@@ -2,7 +2,7 @@
 
 namespace atsfs {
 
-Loan::Loan(Session& session, Regions& regions, RegionPointer region)
+Loan::Loan(HostSession& session, Regions& regions, RegionPointer region)
     : regions_(regions),
       region_(std::move(region)),
       batch_(region_->begin_batch(1)),

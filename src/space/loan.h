@@ -13,7 +13,7 @@ namespace atsfs {
 class Loan {
  public:
   // The region must have an idle dirty block.
-  Loan(Session& session, Regions& regions, RegionPointer region);
+  Loan(HostSession& session, Regions& regions, RegionPointer region);
   Loan(const Loan&) = delete;
   ~Loan();
 

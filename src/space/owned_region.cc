@@ -4,7 +4,7 @@
 
 namespace atsfs {
 
-OwnedRegion::OwnedRegion(Session& session, Journal& journal, RegionIndex index)
+OwnedRegion::OwnedRegion(HostSession& session, Journal& journal, RegionIndex index)
     : session_(session),
       journal_(journal),
       index_(index),

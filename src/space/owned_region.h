@@ -15,7 +15,7 @@ namespace atsfs {
 
 class OwnedRegion {
  public:
-  OwnedRegion(Session& session, Journal& journal, RegionIndex index);
+  OwnedRegion(HostSession& session, Journal& journal, RegionIndex index);
 
   // Races for the region, as a table read or `load` last showed it. False if a peer was first.
   // The owner that it shows must have ended.
@@ -53,7 +53,7 @@ class OwnedRegion {
   void end_batch(std::span<const uint32_t> offsets, bool ready);
   Task<Status> write_back(bool release, Lane lane);
 
-  Session& session_;
+  HostSession& session_;
   Journal& journal_;
   RegionIndex index_;
   Claim<RegionRecord> claim_;

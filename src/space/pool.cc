@@ -13,7 +13,7 @@ bool is_in_pool(const HeldRegion& region) { return region.is_owned() && region.p
 
 }  // namespace
 
-Pool::Pool(Session& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
+Pool::Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
            uint32_t resting_blocks)
     : session_(session),
       registry_(registry),

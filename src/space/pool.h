@@ -16,7 +16,7 @@ struct PoolCounters {
 class Pool {
  public:
   // `resting_blocks` is how many to keep ready at rest; 0 chooses from the size of the volume.
-  Pool(Session& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
+  Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
        uint32_t resting_blocks);
   void start();
   // Stops claiming, and fails every write that would have to wait for a block.
@@ -53,7 +53,7 @@ class Pool {
   bool should_give_back(const HeldRegion& region, bool famine) const;
   Task<> release(RegionPointer region);
 
-  Session& session_;
+  HostSession& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Regions& regions_;

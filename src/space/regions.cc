@@ -9,7 +9,7 @@ constexpr size_t parallel_checkpoints = 8;
 
 }  // namespace
 
-Regions::Regions(Session& session, Registry& registry, Heartbeat& heartbeat, Journal& journal)
+Regions::Regions(HostSession& session, Registry& registry, Heartbeat& heartbeat, Journal& journal)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),

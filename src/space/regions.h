@@ -29,7 +29,7 @@ using RegionPointer = std::shared_ptr<HeldRegion>;
 
 class Regions {
  public:
-  Regions(Session& session, Registry& registry, Heartbeat& heartbeat, Journal& journal);
+  Regions(HostSession& session, Registry& registry, Heartbeat& heartbeat, Journal& journal);
 
   const std::map<RegionIndex, RegionPointer>& all() const { return held_; }
   bool is_claimable(RegionIndex index, const RegionRecord& record) const;
@@ -52,7 +52,7 @@ class Regions {
   Task<Result<RegionPointer>> race_for(RegionPointer region);
   Task<Status> disown(RegionIndex index);
 
-  Session& session_;
+  HostSession& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Journal& journal_;

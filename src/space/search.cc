@@ -20,7 +20,7 @@ bool any_peer_asks(const Registry& registry, Incarnation self, Predicate asks) {
 
 }  // namespace
 
-Task<Result<Findings>> search_regions(Session& session, const Registry& registry,
+Task<Result<Findings>> search_regions(HostSession& session, const Registry& registry,
                                       const Regions& regions) {
   const Geometry& geometry = session.geometry();
   const uint32_t total = geometry.regions;

@@ -17,7 +17,7 @@ struct Findings {
   bool free_elsewhere = false;        // a region that we cannot have may have free blocks
 };
 
-Task<Result<Findings>> search_regions(Session& session, const Registry& registry,
+Task<Result<Findings>> search_regions(HostSession& session, const Registry& registry,
                                       const Regions& regions);
 
 // What the slots say.

@@ -4,7 +4,7 @@
 
 namespace atsfs {
 
-Zeroer::Zeroer(Session& session, Regions& regions, Waiters& waiters)
+Zeroer::Zeroer(HostSession& session, Regions& regions, Waiters& waiters)
     : session_(session),
       regions_(regions),
       waiters_(waiters),

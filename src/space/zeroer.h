@@ -9,7 +9,7 @@ namespace atsfs {
 
 class Zeroer {
  public:
-  Zeroer(Session& session, Regions& regions, Waiters& waiters);
+  Zeroer(HostSession& session, Regions& regions, Waiters& waiters);
 
   // Whether it would begin a batch, with so many blocks ready and so many wanted.
   bool is_due(uint64_t ready, uint64_t wanted) const;
@@ -23,7 +23,7 @@ class Zeroer {
  private:
   Task<> zero(RegionPointer region);
 
-  Session& session_;
+  HostSession& session_;
   Regions& regions_;
   Waiters& waiters_;
   Throttle throttle_;

@@ -39,7 +39,7 @@ Task<Status> pass_lease(ImageContext& context, FileId file, Incarnation from, In
   });
 }
 
-Task<Status> pass_locks(Session& session, FileId file, Incarnation from, Incarnation to) {
+Task<Status> pass_locks(HostSession& session, FileId file, Incarnation from, Incarnation to) {
   Claim<LockRecord> record(session, session.geometry().directory(file.index), Lane::recovery);
   co_return co_await record.load_and_update([&](LockRecord& next) {
     const auto place = std::ranges::find(next.hosts, from);
@@ -63,22 +63,22 @@ Task<> close(std::unique_ptr<Handle> keeper) {
 }  // namespace
 
 Adoption::Adoption(ImageContext& context, Images& images, Locks& locks, Directories& directories,
-                   std::span<const Bequest> estate)
+                   std::span<const InheritedFile> inherited_files)
     : context_(context),
       session_(context.session),
       images_(images),
       locks_(locks),
       directories_(directories),
       passing_(session_.runtime()) {
-  for (const Bequest& bequest : estate) {
-    const bool has_locks = bequest.locks && has_recorded_locks(*bequest.locks);
-    if (bequest.file.index.value >= context.geometry().files) {
-      if (has_locks) bequest.locks->pass_to({});
+  for (const InheritedFile& inherited_file : inherited_files) {
+    const bool has_locks = inherited_file.locks && has_recorded_locks(*inherited_file.locks);
+    if (inherited_file.file.index.value >= context.geometry().files) {
+      if (has_locks) inherited_file.locks->pass_to({});
       continue;
     }
-    Heirloom& heirloom = heirlooms_[bequest.file];
-    heirloom.lineages.push_back(bequest.lineage);
-    if (has_locks) heirloom.locks = bequest.locks;
+    HeldFile& held_file = held_files_[inherited_file.file];
+    held_file.lineages.push_back(inherited_file.lineage);
+    if (has_locks) held_file.locks = inherited_file.locks;
   }
 }
 
@@ -86,10 +86,10 @@ Task<> Adoption::pass_claims(Incarnation from, Incarnation to) {
   if (has_joined_) co_return;
   const auto entry = passing_.enter();
   TaskGroup group(session_.runtime());
-  for (const auto& [file, heirloom] : heirlooms_) {
+  for (const auto& [file, held_file] : held_files_) {
     co_await group.wait_until_fewer_than(parallel_claims);
     group.spawn(pass_lease(context_, file, from, to));
-    if (heirloom.locks) group.spawn(pass_locks(session_, file, from, to));
+    if (held_file.locks) group.spawn(pass_locks(session_, file, from, to));
   }
   if (const Status passed = co_await group.join(); !passed) {
     spdlog::warn("cannot adopt all that the last mount held: {}", passed.error().message);
@@ -100,35 +100,35 @@ Task<Sequence> Adoption::take_up() {
   has_joined_ = true;
   while (!passing_.is_empty()) co_await passing_.emptied().wait();
   TaskGroup group(session_.runtime());
-  for (auto& [file, heirloom] : heirlooms_) {
-    const bool keep = std::ranges::count(heirloom.lineages, context_.lineage) > 0 ||
+  for (auto& [file, held_file] : held_files_) {
+    const bool keep = std::ranges::count(held_file.lineages, context_.lineage) > 0 ||
                       !guard("adoption_needs_the_lineage");
     co_await group.wait_until_fewer_than(parallel_claims);
-    group.spawn(take_up_lease(file, heirloom, keep));
-    if (heirloom.locks) group.spawn(take_up_locks(file, heirloom, keep));
+    group.spawn(take_up_lease(file, held_file, keep));
+    if (held_file.locks) group.spawn(take_up_locks(file, held_file, keep));
   }
   co_await group.wait_until_fewer_than(1);
 
   // A root says how far its tenure's records have been applied, and the tenure goes on with ours.
   Sequence first;
-  for (const auto& [file, heirloom] : heirlooms_) {
-    if (!heirloom.adopted.writer || !guard("journal_goes_on_with_the_tenure")) continue;
-    first = std::max(first, heirloom.keeper->image().content()->root().applied_sequence);
+  for (const auto& [file, held_file] : held_files_) {
+    if (!held_file.adopted.writer || !guard("journal_goes_on_with_the_tenure")) continue;
+    first = std::max(first, held_file.keeper->image().content()->root().applied_sequence);
   }
   co_return first;
 }
 
-Task<> Adoption::take_up_lease(FileId file, Heirloom& heirloom, bool keep) {
+Task<> Adoption::take_up_lease(FileId file, HeldFile& held_file, bool keep) {
   auto keeper = std::make_unique<Handle>(images_.get(file));
   const Status adopted = co_await keeper->image().adopt(keeper->user());
   // A kept slot keeps a reader's mark even if the writer beside it could not be passed.
-  const Lease& lease = keeper->image().custody().lease();
+  const Lease& lease = keeper->image().lease_holder().lease();
   const bool has_lapsed = lease.record().writer && !lease.record().background && !lease.is_writer();
   if (!adopted || !keep || has_lapsed) co_return co_await close(std::move(keeper));
   if (keeper->image().is_writer()) (void)co_await finish_replacement(keeper->image());
-  heirloom.adopted.writer = keeper->image().is_writer();
-  heirloom.adopted.reader = keeper->image().custody().lease().is_reader();
-  heirloom.keeper = std::move(keeper);
+  held_file.adopted.writer = keeper->image().is_writer();
+  held_file.adopted.reader = keeper->image().lease_holder().lease().is_reader();
+  held_file.keeper = std::move(keeper);
 }
 
 // A rename onto a file's name commits before that file's inode says that it has none. Left to the
@@ -142,28 +142,28 @@ Task<Status> Adoption::finish_replacement(Image& image) {
     CO_TRY(co_await directories_.settle(before.inode.parent, before.inode.name));
   }
   CO_ASSIGN(const FileRecords after, co_await read_file(session_, image.id()));
-  image.custody().set_linked(after.inode.linked);
+  image.lease_holder().set_linked(after.inode.linked);
   co_return ok();
 }
 
-Task<> Adoption::take_up_locks(FileId file, Heirloom& heirloom, bool keep) {
-  heirloom.locks->pass_to(keep ? session_.self() : Incarnation{});
-  const std::shared_ptr<FileLocks> locks = locks_.of(file, heirloom.locks);
+Task<> Adoption::take_up_locks(FileId file, HeldFile& held_file, bool keep) {
+  held_file.locks->pass_to(keep ? session_.self() : Incarnation{});
+  const std::shared_ptr<FileLocks> locks = locks_.of(file, held_file.locks);
   const bool are_recorded = co_await locks->adopt();
-  heirloom.adopted.locks = keep && are_recorded;
+  held_file.adopted.locks = keep && are_recorded;
 }
 
 Adopted Adoption::find(FileId file) const {
-  const auto found = heirlooms_.find(file);
-  return found == heirlooms_.end() ? Adopted{} : found->second.adopted;
+  const auto found = held_files_.find(file);
+  return found == held_files_.end() ? Adopted{} : found->second.adopted;
 }
 
 Task<> Adoption::end() {
-  auto heirlooms = std::exchange(heirlooms_, {});
+  auto held_files = std::exchange(held_files_, {});
   TaskGroup group(session_.runtime());
-  for (auto& [file, heirloom] : heirlooms) {
+  for (auto& [file, held_file] : held_files) {
     co_await group.wait_until_fewer_than(parallel_claims);
-    if (heirloom.keeper) group.spawn(close(std::move(heirloom.keeper)));
+    if (held_file.keeper) group.spawn(close(std::move(held_file.keeper)));
   }
   co_await group.wait_until_fewer_than(1);
 }

@@ -13,14 +13,14 @@
 
 #include "locks/locks.h"
 #include "names/directories.h"
-#include "volume/estate.h"
+#include "volume/inherited_file.h"
 
 namespace atsfs {
 
 class Adoption {
  public:
   Adoption(ImageContext& context, Images& images, Locks& locks, Directories& directories,
-           std::span<const Bequest> estate);
+           std::span<const InheritedFile> inherited_files);
 
   // While joining, after the replay of an earlier life. A claim that cannot be passed lapses.
   // A rescue slot holds them only in passing, and has no place for a reader's mark.
@@ -32,23 +32,23 @@ class Adoption {
   Task<> end();
 
  private:
-  struct Heirloom {
+  struct HeldFile {
     std::vector<Lineage> lineages;
     std::shared_ptr<ByteLocks> locks;  // only if it has any that belong in the record
     std::unique_ptr<Handle> keeper;    // which needs the lease, until the file's own handles do
     Adopted adopted;
   };
 
-  Task<> take_up_lease(FileId file, Heirloom& heirloom, bool keep);
+  Task<> take_up_lease(FileId file, HeldFile& held_file, bool keep);
   Task<Status> finish_replacement(Image& image);
-  Task<> take_up_locks(FileId file, Heirloom& heirloom, bool keep);
+  Task<> take_up_locks(FileId file, HeldFile& held_file, bool keep);
 
   ImageContext& context_;
-  Session& session_;
+  HostSession& session_;
   Images& images_;
   Locks& locks_;
   Directories& directories_;
-  std::map<FileId, Heirloom> heirlooms_;
+  std::map<FileId, HeldFile> held_files_;
   bool has_joined_ = false;
   Gate passing_;
 };

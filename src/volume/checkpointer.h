@@ -19,7 +19,7 @@ class Checkpointer {
  private:
   Task<> run();
 
-  Session& session_;
+  HostSession& session_;
   Heartbeat& heartbeat_;
   Journal& journal_;
   Images& images_;

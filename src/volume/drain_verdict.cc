@@ -4,7 +4,7 @@
 
 namespace atsfs {
 
-Task<Status> record_drain_verdict(Session& session, std::string model, bool drains) {
+Task<Status> record_drain_verdict(HostSession& session, std::string model, bool drains) {
   const DeviceInfo& lun = session.device().info();
   if (model != lun.model) {
     co_return fail(Code::invalid,

@@ -2,11 +2,11 @@
 // array may be recorded for it. Hosts hear of that when they next read the superblock.
 #pragma once
 
-#include "claim/session.h"
+#include "claim/host_session.h"
 
 namespace atsfs {
 
 // Whether a preemption alone drains. Code::invalid unless `model` is that of the volume's LUN.
-Task<Status> record_drain_verdict(Session& session, std::string model, bool drains);
+Task<Status> record_drain_verdict(HostSession& session, std::string model, bool drains);
 
 }  // namespace atsfs

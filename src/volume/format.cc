@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "claim/session.h"
+#include "claim/host_session.h"
 #include "layout/file.h"
 #include "layout/region.h"
 #include "layout/slot.h"
@@ -24,12 +24,12 @@ struct OldHosts {
   Duration drain{};  // for their last writes, if no key keeps them out
 };
 
-Task<Result<Bytes>> read_slots(Session& session) {
+Task<Result<Bytes>> read_slots(HostSession& session) {
   return session.read_table({any_slot_table}, most_slots, Lane::control);
 }
 
 // If no slot stirs, the hosts are dead or stalled, and format fences them.
-Task<Status> refuse_if_in_use(Session& session, const Bytes& first, Duration watch) {
+Task<Status> refuse_if_in_use(HostSession& session, const Bytes& first, Duration watch) {
   const Duration step = std::min<Duration>(250ms, watch / 8);
   for (Duration waited{}; watch > 0s && waited <= watch; waited += step) {
     CO_TRY(co_await session.sleep(step));
@@ -43,7 +43,7 @@ Task<Status> refuse_if_in_use(Session& session, const Bytes& first, Duration wat
 }
 
 // Partition tables, filesystems, LVM and RAID all mark the first or the last MiB.
-Task<Status> refuse_data(Session& session) {
+Task<Status> refuse_data(HostSession& session) {
   const uint64_t sectors = session.device().info().sectors, span = std::min(block_sectors, sectors);
   for (uint64_t first : {uint64_t(0), sectors - span}) {
     CO_ASSIGN(Bytes bytes, co_await session.read_table({first}, span, Lane::control));
@@ -67,7 +67,7 @@ OldHosts judge_old_hosts(const Result<VolumeDescription>& old, const Superblock&
   return {.watch = has_mounts ? wait : least, .drain = is_timed ? wait : 0s};
 }
 
-Task<Result<OldHosts>> check_overwrite(Session& session, const FormatOptions& options,
+Task<Result<OldHosts>> check_overwrite(HostSession& session, const FormatOptions& options,
                                        bool is_reserved) {
   const bool force = options.force;
   auto old = co_await read_description(session.device());
@@ -108,14 +108,14 @@ Task<Status> preempt_others(Device& device, Key key) {
   co_return ok();
 }
 
-Task<Status> wipe(Session& session, Extent extent) {
+Task<Status> wipe(HostSession& session, Extent extent) {
   CO_TRY(co_await session.zero({&extent, 1}, Lane::data));
   co_return co_await session.flush(Lane::data);
 }
 
 // The superblocks go first, so that a crash leaves no volume rather than half of one. A host
 // registers before it reads the superblock, so it either finds none or has a key by then.
-Task<Status> end_old_volume(Session& session, std::optional<Key> key, const OldHosts& hosts) {
+Task<Status> end_old_volume(HostSession& session, std::optional<Key> key, const OldHosts& hosts) {
   // Also beforehand, or a stalled `grow` could write the superblock back.
   if (key) CO_TRY(co_await preempt_others(session.device(), *key));
   CO_TRY(co_await wipe(session, {superblock_copy_address, page_sectors}));
@@ -129,7 +129,7 @@ Task<Status> end_old_volume(Session& session, std::optional<Key> key, const OldH
 }
 
 template <typename R>
-Task<Status> write_records(Session& session, Sector first, uint64_t count, R record) {
+Task<Status> write_records(HostSession& session, Sector first, uint64_t count, R record) {
   Bytes bytes(count * sector_bytes);
   for (uint64_t step = 0; step < count; ++step) {
     encode(record, session.geometry(), first + step, {1},
@@ -138,7 +138,7 @@ Task<Status> write_records(Session& session, Sector first, uint64_t count, R rec
   co_return co_await session.write(first, bytes, Lane::data);
 }
 
-Task<Status> write_unused(Session& session, Sector first, uint64_t count) {
+Task<Status> write_unused(HostSession& session, Sector first, uint64_t count) {
   Bytes bytes(count * sector_bytes);
   for (uint64_t step = 0; step < count; ++step) {
     encode_unused(session.geometry(), first + step,
@@ -147,7 +147,7 @@ Task<Status> write_unused(Session& session, Sector first, uint64_t count) {
   co_return co_await session.write(first, bytes, Lane::data);
 }
 
-Task<Status> write_tables_of_files(Session& session) {
+Task<Status> write_tables_of_files(HostSession& session) {
   TaskGroup group(session.runtime());
   for (Extent table : tables_of_files(session.geometry())) {
     for (uint64_t done = 0; done < table.sectors; done += records_per_write) {
@@ -159,7 +159,7 @@ Task<Status> write_tables_of_files(Session& session) {
   co_return co_await group.join();
 }
 
-Task<Status> write_metadata(Session& session) {
+Task<Status> write_metadata(HostSession& session) {
   const Geometry& geometry = session.geometry();
   // Journals are left alone: what they hold carries another volume's id.
   const Extent tables[] = {
@@ -203,7 +203,7 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   }
   // Some arrays tell their size only to a registered host.
   auto volume = plan_volume(runtime, options, device.info().sectors * sector_bytes);
-  Session session(runtime, device, volume.value_or(VolumeDescription{}));
+  HostSession session(runtime, device, volume.value_or(VolumeDescription{}));
   Result<OldHosts> allowed = OldHosts{};
   if (!volume) allowed = fail(volume.error());
   if (allowed) allowed = co_await check_overwrite(session, options, registered);

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t parallel_records = 32;
 
 // Format left zeros here. Anything else is an earlier grower's record, perhaps already in use.
-Task<Status> add_region(Session& session, RegionIndex index) {
+Task<Status> add_region(HostSession& session, RegionIndex index) {
   const Sector address = session.geometry().region(index);
   const SectorBytes blank{};
   SectorBytes bytes;
@@ -18,7 +18,7 @@ Task<Status> add_region(Session& session, RegionIndex index) {
   co_return ok();
 }
 
-Task<Status> raise_regions(Session& session, Sector address, uint32_t regions) {
+Task<Status> raise_regions(HostSession& session, Sector address, uint32_t regions) {
   Claim<Superblock> superblock(session, address);
   co_return co_await superblock.load_and_update([&](Superblock& next) {
     if (next.shape.regions >= regions) return Decision::leave;
@@ -29,7 +29,7 @@ Task<Status> raise_regions(Session& session, Sector address, uint32_t regions) {
 
 }  // namespace
 
-Task<Result<uint64_t>> grow_volume(Session& session) {
+Task<Result<uint64_t>> grow_volume(HostSession& session) {
   CO_TRY(co_await session.reread_superblock());
   CO_TRY(session.watch(co_await session.device().refresh_info()));
   const Geometry geometry = session.geometry();

@@ -3,11 +3,11 @@
 // hosts read the superblock now and then, and before they say that the volume is full.
 #pragma once
 
-#include "claim/session.h"
+#include "claim/host_session.h"
 
 namespace atsfs {
 
 // Returns the bytes gained.
-Task<Result<uint64_t>> grow_volume(Session& session);
+Task<Result<uint64_t>> grow_volume(HostSession& session);
 
 }  // namespace atsfs

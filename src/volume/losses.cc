@@ -1,8 +1,8 @@
 #include "volume/losses.h"
 
 #include "base/hooks.h"
-#include "image/block_io.h"
-#include "image/file_records.h"
+#include "lease/file_records.h"
+#include "map/block_io.h"
 
 namespace atsfs {
 namespace {
@@ -18,7 +18,7 @@ struct Differences {
 
 class Comparison {
  public:
-  Comparison(Session& session, const Registry& registry, HostTag host, Incarnation victim)
+  Comparison(HostSession& session, const Registry& registry, HostTag host, Incarnation victim)
       : session_(session), registry_(registry), host_(host), victim_(victim) {}
 
   Task<Result<std::vector<FileIndex>>> run(std::span<const Piece> saved);
@@ -38,7 +38,7 @@ class Comparison {
   Task<Result<bool>> is_excused(FileIndex index, const Differences& differences);
   Task<Result<bool>> uses_any(const ChosenPage<RootPage>& root, const std::set<Block>& blocks);
 
-  Session& session_;
+  HostSession& session_;
   const Registry& registry_;
   const HostTag host_;
   const Incarnation victim_;
@@ -189,7 +189,7 @@ Task<Result<bool>> Comparison::uses_any(const ChosenPage<RootPage>& root,
 
 }  // namespace
 
-Task<Result<std::vector<FileIndex>>> find_losses(Session& session, const Registry& registry,
+Task<Result<std::vector<FileIndex>>> find_losses(HostSession& session, const Registry& registry,
                                                  HostTag host, Incarnation victim,
                                                  std::span<const Piece> saved) {
   Comparison comparison(session, registry, host, victim);

@@ -4,13 +4,13 @@
 #pragma once
 
 #include "device/saved_writes.h"
-#include "image/context.h"
+#include "map/context.h"
 
 namespace atsfs {
 
 // It writes nothing. `saved` is oldest first. A file that another host has held since is left out,
 // for no handle of `victim` can be resumed on it.
-Task<Result<std::vector<FileIndex>>> find_losses(Session& session, const Registry& registry,
+Task<Result<std::vector<FileIndex>>> find_losses(HostSession& session, const Registry& registry,
                                                  HostTag host, Incarnation victim,
                                                  std::span<const Piece> saved);
 

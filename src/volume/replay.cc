@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
-#include "image/block_map.h"
 #include "layout/file.h"
 #include "layout/region.h"
+#include "map/block_map.h"
 
 namespace atsfs {
 namespace {
@@ -14,7 +14,7 @@ constexpr size_t parallel_objects = 32;
 using Records = std::vector<SequencedRecord>;
 
 // A little at a time: this host's guests share its thread and its paths.
-Task<Result<Records>> read_journal(Session& session, Incarnation victim, Sequence tail) {
+Task<Result<Records>> read_journal(HostSession& session, Incarnation victim, Sequence tail) {
   const Geometry& geometry = session.geometry();
   JournalScan scan(geometry, victim, tail);
   while (const uint32_t pages = scan.pages_wanted()) {
@@ -33,7 +33,7 @@ bool still_holds(Incarnation victim, Incarnation owner, Tenure recorded, Tenure 
          (recorded == tenure || !guard("replay_checks_tenure") || !guard("replay_checks_owner"));
 }
 
-Task<Status> replay_region(Session& session, Incarnation victim, RegionIndex index,
+Task<Status> replay_region(HostSession& session, Incarnation victim, RegionIndex index,
                            const Records& records) {
   Claim<RegionRecord> region(session, session.geometry().region(index), Lane::recovery);
   Status status = co_await region.load_and_update([&](RegionRecord& next) {
@@ -50,7 +50,7 @@ Task<Status> replay_region(Session& session, Incarnation victim, RegionIndex ind
   co_return failed_with(status, Code::damaged) ? ok() : status;
 }
 
-Task<Status> replay_map(Session& session, Incarnation victim, FileIndex index,
+Task<Status> replay_map(HostSession& session, Incarnation victim, FileIndex index,
                         const LeaseRecord& lease, const Records& records) {
   const Tenure tenure = lease.tenure;
   CO_ASSIGN(auto root,
@@ -88,7 +88,8 @@ Task<Status> replay_map(Session& session, Incarnation victim, FileIndex index,
   co_return co_await write_pages(session, pages, Lane::recovery, progress);
 }
 
-Task<Status> replay_file(Session& session, Incarnation victim, FileIndex index, Records records) {
+Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex index,
+                         Records records) {
   Claim<LeaseRecord> lease(session, session.geometry().lease(index), Lane::recovery);
   Status loaded = co_await lease.load();
   if (failed_with(loaded, Code::damaged)) co_return ok();  // nobody can open it
@@ -119,7 +120,7 @@ Task<Status> replay_file(Session& session, Incarnation victim, FileIndex index, 
 
 }  // namespace
 
-Task<Result<Replayed>> replay_journal(Session& session, Incarnation victim, Sequence tail) {
+Task<Result<Replayed>> replay_journal(HostSession& session, Incarnation victim, Sequence tail) {
   // What we read must be what a later recoverer would read, even after a power cut.
   if (guard("flush_before_replay")) CO_TRY(co_await session.flush(Lane::recovery));
   CO_ASSIGN(Records records, co_await read_journal(session, victim, tail));

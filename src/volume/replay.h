@@ -9,6 +9,6 @@
 
 namespace atsfs {
 
-Task<Result<Replayed>> replay_journal(Session& session, Incarnation victim, Sequence tail);
+Task<Result<Replayed>> replay_journal(HostSession& session, Incarnation victim, Sequence tail);
 
 }  // namespace atsfs

@@ -97,7 +97,7 @@ Task<Status> Sweeper::drop_stray_mark(FileId file, const LeaseRecord& lease) {
     co_return ok();
   }
   const std::shared_ptr<Image> image = images_.get(file);
-  co_return co_await image->custody().drop_stray_mark();
+  co_return co_await image->lease_holder().drop_stray_mark();
 }
 
 Task<Status> Sweeper::clear_flag(Incarnation ended) {

@@ -23,7 +23,7 @@ class Sweeper {
   Task<Status> clear_flag(Incarnation ended);
 
   ImageContext& context_;
-  Session& session_;
+  HostSession& session_;
   Images& images_;
   Directories& directories_;
   bool unfinished_ = false;

@@ -40,18 +40,18 @@ struct Volume::Parts {
             [this](Incarnation victim, Sequence tail) {
               return replay_journal(session, victim, tail);
             },
-            {options.estate.empty(),
+            {options.inherited_files.empty(),
              [this](Incarnation from, Incarnation to) { return adoption.pass_claims(from, to); }}),
         pool(session, registry, heartbeat, regions, options.pool_blocks),
-        context{session, registry, heartbeat, journal, pool, map_cache(options, device)},
-        adoption(context, images, locks, directories, options.estate) {}
+        context{{session, registry, heartbeat}, journal, pool, map_cache(options, device)},
+        adoption(context, images, locks, directories, options.inherited_files) {}
 
   std::shared_ptr<Image> image_for(const Token& token);
   Task<Status> join(HostIdentity identity);
   Task<> watch_superblock();
   Task<Status> give_everything_back();
 
-  Session session;
+  HostSession session;
   Membership membership;
   Registry& registry = membership.registry();
   Heartbeat& heartbeat = membership.heartbeat();
@@ -113,7 +113,7 @@ Volume::~Volume() { ATSFS_ASSERT(is_fenced()); }
 bool Volume::has_volatile_cache() const { return parts_->session.device().info().volatile_cache; }
 
 bool Volume::can_use(ThreadId worker) {
-  Session& session = parts_->session;
+  HostSession& session = parts_->session;
   return worker.value <= session.device().workers() && !session.superblock().timed_fencing &&
          session.device().has_session(worker);
 }
@@ -346,7 +346,7 @@ Task<Status> Volume::cancel_handoff(FileId file, std::string host) {
   const Peer* named = parts_->registry.find_live(host);
   if (!named) co_return ok();  // a name ends with its host
   const std::shared_ptr<Image> image = parts_->images.get(file);
-  co_return co_await image->custody().cancel_successor(named->incarnation());
+  co_return co_await image->lease_holder().cancel_successor(named->incarnation());
 }
 
 Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {

@@ -18,7 +18,7 @@
 #include "device/device.h"
 #include "image/handle.h"
 #include "layout/superblock.h"
-#include "volume/estate.h"
+#include "volume/inherited_file.h"
 
 namespace atsfs {
 
@@ -41,7 +41,7 @@ struct MountOptions {
   // What this host's incarnations leave to each other. It outlives the Volume.
   LastingMemory* memory = nullptr;
   // The files that a killed daemon had open. What it held of them is adopted: see adoption.h.
-  std::vector<Bequest> estate;
+  std::vector<InheritedFile> inherited_files;
 };
 
 struct SpaceUsage {
@@ -94,7 +94,7 @@ class Volume {
 
   Incarnation incarnation() const;
   Lineage lineage() const;
-  // Of a file in the estate, until end_adoption(), which gives back what no handle needs.
+  // Of a file in the inherited files, until end_adoption(), which gives back what no handle needs.
   Adopted adopted(FileId file) const;
   Task<> end_adoption();
   uint64_t volume_id() const;

@@ -70,7 +70,7 @@ def threads(pid, waiting_in=""):
 
 
 def threads_closing(host, waiting_in="sk_stream_wait_close|wait_woken"):
-    return [name for pid in (host.pid, *host.porters()) for name in threads(pid, waiting_in)]
+    return [name for pid in (host.pid, *host.fd_proxies()) for name in threads(pid, waiting_in)]
 
 
 def has_open(pid, name):
@@ -174,7 +174,7 @@ def test_a_close_that_blocks_holds_up_nobody_else(make_lab, without_guard, deliv
         host.resume()
 
         blocked = wait_until(lambda: threads_closing(host), "the daemon to close it")
-        assert blocked == (["atsfs"] if without_guard else ["atsfs-porter"])
+        assert blocked == (["atsfs"] if without_guard else ["atsfs-fd-proxy"])
         if not without_guard:
             connect(neighbours).close()
             (host.mount / "file").write_text("written meanwhile")
@@ -182,7 +182,7 @@ def test_a_close_that_blocks_holds_up_nobody_else(make_lab, without_guard, deliv
 
 
 @pytest.mark.parametrize("without_guard, end", [
-    ("", SIGKILL), ("", RESTART), ("porter_takes_strangers_descriptors", SIGKILL)])
+    ("", SIGKILL), ("", RESTART), ("fd_proxy_takes_strangers_descriptors", SIGKILL)])
 def test_a_file_of_a_hung_mount_does_not_hold_up_a_restart(make_lab, without_guard, end):
     """Every close() of it waits for that mount, and no signal ends the wait."""
     lab = make_lab(hosts=0)
@@ -197,21 +197,21 @@ def test_a_file_of_a_hung_mount_does_not_hold_up_a_restart(make_lab, without_gua
         try:
             host.resume()
             blocked = wait_until(lambda: threads_closing(host, FUSE_WAIT), "a close that blocks")
-            porters = host.porters()
+            fd_proxies = host.fd_proxies()
             host.signal(end)
             if without_guard:
-                wait_until(lambda: set(threads(host.pid)) == {"atsfs", "disposal"}, "the others to end")
-                wait_until(lambda: threads(host.pid, FUSE_WAIT) == ["disposal"], "it to wait on")
+                wait_until(lambda: set(threads(host.pid)) == {"atsfs", "closer"}, "the others to end")
+                wait_until(lambda: threads(host.pid, FUSE_WAIT) == ["closer"], "it to wait on")
                 assert host.is_running()
                 return
             host.wait_for_exit()
             host.start()
             (host.mount / "file").write_text("written meanwhile")
-            assert [name for pid in porters for name in threads(pid, FUSE_WAIT)] == blocked
+            assert [name for pid in fd_proxies for name in threads(pid, FUSE_WAIT)] == blocked
         finally:
             hung.resume()
     connect(neighbours).close()
-    wait_until(lambda: not any(map(is_running, porters)), "the old porter to end")
+    wait_until(lambda: not any(map(is_running, fd_proxies)), "the old fd_proxy to end")
 
 
 @pytest.mark.parametrize("deliver", [
@@ -228,7 +228,7 @@ def test_a_file_that_is_unread_at_a_crash_does_not_hold_up_the_restart(make_lab,
         hang()
         host.kill_daemon().start()
         blocked = wait_until(lambda: threads_closing(host, WRITEBACK_WAIT), "a close that blocks")
-        assert set(blocked) == {"atsfs-porter"}
+        assert set(blocked) == {"atsfs-fd-proxy"}
         host.kill_daemon(RESTART).start()
         connect(neighbours).close()
         (host.mount / "file").write_text("written meanwhile")
@@ -253,17 +253,17 @@ def test_nor_does_one_on_a_connection_that_waits_for_the_last_guest_to_end(make_
         lab.san.clear()
         host.start()
         blocked = wait_until(lambda: threads_closing(host, WRITEBACK_WAIT), "a close that blocks")
-        assert set(blocked) == {"atsfs-porter"}
+        assert set(blocked) == {"atsfs-fd-proxy"}
         host.kill_daemon().start()
 
 
-@pytest.mark.parametrize("without_guard", ["", "porter_accepts_callers"])
+@pytest.mark.parametrize("without_guard", ["", "fd_proxy_accepts_callers"])
 def test_nor_does_one_on_a_connection_that_has_just_been_accepted(make_lab, without_guard):
     lab = make_lab(hosts=0)
     host = add_host(lab, without_guard)
     hostile = export(lab, host.mount)
     connect(export(lab, host.mount, "neighbour")).close()
-    processes = [host.pid, *wait_until(host.porters, "a porter")]
+    processes = [host.pid, *wait_until(host.fd_proxies, "a fd_proxy")]
     with hung_mount(lab.directory / "hung") as (path, hang):
         pause(host)
         with open(path, "r+b") as bomb:
@@ -295,7 +295,7 @@ def test_nor_does_one_in_a_listener_whose_name_has_been_removed(make_lab):
         wait_until(lambda: not is_running(keeper) or threads(keeper, WRITEBACK_WAIT), "its end")
         assert not is_running(keeper), "it would keep the memory of every guest"
         blocked = wait_until(lambda: threads_closing(host, WRITEBACK_WAIT), "a close that blocks")
-        assert set(blocked) == {"atsfs-porter"}
+        assert set(blocked) == {"atsfs-fd-proxy"}
         host.kill_daemon().start()
         connect(hostile).close()
 
@@ -313,19 +313,19 @@ def test_nothing_can_be_sent_to_the_daemon_when_it_asks_whether_a_socket_is_in_u
         assert "Address already in use" in exporting.result().stderr
 
 
-def test_a_porter_that_dies_is_replaced(make_lab):
+def test_a_fd_proxy_that_dies_is_replaced(make_lab):
     lab = make_lab(hosts=0)
     host = add_host(lab)
     with connect(export(lab, host.mount)) as connection, open(os.eventfd(0)) as event:
         for _ in range(2):
             socket.send_fds(connection, [message(GET_FEATURES)], [event.fileno()])
             assert len(connection.recv(20)) == 20
-            (porter,) = host.porters()
-            os.kill(porter, SIGKILL)
-            wait_until(lambda: not is_running(porter) and len(threads(porter)) <= 1, "it to die")
+            (fd_proxy,) = host.fd_proxies()
+            os.kill(fd_proxy, SIGKILL)
+            wait_until(lambda: not is_running(fd_proxy) and len(threads(fd_proxy)) <= 1, "it to die")
 
 
-@pytest.mark.parametrize("without_guard", ["", "full_disposal_takes_no_more"])
+@pytest.mark.parametrize("without_guard", ["", "full_closer_takes_no_more"])
 def test_what_waits_to_be_closed_is_bounded(make_lab, without_guard):
     lab = make_lab(hosts=0)
     host = add_host(lab, without_guard)
@@ -350,8 +350,8 @@ def test_what_waits_to_be_closed_is_bounded(make_lab, without_guard):
         assert (descriptors() < before + 100) == (not without_guard)
 
 
-@pytest.mark.parametrize("without_guard", ["", "full_disposal_takes_no_more"])
-def test_so_are_the_closes_that_block_in_the_porter(make_lab, without_guard):
+@pytest.mark.parametrize("without_guard", ["", "full_closer_takes_no_more"])
+def test_so_are_the_closes_that_block_in_the_fd_proxy(make_lab, without_guard):
     lab = make_lab(hosts=0)
     host = add_host(lab, without_guard)
     path, most = export(lab, host.mount), 64
@@ -422,7 +422,7 @@ def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, w
     wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the guest to be missed")
     # The daemon has a copy until its keeper has closed one.
     wait_until(lambda: not has_open(host.pid, "guest-ram") and host.state(), "its last close")
-    wait_until(lambda: "disposal" not in threads(host.pid), "the freeing")
+    wait_until(lambda: "closer" not in threads(host.pid), "the freeing")
     own, whole = cpu() - own, all_cpu() - whole
     assert (own < whole / 2) == (not without_guard), (own, whole)
 

@@ -175,7 +175,7 @@ def test_evict_does_not_wait_for_the_window(make_lab):
     lab.check()
 
 
-def test_a_fenced_host_rejoins_in_a_short_spell_between_outages(make_lab):
+def test_a_fenced_host_rejoins_in_a_short_tidy_turn_between_outages(make_lab):
     lab = make_lab(grace=LONG_WINDOW, stale_window=LONG_WINDOW)
     fenced, peer = lab.hosts
     outage = lab.san.fault("medium-error", host=fenced.name, op="read")

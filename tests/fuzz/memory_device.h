@@ -39,7 +39,7 @@ class MemoryDevice final : public Device {
   Task<Status> zero(std::span<const Extent> extents, Lane, Label) override;
   Task<Status> unmap(std::span<const Extent>, Lane) override { return reach({}); }
   Task<Status> flush(Lane) override { return reach({}); }
-  void set_landmark(Landmark) override {}
+  void set_rollback_mark(RollbackMark) override {}
   void save_writes_in(SavedWrites&) override {}
   Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
                                        const SectorBytes& desired, Lane) override;

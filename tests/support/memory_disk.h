@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/signal.h"
-#include "serve/vhost/disk.h"
+#include "vhost/disk.h"
 
 namespace atsfs {
 

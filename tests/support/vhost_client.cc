@@ -10,7 +10,7 @@
 
 #include <atomic>
 
-#include "serve/vhost/mapping.h"
+#include "vhost/mapping.h"
 
 namespace atsfs {
 

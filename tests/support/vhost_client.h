@@ -13,7 +13,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "serve/vhost/message.h"
+#include "vhost/message.h"
 
 namespace atsfs {
 

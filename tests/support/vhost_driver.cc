@@ -8,8 +8,8 @@
 #include <atomic>
 
 #include "base/assert.h"
-#include "serve/vhost/mapping.h"
 #include "tests/support/vhost_client.h"
+#include "vhost/mapping.h"
 
 namespace atsfs {
 

@@ -1,6 +1,6 @@
 """Each row of docs/array-freedoms.md is covered, and by something that exists.
 
-A fault or habit is named as in the SAN's code (lose_reply); Python may spell it lose-reply.
+A fault or habit is named as in the SAN's code (lose_reply); Python may tidy_turn it lose-reply.
 """
 
 import re

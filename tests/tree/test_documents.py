@@ -15,7 +15,7 @@ CODE = [
     for path in (ROOT / directory).rglob("*")
     if path.is_file() and "__pycache__" not in path.parts
 ]
-JOURNAL = sorted(ROOT.glob("journal/*.md"))
+JOURNAL = sorted(ROOT.glob("journal/**/*.md"))
 CURRENT = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"),
                   *(path for path in CODE if path.suffix == ".md")])
 

@@ -16,30 +16,30 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 RECORD = HERE / "saved_layouts.txt"
-VERSION = "src/serve/saved_state_version.cc"
+VERSION = "src/restart/saved_state_version.cc"
 
 # By a file that uses them. Each brings along the types that it contains.
 TYPES = {
     "cluster/succession.cc": ["Succession::Will"],
-    "device/saved_writes.cc": ["SavedWrites::Header", "SavedWrites::Ends", "Redress"],
-    "serve/fuse/kept_records.cc": ["fuse::(anonymous namespace)::Entry"],
-    "serve/fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer"],
-    "serve/fuse/nodes.cc": ["fuse::Node::Saved"],
-    "serve/fuse/open_files.cc": ["fuse::(anonymous namespace)::SavedOpening", "Token", "ByteLock"],
-    "serve/vhost/inflight.cc": ["vhost::InflightTable"],
-    "serve/vhost/kept_session.cc": ["vhost::KeptSession::Shared", "vhost::KeptSession::Fixed", "DepositId"],
+    "device/saved_writes.cc": ["SavedWrites::Header", "SavedWrites::Ends", "ResendPolicy"],
+    "restart/kept_records.cc": ["(anonymous namespace)::Entry"],
+    "fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer"],
+    "fuse/nodes.cc": ["fuse::Node::Saved"],
+    "fuse/open_files.cc": ["fuse::(anonymous namespace)::SavedOpening", "Token", "ByteLock"],
+    "vhost/inflight.cc": ["vhost::InflightTable"],
+    "vhost/kept_connection.cc": ["vhost::KeptConnection::Shared", "vhost::KeptConnection::Fixed", "StoredFdId"],
 }
 # What no type shows: places in a file, the order of an encoding, the keys of JSON, who saves what.
 TEXTS = {
     "device/lasting_memory.h": r"\b(?:always_backed_bytes|bytes) = [^;]+",
     "device/saved_writes.h": r"\bbytes_left_to_owner = [^;]+",
     "device/saved_writes.cc": r"constexpr uint64_t (?:bytes|offset) = [^;]+|words\[\] = [^;]+",
-    "image/token.h": r"\bcodec\([^;]+",
-    "serve/export/export_record.cc": r'(?<=\{)"\w+"(?=,)|(?<=json\[)"\w+"(?=\] =)',
-    "serve/fuse/kept_mount.cc": r"\b\w+_bytes = [^;]+",
-    "serve/fuse/kept_records.cc": r"\bheader_bytes = [^;]+",
-    "serve/fuse/kept_requests.h": r"constexpr uint64_t (?:max_buffers|bytes) = [^;]+",
-    "serve/fuse/*.cc": r"\ball<[\w:]+>\(Shelf::\w+\)",
+    "lease/token.h": r"\bcodec\([^;]+",
+    "export/export_record.cc": r'(?<=\{)"\w+"(?=,)|(?<=json\[)"\w+"(?=\] =)',
+    "fuse/kept_mount.cc": r"\b\w+_bytes = [^;]+",
+    "restart/kept_records.cc": r"\bheader_bytes = [^;]+",
+    "fuse/kept_requests.h": r"constexpr uint64_t (?:max_buffers|bytes) = [^;]+",
+    "fuse/*.cc": r"\ball<[\w:]+>\(Shelf::\w+\)",
 }
 
 # For gdb. Names of fields count, or two of one type could change places.

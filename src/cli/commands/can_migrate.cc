@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/report.h"
-#include "serve/control.h"
-#include "serve/mount_table.h"
+#include "machine/control.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {

@@ -2,7 +2,7 @@
 #include <sys/stat.h>
 
 #include "cli/command.h"
-#include "serve/export/export_record.h"
+#include "export/export_record.h"
 
 namespace atsfs::cli {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "serve/control.h"
+#include "machine/control.h"
 
 namespace atsfs::cli {
 namespace {

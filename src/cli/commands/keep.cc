@@ -3,22 +3,22 @@
 #include <sys/prctl.h>
 
 #include "cli/command.h"
-#include "serve/fuse/keeper.h"
+#include "restart/keeper.h"
 
 namespace atsfs::cli {
 namespace {
 
-Result<int> run(const fuse::KeeperOptions& options) {
+Result<int> run(const KeeperOptions& options) {
   prctl(PR_SET_NAME, "atsfs-keeper");
   spdlog::set_default_logger(spdlog::syslog_logger_mt("syslog", "atsfs", LOG_PID, LOG_DAEMON));
-  Status kept = fuse::run_keeper(options);
+  Status kept = run_keeper(options);
   if (!kept) spdlog::error("{}", kept.error().message);
   TRY(kept);
   return 0;
 }
 
 Action define(CLI::App& app) {
-  auto options = std::make_shared<fuse::KeeperOptions>();
+  auto options = std::make_shared<KeeperOptions>();
   app.group("");  // only the daemon runs it, so it is in no list
   app.add_option("MOUNTPOINT", options->mountpoint)->required();
   app.add_option("RESTART", options->restart_command);

@@ -4,7 +4,7 @@
 #include "cli/command.h"
 #include "cli/report.h"
 #include "layout/caps.h"
-#include "serve/control.h"
+#include "machine/control.h"
 
 namespace atsfs::cli {
 namespace {

@@ -15,15 +15,15 @@
 #include "cli/startup.h"
 #include "cli/target.h"
 #include "cli/version.h"
-#include "serve/daemon.h"
-#include "serve/export/export_service.h"
-#include "serve/fuse/fuse_service.h"
-#include "serve/host_lock.h"
-#include "serve/mapped_memory.h"
-#include "serve/metrics.h"
-#include "serve/mount_table.h"
-#include "serve/residence.h"
-#include "serve/saved_state.h"
+#include "daemon/daemon.h"
+#include "daemon/metrics.h"
+#include "export/export_service.h"
+#include "fuse/fuse_service.h"
+#include "machine/host_lock.h"
+#include "machine/memory_lock.h"
+#include "machine/mount_table.h"
+#include "restart/mapped_memory.h"
+#include "restart/saved_state.h"
 
 namespace atsfs::cli {
 namespace {
@@ -42,7 +42,7 @@ struct Options {
   size_t sessions = 4;
   std::optional<size_t> workers;
   bool eager_workers = false;
-  fuse::KeeperOptions keeper;
+  KeeperOptions keeper;
 };
 
 Result<std::string> choose_host_name(std::string name) {
@@ -99,7 +99,7 @@ std::string installed_program() {
 }
 
 // No service manager watches a daemon in the background, so its keeper starts the next one.
-void restart_as_started(fuse::KeeperOptions& keeper) {
+void restart_as_started(KeeperOptions& keeper) {
   keeper.restart_command = {installed_program(), "--started-in=" + starting_directory()};
   for (const std::string& word : command_line() | std::views::drop(1)) {
     // The operator vouched for the outage that is over, not for the next.
@@ -136,7 +136,7 @@ Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMou
                             daemon_options.device.device.unflushed_limit_bytes));
   daemon_options.mount.memory = memory.get();
   EventLoop loop;
-  Daemon daemon(loop, daemon_options, mount.take_deposited());
+  Daemon daemon(loop, daemon_options, mount.take_stored_fds());
   daemon.add_service(vhost::make_export_service(daemon));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(

@@ -1,6 +1,6 @@
 #include "cli/command.h"
-#include "serve/control.h"
-#include "serve/saved_state.h"
+#include "machine/control.h"
+#include "restart/saved_state.h"
 
 namespace atsfs::cli {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/report.h"
-#include "serve/mount_table.h"
-#include "serve/process.h"
+#include "machine/mount_table.h"
+#include "machine/process.h"
 
 namespace atsfs::cli {
 namespace {

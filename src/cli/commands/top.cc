@@ -7,9 +7,9 @@
 
 #include "cli/report.h"
 #include "device/open.h"
-#include "serve/activity.h"
-#include "serve/control.h"
-#include "serve/mount_table.h"
+#include "guest/activity.h"
+#include "machine/control.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {

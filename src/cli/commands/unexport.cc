@@ -1,6 +1,6 @@
 #include "cli/command.h"
-#include "serve/control.h"
-#include "serve/mount_table.h"
+#include "machine/control.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {

@@ -42,7 +42,7 @@ Task<Result<int>> set_on_lun(Deadlines asked, Runtime& runtime, Device& device) 
   Result<VolumeDescription> volume = co_await read_description(device);
   Result<Deadlines> deadlines;
   if (volume) {
-    Session session(runtime, device, *volume);
+    HostSession session(runtime, device, *volume);
     deadlines = co_await change_deadlines(session, asked);
   }
   if (is_registered) (void)co_await device.unregister_key();

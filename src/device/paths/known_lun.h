@@ -10,7 +10,7 @@ class KnownLun {
  public:
   const DeviceInfo& info() const { return info_; }
   const LunTraits& traits() const { return traits_; }
-  const std::optional<Landmark>& landmark() const { return landmark_; }
+  const std::optional<RollbackMark>& rollback_mark() const { return rollback_mark_; }
 
   // The first path to log in says which LUN this is, and every later login must agree.
   Status check_identity(const LunIdentity& identity);
@@ -23,12 +23,12 @@ class KnownLun {
   bool lower_after_transfer(uint64_t sectors) { return traits_.lower_after_transfer(sectors); }
   bool lower_after_zeroing(Zeroing rejected, uint64_t sectors);
   void trust_preemption_on(uint64_t fingerprint);
-  void set_landmark(Landmark landmark) { landmark_ = std::move(landmark); }
+  void set_rollback_mark(RollbackMark rollback_mark) { rollback_mark_ = std::move(rollback_mark); }
   void note_reset() { ++info_.resets_noticed; }
 
  private:
   std::optional<LunIdentity> identity_;
-  std::optional<Landmark> landmark_;
+  std::optional<RollbackMark> rollback_mark_;
   LunTraits traits_;
   DeviceInfo info_;
   uint64_t drains_on_ = 0;

@@ -38,12 +38,12 @@ struct Link {
   std::shared_ptr<SharedSession> shared;  // the last session that was fit for that
   uint64_t notices_heeded = 0;            // of those that `shared` has counted
 
-  Session session;
-  Session dead_through;  // no command of this session or an earlier one can land
-  Session changed_in;    // the last session that was given a change to carry
-  Session keyed_in;      // the last session that has looked after its key
-  Session burying;       // the last session that a task is making sure of
-  Session reset_in;      // the last session that a reset of the LUN has ended
+  LoginNumber session;
+  LoginNumber dead_through;  // no command of this session or an earlier one can land
+  LoginNumber changed_in;    // the last session that was given a change to carry
+  LoginNumber keyed_in;      // the last session that has looked after its key
+  LoginNumber burying;       // the last session that a task is making sure of
+  LoginNumber reset_in;      // the last session that a reset of the LUN has ended
   bool usable = false;
   // Since it was last usable, it has been silent or has failed to come up, while another worked.
   bool has_failed = false;

@@ -24,7 +24,7 @@ bool is_unfit(const Link& link) {
 // A path that logged in and was then cut off, as the end of a stall can do, gets another try.
 bool may_yet_open(const Link& link) {
   return (link.is_wanted && link.attempts == 0) ||
-         (link.session != Session{} && failed_with(link.last_attempt, Code::not_ready));
+         (link.session != LoginNumber{} && failed_with(link.last_attempt, Code::not_ready));
 }
 
 Error path_error(const Link& link) {
@@ -59,11 +59,11 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       co_await links_.changed().wait();
       continue;
     }
-    Session before = link.session;
+    LoginNumber before = link.session;
     const bool is_new_extra = links_.is_extra(link) && link.registrations == 0;
     const std::optional<uint64_t> uptime = links_.uptime();
     Status status = co_await bring_up(link);
-    if (status) status = co_await check_landmark(link);
+    if (status) status = co_await check_rollback_mark(link);
     links_.changed().notify_all();
     if (links_.have_ended()) break;
     if (!link.is_wanted) continue;  // the host is leaving
@@ -125,7 +125,7 @@ Task<Status> LinkKeeper::end_old_sessions(Link& link) {
   if (!failed_with(outlasted, Code::denied)) CO_TRY(outlasted);
   // A stranger to the reservation has sent no change that it could be waiting for.
   if (!outlasted && link.is_established()) co_return registration_.note_key_useless(link);
-  link.dead_through = std::max(link.dead_through, Session{link.session.value - 1});
+  link.dead_through = std::max(link.dead_through, LoginNumber{link.session.value - 1});
   registration_.note_old_sessions_dead(link);
   co_return ok();
 }
@@ -145,17 +145,18 @@ Task<Status> LinkKeeper::log_in(Link& link) {
   co_return lun_.check_identity(identity);
 }
 
-Task<Status> LinkKeeper::check_landmark(Link& link) {
-  const std::optional<Landmark> landmark = lun_.landmark();  // as it was before the read
-  if (!landmark) co_return ok();
+Task<Status> LinkKeeper::check_rollback_mark(Link& link) {
+  const std::optional<RollbackMark> rollback_mark =
+      lun_.rollback_mark();  // as it was before the read
+  if (!rollback_mark) co_return ok();
   SectorBytes bytes{};
   const iovec into = as_iovec(bytes);
-  const Reply reply =
-      co_await execute_patiently(runtime_, *link.path, scsi::read(landmark->sector, {&into, 1}));
+  const Reply reply = co_await execute_patiently(runtime_, *link.path,
+                                                 scsi::read(rollback_mark->sector, {&into, 1}));
   if (scsi::remedy_for(reply) != scsi::Remedy::none)
     co_return scsi::to_status(reply, "use the LUN");
   // One bad sector must not keep every path down.
-  if (reply.outcome == Outcome::good && landmark->has_gone_back(bytes)) {
+  if (reply.outcome == Outcome::good && rollback_mark->has_gone_back(bytes)) {
     links_.end(std::string(lun_has_gone_back));
   }
   co_return links_.check_not_ended();

@@ -23,7 +23,7 @@ class LinkKeeper {
  private:
   Task<Status> bring_up(Link& link);
   void do_without(Link& link);
-  Task<Status> check_landmark(Link& link);
+  Task<Status> check_rollback_mark(Link& link);
   Task<Status> log_in(Link& link);
   Task<Status> end_old_sessions(Link& link);
   Task<Reply> hear_notices(Link& link);

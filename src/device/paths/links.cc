@@ -79,7 +79,7 @@ Task<> Links::wait_for_stragglers(std::vector<uint64_t> attempts_before) {
 }
 
 Task<Reply> Links::execute(Link& link, const Command& command, ThreadId sender) {
-  Session session = link.session;
+  LoginNumber session = link.session;
   uint32_t& outstanding_in_tick = link.outstanding_by_tick[tick_];
   ++outstanding_in_tick, ++link.outstanding;
   Reply reply;
@@ -95,7 +95,7 @@ Task<Reply> Links::execute(Link& link, const Command& command, ThreadId sender) 
   co_return reply;
 }
 
-void Links::note_reply(Link& link, Session session, const Reply& reply) {
+void Links::note_reply(Link& link, LoginNumber session, const Reply& reply) {
   heed(link, session, reply);
   // The worker may have been told something ahead of this reply, and be slow to pass it on.
   if (!link.shared || !link.usable || !guard("core_heeds_a_workers_notice")) return;
@@ -105,7 +105,7 @@ void Links::note_reply(Link& link, Session session, const Reply& reply) {
   }
 }
 
-void Links::heed(Link& link, Session session, const Reply& reply) {
+void Links::heed(Link& link, LoginNumber session, const Reply& reply) {
   if (reply.outcome == Outcome::lost) return drop(link, session, "the connection was lost");
   link.answered_at_tick = tick_;
   link.silent_ticks = 0;
@@ -157,13 +157,13 @@ void Links::suspect_lost_cache() {
 }
 
 // At once: a path that is carrying a reset of ours stays in use, and could carry a flush.
-void Links::note_reset(Link& link, Session session) {
+void Links::note_reset(Link& link, LoginNumber session) {
   link.reset_in = std::max(link.reset_in, session);
   lun_.note_reset();
   if (guard("reset_may_lose_the_cache")) suspect_lost_cache();
 }
 
-void Links::drop(Link& link, Session session, std::string_view why) {
+void Links::drop(Link& link, LoginNumber session, std::string_view why) {
   bool logging_in = !link.usable && !link.path->is_connected();
   if (link.session != session || logging_in) return;
   if (link.loan) link.loan->recall();

@@ -41,17 +41,17 @@ class Links {
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
   Task<Reply> execute(Link& link, const Command& command, ThreadId sender = the_core);
   // For a command that a worker has sent; execute() does it by itself.
-  void note_reply(Link& link, Session session, const Reply& reply);
+  void note_reply(Link& link, LoginNumber session, const Reply& reply);
 
-  // Numbers the spells in which some session is usable. Empty between them.
+  // Numbers the turns in which some session is usable. Empty between them.
   std::optional<uint64_t> uptime() const;
 
   void suspect_lost_cache();
-  void note_reset(Link& link, Session session);  // by anyone, and heard of there
+  void note_reset(Link& link, LoginNumber session);  // by anyone, and heard of there
   void put_to_use(Link& link);
   void put_away(Link& link);  // for good, by a host that has nothing more to write
   // Does nothing if the path has gone on to a later session.
-  void drop(Link& link, Session session, std::string_view why);
+  void drop(Link& link, LoginNumber session, std::string_view why);
 
   void end(std::string reason);  // for good: every call then fails with Code::fenced
   bool have_ended() const { return ended_.has_value(); }
@@ -67,7 +67,7 @@ class Links {
   void advance_tick();
 
  private:
-  void heed(Link& link, Session session, const Reply& reply);
+  void heed(Link& link, LoginNumber session, const Reply& reply);
 
   Runtime& runtime_;
   KnownLun& lun_;

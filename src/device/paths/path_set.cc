@@ -87,7 +87,7 @@ void PathSet::recall_loans() {
 }
 
 // As send() would, but the sending again is left to the caller.
-Task<> PathSet::settle(Link& link, const Command& command, Reply reply, Session session) {
+Task<> PathSet::settle(Link& link, const Command& command, Reply reply, LoginNumber session) {
   if (links_.have_ended()) co_return;
   links_.note_reply(link, session, reply);
   if (reply.outcome == Outcome::reservation_conflict && link.session == session) {
@@ -147,7 +147,7 @@ Task<Result<Reply>> PathSet::send(const Command& command, Route route) {
                               : has_session(sender);
       if (!is_fit || must_hold(command, lane) || is_recalled(lane, recalls)) continue;
     }
-    Session session = link->session;
+    LoginNumber session = link->session;
     bool reservation_out = scsi::is_reservation_out(command);
     if (reservation_out) scsi::set_own_key(command, registration_.key_of(*link));
     bool had_key = link->is_established();
@@ -200,7 +200,7 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
   co_return present;
 }
 
-Task<> PathSet::wait_until_dead(Link& link, Session session) {
+Task<> PathSet::wait_until_dead(Link& link, LoginNumber session) {
   if (link.burying < session && links_.count() > 1) {
     link.burying = session;
     tasks_.spawn(bury(link, session));
@@ -210,7 +210,7 @@ Task<> PathSet::wait_until_dead(Link& link, Session session) {
 
 // Ends a session from another path, if its own path has failed. A slow login is no failure: a reset
 // makes every host's slow, and ending a session can take a reset.
-Task<> PathSet::bury(Link& link, Session session) {
+Task<> PathSet::bury(Link& link, LoginNumber session) {
   const Instant lost_at = runtime_.now();
   const uint64_t attempts = link.attempts;
   auto settled = [&] { return links_.have_ended() || link.dead_through >= session; };
@@ -241,7 +241,7 @@ Task<> PathSet::bury(Link& link, Session session) {
   }
 }
 
-Task<bool> PathSet::preempt_own_path(Link& link, Session session, Link& helper) {
+Task<bool> PathSet::preempt_own_path(Link& link, LoginNumber session, Link& helper) {
   uint64_t key = registration_.key_of(link);
   ++link.preemptions_in_doubt;
   Reply reply = co_await links_.execute(

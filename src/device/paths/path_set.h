@@ -51,11 +51,11 @@ class PathSet {
 
  private:
   bool may_carry_changes(const Link& link) const;
-  Task<> settle(Link& link, const Command& command, Reply reply, Session session);
+  Task<> settle(Link& link, const Command& command, Reply reply, LoginNumber session);
   bool must_hold(const Command& command, Lane lane) const;
-  Task<> wait_until_dead(Link& link, Session session);
-  Task<> bury(Link& link, Session session);
-  Task<bool> preempt_own_path(Link& link, Session session, Link& helper);
+  Task<> wait_until_dead(Link& link, LoginNumber session);
+  Task<> bury(Link& link, LoginNumber session);
+  Task<bool> preempt_own_path(Link& link, LoginNumber session, Link& helper);
 
   Runtime& runtime_;
   const KnownLun& lun_;

@@ -40,14 +40,14 @@ Task<Status> Resetter::finish_preemption() {
 Task<Status> Resetter::send_reset() {
   for (;;) {
     CO_ASSIGN(Link * link, co_await links_.wait_for_usable());
-    Session session = link->session;
+    LoginNumber session = link->session;
     ++link->resets;
     sent_at_tick_ = links_.tick();
     co_await let_commands_end(*link);
     Reply reply = co_await link->path->reset_unit();
     CO_TRY(links_.check_not_ended());
     // Without a reply it may have happened, but it may also be the path that has failed.
-    links_.note_reset(*link, reply.outcome == Outcome::lost ? Session{} : session);
+    links_.note_reset(*link, reply.outcome == Outcome::lost ? LoginNumber{} : session);
     if (--link->resets == 0 && std::exchange(link->notice_deferred, false)) {
       links_.drop(*link, session, "this host has reset the LUN");
     }

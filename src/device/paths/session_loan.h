@@ -18,12 +18,12 @@
 
 namespace atsfs {
 
-using Session = Number<struct SessionTag, uint64_t>;  // counts a path's logins, from 1
+using LoginNumber = Number<struct SessionTag, uint64_t>;  // counts a path's logins, from 1
 
 class SessionLoan final : public Channel {
  public:
   struct Terms {
-    Session session;
+    LoginNumber session;
     std::shared_ptr<SharedSession> shared;
     uint64_t max_bytes = 0;
     bool includes_writes = false;
@@ -32,7 +32,7 @@ class SessionLoan final : public Channel {
     bool operator==(const Terms&) const = default;
   };
   // Runs on the core, and returns once no copy of the command can land.
-  using Settle = std::function<Task<>(const Command&, Reply, Session)>;
+  using Settle = std::function<Task<>(const Command&, Reply, LoginNumber)>;
   // For the StallWatch, which cannot see the worker's commands.
   struct Report {
     bool has_answered = false;  // since the last report
@@ -58,7 +58,7 @@ class SessionLoan final : public Channel {
  private:
   struct Sending {
     uint64_t loan, tick;
-    Session session;
+    LoginNumber session;
     std::shared_ptr<SharedSession> shared;
   };
 

@@ -17,7 +17,7 @@ constexpr uint64_t ticks_to_forgive = 180;
 // Time is counted in ticks, so that a pause of this process is not held against a path.
 Task<> StallWatch::run() {
   uint64_t patience_used = 0;
-  std::vector<std::pair<Session, uint64_t>> coming_up(links_.count());
+  std::vector<std::pair<LoginNumber, uint64_t>> coming_up(links_.count());
   while (!links_.have_ended()) {
     co_await links_.pause(1s);
     for (Link& link : links_.all()) {
@@ -118,7 +118,7 @@ void StallWatch::inspect(Link& link) {
 }
 
 Task<> StallWatch::probe(Link& link) {
-  const Session session = link.session;
+  const LoginNumber session = link.session;
   const bool had_key = link.usable && link.is_established();
   const Instant sent = runtime_.now();
   const Reply reply = co_await links_.execute(link, scsi::test_unit_ready());

@@ -24,7 +24,7 @@ Machine::Machine(VirtualTime& world, uint64_t seed)
 Life::Life(Machine& machine, san::Array& array, Timeline& timeline, std::string name)
     : fate{.name = std::move(name)},
       known_features(machine.mount.known_features),
-      estate(machine.mount.estate),
+      inherited_files(machine.mount.inherited_files),
       machine_(machine),
       timeline_(timeline),
       sessions_(machine.paths + machine.workers - machine.shared_sessions),
@@ -86,7 +86,7 @@ Task<Status> Life::mount(san::Array& array) {
   if (has_crashed_) device_->abandon("crashed");
   MountOptions options = machine_.mount;
   options.known_features = known_features;
-  options.estate = estate;
+  options.inherited_files = inherited_files;
   const Asking for_a_slot_and_a_name(fate, timeline_);
   CO_ASSIGN(volume_, co_await Volume::mount(runtime(), *device_, options));
   fate.watching_since = timeline_.now().time;

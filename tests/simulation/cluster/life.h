@@ -73,9 +73,9 @@ class Life {
   void resume_all_threads();
 
   Fate fate;
-  std::set<FileId> opened;            // at any time
-  const Features known_features;      // its machine may be given another version while it runs
-  const std::vector<Bequest> estate;  // or another estate
+  std::set<FileId> opened;        // at any time
+  const Features known_features;  // its machine may be given another version while it runs
+  const std::vector<InheritedFile> inherited_files;  // or another inherited files
 
  private:
   Task<> run(san::Array& array);

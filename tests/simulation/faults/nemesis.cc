@@ -37,7 +37,7 @@ Nemesis::Nemesis(Referee& referee, Faults& faults, Workload& workload, Dice& dic
       tripwire_(cluster_),
       workers_tripwire_(cluster_, &tripwire_),
       hosts_(cluster_.hosts()),
-      errands_(cluster_.world()) {
+      jobs_(cluster_.world()) {
   uint64_t rarity = dice.pick({1, 2, 2, 4});
   size_t favourite = dice.below(std::size(kinds));
   for (const Kind& kind : kinds) {
@@ -68,7 +68,7 @@ void Nemesis::start_some_version(size_t host) {
   Life* const last = machine.mounted.empty() ? nullptr : machine.mounted.back();
   const bool adopts = last && last->has_crashed() && cluster_.options().seed % 3 != 0;
   for (FileId file : adopts ? last->opened : std::set<FileId>()) {
-    machine.mount.estate.push_back({file, last->volume().lineage()});
+    machine.mount.inherited_files.push_back({file, last->volume().lineage()});
   }
   if (const uint8_t most = cluster_.options().workers;
       most > 0 && (!cluster_.has_started(host) || dice_.one_in(4))) {
@@ -81,7 +81,7 @@ void Nemesis::start_some_version(size_t host) {
     last->fate.heirs.push_back(&life.fate);
     workload_.carry_on(*last, life);
   }
-  machine.mount.estate.clear();
+  machine.mount.inherited_files.clear();
   known = newer_features;
 }
 
@@ -394,14 +394,14 @@ void Nemesis::disturb_clock(Life& life) {
   faults_.jump_clock(life, forward, dice_.spread(1s, 1000h) * (dice_.one_in(2) ? 1 : -1));
 }
 
-void Nemesis::evict(Life& victim) { errands_.spawn(evict_from(some_life(), victim)); }
-void Nemesis::unmount(Life& life) { errands_.spawn(unmount_on(life)); }
+void Nemesis::evict(Life& victim) { jobs_.spawn(evict_from(some_life(), victim)); }
+void Nemesis::unmount(Life& life) { jobs_.spawn(unmount_on(life)); }
 
 void Nemesis::grow(Life& life) {
   uint64_t regions = dice_.spread(1, 8);
   uint64_t added = regions * cluster_.geometry().region_blocks * block_bytes;
   ATSFS_ASSERT(cluster_.array().grow(cluster_.array().options().bytes + added).has_value());
-  errands_.spawn(grow_from(life));
+  jobs_.spawn(grow_from(life));
 }
 
 // Often just as some host comes back, which may be old.
@@ -412,7 +412,7 @@ void Nemesis::upgrade(Life& life) {
     hosts_[host] = {};
     start_some_version(host);
   }
-  errands_.spawn(upgrade_from(life));
+  jobs_.spawn(upgrade_from(life));
 }
 
 Task<> Nemesis::upgrade_from(Life& life) {

@@ -21,7 +21,7 @@ class Nemesis {
 
   // With no `mean_gap` there are no faults.
   void run(Duration duration, std::optional<Duration> mean_gap);
-  bool is_idle() const { return errands_.running() == 0; }
+  bool is_idle() const { return jobs_.running() == 0; }
 
  private:
   struct Kind {
@@ -93,7 +93,7 @@ class Nemesis {
   std::vector<HostState> hosts_;
   Duration delays_began_{}, delays_end_{};  // of the latest run of delays that overlap
   bool has_stuck_a_command_ = false;
-  TaskGroup errands_;
+  TaskGroup jobs_;
 };
 
 }  // namespace atsfs::sim

@@ -47,7 +47,7 @@ class Household : public Stage {
     locked = locker.id();
     mark = image.handle().write_mark();
     for (FileId file : {written, read, orphan, locked}) {
-      cluster.machine(home).mount.estate.push_back(
+      cluster.machine(home).mount.inherited_files.push_back(
           {file, cluster.volume(home).lineage(), file == locked ? table : nullptr});
     }
   }
@@ -99,7 +99,7 @@ class Household : public Stage {
 
   void end() {
     stop_asking();
-    cluster.machine(home).mount.estate.clear();
+    cluster.machine(home).mount.inherited_files.clear();
     if (life(home).is_serving()) cluster.run(cluster.volume(home).end_adoption());
     table->pass_to({});
     finish({});
@@ -257,7 +257,8 @@ SCENARIO(an_orphan_is_freed_if_its_rescuer_keeps_nothing) {
   stage.populate(orphan, 0, 1);
   stage.must(stage.client(home).unlink(in_root("unlinked")));
   Life& first = stage.life(home);
-  stage.cluster.machine(home).mount.estate.push_back({orphan.id(), first.volume().lineage()});
+  stage.cluster.machine(home).mount.inherited_files.push_back(
+      {orphan.id(), first.volume().lineage()});
   stage.faults.crash(first);
   Life& second = stage.cluster.start(home);
   stage.wait_until([&] { return first.fate.recovered.has_come(); }, "the first life is recovered");
@@ -363,7 +364,7 @@ SCENARIO(a_lock_is_not_reported_free_during_a_restart) {
 SCENARIO(a_restart_does_not_make_a_guest_of_a_plain_writer) {
   Household stage(seed);
   const Token token = stage.create(home, "plain").handle().token();
-  stage.cluster.machine(home).mount.estate.push_back({token.file, token.lineage});
+  stage.cluster.machine(home).mount.inherited_files.push_back({token.file, token.lineage});
   stage.kill();
   stage.mount(home);
   const std::unique_ptr<Handle> restored = stage.cluster.volume(home).restore(token);
@@ -380,7 +381,7 @@ SCENARIO(a_migrations_target_stays_named_across_its_restart) {
   CheckedFile& image = stage.create(peer, "migrating");
   stage.must(image.set_access(Access::exclusive));
   stage.must(stage.client(home).handoff(image.id(), "h0", HandoffMode::name_only));
-  stage.cluster.machine(home).mount.estate.push_back({image.id()});
+  stage.cluster.machine(home).mount.inherited_files.push_back({image.id()});
   stage.must(image.set_access(Access::none));
   stage.cluster.run_for(30s);
   stage.kill();
@@ -406,7 +407,7 @@ SCENARIO(a_restart_with_125_images_takes_few_round_trips) {
     for (int index = 0; index < 125; ++index) {
       CheckedFile& image = *images.emplace_back(&stage.create(home, fmt::format("{}", index)));
       stage.populate(image, 0, 1);
-      stage.cluster.machine(home).mount.estate.push_back(
+      stage.cluster.machine(home).mount.inherited_files.push_back(
           {image.id(), stage.cluster.volume(home).lineage()});
     }
     stage.cluster.run_for(2s);
@@ -432,7 +433,7 @@ SCENARIO(a_restart_with_125_images_takes_few_round_trips) {
           format_duration(pause));
     require(pause < 150ms, "cost", "a restart took {}", format_duration(pause));
     stage.cluster.run(stage.cluster.volume(home).end_adoption());
-    stage.cluster.machine(home).mount.estate.clear();
+    stage.cluster.machine(home).mount.inherited_files.clear();
     stage.finish({});
   }
 }

@@ -311,7 +311,7 @@ SCENARIO(deadlines_change_under_hosts_unless_the_pace_would) {
 
 Task<Status> retime(SimulatedCluster& cluster, Device& device) {
   CO_ASSIGN(VolumeDescription volume, co_await read_description(device));
-  Session session(cluster.world(), device, volume);
+  HostSession session(cluster.world(), device, volume);
   co_return co_await status_of(change_deadlines(session, {1s, 2s}));
 }
 

@@ -150,13 +150,13 @@ SCENARIO(a_writable_handle_notices_that_a_tidier_now_writes) {
   CheckedFile& first = start_guest(stage);
   stage.populate(first, 1, 12);
   CheckedFile& writer = start_qemu(stage, 0);
-  const Custody& custody = writer.handle().image().custody();
+  const LeaseHolder& lease_holder = writer.handle().image().lease_holder();
   stage.cluster.run_for(5s);
   stage.must(first.zero(block_bytes, 2 * block_bytes, ZeroMode::punch, true));
   stage.close(first);
   auto is_about_a_region = [&](Life& life, const san::CommandView& command) {
     const Geometry& geometry = stage.cluster.geometry();
-    return &life == &stage.victim && custody.state() == ImageState::tidying &&
+    return &life == &stage.victim && lease_holder.state() == ImageState::tidying &&
            !command.ranges.empty() && command.ranges.front().first >= geometry.region({0}).value &&
            command.ranges.front().first < geometry.region({16}).value;
   };

@@ -2,7 +2,7 @@
 // however old. What that declines goes to the core, and a new Shortcut comes back with the answer.
 #pragma once
 
-#include "image/shortcut.h"
+#include "map/shortcut.h"
 #include "tests/simulation/cluster/life.h"
 
 namespace atsfs::sim {

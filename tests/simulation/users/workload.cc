@@ -87,12 +87,12 @@ Task<> Workload::reopen(const Life& dead, Life& heir) {
   if (!heir.has_mounted()) co_return;
   Desk& desk = desk_of(heir);
   ++desk.users;
-  for (const Bequest& bequest : heir.estate) {
-    const Adopted adopted = heir.volume().adopted(bequest.file);
+  for (const InheritedFile& inherited_file : heir.inherited_files) {
+    const Adopted adopted = heir.volume().adopted(inherited_file.file);
     if (!heir.is_serving() || !(adopted.writer || adopted.reader)) continue;
-    referee_.check_carried(dead, heir, bequest.file);
-    if (!used_.contains(bequest.file) || dice_.one_in(4)) continue;
-    const Result<SharedFile> file = co_await desk.client.open(bequest.file);
+    referee_.check_carried(dead, heir, inherited_file.file);
+    if (!used_.contains(inherited_file.file) || dice_.one_in(4)) continue;
+    const Result<SharedFile> file = co_await desk.client.open(inherited_file.file);
     if (!file) continue;
     (void)co_await (*file)->set_access(adopted.writer ? Access::exclusive : Access::shared);
     (void)co_await (*file)->verify();

@@ -1,164 +1,0 @@
-# The fault tests that changed with the two deadlines, the keeper and resuming
-
-Some of what is called looser here has since been restored: see [eroded-checks.md](eroded-checks.md).
-
-Someone who wrote none of it asked of each changed test: is it as strict as before, in limits, timing, workload and
-seeds? The history checker has a review of its own.
-
-**The tests that lost most were not changed at all.** A lab with no options used to take a silent host over after 15 s.
-Now it waits 120 s unless somebody needs that host. So a test that only asserts "nobody was fenced" grew looser, and
-no diff showed it. When a default changes, read the tests that rely on it.
-
-## Looser, and tightened again
-
-| Test | What it had lost |
-|---|---|
-| `test_every_path_down_for_90_seconds_costs_only_time`, and the rest of its file | 90 s had become shorter than the window, so it could not have seen an eviction (P8). It has its 15 s again. |
-| The 48 hosts of `test_full_size.py`, the migration campaign | A heartbeat starved for up to 120 s would have passed. They have 15 s again. |
-| The simulation's last wait for frees | It grew with the window, by up to 105 s, though no host is silent by then. It is timed from the grace. |
-| Two mutations that got 16 seeds | Their scenarios ran only 3 seeds with the guard in place, so a red in the others would have shown nothing. They now run all 16. Both mutations are red in the first seed today. |
-| The search for the CHAP secret in the log | It read the file while the log's thread could still be writing. It uses `log_text()`. |
-
-## Looser, for a reason
-
-| Test | Verdict |
-|---|---|
-| A private `mmap` reads the file | Dropped with the feature, and so a loss for users, which the table in docs/filesystem.md shows. The tests now require `SIGBUS`, and never old bytes. |
-| `test_a_large_append_keeps_its_order` | With io_uring after a peer's write it accepts one `EBUSY`. The file must then be untouched, and the retry must succeed in order. |
-| The checker of leases and heirs | A drained life's leases are excused once its heir has been recovered. That is right for those that were adopted, and a little wide for the others, which `claims_wait_for_replay` still covers. |
-| The simulation's first deadline after the faults | It is P5's, so it follows the window, also in a run where no host is left dead. A new check holds refusals to the grace. |
-
-## As strict, or stricter
-
-| Test | Verdict |
-|---|---|
-| Labs and scenarios that gained `grace=` or `stale_window = 15s` | Both deadlines are the old window. P8, P9 and the fencing times in the referee follow the grace. |
-| The random seeds | Two in five have one deadline and the old lengths of faults. All have a larger workload, so no seed is the run that it was. The floor of 500 takeovers in 1,000 seeds stands. |
-| The 90 s stalls, simulated and on real processes | The same faults and assertions, with both deadlines at 15 s, so they still see a takeover and its refused writes. New tests have the defaults. |
-| `Cache.WritesThatCannotBeResentFence`, `test_no_flush_vouches_for_a_write_that_the_array_would_not_take_again` | As strict. A full array no longer fences, so they use a medium error. The full array has a new test, in which no flush may succeed for ten minutes. Nothing tests that wait on real processes. |
-| `OldJoiner`, `OldScene` | They use format 1's magic, and the joiner passes over a slot that it cannot decode, as the old daemon does. The race now runs with both kinds of fencing. |
-| `conversion_fences_hosts` | Closed slots now stop a joiner without it. Its mutation rightly moved to what it alone prevents: a stalled conversion that writes again. |
-| `--new-lun` | It skips a wait that is new, on LUNs that are new. `Reformat` tests the wait. |
-| `Host.kill()`, and the kills in the kernel's tests | They kill the keeper too, which is what a kill used to mean. `SIGUSR2` is excused as a cause of death, and only tests send it. |
-| `log_text()` | As strict: it waits until the log's thread sleeps. |
-| Exports and late targets after the single verdict | No test with guests lost an assertion. Three guards were renamed or merged. The late target's mutation now runs on the mount only, and `restart_checks_writes` in a scenario with a reader, since a second rule stops a writer. |
-| Asynchronous appends by AIO | Stricter: they must succeed in the right place, where they used to be refused. |
-| The watcher of names, the trap of a reused map block, `test_draining.py`, `qualify`'s lying array, the conversion's cuts under sanitizers | Stricter. |
-
-## The edits of 2d8ad82 and 116cae8
-
-These were a reviewer's own, so a third person read them.
-
-| Edit | Verdict |
-|---|---|
-| `closed_at`: only a `close` that fails with `ENOSPC` publishes nothing | Stricter than its parent, but only for `EBUSY` and `EAGAIN`: any other error had already ended the promise a line above. `ENOSPC` needs a full array during that very call. No story told the two versions apart, and now one does. |
-| No excuse for an extended attribute that a restart left in doubt | Stricter. |
-| Its story | Weaker. It replaced the story in which a change of *owner* fails, so an excuse for owners could have come back unseen. Both are there now. |
-| `test_a_write_by_io_uring_that_may_be_an_append_is_refused` | Stricter than its parent, and weaker than the test that it meant to restore. That one refused a small write after a peer had *grown* the file, and this one after a shrink. Nor did it look at the file afterwards. It now does both, and passed 40 times in a row on each kernel. |
-| `test_local_trouble.py`, the freeing of a guest's memory | As strict. It passes over only a thread that ends while it is read. |
-| `test_local_trouble.py`, the full pipe | Stricter with the guard: exactly one thread waits, and it is the log's. Weaker without it: any thread that has no name of its own is called `atsfs`, so it no longer showed that the *main* thread waits. It asks by the thread's id again. |
-
-## Found beside them
-
-1. **A guest and a lock of its whole image were no need for each other.** With a grace of 3 s and a window of 20 s,
-   each was refused for 20 s after the other's host had died. The two rules were written at the same time. Mended: 2.9 s.
-2. **A dead host's deleted but open file gives `ENOSPC` until the window** (20.4 s in that lab). Nothing on the disk says
-   that the host has space to give back, so the volume counts as full, and no need is stated. The cure is to let
-   `may_space_return()` count every host that is past its grace. Its price is that a volume which really is full ends the guests of
-   every stalled host. Mended since, at that price ([two-deadlines.md](two-deadlines.md)).
-3. **An export's owner can keep a killed daemon from ending.** It passes a descriptor of a FUSE file whose server does
-   not answer. Closing that waits beyond the reach of `SIGKILL`. The daemon serves on, but at its next restart that thread
-   keeps the host's lock, so no successor can start. Shown with a paused mount as the server. Mended since, by
-   [the porter](local-trouble.md).
-
-## With the porter, kept exports and receipts
-
-A fresh reader again, for the changes from 6fe1109 to a18d652.
-
-| Test | Verdict |
-|---|---|
-| `test_what_waits_to_be_closed_is_bounded` | **Weaker.** Its limits are the same, but a close that blocks now piles up in the porter, where it did not look. `test_so_are_the_closes_that_block_in_the_porter` does. |
-| The rest of `test_local_trouble.py` | As strict: exactly one thread may block, of the daemon and its porter together. The full pipe is stricter. |
-| `restart_campaign.py` and its short form | Stricter. Exports get 20 kills for 4, of either daemon and at any moment. QEMU no longer reconnects in it, which `test_export_restart.py` still covers. |
-| The switchover during a planned restart | Replaced, and as strict. It had finished with no daemon, and now waits for the next, after either signal and with a request held. The old demand stands for an orderly stop, in `test_late_targets.py`. Only a sleep lets the new test reach the switchover, but `test_daemons_die_at_every_message_of_a_migration` cannot miss it. |
-| The guest that is resumed while it reconnects | As strict. Its keeper is killed too, or there would be no reconnection to race with. |
-| `test_systemd.py`, `test_package.py` | Stricter: each has one more restart under an open file. Systemd has only lost its console. |
-| `errands/exports.py` | Stricter: a kill that spares the keeper no longer excuses a failed switchover. |
-| The history's deadline rules | Stricter. Runs with errands were not judged at all, and no need excuses a takeover before the grace. The new needs are those of requests that the rule never saw. |
-| `contents.py`, `progress.py`, `errands/checks.py` | Stricter, or the same verdicts in another order. The one new excuse, in the roll of leases, is for guests that wait for a resume, and no run had any before. |
-| `test_history_runs.py` | The same seeds and limits, with resumes and kills added. |
-| `referee.cc` | The same: `recalled` used to be a `not_ready`, and has its rule. |
-| `fence_watcher.cc` | Looser for a reason: a life that holds two slots may keep one alive after it was deposed from the other. A slot's new life must now have recovered the old, which is new. |
-| Inherited requests (`test_restart.py`), the scenarios of adoption, deadlines and resumes | No line of `test_restart.py` was removed. The scenarios keep their steps and bounds, and adoption is also killed at every step with no slot free. |
-
-That reader changed one test. The freeing of a dead guest's memory failed under load, with 0.8 ms of CPU in all: it had measured before
-the keeper confirmed its close, and so before any freeing. With the keeper stopped for a second it failed in the same way. It now also waits for the daemon's last close, and asserts what it did.
-
-## With workers and caps
-
-Another fresh reader, up to 3f440fb, for all but the histories and the tests of exports.
-
-| Test | Verdict |
-|---|---|
-| The seeds that have workers | **Weaker, and tightened.** A third of their faults were aimed at a worker *in place of* the usual one, even with timed fencing, where no worker sends anything. 495 such seeds had 870 takeovers, against 1,175 without workers. Those faults now come beside the others, with a tripwire of their own: 1,143. |
-| The excuses for a fence (P8) | **Weaker, and tightened.** A paused worker, or a long fault on its session alone, excused the fencing of its host. Now it excuses only delays. |
-| `fence_watcher.cc` | Looser for a reason, and narrowed. A life that is shut out of either slot may still write nothing at all. It may beat on only if one slot is a rescue slot and the other a host's, and the early takeover of each must have a need. |
-| The regression seeds | As strict, since each also runs `--without-workers`. That matters: with their fixes undone, 1008002123 and 1000000484 are red only so. 20 of the 37 older ones are, command for command, the runs that they were at 6fe1109; the rest have drifted, as seeds do when the system changes. |
-| Seeds 2015 and 102822 | **They no longer meet their bugs.** The second has a scenario and a mutation. The first had nothing, and now has `a_file_is_read_while_its_lease_is_in_a_rescue_slot`, which is red with the fix undone. |
-| `life.cc`, `checked_file.cc`, `workload.cc` | Stricter: the same checks on any thread, and more requests side by side. |
-| Mutations | No older one changed. Two new ones expect a broken lock where they first expected P4, because the peer gets the lock first. They must still go red, and for a named reason. |
-| `test_a_daemon_that_may_not_see_its_caller_refuses_what_is_in_doubt` | Looser for a reason, and a loss for users. After a shrink, `fstat` no longer lets a plain write at the old size through: that takes an `ftruncate`. Believing `fstat` let an append overwrite a peer's data ([appends.md](appends.md)). The test now also shows that growth costs one refusal and no more. |
-| The dead guest's memory (6608612) | As strict. The bound is the same, the wait can only add to the main thread's time, and if nothing is freed the test fails. |
-| The unmount under a cap (12d8d3f) | As strict. The read is half as long, so that it is one request. It is still shown to be waiting when the unmount begins, and must return in full. |
-| `test_floods.py`, the guests that wait for space | Stricter about a neighbour, who must now be served, and **weaker about memory**: 222 MiB for 186. The daemon takes 218 to 220, so the old bound cannot come back. With full caches that is 290 MiB, which P12's text allows only by its further GiB. The bound of the test of a stall is unchanged. |
-| The same file at d17c7dc | **Weaker.** Three bounds on memory were raised after they had failed with eager workers, by up to 48 MiB for eight. The host's target gives each worker 32 MiB, so the old bounds did ask too much of that mode. But P12's text said 256 MiB flat, and now names the workers' share. |
-| `backlog_test.cc` | Replaced with the mechanism, and as strict. No timer is left for a stall of 90 s to trip, and what waits for the array is still never refused. It now also holds the totals to their bounds. |
-| `pace_test.cc` | As strict, and no fault test. The sizes are the new ones; the bound of 8 and the new start at an empty ring remain. |
-| `test_benchmark.py` | The number's target is stricter, 1.05 for 1.25. The quick run of `neighbours` no longer starts thick and the bare LUN, so a fault in their part of it shows only in a real run. |
-| `test_upgrade.py`, `file_store_test.cc`, and the unit tests of devices, tokens and activity | The same, or only added to. |
-
-With all three tightenings, the 8,000 seeds of CI, the scenarios and the mutations pass.
-
-## The history checker's edits for resumes
-
-A tester who wrote none of them read 7378a71, e38df0d, 107113d, a89ed51 and a18d652. **They are sound: no record that was red before them passes now.**
-
-| Edit | Verdict |
-|---|---|
-| `held_throughout` passes over a listing if the guest was resumed before its next write | Sound. It touches only residents, which are new, and a host that was taken over does hold nothing. It is a little wider than its reason, since the takeover may have come after the listing. On seed 71311 it passed over 28 of 387 listings. In 23 the holder was rightly given as none, after a fence. The other 5 were right, and went unchecked. |
-| `check_errors` asks first whether an error is expected | The same violations for every record: an error is one only if all three excuses fail, in any order. Only the counts moved. `test_all_hosts_stall_for_90_seconds` asserts that one of them is zero, and without the change its new kills would have counted errors that it always allowed, such as a write after a handoff. Any other error is still counted or reported. |
-| That test's kills and keepers | They come after the stall, whose faults and assertions are the same. A kill would excuse a fence, but the test allows none. |
-| `NAMED_HOST` wants a colon before the name | Slightly looser than the same morning's version. A refusal that names nobody now passes if a lock or a lost write would justify it too. Without those it is still red. |
-| A resume vouches for earlier writes; no failed write arrives after it | Stricter. |
-| Early takeovers are judged in runs with errands, and never pass before the grace | Stricter. `clear` may fail with `ENOENT`, which the errand had always ignored. |
-| A resident's operator attends its first write and its last fsync | The test was wrong: a held request has no time limit, as documented. The resume of a first write is not recorded, so nothing judges its answer. |
-| The client does not wait on a closed socket; `residents=3` in the random run | No limit or fault changed. |
-
-One excuse is wider than the documents: a refusal for an unflushed write is accepted after any power cut, even of a protected cache.
-
-## The last edits with workers
-
-A reader who wrote none of them judged these from the diffs and the runs' fault schedules, and ran no test. **Three are weaker, and were not restored in this review.**
-
-| Edit | Verdict |
-|---|---|
-| The long-window history (2a40c15) | **Weaker.** Its cache is now protected, so its power cut at 2 s and its kill of the array at 29 s lose nothing. No other history in CI kills the array or has a long window. Two still lose a volatile cache to a power cut: the tours, and the restarts under a silent array. The random run does not, since its cache turns protected at 11 s. The seeds do combine a long window with a lost cache. To restore it, run it with and without `NO_CACHE`, for 45 s more. |
-| The replay history (2a40c15) | **Slightly weaker.** It never cut the power, so no loss of a cache is gone. But real recoverers are no longer ambushed while they have a cache to flush; only the scenario `replay_leaves_what_survivors_rewrote` does that. To restore it, give it `exports=1, **eager(3)` for `NO_CACHE`, and drop the assertion on writes without a flush. |
-| `test_kernel_memory.py` (3f440fb, 1b81ae9 and 50f8468 together) | **Weaker in one case, and a loss for users.** A short plain AIO write at the old size, just after a peer's growth, had to succeed on both kernels. Now it must succeed only on this machine's kernel with a guard removed, and must get one `EBUSY` once the kernel has heard. That is documented ([appends.md](appends.md)), and only a change to the system could bring the old assertion back. Nothing races that write with the notice any more: it should, on both kernels, and accept only success, or `EBUSY` with the file unchanged and then success. The rest is stricter. |
-| `guest.cc` (e2c3a74) | The checker was wrong, and is as strict. No lease outlives its host's recovery, so a rival after that is a true cause for a refusal. The earlier date makes both checks of a resume stricter, and a scenario demands the refusal. |
-| `test_worker_sessions.py` (8fe72a8) | As strict. Both assertions moved unchanged to the default mode, where they are promised. |
-| The simulation in 58090ff | Only added to. A worker's failed write now reaches the checkers as an error, as it reaches a guest. |
-| Nemesis, referee and `fence_watcher.cc` (c2e02ea, 68a91b9) | Stricter: more faults, fewer excuses for a fence, and a need for the takeover of each slot. |
-| The histories in 3ed741d and 0260f49, and the rest of 2a40c15 | Stricter: a write without a cache counts as durable when answered, and there are new checks. Each run that gained eager hosts keeps plain ones. No run in CI uses `battery_fails`, `--sprinters`, `--cap` or `--keys`. |
-| The array's wait (39cf7e9) | As strict: the faults keep their times. One that falls due while the layout is being read would be skipped, but none is drawn in the first second. |
-| Few registrations (ddb5248) | As strict for every older run. Only with the new `--keys` is one host with workers enough, and none is still red. |
-
-The long-window and replay histories now run both ways, with their old settings and with a protected cache.
-The restart test on the oldest kernel picks the daemon by its threads as well as its name, since a passing process of that name once ended before the kill. A reader who did not write that found it as strict.
-
-## A reader as a rival
-
-| Edit | Verdict |
-|---|---|
-| `checks/resumes.py` and `test_resume_checks.py` (8b74ee6) | As strict, for a changed rule. Another host's reader of a disk that the guest wrote now excuses a refusal, and makes a resume a violation. A refusal for the reader of a backing image is still one. Each has a doctored story. |
-| `users/guest.*` (8b74ee6) | Likewise. A mere request for a reader lease excuses a refusal, since it may have won unseen. For a guest without locks, "it writes the disk" is read from the product's own token, so there the checker is not independent. |

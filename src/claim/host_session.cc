@@ -1,0 +1,266 @@
+#include "claim/host_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr uint8_t unreadable_filler = 0xFF;
+constexpr Duration first_flush_patience = 15s;
+
+}  // namespace
+
+HostSession::HostSession(Runtime& runtime, Device& device, VolumeDescription volume, Features known)
+    : runtime_(runtime), device_(device), volume_(std::move(volume)), known_features_(known) {}
+
+Task<Status> HostSession::reread_superblock() {
+  CO_ASSIGN(Bytes bytes, co_await read_table(superblock_address, 1, Lane::metadata));
+  // While the superblock is damaged, the volume keeps the size that we know.
+  auto superblock = decode<Superblock>(bytes, geometry(), superblock_address);
+  if (!superblock) co_return ok();
+  device_.trust_preemption_on(superblock->record.drains_on);
+  if (!volume_.superblock.has_the_pace_of(superblock->record.deadlines())) {
+    co_return fence("the volume's grace has changed under this host");
+  }
+  volume_.superblock.set_deadlines(superblock->record.deadlines());
+  if (const Features seen = superblock->record.features; seen - features_) {
+    CO_TRY(co_await hear_once_durable(seen));
+  }
+  const uint32_t regions = std::min(superblock->record.shape.regions, geometry().max_regions);
+  if (regions <= geometry().regions) co_return ok();
+  CO_TRY(watch(co_await device_.refresh_info()));
+  if (first_sector(geometry().first_block({regions})).value > device_.info().sectors)
+    co_return ok();
+  volume_.geometry.regions = std::max(regions, geometry().regions);
+  co_return ok();
+}
+
+// Without FUA, a compare-and-write can be read before it is safe from a power cut.
+Task<Status> HostSession::hear_once_durable(Features seen) {
+  if (guard("feature_is_durable_before_use")) CO_TRY(co_await barrier(Lane::metadata));
+  CO_ASSIGN(Bytes bytes, co_await read_table(superblock_address, 1, Lane::metadata));
+  if (auto again = decode<Superblock>(bytes, geometry(), superblock_address)) {
+    hear_of(seen & again->record.features);
+  }
+  co_return ok();
+}
+
+Task<Status> HostSession::require_same_volume() {
+  for (Sector address : {superblock_address, superblock_copy_address}) {
+    SectorBytes bytes;
+    CO_TRY(co_await read(address, bytes, Lane::control));
+    if (decode<Superblock>(bytes, geometry(), address)) co_return ok();
+  }
+  co_return fence("the volume's superblock is gone; the LUN has been formatted or overwritten");
+}
+
+std::unexpected<Error> HostSession::fence(std::string reason) {
+  if (!fenced_) {
+    spdlog::debug("incarnation {}.{} ends: {}", self_.slot, self_.number, reason);
+    fenced_ = Error{Code::fenced, reason};
+    may_answer_until_ = Instant::min();
+    device_.abandon(std::move(reason));
+    for (Signal* signal : waits_) signal->notify_all();
+  }
+  return fail(*fenced_);
+}
+
+void HostSession::note_heartbeat(Instant sent) {
+  device_.set_grace(superblock().grace());
+  // Timed fencing waits out the longer span anyway.
+  const Duration span = superblock().timed_fencing ? confirmation_span() : memory_span();
+  claims_held_until_ = std::max(claims_held_until_, sent + span);
+  confirm_until(sent + confirmation_span());
+}
+
+void HostSession::confirm_until(Instant time) {
+  confirmed_until_ = time;
+  if (!fenced_) may_answer_until_ = std::min(confirmed_until_, claims_held_until_);
+  // The device retries and resends by itself, and the array would take that from a fenced host.
+  if (superblock().timed_fencing && guard("overdue_host_holds_resends"))
+    device_.hold_changes_after(time);
+  confirmation_.notify_all();
+}
+
+Task<Status> HostSession::confirmed() {
+  while (!is_confirmed() && guard("overdue_host_holds_requests")) {
+    reached("request_held_for_heartbeat");
+    CO_TRY(co_await wait(confirmation_));
+  }
+  co_return alive();
+}
+
+Task<Status> HostSession::vouch_for(Instant asked) {
+  if (is_vouched_for(asked) || !guard("memory_is_vouched_for")) co_return ok();
+  reached("array_vouched_for_memory");
+  SectorBytes any;
+  co_return co_await read(superblock_address, any, Lane::metadata);
+}
+
+Task<Status> HostSession::wait(Signal& signal, std::optional<Duration> limit) {
+  CO_TRY(alive());
+  auto entry = waits_.insert(waits_.end(), &signal);
+  co_await Signal::Waiter(signal, limit);
+  waits_.erase(entry);
+  co_return alive();
+}
+
+template <typename T>
+Task<Result<T>> HostSession::send(Task<Result<T>> command, Lane lane, bool meets_array) {
+  CO_TRY(alive());
+  if (lane == Lane::control) co_return watch(co_await command);
+  if (!is_confirmed()) CO_TRY(co_await confirmed());
+  if (quiescent_) co_return fail(being_unmounted());
+  if (lane == Lane::recovery && is_recalled_) co_return fail(recalled());
+  auto entry = in_flight_.enter();
+  const Instant sent = runtime_.now();
+  Task<Result<T>> tracked =
+      lane == Lane::recovery ? recovery_steps_.track(std::move(command)) : std::move(command);
+  Result<T> outcome = watch(co_await tracked);
+  // The array still knew our key, and a takeover removes that first.
+  if (outcome && meets_array && !superblock().timed_fencing)
+    claims_held_until_ = std::max(claims_held_until_, sent);
+  co_return outcome;
+}
+
+Task<Status> HostSession::within_volume(Sector sector, Task<Status> change) {
+  return sector < geometry().end() ? std::move(change) : if_grown_to(sector, std::move(change));
+}
+
+// A map can name a block past the end that we know: rightly, if a peer has grown the volume.
+Task<Status> HostSession::if_grown_to(Sector sector, Task<Status> change) {
+  CO_TRY(co_await reread_superblock());
+  if (sector < geometry().end()) co_return co_await change;
+  co_return fail(Code::damaged,
+                 "a map names sector {}, past the end of the volume; run 'atsfs check'", sector);
+}
+
+Task<Status> HostSession::read(Sector first, Buffers into, Route route) {
+  const Lane lane = route.lane;
+  if (superblock().timed_fencing && lane != Lane::control) return read_aside(first, into, lane);
+  return send(device_.read(first, into, route), lane);
+}
+
+// With no key to lose, a late read can meet a block that has gone to another file (P6). And `into`
+// may be a guest's memory, so nothing goes there before a heartbeat has vouched for it.
+Task<Status> HostSession::read_aside(Sector first, Buffers into, Lane lane) {
+  Bytes bytes(total_bytes(into));
+  const iovec aside = as_iovec(bytes);
+  CO_TRY(co_await send(device_.read(first, Buffers(&aside, 1), lane), lane));
+  if (guard("late_read_waits_for_heartbeat")) CO_TRY(co_await confirmed());
+  scatter(bytes, into);
+  co_return ok();
+}
+
+Task<Status> HostSession::read(Sector first, std::span<uint8_t> into, Lane lane) {
+  const iovec piece = as_iovec(into);
+  co_return co_await read(first, Buffers(&piece, 1), lane);
+}
+
+Task<Status> HostSession::write(Sector first, Buffers from, Route route, Label label) {
+  recovery_writes_ += route.lane == Lane::recovery;
+  return within_volume(first, send(device_.write(first, from, route, label), route.lane));
+}
+
+Task<Status> HostSession::write(Sector first, std::span<const uint8_t> from, Lane lane,
+                                Label label) {
+  const iovec piece = as_iovec(from);
+  co_return co_await write(first, Buffers(&piece, 1), lane, label);
+}
+
+Task<Status> HostSession::zero(std::span<const Extent> extents, Lane lane, Label label) {
+  Sector last;
+  for (const Extent& extent : extents) last = std::max(last, extent.first);
+  return within_volume(last, send(device_.zero(extents, lane, label), lane, !extents.empty()));
+}
+
+Task<Status> HostSession::unmap(std::span<const Extent> extents, Lane lane) {
+  return send(device_.unmap(extents, lane), lane);
+}
+
+void HostSession::recall_recovery(Duration age) {
+  is_recalled_ = replays_ > 0;
+  device_.recall(age);
+}
+
+Task<Status> HostSession::flush(Lane lane) {
+  if (lane == Lane::recovery) co_return co_await recovery_steps_.track(flush_a_replay());
+  Status flushed = co_await send(device_.flush(lane), lane, device_.info().volatile_cache);
+  if (flushed || flushed.error().code == Code::fenced || !guard("failed_flush_is_final")) {
+    co_return flushed;
+  }
+  co_return fence("the array failed a flush, so it may have lost writes: " +
+                  flushed.error().message);
+}
+
+// A replay that has written must flush even to give up. But a flush does no harm by landing late,
+// so one that is overdue is left alone, and another is sent beside it. The first answer counts.
+Task<Status> HostSession::flush_a_replay() {
+  const auto outcome = std::make_shared<std::optional<Status>>();
+  ++replay_flushes_;
+  for (Duration patience = first_flush_patience; !*outcome && !fenced_; patience *= 2) {
+    if (patience == first_flush_patience || guard("overdue_flush_is_sent_again")) {
+      background_.spawn(flush_into(outcome));
+    }
+    const Instant deadline = runtime_.now() + patience;
+    while (!*outcome && !fenced_ && runtime_.now() < deadline) {
+      (void)co_await wait(flushed_, deadline - runtime_.now());
+    }
+  }
+  --replay_flushes_;
+  co_return outcome->value_or(alive());
+}
+
+Task<> HostSession::flush_into(std::shared_ptr<std::optional<Status>> outcome) {
+  *outcome = co_await flush(Lane::metadata);
+  flushed_.notify_all();
+}
+
+Task<Status> HostSession::barrier(Lane lane) {
+  if (!device_.info().volatile_cache) co_return alive();
+  co_return co_await flush(lane);
+}
+
+Task<Result<bool>> HostSession::compare_and_write(Sector sector, const SectorBytes& expected,
+                                                  const SectorBytes& desired, Lane lane) {
+  return send(device_.compare_and_write(sector, expected, desired, lane), lane);
+}
+
+Task<Result<Bytes>> HostSession::read_table(Sector first, uint64_t sectors, Lane lane) {
+  Bytes table(sectors * sector_bytes);
+  CO_TRY(co_await read_what_can_be(first, table, lane));
+  co_return table;
+}
+
+Task<Status> HostSession::read_what_can_be(Sector first, std::span<uint8_t> into, Lane lane) {
+  Status status = co_await read(first, into, lane);
+  if (!failed_with(status, Code::io)) co_return status;
+  uint64_t half = into.size() / sector_bytes / 2;
+  if (half == 0) {
+    reached("metadata_sector_unreadable");
+    std::ranges::fill(into, unreadable_filler);
+    co_return ok();
+  }
+  CO_TRY(co_await read_what_can_be(first, into.first(half * sector_bytes), lane));
+  co_return co_await read_what_can_be(first + half, into.subspan(half * sector_bytes), lane);
+}
+
+Task<Status> HostSession::quiesce() {
+  quiescent_ = true;
+  while (!in_flight_.is_empty()) CO_TRY(co_await wait(in_flight_.emptied()));
+  co_return co_await barrier(Lane::control);
+}
+
+bool is_unreadable(std::span<const uint8_t> sectors) {
+  for (; !sectors.empty(); sectors = sectors.subspan(sector_bytes)) {
+    auto is_filler = [](uint8_t byte) { return byte == unreadable_filler; };
+    if (std::ranges::all_of(sectors.first(sector_bytes), is_filler)) return true;
+  }
+  return false;
+}
+
+}  // namespace atsfs

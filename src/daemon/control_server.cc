@@ -1,0 +1,57 @@
+#include "daemon/control_server.h"
+
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <asio/local/stream_protocol.hpp>
+
+namespace atsfs {
+namespace {
+
+bool is_root_or_owner(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         (peer.uid == 0 || peer.uid == geteuid());
+}
+
+}  // namespace
+
+ControlServer::ControlServer(EventLoop& loop)
+    : server_(loop, {.end_of_request = "\n",
+                     .answer = std::bind_front(&ControlServer::answer, this),
+                     .admits = is_root_or_owner}) {}
+
+void ControlServer::add_command(std::string name, ControlCommand command) {
+  const bool is_new = commands_.emplace(std::move(name), std::move(command)).second;
+  ATSFS_ASSERT(is_new);
+}
+
+Status ControlServer::listen(const std::filesystem::path& path) {
+  unlink(path.c_str());
+  auto bound = server_.listen(asio::local::stream_protocol::endpoint(path.string()));
+  if (!bound) {
+    return fail(Code::io, "cannot listen on {}: {}", path.string(), bound.error().message);
+  }
+  chmod(path.c_str(), 0600);  // only for a clearer refusal: each client is checked
+  return ok();
+}
+
+Task<std::string> ControlServer::answer(std::string line) {
+  Result<Json> result = co_await execute(Json::parse(line, nullptr, false));
+  co_return to_line(result
+                        ? Json{{"result", *result}}
+                        : Json{{"code", result.error().code}, {"error", result.error().message}});
+}
+
+Task<Result<Json>> ControlServer::execute(Json request) {
+  CO_ASSIGN(std::string name, field<std::string>(request, "command"));
+  auto command = commands_.find(name);
+  if (command == commands_.end()) {
+    co_return fail(Code::unsupported, "the daemon has no command \"{}\". Is it older?", name);
+  }
+  co_return co_await command->second(std::move(request));
+}
+
+}  // namespace atsfs

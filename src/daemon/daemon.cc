@@ -1,0 +1,227 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/hooks.h"
+#include "daemon/readings.h"
+#include "daemon/resume.h"
+#include "machine/mount_table.h"
+#include "restart/saved_state.h"
+
+namespace atsfs {
+namespace {
+
+// Longer than the stalls that arrays are expected to have.
+constexpr Duration longest_shutdown = 100s;
+constexpr Duration gap_between_attempts = 1s;
+
+size_t count_workers(const DaemonOptions& options) {
+  if (is_kernel_device(options.device.url)) return 0;
+  const size_t sessions = std::max(options.device.sessions, count_paths(options.device.url));
+  return std::min(
+      {options.workers.value_or(Workers::default_count(sessions)), sessions, max_threads - 1});
+}
+
+OpenOptions with_workers(OpenOptions device, Workers& workers) {
+  device.workers = workers.loops();
+  return device;
+}
+
+// Never answered.
+Task<Result<Json>> restart(Json) {
+  kill(getpid(), SIGUSR2);
+  co_return Json::object();
+}
+
+}  // namespace
+
+Daemon::Daemon(EventLoop& loop, DaemonOptions options, StoredFds inherited)
+    : loop_(loop),
+      options_(std::move(options)),
+      workers_(loop, count_workers(options_), options_.use_of_workers),
+      rejoiner_(loop, with_workers(options_.device, workers_), options_.mount),
+      fd_store_(loop, std::move(inherited)),
+      control_(loop),
+      signals_(loop.context(), SIGTERM, SIGINT),
+      stop_requested_(loop) {
+  add_volume_commands(*this);
+  add_command("restart", restart);
+  add_command("resume", make_resume_command(*this, [this] { return stopped_disks(); }));
+}
+
+Task<Status> Daemon::run() {
+  std::signal(SIGUSR2, SIG_DFL);  // whoever started us may have ignored it
+  watch_signals();
+  std::vector<InheritedFile> inherited_files;
+  for (const auto& service : services_) service->list_inherited_files(inherited_files);
+  const bool is_successor = options_.has_inherited_mount || !inherited_files.empty();
+  CO_TRY(co_await rejoiner_.join(std::move(inherited_files)));
+  std::shared_ptr<Volume> heir = volume();
+  TaskGroup rejoining(loop_);
+  rejoining.spawn(stay_joined());
+
+  Status started = co_await start();
+  if (!started && is_successor && !stopping_ && guard("failed_start_gives_nothing_back")) {
+    options_.exit_at_once(started.error());
+  }
+  co_await heir->end_adoption();
+  heir.reset();
+  if (started) {
+    spdlog::info("{} is mounted on {}", options_.device.url, options_.mountpoint.string());
+    options_.on_ready();
+    while (!stopping_) co_await stop_requested_.wait();
+  }
+  Status left = co_await shut_down();
+  CO_TRY(co_await rejoining.join());
+  CO_TRY(started);
+  if (!left) {
+    co_return fail(left.error().code,
+                   "could not give everything back: {}. A peer or the next mount will recover it",
+                   left.error().message);
+  }
+  spdlog::info("unmounted");
+  co_return ok();
+}
+
+void Daemon::request_stop(std::string_view why) {
+  if (std::exchange(stopping_, true)) return;
+  spdlog::info("stopping: {}", why);
+  rejoiner_.stop_rejoining();
+  stop_requested_.notify_all();
+}
+
+void Daemon::watch_signals() {
+  signals_.async_wait([this](std::error_code cancelled, int number) {
+    if (cancelled) return;
+    watch_signals();
+    request_stop(strsignal(number));
+    if (++signals_seen_ > 1) rejoiner_.abandon("the daemon was told twice to stop");
+  });
+}
+
+Task<Status> Daemon::start() {
+  for (const auto& service : services_) {
+    CO_TRY(co_await service->start());
+    ++started_services_;
+  }
+  watching_caps_.spawn(cap_watch_.run());
+  mount_pins_.note_mounted(options_.mountpoint);
+  keep_trying([this] { return open_control_socket(); });
+  co_return ok();
+}
+
+Status Daemon::open_control_socket() {
+  ASSIGN(MountEntry mount, find_mount(options_.mountpoint));
+  TRY(make_own_directory(runtime_root(mount.owner)));
+  TRY(make_own_directory(mount.control_socket().parent_path()));
+  return control_.listen(mount.control_socket());
+}
+
+void Daemon::keep_trying(std::function<Status()> attempt) {
+  trying_.spawn(try_until_done(std::move(attempt)));
+}
+
+Task<> Daemon::try_until_done(std::function<Status()> attempt) {
+  const Status first = attempt();
+  if (first) co_return;
+  spdlog::warn("{}. Guests are served, and this is tried again", first.error().message);
+  while (!stopping_) {
+    co_await stop_requested_.wait_for(gap_between_attempts);
+    if (!stopping_ && attempt()) break;
+  }
+}
+
+Task<Status> Daemon::stay_joined() {
+  auto end_its_locks = [this](Incarnation fenced) {
+    for (const auto& service : services_) service->note_fence();
+    for (const auto& [file, locks] : locks_) locks.lock()->drop_life(fenced);
+  };
+  Status status = co_await rejoiner_.stay_joined(end_its_locks);
+  if (!status) request_stop("cannot rejoin");
+  co_return status;
+}
+
+Task<Status> Daemon::shut_down() {
+  request_stop("it cannot start");
+  (void)co_await trying_.join();
+  TimerId deadline = loop_.schedule(
+      longest_shutdown, [this] { rejoiner_.abandon("the array did not answer in time"); });
+  fd_store_.stop_awaiting_keeper();
+  co_await control_.stop();
+  while (started_services_ > 0) co_await services_[--started_services_]->stop();
+  cap_watch_.stop();
+  (void)co_await watching_caps_.join();
+  Status left = co_await rejoiner_.leave();
+  loop_.cancel(deadline);
+  co_return left;
+}
+
+std::shared_ptr<ByteLocks> Daemon::locks(FileId file) {
+  std::shared_ptr<ByteLocks> locks = locks_[file].lock();
+  auto forget = [this, file](ByteLocks* unused) {
+    locks_.erase(file);
+    delete unused;
+  };
+  if (!locks) locks_[file] = locks = std::shared_ptr<ByteLocks>(new ByteLocks, forget);
+  return locks;
+}
+
+bool Daemon::is_exported_to(Process process) {
+  return std::ranges::any_of(services_,
+                             [&](const auto& service) { return service->is_exported_to(process); });
+}
+
+bool Daemon::awaits_its_writer(FileId file) {
+  return std::ranges::any_of(services_,
+                             [&](const auto& service) { return service->awaits_its_writer(file); });
+}
+
+std::vector<StoppedDisk> Daemon::stopped_disks() {
+  std::vector<StoppedDisk> disks;
+  for (const auto& service : services_) service->list_stopped_disks(disks);
+  return disks;
+}
+
+std::set<Process> Daemon::stopped_guests() {
+  std::set<Process> guests;
+  for (const StoppedDisk& disk : stopped_disks()) guests.insert(disk.process);
+  return guests;
+}
+
+Json Daemon::state() {
+  Json stopped = Json::array();
+  for (const Process& guest : stopped_guests()) stopped.push_back(guest.id);
+  Json paths = Json::array(), counters;
+  for (const PathState& path : rejoiner_.device().paths()) {
+    paths.push_back({{"name", path.name},
+                     {"usable", path.usable},
+                     {"sessions", path.sessions},
+                     {"refused_sessions", path.refusals}});
+  }
+  for (const Reading& reading : take_readings(rejoiner_)) {
+    counters[reading.name] = reading.value;
+  }
+  return {{"host", options_.mount.host_name},
+          {"volume", fmt::format("{:016x}", volume()->volume_id())},
+          {"url", options_.device.url},
+          {"initiator_name", options_.device.initiator_name},
+          {"chap_secret_file", options_.device.chap_secret_file},
+          {"mountpoint", options_.mountpoint},
+          {"pid", getpid()},
+          {"state", volume()->is_fenced() ? "rejoining" : "mounted"},
+          {"slot", volume()->incarnation().slot.value},
+          {"incarnation", volume()->incarnation().number},
+          {"version", options_.mount.version},
+          {"saved_state_version", saved_state_version},
+          {"is_supervised", options_.is_supervised},
+          {"rejoins", rejoiner_.rejoins()},
+          {"last_fence", rejoiner_.last_fence()},
+          {"stopped_guests", stopped},
+          {"paths", paths},
+          {"counters", counters}};
+}
+
+}  // namespace atsfs

@@ -1,0 +1,143 @@
+#include "daemon/metrics.h"
+
+#include <fmt/ostream.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/ip/tcp.hpp>
+#include <charconv>
+
+#include "daemon/readings.h"
+#include "machine/request_server.h"
+
+namespace atsfs {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+using Families = std::vector<MetricFamily>;
+
+MetricFamily to_family(const Reading& reading) {
+  ClientMetric metric;
+  metric.counter.value = metric.gauge.value = reading.value;
+  bool total = reading.kind == Reading::Kind::total;
+  return {fmt::format("atsfs_{}{}", reading.name, total ? "_total" : ""),
+          reading.help,
+          total ? MetricType::Counter : MetricType::Gauge,
+          {metric}};
+}
+
+ClientMetric::Histogram to_histogram(const LatencyHistogram& latencies, const Tally& tally) {
+  ClientMetric::Histogram histogram{tally.requests, in_seconds(tally.time)};
+  uint64_t so_far = 0;
+  for (size_t bucket = 0; bucket < LatencyHistogram::bounded_buckets; ++bucket) {
+    so_far += latencies.counts[bucket];
+    histogram.bucket.push_back({so_far, in_seconds(LatencyHistogram::upper_bound(bucket))});
+  }
+  histogram.bucket.push_back({tally.requests, std::numeric_limits<double>::infinity()});
+  return histogram;
+}
+
+Families request_families(const Activity& activity) {
+  MetricFamily times{"atsfs_request_duration_seconds", "Time that the daemon took over a request",
+                     MetricType::Histogram};
+  MetricFamily bytes{"atsfs_request_bytes_total", "Bytes of requests that succeeded",
+                     MetricType::Counter};
+  MetricFamily failures{"atsfs_request_failures_total", "Requests that failed",
+                        MetricType::Counter};
+  const Activity::Totals totals = activity.totals();
+  for (size_t operation = 0; operation < operation_names.size(); ++operation) {
+    const Tally& tally = totals.tallies[operation];
+    auto add_to = [&](MetricFamily& family) -> ClientMetric& {
+      family.metric.push_back({.label = {{"operation", std::string(operation_names[operation])}}});
+      return family.metric.back();
+    };
+    add_to(times).histogram = to_histogram(totals.latencies[operation], tally);
+    add_to(bytes).counter.value = double(tally.bytes);
+    add_to(failures).counter.value = double(tally.failures);
+  }
+  return {times, bytes, failures};
+}
+
+Families snapshot(Daemon& daemon) {
+  Families families = request_families(daemon.activity());
+  for (const Reading& reading : take_readings(daemon.rejoiner())) {
+    families.push_back(to_family(reading));
+  }
+  families.push_back(
+      to_family({"stopped_guests", Reading::Kind::level, double(daemon.stopped_guests().size()),
+                 "Processes whose requests fail or wait until they are resumed or ended"}));
+  return families;
+}
+
+Task<std::string> answer(Daemon* daemon, std::string request) {
+  const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
+  std::string body = found ? prometheus::TextSerializer().Serialize(snapshot(*daemon))
+                           : "There is only GET /metrics.\n";
+  co_return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
+      "Connection: close\r\n\r\n{}",
+      found ? "200 OK" : "404 Not Found", body.size(), body);
+}
+
+Result<asio::ip::tcp::endpoint> parse_address(std::string text) {
+  std::erase_if(text, [](char c) { return c == '[' || c == ']'; });
+  const size_t colon = text.rfind(':');
+  std::error_code error;
+  asio::ip::address address = asio::ip::make_address(text.substr(0, colon), error);
+  uint16_t port = 0;
+  const char* end = text.data() + text.size();
+  auto parsed = std::from_chars(text.data() + colon + 1, end, port);
+  if (error || colon == std::string::npos || parsed.ec != std::errc() || parsed.ptr != end) {
+    return fail(Code::invalid, "--metrics takes off, or an address like {}",
+                default_metrics_address);
+  }
+  return asio::ip::tcp::endpoint(address, port);
+}
+
+class MetricsService final : public Service {
+ public:
+  MetricsService(Daemon& daemon, std::string address)
+      : daemon_(daemon),
+        address_(std::move(address)),
+        server_(daemon.loop(), {"\r\n\r\n", std::bind_front(answer, &daemon)}) {}
+
+  Task<Status> start() override {
+    CO_ASSIGN(asio::ip::tcp::endpoint endpoint, parse_address(address_));
+    if (address_ != default_metrics_address) {
+      daemon_.keep_trying([this, endpoint] { return listen(endpoint); });
+    } else if (const Status listening = listen(endpoint); !listening) {
+      // It may be another volume's, whose daemon must get it back after a restart.
+      spdlog::warn("{}", listening.error().message);
+    }
+    co_return ok();
+  }
+
+  Task<> stop() override { return server_.stop(); }
+
+ private:
+  Status listen(asio::ip::tcp::endpoint endpoint) {
+    auto bound = server_.listen(endpoint);
+    if (!bound) {
+      return fail(Code::busy, "cannot serve metrics on {}: {}. Choose another with --metrics",
+                  address_, bound.error().message);
+    }
+    std::memcpy(endpoint.data(), bound->data(), endpoint.size());
+    spdlog::info("metrics are at http://{}/metrics", fmt::streamed(endpoint));
+    return ok();
+  }
+
+  Daemon& daemon_;
+  std::string address_;
+  RequestServer server_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> make_metrics_service(Daemon& daemon, std::string address) {
+  return std::make_unique<MetricsService>(daemon, std::move(address));
+}
+
+}  // namespace atsfs

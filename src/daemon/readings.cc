@@ -1,0 +1,64 @@
+#include "daemon/readings.h"
+
+#include <algorithm>
+
+namespace atsfs {
+
+std::vector<Reading> take_readings(const Rejoiner& rejoiner) {
+  auto total = [](const char* name, uint64_t value, const char* help) {
+    return Reading{name, Reading::Kind::total, double(value), help};
+  };
+  auto level = [](const char* name, auto value, const char* help) {
+    return Reading{name, Reading::Kind::level, double(value), help};
+  };
+  std::shared_ptr<Volume> volume = rejoiner.volume();
+  VolumeCounters counters = volume->counters();
+  SpaceUsage space = volume->space_usage();
+  std::vector<PathState> paths = rejoiner.device().paths();
+  size_t sessions = 0, refused_sessions = 0, worker_sessions = 0;
+  for (const PathState& path : paths) {
+    sessions += path.sessions;
+    refused_sessions += path.refusals.size();
+  }
+  for (ThreadId worker{1}; worker.value <= rejoiner.device().workers(); ++worker) {
+    worker_sessions += volume->can_use(worker);
+  }
+  return {
+      total("first_writes", counters.first_writes, "Writes into a block that was not mapped"),
+      total("pool_waits", counters.pool_waits, "First writes that waited for a zeroed block"),
+      total("blocks_zeroed", counters.blocks_zeroed, "Blocks zeroed for the pool"),
+      total("blocks_freed", counters.blocks_freed, "Blocks given back to their regions"),
+      total("region_claims_won", counters.region_claims_won, "Regions claimed"),
+      total("region_claims_lost", counters.region_claims_lost, "Claims lost to another host"),
+      total("journal_writes", counters.journal_writes, "Writes to this host's journal"),
+      total("checkpoints", counters.checkpoints, "Checkpoints of this host's journal"),
+      total("takeovers", counters.takeovers, "Other hosts that this host recovered"),
+      total("fences", rejoiner.fences(), "Times that this host was fenced"),
+      level("fenced", volume->is_fenced(), "1 while this host is fenced and has not rejoined"),
+      level("heartbeat_age_seconds", in_seconds(counters.heartbeat_age),
+            "Time since this host's last heartbeat"),
+      level("silent_hosts", counters.silent_hosts,
+            "Peers that have been silent for the grace, and that nobody has needed yet"),
+      level("next_takeover_seconds", in_seconds(counters.until_takeover),
+            "Time until the first silent peer is taken over in any case; 0 if there is none"),
+      level("pool_blocks", counters.pool_blocks, "Zeroed blocks that are ready"),
+      level("owned_regions", counters.owned_regions, "Regions that this host owns"),
+      level("blocks_waiting_to_be_freed", counters.blocks_waiting_to_be_freed,
+            "Blocks on this host's lists of frees"),
+      level("journal_used_bytes", counters.journal_used_bytes, "Journal not yet checkpointed"),
+      level("journal_bytes", counters.journal_bytes, "Size of this host's journal"),
+      level("map_cache_bytes", counters.map_cache_bytes, "Memory that holds block maps"),
+      level("open_images", counters.open_images, "Files that are open on this host"),
+      level("volume_bytes", space.total_bytes, "Size of the volume"),
+      level("volume_used_bytes", space.used_bytes, "Space in use on the whole volume"),
+      level("workers", rejoiner.device().workers(), "Threads that can take over busy guests"),
+      level("worker_sessions", worker_sessions, "Workers that have a session"),
+      level("sessions", sessions, "Sessions with the array that work"),
+      level("refused_sessions", refused_sessions, "Extra sessions that the array has refused"),
+      level("paths", paths.size(), "Paths to the LUN"),
+      level("usable_paths", std::ranges::count(paths, true, &PathState::usable),
+            "Paths to the LUN that work"),
+  };
+}
+
+}  // namespace atsfs

@@ -1,0 +1,125 @@
+#include "daemon/rejoiner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+// Short, because a failing array may be back for only a few seconds before it stalls again.
+constexpr Duration first_rejoin_delay = 100ms, longest_rejoin_delay = 1s;
+
+}  // namespace
+
+Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role)
+    : loop_(loop),
+      device_options_(std::move(device)),
+      mount_options_(std::move(mount)),
+      stop_requested_(loop) {
+  device_options_.role = role;
+  device_options_.host_name = mount_options_.host_name;
+  device_options_.machine_id = mount_options_.machine_id;
+}
+
+Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
+  auto life = std::make_shared<Life>();
+  CO_ASSIGN(life->device, co_await open_device(loop_, device_options_));
+  joining_ = life->device.get();
+  if (stopping_) stop_rejoining();
+  auto volume = co_await Volume::mount(loop_, *life->device, mount_options_);
+  joining_ = nullptr;
+  if (!volume) {
+    co_await life->device->close();
+    co_return fail(volume.error());
+  }
+  life->volume = std::move(*volume);
+  Incarnation incarnation = life->volume->incarnation();
+  spdlog::info("{} joined in slot {} as incarnation {}", mount_options_.host_name, incarnation.slot,
+               incarnation.number);
+  co_return life;
+}
+
+Task<Status> Rejoiner::end_life(std::shared_ptr<Life> life, bool give_back) {
+  life->ended = true;
+  Status status;
+  if (give_back) {
+    status = co_await life->volume->unmount();
+  } else {
+    co_await life->volume->stop("this host was fenced");
+  }
+  co_await life->device->close();
+  co_return status;
+}
+
+Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files) {
+  mount_options_.inherited_files = std::move(inherited_files);
+  auto life = co_await begin_life();
+  mount_options_.inherited_files.clear();
+  CO_ASSIGN(life_, std::move(life));
+  // The operator vouched for the outage that is over, not for the next.
+  mount_options_.restore_reservation = false;
+  co_return ok();
+}
+
+Task<Status> Rejoiner::stay_joined(std::function<void(Incarnation)> on_fence) {
+  while (!stopping_) {
+    Error reason = co_await life_->volume->wait_until_fenced();
+    if (stopping_) break;
+    ++fences_;
+    last_fence_ = reason.message;
+    spdlog::error(
+        "fenced: {}. Files that are open here now fail with EIO. Once this host has "
+        "rejoined, 'atsfs resume' gives guests back the images that nobody took",
+        reason.message);
+    on_fence(life_->volume->incarnation());
+    (void)co_await end_life(life_, false);
+    CO_TRY(co_await rejoin());
+  }
+  co_return ok();
+}
+
+Task<Status> Rejoiner::rejoin() {
+  for (Duration delay = first_rejoin_delay; !stopping_;
+       delay = std::min(2 * delay, longest_rejoin_delay)) {
+    auto life = co_await begin_life();
+    if (!life) {
+      if (stopping_) break;
+      spdlog::warn("cannot rejoin yet: {}", life.error().message);
+      co_await stop_requested_.wait_for(delay);
+      continue;
+    }
+    // The kernel still knows files by their ids on the old volume.
+    bool same_volume = (*life)->volume->lineage().history == life_->volume->lineage().history ||
+                       !guard("rejoin_needs_the_same_history");
+    if (same_volume && !stopping_) {
+      life_ = *life;
+      ++rejoins_;
+      break;
+    }
+    (void)co_await end_life(*life, true);
+    if (!same_volume) {
+      co_return fail(Code::invalid,
+                     "the LUN now holds another volume, or an older copy of this one. Mount anew");
+    }
+  }
+  co_return ok();
+}
+
+void Rejoiner::stop_rejoining() {
+  stopping_ = true;
+  stop_requested_.notify_all();
+  if (joining_) joining_->abandon("the daemon was told to stop");
+}
+
+Task<Status> Rejoiner::leave() {
+  ATSFS_ASSERT(stopping_);
+  if (life_->ended) co_return ok();  // fenced, so there is nothing to give back
+  co_return co_await end_life(life_, true);
+}
+
+void Rejoiner::abandon(const std::string& reason) {
+  if (life_) life_->device->abandon(reason);
+}
+
+}  // namespace atsfs

@@ -1,0 +1,60 @@
+// Keeps this host in the cluster, as one incarnation after another.
+//
+// The next incarnation logs in only when the last one's device is closed, and under the same path
+// identity, so no command of the old one can land under the new one's key.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/event_loop.h"
+#include "device/open.h"
+#include "volume/volume.h"
+
+namespace atsfs {
+
+class Rejoiner {
+ public:
+  Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role = KeyKind::host);
+
+  Task<Status> join(std::vector<InheritedFile> inherited_files = {});
+  // Rejoins after every fence. Returns after stop_rejoining(), or fails if it never can rejoin.
+  Task<Status> stay_joined(std::function<void(Incarnation)> on_fence);
+  // Also gives up a join that is under way.
+  void stop_rejoining();
+  // Gives everything back. Only after join() has succeeded, and with stop_rejoining().
+  Task<Status> leave();
+  // Ends every request now, and leaves the recovery to a peer or the next mount.
+  void abandon(const std::string& reason);
+
+  // Of the latest incarnation that joined.
+  std::shared_ptr<Volume> volume() const { return {life_, life_->volume.get()}; }
+  const Device& device() const { return *life_->device; }
+
+  uint64_t fences() const { return fences_; }
+  uint64_t rejoins() const { return rejoins_; }
+  const std::string& last_fence() const { return last_fence_; }
+
+ private:
+  struct Life {
+    std::unique_ptr<Device> device;
+    std::unique_ptr<Volume> volume;
+    bool ended = false;
+  };
+
+  Task<Result<std::shared_ptr<Life>>> begin_life();
+  static Task<Status> end_life(std::shared_ptr<Life> life, bool give_back);
+  Task<Status> rejoin();
+
+  EventLoop& loop_;
+  OpenOptions device_options_;
+  MountOptions mount_options_;
+  std::shared_ptr<Life> life_;
+  Device* joining_ = nullptr;
+  bool stopping_ = false;
+  Signal stop_requested_;
+  uint64_t fences_ = 0, rejoins_ = 0;
+  std::string last_fence_;
+};
+
+}  // namespace atsfs

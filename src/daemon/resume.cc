@@ -1,0 +1,126 @@
+#include "daemon/resume.h"
+
+#include <spdlog/spdlog.h>
+
+namespace atsfs {
+namespace {
+
+constexpr Duration longest_wait_for_rejoin = 30s;
+
+struct Guest {
+  std::vector<StoppedDisk> disks;
+  std::optional<Refusal> refusal;
+  bool has_let_go = false;  // of any disk, as a migration's source does
+
+  bool has_lost_a_disk_to_a_rival() const {
+    return refusal && refusal->is_taken && !has_let_go &&
+           std::ranges::any_of(disks, [&](const StoppedDisk& disk) {
+             return disk.file == refusal->file && disk.is_guests;
+           });
+  }
+};
+
+// A host that has just come back from a stall may not yet know that it was fenced.
+Task<Result<std::shared_ptr<Volume>>> joined_volume(Host& host) {
+  const Instant deadline = host.loop().now() + longest_wait_for_rejoin;
+  for (;; co_await host.loop().sleep(20ms)) {
+    const std::shared_ptr<Volume> volume = host.volume();
+    (void)co_await volume->attributes(root_directory);
+    if (!volume->is_fenced()) co_return volume;
+    if (host.loop().now() > deadline) {
+      co_return fail(Code::not_ready, "this host has not rejoined yet; see its log, and try again");
+    }
+  }
+}
+
+// Nothing waits before Volume::resume() has the handles, so none can have been closed.
+Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest) {
+  std::vector<Handle*> handles;
+  for (StoppedDisk& disk : guest.disks) {
+    const Result<Handle*> handle = disk.attach(volume);
+    if (handle) {
+      handles.push_back(*handle);
+      guest.has_let_go |= disk.is_guests && (*handle)->token().has_given_it_up();
+    } else {
+      guest.refusal = {disk.file, handle.error()};
+    }
+  }
+  const LastCheck is_welcome = [&](Handle& handle) {
+    return check_welcome(*volume, handle, host.locks(handle.id()));
+  };
+  guest.refusal = co_await volume->resume(std::move(handles), is_welcome, guest.refusal);
+  for (StoppedDisk& disk : guest.disks) {
+    if (disk.conclude) disk.conclude(guest.refusal);
+  }
+}
+
+Task<Json> describe(Volume& volume, Process process, const Guest& guest, bool was_tried) {
+  std::map<FileId, std::string> paths;
+  for (const StoppedDisk& disk : guest.disks) {
+    const Result<std::string> path = co_await volume.path_of(disk.file);
+    paths[disk.file] = path.value_or(fmt::format("inode {}", disk.file.inode_number()));
+  }
+  Json files = Json::array();
+  for (const auto& [file, path] : paths) {
+    files.push_back({{"inode", file.inode_number()}, {"path", path}});
+  }
+  std::string state = was_tried ? "resumed" : "suspended", problem;
+  if (guest.refusal) {
+    state = guest.refusal->is_final() ? "refused" : "suspended";
+    problem = fmt::format("{}: {}", paths[guest.refusal->file], guest.refusal->error.message);
+    spdlog::warn("process {} is not resumed. {}", process.id, problem);
+  } else if (was_tried) {
+    spdlog::info("process {} is resumed", process.id);
+  }
+  co_return Json{{"process", process.id}, {"birth", process.birth},
+                 {"files", files},        {"state", state},
+                 {"problem", problem},    {"taken", guest.has_lost_a_disk_to_a_rival()}};
+}
+
+class ResumeCommand {
+ public:
+  ResumeCommand(Host& host, std::function<std::vector<StoppedDisk>()> list)
+      : host_(host), list_(std::move(list)) {}
+
+  Task<Result<Json>> run(Json request) {
+    CO_ASSIGN(const bool only_list, field<bool>(request, "list"));
+    const Result<uint64_t> inode = field<uint64_t>(request, "inode");
+    auto permit = co_await running_.acquire();
+    std::shared_ptr<Volume> volume = host_.volume();
+    if (!only_list) {
+      CO_ASSIGN(volume, co_await joined_volume(host_));
+    }
+
+    std::map<Process, Guest> guests;
+    for (StoppedDisk& disk : list_()) guests[disk.process].disks.push_back(std::move(disk));
+    std::erase_if(guests, [&](const auto& entry) {
+      return std::ranges::none_of(entry.second.disks, [&](const StoppedDisk& disk) {
+        return disk.is_suspended && (!inode || disk.file.inode_number() == *inode);
+      });
+    });
+    if (!only_list) {
+      TaskGroup resuming(host_.loop());
+      for (auto& [process, guest] : guests) resuming.spawn(resume(host_, volume, guest));
+      (void)co_await resuming.join();
+    }
+    Json all = Json::array();
+    for (const auto& [process, guest] : guests) {
+      all.push_back(co_await describe(*volume, process, guest, !only_list));
+    }
+    co_return all;
+  }
+
+ private:
+  Host& host_;
+  std::function<std::vector<StoppedDisk>()> list_;
+  Semaphore running_{host_.loop()};
+};
+
+}  // namespace
+
+ControlCommand make_resume_command(Host& host, std::function<std::vector<StoppedDisk>()> list) {
+  return std::bind_front(&ResumeCommand::run,
+                         std::make_shared<ResumeCommand>(host, std::move(list)));
+}
+
+}  // namespace atsfs

@@ -1,0 +1,12 @@
+// The "resume" command. A guest is a process, and resumes with all of its suspended disks, on every
+// front end, or with none.
+#pragma once
+
+#include "guest/host.h"
+
+namespace atsfs {
+
+// `list` is asked anew for each request.
+ControlCommand make_resume_command(Host& host, std::function<std::vector<StoppedDisk>()> list);
+
+}  // namespace atsfs

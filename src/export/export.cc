@@ -1,0 +1,158 @@
+#include "export/export.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "base/hooks.h"
+
+namespace atsfs::vhost {
+namespace {
+
+constexpr Duration watch_interval = 250ms;
+constexpr Duration pause_after_turning_away = 100ms;
+
+Process peer_of(const Descriptor& socket) {
+  ucred peer{};
+  socklen_t bytes = sizeof peer;
+  getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &bytes);
+  return process_of(peer.pid);
+}
+
+}  // namespace
+
+Export::Export(Host& host, Balancer& balancer, RecordFile file, ExportRecord record)
+    : pins_(host.mount_pins()),
+      loop_(host.loop()),
+      balancer_(balancer),
+      fd_store_(host.fd_store()),
+      owner_(hash_of_socket(record.options.socket)),
+      disk_(host, std::move(file), std::move(record)) {}
+
+Task<Status> Export::start(Origin origin) {
+  if (const Status listening = listen(); !listening) {
+    if (!disk_.record().connected) co_return listening;
+    spdlog::warn("{}: only a guest that is still connected can use it: {}. Export it anew later",
+                 disk_.name(), listening.error().message);
+  }
+  if (origin == Origin::earlier_daemon) {
+    co_await disk_.restore();
+    inherit_session();
+  } else {
+    CO_TRY(co_await disk_.create());
+  }
+  fd_store_.put({owner_, KeptConnection::listener},
+                FileDescriptor(listener_.copy_of_socket().release()), listener_.closer());
+  tasks_.spawn(accept_guests());
+  tasks_.spawn(watch());
+  co_return ok();
+}
+
+Status Export::listen() {
+  const ExportOptions& options = disk_.record().options;
+  Descriptor inherited(
+      fd_store_.claim({owner_, KeptConnection::listener}, listener_.closer()).release(),
+      listener_.closer());
+  if (listener_.inherit(options.socket, std::move(inherited))) return ok();
+  fd_store_.withdraw({owner_, KeptConnection::listener});
+  return listener_.listen(options.socket, options.owner);
+}
+
+// If that fails, QEMU is disconnected and comes back by itself, as when the keeper has died too.
+void Export::inherit_session() {
+  Descriptor socket;
+  auto kept = KeptConnection::inherit(fd_store_, owner_, listener_.closer(), socket);
+  if (kept) {
+    const Process guest = peer_of(socket);
+    // Its end may have come after another guest's turn, of which that keeper never heard.
+    if (socket.is_open_to_peer())
+      return visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
+  } else if (!failed_with(kept, Code::not_found)) {
+    spdlog::warn("{}: its guest must reconnect: {}", disk_.name(), kept.error().message);
+  }
+  if (socket) hang_up(std::move(socket));
+}
+
+Task<> Export::stop() {
+  stopping_ = true;
+  stop_requested_.notify_all();
+  disk_.begin_leaving();
+  listener_.close();
+  fd_store_.withdraw({owner_, KeptConnection::listener});
+  if (session_) session_->leave();
+  co_await tasks_.wait_until_fewer_than(1);
+  co_await visit_.wait_until_fewer_than(1);
+  co_await disk_.close();
+}
+
+// The last daemon's guest has yet to reconnect.
+bool Export::is_awaiting_guest() const { return visit_.running() == 0 && disk_.record().connected; }
+
+bool Export::has_guest() {
+  return session_ ? session_->is_connected()
+                  : is_awaiting_guest() && is_alive(disk_.record().guest);
+}
+
+Task<> Export::accept_guests() {
+  while (Descriptor socket = co_await listener_.accept()) {
+    Process guest = peer_of(socket);
+    bool returning = is_awaiting_guest() && guest == disk_.record().guest;
+    if (has_guest() && !returning) {
+      spdlog::debug("{}: turned process {} away, as it has a guest", disk_.name(), guest.id);
+      hang_up(std::move(socket));
+      co_await loop_.sleep(pause_after_turning_away);
+      continue;
+    }
+    if (is_awaiting_guest() && !returning) visit_.spawn(disk_.disconnect());
+    co_await admit(std::move(socket), guest);
+  }
+}
+
+Task<> Export::admit(Descriptor socket, Process guest) {
+  // The fd proxy or the keeper has a copy at every moment. Otherwise a crash would make the last
+  // close, of whatever the socket has been sent.
+  const StoredFdId newcomer{owner_, KeptConnection::newcomer};
+  fd_store_.put(newcomer, FileDescriptor(socket.duplicate().value_or(Descriptor()).release()),
+                socket.closer());
+  co_await fd_store_.catch_up();
+  listener_.release_escort();
+  co_await visit_.wait_until_fewer_than(1);
+  if (stopping_) {
+    hang_up(std::move(socket));
+    co_return fd_store_.withdraw(newcomer);
+  }
+  auto kept = KeptConnection::begin(fd_store_, owner_, socket);
+  if (!kept) hang_up(std::move(socket));
+  fd_store_.withdraw(newcomer);
+  if (kept) co_return visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
+  spdlog::error("{}: turned process {} away: {}", disk_.name(), guest.id, kept.error().message);
+  co_await loop_.sleep(pause_after_turning_away);
+}
+
+Task<> Export::serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest) {
+  session_.emplace(loop_, disk_, std::move(socket), std::move(kept), &balancer_);
+  pin_mount_for_guest();
+  co_await disk_.connect(guest);
+  co_await session_->run();
+  session_.reset();
+  if (!stopping_) co_await disk_.disconnect();
+  pin_mount_for_guest();
+}
+
+void Export::pin_mount_for_guest() {
+  const bool is_needed = session_ || disk_.record().connected;
+  pin_ = is_needed && guard("guest_pins_the_mount") ? pins_.take() : nullptr;
+}
+
+Task<> Export::watch() {
+  while (!stopping_) {
+    disk_.look_around();
+    pin_mount_for_guest();
+    if (session_) session_->announce_size();
+    if (is_awaiting_guest() && !has_guest()) visit_.spawn(disk_.disconnect());
+    // On a tick that all exports share, so that an idle host wakes once for them all.
+    Duration into_tick = loop_.now().time_since_epoch() % watch_interval;
+    co_await stop_requested_.wait_for(watch_interval - into_tick);
+  }
+}
+
+}  // namespace atsfs::vhost

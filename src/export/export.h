@@ -1,0 +1,48 @@
+// One image on one socket, served to one QEMU at a time.
+#pragma once
+
+#include "export/image_disk.h"
+#include "vhost/balancer.h"
+#include "vhost/connection.h"
+
+namespace atsfs::vhost {
+
+class Export {
+ public:
+  enum class Origin { command, earlier_daemon };
+
+  Export(Host& host, Balancer& balancer, RecordFile file, ExportRecord record);
+
+  ImageDisk& disk() { return disk_; }
+  bool has_guest();
+
+  Task<Status> start(Origin origin);
+  // Leaves the record for the next daemon.
+  Task<> stop();
+
+ private:
+  Status listen();
+  void inherit_session();
+  Task<> accept_guests();
+  Task<> admit(Descriptor socket, Process guest);
+  Task<> serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest);
+  Task<> watch();
+  void pin_mount_for_guest();
+  bool is_awaiting_guest() const;
+
+  MountPins& pins_;
+  MountPins::Pin pin_;
+  EventLoop& loop_;
+  Balancer& balancer_;
+  FdStore& fd_store_;
+  const uint64_t owner_;  // of its stored descriptors
+  ImageDisk disk_;
+  Listener listener_{loop_, &FdProxy::of_this_process()};
+  std::optional<Connection> session_;
+  bool stopping_ = false;
+  Signal stop_requested_{loop_};
+  TaskGroup visit_{loop_};  // at most one task, which alone connects and disconnects the disk
+  TaskGroup tasks_{loop_};
+};
+
+}  // namespace atsfs::vhost

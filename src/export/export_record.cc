@@ -1,0 +1,109 @@
+#include "export/export_record.h"
+
+#include <xxhash.h>
+
+#include <fstream>
+
+namespace atsfs::vhost {
+namespace {
+
+namespace fs = std::filesystem;
+
+}  // namespace
+
+uint64_t hash_of_socket(const std::string& socket) {
+  return XXH3_64bits(socket.data(), socket.size());
+}
+
+Json to_json(const ExportOptions& options) {
+  Json json = {{"inode", options.file.inode_number()},
+               {"image", options.image},
+               {"socket", options.socket},
+               {"read_only", options.read_only},
+               {"hold", options.holds},
+               {"wait_nanoseconds", options.wait.count()}};
+  if (options.owner) json["owner"] = {options.owner->user, options.owner->group};
+  return json;
+}
+
+Result<ExportOptions> parse_options(const Json& json) try {
+  ExportOptions options{.file = FileId::from_inode_number(json.at("inode")),
+                        .image = json.at("image"),
+                        .socket = json.at("socket"),
+                        .read_only = json.at("read_only"),
+                        .holds = json.value("hold", false),
+                        .wait = Duration(json.at("wait_nanoseconds").get<int64_t>())};
+  if (json.contains("owner")) options.owner = {json["owner"].at(0), json["owner"].at(1)};
+  return options;
+} catch (const Json::exception& error) {
+  return fail(Code::invalid, "an export is not fully described: {}", error.what());
+}
+
+std::vector<fs::path> RecordFile::list(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code ignored;
+  for (const fs::path& path : fs::directory_iterator(directory, ignored)) {
+    if (path.extension() == ".json") paths.push_back(path);
+  }
+  return paths;
+}
+
+fs::path RecordFile::path_for(const fs::path& directory, const std::string& socket) {
+  return directory / fmt::format("{:016x}.json", hash_of_socket(socket));
+}
+
+Result<ExportRecord> RecordFile::load() const try {
+  const Json json = Json::parse(std::ifstream(path_));
+  ExportRecord record{
+      .history = json.at("history"),
+      .size = json.at("size"),
+      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
+      .connected = json.at("connected"),
+      .arrival = {json.at("ran_on_at_arrival"), {json.at("holder_at_arrival").get<uint32_t>()}},
+      .write_count = json.at("write_count"),
+      .refusal = json.at("refusal"),
+      .dead = json.at("dead"),
+      .resume_was_refused = json.at("resume_was_refused"),
+      .writes_through = json.at("writes_through"),
+      .answers_are_flushed = json.at("answers_are_flushed")};
+  ASSIGN(record.options, parse_options(json));
+  if (json.contains("token")) record.token = load_token(json["token"]);
+  if (!record.token && json.contains("token")) {
+    record.dead = true;
+    record.refusal = "the record of its guest is damaged";
+  }
+  return record;
+} catch (const Json::exception& error) {
+  return fail(Code::damaged, "{} is damaged: {}", path_.native(), error.what());
+}
+
+Status RecordFile::save(const ExportRecord& record) const {
+  Json json = to_json(record.options);
+  json.update({{"history", record.history},
+               {"size", record.size},
+               {"guest", {record.guest.id, record.guest.birth}},
+               {"connected", record.connected},
+               {"ran_on_at_arrival", record.arrival.ran_on},
+               {"holder_at_arrival", record.arrival.holder.value},
+               {"write_count", record.write_count},
+               {"refusal", record.refusal},
+               {"dead", record.dead},
+               {"resume_was_refused", record.resume_was_refused},
+               {"writes_through", record.writes_through},
+               {"answers_are_flushed", record.answers_are_flushed}});
+  if (record.token) json["token"] = atsfs::save(*record.token);
+  std::error_code ignored;
+  fs::create_directory(path_.parent_path(), ignored);
+  fs::path draft = fs::path(path_).replace_extension("draft");
+  std::ofstream file(draft);
+  file << json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  file.close();
+  if (file && rename(draft.c_str(), path_.c_str()) == 0) return ok();
+  auto failure = fail_with_errno(Code::io, "cannot write {}", path_.native());
+  unlink(path_.c_str());  // no record is safer than an old one
+  return failure;
+}
+
+void RecordFile::remove(const fs::path& path) { unlink(path.c_str()); }
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,65 @@
+// What an export leaves in the run directory for the next daemon.
+#pragma once
+
+#include <filesystem>
+
+#include "export/image_notes.h"
+#include "machine/control.h"
+#include "machine/process.h"
+#include "vhost/listener.h"
+#include "volume/volume.h"
+
+namespace atsfs::vhost {
+
+struct ExportOptions {
+  FileId file;
+  std::string image;  // its path when it was exported, for people
+  std::string socket;
+  bool read_only = false;
+  bool holds = false;  // its guest's requests wait for a resume, in place of failing at a fence
+  Duration wait{};     // for another holder to let go
+  std::optional<SocketOwner> owner;
+
+  bool operator==(const ExportOptions&) const = default;
+};
+
+struct ExportRecord {
+  ExportOptions options;
+  uint64_t history = 0;  // in which its file id means this image; see Lineage
+  uint64_t size = 0;
+  Process guest;  // since a reconnection looks just like a new guest
+  bool connected = false;
+  Arrival arrival;
+  std::optional<Token> token;  // once its guest has run
+  uint32_t write_count = 0;    // the image's, when its guest last handed over
+  std::string refusal;         // why every request of this guest fails
+  bool dead = false;           // and of any other, until the image is exported anew or resumed
+  bool resume_was_refused = false;
+  bool writes_through = false;       // its guest may believe that the disk has no cache
+  bool answers_are_flushed = false;  // see Token, whose own copy may be out of date
+
+  bool is_holding() const { return token && !token->has_handed_over; }
+};
+
+uint64_t hash_of_socket(const std::string& socket);
+Json to_json(const ExportOptions& options);
+Result<ExportOptions> parse_options(const Json& json);
+
+// The file of one export. It is never synced: it need only outlast a process.
+class RecordFile {
+ public:
+  static std::vector<std::filesystem::path> list(const std::filesystem::path& directory);
+  static std::filesystem::path path_for(const std::filesystem::path& directory,
+                                        const std::string& socket);
+  static void remove(const std::filesystem::path& path);
+
+  explicit RecordFile(std::filesystem::path path) : path_(std::move(path)) {}
+
+  Result<ExportRecord> load() const;
+  Status save(const ExportRecord& record) const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,107 @@
+// An image as the disk of one guest after another. It decides when the guest holds the lease, and
+// when the guest must never touch the image again.
+//
+// Invariants:
+// - No request reaches the image unless the record says that this guest holds it.
+// - The record is saved before what it describes matters: a hold before its first request, and
+//   its end before the release. It stops saying that answers are flushed before one is not.
+// - A refusal is for good, for the guest's memory no longer matches the disk. Only a resume lifts
+//   one, and only that of a guest which held the image when its host was fenced.
+#pragma once
+
+#include "export/export_record.h"
+#include "export/image_bypass.h"
+#include "export/image_hold.h"
+#include "export/image_notes.h"
+#include "vhost/disk.h"
+
+namespace atsfs::vhost {
+
+class ImageDisk final : public Disk {
+ public:
+  ImageDisk(Host& host, RecordFile file, ExportRecord record);
+
+  const ExportRecord& record() const { return record_; }
+  Json describe() const;
+
+  // One of these two comes first. A restored disk stays connected if its guest may come back.
+  Task<Status> create();
+  Task<> restore();
+
+  Task<> connect(Process guest);
+  Task<> disconnect();
+  // Now and then: notices a fence or a new size even while the guest is idle.
+  void look_around();
+  // From here on, the record stays as the next daemon needs it.
+  void begin_leaving();
+  bool holds_requests() const;
+  bool may_resume_writing() const;
+  void list_if_stopped(std::vector<StoppedDisk>& disks);
+  // Lets the image go. No request may be running.
+  Task<> close();
+
+  std::string name() const override { return record_.options.image; }
+  std::string serial() const override;
+  uint64_t size() const override {
+    return hold_ && hold_->handle().check_awake() ? hold_->handle().size() : record_.size;
+  }
+  bool is_read_only() const override { return record_.options.read_only; }
+  bool writes_through() const override { return record_.writes_through; }
+  Task<Status> set_write_through(bool on) override;
+  Task<bool> try_claim(Duration waited, RingMark rings) override;
+  Task<Stop> pause() override;
+  Task<Stop> hand_over() override;
+  Limiter* limiter() override { return &meter_->limiter; }
+  std::shared_ptr<Bypass> bypass() override;
+  void set_thread(ThreadId thread) override;
+  Task<Status> read(uint64_t offset, Buffers into) override;
+  Task<Status> write(uint64_t offset, Buffers from) override;
+  Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) override;
+  Task<Status> sync() override;
+  Task<Status> sync_before_answer() override;
+  void note_unsynced_answer() override;
+  uint64_t setbacks() const override { return setbacks_; }
+
+ private:
+  bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
+  bool is_suspended() const;
+  Result<Handle*> attach();
+  void conclude(const std::optional<Refusal>& refusal);
+  Task<Status> open();
+  std::unique_ptr<ImageHold> restore_hold() const;
+  Task<Status> claim(RingMark rings);
+  Task<Status> begin_tenure(RingMark rings);
+  Task<Status> learn_notes();
+  Task<> report_no_cache_if_true();
+  Task<Status> note_write_through(bool on);
+  Task<Status> note_running_on();
+  Task<Status> leave_note(std::string value);
+  Task<Status> end_tenure();
+  Task<Status> release_patiently();
+  void refuse(const Error& reason);
+  void die(const Error& reason);
+  void save();
+  // The time at which the request starts, if it may.
+  Result<Instant> admit() const;
+  template <typename T, typename Request>
+  Task<Status> serve(Operation operation, uint64_t bytes, Request request);
+  Status account(Operation operation, uint64_t bytes, Instant started, Status status);
+
+  Host& host_;
+  RecordFile file_;
+  ExportRecord record_;
+  std::unique_ptr<ImageHold> hold_;
+  std::shared_ptr<Activity::Meter> meter_;
+  std::shared_ptr<ImageBypass> bypass_;
+  bool is_write_through_noted_ = false;  // as last read or written
+  std::string ran_on_;                   // the note, as last read
+  bool has_run_on_ = false;              // this guest, after a stop
+  bool is_inherited_ = false;  // this guest ran under an earlier daemon, and so may have run on
+  bool leaving_ = false;
+  Signal hold_may_end_{host_.loop()};
+  uint64_t changes_ = 0, flushed_changes_ = 0;
+  uint64_t unsynced_answers_ = 0, setbacks_ = 0;
+  Duration last_claim_{}, last_hand_over_{};
+};
+
+}  // namespace atsfs::vhost

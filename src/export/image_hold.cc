@@ -1,0 +1,60 @@
+#include "export/image_hold.h"
+
+#include "base/hooks.h"
+
+namespace atsfs::vhost {
+
+Task<Result<std::unique_ptr<ImageHold>>> ImageHold::open(Host& host, FileId file) {
+  std::shared_ptr<Volume> volume = host.volume();
+  CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file));
+  co_return std::make_unique<ImageHold>(std::move(volume), std::move(handle), host.locks(file));
+}
+
+ImageHold::ImageHold(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle,
+                     std::shared_ptr<ByteLocks> locks)
+    : volume_(std::move(volume)), handle_(std::move(handle)), locks_(std::move(locks)) {}
+
+ByteLock ImageHold::lock_on(ByteRange range, bool exclusive, pid_t guest) const {
+  return {range, exclusive, {uintptr_t(this)}, {uintptr_t(this)}, guest};
+}
+
+// As QEMU does it: a shared lock says what we do, and a probe for an exclusive one finds the
+// others.
+Status ImageHold::lock(Access access, pid_t guest) {
+  bool writing = access == Access::exclusive;
+  std::optional<ByteLock> rival = locks_->conflict_with(lock_on(qemu_writes, true, guest));
+  if (!rival) rival = locks_->conflict_with(lock_on(qemu_forbids_writers, writing, guest));
+  if (rival && guard("export_respects_local_locks")) {
+    return fail(Code::busy, "another guest on this host is using the image");
+  }
+  if (writing) locks_->lock(lock_on(qemu_writes, false, guest));
+  locks_->lock(lock_on(qemu_forbids_writers, false, guest));
+  return ok();
+}
+
+Task<Status> ImageHold::take(Access access, pid_t guest) {
+  CO_TRY(lock(access, guest));
+  Status status = co_await handle_->set_access(access);
+  if (status) {
+    status = co_await check_welcome(*volume_, *handle_, locks_);
+    if (!status) (void)co_await handle_->set_access(Access::none);  // which is tried again
+  }
+  if (!status) unlock();
+  co_return status;
+}
+
+Task<Status> ImageHold::release() {
+  CO_TRY(co_await handle_->set_access(Access::none));
+  unlock();
+  co_return ok();
+}
+
+void ImageHold::unlock() { locks_->drop_opening({uintptr_t(this)}); }
+
+Task<> ImageHold::close() {
+  (void)co_await handle_
+      ->close();  // nobody is left to tell; the guest's flushes have been answered
+  unlock();
+}
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,154 @@
+// Sizes, owners, times and extended attributes. The kernel enforces permissions from these.
+#include <sys/statvfs.h>
+#include <sys/xattr.h>
+
+#include <algorithm>
+
+#include "fuse/changes.h"
+#include "fuse/request.h"
+
+namespace atsfs::fuse {
+namespace {
+
+Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
+  co_await request.filesystem.size_refresher.wait_for_notice(inode);
+  auto volume = co_await request.volume();
+  CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));
+  // Only lseek names its descriptor here.
+  if (info.fh) co_await renew_node(request, attributes);
+  co_return request.reply_attributes(attributes);
+}
+
+WallTime to_wall_time(timespec time) {
+  constexpr auto limit = std::chrono::floor<std::chrono::seconds>(Duration::max()).count() - 1;
+  return WallTime(std::chrono::seconds(std::clamp<int64_t>(time.tv_sec, -limit, limit)) +
+                  Duration(time.tv_nsec));
+}
+
+AttributeChanges to_changes(const struct stat& values, int which, WallTime now) {
+  AttributeChanges changes;
+  if (which & FUSE_SET_ATTR_MODE) changes.mode = values.st_mode & 07777;
+  if (which & FUSE_SET_ATTR_UID) changes.user = values.st_uid;
+  if (which & FUSE_SET_ATTR_GID) changes.group = values.st_gid;
+  if (which & FUSE_SET_ATTR_ATIME) changes.accessed = to_wall_time(values.st_atim);
+  if (which & FUSE_SET_ATTR_MTIME) changes.modified = to_wall_time(values.st_mtim);
+  if (which & FUSE_SET_ATTR_ATIME_NOW) changes.accessed = now;
+  if (which & FUSE_SET_ATTR_MTIME_NOW) changes.modified = now;
+  return changes;
+}
+
+Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
+  if (file_handle) {
+    co_return co_await ftruncate_checked(request.filesystem, request.opening(file_handle), size);
+  }
+  CO_ASSIGN(Opening* const opening, co_await request.open({}));
+  // Once the lease has been given up, another host may write.
+  Status truncated;
+  if (!request.note.has_truncated) {
+    truncated = co_await truncate_as_told(request.filesystem, *opening, size);
+  }
+  if (truncated) store_in_order(request.note.has_truncated, true);
+  Status closed = co_await request.filesystem.files.close(*opening);
+  co_return truncated ? closed : truncated;
+}
+
+Task<Status> set_attributes(Request request, fuse_ino_t inode, struct stat values, int which,
+                            fuse_file_info info) {
+  if (which & FUSE_SET_ATTR_SIZE) CO_TRY(co_await truncate(request, values.st_size, info.fh));
+  AttributeChanges changes = to_changes(values, which, request.filesystem.host.loop().wall_time());
+  if (!changes.mode && !changes.user && !changes.group && !changes.accessed && !changes.modified) {
+    co_return co_await get_attributes(request, inode, {});
+  }
+  auto volume = co_await request.volume();
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (is_done) co_return co_await get_attributes(request, inode, {});
+  CO_ASSIGN(Attributes attributes,
+            co_await volume->change_attributes(request.file(), changes, &request.note.commit));
+  co_return request.reply_attributes(attributes);
+}
+
+// From memory, even in a stall: Proxmox gives a filesystem two seconds to answer.
+void describe_filesystem(fuse_req_t raw, fuse_ino_t) {
+  constexpr uint64_t unit = 4 * KiB;
+  SpaceUsage usage = Request(raw).filesystem.host.volume()->space_usage();
+  struct statvfs answer{};
+  answer.f_bsize = answer.f_frsize = unit;
+  answer.f_blocks = usage.total_bytes / unit;
+  answer.f_bfree = answer.f_bavail =
+      (usage.total_bytes - std::min(usage.used_bytes, usage.total_bytes)) / unit;
+  answer.f_namemax = max_name_bytes;
+  fuse_reply_statfs(raw, &answer);
+}
+
+// ACLs would be stored and not enforced. Capabilities mean nothing on a nosuid mount, and the
+// kernel asks for them before changes, which should not cost a read of the LUN.
+bool is_storable(std::string_view name) {
+  return !name.starts_with("system.") && name != "security.capability";
+}
+
+Status reply_xattr_bytes(Request request, const std::string& bytes, size_t room) {
+  if (room == 0) {
+    fuse_reply_xattr(request.raw, bytes.size());
+  } else if (room < bytes.size()) {
+    return request.reply_errno(ERANGE);
+  } else {
+    fuse_reply_buf(request.raw, bytes.data(), bytes.size());
+  }
+  return ok();
+}
+
+Task<Status> get_xattr(Request request, fuse_ino_t, std::string name, size_t room) {
+  if (!is_storable(name)) co_return request.reply_errno(ENODATA);
+  auto volume = co_await request.volume();
+  CO_ASSIGN(std::string value, co_await volume->get_xattr(request.file(), name));
+  co_return reply_xattr_bytes(request, value, room);
+}
+
+Task<Status> list_xattrs(Request request, fuse_ino_t, size_t room) {
+  bool is_root = fuse_req_ctx(request.raw)->uid == 0;
+  auto volume = co_await request.volume();
+  CO_ASSIGN(std::vector<std::string> names, co_await volume->list_xattrs(request.file()));
+  std::string bytes;
+  for (const std::string& name : names) {
+    if (is_root || !name.starts_with("trusted.")) bytes += name + '\0';
+  }
+  co_return reply_xattr_bytes(request, bytes, room);
+}
+
+Task<Status> set_xattr(Request request, fuse_ino_t, std::string name, std::string value,
+                       int flags) {
+  if (!is_storable(name)) co_return request.reply_errno(EOPNOTSUPP);
+  XattrMode mode = XattrMode::any;
+  if (flags & XATTR_CREATE) mode = XattrMode::create;
+  if (flags & XATTR_REPLACE) mode = XattrMode::replace;
+  auto volume = co_await request.volume();
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (!is_done)
+    CO_TRY(co_await volume->set_xattr(request.file(), name, value, mode, &request.note.commit));
+  co_return request.reply_done();
+}
+
+Task<Status> remove_xattr(Request request, fuse_ino_t, std::string name) {
+  auto volume = co_await request.volume();
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (!is_done) CO_TRY(co_await volume->remove_xattr(request.file(), name, &request.note.commit));
+  co_return request.reply_done();
+}
+
+}  // namespace
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = route<get_attributes>;
+  operations.setattr = route<set_attributes>;
+  operations.statfs = describe_filesystem;
+  operations.getxattr = route<get_xattr>;
+  operations.listxattr = route<list_xattrs>;
+  operations.removexattr = route<remove_xattr>;
+  operations.setxattr = [](fuse_req_t raw, fuse_ino_t inode, const char* name, const char* value,
+                           size_t size, int flags) {
+    Request request(raw);
+    request.serve(set_xattr(request, inode, name, std::string(value, size), flags));
+  };
+}
+
+}  // namespace atsfs::fuse

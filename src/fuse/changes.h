@@ -1,0 +1,40 @@
+// Changes through a node that is old (nodes.h).
+//
+// A change goes where the kernel says, or nowhere. Through an old node, a write may be an append
+// that was placed by the wrong size, and an ftruncate may be the kernel's own, back to that size.
+// At the true end both readings agree. Anywhere else we do not guess but ask again: we raise the
+// kernel's size and answer EINTR. An append then comes back at the true end, so whatever comes back
+// at the same offset was meant so. No size can be lowered, so after a shrink the answer is EBUSY.
+//
+// No guest meets this. QEMU does not use RWF_APPEND, so its writes go as they are unless they have
+// O_APPEND. And a seek to the end, which it makes when it takes an image, makes the node current.
+#pragma once
+
+#include "fuse/request.h"
+
+namespace atsfs::fuse {
+
+// For a change whose place is surely its caller's. `end` is the size that it may leave, at most.
+// It must begin before the next wait, and end_change() must follow it.
+Task<Result<Nodes::Move>> begin_change(Filesystem& filesystem, Opening& opening,
+                                       uint64_t end = UINT64_MAX);
+// Before the answer to a change, whatever its outcome. end_change() does it for the whole file.
+Task<> drop_changed_pages(Filesystem& filesystem, Opening& opening, ByteRange range);
+// Counts a change that has ended, and makes it durable if its descriptor asks for that.
+Task<Status> end_change(Filesystem& filesystem, Opening& opening, Status outcome);
+
+// The guests' path. Such a write is no append and moves no end, so it may go straight to its
+// Handle.
+bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end,
+                  bool may_append);
+Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
+                           bool may_append);
+Task<Status> ftruncate_checked(Filesystem& filesystem, Opening& opening, uint64_t size);
+// For truncate(2) and O_TRUNC, which the kernel never makes of its own accord.
+Task<Status> truncate_as_told(Filesystem& filesystem, Opening& opening, uint64_t size);
+
+// Before the answer to lseek(SEEK_END), which holds the inode's lock. So does an append, from when
+// it is placed until it has been sent. So every later one is placed by the size that this gives.
+Task<> renew_node(Request request, const Attributes& found);
+
+}  // namespace atsfs::fuse

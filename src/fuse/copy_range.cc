@@ -1,0 +1,72 @@
+#include "fuse/copy_range.h"
+
+#include <algorithm>
+
+#include "base/task_group.h"
+#include "fuse/capped.h"
+
+namespace atsfs::fuse {
+namespace {
+
+constexpr uint64_t bytes_per_step = 16 * max_request_bytes;
+constexpr Duration longest_call = 2s;
+// The answer counts in 32 bits, and not every kernel keeps its requests within that.
+constexpr uint64_t most_bytes_per_call = 2 * GiB;
+
+Task<Status> copy_piece(Filesystem& filesystem, RangeCopy copy, uint64_t skip, uint64_t length) {
+  if (is_capped(copy.from)) co_await wait_for_cap(filesystem, copy.from, length);
+  if (is_capped(copy.to)) co_await wait_for_cap(filesystem, copy.to, length);
+  BufferPool::Buffer buffer(filesystem.copy_buffers, copy.party, length);
+  CO_ASSIGN(const uint64_t found, co_await copy.from.handle->read(copy.from_offset + skip, buffer));
+  if (found < length) co_return fail(Code::not_ready, "the source shrank during a copy");
+  const iovec memory{buffer.data(), length};
+  co_return co_await copy.to.handle->write(copy.to_offset + skip, {&memory, 1});
+}
+
+// Copies one hole, or some data in parallel pieces. Returns 0 at the end of the source.
+Task<Result<uint64_t>> copy_step(Filesystem& filesystem, RangeCopy copy, uint64_t limit) {
+  Result<uint64_t> hole = co_await copy.from.handle->seek_hole(copy.from_offset);
+  if (failed_with(hole, Code::no_more_data)) co_return 0;
+  if (!hole) co_return hole;
+
+  if (*hole == copy.from_offset) {
+    Result<uint64_t> data = co_await copy.from.handle->seek_data(copy.from_offset);
+    if (failed_with(data, Code::no_more_data))
+      data = std::max(copy.from.handle->size(), copy.from_offset);
+    if (!data) co_return data;
+    uint64_t length = std::min(*data - copy.from_offset, limit);
+    if (is_capped(copy.to)) co_await wait_for_cap(filesystem, copy.to, 0);
+    if (length > 0)
+      CO_TRY(co_await copy.to.handle->zero(copy.to_offset, length, ZeroMode::punch, false));
+    co_return length;
+  }
+
+  uint64_t length = std::min({*hole - copy.from_offset, limit, bytes_per_step});
+  TaskGroup pieces(filesystem.host.loop());
+  for (uint64_t skip = 0; skip < length; skip += max_request_bytes) {
+    pieces.spawn(copy_piece(filesystem, copy, skip, std::min(max_request_bytes, length - skip)));
+  }
+  CO_TRY(co_await pieces.join());
+  co_return length;
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> copy_range(Filesystem& filesystem, RangeCopy copy, uint64_t length) {
+  Runtime& runtime = filesystem.host.loop();
+  Instant deadline = runtime.now() + longest_call;
+  length = std::min(length, most_bytes_per_call);
+  uint64_t copied = 0;
+  while (copied < length) {
+    Result<uint64_t> step = co_await copy_step(filesystem, copy, length - copied);
+    if (!step && copied == 0) co_return step;
+    if (step.value_or(0) == 0) break;
+    copied += *step;
+    copy.from_offset += *step;
+    copy.to_offset += *step;
+    if (runtime.now() > deadline) break;
+  }
+  co_return copied;
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,51 @@
+// A read, a write or a sync: the guests' path. Any thread may serve one, so libfuse never sees it.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <optional>
+
+#include "base/result.h"
+#include "fuse/kept_requests.h"
+#include "fuse/shared_openings.h"
+
+namespace atsfs::fuse {
+
+struct Filesystem;
+
+struct DataRequest {
+  // Nothing if it is of another kind.
+  static std::optional<DataRequest> parse(KeptRequests::Buffer& buffer);
+
+  // It cannot be a piece of an append, so it may overtake any other request.
+  bool needs_no_order(const SharedOpening& shared) const;
+  bool may_append(bool is_qemus) const;
+  bool is_synchronous() const;
+  ByteRange range() const { return {offset, offset + std::max(bytes, 1U) - 1}; }
+  iovec data() const;  // of a write
+
+  // Each request gets one of these, once.
+  void answer(int device, std::span<const uint8_t> bytes_read = {}) const;
+  void answer_error(int device, Code code) const;
+
+  KeptRequests::Buffer& buffer;
+  Operation operation;
+  OpeningId opening;
+  uint64_t offset = 0;
+  uint32_t bytes = 0;
+  int flags = 0;             // the descriptor's
+  bool fills_cache = false;  // see cached_pages.h
+};
+
+// These run on the core, for a request that the thread `reader` has read. A write that needs its
+// order must be started in that order. The first leaves the answer to its caller.
+Task<Status> write_or_sync(Filesystem& filesystem, const DataRequest& request, ThreadId reader);
+Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
+                     ThreadId reader);
+// On the core too, for a write that failed in its Shortcut, and so may have landed.
+Task<> note_failed_write(Filesystem& filesystem, const DataRequest& request, ThreadId reader,
+                         Error error);
+// And for one that a worker has made to a file with cached pages.
+Task<> drop_written_pages(Filesystem& filesystem, const DataRequest& request);
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,116 @@
+// Opening files, and what is done to their data but for reads, writes and syncs (data_request.h).
+#include <fcntl.h>
+
+#include "fuse/capped.h"
+#include "fuse/changes.h"
+#include "fuse/copy_range.h"
+#include "fuse/request.h"
+
+namespace atsfs::fuse {
+namespace {
+
+Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
+  CO_ASSIGN(Opening* const opening,
+            co_await request.open({.is_synchronous = bool(info.flags & O_DSYNC)}));
+  CO_TRY(co_await request.assign_to_caller(*opening, info.flags));
+  if (info.flags & O_TRUNC) {
+    const Status truncated = co_await truncate_as_told(request.filesystem, *opening, 0);
+    if (!truncated) {
+      (void)co_await request.filesystem.files.close(*opening);
+      co_return truncated;
+    }
+  }
+  if ((info.flags & O_ACCMODE) != O_RDONLY) opening->handle->open_for_writing();
+  co_return co_await request.reply_opened(*opening);
+}
+
+Task<Status> publish(Opening& opening) {
+  const uint64_t changes = opening.changes;
+  if (opening.published_changes == changes) co_return ok();
+  CO_TRY(co_await opening.handle->publish());
+  opening.published_changes = std::max(opening.published_changes, changes);
+  co_return ok();
+}
+
+// close(2) waits for this, but not for the release that follows it. So does every exec by a child
+// that inherited the descriptor, which is why it must not touch a stalled array without need.
+Task<Status> flush(Request request, fuse_ino_t, fuse_file_info info) {
+  Opening& opening = request.opening(info.fh);
+  opening.marks.flushed = true;
+  request.filesystem.files.keep(opening);
+  Status published = co_await publish(opening);
+  CO_TRY(co_await drop_locks(opening, {info.lock_owner}));
+  CO_TRY(published);
+  co_return request.reply_done();
+}
+
+Task<Status> release(Request request, fuse_ino_t, fuse_file_info info) {
+  OpenFiles& files = request.filesystem.files;
+  // Unless an earlier daemon has begun that.
+  if (Opening* opening = files.find_opening({info.fh})) CO_TRY(co_await files.close(*opening));
+  co_return request.reply_done();
+}
+
+Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t length,
+                      fuse_file_info info) {
+  Opening& opening = request.opening(info.fh);
+  if (is_capped(opening)) co_await wait_for_cap(request.filesystem, opening, 0);
+  bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
+  int action = mode & ~FALLOC_FL_KEEP_SIZE;
+  if (action != 0 && action != FALLOC_FL_PUNCH_HOLE && action != FALLOC_FL_ZERO_RANGE) {
+    co_return request.reply_errno(EOPNOTSUPP);
+  }
+  CO_ASSIGN(const Nodes::Move move,
+            co_await begin_change(request.filesystem, opening, keep_size ? 0 : offset + length));
+  Status status;
+  if (action == 0) {
+    status = co_await opening.handle->reserve(offset, length, keep_size);
+  } else {
+    EventLoop& loop = request.filesystem.host.loop();
+    const Instant started = loop.now();
+    ZeroMode zero_mode = action == FALLOC_FL_PUNCH_HOLE ? ZeroMode::punch : ZeroMode::reserve;
+    status = co_await opening.handle->zero(offset, length, zero_mode, keep_size);
+    opening.file.meter->record(Operation::discard, length, loop.now() - started,
+                               status.has_value());
+  }
+  CO_TRY(co_await end_change(request.filesystem, opening, status));
+  co_return request.reply_done();
+}
+
+// The kernel handles every other kind of seek.
+Task<Status> seek(Request request, fuse_ino_t, off_t offset, int whence, fuse_file_info info) {
+  if (offset < 0) co_return request.reply_errno(ENXIO);
+  Handle& handle = *request.opening(info.fh).handle;
+  Task<Result<uint64_t>> search =
+      whence == SEEK_DATA ? handle.seek_data(offset) : handle.seek_hole(offset);
+  CO_ASSIGN(uint64_t found, co_await search);
+  fuse_reply_lseek(request.raw, off_t(found));
+  co_return ok();
+}
+
+Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info from, fuse_ino_t,
+                  off_t to_offset, fuse_file_info to, size_t length, int) {
+  Filesystem& filesystem = request.filesystem;
+  RangeCopy range{request.opening(from.fh), uint64_t(from_offset), request.opening(to.fh),
+                  uint64_t(to_offset), request.party.key()};
+  CO_ASSIGN(const Nodes::Move move,
+            co_await begin_change(filesystem, range.to, to_offset + length));
+  auto copied = co_await copy_range(filesystem, range, length);
+  const Status outcome = copied ? ok() : fail(copied.error());
+  CO_TRY(co_await end_change(filesystem, range.to, outcome));
+  fuse_reply_write(request.raw, *copied);
+  co_return ok();
+}
+
+}  // namespace
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = route<open>;
+  operations.flush = route<flush>;
+  operations.release = route<release>;
+  operations.fallocate = route<allocate>;
+  operations.lseek = route<seek>;
+  operations.copy_file_range = route<copy>;
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,39 @@
+// Which files each guest has opened through the mount, and has not closed in good order. A guest
+// that is listed with a file and has no descriptor for it may remember a disk that has changed
+// since.
+//
+// Each entry is an empty file in the run directory, so it outlasts the daemon, the keeper and the
+// mount. It ends with its process.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include "lease/token.h"
+
+namespace atsfs::fuse {
+
+class GuestFiles {
+ public:
+  static constexpr size_t max_files_of_a_guest = 4096;
+
+  explicit GuestFiles(std::filesystem::path directory);
+
+  bool has(Process guest, FileId file) const;
+  // Code::no_space if the guest has too many.
+  Status add(Process guest, FileId file);
+  void remove(Process guest, FileId file);
+  const std::map<Process, std::set<FileId>>& of_living_guests();
+  // Looks at the next few in turn. Call it often: see is_alive().
+  void forget_ended_guests(size_t looks = 8);
+
+ private:
+  std::filesystem::path path_of(Process guest, FileId file) const;
+
+  const std::filesystem::path directory_;
+  std::map<Process, std::set<FileId>> files_;
+  Process last_looked_at_;
+};
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,96 @@
+#include "fuse/kept_mount.h"
+
+#include <sys/mman.h>
+
+#include "base/hooks.h"
+#include "restart/saved_state.h"
+
+namespace atsfs::fuse {
+namespace {
+
+// The version is the file's first word, in every version.
+constexpr uint64_t version_bytes = 4 * KiB, records_bytes = 8 * GiB;
+constexpr uint64_t table_bytes = version_bytes + records_bytes + KeptRequests::bytes;
+
+}  // namespace
+
+KeptMount::Table::Table(SharedMemory whole)
+    : memory(whole),
+      records(whole.part(version_bytes, records_bytes)),
+      requests(whole.part(version_bytes + records_bytes, KeptRequests::bytes)) {}
+
+KeptMount::Table::~Table() { munmap(memory.bytes().data(), memory.bytes().size()); }
+
+std::unique_ptr<KeptMount> KeptMount::inherit(KeeperOptions options) {
+  std::unique_ptr<KeptMount> mount(new KeptMount(std::move(options)));
+  const std::optional<MountEntry> entry = mount_on(mount->mountpoint());
+  if (entry) mount->keeper_ = Keeper::find(entry->keeper_socket(), mount->mount_fds_);
+  if (!mount->keeper_) return mount;
+  mount->entry_ = *entry;
+  mount->options_.mountpoint = entry->mountpoint;
+  return mount;
+}
+
+Status KeptMount::read_table() {
+  uint64_t version = 0;
+  std::ignore = pread(mount_fds_.table.number(), &version, sizeof version, 0);
+  TRY(check_saved_state_version(version, mountpoint()));
+  return map_table();
+}
+
+Status KeptMount::prepare() {
+  ATSFS_ASSERT(!is_mounted());
+  ASSIGN(options_.mountpoint, prepare_mountpoint(mountpoint()));
+  mount_fds_.table = FileDescriptor(memfd_create("atsfs-table", MFD_CLOEXEC));
+  const int file = mount_fds_.table.number();
+  const uint64_t version = saved_state_version;
+  if (ftruncate(file, table_bytes) != 0 ||
+      pwrite(file, &version, sizeof version, 0) != sizeof version) {
+    return fail_with_errno(Code::io, "cannot make the table of open files");
+  }
+  return map_table();
+}
+
+Status KeptMount::map_table() {
+  const int file = mount_fds_.table.number();
+  void* start = mmap(nullptr, table_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot map the table of open files");
+  // Nothing can take the mount over from a daemon that is still dumping core.
+  madvise(start, table_bytes, MADV_DONTDUMP);
+  madvise(start, table_bytes, MADV_NOHUGEPAGE);
+  table_.emplace(SharedMemory(file, 0, {static_cast<uint8_t*>(start), table_bytes}));
+  return ok();
+}
+
+Status KeptMount::begin(int device) {
+  ATSFS_ASSERT(!is_mounted());
+  ASSIGN(entry_, find_mount(mountpoint()));
+  mount_fds_.device = FileDescriptor(fcntl(device, F_DUPFD_CLOEXEC, 0));
+  ASSIGN(mount_fds_.listener, Keeper::listen(entry_.keeper_socket()));
+  return ok();
+}
+
+Result<int> KeptMount::start_keeper(FdStore& fd_store) {
+  Result<Keeper> next = Keeper::start(options_, mount_fds_, fd_store, keeper_);
+  // Whatever becomes of the next, or the last would end the mount under a daemon that serves it.
+  if (keeper_ && guard("daemon_relieves_the_last_keeper")) keeper_->relieve();
+  ASSIGN(keeper_, std::move(next));
+  return keeper_->connection();
+}
+
+void KeptMount::dismiss_keeper() {
+  if (auto keeper = std::exchange(keeper_, std::nullopt)) keeper->dismiss();
+}
+
+void KeptMount::let_go() {
+  dismiss_keeper();
+  mount_fds_.device = {};
+  mount_fds_.listener = {};
+}
+
+void KeptMount::end() {
+  let_go();
+  if (std::exchange(entry_, {}).is_in_place()) std::ignore = detach(mountpoint());
+}
+
+}  // namespace atsfs::fuse

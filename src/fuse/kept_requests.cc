@@ -1,0 +1,221 @@
+#include "fuse/kept_requests.h"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <map>
+
+#include "base/hooks.h"
+
+namespace atsfs::fuse {
+namespace {
+
+using Buffer = KeptRequests::Buffer;
+static_assert(sizeof(Buffer) == max_request_bytes + 8 * KiB);
+
+constexpr uint64_t max_small_bytes = 4 * KiB + 32 * KiB;
+constexpr uint64_t requests_worth_a_trim = 2048;
+
+uint64_t needed_bytes(const Buffer& request) {
+  return round_up(offsetof(Buffer, header) + request.header.len, 4 * KiB);
+}
+
+uint64_t file_of(const Buffer& request) {
+  const bool moves_data = request.header.opcode == FUSE_READ || request.header.opcode == FUSE_WRITE;
+  return moves_data ? request.header.nodeid : Backlog::no_file;
+}
+
+// This is the answer to an interrupt of the request, and says "send that again". The kernel looks
+// the request up first, and does nothing more unless its caller has been interrupted. Then we want
+// to hear of it, since the dead daemon may have been the one to be told.
+bool is_awaited(int device, uint64_t request) {
+  constexpr uint64_t its_interrupt = 1;
+  const fuse_out_header probe{sizeof probe, -EAGAIN, request | its_interrupt};
+  return write(device, &probe, sizeof probe) >= 0 || errno != ENOENT ||
+         !guard("answered_request_is_not_repeated");
+}
+
+void move_request(Buffer& request, Buffer& copy, uint32_t length) {
+  fuse_in_header header = request.header;
+  header.len = 0;
+  copy.header = header;
+  std::memcpy(copy.body, request.body, length - sizeof header);
+  store_in_order(copy.header.len, length);
+  store_in_order(request.header.len, 0u);
+}
+
+template <typename T>
+T pop(std::vector<T>& stack) {
+  T last = stack.back();
+  stack.pop_back();
+  return last;
+}
+
+}  // namespace
+
+std::vector<KeptRequests::Kept> KeptRequests::inherit(int device, FindParty find_party) {
+  ATSFS_ASSERT(std::ranges::count(landings_, nullptr) == max_threads);
+  std::scoped_lock lock(mutex_);
+  std::map<uint64_t, Buffer*> awaited;  // a request that was being copied is there twice
+  for (uint64_t index = buffers_ever_used(); index-- > 0;) {
+    Buffer& buffer = buffer_at(index);
+    const bool is_kept = buffer.header.len != 0 && is_awaited(device, buffer.header.unique) &&
+                         awaited.emplace(buffer.header.unique, &buffer).second;
+    if (!is_kept) erase(buffer);
+  }
+  std::vector<Kept> requests;
+  for (auto [unique, buffer] : awaited) {
+    const uint64_t used = needed_bytes(*buffer);
+    if (used < sizeof(Buffer)) memory_of(*buffer).part(used, sizeof(Buffer) - used).erase();
+    requests.push_back(hold({buffer, used}, find_party(*buffer), file_of(*buffer)));
+  }
+  return requests;
+}
+
+Buffer* KeptRequests::read(int device, ThreadId thread) {
+  Buffer*& landing = landings_.at(thread.value);
+  if (!landing) landing = take_whole();
+  const size_t room = sizeof landing->header + sizeof landing->body;
+  return ::read(device, &landing->header, room) < 0 ? nullptr : landing;
+}
+
+KeptRequests::Kept KeptRequests::keep(ThreadId thread, Party party) {
+  Buffer*& landing = landings_.at(thread.value);
+  const uint64_t used = needed_bytes(*landing), inode = file_of(*landing);
+  std::unique_lock lock(mutex_);
+  // A large write is served from the very buffer that the kernel filled, unless that would leave
+  // much of it unused while memory is short.
+  const bool is_worth_it =
+      used > max_request_bytes / 2 || backlog_.bytes() < Backlog::bytes_for_the_array / 2;
+  if (used > max_small_bytes && is_worth_it) {
+    Buffer* const next = idle_whole_.empty() ? nullptr : take_idle(idle_whole_).buffer;
+    return hold({std::exchange(landing, next), sizeof(Buffer)}, party, inode);
+  }
+  Kept copy = hold(take_small(used), party, inode);
+  lock.unlock();
+  move_request(*landing, *copy, landing->header.len);
+  return copy;
+}
+
+void KeptRequests::hold_back(Kept& request) {
+  std::scoped_lock lock(mutex_);
+  Backlog::Entry& entry = request.get_deleter().entry;
+  backlog_.remove(entry);
+  entry = backlog_.add(entry.party, Backlog::no_file, entry.bytes);
+  note_backlog();
+}
+
+KeptRequests::Kept KeptRequests::drop_data(Kept write) {
+  ATSFS_ASSERT(write->header.opcode == FUSE_WRITE);
+  if (write.get_deleter().present_bytes <= max_small_bytes) return write;
+  const Backlog::Entry& entry = write.get_deleter().entry;
+  std::unique_lock lock(mutex_);
+  Kept copy = hold(take_small(offsetof(Buffer, header) + Buffer::write_header_bytes), entry.party,
+                   entry.inode);
+  lock.unlock();
+  move_request(*write, *copy, Buffer::write_header_bytes);
+  return copy;
+}
+
+bool KeptRequests::has_dropped_data(const Buffer& request) {
+  return request.header.opcode == FUSE_WRITE && request.header.len == Buffer::write_header_bytes;
+}
+
+void KeptRequests::drop_landing(ThreadId thread) {
+  std::scoped_lock lock(mutex_);
+  if (Buffer* landing = std::exchange(landings_.at(thread.value), nullptr)) erase(*landing);
+}
+
+void KeptRequests::set_aside(const std::function<bool(uint64_t inode)>& is_held_up) {
+  std::scoped_lock lock(mutex_);
+  backlog_.set_aside(is_held_up);
+  note_backlog();
+}
+
+KeptRequests::Kept KeptRequests::hold(Pages pages, Party party, uint64_t inode) {
+  const Backlog::Entry entry =
+      backlog_.add(party, inode, pages.present_bytes + Backlog::heap_bytes_per_request);
+  note_backlog();
+  most_requests_ = std::max(most_requests_, backlog_.requests());
+  shed_idle();
+  return Kept(pages.buffer, {this, pages.present_bytes, entry, backlog_.is_over_its_share(party)});
+}
+
+void KeptRequests::note_backlog() {
+  const bool has_room = backlog_.has_room() && backlog_.requests() + spare_buffers < max_buffers;
+  has_room_.store(has_room, std::memory_order_relaxed);
+  count_.store(backlog_.requests(), std::memory_order_relaxed);
+}
+
+void KeptRequests::give_back(Pages pages, const Backlog::Entry& entry) {
+  store_in_order(pages.buffer->header.len, 0u);
+  pages.buffer->note = {};
+  std::scoped_lock lock(mutex_);
+  backlog_.remove(entry);
+  note_backlog();
+  // The allocator would keep what a flood's coroutines took, and the next flood may need it here.
+  if (most_requests_ - backlog_.requests() >= std::max(requests_worth_a_trim, most_requests_ / 2)) {
+    malloc_trim(0);
+    most_requests_ = backlog_.requests();
+  }
+  const bool is_whole = pages.present_bytes == sizeof(Buffer);
+  const bool stays =
+      is_whole ? idle_whole_.size() < max_idle_whole
+               : idle_small_.size() < max_idle_small && pages.present_bytes <= max_small_bytes;
+  if (!stays) return erase(*pages.buffer);
+  (is_whole ? idle_whole_ : idle_small_).push_back(pages);
+  idle_bytes_ += pages.present_bytes;
+}
+
+KeptRequests::Pages KeptRequests::take_small(uint64_t needed) {
+  Pages pages = idle_small_.empty() ? Pages{take_blank(), 0} : take_idle(idle_small_);
+  pages.present_bytes = std::max(pages.present_bytes, needed);
+  return pages;
+}
+
+KeptRequests::Pages KeptRequests::take_idle(std::vector<Pages>& idle) {
+  idle_bytes_ -= idle.back().present_bytes;
+  return pop(idle);
+}
+
+// The last request may pass the limit, and its buffer should be warm for the next one too.
+void KeptRequests::shed_idle() {
+  while (idle_bytes_ > 0 &&
+         backlog_.bytes() + idle_bytes_ > Backlog::bytes_for_the_array + 2 * sizeof(Buffer)) {
+    erase(*take_idle(idle_whole_.empty() ? idle_small_ : idle_whole_).buffer);
+  }
+}
+
+Buffer* KeptRequests::take_whole() {
+  std::unique_lock lock(mutex_);
+  if (!idle_whole_.empty()) return take_idle(idle_whole_).buffer;
+  Buffer* buffer = take_blank();
+  lock.unlock();
+  memory_of(*buffer).fault_in();
+  return buffer;
+}
+
+Buffer* KeptRequests::take_blank() {
+  if (!blank_.empty()) return pop(blank_);
+  store_in_order(buffers_ever_used(), buffers_ever_used() + 1);
+  return &buffer_at(buffers_ever_used() - 1);
+}
+
+void KeptRequests::erase(Buffer& buffer) {
+  memory_of(buffer).erase();
+  blank_.push_back(&buffer);
+}
+
+Buffer& KeptRequests::buffer_at(uint64_t index) const {
+  return memory_.part(4 * KiB + index * sizeof(Buffer), sizeof(Buffer)).as<Buffer>();
+}
+
+SharedMemory KeptRequests::memory_of(const Buffer& buffer) const {
+  const auto offset = reinterpret_cast<const uint8_t*>(&buffer) - memory_.bytes().data();
+  return memory_.part(offset, sizeof buffer);
+}
+
+}  // namespace atsfs::fuse

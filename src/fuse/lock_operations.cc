@@ -1,0 +1,336 @@
+// fcntl and flock locks. They exclude across hosts through src/locks, except for QEMU's: the two
+// bytes by which it claims an image take a lease, so a live migration hands the image over by
+// itself.
+//
+// A lock is granted only once its lease is held, and an unlock is answered only once its lease is
+// given up. QEMU tells the migration's target to go ahead as soon as it has that answer.
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "fuse/request.h"
+#include "machine/process.h"
+
+namespace atsfs::fuse {
+namespace {
+
+using Kind = UserQuota::Kind;
+
+constexpr Duration longest_wait_for_release = 2s;
+constexpr Duration lease_retry_interval = 1s;
+// A flock ends at the RELEASE of its file, which close(2) on another host has not waited for.
+constexpr Duration first_wait_for_close = 4ms, last_wait_for_close = 128ms;
+
+ByteLock to_byte_lock(Request request, const fuse_file_info& info, LockedRange lock) {
+  const fuse_ctx* caller = fuse_req_ctx(request.raw);
+  return {.range = lock.range,
+          .exclusive = lock.exclusive,
+          .owner = {info.lock_owner},
+          .opening = {info.fh},
+          .process = caller->pid,
+          .user = caller->uid};
+}
+
+ByteLock to_byte_lock(Request request, const fuse_file_info& info, const flock& lock) {
+  uint64_t last = lock.l_len == 0 ? every_byte.last : lock.l_start + (lock.l_len - 1);
+  ByteLock result = to_byte_lock(
+      request, info, LockedRange{{uint64_t(lock.l_start), last}, lock.l_type == F_WRLCK});
+  result.process = lock.l_pid;  // the caller's is a thread's
+  return result;
+}
+
+Task<> wait_for_turn(Request request, const OpenFile& file) {
+  EventLoop& loop = request.filesystem.host.loop();
+  const Duration wait = request.filesystem.files.quota().take_turn(
+      request.user(), file.locks->size() + file.openings.size(), loop.now());
+  if (wait > Duration{}) co_await loop.sleep(wait);
+}
+
+Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock question) {
+  Opening& opening = request.opening(info.fh);
+  const ByteLock wanted = to_byte_lock(request, info, question);
+  flock answer{.l_type = F_UNLCK};  // a process on another host has the id 0
+  std::optional<LockedRange> conflict;
+  if (auto local = opening.file.locks->conflict_with(wanted)) {
+    conflict = local->lock();
+    answer.l_pid = local->process;
+  } else if (!is_qemus_byte(wanted.range)) {
+    UserQuota& quota = request.filesystem.files.quota();
+    if (quota.is_used_up(wanted.user, Kind::lock)) co_return request.reply_errno(ENOLCK);
+    UserQuota::Charges running(quota);
+    running.add(wanted.user, Kind::lock);
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    CO_ASSIGN(conflict, co_await locks->find_remote_holder(wanted.lock()));
+    if (!conflict) {
+      CO_ASSIGN(conflict, co_await locks->find_guest(wanted.lock()));
+    }
+  }
+  if (conflict) {
+    auto [first, last] = conflict->range;
+    answer.l_type = conflict->exclusive ? F_WRLCK : F_RDLCK;
+    answer.l_start = off_t(first);
+    answer.l_len = last == every_byte.last ? 0 : off_t(last - first + 1);
+  }
+  fuse_reply_lock(request.raw, &answer);
+  co_return ok();
+}
+
+Task<Status> set_access(Opening& opening, Access access) {
+  if (access == opening.access()) co_return opening.handle->check_awake();
+  co_return co_await opening.handle->set_access(access);
+}
+
+// A process's POSIX locks may have been taken through any of its openings.
+Task<Status> give_up_unlocked_leases(OpenFile& file) {
+  std::vector<Opening*> openings;  // none of these can finish closing while lock_changes is held
+  const auto all_needs = file.locks->needs();
+  for (Opening& opening : file.openings) {
+    if (opening.closing) continue;
+    const auto found = all_needs.find(opening.id());
+    const ByteLocks::Needs needs = found == all_needs.end() ? ByteLocks::Needs{} : found->second;
+    const bool has_unlocked = opening.handle->token().has_lock && !needs.has_recorded_lock &&
+                              !opening.handle->is_suspended();
+    if (has_unlocked || needs.access != opening.access()) openings.push_back(&opening);
+  }
+  for (Opening* opening : openings) {
+    if (opening->closing) continue;
+    if (!file.locks->has_recorded_lock(opening->id())) opening->handle->note_unlocked();
+    Status status = co_await set_access(*opening, file.locks->access_for(opening->id()));
+    if (!failed_with(status, Code::fenced)) CO_TRY(status);  // a fence has ended every lease
+  }
+  co_return ok();
+}
+
+// Makes a change that takes nothing from other hosts, and gives up what it has made needless.
+template <typename Change>
+Task<Status> change_table(Opening& opening, Change change) {
+  OpenFile& file = opening.file;
+  const Incarnation life = opening.volume->incarnation();
+  const Holdings before = file.locks->holdings_of(life);
+  change(*file.locks);
+  file.charges.recount(*file.locks);
+  file.changed.notify_all();
+  Status settled;
+  if (file.locks->holdings_of(life) != before) {
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    settled = co_await locks->settle();
+  }
+  CO_TRY(co_await give_up_unlocked_leases(file));
+  if (settled || failed_with(settled, Code::fenced)) co_return ok();  // a fence ends every lock
+  co_return fail(Code::io, "other hosts will see this unlock only once the array takes it: {}",
+                 settled.error().message);
+}
+
+Task<Status> unlock(Opening& opening, LockOwner owner, ByteRange range) {
+  auto permit = co_await opening.file.lock_changes.acquire();
+  co_return co_await change_table(opening, [=](ByteLocks& locks) { locks.unlock(owner, range); });
+}
+
+// A QEMU that gives an image up may close the descriptor that holds its locks, and then unlock
+// through another that never held them. The kernel sends that close's RELEASE when it likes.
+Task<> wait_for_closed_openings(Runtime& runtime, OpenFile& file) {
+  auto is_leaving = [](const Opening& opening) {
+    return opening.closing ? opening.closes_a_lease
+                           : opening.marks.flushed && opening.access() != Access::none;
+  };
+  Instant deadline = runtime.now() + longest_wait_for_release;
+  while (std::ranges::any_of(file.openings, is_leaving) && runtime.now() < deadline) {
+    reached("unlock_waited_for_release");
+    co_await file.changed.wait_for(deadline - runtime.now());
+  }
+}
+
+Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
+  OpenFile& file = opening.file;
+  bool stray = (lock.range == qemu_writes || lock.range == qemu_forbids_writers) &&
+               !file.locks->holds_exactly(opening.id(), lock.range);
+  CO_TRY(co_await unlock(opening, lock.owner, lock.range));
+  if (opening.handle->takes_turns() && opening.handle->is_suspended()) {
+    // The holder of a mere lock file has no other way to learn of it.
+    co_return fail(Code::fenced, "this host was fenced, and its locks ended then");
+  }
+  if (stray && guard("stray_unlock_waits_for_release")) {
+    co_await wait_for_closed_openings(request.filesystem.host.loop(), file);
+  }
+  if (lock.range == qemu_writes) opening.handle->hand_over();
+  co_return request.reply_done();
+}
+
+// A migration's target opens the image while its source holds it. Only QEMU locks the byte for
+// reading too; other programs may wait their turn through any number of writers.
+Migration migration_of(const Opening& opening) {
+  if (!opening.file.locks->holds_exactly(opening.id(), qemu_reads)) return {};
+  return {.source = opening.handle->token().opened_during};
+}
+
+// For a lock on one of QEMU's bytes. Code::busy or Code::superseded if it cannot have its lease.
+Task<Status> take_lease(Host& host, Opening& opening, const ByteLock& lock) {
+  // Even while it is suspended. A QEMU whose migration has failed for that locks these again, and
+  // aborts if it cannot.
+  if (opening.access() == Access::exclusive && lock.range != qemu_writes) co_return ok();
+  ByteLocks after = *opening.file.locks;
+  after.lock(lock);
+  const Access before = opening.access();
+  const Access wanted = after.access_for(opening.id());
+  // It may be an overlay, and no verdict counts this host's readers. On the mount, the locks of a
+  // guest that waits keep it out.
+  if (wanted == Access::shared && wanted > before &&
+      after.holds_exactly(opening.id(), qemu_reads) &&
+      host.awaits_its_writer(opening.handle->id()) && guard("waiting_export_keeps_overlays_out")) {
+    co_return fail(Code::busy, "its exported guest waits for 'atsfs resume'; resume or end that");
+  }
+  CO_TRY(co_await set_access(opening, wanted));
+  Status allowed;
+  if (opening.access() > before) {
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    allowed = co_await locks->check_guest_is_welcome();
+  }
+  if (allowed && lock.range == qemu_writes) {
+    allowed = opening.handle->begin_run(migration_of(opening));
+  }
+  if (!allowed) CO_TRY(co_await give_up_unlocked_leases(opening.file));
+  co_return allowed;
+}
+
+// False if a local process or another host stands in the way.
+Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock lock,
+                            FileLocks::Waiter* waiter = nullptr) {
+  OpenFile& file = opening.file;
+  auto permit = co_await file.lock_changes.acquire();
+  if (is_qemus_byte(lock.range)) {
+    if (file.locks->conflict_with(lock)) co_return false;
+    if (lock.cannot_exclude()) {
+      const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+      CO_ASSIGN(const auto holder, co_await locks->find_remote_holder(lock.lock()));
+      if (holder) co_return false;
+      co_return fail(Code::unsupported, "byte {} is one of QEMU's, and can only be shared",
+                     lock.range.first);
+    }
+    Status leased = co_await take_lease(filesystem.host, opening, lock);
+    if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {
+      filesystem.failures.report(leased.error(), opening.handle->id());
+      co_return false;
+    }
+    CO_TRY(leased);
+  }
+  if (lock.is_qemus()) {
+    CO_TRY(co_await change_table(opening, [=](ByteLocks& locks) { locks.lock(lock); }));
+    co_return true;
+  }
+  const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+  const Result<bool> granted = co_await locks->try_lock(*opening.handle, lock, waiter);
+  file.charges.recount(*file.locks);
+  if (granted == true) file.changed.notify_all();  // an exclusive lock may have become shared
+  CO_TRY(co_await give_up_unlocked_leases(file));
+  co_return granted;
+}
+
+// These two return an errno, or 0.
+Task<Result<int>> lock_now(Request request, Opening& opening, ByteLock lock) {
+  for (Duration rest = first_wait_for_close;; rest *= 2) {
+    CO_ASSIGN(bool granted, co_await try_lock(request.filesystem, opening, lock));
+    if (granted) co_return 0;
+    const bool may_be_closed = lock.range == flock_byte && !opening.file.locks->conflict_with(lock);
+    if (!may_be_closed || rest > last_wait_for_close) co_return EAGAIN;
+    co_await request.filesystem.host.loop().sleep(rest);
+  }
+}
+
+Task<Result<int>> wait_for_lock(Request request, Opening& opening, ByteLock lock,
+                                FileLocks& locks) {
+  OpenFile& file = opening.file;
+  auto wake = [](fuse_req_t, void* signal) { static_cast<Signal*>(signal)->notify_all(); };
+  fuse_req_interrupt_func(request.raw, wake, &file.changed);
+  FileLocks::Waiter waiter(locks);
+  while (true) {
+    CO_ASSIGN(bool granted, co_await try_lock(request.filesystem, opening, lock, &waiter));
+    if (granted) co_return 0;
+    if (fuse_req_interrupted(request.raw)) co_return EINTR;
+    if (request.filesystem.stopping) co_return ENOTCONN;
+    request.note.inheritances = 0;  // it may wait through any number of restarts
+    const bool polls = !is_qemus_byte(lock.range) && !file.locks->conflict_with(lock);
+    const Duration until_poll = waiter.next_attempt() - request.filesystem.host.loop().now();
+    co_await file.changed.wait_for(polls ? std::max<Duration>(until_poll, 1ms)
+                                         : lease_retry_interval);
+    co_await wait_for_turn(request, file);
+  }
+}
+
+Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool wait) {
+  Filesystem& filesystem = request.filesystem;
+  const Kind kind = lock.is_qemus() ? Kind::qemus_lock : Kind::lock;
+  UserQuota& quota = filesystem.files.quota();
+  if (opening.file.charges.is_used_up(lock.user, kind) ||
+      (wait && quota.is_used_up(lock.user, Kind::lock))) {
+    co_return request.reply_errno(ENOLCK);
+  }
+  // It may be under another name, or have been given the descriptor.
+  if (lock.is_qemus() && lock.range == qemu_reads) {
+    CO_TRY(filesystem.files.assign(opening, process_of(lock.process), true));
+  }
+  UserQuota::Charges running(quota);
+  running.add(lock.user, wait ? Kind::lock : kind);
+  Result<int> answer;
+  if (wait) {
+    // A resume may move the opening on while this waits, and `locks` points into its Volume.
+    const std::shared_ptr<Volume> volume = opening.volume;
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    answer = co_await wait_for_lock(request, opening, lock, *locks);
+    if (!locks->is_settled()) (void)co_await locks->settle();  // gives up its place in line
+  } else {
+    answer = co_await lock_now(request, opening, lock);
+  }
+  if (failed_with(answer, Code::too_large) || failed_with(answer, Code::unsupported)) {
+    filesystem.failures.report({Code::no_space, answer.error().message}, opening.handle->id());
+    answer = ENOLCK;
+  }
+  CO_TRY(answer);
+  // What the lock's last holder appended. Under QEMU's lease that needs no command.
+  if (*answer == 0 && (!lock.is_qemus() || opening.access() != Access::none)) {
+    co_await filesystem.size_refresher.refresh(opening.handle->id());
+  }
+  if (*answer == 0 && !lock.is_qemus())
+    co_await opening.file.pages->drop(filesystem.notices, every_byte);
+  co_return request.reply_errno(*answer);
+}
+
+Task<Status> set_lock(Request request, fuse_ino_t, fuse_file_info info, flock wanted, int wait) {
+  Opening& opening = request.opening(info.fh);
+  co_await wait_for_turn(request, opening.file);
+  const ByteLock lock = to_byte_lock(request, info, wanted);
+  if (wanted.l_type != F_UNLCK) co_return co_await serve_lock(request, opening, lock, wait);
+  if (opening.file.locks->would_split(lock) &&
+      opening.file.charges.is_used_up(lock.user, Kind::lock)) {
+    co_return request.reply_errno(ENOLCK);
+  }
+  co_return co_await serve_unlock(request, opening, lock);
+}
+
+Task<Status> set_flock(Request request, fuse_ino_t, fuse_file_info info, int operation) {
+  Opening& opening = request.opening(info.fh);
+  co_await wait_for_turn(request, opening.file);
+  const ByteLock lock =
+      to_byte_lock(request, info, LockedRange{flock_byte, bool(operation & LOCK_EX)});
+  if (operation & LOCK_UN) co_return co_await serve_unlock(request, opening, lock);
+  // As in Linux, an upgrade lets go first. Otherwise two readers would wait for each other.
+  if (lock.exclusive && !opening.file.locks->stands_in_the_way(lock.owner, {flock_byte, false})) {
+    CO_TRY(co_await unlock(opening, lock.owner, flock_byte));
+  }
+  co_return co_await serve_lock(request, opening, lock, !(operation & LOCK_NB));
+}
+
+}  // namespace
+
+Task<Status> drop_locks(Opening& opening, LockOwner owner) {
+  if (!opening.file.locks->holds_any(owner)) co_return ok();
+  co_return co_await unlock(opening, owner, every_byte);
+}
+
+void add_lock_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = route<test_lock>;
+  operations.setlk = route<set_lock>;
+  operations.flock = route<set_flock>;
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,241 @@
+// Directories and the names in them. A node id stands for a FileId (nodes.h), so the kernel's
+// inodes stay valid across a rejoin.
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <xxhash.h>
+
+#include "fuse/request.h"
+
+namespace atsfs::fuse {
+namespace {
+
+// How the front end passes O_TMPFILE on: as a create of the one name that no file can have.
+constexpr std::string_view no_name = "/";
+
+Task<Result<Ownership>> new_ownership(Request request, Volume& volume, FileId directory,
+                                      mode_t mode, FileKind kind) {
+  const fuse_ctx* caller = fuse_req_ctx(request.raw);
+  Ownership ownership{.mode = mode & 07777, .user = caller->uid, .group = caller->gid};
+  CO_ASSIGN(Attributes parent, co_await volume.attributes(directory));
+  if (parent.ownership.mode & S_ISGID) {
+    ownership.group = parent.ownership.group;
+    if (kind == FileKind::directory) ownership.mode |= S_ISGID;
+  }
+  co_return ownership;
+}
+
+// What an earlier daemon has made for this request, if anything.
+Task<Result<std::optional<Attributes>>> find_made(Request request, Volume& volume) {
+  const Result<bool> is_done = co_await volume.was_committed(request.note.commit);
+  if (is_done == false) {
+    CO_TRY(request.require_same_lineage(volume));
+    co_return std::nullopt;
+  }
+  const Result<Attributes> made = co_await volume.attributes(request.note.commit.attempt.file);
+  // Nobody else can have given it its first name.
+  if (!made || !made->linked) CO_TRY(is_done);
+  CO_TRY(made);
+  co_return *made;
+}
+
+Task<Result<OpenedFile>> create_file(Request request, Volume& volume, FileId directory,
+                                     std::string name, mode_t mode) {
+  CO_ASSIGN(const std::optional<Attributes> made, co_await find_made(request, volume));
+  if (made) {
+    CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume.open(made->id));
+    co_return OpenedFile{*made, std::move(handle)};
+  }
+  CO_ASSIGN(Ownership ownership,
+            co_await new_ownership(request, volume, directory, mode, FileKind::regular));
+  if (name == no_name) co_return co_await volume.create_unnamed(ownership);
+  co_return co_await volume.create(directory, name, ownership, &request.note.commit);
+}
+
+Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
+  auto volume = co_await request.volume();
+  CO_ASSIGN(Attributes attributes, co_await volume->lookup(file_id(parent), name));
+  request.filesystem.failures.remember(attributes.id, file_id(parent), name);
+  co_return request.reply_entry(attributes);
+}
+
+void forget(fuse_req_t raw, fuse_ino_t inode, uint64_t lookups) {
+  Request(raw).filesystem.nodes.forget(inode, lookups);
+  fuse_reply_none(raw);
+}
+
+Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t mode,
+                    fuse_file_info info) {
+  auto volume = co_await request.volume();
+  if (Opening* inherited = request.filesystem.files.find_opening({request.id})) {
+    CO_TRY(co_await request.assign_to_caller(*inherited, info.flags));
+    const Result<Attributes> made = co_await volume->attributes(inherited->handle->id());
+    if (made) co_return co_await request.reply_opened(*inherited, &*made);
+    (void)co_await request.filesystem.files.close(*inherited);
+    co_return fail(made.error());
+  }
+  if (request.note.inheritances == 0) CO_TRY(request.filesystem.files.check_room(request.user()));
+  auto created = co_await create_file(request, *volume, file_id(parent), name, mode);
+  if (failed_with(created, Code::exists) && !(info.flags & O_EXCL)) {
+    // Another host made it after the kernel's lookup. This answer makes the kernel look again, and
+    // open that file with the proper check of permissions.
+    co_return request.reply_errno(ESTALE);
+  }
+  if (!created) co_return fail(created.error());
+  Opening& opening = request.filesystem.files.add({request.id}, volume, std::move(created->handle),
+                                                  {.is_synchronous = bool(info.flags & O_DSYNC),
+                                                   .unnamed = name == no_name,
+                                                   .user = request.user()});
+  if ((info.flags & O_ACCMODE) != O_RDONLY) opening.handle->open_for_writing();
+  if (name != no_name)
+    request.filesystem.failures.remember(created->attributes.id, file_id(parent), name);
+  CO_TRY(co_await request.assign_to_caller(opening, info.flags));
+  co_return co_await request.reply_opened(opening, &created->attributes);
+}
+
+Task<Status> make_node(Request request, fuse_ino_t parent, std::string name, mode_t mode, dev_t) {
+  if (!S_ISREG(mode)) co_return request.reply_errno(EPERM);
+  auto volume = co_await request.volume();
+  CO_ASSIGN(OpenedFile created,
+            co_await create_file(request, *volume, file_id(parent), name, mode));
+  CO_TRY(co_await created.handle->close());
+  co_return request.reply_entry(created.attributes);
+}
+
+Task<Status> make_directory(Request request, fuse_ino_t parent, std::string name, mode_t mode) {
+  auto volume = co_await request.volume();
+  CO_ASSIGN(const std::optional<Attributes> earlier, co_await find_made(request, *volume));
+  if (earlier) co_return request.reply_entry(*earlier);
+  CO_ASSIGN(Ownership ownership,
+            co_await new_ownership(request, *volume, file_id(parent), mode, FileKind::directory));
+  CO_ASSIGN(Attributes made, co_await volume->make_directory(file_id(parent), name, ownership,
+                                                             &request.note.commit));
+  co_return request.reply_entry(made);
+}
+
+// A file has at most one name, so only a file from O_TMPFILE can be linked.
+Task<Status> link(Request request, fuse_ino_t node, fuse_ino_t parent, std::string name) {
+  const FileId file = request.filesystem.nodes.file_of(node);
+  auto present = co_await request.volume();
+  CO_ASSIGN(const std::optional<Attributes> linked, co_await find_made(request, *present));
+  Opening* opening = request.filesystem.files.find_unnamed(file);
+  auto note_its_name = [&] {
+    opening->marks.unnamed = false;
+    request.filesystem.files.keep(*opening);
+  };
+  if (linked && opening) note_its_name();
+  if (linked) co_return request.reply_entry(*linked);
+  if (!opening) co_return request.reply_errno(EPERM);
+  // The caller need not be the one who has it open, so this keeps the opening from closing.
+  auto permit = co_await opening->file.lock_changes.acquire();
+  Volume& volume = *opening->volume;
+  CO_TRY(co_await volume.link(*opening->handle, file_id(parent), name, RenameMode::no_replace,
+                              &request.note.commit));
+  note_its_name();
+  CO_ASSIGN(Attributes attributes, co_await volume.attributes(file));
+  co_return request.reply_entry(attributes);
+}
+
+Task<Status> unlink(Request request, fuse_ino_t parent, std::string name) {
+  auto volume = co_await request.volume();
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (!is_done) CO_TRY(co_await volume->unlink(file_id(parent), name, &request.note.commit));
+  co_return request.reply_done();
+}
+
+Task<Status> remove_directory(Request request, fuse_ino_t parent, std::string name) {
+  auto volume = co_await request.volume();
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (!is_done)
+    CO_TRY(co_await volume->remove_directory(file_id(parent), name, &request.note.commit));
+  co_return request.reply_done();
+}
+
+Task<Status> rename(Request request, fuse_ino_t from_parent, std::string from_name,
+                    fuse_ino_t to_parent, std::string to_name, unsigned flags) {
+  if (flags & ~RENAME_NOREPLACE) co_return request.reply_errno(EINVAL);
+  RenameMode mode = flags ? RenameMode::no_replace : RenameMode::replace;
+  auto volume = co_await request.volume();
+  CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (is_done) co_return request.reply_done();
+  CO_TRY(co_await volume->rename(file_id(from_parent), from_name, file_id(to_parent), to_name, mode,
+                                 &request.note.commit));
+  co_return request.reply_done();
+}
+
+void open_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
+  info->fh = Request(raw).id;
+  fuse_reply_open(raw, info);
+}
+
+void release_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
+  Request(raw).filesystem.listings.drop(info->fh);
+  fuse_reply_err(raw, 0);
+}
+
+// By the position that follows each. That comes from its name alone, so a pass over a directory can
+// go on in another daemon's listing.
+Task<Result<Listings::Listing>> list_with_dots(Volume& volume, FileId directory) {
+  CO_ASSIGN(auto entries, co_await volume.list(directory));
+  FileId parent = directory;
+  if (directory != root_directory) {
+    CO_ASSIGN(parent, co_await volume.parent(directory));
+  }
+  Listings::Listing listing{{1, {".", directory, FileKind::directory}},
+                            {2, {"..", parent, FileKind::directory}}};
+  for (DirectoryEntry& entry : entries) {
+    auto position = off_t(XXH3_64bits(entry.name.data(), entry.name.size()) >> 2);
+    while (!listing.try_emplace(++position, std::move(entry)).second) continue;
+  }
+  co_return listing;
+}
+
+// No name that stays in the directory is missed or repeated in one pass over it.
+Task<Status> read_directory(Request request, fuse_ino_t inode, size_t size, off_t offset,
+                            fuse_file_info info) {
+  Listings& listings = request.filesystem.listings;
+  if (offset == 0 || !listings.find(info.fh, offset)) {
+    const uint32_t user = fuse_req_ctx(request.raw)->uid;
+    auto volume = co_await request.volume();
+    const FairRoom::Place turn = co_await listings.wait_for_turn(user);
+    CO_ASSIGN(Listings::Listing listing, co_await list_with_dots(*volume, file_id(inode)));
+    listings.keep(info.fh, user, offset, std::move(listing));
+  }
+  const Listings::Listing& entries = *listings.find(info.fh, offset);
+  std::vector<char> answer(size);
+  size_t used = 0;
+  for (auto next = entries.upper_bound(offset); next != entries.end(); ++next) {
+    const auto& [position, entry] = *next;
+    struct stat status{};
+    status.st_ino = entry.id.inode_number();
+    status.st_mode = entry.kind == FileKind::directory ? S_IFDIR : S_IFREG;
+    size_t needed = fuse_add_direntry(request.raw, answer.data() + used, size - used,
+                                      entry.name.c_str(), &status, position);
+    if (needed > size - used) break;
+    used += needed;
+  }
+  fuse_reply_buf(request.raw, answer.data(), used);
+  co_return ok();
+}
+
+}  // namespace
+
+void add_name_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = route<lookup>;
+  operations.forget = forget;
+  operations.create = route<create>;
+  operations.mknod = route<make_node>;
+  operations.mkdir = route<make_directory>;
+  operations.link = route<link>;
+  operations.unlink = route<unlink>;
+  operations.rmdir = route<remove_directory>;
+  operations.rename = route<rename>;
+  operations.opendir = open_directory;
+  operations.readdir = route<read_directory>;
+  operations.releasedir = release_directory;
+  operations.symlink = [](fuse_req_t raw, const char*, fuse_ino_t, const char*) {
+    fuse_reply_err(raw, EPERM);
+  };
+  // There is no fsyncdir: a change of names is durable before it is answered.
+}
+
+}  // namespace atsfs::fuse

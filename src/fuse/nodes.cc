@@ -1,0 +1,139 @@
+#include "fuse/nodes.h"
+
+#include "base/hooks.h"
+
+namespace atsfs::fuse {
+namespace {
+
+constexpr uint64_t regular_file = uint64_t(1) << 63;
+
+}  // namespace
+
+Nodes::Nodes(KeptRecords& kept) : kept_(kept) {
+  for (const auto& [id, saved] : kept.all<Node::Saved>(Shelf::nodes)) {
+    nodes_[id].saved = saved;
+    if (!saved.is_current) continue;
+    current_.emplace(saved.file, id);
+    *nodes_[id].least_size = saved.size;
+  }
+}
+
+const Node* Nodes::find(uint64_t id) const {
+  const auto found = nodes_.find(id);
+  return found == nodes_.end() ? nullptr : &found->second;
+}
+
+FileId Nodes::file_of(uint64_t id) const {
+  const Node* node = find(id);
+  return node ? node->saved.file : FileId::from_inode_number(id);
+}
+
+std::vector<uint64_t> Nodes::current_of(FileId file) const {
+  std::vector<uint64_t> ids;
+  for (auto at = current_.lower_bound({file, 0}); at != current_.end() && at->first == file; ++at) {
+    ids.push_back(at->second);
+  }
+  return ids;
+}
+
+uint64_t Nodes::look_up(uint64_t request, FileId file, const SeenSize& seen) {
+  for (uint64_t id : current_of(file)) check(id, seen);
+  const std::vector<uint64_t> usable = current_of(file);
+  const uint64_t id = usable.empty() ? regular_file | request : usable.front();
+  if (usable.empty()) {
+    nodes_[id] = {.saved = {.file = file, .size = seen.bytes, .most = seen.bytes},
+                  .known_at = seen.asked_at};
+    renew(id, seen.bytes);
+  }
+  ++nodes_.at(id).saved.lookups;
+  save(id);
+  return id;
+}
+
+void Nodes::forget(uint64_t id, uint64_t lookups) {
+  if (!find(id)) return;
+  Node::Saved& node = nodes_.at(id).saved;
+  node.lookups -= std::min(lookups, node.lookups);
+  if (node.lookups > 0) return save(id);
+  current_.erase({node.file, id});
+  nodes_.erase(id);
+  kept_.erase(Shelf::nodes, id);
+}
+
+uint64_t Nodes::check(uint64_t id, const SeenSize& seen) {
+  Node& node = nodes_.at(id);
+  const bool is_alone = node.is_current() && seen.under_lease == node.saved.checked_in;
+  if (seen.under_lease && is_alone) return seen.bytes;
+  if (!seen.under_lease && seen.asked_at < node.known_at) return node.saved.size;  // overtaken
+  if (seen.bytes != node.saved.size && guard("foreign_size_outdates_a_node")) outdate(id);
+  node.known_at = std::max(node.known_at, seen.asked_at);
+  if (seen.bytes == node.saved.size && seen.under_lease == node.saved.checked_in) return seen.bytes;
+  node.saved.checked_in = seen.under_lease;
+  set_size(id, seen.bytes);
+  return seen.bytes;
+}
+
+void Nodes::renew(uint64_t id, uint64_t size) {
+  Node& node = nodes_.at(id);
+  if (node.saved.size != size) return;
+  if (moving_.contains(node.saved.file) && guard("moving_end_makes_no_node_current")) return;
+  node.saved.is_current = true;
+  current_.emplace(node.saved.file, id);
+  node.interrupted.clear();
+  node.next_piece.reset();
+  set_size(id, size);
+}
+
+void Nodes::note_short_page(uint64_t id, uint64_t end, const std::optional<SeenSize>& leased) {
+  Node& node = nodes_.at(id);
+  if (leased) {
+    check(id, *leased);
+  } else if (end < node.saved.size && guard("short_page_outdates_a_node")) {
+    outdate(id);
+  }
+  if (end >= node.told) return;
+  node.told = end;
+  node.interrupted.clear();
+}
+
+void Nodes::note_cached(uint64_t id) {
+  if (!std::exchange(nodes_.at(id).saved.was_cached, true)) save(id);
+}
+
+Nodes::Move Nodes::begin_move(uint64_t id) {
+  const FileId file = nodes_.at(id).saved.file;
+  for (uint64_t other : current_of(file)) {
+    if (other != id) outdate(other);
+  }
+  return {nullptr, [this, entry = moving_.insert(file)](void*) { moving_.erase(entry); }};
+}
+
+void Nodes::note_change(uint64_t id, const Handle& handle, Instant now) {
+  Node& node = nodes_.at(id);
+  if (node.saved.checked_in != handle.write_mark()) return;
+  node.known_at = now;
+  if (handle.size() != node.saved.size) set_size(id, handle.size());
+}
+
+void Nodes::outdate(uint64_t id) {
+  Node::Saved& node = nodes_.at(id).saved;
+  if (!std::exchange(node.is_current, false)) return;
+  ATSFS_ASSERT(current_.erase({node.file, id}) == 1);
+  save(id);
+}
+
+void Nodes::set_size(uint64_t id, uint64_t size) {
+  Node& node = nodes_.at(id);
+  if (size < node.saved.size) node.interrupted.clear();  // the kernel's size may fall with it
+  node.saved.size = size;
+  node.saved.most = node.is_current() ? size : std::max(node.saved.most, size);
+  save(id);
+}
+
+void Nodes::save(uint64_t id) {
+  const Node& node = nodes_.at(id);
+  *node.least_size = node.is_current() ? node.saved.size : 0;
+  kept_.put(Shelf::nodes, id, node.saved);
+}
+
+}  // namespace atsfs::fuse

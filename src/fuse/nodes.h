@@ -1,0 +1,97 @@
+// The kernel's inodes for regular files, and whether the size that it has for each is true.
+//
+// The kernel places an append, and undoes a failed asynchronous write, by the size that it
+// remembers. It does not say so, and we can only raise that size. A node is *current* until its
+// file's size changes in any way but through that node. Then it is *old*, and the next lookup makes
+// a new node, and with it a new inode in the kernel. See journal/appends.md.
+//
+// Invariants:
+// - The kernel's size for a current node is the one that we saw last.
+// - Its size for an old node is at most the greatest that we have seen since it was current.
+// - While a change through one node may move the end, no other node of that file is current.
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "fuse/shared_openings.h"
+#include "image/handle.h"
+#include "restart/kept_records.h"
+
+namespace atsfs::fuse {
+
+// A size that the file had at some time since `asked_at`.
+struct SeenSize {
+  uint64_t bytes;
+  Instant asked_at;
+  std::optional<WriteMark> under_lease;  // then it is the present size
+};
+
+struct Node {
+  struct Saved {
+    FileId file;
+    uint64_t lookups = 0;
+    uint64_t size = 0;                    // the last that was seen
+    uint64_t most = 0;                    // that the kernel may have
+    std::optional<WriteMark> checked_in;  // while the file has this mark, no peer has changed it
+    bool is_current = false;
+    bool was_cached = false;  // some time: the next daemon must sweep it
+  } saved;
+  Instant known_at{};
+  uint64_t told = 0;  // the last size that the kernel was given, so that none is sent twice
+  // These three are for changes.h.
+  std::set<uint64_t> unjudged;               // requests to write
+  std::map<uint64_t, uint64_t> interrupted;  // offsets, each with the file's size at the time
+  std::optional<uint64_t> next_piece;        // where the write that was last refused would go on
+  // What is written below this is no append, so a worker may write it unchecked.
+  std::shared_ptr<std::atomic<uint64_t>> least_size = std::make_shared<std::atomic<uint64_t>>();
+
+  bool is_current() const { return saved.is_current; }
+  bool has_shrunk() const { return saved.size < saved.most; }
+};
+
+// Each change is kept for the next daemon. A directory's node id is its inode number.
+class Nodes {
+ public:
+  // Lasts as long as a change that may move the end.
+  using Move = std::shared_ptr<void>;
+
+  explicit Nodes(KeptRecords& kept);
+
+  FileId file_of(uint64_t id) const;
+  const Node* find(uint64_t id) const;
+  Node& at(uint64_t id) { return nodes_.at(id); }
+
+  // A current node of the file, or a new one that is named after `request`.
+  uint64_t look_up(uint64_t request, FileId file, const SeenSize& seen);
+  void forget(uint64_t id, uint64_t lookups);
+
+  // Before every change. Returns the size to go by.
+  uint64_t check(uint64_t id, const SeenSize& seen);
+  // Likewise, before the kernel hears of a size.
+  uint64_t tell(uint64_t id, const SeenSize& seen) { return nodes_.at(id).told = check(id, seen); }
+  // The kernel has `size`, and nothing that it placed by an earlier one is still to come.
+  void renew(uint64_t id, uint64_t size);
+
+  // The kernel may lower its size to `end`, where a read into its cache has ended.
+  void note_short_page(uint64_t id, uint64_t end, const std::optional<SeenSize>& leased);
+  void note_cached(uint64_t id);
+
+  [[nodiscard]] Move begin_move(uint64_t id);
+  // After a change through `id`, whatever its outcome.
+  void note_change(uint64_t id, const Handle& handle, Instant now);
+
+ private:
+  std::vector<uint64_t> current_of(FileId file) const;
+  void set_size(uint64_t id, uint64_t size);
+  void outdate(uint64_t id);
+  void save(uint64_t id);
+
+  KeptRecords& kept_;
+  std::unordered_map<uint64_t, Node> nodes_;
+  std::set<std::pair<FileId, uint64_t>> current_;
+  std::multiset<FileId> moving_;  // once for each Move
+};
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,283 @@
+#include "fuse/open_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+#include <vector>
+
+#include "base/hooks.h"
+#include "image/users.h"
+
+namespace atsfs::fuse {
+namespace {
+
+constexpr size_t parallel_wakes = 256;
+constexpr std::string_view lost_disk =
+    "this guest closed the disk while it was stopped or refused, or lost it with an earlier mount";
+
+struct SavedOpening {
+  SavedToken token;
+  Marks marks;
+};
+
+}  // namespace
+
+std::shared_ptr<FileLocks> Opening::cluster_locks() const {
+  return volume->locks(*handle, file.locks);
+}
+
+OpenFiles::OpenFiles(Host& host, KeptRecords& kept) : host_(host), kept_(kept) {
+  for (const auto& [id, saved] : kept.all<SavedOpening>(Shelf::openings)) {
+    const std::optional<Token> token = load_token(saved.token);
+    ATSFS_ASSERT(token);
+    inherited_[token->file].openings[{id}] = {*token, saved.marks};
+    inherited_[token->file].locks = host.locks(token->file);
+  }
+  for (const auto& [inode, lock] : kept.all<ByteLock>(Shelf::locks)) {
+    // A daemon that died in a close has left locks with no opening.
+    auto file = inherited_.find(FileId::from_inode_number(inode));
+    if (file == inherited_.end()) kept.erase(Shelf::locks, inode);
+    if (file == inherited_.end() || !file->second.openings.contains(lock.opening)) continue;
+    file->second.locks->lock(lock);
+    if (lock.life) file->second.lock_holders.insert(lock.opening);
+  }
+}
+
+void OpenFiles::list_inherited_files(std::vector<InheritedFile>& inherited_files) const {
+  if (!guard("open_files_are_adopted")) return;
+  for (const auto& [id, file] : inherited_) {
+    for (const auto& [number, saved] : file.openings) {
+      inherited_files.push_back({id, saved.first.lineage, file.locks});
+    }
+  }
+}
+
+Task<> OpenFiles::carry_on() {
+  const std::shared_ptr<Volume> volume = host_.volume();
+  std::vector<Opening*> openings;
+  for (const auto& [id, file] : std::exchange(inherited_, {})) {
+    for (const auto& [number, saved] : file.openings) {
+      Opening& opening = add(number, volume, volume->restore(saved.first), saved.second);
+      opening.changes = saved.first.has_changed;
+      const bool has_lost_locks = file.lock_holders.contains(number) && !volume->adopted(id).locks;
+      if (has_lost_locks) opening.handle->note_fence();
+      openings.push_back(&opening);
+    }
+    if (!volume->adopted(id).locks) file.locks->pass_to({});
+    keep_locks(id);
+    files_.at(id).charges.recount(*file.locks);
+  }
+  TaskGroup wakes(host_.loop());
+  for (Opening* opening : openings) {
+    co_await wakes.wait_until_fewer_than(parallel_wakes);
+    wakes.spawn(wake(*opening));
+  }
+  (void)co_await wakes.join();
+}
+
+Task<> OpenFiles::wake(Opening& opening) {
+  const Status woken = co_await opening.volume->carry_on(*opening.handle);
+  if (woken || failed_with(woken, Code::stale)) co_return;
+  spdlog::error("inode {} is open in process {}, and fails unless it is resumed: {}",
+                opening.handle->id().inode_number(), opening.handle->token().process.id,
+                woken.error().message);
+}
+
+Status OpenFiles::check_room(uint32_t user, FileId id) const {
+  constexpr auto kind = UserQuota::Kind::opening;
+  const OpenFile* file = find(id);
+  if (!(file ? file->charges.is_used_up(user, kind) : quota_.is_used_up(user, kind))) return ok();
+  return fail(Code::not_ready, "user {} has too many files open, or this one too often; close some",
+              user);
+}
+
+Opening& OpenFiles::add(OpeningId id, std::shared_ptr<Volume> volume,
+                        std::unique_ptr<Handle> handle, Marks marks) {
+  const FileId file_id = handle->id();
+  OpenFile& file = files_.try_emplace(file_id, host_, file_id, quota_).first->second;
+  file.locks->watch([this, file_id] { keep_locks(file_id); });
+  Opening& opening =
+      file.openings.emplace_back(id, file, std::move(volume), std::move(handle), marks);
+  ATSFS_ASSERT(openings_.emplace(id.value, &opening).second);
+  file.charges.add(marks.user, UserQuota::Kind::opening);
+  opening.handle->keep_token([this, &opening](const Token&) { keep(opening); });
+  return opening;
+}
+
+Opening* OpenFiles::find_latest(Process process, FileId file, const Opening* except) {
+  const auto found = files_.find(file);
+  if (found == files_.end()) return nullptr;
+  for (Opening& opening : found->second.openings | std::views::reverse) {
+    if (&opening == except || opening.closing) continue;
+    if (opening.handle->token().process == process) return &opening;
+  }
+  return nullptr;
+}
+
+Status OpenFiles::assign(Opening& opening, Process process, bool is_guest) {
+  Handle& handle = *opening.handle;
+  if (handle.token().process != process && guest_files_.has(process, handle.id())) {
+    const Opening* earlier = find_latest(process, handle.id(), &opening);
+    if (!earlier) return fail(Code::io, "process {} cannot open it: {}", process.id, lost_disk);
+    if (const Status reopened = handle.reopen(*earlier->handle); !reopened) {
+      return fail(Code::io, "process {} cannot open it: {}", process.id, reopened.error().message);
+    }
+  }
+  handle.set_process(process);
+  return is_guest ? guest_files_.add(process, handle.id()) : ok();
+}
+
+void OpenFiles::keep(Opening& opening) {
+  if (opening.closing) return;
+  kept_.put(Shelf::openings, opening.id().value,
+            SavedOpening{save(opening.handle->token()), opening.marks});
+  update_shared(opening, opening.shared);
+}
+
+void OpenFiles::share(Opening& opening, LeastSize least_size) {
+  update_shared(opening,
+                {.shortcut = opening.handle->shortcut(), .least_size = std::move(least_size)});
+}
+
+void OpenFiles::update_shared(Opening& opening, SharedOpening shared) {
+  shared.is_guests_disk = opening.access() == Access::exclusive;
+  shared.meter = opening.file.meter.get();
+  shared.changes = &opening.changes;
+  shared.is_qemus = is_qemus(opening);
+  shared.pages = opening.file.pages.get();
+  if (shared != opening.shared) shared_.put(opening.id(), opening.shared = std::move(shared));
+}
+
+void OpenFiles::keep_locks(FileId file) {
+  // First, so that no later daemon takes a lock that a fence has ended for one that was given up.
+  for (Opening& opening : files_.at(file).openings) {
+    if (!opening.closing && opening.volume->is_fenced()) opening.handle->note_fence();
+  }
+  std::vector<ByteLock> ours;  // exports share the table, and look after their own
+  std::ranges::copy_if(files_.at(file).locks->all(), std::back_inserter(ours),
+                       [&](const ByteLock& lock) { return find_opening(lock.opening); });
+  kept_.put_all<ByteLock>(Shelf::locks, file.inode_number(), ours);
+}
+
+Task<Status> OpenFiles::close(Opening& opening) {
+  Handle& handle = *opening.handle;
+  const Process process = handle.token().process;
+  const bool is_stopped =
+      (handle.is_suspended() && !handle.user().has_lost_its_file) || handle.user().is_superseded();
+  if (is_guests(opening) && !is_stopped && !find_latest(process, handle.id(), &opening)) {
+    guest_files_.remove(process, handle.id());
+  }
+  return drop(opening);
+}
+
+Task<Status> OpenFiles::drop(Opening& opening) {
+  OpenFile& file = opening.file;
+  FileId id = opening.handle->id();
+  opening.closing = true;
+  opening.closes_a_lease = opening.access() != Access::none;
+  openings_.erase(opening.id().value);
+  shared_.erase(opening.id());
+  kept_.erase(Shelf::openings, opening.id().value);
+  const bool has_locked = opening.handle->takes_turns();
+  if (file.locks->drop_opening(opening.id())) file.charges.recount(*file.locks);
+  file.changed.notify_all();
+  {
+    // A change of locks through another opening may be using this one's handle.
+    auto permit = co_await file.lock_changes.acquire();
+  }
+  if (has_locked) {
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    (void)co_await locks->settle();  // it is tried again, and nobody is left to tell
+  }
+  Status status = co_await opening.handle->close();
+
+  file.charges.remove(opening.marks.user, UserQuota::Kind::opening);
+  file.openings.remove_if([&](const Opening& other) { return &other == &opening; });
+  file.changed.notify_all();
+  if (file.openings.empty()) files_.erase(id);
+  co_return status;
+}
+
+Task<> OpenFiles::close_all() {
+  constexpr size_t parallel_closes = 32;
+  std::vector<Opening*> openings;
+  for (auto& [id, file] : files_) {
+    for (Opening& opening : file.openings) openings.push_back(&opening);
+  }
+  TaskGroup closes(host_.loop());
+  for (Opening* opening : openings) {
+    co_await closes.wait_until_fewer_than(parallel_closes);
+    closes.spawn(drop(*opening));
+  }
+  (void)co_await closes.join();  // nobody is left to tell, and the unmount reports what matters
+}
+
+std::vector<FileId> OpenFiles::ids() const {
+  std::vector<FileId> ids;
+  for (const auto& [id, file] : files_) ids.push_back(id);
+  return ids;
+}
+
+const OpenFile* OpenFiles::find(FileId id) const {
+  auto found = files_.find(id);
+  return found == files_.end() ? nullptr : &found->second;
+}
+
+Opening* OpenFiles::find_opening(OpeningId id) {
+  auto found = openings_.find(id.value);
+  return found == openings_.end() ? nullptr : found->second;
+}
+
+Opening& OpenFiles::at(OpeningId id) {
+  Opening* opening = find_opening(id);
+  ATSFS_ASSERT(opening);
+  return *opening;
+}
+
+Opening* OpenFiles::find_unnamed(FileId id) {
+  auto found = files_.find(id);
+  if (found == files_.end()) return nullptr;
+  for (Opening& opening : found->second.openings) {
+    if (opening.marks.unnamed && !opening.closing) return &opening;
+  }
+  return nullptr;
+}
+
+void OpenFiles::note_fence() {
+  for (auto& [id, file] : files_) {
+    for (Opening& opening : file.openings) {
+      if (!opening.closing) opening.handle->note_fence();
+    }
+  }
+}
+
+void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks) {
+  for (auto& [id, file] : files_) {
+    for (Opening& opening : file.openings) {
+      if (opening.closing || !opening.handle->is_suspended()) continue;
+      auto attach = [&opening, former = opening.volume](std::shared_ptr<Volume> volume) {
+        opening.volume = std::move(volume);
+        return opening.handle.get();
+      };
+      disks.push_back({.process = opening.handle->token().process,
+                       .file = id,
+                       .is_guests = is_guests(opening),
+                       .attach = attach});
+    }
+  }
+  auto refuse = [](const std::shared_ptr<Volume>&) -> Result<Handle*> {
+    return fail(Code::superseded, "{}", lost_disk);
+  };
+  for (const auto& [guest, files] : guest_files_.of_living_guests()) {
+    for (FileId file : files) {
+      if (find_latest(guest, file)) continue;
+      disks.push_back({.process = guest, .file = file, .is_suspended = false, .attach = refuse});
+    }
+  }
+}
+
+void OpenFiles::wake_lock_waiters() {
+  for (auto& [id, file] : files_) file.changed.notify_all();
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,149 @@
+// The files that this host's kernel has open. Each opening's token, and each file's locks, are kept
+// for the next daemon as they change.
+//
+// After a fence an Opening keeps the dead Volume alive, and fails every request until it is
+// resumed. New openings go to the new one.
+//
+// An ordinary program starts afresh with each opening. A guest does not, for its memory holds what
+// it has read, and QEMU opens its disks again when it pleases. A process is a guest if it is QEMU,
+// locks as QEMU does, or has an export.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <unordered_map>
+
+#include "base/semaphore.h"
+#include "fuse/cached_pages.h"
+#include "fuse/guest_files.h"
+#include "fuse/shared_openings.h"
+#include "fuse/user_quota.h"
+#include "guest/host.h"
+#include "locks/file_locks.h"
+#include "restart/kept_records.h"
+
+namespace atsfs::fuse {
+
+struct OpenFile;
+
+// What is true of an opening, besides its token.
+struct Marks {
+  uint64_t node = 0;            // through which the kernel has it
+  bool is_synchronous = false;  // opened with O_SYNC or O_DSYNC, which fcntl cannot change
+  bool unnamed = false;         // made by O_TMPFILE, and not linked yet
+  bool flushed = false;         // a descriptor of it was closed, so its RELEASE may be on the way
+  uint32_t user = 0;            // who opened it
+};
+
+// One open file description.
+struct Opening {
+  const OpeningId number;  // what the kernel calls a file handle
+  OpenFile& file;
+  std::shared_ptr<Volume> volume;
+  std::unique_ptr<Handle> handle;
+  Marks marks;
+  std::atomic<uint64_t> changes = 0;  // counts those that have ended, well or not
+  uint64_t published_changes = 0;
+  bool closing = false;
+  bool closes_a_lease = false;
+  SharedOpening shared{};  // as the other threads have it
+
+  Access access() const { return handle->token().access; }  // what its locks have obtained
+  std::shared_ptr<FileLocks> cluster_locks() const;
+  OpeningId id() const { return number; }
+  uint64_t node() const { return marks.node; }
+};
+
+struct OpenFile {
+  OpenFile(Host& host, FileId id, UserQuota& quota)
+      : meter(host.activity().meter(id)),
+        locks(host.locks(id)),
+        pages(std::make_shared<CachedPages>(host.loop())),
+        charges(quota),
+        lock_changes(host.loop()),
+        changed(host.loop()),
+        judged(host.loop()),
+        capped_line(host.loop()) {}
+  ~OpenFile() { locks->watch(nullptr); }
+
+  std::list<Opening> openings;
+  std::shared_ptr<Activity::Meter> meter;
+  std::shared_ptr<ByteLocks> locks;
+  std::shared_ptr<CachedPages> pages;
+  UserQuota::Charges charges;
+  Semaphore lock_changes;                       // held while a change of locks waits for its lease
+  Signal changed;                               // a lock or an opening has gone
+  Signal judged;                                // a write has been: see changes.h
+  uint64_t growing_writes = 0, growing_to = 0;  // those under way, and the furthest end
+  Semaphore capped_line;                        // see capped.h
+};
+
+class OpenFiles {
+ public:
+  // The last daemon's locks hold from here on, so that no export can slip in.
+  OpenFiles(Host& host, KeptRecords& kept);
+  void list_inherited_files(std::vector<InheritedFile>& inherited_files) const;
+  // Makes the last daemon's openings anew. Those that cannot go on fail as after a fence.
+  Task<> carry_on();
+
+  Opening& add(OpeningId id, std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle,
+               Marks marks);
+  // Before anything is done through a new opening, and again if it has been passed on to a guest.
+  // Fails if `process` is a guest that has the file suspended, or has closed or lost it so.
+  Status assign(Opening& opening, Process process, bool is_guest);
+  bool is_guests(const Opening& opening) const {
+    return guest_files_.has(opening.handle->token().process, opening.handle->id());
+  }
+  void forget_ended_guests() { guest_files_.forget_ended_guests(); }
+  // By its process, or by its lock on byte 101. Then it never uses RWF_APPEND, nor waits for pages.
+  bool is_qemus(const Opening& opening) const {
+    return opening.access() == Access::exclusive || is_guests(opening);
+  }
+  // After a change to its marks.
+  void keep(Opening& opening);
+  // Lets workers serve it, as far as they may at present.
+  void share(Opening& opening, LeastSize least_size);
+  const SharedOpenings& shared() const { return shared_; }  // for any thread
+  // Drops its locks at once, then its leases, then the Opening itself.
+  Task<Status> close(Opening& opening);
+  // Only when no request is running. Guests lose their disks by this, and do not close them.
+  Task<> close_all();
+
+  std::vector<FileId> ids() const;
+  const OpenFile* find(FileId id) const;
+  Opening* find_opening(OpeningId id);
+  Opening& at(OpeningId id);
+  Opening* find_unnamed(FileId id);
+  void wake_lock_waiters();
+  void note_fence();
+  void list_stopped_disks(std::vector<StoppedDisk>& disks);
+  UserQuota& quota() { return quota_; }
+  // For one more opening: of that file, or of a new one.
+  Status check_room(uint32_t user, FileId id = {}) const;
+
+ private:
+  struct Inherited {
+    std::shared_ptr<ByteLocks> locks;
+    std::map<OpeningId, std::pair<Token, Marks>> openings;
+    std::set<OpeningId> lock_holders;  // of locks that other hosts see
+  };
+
+  void update_shared(Opening& opening, SharedOpening shared);
+  Opening* find_latest(Process process, FileId file, const Opening* except = nullptr);
+  Task<Status> drop(Opening& opening);
+  void keep_locks(FileId file);
+  Task<> wake(Opening& opening);
+
+  Host& host_;
+  KeptRecords& kept_;
+  GuestFiles guest_files_{host_.run_directory() / "guests"};
+  std::map<FileId, Inherited> inherited_;  // until carry_on()
+  UserQuota quota_;
+  SharedOpenings shared_;
+  std::map<FileId, OpenFile> files_;
+  std::unordered_map<uint64_t, Opening*> openings_;  // but those that are closing
+};
+
+}  // namespace atsfs::fuse

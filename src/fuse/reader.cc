@@ -1,0 +1,194 @@
+#include "fuse/reader.h"
+
+#include "base/completion.h"
+#include "base/hooks.h"
+#include "fuse/held_up.h"
+#include "fuse/request.h"
+
+namespace atsfs::fuse {
+namespace {
+
+// A turn ends when the kernel has no more and it has the first weight, and at the second anyway.
+// Then the device and the heartbeat get theirs.
+constexpr uint64_t least_batch = 8, most_batch = 32;
+
+// One user may run every guest, so a guest's disk counts by itself. So do root's files.
+Party party_of(const fuse_in_header& header, const std::optional<DataRequest>& data,
+               const SharedOpening& opening) {
+  const Party user{Party::Kind::user, header.uid}, file{Party::Kind::file, header.nodeid};
+  if (!data || data->operation == Operation::sync) return user;
+  if (opening.is_guests_disk) return file;
+  if (header.uid != 0) return user;
+  if (data->operation == Operation::write) return file;
+  return {Party::Kind::opening, data->opening.value};
+}
+
+std::optional<uint64_t> place_in_queue(const fuse_in_header& header) {
+  if (header.opcode == FUSE_FORGET || header.opcode == FUSE_BATCH_FORGET) return std::nullopt;
+  return header.unique;
+}
+
+Task<> dispatch_ready(Intake& intake) {
+  for (Arrival& arrival : intake.arrivals.take_ready()) intake.dispatch(std::move(arrival));
+  co_return;
+}
+
+Task<> wait_for_room(Intake& intake) {
+  const Filesystem& filesystem = intake.filesystem;
+  intake.requests.set_aside(
+      [&](uint64_t node) { return is_held_up(filesystem.files, filesystem.nodes.file_of(node)); });
+  co_await intake.filesystem.host.loop().sleep(intake.requests.has_room() ? 0ms : 1ms);
+}
+
+}  // namespace
+
+Party party_of(KeptRequests::Buffer& request, const SharedOpenings& openings) {
+  const std::optional<DataRequest> data = DataRequest::parse(request);
+  return party_of(request.header, data, data ? openings.find(data->opening) : SharedOpening{});
+}
+
+Reader::Reader(Intake& intake, ThreadId thread)
+    : intake_(intake),
+      thread_(thread),
+      device_(intake.filesystem.device),
+      loop_(intake.filesystem.host.workers().loop(thread)),
+      core_(intake.filesystem.host.loop()),
+      read_buffers_(loop_, Filesystem::read_buffer_bytes),
+      descriptor_(loop_.context()) {}
+
+Task<> Reader::set_on_duty(bool is_on_duty) {
+  is_on_duty_ = is_on_duty;
+  if (is_on_duty) co_return;
+  leave();
+  if (thread_ == the_core) co_return;  // which is needed again as soon as guests are quiet
+  intake_.requests.drop_landing(thread_);
+  read_buffers_.drop_idle();
+}
+
+void Reader::leave() {
+  if (descriptor_.is_open()) descriptor_.release();
+}
+
+Task<> Reader::finish_delivering() { (void)co_await delivering_.join(); }
+Task<> Reader::finish_serving() { (void)co_await serving_.join(); }
+
+Task<int> Reader::take_turn() {
+  for (uint64_t taken = 0; is_on_duty_ && taken < most_batch;) {
+    if (!intake_.requests.has_room()) {
+      intake_.window.follow(intake_.requests.count());
+      co_await run_on(core_, loop_, [&] { return wait_for_room(intake_); });
+      break;
+    }
+    const std::expected<uint64_t, int> weight = read_one();
+    taken += weight.value_or(0);
+    // ENOENT is a request that was interrupted before we had it.
+    if (weight || weight.error() == EINTR || weight.error() == ENOENT) continue;
+    if (weight.error() != EAGAIN) co_return weight.error();
+    if (taken >= least_batch) break;
+    intake_.window.follow(intake_.requests.count());
+    if (!descriptor_.is_open()) descriptor_.assign(device_);
+    co_await completion([&](auto done) { descriptor_.async_wait(descriptor_.wait_read, done); });
+  }
+  intake_.window.follow(intake_.requests.count());
+  co_return 0;
+}
+
+std::expected<uint64_t, int> Reader::read_one() {
+  auto end_read = [this] {
+    if (intake_.arrivals.end_read(thread_)) delivering_.spawn(deliver());
+  };
+  intake_.arrivals.begin_read(thread_);
+  KeptRequests::Buffer* const landed = intake_.requests.read(device_, thread_);
+  if (!landed) {
+    const int error = errno;
+    end_read();
+    return std::unexpected(error);
+  }
+  const std::optional<DataRequest> data = DataRequest::parse(*landed);
+  SharedOpening opening;
+  if (data) opening = intake_.filesystem.files.shared().find(data->opening);
+  const std::optional<uint64_t> place = place_in_queue(landed->header);
+  KeptRequests::Kept kept = intake_.requests.keep(thread_, party_of(landed->header, data, opening));
+  // Before the read ends, or a later piece of the same append could have raised the least size.
+  const bool needs_order = !data || !data->needs_no_order(opening);
+  if (needs_order || kept.get_deleter().is_over_its_share) {
+    intake_.arrivals.add(place, {std::move(kept), thread_});
+    end_read();
+  } else {
+    end_read();
+    const DataRequest request = *DataRequest::parse(*kept);
+    serving_.spawn(serve(std::move(kept), request, std::move(opening)));
+  }
+  return Demand::weight_of(data ? data->bytes : 0);
+}
+
+Task<> Reader::deliver() {
+  co_await run_on(core_, loop_, [&] { return dispatch_ready(intake_); });
+}
+
+Task<> Reader::serve(KeptRequests::Kept kept, DataRequest request, SharedOpening opening) {
+  const uint64_t weight = Demand::weight_of(request.bytes);
+  load_.store(load() + weight, std::memory_order_relaxed);
+  if (thread_ == the_core) {
+    co_await serve_on_core(intake_.filesystem, std::move(kept), request, the_core);
+  } else {
+    co_await loop_.yield();  // so that the next thread can read meanwhile
+    co_await answer(std::move(kept), request, opening);
+  }
+  load_.store(load() - weight, std::memory_order_relaxed);
+}
+
+Task<> Reader::answer(KeptRequests::Kept kept, const DataRequest& request,
+                      const SharedOpening& opening) {
+  const bool is_capped = opening.meter && opening.meter->limiter.is_capped();
+  if (opening.shortcut && opening.shortcut->is_open() && !request.fills_cache && !is_capped) {
+    if (co_await take_shortcut(request, kept.get_deleter().entry.party, opening)) co_return;
+  }
+  Filesystem& filesystem = intake_.filesystem;
+  if (request.operation == Operation::read || is_capped) {
+    co_return co_await run_on(
+        core_, loop_, [&] { return serve_on_core(filesystem, std::move(kept), request, thread_); });
+  }
+  const Status status =
+      co_await run_on(core_, loop_, [&] { return write_or_sync(filesystem, request, thread_); });
+  if (!status) co_return request.answer_error(device_, status.error().code);
+  request.answer(device_);
+}
+
+Task<bool> Reader::take_shortcut(const DataRequest& request, Party party,
+                                 const SharedOpening& opening) {
+  const Instant started = loop_.now();
+  Shortcut& shortcut = *opening.shortcut;
+  const bool is_read = request.operation == Operation::read;
+  BufferPool::Buffer memory(read_buffers_, party.key(), is_read ? request.bytes : 0);
+  if (is_read) {
+    const iovec into = co_await memory.take();
+    if (!co_await shortcut.read(thread_, request.offset, {&into, 1})) co_return false;
+  } else if (request.operation == Operation::write) {
+    const iovec from = request.data();
+    // It is durable, as O_DSYNC asks. Once sent it must not go to the core, to be made twice.
+    const Result<bool> written = co_await shortcut.write(thread_, request.offset, {&from, 1});
+    if (!written) {
+      co_await run_on(core_, loop_, [&] {
+        return note_failed_write(intake_.filesystem, request, thread_, written.error());
+      });
+      request.answer_error(device_, written.error().code);
+      co_return true;
+    }
+    if (!*written) co_return false;
+    if (guard("workers_write_is_published")) ++*opening.changes;
+    if (!opening.is_qemus && !opening.pages->is_empty()) {
+      co_await run_on(core_, loop_,
+                      [&] { return drop_written_pages(intake_.filesystem, request); });
+    }
+  } else if (!shortcut.sync(thread_)) {
+    co_return false;
+  }
+  const Duration took = loop_.now() - started;
+  opening.meter->record(request.operation, request.bytes, took, true, thread_);
+  intake_.filesystem.demand.note_answer(thread_, request.bytes, took);
+  request.answer(device_, {memory.data(), memory.size()});
+  co_return true;
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,173 @@
+#include "fuse/request.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+
+#include "base/hooks.h"
+#include "machine/process.h"
+
+namespace atsfs::fuse {
+namespace {
+
+constexpr Duration longest_wait_for_rejoin = 10s;
+
+// Without this the kernel sends one write to a file at a time. libfuse 3.14.0 cannot ask for it,
+// which is why these answers are laid out here.
+constexpr uint32_t parallel_direct_writes = 1 << 6;
+
+void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
+  auto whole = std::chrono::floor<std::chrono::seconds>(time);
+  seconds = whole.time_since_epoch().count();
+  nanoseconds = (time - whole).count();
+}
+
+fuse_attr to_kernel(const Attributes& attributes) {
+  fuse_attr result{
+      .ino = attributes.id.inode_number(),
+      .size = attributes.size,
+      .blocks = divide_up(attributes.allocated_bytes, 512),
+      .mode =
+          attributes.ownership.mode | (attributes.kind == FileKind::directory ? S_IFDIR : S_IFREG),
+      .nlink = attributes.linked,  // for a directory, 1 means that subdirectories are not counted
+      .uid = attributes.ownership.user,
+      .gid = attributes.ownership.group,
+      .blksize = block_bytes,
+  };
+  split_time(attributes.accessed, result.atime, result.atimensec);
+  split_time(attributes.modified, result.mtime, result.mtimensec);
+  split_time(attributes.changed, result.ctime, result.ctimensec);
+  return result;
+}
+
+template <typename Answer>
+bool send(fuse_req_t request, const Answer& answer) {
+  return fuse_reply_buf(request, reinterpret_cast<const char*>(&answer), sizeof answer) == 0;
+}
+
+// The kernel counts it as a lookup, unless the answer fails to reach it.
+fuse_entry_out to_entry(const Request& request, Attributes attributes) {
+  if (attributes.kind == FileKind::directory) {
+    return {.nodeid = attributes.id.inode_number(), .attr = to_kernel(attributes)};
+  }
+  const SeenSize seen = request.seen_size(attributes);
+  const uint64_t node = request.filesystem.nodes.look_up(request.id, attributes.id, seen);
+  attributes.size = request.filesystem.nodes.tell(node, seen);
+  return {.nodeid = node, .attr = to_kernel(attributes)};
+}
+
+Task<> answer_failure(Request request, Task<Status> operation, std::string name,
+                      [[maybe_unused]] KeptRequests::Kept kept) {
+  request.filesystem.interruptible.insert(request.id);
+  Status status = co_await operation;
+  request.filesystem.interruptible.erase(request.id);
+  if (!status) request.reply_error(status.error(), name);
+}
+
+}  // namespace
+
+Task<std::shared_ptr<Volume>> Request::volume() const {
+  Host& host = filesystem.host;
+  Instant deadline = host.loop().now() + longest_wait_for_rejoin;
+  while (host.volume()->is_fenced() && !filesystem.stopping && host.loop().now() < deadline) {
+    co_await host.loop().sleep(20ms);
+  }
+  co_return host.volume();
+}
+
+Task<Result<Opening*>> Request::open(Marks marks) const {
+  if (Opening* inherited = filesystem.files.find_opening({id})) co_return inherited;
+  const std::shared_ptr<Volume> present = co_await volume();
+  CO_TRY(require_same_lineage(*present));
+  const auto keeps_the_caps = filesystem.host.activity().meter(file());
+  TaskGroup caps(filesystem.host.loop());
+  caps.spawn(filesystem.host.cap_watch().learn(file()));
+  Result<std::unique_ptr<Handle>> opened = co_await present->open(file());
+  (void)co_await caps.join();
+  CO_ASSIGN(std::unique_ptr<Handle> handle, std::move(opened));
+  marks.node = inode;
+  // Only now, or any number of calls could pass at once.
+  marks.user = user();
+  if (const Status room = filesystem.files.check_room(marks.user, handle->id()); !room) {
+    (void)co_await handle->close();
+    co_return fail(room.error());
+  }
+  co_return &filesystem.files.add({id}, present, std::move(handle), marks);
+}
+
+// What a guest cannot read is its log, and no disk.
+Task<Status> Request::assign_to_caller(Opening& opening, int flags) const {
+  const Process caller = process_of(pid_t(header.pid));
+  const bool is_guests_disk = (flags & O_ACCMODE) != O_WRONLY &&
+                              (is_qemu(caller) || filesystem.host.is_exported_to(caller));
+  const Status assigned = filesystem.files.assign(opening, caller, is_guests_disk);
+  if (!assigned) (void)co_await filesystem.files.close(opening);
+  co_return assigned;
+}
+
+Task<Result<bool>> Request::is_done(Volume& volume) const {
+  CO_ASSIGN(const bool was_committed, co_await volume.was_committed(note.commit));
+  if (!was_committed) CO_TRY(require_same_lineage(volume));
+  co_return was_committed;
+}
+
+Status Request::require_same_lineage(const Volume& volume) const {
+  const uint64_t present = volume.lineage().breaks + 1;
+  if (note.lineage == 0) store_in_order(note.lineage, present);
+  if (note.lineage == present || !guard("inherited_change_fails_after_a_takeover")) return ok();
+  return fail(Code::io, "this host was taken over in the middle of this call; make it again");
+}
+
+SeenSize Request::seen_size(const Attributes& found) const {
+  return leased_size(filesystem.files.find(found.id)).value_or(SeenSize{found.size, arrived});
+}
+
+Status Request::reply_errno(int number) const {
+  fuse_reply_err(raw, number);
+  return ok();
+}
+
+void Request::reply_error(const Error& error, std::string_view name) const {
+  filesystem.failures.report(error, file(), name);
+  fuse_reply_err(raw, to_errno(error.code));
+}
+
+Status Request::reply_entry(const Attributes& found) const {
+  const fuse_entry_out entry = to_entry(*this, found);
+  if (!send(raw, entry)) filesystem.nodes.forget(entry.nodeid, 1);
+  return ok();
+}
+
+Status Request::reply_attributes(const Attributes& found) const {
+  Attributes attributes = found;
+  if (filesystem.nodes.find(inode)) {
+    attributes.size = filesystem.nodes.tell(inode, seen_size(found));
+  }
+  send(raw, fuse_attr_out{.attr = to_kernel(attributes)});
+  return ok();
+}
+
+Task<Status> Request::reply_opened(Opening& opening, const Attributes* created) const {
+  struct Created {
+    fuse_entry_out entry;
+    fuse_open_out open;
+  };
+  fuse_open_out open{.fh = opening.id().value,
+                     .open_flags = FOPEN_DIRECT_IO | parallel_direct_writes};
+  fuse_entry_out entry{};
+  if (created) {
+    entry = to_entry(*this, *created);
+    opening.marks.node = entry.nodeid;
+    filesystem.files.keep(opening);
+  }
+  const bool delivered = created ? send(raw, Created{entry, open}) : send(raw, open);
+  if (!delivered && created) filesystem.nodes.forget(entry.nodeid, 1);
+  if (!delivered) (void)co_await filesystem.files.close(opening);
+  co_return ok();
+}
+
+void Request::serve(Task<Status> operation, std::string name) const {
+  filesystem.requests.spawn(
+      answer_failure(*this, std::move(operation), std::move(name), std::move(filesystem.incoming)));
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,58 @@
+// What any thread may know of an Opening while it has a request for that. The core writes it.
+//
+// The kernel releases a file only when its every request has been answered. So the pointers here
+// are good until the answer, and no longer.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+
+#include "guest/activity.h"
+#include "locks/byte_locks.h"
+#include "map/shortcut.h"
+
+namespace atsfs::fuse {
+
+class CachedPages;
+
+// The least size that the kernel may have for a file. No append starts before it.
+using LeastSize = std::shared_ptr<const std::atomic<uint64_t>>;
+
+struct SharedOpening {
+  bool is_guests_disk = false;
+  bool is_qemus = false;  // see OpenFiles
+  Activity::Meter* meter = nullptr;
+  std::atomic<uint64_t>* changes = nullptr;
+  const CachedPages* pages = nullptr;
+  // These two are null until a worker has brought a request to the core.
+  std::shared_ptr<Shortcut> shortcut;
+  LeastSize least_size;
+
+  bool operator==(const SharedOpening&) const = default;
+};
+
+class SharedOpenings {
+ public:
+  // An unknown one is blank, and its requests are the core's to judge.
+  SharedOpening find(OpeningId id) const {
+    std::scoped_lock lock(mutex_);
+    const auto found = openings_.find(id.value);
+    return found == openings_.end() ? SharedOpening{} : found->second;
+  }
+  void put(OpeningId id, const SharedOpening& opening) {
+    std::scoped_lock lock(mutex_);
+    openings_[id.value] = opening;
+  }
+  void erase(OpeningId id) {
+    std::scoped_lock lock(mutex_);
+    openings_.erase(id.value);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::unordered_map<uint64_t, SharedOpening> openings_;
+};
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_guest_io LINK atsfs_restart atsfs_volume)

@@ -1,0 +1,82 @@
+// Counts and times guests' requests, for `atsfs top` and the metrics. Recording is a few additions,
+// and any thread may do it. All else is the core's, the end of a Meter too.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string_view>
+
+#include "base/files.h"
+#include "base/threads.h"
+#include "guest/limiter.h"
+
+namespace atsfs {
+
+enum class Operation { read, write, sync, discard };
+inline constexpr std::array<std::string_view, 4> operation_names = {"read", "write", "sync",
+                                                                    "discard"};
+
+struct Tally {
+  uint64_t requests = 0, failures = 0, bytes = 0;
+  Duration time{};
+
+  void add(uint64_t request_bytes, Duration took, bool succeeded);
+};
+
+struct LatencyHistogram {
+  // From 32 us to 134 s, and one more for the rest.
+  static constexpr size_t bounded_buckets = 23;
+  static constexpr Duration upper_bound(size_t bucket) { return 32us * (int64_t(1) << bucket); }
+
+  void add(Duration took);
+
+  std::array<uint64_t, bounded_buckets + 1> counts{};
+};
+
+template <typename T>
+using ByOperation = std::array<T, operation_names.size()>;
+
+class Activity {
+ public:
+  // One image's share. It is listed for as long as anyone holds it.
+  class Meter {
+   public:
+    Meter(Activity& activity, FileId file) : activity_(activity), file_(file) {}
+    Meter(const Meter&) = delete;
+    ~Meter() { activity_.meters_.erase(file_); }
+
+    void record(Operation operation, uint64_t bytes, Duration took, bool succeeded,
+                ThreadId thread = the_core);
+    ByOperation<Tally> tallies() const;
+
+    Limiter limiter;
+
+   private:
+    Activity& activity_;
+    FileId file_;
+    mutable std::mutex mutex_;
+    ByOperation<Tally> tallies_;
+  };
+
+  std::shared_ptr<Meter> meter(FileId file);
+
+  const std::map<FileId, std::weak_ptr<Meter>>& meters() const { return meters_; }
+  struct Totals {
+    ByOperation<Tally> tallies;
+    ByOperation<LatencyHistogram> latencies;
+    uint64_t requests_on_workers = 0;  // that needed nothing of the core
+  };
+  Totals totals() const;
+
+ private:
+  std::map<FileId, std::weak_ptr<Meter>> meters_;
+  struct Share {
+    mutable std::mutex mutex;
+    Totals totals;
+  };
+  std::array<Share, max_threads> by_thread_;
+};
+
+}  // namespace atsfs

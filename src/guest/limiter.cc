@@ -1,0 +1,49 @@
+#include "guest/limiter.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace atsfs {
+namespace {
+
+// It is cut off at a day, so that no sum overflows.
+Duration price(uint64_t amount, uint64_t each_second) {
+  if (each_second == 0) return 0s;
+  const double seconds = std::min(double(amount) / double(each_second), 86400.0);
+  return Duration(int64_t(std::ceil(seconds * 1e9)));
+}
+
+}  // namespace
+
+Caps Limiter::caps() const {
+  std::scoped_lock lock(mutex_);
+  return caps_;
+}
+
+void Limiter::set(Caps caps) {
+  std::scoped_lock lock(mutex_);
+  if (caps == caps_) return;
+  caps_ = caps;
+  requests_paid_at_ = bytes_paid_at_ = Instant::min();
+  ++changes_;
+  is_capped_ = bool(caps);
+}
+
+Limiter::Debt Limiter::charge(Instant now, uint64_t bytes) {
+  std::scoped_lock lock(mutex_);
+  requests_paid_at_ = std::max(requests_paid_at_, now - burst) + price(1, caps_.requests);
+  bytes_paid_at_ = std::max(bytes_paid_at_, now - burst) + price(bytes, caps_.bytes);
+  return {std::max(requests_paid_at_, bytes_paid_at_), changes_};
+}
+
+Limiter::Debt Limiter::whole_debt() const {
+  std::scoped_lock lock(mutex_);
+  return {std::max(requests_paid_at_, bytes_paid_at_), changes_};
+}
+
+Duration Limiter::next_wait(Debt debt, Instant now) const {
+  if (debt.changes != changes_ || debt.paid_at <= now) return 0s;
+  return std::min(debt.paid_at - now, longest_wait);
+}
+
+}  // namespace atsfs

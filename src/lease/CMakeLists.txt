@@ -1,0 +1,1 @@
+atsfs_library(atsfs_lease LINK atsfs_cluster)

@@ -1,0 +1,24 @@
+// What the leases of one host share.
+#pragma once
+
+#include "layout/file.h"
+#include "lease/handoff_notices.h"
+#include "lease/tidy_queue.h"
+
+namespace atsfs {
+
+struct LeaseContext {
+  HostSession& session;
+  Registry& registry;
+  Heartbeat& heartbeat;
+  TidyQueue tidy_queue{session, heartbeat};
+  HandoffNotices notices{registry, heartbeat};
+  HostTag host;          // known once it has joined
+  bool closing = false;  // no lease may be taken
+
+  const Geometry& geometry() const { return session.geometry(); }
+  Duration deadline(Duration wait) const { return heartbeat.healthy_time() + wait; }
+  bool has_passed(Duration time) const { return heartbeat.healthy_time() > time; }
+};
+
+}  // namespace atsfs

@@ -1,0 +1,335 @@
+#include "lease/lease.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+constexpr Duration successor_wait = 60s;
+// P5 allows a minute beyond the stale window. The other half is for the takeover itself.
+constexpr Duration successor_wait_after_takeover = 30s;
+// A guest is waiting for its source to let go, and a source that is well has done so by then.
+constexpr Duration prompt_release = 250ms, look_for_prompt_release = 4ms;
+
+void forget_successor(LeaseRecord& lease) {
+  lease.successor = {};
+  lease.successor_deadline = 0;
+  lease.awaits_release = lease.taken_back = false;
+  lease.is_name_only = lease.awaits_source = lease.is_asked_for = false;
+}
+
+}  // namespace
+
+Lease::Lease(LeaseContext& context, FileId file)
+    : context_(context),
+      session_(context.session),
+      file_(file),
+      claim_(context.session, context.geometry().lease(file.index)) {}
+
+bool Lease::is_ours(const LeaseRecord& lease) const {
+  return is_generation(lease, file_) && lease.writer == session_.self();
+}
+
+void Lease::note_hold(LeaseRecord& lease) const {
+  lease.earlier_hold = lease.last_hold_by_other_than(host_tag());
+  lease.last_held_in = lease.tenure;
+  lease.last_holder = host_tag();
+}
+
+Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
+  CO_TRY(claim_.adopt(bytes));
+  ATSFS_ASSERT(!claim_->in_use && claim_->generation + 1 == file_.generation);
+  LeaseRecord fresh{.generation = file_.generation,
+                    .in_use = true,
+                    .writer = session_.self(),
+                    .tenure = claim_->tenure + 1};
+  note_hold(fresh);
+  Result<bool> won = co_await claim_.try_write(fresh);
+  in_doubt_ |= !won;
+  CO_TRY(won);
+  standing_.writer = is_ours(record());
+  tenure_ = fresh.tenure;
+  co_return standing_.writer;
+}
+
+Task<Status> Lease::adopt() {
+  ATSFS_ASSERT(!is_held());
+  const Status loaded = co_await claim_.load();
+  in_doubt_ |= !loaded;
+  if (!loaded || !is_generation(record(), file_)) co_return loaded;
+  const Incarnation self = session_.self();
+  standing_ = {.writer = is_ours(record()),
+               .reader = claim_->readers[self.slot.value] == reader_mark(self.number)};
+  tenure_ = claim_->tenure;
+  co_return ok();
+}
+
+// Whether a reader's mark is current can be told only from slots read after the mark was.
+Task<Status> Lease::load_with_its_hosts(Purpose purpose) {
+  CO_TRY(co_await claim_.load());
+  if (purpose != Purpose::read && !is_all_zeros(claim_->readers)) {
+    CO_TRY(co_await context_.registry.refresh());
+  }
+  for (Incarnation host : {claim_->writer, claim_->successor}) {
+    if (host != session_.self()) CO_TRY(co_await context_.registry.refresh(host));
+  }
+  co_return ok();
+}
+
+Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose, Claimant claimant) {
+  ATSFS_ASSERT(!is_foreground_writer() && !(is_writer() && purpose == Purpose::tidy));
+  const bool was_in_doubt = in_doubt_;
+  CO_TRY(co_await load_with_its_hosts(purpose));
+  const uint64_t judged = claim_.version();
+  Attempt outcome;
+  CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
+    if (!is_generation(next, file_)) return fail(file_is_gone());
+    bool has_news = note_writers_end(next);
+    const auto found =
+        find_obstacle(next, purpose, context_.registry, session_.self(), host_tag(), claimant);
+    const bool asks = may_ask_for(next, context_.registry, session_.self(), claimant);
+    if (asks) has_news |= !std::exchange(next.is_asked_for, true);
+    outcome = {.has_won = !found && (purpose == Purpose::read || claim_.version() == judged),
+               .obstacle = found,
+               .is_only_tidying = found && next.background && found->host == next.writer,
+               .is_asked_to_go = asks};
+    if (!outcome.has_won) return has_news ? Decision::write : Decision::leave;
+    enter(next, purpose, claimant);
+    // From here on no failure, not even a miscompare, proves that the claim lost.
+    in_doubt_ |= guard("failed_claim_is_undone");
+    return Decision::write;
+  }));
+  if (!outcome.has_won) co_return outcome;
+  in_doubt_ = was_in_doubt;
+  if (purpose == Purpose::read) {
+    standing_.reader = true;
+  } else {
+    standing_.writer = true;
+    standing_.background = claim_->background;
+    tenure_ = claim_->tenure;
+  }
+  co_return outcome;
+}
+
+void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
+  const Incarnation self = session_.self();
+  if (purpose == Purpose::read) {
+    next.readers[self.slot.value] = reader_mark(self.number);
+    if (next.last_holder != host_tag() && session_.has(Feature::handoffs)) {
+      next.last_sharing = {host_tag(), next.last_sharing.count + 1};
+    }
+    return;
+  }
+  if (!standing_.writer) ++next.tenure;
+  next.writer = self;
+  next.background = purpose == Purpose::tidy;
+  next.is_locked = purpose == Purpose::lock;
+  if (next.background) return;
+  note_hold(next);
+  next.awaits_release |= is_late_source(next, context_.registry, self, claimant);
+  next.awaits_source = next.is_asked_for = false;
+  // A source that takes its image back may only have been restarted, and still be migrating.
+  next.taken_back = next.successor != self && has_successor(next, context_.registry) &&
+                    guard("name_outlives_a_resumption");
+  if (!next.taken_back) forget_successor(next);
+  next.readers = {};
+  if (standing_.reader) next.readers[self.slot.value] = reader_mark(self.number);
+}
+
+void Lease::keep_for_successor(LeaseRecord& lease, Duration wait) const {
+  const uint64_t beats = context_.registry.peer(lease.successor.slot).record.beats;
+  lease.successor_deadline =
+      std::max<uint64_t>(lease.successor_deadline, beats + wait / session_.beat_interval());
+  lease.awaits_release = false;
+}
+
+// A takeover stands in for the release. The sweep that follows it comes here, if nobody is sooner.
+bool Lease::note_writers_end(LeaseRecord& lease) const {
+  if (!lease.awaits_release || !context_.registry.has_ended(lease.writer)) return false;
+  reached("name_outlived_its_source");
+  keep_for_successor(lease,
+                     guard("takeover_counts_as_release") ? successor_wait_after_takeover : 0s);
+  return true;
+}
+
+// Takes out of the record whatever it shows of this host beyond `keep`.
+template <typename Also>
+Task<Status> Lease::withdraw(Standing keep, Also also) {
+  const SlotIndex slot = session_.self().slot;
+  Status status = co_await claim_.update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_)) return Decision::leave;
+    const bool unmark = !keep.reader && std::exchange(next.readers[slot.value], 0) != 0;
+    if (!is_ours(next)) return unmark ? Decision::write : Decision::leave;
+    also(next);
+    if (!keep.writer) next.writer = {};
+    next.background = keep.writer && keep.background;
+    return Decision::write;
+  });
+  // Nobody can take a damaged lease, so there is nothing more to give back.
+  if (!failed_with(status, Code::damaged)) CO_TRY(status);
+  standing_ = keep;
+  co_return ok();
+}
+
+Task<Status> Lease::release(bool tidy_due, bool stay_reader, bool has_root) {
+  return withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
+    const Incarnation self = session_.self();
+    if (next.awaits_release) keep_for_successor(next, successor_wait);
+    next.tidy_due = tidy_due;
+    next.has_root |= has_root;
+    if (stay_reader) next.readers[self.slot.value] = reader_mark(self.number);
+  });
+}
+
+Task<Status> Lease::unshare() {
+  ATSFS_ASSERT(!standing_.writer);
+  return withdraw({}, [](LeaseRecord&) {});
+}
+
+Task<Status> Lease::end_doubt() {
+  Status loaded = co_await claim_.load();
+  if (!failed_with(loaded, Code::damaged)) CO_TRY(loaded);
+  if (loaded) CO_TRY(co_await withdraw(standing_, [](LeaseRecord&) {}));
+  in_doubt_ = false;
+  context_.tidy_queue.add(file_);  // a create that won has left an orphan
+  co_return ok();
+}
+
+Task<Status> Lease::destroy() {
+  CO_TRY(co_await claim_.update([&](LeaseRecord& next) {
+    if (!is_ours(next)) return Decision::leave;
+    next = {.generation = next.generation, .tenure = next.tenure};
+    return Decision::write;
+  }));
+  standing_ = {};
+  co_return ok();
+}
+
+template <typename Amend>
+Task<Status> Lease::amend(Amend change) {
+  ATSFS_ASSERT(standing_.writer);
+  auto decide = [&](LeaseRecord& next) -> Result<Decision> {
+    if (!is_ours(next)) return session_.fence("another host has taken a lease that this one held");
+    change(next);
+    return Decision::write;
+  };
+  co_return co_await claim_.update(decide);
+}
+
+Task<Status> Lease::note_lock() {
+  if (claim_->is_locked) co_return ok();
+  co_return co_await amend([](LeaseRecord& next) { next.is_locked = true; });
+}
+
+Task<Status> Lease::raise_reuse_count() {
+  return amend([](LeaseRecord& next) { ++next.reuse_count; });
+}
+
+Task<Status> Lease::renew(bool has_root) {
+  CO_TRY(co_await amend([=](LeaseRecord& next) {
+    ++next.tenure;
+    next.has_root |= has_root;
+  }));
+  tenure_ = claim_->tenure;
+  co_return ok();
+}
+
+Task<Status> Lease::record_root() {
+  Claim<LeaseRecord> own_copy = claim_;
+  Status status = co_await own_copy.update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_)) return Decision::leave;
+    return std::exchange(next.has_root, true) ? Decision::leave : Decision::write;
+  });
+  // Nobody can open a file whose lease is damaged.
+  if (!failed_with(status, Code::damaged)) CO_TRY(status);
+  root_is_recorded_ = true;
+  co_return ok();
+}
+
+Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
+  auto decide = [&](LeaseRecord& next) -> Result<Decision> {
+    if (!is_generation(next, file_)) return fail(file_is_gone());
+    if (with_release && next.last_holder != host_tag() && guard("only_the_holder_hands_off")) {
+      return fail(Code::busy,
+                  "another host holds this image, or held it last; run the handoff there (see "
+                  "'atsfs ls'), or add --name-only");
+    }
+    forget_successor(next);
+    next.successor = successor;
+    // The minute also runs from now, since the writer may not live to release.
+    if (successor && guard("name_holds_from_the_handoff")) keep_for_successor(next, successor_wait);
+    next.awaits_release =
+        successor && !next.background && !context_.registry.has_ended(next.writer);
+    if (!session_.has(Feature::handoffs)) return Decision::write;
+    next.handoffs += bool(successor);
+    next.is_name_only = successor && !with_release;
+    next.awaits_source = next.is_name_only && !next.awaits_release;
+    return Decision::write;
+  };
+  CO_TRY(co_await claim_.load_and_update(decide));
+  if (!claim_->awaits_release || standing_.writer) co_return ok();
+  // The writer may have ended unknown to us, and the sweep have been here already.
+  CO_TRY(co_await context_.registry.refresh(claim_->writer));
+  if (context_.registry.has_ended(claim_->writer)) context_.tidy_queue.add(file_);
+  co_return ok();
+}
+
+Task<Status> Lease::cancel_successor(Incarnation successor) {
+  co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_) || next.successor != successor) return Decision::leave;
+    forget_successor(next);
+    return Decision::write;
+  });
+}
+
+Task<Result<bool>> Lease::has_other_readers() {
+  if (is_all_zeros(claim_->readers)) co_return false;
+  CO_TRY(co_await claim_.load());
+  CO_TRY(co_await context_.registry.refresh());
+  if (find_other_reader(record(), context_.registry, session_.self())) co_return true;
+  // A reader that has ended may have passed its mark on since the record was read.
+  const auto judged = claim_->readers;
+  CO_TRY(co_await claim_.load());
+  co_return claim_->readers != judged;
+}
+
+Contest::Contest(LeaseContext& context, FileId file, Purpose purpose, Duration deadline)
+    : context_(context),
+      file_(file),
+      purpose_(purpose),
+      deadline_(deadline),
+      last_resort_(context.deadline(context.session.patience())),
+      began_(context.session.runtime().now()),
+      backoff_(context.session, 1ms, 50ms) {}
+
+Task<Status> Contest::await_next_attempt(Lease::Attempt lost) {
+  const std::optional<Obstacle>& found = lost.obstacle;
+  const bool is_for_a_user = purpose_ != Purpose::tidy;
+  const bool is_a_need =
+      is_for_a_user && (purpose_ != Purpose::read || !guard("reader_lease_is_no_need"));
+  if (found && is_a_need && guard("lease_is_a_need")) {
+    CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(found->host));
+    if (has_ended && !context_.has_passed(last_resort_)) co_return ok();
+  }
+  const bool is_patient = !found || (lost.is_only_tidying && is_for_a_user) ||
+                          (lost.is_asked_to_go && guard("successor_waits_for_its_source"));
+  const bool gives_up = is_patient ? context_.has_passed(last_resort_) : is_last_attempt_;
+  if (found && gives_up) {
+    co_return fail(Code::busy, "{} is {} this file; see 'atsfs ls'",
+                   context_.registry.name_of(found->host), found->doing);
+  }
+  if (context_.closing || gives_up) {
+    co_return fail(Code::not_ready, "the file's lease keeps changing; try again");
+  }
+  reached("waited_for_lease");
+  if (lost.is_asked_to_go) {
+    HostSession& session = context_.session;
+    if (session.runtime().now() < began_ + prompt_release)
+      co_return co_await session.sleep(look_for_prompt_release);
+    if (guard("successor_posts_its_notice"))
+      context_.notices.post(file_);  // it may have missed the first
+  }
+  co_return co_await backoff_.pause();
+}
+
+}  // namespace atsfs

@@ -1,0 +1,82 @@
+#include "lease/lease_rules.h"
+
+#include "base/hooks.h"
+#include "layout/bucket.h"
+
+namespace atsfs {
+namespace {
+
+bool is_kept_for_successor(const LeaseRecord& lease, Purpose purpose, const Registry& registry,
+                           Incarnation self, HostTag host, Claimant claimant) {
+  if (lease.successor == self || !has_successor(lease, registry)) return false;
+  // QEMU may close its disk at the switchover, and goes on by itself if that fails.
+  const bool goes_on = lease.is_name_only && claimant.age == Claimant::Age::old &&
+                       guard("source_goes_on_without_a_lock");
+  return lease.last_holder != host || (purpose != Purpose::lock && !lease.taken_back && !goes_on);
+}
+
+}  // namespace
+
+HostTag tag_of_host(const Geometry& geometry, std::string_view name) {
+  return {uint32_t(hash_name(geometry, {}, name).value)};
+}
+
+bool has_successor(const LeaseRecord& lease, const Registry& registry) {
+  if (registry.has_ended(lease.successor)) return false;
+  return lease.awaits_release ||
+         registry.peer(lease.successor.slot).record.beats < lease.successor_deadline;
+}
+
+bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                    Claimant claimant) {
+  if (!lease.awaits_source || lease.successor == self || registry.has_ended(lease.successor))
+    return false;
+  return claimant.handoffs_at_open && *claimant.handoffs_at_open != lease.handoffs &&
+         guard("source_may_write_after_the_name");
+}
+
+bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                 Claimant claimant) {
+  const bool is_named = lease.successor == self && has_successor(lease, registry);
+  return claimant.age == Claimant::Age::fresh && is_named && lease.writer != self &&
+         !registry.has_ended(lease.writer) && !lease.background && !lease.is_locked;
+}
+
+std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
+                                      const Registry& registry, Incarnation self, HostTag host,
+                                      Claimant claimant) {
+  const bool has_other_writer = lease.writer != self && !registry.has_ended(lease.writer);
+  // Tidying changes no content, so it and reading can overlap.
+  const bool may_overlap = purpose == Purpose::read && lease.background;
+  if (has_other_writer && !may_overlap && guard("lease_has_one_writer")) {
+    return Obstacle{lease.writer, lease.background ? "tidying" : "writing"};
+  }
+  if (purpose == Purpose::read || purpose == Purpose::tidy) return std::nullopt;
+
+  auto reader = find_other_reader(lease, registry, self);
+  if (reader && guard("readers_exclude_writer")) return reader;
+  if (is_kept_for_successor(lease, purpose, registry, self, host, claimant) &&
+      !is_late_source(lease, registry, self, claimant) && guard("successor_comes_first")) {
+    return Obstacle{lease.successor, "about to take"};
+  }
+  return std::nullopt;
+}
+
+std::optional<Obstacle> find_other_reader(const LeaseRecord& lease, const Registry& registry,
+                                          Incarnation self) {
+  std::optional<Obstacle> found;
+  for (const Peer& peer : registry.peers()) {
+    if (peer.slot.value >= max_host_slots || peer.slot == self.slot) continue;
+    const uint8_t mark = lease.readers[peer.slot.value];
+    const bool is_current = mark == reader_mark(peer.record.number) && !peer.record.is_reusable();
+    // A slot that we could not read may hold a later life than our copy shows.
+    if (is_current || (mark != 0 && !peer.intact && guard("unreadable_slot_may_be_a_reader"))) {
+      found = Obstacle{peer.incarnation(), "reading"};
+      // While that one is in the way, the takeover of a silent one would gain nothing.
+      if (registry.is_answering(found->host) || !guard("live_reader_is_met_first")) break;
+    }
+  }
+  return found;
+}
+
+}  // namespace atsfs

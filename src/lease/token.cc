@@ -1,0 +1,196 @@
+#include "lease/token.h"
+
+#include "base/assert.h"
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+// What its own host wrote while it was present is no news to a handle.
+bool is_written(const Token& token, const Finding& disk) {
+  return disk.last_written_in > token.seen &&
+         !(token.stage == Stage::present && disk.last_writer == token.life);
+}
+
+// One that only wrote between its turns expects others to have done so too.
+bool relies_on_its_lease(const Token& token) {
+  return token.access != Access::none || (token.has_changed && !token.takes_turns);
+}
+
+// The reader may have been an overlay, which a write beneath it would ruin. A backing file or an
+// ISO has no such fear of other readers.
+bool is_shared_by_rival(const Token& token, const Finding& disk) {
+  const bool writes = token.needs_writer() || (token.has_run && token.access == Access::none);
+  return writes && token.sharing != disk.sharing && guard("resume_checks_readers");
+}
+
+Verdict judge_arrival(const Finding& disk) {
+  const Migration& migration = disk.migration;
+  if (migration.is_handed_over &&
+      !(migration.is_another_stop && guard("hand_over_excuses_only_its_own_target"))) {
+    return Verdict::go_on;
+  }
+  if (migration.source != Tenure{} && disk.last_written_in > migration.source &&
+      guard("late_target_is_superseded")) {
+    return Verdict::written_since_arrival;
+  }
+  if (migration.has_run_on && guard("target_checks_that_source_stayed_stopped")) {
+    return Verdict::source_ran_on;
+  }
+  return Verdict::go_on;
+}
+
+Verdict judge_run(const Token& token, const Finding& disk) {
+  if (token.has_handed_over && disk.last_written_in > token.seen_at_hand_over &&
+      guard("local_source_is_superseded")) {
+    return Verdict::written_since_hand_over;
+  }
+  return token.has_run ? Verdict::go_on : judge_arrival(disk);
+}
+
+Verdict judge_restart(const Token& token, const Finding& disk) {
+  if ((token.lineage != disk.lineage || token.was_fenced) && guard("restart_checks_lineage")) {
+    return Verdict::taken_over;
+  }
+  if (relies_on_its_lease(token) && is_written(token, disk) && guard("restart_checks_writes")) {
+    return Verdict::written;
+  }
+  return Verdict::go_on;
+}
+
+// It had nothing that a takeover could cost it. Occasion::run will see to other writers.
+Verdict judge_comeback(const Token& token, const Finding& disk) {
+  ATSFS_ASSERT(token.has_handed_over && !token.needs_lease());
+  return token.lineage.history == disk.lineage.history ? Verdict::go_on : Verdict::writes_lost;
+}
+
+Verdict judge_resume(const Token& token, const Finding& disk) {
+  if (token.lineage.history != disk.lineage.history) return Verdict::writes_lost;
+  if (token.rival != disk.rival && guard("resume_checks_rivals")) return Verdict::held_by_rival;
+  if (is_shared_by_rival(token, disk)) return Verdict::shared_by_rival;
+  if (token.has_run && token.stage == Stage::superseded) return Verdict::written;
+  if (token.has_lock && guard("ended_lock_is_not_resumed")) return Verdict::lock_ended;
+  if (relies_on_its_lease(token) && is_written(token, disk) && guard("resume_checks_writes")) {
+    return Verdict::written;
+  }
+  const bool was_never_told = token.answers_are_flushed && disk.is_loss_of_saved_writes;
+  if (disk.may_have_lost_writes && !was_never_told && guard("resume_checks_losses"))
+    return Verdict::writes_lost;
+  return Verdict::go_on;
+}
+
+}  // namespace
+
+Verdict judge(const Token& token, const Finding& disk, Occasion occasion) {
+  switch (occasion) {
+    case Occasion::lease:
+      return token.stage != Stage::fresh && is_written(token, disk) &&
+                     guard("old_handle_is_superseded")
+                 ? Verdict::written
+                 : Verdict::go_on;
+    case Occasion::run:
+      return judge_run(token, disk);
+    case Occasion::restart:
+      return judge_restart(token, disk);
+    case Occasion::comeback:
+      return judge_comeback(token, disk);
+    case Occasion::resume:
+      return judge_resume(token, disk);
+  }
+  std::unreachable();
+}
+
+bool is_taken(const Token& token, const Finding& disk) {
+  const Verdict verdict = judge_resume(token, disk);
+  return token.needs_writer() &&
+         (verdict == Verdict::held_by_rival || verdict == Verdict::shared_by_rival);
+}
+
+Error explain(Verdict verdict, std::string_view rival) {
+  auto because = [](std::string message) { return Error{Code::superseded, std::move(message)}; };
+  switch (verdict) {
+    case Verdict::go_on:
+      break;
+    case Verdict::written:
+      return because("the file has been written since this handle last held it; open it again");
+    case Verdict::written_since_hand_over:
+      return because("the image has been written since this QEMU gave it up");
+    case Verdict::written_since_arrival:
+      return because("the image has been written since this QEMU started, by another guest");
+    case Verdict::source_ran_on:
+      return because(
+          "another guest, perhaps this one's source, was resumed since this QEMU started");
+    case Verdict::taken_over:
+      return because(
+          "a peer took this host over, or the last mount's unflushed writes could not be sent "
+          "again; try 'atsfs resume'");
+    case Verdict::lock_ended:
+      return because("its lock on the file ended when this host was fenced");
+    case Verdict::held_by_rival:
+      return because(fmt::format("{} has held the file since", rival));
+    case Verdict::shared_by_rival:
+      return because(fmt::format("{} has held the file since, perhaps under an overlay", rival));
+    case Verdict::writes_lost:
+      return because("the array may have lost writes that had not been flushed");
+  }
+  ATSFS_ASSERT(verdict != Verdict::go_on);
+  std::unreachable();
+}
+
+Token having_seen(Token token, const Finding& disk) {
+  token.lineage = disk.lineage;
+  token.rival = disk.rival;
+  token.sharing = disk.sharing;
+  if (!disk.is_leased) return token;
+  if (judge(token, disk, Occasion::lease) != Verdict::go_on) {
+    reached("handle_superseded");
+    token.stage = Stage::superseded;
+  }
+  token.seen = disk.last_written_in;
+  if (disk.is_writer && token.stage != Stage::superseded) {
+    token.stage = Stage::present;
+    token.life = disk.life;
+  }
+  return token;
+}
+
+Token having_left(Token token, const Finding& disk) {
+  if (token.stage != Stage::superseded) token.stage = Stage::left;
+  token.seen = disk.last_written_in;
+  return token;
+}
+
+Token having_reopened(Token token, const Token& earlier) {
+  if (!guard("reopened_disk_remembers")) return token;
+  token.opened_during = earlier.opened_during;
+  token.handoffs_at_open = earlier.handoffs_at_open;
+  token.has_let_go = earlier.has_let_go;
+  token.has_run = earlier.has_run;
+  token.has_handed_over = earlier.has_handed_over;
+  token.seen_at_hand_over = earlier.seen_at_hand_over;
+  if (earlier.stage == Stage::fresh) return token;
+  token.stage = earlier.stage;
+  token.life = earlier.life;
+  token.seen = earlier.seen;
+  return token;
+}
+
+SavedToken save(const Token& token) {
+  std::array<uint8_t, sizeof(SavedToken)> bytes{};
+  Encoder encoder(bytes);
+  encoder(token);
+  ATSFS_ASSERT(encoder.fits());
+  return std::bit_cast<SavedToken>(bytes);
+}
+
+std::optional<Token> load_token(const SavedToken& saved) {
+  const auto bytes = std::bit_cast<std::array<uint8_t, sizeof saved>>(saved);
+  Token token;
+  Decoder decoder(bytes);
+  decoder(token);
+  const bool is_known = is_all_zeros(decoder.rest()) && token.stage <= Stage::superseded &&
+                        token.access <= Access::exclusive;
+  return is_known ? std::optional(token) : std::nullopt;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,94 @@
+#include "machine/background_closer.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <system_error>
+#include <thread>
+
+#include "base/hooks.h"
+#include "base/units.h"
+
+namespace atsfs {
+namespace {
+
+// The weight bounds the descriptors and the address space that one stranger can keep in use.
+constexpr size_t full_weight = 64, bytes_per_weight = 128 * GiB;
+// Every thread of ours that maps memory waits for a munmap, so none may be long.
+constexpr size_t unmap_step_bytes = 128 * MiB;
+// Things come in bursts, and neither a thread nor a wake-up for each is worth its price.
+constexpr std::chrono::milliseconds nap{10};
+constexpr size_t waking_weight = full_weight / 4;
+
+}  // namespace
+
+FdProxy* BackgroundCloser::fd_proxy() const {
+  const bool is_used =
+      guard("fd_proxy_takes_strangers_descriptors") && guard("strangers_things_go_on_a_thread");
+  return is_used ? fd_proxy_ : nullptr;
+}
+
+void BackgroundCloser::empty(int socket) {
+  if (!fd_proxy()) return;
+  // If that fails, the close empties it, which at least holds up no other thread.
+  if (Result<ProxyJob> job = fd_proxy()->empty(socket)) wait_for(std::move(*job));
+}
+
+void BackgroundCloser::wait_for(ProxyJob job) {
+  add({[kept = std::make_shared<ProxyJob>(std::move(job))] { kept->wait_for_end(); }, 1});
+}
+
+void BackgroundCloser::close(int descriptor) {
+  add({[descriptor] { ::close(descriptor); }, 1});
+}
+
+void BackgroundCloser::unmap(void* start, size_t bytes, size_t page_bytes) {
+  const auto in_steps = [=] {
+    const size_t step = round_up(unmap_step_bytes, page_bytes);
+    for (size_t done = 0; done < bytes; done += step) {
+      munmap(static_cast<char*>(start) + done, std::min(step, bytes - done));
+    }
+  };
+  add({in_steps, 1 + bytes / bytes_per_weight});
+}
+
+bool BackgroundCloser::is_full() const {
+  const std::lock_guard lock(mutex_);
+  return weight_ >= full_weight && guard("full_closer_takes_no_more");
+}
+
+void BackgroundCloser::add(Item item) {
+  if (!guard("strangers_things_go_on_a_thread")) return item.release();
+  const std::lock_guard lock(mutex_);
+  weight_ += item.weight;
+  items_.push_back(std::move(item));
+  if (has_thread_) {
+    if (weight_ >= waking_weight) is_filling_.notify_one();
+    return;
+  }
+  try {
+    std::thread thread(&BackgroundCloser::work, shared_from_this());
+    pthread_setname_np(thread.native_handle(), "closer");
+    thread.detach();
+    has_thread_ = true;
+  } catch (const std::system_error&) {
+    return;  // the machine is out of threads, and the next item tries again
+  }
+}
+
+void BackgroundCloser::work() {
+  std::unique_lock lock(mutex_);
+  while (!items_.empty()) {
+    const Item item = items_.front();
+    lock.unlock();
+    item.release();
+    lock.lock();
+    weight_ -= item.weight;
+    items_.pop_front();
+    if (items_.empty()) is_filling_.wait_for(lock, nap);
+  }
+  has_thread_ = false;
+}
+
+}  // namespace atsfs

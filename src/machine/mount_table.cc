@@ -1,0 +1,161 @@
+#include "machine/mount_table.h"
+
+#include <spawn.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstring>
+#include <fstream>
+#include <iterator>
+#include <optional>
+#include <sstream>
+#include <vector>
+
+namespace atsfs {
+namespace fs = std::filesystem;
+namespace {
+
+struct TableRow {
+  MountEntry entry;
+  bool is_atsfs = false;
+};
+
+// The kernel writes a space as \040.
+std::string unescape(std::string_view text) {
+  std::string plain;
+  for (size_t at = 0; at < text.size(); ++at) {
+    bool escaped = text[at] == '\\' && at + 3 < text.size();
+    plain += escaped ? char(std::stoi(std::string(text.substr(at + 1, 3)), nullptr, 8)) : text[at];
+    if (escaped) at += 3;
+  }
+  return plain;
+}
+
+// See proc_pid_mountinfo(5).
+std::optional<TableRow> parse_row(const std::string& line) {
+  std::istringstream stream(line);
+  std::vector<std::string> words(std::istream_iterator<std::string>(stream), {});
+  auto dash = std::ranges::find(words, "-");
+  if (dash - words.begin() < 6 || words.end() - dash < 3) return std::nullopt;
+  TableRow row{{unescape(words[4]), words[2], unescape(dash[2])}};
+  row.is_atsfs = dash[1] == "fuse.atsfs" || dash[1] == "fuse.glusterfs";
+  std::string_view key = "user_id=";
+  if (size_t at = words.back().find(key); at != std::string::npos) {
+    row.entry.owner = std::stoul(words.back().substr(at + key.size()));
+  }
+  return row;
+}
+
+// The innermost and, among equals, the latest.
+TableRow row_holding(const fs::path& path) {
+  TableRow best;
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    std::optional<TableRow> row = parse_row(line);
+    if (!row) continue;
+    const fs::path& mountpoint = row->entry.mountpoint;
+    bool holds = std::ranges::mismatch(mountpoint, path).in1 == mountpoint.end();
+    if (holds && mountpoint.native().size() >= best.entry.mountpoint.native().size()) best = *row;
+  }
+  return best;
+}
+
+// Unlike fs::canonical, realpath does not stat the last directory, so it asks no daemon anything.
+Result<fs::path> resolve(const fs::path& path) {
+  std::string text = path;
+  while (text.size() > 1 && text.ends_with('/')) text.pop_back();
+  char resolved[PATH_MAX];
+  if (!realpath(text.c_str(), resolved)) {
+    return fail_with_errno(Code::not_found, "{}", text);
+  }
+  return resolved;
+}
+
+}  // namespace
+
+bool detach(const fs::path& mountpoint) {
+  if (geteuid() == 0) return umount2(mountpoint.c_str(), MNT_DETACH) == 0;
+  const char* words[] = {"fusermount3", "-uz", "--", mountpoint.c_str(), nullptr};
+  pid_t child = 0;
+  int status = -1;
+  return posix_spawnp(&child, words[0], nullptr, nullptr, const_cast<char**>(words), environ) ==
+             0 &&
+         waitpid(child, &status, 0) == child && status == 0;
+}
+
+fs::path MountEntry::keeper_socket() const {
+  return runtime_root(owner) / "keeper" / device_number;
+}
+
+bool MountEntry::is_in_place() const {
+  const TableRow row = row_holding(mountpoint);
+  return row.is_atsfs && row.entry.mountpoint == mountpoint &&
+         row.entry.device_number == device_number;
+}
+
+fs::path MountEntry::control_socket() const {
+  return runtime_root(owner) / "control" / device_number;
+}
+
+Result<MountEntry> find_mount(const fs::path& path) {
+  ASSIGN(fs::path resolved, resolve(path));
+  TableRow row = row_holding(resolved);
+  if (!row.is_atsfs) {
+    return fail(Code::invalid, "{} is not on a mounted atsfs volume", path.string());
+  }
+  return row.entry;
+}
+
+std::optional<MountEntry> mount_on(const fs::path& mountpoint) {
+  const Result<fs::path> path = resolve(mountpoint);
+  if (!path) return std::nullopt;
+  const TableRow row = row_holding(*path);
+  return row.is_atsfs && row.entry.mountpoint == *path ? std::optional(row.entry) : std::nullopt;
+}
+
+Result<fs::path> prepare_mountpoint(const fs::path& mountpoint) {
+  ASSIGN(fs::path path, resolve(mountpoint));
+  if (std::optional<MountEntry> mount = mount_on(path)) {
+    struct statvfs unused;
+    if (statvfs(path.c_str(), &unused) == 0 || (errno != ENOTCONN && errno != ECONNABORTED)) {
+      return fail(Code::busy, "{} is already mounted on {}", mount->source, path.string());
+    }
+    if (!detach(path)) {
+      return fail(Code::denied, "cannot detach the dead mount on {0}. Run `umount -l {0}` as root",
+                  path.string());
+    }
+  }
+  std::error_code ignored;
+  if (!fs::is_directory(path, ignored)) {
+    return fail(Code::not_directory, "{} is not a directory", path.string());
+  }
+  return path;
+}
+
+fs::path runtime_root(uid_t user) {
+  return user == 0 ? "/run/atsfs" : fmt::format("/tmp/atsfs-{}", user);
+}
+
+Status make_own_directory(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory.parent_path(), error);
+  // Others may pass through, to a socket that has been opened to them.
+  if (!error && mkdir(directory.c_str(), 0711) != 0 && errno != EEXIST) {
+    error.assign(errno, std::generic_category());
+  }
+  if (error) return fail(Code::denied, "cannot create {}: {}", directory.string(), error.message());
+  struct stat status;
+  if (lstat(directory.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
+      status.st_uid != geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH))) {
+    return fail(Code::denied, "{} must be a directory that only this user can write to",
+                directory.string());
+  }
+  return ok();
+}
+
+}  // namespace atsfs

@@ -1,0 +1,91 @@
+#include "machine/process.h"
+
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/vfs.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "base/file_descriptor.h"
+
+namespace atsfs {
+namespace {
+
+// It fails for a thread that is not its process's first.
+FileDescriptor open_pidfd(pid_t id) { return FileDescriptor(int(syscall(SYS_pidfd_open, id, 0))); }
+
+// No two processes have the same until the machine reboots. 0 before Linux 6.9.
+uint64_t number_of(const FileDescriptor& pidfd) {
+  constexpr long pidfs = 0x5049'4446;
+  struct statfs filesystem;
+  struct stat status;
+  const bool has_one = fstatfs(pidfd.number(), &filesystem) == 0 && filesystem.f_type == pidfs &&
+                       fstat(pidfd.number(), &status) == 0;
+  return has_one ? status.st_ino : 0;
+}
+
+uint64_t start_time(pid_t id) {
+  constexpr int start_time_field = 22, first_field_after_name = 3;
+  std::ifstream file(fmt::format("/proc/{}/stat", id));
+  std::string line, skipped;
+  if (!std::getline(file, line, '\0')) return 0;
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int field = first_field_after_name; field < start_time_field; ++field) fields >> skipped;
+  uint64_t ticks = 0;
+  fields >> ticks;
+  return ticks;
+}
+
+pid_t first_thread_beside(pid_t thread) {
+  std::error_code error;
+  const std::filesystem::directory_iterator first(fmt::format("/proc/{}/task", thread), error);
+  if (first == std::filesystem::directory_iterator()) return 0;
+  return pid_t(std::strtol(first->path().filename().c_str(), nullptr, 10));
+}
+
+}  // namespace
+
+Process process_of(pid_t thread) {
+  pid_t id = thread;
+  FileDescriptor pidfd = open_pidfd(id);
+  if (!pidfd) pidfd = open_pidfd(id = first_thread_beside(thread));
+  if (!pidfd) return {};
+  const uint64_t number = number_of(pidfd);
+  return {id, number != 0 ? number : start_time(id)};
+}
+
+bool is_alive(Process process) {
+  if (process.id == 0) return true;
+  const FileDescriptor pidfd = open_pidfd(process.id);
+  // The last two mean that its id is now a thread's. Any other failure is ours.
+  if (!pidfd) return errno != ESRCH && errno != EINVAL && errno != ENOENT;
+  const uint64_t number = number_of(pidfd);
+  pollfd has_ended{pidfd.number(), POLLIN};
+  return (number == 0 || number == process.birth) && poll(&has_ended, 1, 0) <= 0;
+}
+
+bool is_qemu(Process process) {
+  std::string name;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", process.id)), name);
+  return name.starts_with("qemu") || name == "kvm";
+}
+
+Status end_process(Process process) {
+  // First, so that the signal cannot reach a later process with the same id.
+  const FileDescriptor pidfd = open_pidfd(process.id);
+  if (!pidfd && errno == ESRCH) return ok();
+  if (!pidfd || process_of(process.id) != process) {
+    return fail(Code::not_found, "process {} is not the guest here; run this beside the daemon",
+                process.id);
+  }
+  if (syscall(SYS_pidfd_send_signal, pidfd.number(), SIGKILL, nullptr, 0) == 0 || errno == ESRCH) {
+    return ok();
+  }
+  return fail_with_errno(Code::denied, "cannot end process {}", process.id);
+}
+
+}  // namespace atsfs

@@ -1,0 +1,25 @@
+// Which process a caller or a peer is, and whether it still lives.
+//
+// Nothing here waits for the process. So it is asked about by a pidfd, and not through the files of
+// /proc that take its lock on exec or a reference to its memory. Only where a pidfd has no number
+// of its own, before Linux 6.9, does process_of() read the start time from one of those.
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/result.h"
+#include "lease/token.h"
+
+namespace atsfs {
+
+// Of any of its threads. All that are hidden from us, in another PID namespace, count as one.
+Process process_of(pid_t thread);
+// One that is hidden may be. Before Linux 6.9, so is one whose id has been reused: so
+// whoever remembers a process asks every few seconds, and not only when the answer is wanted.
+bool is_alive(Process process);
+// By its name, which is all that shows a QEMU that takes no locks. Proxmox calls it "kvm".
+bool is_qemu(Process process);
+// With SIGKILL. It is no error if the process has ended already. Never for the daemon.
+Status end_process(Process process);
+
+}  // namespace atsfs

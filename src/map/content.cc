@@ -1,0 +1,296 @@
+#include "map/content.h"
+
+#include "base/hooks.h"
+#include "map/by_block.h"
+
+namespace atsfs {
+
+Status check_range(uint64_t offset, uint64_t length) {
+  if (offset <= max_file_bytes && length <= max_file_bytes - offset) return ok();
+  return fail(Code::too_large, "a file can be at most {}", format_size(max_file_bytes));
+}
+
+Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure tenure)
+    : context_(context),
+      session_(context.session),
+      map_(std::make_shared<JournalledMap>(context, root, tenure)),
+      io_(context, root.page.file.index),
+      discards_(context, *map_, io_),
+      ranges_(session_.runtime(),
+              [this] {
+                if (guard("discard_recalls_shortcuts")) shortcuts_.recall_all();
+              }),
+      touching_(session_.runtime()),
+      appending_(session_.runtime()),
+      is_marked_as_changed_(root.page.unclean && root.page.last_writers_tenure == tenure &&
+                            guard("adopted_tenure_counts_once")),
+      scrub_due_(root.page.unclean && guard("scrub_after_crash")) {}
+
+Task<Status> Content::touch() {
+  auto permit = co_await touching_.acquire();
+  if (touched_) co_return ok();
+  CO_TRY(co_await scrub());
+  // Else the tenure has been adopted, and its predecessor's record is durable.
+  if (!is_marked_as_changed_) CO_TRY(co_await mark_as_changed());
+  map_->read_ahead_after_a_miss();
+  touched_ = true;
+  co_return ok();
+}
+
+Task<Status> Content::mark_as_changed() {
+  CO_TRY(co_await map_->prepare_step());
+  auto now = session_.runtime().wall_time().time_since_epoch();
+  map_->commit({.change = Change::touch, .value = uint64_t(now.count())});
+  map_->amend_root().last_writer = session_.self();
+  map_->amend_root().last_writers_tenure = tenure();
+  if (guard("touch_before_first_change")) CO_TRY(co_await context_.journal.flush(Lane::metadata));
+  co_return ok();
+}
+
+Task<Result<uint64_t>> Content::read(uint64_t offset, Buffers into) {
+  const uint64_t wanted = total_bytes(into);
+  if (offset >= size() || wanted == 0) co_return 0;
+  auto ticket = co_await ranges_.shared(offset, offset + wanted);
+
+  const uint64_t length = std::min(wanted, size() - std::min(offset, size()));
+  if (length == wanted && is_within_block(offset, length)) {
+    CO_TRY(co_await read_piece(offset, into));
+  } else {
+    auto piece = [this](uint64_t at, Buffers part) { return read_piece(at, part); };
+    CO_TRY(co_await in_parallel(session_.runtime(), offset, into, length, piece));
+  }
+  co_return length;
+}
+
+Task<Status> Content::read_piece(uint64_t offset, Buffers into) {
+  const LogicalBlock logical = block_at(offset);
+  if (!map_->is_loaded(logical)) CO_TRY(co_await map_->fetch(logical));
+  const MapEntry entry = unpublished_.over(logical, map_->entries(logical)[0]);
+  if (entry.is_live()) co_return co_await io_.read(entry.block(), offset, into);
+  fill_with_zeros(into);
+  co_return ok();
+}
+
+Task<Result<uint64_t>> Content::seek(uint64_t offset, bool for_data) {
+  if (offset >= size()) co_return fail(Code::no_more_data, "past the end of the file");
+  auto end = [&] {
+    return std::min(block_after(size()), std::max(root().mapped_end, unpublished_.mapped_end()));
+  };
+  LogicalBlock logical = block_at(offset);
+  for (;;) {
+    if (for_data)
+      logical = std::min(map_->skip_absent_pages(logical), unpublished_.next_mapped(logical));
+    if (logical >= end()) break;
+    CO_TRY(co_await map_->load(logical));
+    auto entries = map_->entries(logical);
+    auto found = entries.begin();
+    while (found != entries.end() && unpublished_.over(logical, *found).is_live() != for_data) {
+      ++found, ++logical;
+    }
+    if (found != entries.end()) break;
+  }
+  if (for_data && logical >= end()) co_return fail(Code::no_more_data, "only holes follow");
+  co_return std::min(std::max(offset, offset_of(logical)), size());
+}
+
+Task<Status> Content::write(uint64_t offset, Buffers from) {
+  const uint64_t length = total_bytes(from);
+  CO_TRY(check_range(offset, length));
+  if (length == 0) co_return ok();
+  Starved starved;
+  CO_TRY(co_await write_what_fits(offset, from, starved));
+  if (starved.empty()) co_return ok();
+  auto piece = [&](uint64_t at, Buffers part) {
+    auto again = [this, at, part, &starved] { return write_what_fits(at, part, starved); };
+    return retry_while_starved(block_at(at), starved, again);
+  };
+  co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
+}
+
+bool Content::may_starve(uint64_t offset, uint64_t length) {
+  if (!is_host_hungry()) return false;
+  if (offset > root().size || length > root().size - offset) return true;
+  for (LogicalBlock logical = block_at(offset); logical < block_after(offset + length); ++logical) {
+    const auto entries = map_->entries(logical);
+    if (entries.empty() || !entries[0].is_live()) return true;
+  }
+  return false;
+}
+
+Task<Status> Content::retry_while_starved(LogicalBlock logical, Starved& starved, Attempt again) {
+  const Duration deadline = context_.deadline(session_.patience());
+  while (starved.erase(logical)) {
+    ++waiting_for_blocks_;
+    const Status supplied = co_await context_.pool.wait_for_block(deadline);
+    --waiting_for_blocks_;
+    CO_TRY(supplied);
+    CO_TRY(co_await again());
+  }
+  co_return ok();
+}
+
+Task<Status> Content::write_what_fits(uint64_t offset, Buffers from, Starved& starved) {
+  const uint64_t length = total_bytes(from);
+  const uint64_t begin = round_down(offset, sector_bytes);
+  const uint64_t end = round_up(offset + length, sector_bytes);
+  const bool shares = is_whole_sectors(offset, length) || !guard("partial_sector_is_exclusive");
+  auto locking = shares ? ranges_.shared(begin, end) : ranges_.exclusive(begin, end);
+  auto ticket = co_await locking;
+  CO_TRY(check_extension(offset + length));
+
+  note_write(session_.runtime().wall_time());
+  if (is_within_block(offset, length)) co_return co_await write_piece(offset, from, starved);
+  auto piece = [&](uint64_t at, Buffers part) { return write_piece(at, part, starved); };
+  co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
+}
+
+Task<Result<uint64_t>> Content::append(Buffers from) {
+  auto permit = co_await appending_.acquire();
+  const uint64_t offset = root().size;
+  CO_TRY(co_await write(offset, from));
+  co_return offset;
+}
+
+Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starved) {
+  const uint64_t end = offset + total_bytes(from);
+  auto entries = map_->entries(block_at(offset));
+  Mapped target;
+  if (!entries.empty() && entries[0].is_live() && end <= root().size) {
+    target = {entries[0].block(), false};
+  } else {
+    if (end - offset == block_bytes) {
+      CO_ASSIGN(bool filled, co_await fill_hole(offset, from));
+      if (filled) co_return co_await map_->written();
+    }
+    // The record is only queued here, and goes out beside the data.
+    CO_ASSIGN(auto mapped, co_await make_live(block_at(offset), end));
+    if (!mapped) {
+      starved.insert(block_at(offset));
+      co_return ok();
+    }
+    target = *mapped;
+    context_.first_writes += target.is_new;
+  }
+  // The block and the size follow from these records. Later ones would cost a second round trip.
+  const Sequence needed = map_->last_record();
+  CO_TRY(co_await io_.write(target.block, offset, from));
+  if (!context_.journal.is_written(needed) &&
+      (target.is_new || guard("second_write_waits_for_mapping"))) {
+    CO_TRY(co_await context_.journal.written(needed));
+  }
+  co_return ok();
+}
+
+std::optional<Placement> Content::try_place(uint64_t begin, uint64_t end) {
+  const LogicalBlock logical = block_at(begin);
+  if (session_.is_fenced() || end > root().size || !map_->can_step(logical)) return std::nullopt;
+  const MapEntry entry = map_->entries(logical)[0];
+  if (entry.is_live()) return Placement{entry.block(), map_->last_record()};
+  if (!entry.is_hole() || !map_->has_page(logical)) return std::nullopt;
+
+  const bool is_whole = begin == offset_of(logical) && end - begin >= block_bytes;
+  HeldRegion* region = is_whole && context_.pool.would_lend() ? nullptr : context_.pool.source();
+  if (!region) return std::nullopt;
+  reached("hole_mapped_for_a_worker");
+  const Block block = region->first_ready();
+  commit_new_block(logical, block, region, end);
+  context_.pool.note_taken();
+  ++context_.first_writes;
+  return Placement{block, map_->last_record()};
+}
+
+Task<Status> Content::rewrite(Block block, uint64_t offset, Buffers from) {
+  const Sequence needed = map_->last_record();
+  CO_TRY(co_await io_.write(block, offset, from));
+  if (guard("rewrite_waits_for_its_record")) CO_TRY(co_await context_.journal.written(needed));
+  // A guest that sees no cache sends no flush, and a new cache may be why the worker gave up.
+  co_return guard("rewrite_is_flushed") ? co_await sync() : ok();
+}
+
+Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
+  const LogicalBlock logical = block_at(offset);
+  auto is_hole = [&] { return map_->has_page(logical) && map_->entries(logical)[0].is_hole(); };
+  CO_TRY(co_await map_->prepare_step(logical));
+  const std::unique_ptr<Loan> loan = is_hole() ? context_.pool.lend() : nullptr;
+  if (!loan) co_return false;
+  CO_TRY(co_await loan->fill(io_.write(loan->block(), offset, from)));
+
+  CO_TRY(co_await map_->prepare_step(logical));
+  if (!is_hole() && guard("filled_hole_is_looked_at_again")) {
+    reached("filled_hole_was_mapped_meanwhile");
+    co_return false;
+  }
+  reached("hole_filled_without_zeroing");
+  commit_new_block(logical, loan->block(), loan->spend(), offset + block_bytes);
+  ++context_.first_writes;
+  co_return true;
+}
+
+Task<Result<std::optional<Content::Mapped>>> Content::make_live(LogicalBlock logical,
+                                                                uint64_t end) {
+  for (;;) {
+    if (!map_->can_step(logical)) CO_TRY(co_await map_->prepare_step(logical));
+    const MapEntry entry = map_->entries(logical)[0];
+    if (entry.is_discarded()) {
+      CO_TRY(co_await discards_.revive({logical, entry.block()}));
+      continue;
+    }
+    if (entry.is_live()) {
+      commit_growth(end);
+      co_return Mapped{entry.block(), false};
+    }
+    HeldRegion* region = context_.pool.source();
+    if (!region) co_return std::nullopt;
+    const Block block = region->first_ready();
+    if (!map_->has_page(logical)) {
+      const uint32_t copy = root().map_blocks[map_block_of(leaf_of(logical), 0)] != Block{};
+      map_->commit(
+          {.change = Change::add_map_block, .logical = logical, .count = copy, .block = block},
+          region);
+      context_.pool.note_taken();
+      continue;
+    }
+    commit_new_block(logical, block, region, end);
+    context_.pool.note_taken();
+    co_return Mapped{block, true};
+  }
+}
+
+void Content::commit_growth(uint64_t end) {
+  if (end > root().size) map_->commit({.change = Change::resize, .value = end});
+}
+
+void Content::commit_new_block(LogicalBlock logical, Block block, HeldRegion* region,
+                               uint64_t end) {
+  commit_growth(end);
+  map_->commit({.change = Change::map, .logical = logical, .block = block}, region);
+}
+
+Status Content::check_extension(uint64_t end) const {
+  if (end <= root().size || !scrub_due_) return ok();
+  TRY(session_.alive());
+  return fail(Code::io, "an earlier truncate of this file failed halfway; try again");
+}
+
+Task<Status> Content::sync() {
+  const Sequence covered = context_.journal.written_end();
+  CO_TRY(co_await io_.flush());
+  context_.journal.note_durable(covered);
+  co_return ok();
+}
+
+Task<Status> Content::publish() {
+  // Even an overwrite changes the root, so that the checkpoint and its flush are never skipped.
+  const bool flush_due = io_.take_flush_due() && guard("release_flushes_every_write");
+  if (flush_due || written_at() > root().written_at) map_->amend_root().written_at = written_at();
+  if (!map_->needs_checkpoint()) co_return ok();
+  co_return co_await JournalledMap::checkpoint({map_}, Lane::metadata);
+}
+
+Task<Status> Content::finish() {
+  if (root().unclean && !scrub_due_) map_->amend_root().unclean = false;
+  touched_ = is_marked_as_changed_ = false;
+  return publish();
+}
+
+}  // namespace atsfs

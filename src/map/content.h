@@ -1,0 +1,128 @@
+// A file's bytes, through one loading of its map. Whether this host may read or change them is for
+// LeaseHolder to decide; each lease, and each view without one, has its own Content.
+//
+// Invariants:
+// - A change is acknowledged only when the records that it depends on are on the device. So a
+//   second write into a new block cannot be acknowledged before the first one's mapping.
+// - Every command holds the range lock, so no I/O to a block is in flight once it is discarded.
+// - Nothing waits for space under the range lock: that wait can last for a peer's takeover (P9).
+// - Beyond the end of the file there are only zeros, unless `scrub_due_`, which forbids growing.
+// - After finish(), nothing that was sent for this file is unflushed, on any path through here.
+#pragma once
+
+#include "map/discards.h"
+#include "map/range_lock.h"
+#include "map/shortcuts.h"
+#include "map/unpublished.h"
+
+namespace atsfs {
+
+class Content {
+ public:
+  Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure tenure);
+
+  const std::shared_ptr<JournalledMap>& map() const { return map_; }
+  Discards& discards() { return discards_; }
+  const RootPage& root() const { return map_->root(); }
+  // Empty unless this is a view.
+  Unpublished& unpublished() { return unpublished_; }
+  uint64_t size() const { return unpublished_.size().value_or(root().size); }
+  Tenure tenure() const { return map_->tenure(); }
+  WallTime written_at() const { return std::max(root().written_at, written_at_.load()); }
+
+  Shortcuts& shortcuts() { return shortcuts_; }
+  // What a Shortcut holds in place of a lock for each request.
+  std::optional<RangeLock::Ticket> try_share_everything() { return ranges_.try_share_everything(); }
+  void note_write(WallTime time) {
+    written_at_.store(time, std::memory_order_relaxed);
+  }  // any thread
+  // Maps the first block of a Shortcut's write. Nothing if that would take a wait, or if write()
+  // would do better.
+  std::optional<Placement> try_place(uint64_t begin, uint64_t end);
+  // For a Shortcut's write that its worker could not finish. It is durable when this returns.
+  Task<Status> rewrite(Block block, uint64_t offset, Buffers from);
+  void set_thread(ThreadId thread) { io_.set_thread(thread); }  // of the latest request
+
+  // These two are about space that no free region has, and not about the pool's brief waits.
+  bool is_starved() const { return waiting_for_blocks_ > 0 && is_host_hungry(); }
+  bool may_starve(uint64_t offset, uint64_t length);
+
+  // Before a tenure's first change.
+  bool is_touched() const { return touched_; }
+  Task<Status> touch();
+
+  Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
+  Task<Result<uint64_t>> seek(uint64_t offset, bool for_data);
+  Task<Status> write(uint64_t offset, Buffers from);
+  Task<Result<uint64_t>> append(Buffers from);
+  Task<Status> sync();
+
+  // A checkpoint that includes every change that has ended, and the time of the last.
+  Task<Status> publish();
+  // The last checkpoint of a tenure. Nothing may be in flight.
+  Task<Status> finish();
+
+  // content_ranges.cc: changes that carry no data.
+  Task<Status> reserve(uint64_t offset, uint64_t length, bool keep_size);
+  Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size);
+  Task<Status> truncate(uint64_t size);
+  // Zeroes whatever a crash may have left beyond the end of the file.
+  Task<Status> scrub();
+  Task<Status> discard_everything();
+
+ private:
+  bool is_host_hungry() const { return context_.heartbeat.bulletin().hungry; }
+  Task<Status> mark_as_changed();
+  struct Mapped {
+    Block block;
+    bool is_new = false;
+  };
+  using Starved = std::set<LogicalBlock>;  // the parts of a change that the pool had no block for
+  using Attempt = std::function<Task<Status>()>;
+  enum class Locking { by_page, by_caller };
+
+  Task<Status> read_piece(uint64_t offset, Buffers into);
+  Task<Status> write_what_fits(uint64_t offset, Buffers from, Starved& starved);
+  // Waits for space and calls `again`, for as long as that leaves `logical` starved.
+  Task<Status> retry_while_starved(LogicalBlock logical, Starved& starved, Attempt again);
+  Task<Status> write_piece(uint64_t offset, Buffers from, Starved& starved);
+  // Writes a whole block into a hole without waiting for zeros. False if it did nothing.
+  Task<Result<bool>> fill_hole(uint64_t offset, Buffers from);
+  // Makes `logical` live, and the file at least `end` bytes long. Nothing if the pool is dry.
+  Task<Result<std::optional<Mapped>>> make_live(LogicalBlock logical, uint64_t end);
+  // Both leave the file at least `end` bytes long, within a step that the caller has prepared.
+  void commit_growth(uint64_t end);
+  void commit_new_block(LogicalBlock logical, Block block, HeldRegion* region, uint64_t end);
+  Status check_extension(uint64_t end) const;
+
+  Task<Status> reserve_if_it_fits(LogicalBlock logical, Starved& starved);
+  Task<Status> extend(uint64_t end);
+  Task<Status> zero_in_place(uint64_t begin, uint64_t end);
+  Task<Status> zero_part_of_block(uint64_t begin, uint64_t end);
+  Task<Status> discard(LogicalBlock first, LogicalBlock end, Locking locking);
+  Task<Status> clear_beyond_end();
+
+  ImageContext& context_;
+  HostSession& session_;
+  const std::shared_ptr<JournalledMap> map_;  // a checkpoint or a read-ahead can outlive us
+  Unpublished unpublished_;
+  BlockIo io_;
+  Discards discards_;
+  Shortcuts shortcuts_;
+  RangeLock ranges_;
+  Semaphore touching_, appending_;
+  std::atomic<WallTime> written_at_;
+  uint64_t waiting_for_blocks_ = 0;
+  bool touched_ = false, is_marked_as_changed_, scrub_due_;
+};
+
+inline LogicalBlock block_at(uint64_t offset) { return {uint32_t(offset / block_bytes)}; }
+inline LogicalBlock block_after(uint64_t end) { return {uint32_t(divide_up(end, block_bytes))}; }
+inline uint64_t offset_of(LogicalBlock logical) { return logical.value * block_bytes; }
+// It has discarded blocks, or a crash may have left blocks beyond its end.
+inline bool needs_tidying(const RootPage& root) {
+  return root.discarded_blocks > 0 || (root.unclean && root.mapped_end > root.size_in_blocks());
+}
+Status check_range(uint64_t offset, uint64_t length);
+
+}  // namespace atsfs

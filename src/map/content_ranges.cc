@@ -1,0 +1,175 @@
+// Changes that carry no data, and may span terabytes: they cost what is mapped, go a page at a
+// time, and lock only what they are working on.
+#include "base/hooks.h"
+#include "map/content.h"
+
+namespace atsfs {
+namespace {
+
+constexpr size_t blocks_per_zeroing = 64;
+constexpr uint32_t blocks_between_yields = 256;
+
+}  // namespace
+
+Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) {
+  CO_TRY(check_range(offset, length));
+  if (length == 0) co_return ok();
+  const LogicalBlock first = block_at(offset), end = block_after(offset + length);
+  const uint32_t held = root().live_blocks + root().discarded_blocks;
+  if (end - first > held + blocks_between_yields) {
+    // Rather than fill the volume, and pause every growing guest, only to fail.
+    const Duration deadline = context_.deadline(session_.patience());
+    CO_TRY(co_await context_.pool.wait_until_free(end - first - held, deadline));
+  }
+  for (LogicalBlock logical = first; logical < end; ++logical) {
+    if (logical.value % blocks_between_yields == 0) co_await session_.runtime().yield();
+    Starved starved;
+    auto attempt = [&] { return reserve_if_it_fits(logical, starved); };
+    CO_TRY(co_await attempt());
+    CO_TRY(co_await retry_while_starved(logical, starved, attempt));
+  }
+  if (!keep_size) CO_TRY(co_await extend(offset + length));
+  co_return co_await map_->written();
+}
+
+Task<Status> Content::reserve_if_it_fits(LogicalBlock logical, Starved& starved) {
+  auto ticket = co_await ranges_.shared(offset_of(logical), offset_of(logical + 1));
+  CO_ASSIGN(auto mapped, co_await make_live(logical, 0));
+  if (!mapped) starved.insert(logical);
+  co_return ok();
+}
+
+Task<Status> Content::extend(uint64_t end) {
+  auto ticket = co_await ranges_.shared(end - 1, end);
+  CO_TRY(check_extension(end));
+  CO_TRY(co_await map_->prepare_step());
+  commit_growth(end);
+  co_return ok();
+}
+
+Task<Status> Content::truncate(uint64_t size) {
+  CO_TRY(check_range(size, 0));
+  auto permit = co_await appending_.acquire();  // an append has chosen its offset before it waits
+  auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
+  CO_TRY(check_extension(size));
+  CO_TRY(co_await map_->prepare_step());
+  note_write(session_.runtime().wall_time());
+  const bool grows = size > root().size;
+  if (size != root().size) map_->commit({.change = Change::resize, .value = size});
+  if (grows || root().mapped_end <= block_at(size)) co_return co_await map_->written();
+
+  Status status = co_await clear_beyond_end();
+  if (!status) {
+    scrub_due_ = true;
+    touched_ = false;
+  }
+  co_return status;
+}
+
+Task<Status> Content::scrub() {
+  if (!scrub_due_) co_return ok();
+  reached("scrubbed_beyond_end");
+  auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
+  if (scrub_due_ && root().mapped_end > block_at(root().size)) CO_TRY(co_await clear_beyond_end());
+  scrub_due_ = false;
+  co_return ok();
+}
+
+// The caller has the whole file locked.
+Task<Status> Content::clear_beyond_end() {
+  // The size goes first, which makes a truncate atomic: after a crash the next writer scrubs.
+  CO_TRY(co_await context_.journal.flush(Lane::metadata));
+  const LogicalBlock end = block_after(root().size);
+  CO_TRY(co_await zero_part_of_block(root().size, offset_of(end)));
+  CO_TRY(co_await discard(end, logical_end, Locking::by_caller));
+  map_->amend_root().mapped_end = std::min(root().mapped_end, end);
+  // The zeros must be durable before a later record can make the file longer again.
+  co_return co_await context_.journal.flush(Lane::metadata);
+}
+
+Task<Status> Content::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
+  CO_TRY(check_range(offset, length));
+  if (length == 0) co_return ok();
+  note_write(session_.runtime().wall_time());
+  const uint64_t end = offset + length;
+  if (mode == ZeroMode::reserve) {
+    CO_TRY(co_await zero_in_place(offset, end));
+    co_return co_await reserve(offset, length, keep_size);
+  }
+  const LogicalBlock first_whole = block_after(offset);
+  const LogicalBlock end_whole = std::max(block_at(end), first_whole);
+  CO_TRY(co_await zero_in_place(offset, std::min(end, offset_of(first_whole))));
+  CO_TRY(co_await discard(first_whole, end_whole, Locking::by_page));
+  if (offset_of(end_whole) < end) {
+    auto ticket = co_await ranges_.exclusive(offset_of(end_whole), offset_of(end_whole + 1));
+    if (end >= root().size) {  // the rest of the block is past the end, and zeros already
+      CO_TRY(co_await discard(end_whole, end_whole + 1, Locking::by_caller));
+    } else {
+      CO_TRY(co_await zero_part_of_block(offset_of(end_whole), end));
+    }
+  }
+  if (!keep_size) CO_TRY(co_await extend(end));
+  co_return co_await map_->written();
+}
+
+Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end) {
+  while (begin < end) {
+    const LogicalBlock logical = map_->skip_absent_pages(block_at(begin));
+    begin = std::max(begin, offset_of(logical));
+    if (logical >= root().mapped_end || begin >= end) break;
+    const bool partial = begin % block_bytes != 0 || end - begin < block_bytes;
+    const LogicalBlock stop =
+        partial ? logical + 1
+                : std::min({logical + blocks_per_zeroing, page_end(logical), block_at(end)});
+    const uint64_t step_end = std::min(end, offset_of(stop));
+    auto ticket = co_await ranges_.exclusive(round_down(begin, sector_bytes),
+                                             round_up(step_end, sector_bytes));
+    if (partial) {
+      CO_TRY(co_await zero_part_of_block(begin, step_end));
+    } else {
+      CO_TRY(co_await map_->load(logical));
+      std::vector<Block> blocks;
+      for (MapEntry entry : map_->entries(logical).first(stop - logical)) {
+        if (entry.is_live()) blocks.push_back(entry.block());
+      }
+      CO_TRY(co_await io_.zero(blocks));
+    }
+    begin = step_end;
+  }
+  co_return ok();
+}
+
+// The caller has the sectors locked.
+Task<Status> Content::zero_part_of_block(uint64_t begin, uint64_t end) {
+  if (begin >= end) co_return ok();
+  CO_TRY(co_await map_->load(block_at(begin)));
+  const MapEntry entry = map_->entries(block_at(begin))[0];
+  if (!entry.is_live()) co_return ok();
+  co_return co_await io_.zero(entry.block(), begin, end);
+}
+
+Task<Status> Content::discard(LogicalBlock first, LogicalBlock end, Locking locking) {
+  const Duration tidy_delay = session_.beat_interval() / 8;
+  bool any = false;
+  for (;; first = page_end(first)) {
+    first = map_->skip_absent_pages(first);
+    if (first >= std::min(end, root().mapped_end)) break;
+    const LogicalBlock stop = std::min(end, page_end(first));
+    std::optional<RangeLock::Ticket> ticket;
+    if (locking == Locking::by_page && guard("discard_drains_io")) {
+      ticket.emplace(co_await ranges_.exclusive(offset_of(first), offset_of(stop)));
+    }
+    CO_ASSIGN(bool had_blocks, co_await discards_.discard(first, stop - first));
+    if (!had_blocks) continue;
+    // At once, in case a later page fails; and again at the end, in case the tidier has been.
+    if (!std::exchange(any, true)) context_.tidy_queue.add(root().file, tidy_delay);
+    co_await session_.runtime().yield();
+  }
+  if (!any) co_return ok();
+  context_.tidy_queue.add(root().file, tidy_delay);
+  co_return co_await context_.tidy_queue.announced();
+}
+
+Task<Status> Content::discard_everything() { return discard({}, logical_end, Locking::by_page); }
+
+}  // namespace atsfs

@@ -1,0 +1,34 @@
+// What every image on a host shares.
+#pragma once
+
+#include "cluster/lineage.h"
+#include "lease/context.h"
+#include "map/block_map.h"
+#include "map/fair_share.h"
+#include "space/pool.h"
+
+namespace atsfs {
+
+inline std::deque<Neighbours> neighbours_on_workers(Device& device) {
+  constexpr uint64_t bytes_when_alone = 4 * MiB;  // one session only gets slower with more
+  std::deque<Neighbours> each;
+  for (ThreadId worker{1}; each.size() < device.workers(); ++worker) {
+    each.emplace_back(device.channel(worker).runtime(), 1, bytes_when_alone);
+  }
+  return each;
+}
+
+struct ImageContext : LeaseContext {
+  Journal& journal;
+  Pool& pool;
+  MapCache cache;
+  Neighbours neighbours{session.runtime(), session.device().paths().size()};
+  // The core's commands that go through a worker's session, and each worker's own, on its thread.
+  Neighbours through_workers{session.runtime(), std::max<size_t>(session.device().workers(), 1)};
+  std::deque<Neighbours> on_workers = neighbours_on_workers(session.device());
+  Semaphore reading_ahead{session.runtime()};
+  Lineage lineage;  // known once it has joined
+  uint64_t first_writes = 0, blocks_freed = 0;
+};
+
+}  // namespace atsfs

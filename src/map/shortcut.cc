@@ -1,0 +1,171 @@
+#include "map/shortcut.h"
+
+#include "base/hooks.h"
+#include "map/by_block.h"
+
+namespace atsfs {
+namespace {
+
+bool is_plain(uint64_t offset, uint64_t length) {
+  return length > 0 && is_whole_sectors(offset, length) && check_range(offset, length);
+}
+
+Task<Status> as_status(Task<bool> attempt) {
+  co_return co_await attempt ? ok() : fail(Code::not_ready, "declined");
+}
+
+Result<bool> outcome_of_sent(const Status& write) {
+  if (write) return true;
+  if (!guard("doubtful_write_keeps_its_lease") || !guard("failed_rewrite_is_final")) return false;
+  return fail(write.error());
+}
+
+}  // namespace
+
+Shortcut::Shortcut(ImageContext& context, Content& content, Reach reach)
+    : context_(context),
+      content_(content),
+      reach_(reach),
+      file_(content.root().file.index),
+      volume_end_(context.geometry().end()),
+      lines_(context.session.device().workers()),
+      recall_(context.session.runtime()) {}
+
+Channel& Shortcut::channel(ThreadId worker) const {
+  return context_.session.device().channel(worker);
+}
+
+FairShare& Shortcut::line(ThreadId worker) {
+  std::unique_ptr<FairShare>& line = lines_.at(worker.value - 1);
+  if (!line) line = std::make_unique<FairShare>(context_.on_workers.at(worker.value - 1), file_);
+  return *line;
+}
+
+Shortcut::Entry Shortcut::enter(ThreadId worker) {
+  uint64_t state = state_.load(std::memory_order_relaxed);
+  do {
+    if (state & recalled) return nullptr;
+  } while (!state_.compare_exchange_weak(state, state + 1, std::memory_order_acquire));
+  Entry entry(this);
+  const bool may_answer = context_.session.may_answer_at(channel(worker).runtime().now()) ||
+                          !guard("worker_needs_a_recent_heartbeat");
+  return may_answer ? std::move(entry) : nullptr;
+}
+
+void Shortcut::leave() {
+  if (state_.fetch_sub(1, std::memory_order_acq_rel) != (recalled | 1)) return;
+  context_.session.runtime().send(waiting_core_);
+}
+
+std::optional<Sector> Shortcut::sector_at(Block block, uint64_t offset) const {
+  const Sector sector = sector_of(block, offset);
+  return sector < volume_end_ ? std::optional(sector) : std::nullopt;
+}
+
+Task<bool> Shortcut::read(ThreadId worker, uint64_t offset, Buffers into) {
+  const uint64_t length = total_bytes(into);
+  const Entry entry = is_plain(offset, length) ? enter(worker) : nullptr;
+  if (!entry) co_return false;
+  if (is_within_block(offset, length)) co_return co_await read_piece(worker, offset, into);
+  auto piece = [&](uint64_t at, Buffers part) { return as_status(read_piece(worker, at, part)); };
+  co_return (co_await in_parallel(channel(worker).runtime(), offset, into, length, piece))
+      .has_value();
+}
+
+Task<bool> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into) {
+  const uint64_t length = total_bytes(into);
+  const std::optional<MapEntry> found = content_.map()->peek(block_at(offset), offset + length);
+  if (!found) co_return false;
+  if (!found->is_live()) {
+    fill_with_zeros(into);
+    co_return true;
+  }
+  const std::optional<Sector> first = sector_at(found->block(), offset);
+  if (!first || !channel(worker).takes_reads(length)) co_return false;
+  const auto turn = co_await line(worker).take(length);
+  co_return co_await channel(worker).read(*first, into);
+}
+
+Task<Result<bool>> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
+  const uint64_t length = total_bytes(from), end = offset + length;
+  const bool may_write =
+      reach_ == Reach::reads_and_writes || !guard("worker_writes_need_the_lease");
+  const Entry entry = may_write && is_plain(offset, length) ? enter(worker) : nullptr;
+  if (!entry || !channel(worker).takes_writes(std::min(length, block_bytes))) co_return false;
+  if (is_within_block(offset, length)) {
+    const std::optional<Placement> placement = co_await place(worker, offset, end);
+    if (!placement) co_return false;
+    co_return outcome_of_sent(co_await write_piece(worker, *placement, offset, from));
+  }
+  std::vector<Placement> placements;  // all of them before any is written
+  for (uint64_t begin = offset; begin < end; begin = offset_of(block_at(begin) + 1)) {
+    const std::optional<Placement> placement = co_await place(worker, begin, end);
+    if (!placement) co_return false;
+    placements.push_back(*placement);
+  }
+  auto piece = [&](uint64_t at, Buffers part) {
+    return write_piece(worker, placements[block_at(at) - block_at(offset)], at, part);
+  };
+  co_return outcome_of_sent(
+      co_await in_parallel(channel(worker).runtime(), offset, from, length, piece));
+}
+
+Task<std::optional<Placement>> Shortcut::place(ThreadId worker, uint64_t begin, uint64_t end) {
+  std::optional<Placement> placement;
+  if (const std::optional<Block> block = content_.map()->peek_settled(block_at(begin), end)) {
+    placement = {*block};
+  } else if (content_.map()->peek(block_at(begin), end)) {
+    co_await context_.session.runtime().enter();
+    placement = content_.try_place(begin, end);
+    co_await channel(worker).runtime().enter();
+  }
+  co_return placement&& sector_at(placement->block, 0) ? placement : std::nullopt;
+}
+
+Task<Status> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_t offset,
+                                   Buffers from) {
+  Runtime& here = channel(worker).runtime();
+  content_.note_write(here.wall_time());
+  auto turn = co_await line(worker).take(total_bytes(from));
+  bool is_done = co_await channel(worker).write(sector_of(placement.block, offset), from);
+  turn.reset();
+  if (is_done && placement.needed && guard("worker_waits_for_its_record")) {
+    is_done = co_await context_.journal.written_mark().reaches(*placement.needed, here);
+    // The array may have been given a cache since the data came back.
+    is_done &= channel(worker).takes_writes(0) || !guard("workers_record_is_in_no_cache");
+  }
+  if (is_done) co_return ok();
+  // It may have landed, so it must not be refused later for want of the lease that it has now.
+  if (!guard("doubtful_write_keeps_its_lease")) co_return fail(Code::not_ready, "declined");
+  co_return co_await run_on(context_.session.runtime(), here,
+                            [&] { return content_.rewrite(placement.block, offset, from); });
+}
+
+// The array has no cache to lose, and whatever has been acknowledged is on it.
+bool Shortcut::sync(ThreadId worker) {
+  const Entry entry = enter(worker);
+  return entry && channel(worker).takes_writes(0);
+}
+
+bool Shortcut::knows_the_volume() const { return volume_end_ == context_.geometry().end(); }
+
+void Shortcut::recall() {
+  state_.fetch_or(recalled, std::memory_order_relaxed);
+  recall_.notify_all();
+}
+
+Task<> Shortcut::returned() {
+  struct Emptied : std::suspend_always {
+    Shortcut& shortcut;
+    void await_suspend(std::coroutine_handle<> self) {
+      shortcut.waiting_core_ = self;
+      shortcut.leave();
+    }
+  };
+  while (is_open() && co_await context_.session.wait(recall_)) {
+  }
+  recall();
+  co_await Emptied{{}, *this};
+}
+
+}  // namespace atsfs

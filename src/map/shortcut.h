@@ -1,0 +1,91 @@
+// One handle's reads and writes, as a worker serves them. Every thread uses it. See
+// journal/workers.md and journal/first-writes-on-workers.md.
+//
+// It is one long request in the core's eyes: it holds a Pass and a share of every byte. Whatever
+// needs either of those to end recalls it, and then waits as it would for any other request.
+//
+// Invariants:
+// - A call does the whole request and returns true, or else the request must go to the Handle. So
+//   every error, wait and decision is the core's.
+// - A write returns false only if none of it was sent, because the Handle may refuse it. Its error
+//   is the core's, which could not finish it.
+// - It changes no metadata, but asks the core to map a hole. The file's size stays as it is.
+// - A write that it has done is durable, and so are the records that lead to its block.
+// - Once recalled it takes nothing more, for good. The core has it back when nobody is inside.
+#pragma once
+
+#include <atomic>
+#include <coroutine>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/buffers.h"
+#include "base/threads.h"
+#include "layout/geometry.h"
+#include "map/fair_share.h"
+
+namespace atsfs {
+
+class Channel;
+class Content;
+struct ImageContext;
+
+// Where a write goes, and how far the journal must be written before that holds after a crash.
+struct Placement {
+  Block block;
+  std::optional<Sequence> needed;
+};
+
+class Shortcut {
+ public:
+  enum class Reach { reads, reads_and_writes };
+
+  Shortcut(ImageContext& context, Content& content, Reach reach);
+
+  // From the thread of `worker`.
+  Task<bool> read(ThreadId worker, uint64_t offset, Buffers into);
+  Task<Result<bool>> write(ThreadId worker, uint64_t offset, Buffers from);
+  bool sync(ThreadId worker);
+
+  // From any thread.
+  bool is_open() const { return !(state_.load(std::memory_order_relaxed) & recalled); }
+  Reach reach() const { return reach_; }
+
+  // From the core.
+  bool knows_the_volume() const;  // else it has grown
+  void recall();
+  // Returns when it has been recalled or the host fenced, and nobody is inside.
+  Task<> returned();
+
+ private:
+  struct Leave {
+    void operator()(Shortcut* shortcut) const { shortcut->leave(); }
+  };
+  using Entry = std::unique_ptr<Shortcut, Leave>;
+  static constexpr uint64_t recalled = uint64_t(1) << 63;
+
+  Entry enter(ThreadId worker);
+  void leave();
+  Channel& channel(ThreadId worker) const;
+  FairShare& line(ThreadId worker);
+  std::optional<Sector> sector_at(Block block, uint64_t offset) const;
+  Task<bool> read_piece(ThreadId worker, uint64_t offset, Buffers into);
+  // For the first block of a write from `begin` to `end`.
+  Task<std::optional<Placement>> place(ThreadId worker, uint64_t begin, uint64_t end);
+  Task<Status> write_piece(ThreadId worker, Placement placement, uint64_t offset, Buffers from);
+
+  // What these refer to may be gone for whoever is not inside.
+  ImageContext& context_;
+  Content& content_;
+
+  const Reach reach_;
+  const FileIndex file_;
+  const Sector volume_end_;
+  std::vector<std::unique_ptr<FairShare>> lines_;  // each is its worker's
+  Signal recall_;
+  std::coroutine_handle<> waiting_core_;
+  std::atomic<uint64_t> state_ = 1;  // `recalled`, and those inside; the core is, until it waits
+};
+
+}  // namespace atsfs

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_restart LINK atsfs_machine atsfs_device)

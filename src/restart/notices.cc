@@ -1,0 +1,101 @@
+#include "restart/notices.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <asio/post.hpp>
+#include <atomic>
+#include <csignal>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+// A parent cannot wake the event loop, whose descriptors it lacks.
+constexpr Duration first_poll = 50us, last_poll = 10ms;
+
+// Gives this thread descriptors of its own, so that its children inherit no lock, socket or pipe. A
+// signal's handler would miss its pipe here.
+void keep_only(int device) {
+  thread_local bool is_done = false;
+  if (std::exchange(is_done, true)) return;
+  sigset_t every_signal;
+  sigfillset(&every_signal);
+  pthread_sigmask(SIG_BLOCK, &every_signal, nullptr);
+  if (close_range(device + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0 && device > 0) {
+    close_range(0, device - 1, 0);
+  }
+}
+
+// FUSE has no notice of a new size. But the kernel raises the size when we store a file's last byte
+// in its cache, and does that before it fetches the byte. We give it none, so no page becomes
+// valid.
+void store_no_last_byte(int device, uint64_t inode, uint64_t size) {
+  struct {
+    fuse_out_header header;
+    fuse_notify_store_out store;
+  } notice{.header = {.len = sizeof notice + 1, .error = FUSE_NOTIFY_STORE},
+           .store = {.nodeid = inode, .offset = size - 1, .size = 1}};
+  const iovec parts[] = {{&notice, sizeof notice}, {nullptr, 1}};
+  std::ignore = writev(device, parts, std::size(parts));
+}
+
+void send_from_a_child(int device, const std::function<void(int)>& notice) {
+  keep_only(device);
+  // NOLINTBEGIN(*vfork*,*Vfork*): fork would copy the daemon's page tables, and this wait can be
+  // killed
+  const pid_t child = guard("size_notice_lets_the_daemon_end") ? vfork() : -1;
+  if (child <= 0) notice(device);
+  if (child == 0) _exit(0);
+  // NOLINTEND(*vfork*,*Vfork*)
+  if (child > 0) waitpid(child, nullptr, 0);
+}
+
+}  // namespace
+
+void tell_kernel_to_drop(int device, uint64_t node, ByteRange range) {
+  const uint64_t bytes = range.last == every_byte.last ? 0 : range.last - range.first + 1;
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out pages;
+  } notice{.header = {.len = sizeof notice, .error = FUSE_NOTIFY_INVAL_INODE},
+           .pages = {.ino = node, .off = int64_t(range.first), .len = int64_t(bytes)}};
+  std::ignore = write(device, &notice, sizeof notice);  // it fails if the inode has gone
+}
+
+void Notices::start(int device) {
+  device_ = device;
+  asio::post(size_parent_, [device] { keep_only(device); });
+}
+
+Task<> Notices::stop() {
+  device_.reset();
+  while (unsent_ > 0) co_await all_sent_.wait();
+}
+
+Task<> Notices::raise_size(uint64_t node, uint64_t size) {
+  return send(size_parent_, [=](int device) { store_no_last_byte(device, node, size); });
+}
+
+Task<> Notices::drop_pages(uint64_t node, ByteRange range) {
+  return send(page_parents_, [=](int device) { tell_kernel_to_drop(device, node, range); });
+}
+
+Task<> Notices::send(asio::thread_pool& parents, std::function<void(int)> notice) {
+  if (!device_) co_return;
+  auto is_sent = std::make_shared<std::atomic<bool>>();
+  asio::post(parents, [=, device = *device_] {
+    send_from_a_child(device, notice);
+    *is_sent = true;
+  });
+  ++unsent_;
+  for (Duration rest = first_poll; !*is_sent; rest = std::min(rest + rest / 2, last_poll)) {
+    co_await runtime_.sleep(rest);
+  }
+  if (--unsent_ == 0) all_sent_.notify_all();
+}
+
+}  // namespace atsfs

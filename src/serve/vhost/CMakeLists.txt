@@ -1,1 +1,0 @@
-atsfs_library(atsfs_vhost LINK atsfs_serve TEST_LINK atsfs_test_support)

@@ -1,0 +1,1 @@
+atsfs_library(atsfs_vhost LINK atsfs_guest_io TEST_LINK atsfs_test_support)

@@ -1,0 +1,386 @@
+#include "vhost/connection.h"
+
+#include <poll.h>
+
+#include "base/hooks.h"
+
+namespace atsfs::vhost {
+namespace {
+
+constexpr uint64_t offered_protocol_features = protocol_many_queues | protocol_shared_log |
+                                               protocol_acknowledge | protocol_back_channel |
+                                               protocol_config | protocol_inflight;
+constexpr Duration claim_retry_interval = 20ms;
+constexpr Duration closer_interval = 5ms;
+constexpr Duration fragment_interval = 20ms, repeats_interval = 1ms;
+constexpr Duration penalty_for_jamming = 2s;
+
+Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_kind)() const) {
+  if (message.descriptors.size() != 1 || !(message.descriptors[0].*is_of_kind)()) {
+    return fail(Code::invalid, "message {} lacks a descriptor of the right kind",
+                uint32_t(message.header.verb));
+  }
+  return std::move(message.descriptors[0]);
+}
+
+}  // namespace
+
+Connection::Connection(EventLoop& loop, Disk& disk, Descriptor socket,
+                       std::unique_ptr<KeptConnection> kept, Balancer* balancer)
+    : device_(loop, disk, balancer), closer_(socket.closer()), kept_(std::move(kept)) {
+  std::ignore = adopt(socket_, std::move(socket));  // a failure looks like a hang-up
+}
+
+Task<> Connection::run() {
+  Status status = co_await carry_on();
+  if (status) status = co_await converse();
+  if (!status && !failed_with(status, Code::not_found)) {
+    device_.complain("closing the connection", status.error());
+  }
+  kept_->abandon();
+  co_await keep_queues_at_home();
+  // QEMU must not see us go while we may still write to the guest's memory.
+  co_await stop(started_queues());
+  co_await claiming_.wait_until_fewer_than(1);
+  // Its switchover may come before the next daemon does.
+  if (device_.phase() == BlockDevice::Phase::leaving) co_await settle(/*migrating=*/false);
+  close_socket();
+  // Or it could come straight back, and hold the event loop again.
+  if (device_.jammed) co_await device_.loop.sleep(penalty_for_jamming);
+}
+
+Task<> Connection::keep_queues_at_home() {
+  for (auto& [index, ring] : queues_) co_await ring.keep_at_home();
+}
+
+void Connection::let_queues_go() {
+  for (auto& [index, ring] : queues_) ring.let_go();
+}
+
+void Connection::close_socket() {
+  if (socket_.is_open()) hang_up(Descriptor(socket_.release(), closer_));
+}
+
+bool Connection::is_connected() {
+  pollfd event{socket_.native_handle(), POLLRDHUP};
+  return socket_.is_open() && poll(&event, 1, 0) == 0;
+}
+
+void Connection::leave() {
+  device_.set_phase(BlockDevice::Phase::leaving);
+  if (socket_.is_open()) socket_.cancel();
+}
+
+void Connection::announce_size() {
+  ConnectionState& state = kept_->state;
+  if (!back_channel_ || !state.has_shown_size || state.shown_size == device_.disk.size()) return;
+  if (send_message(back_channel_.number(), {{.verb = config_changed}})) {
+    state.has_shown_size = false;
+  }
+}
+
+// From where the last daemon was, if there was one.
+Task<Status> Connection::carry_on() {
+  std::vector<Message> messages = kept_->take_story();
+  for (Message& message : messages) CO_TRY(co_await handle(message));
+  for (auto& [index, ring] : queues_) {
+    if (kept_->state.rings[index].stage == ConnectionState::Ring::Stage::unsettled) {
+      unsettled_.insert(&ring);
+    }
+  }
+  if (kept_->state.is_settling && guard("cut_off_settling_is_finished")) device_.claimed = true;
+  co_return ok();
+}
+
+Task<Status> Connection::converse() {
+  const int socket = socket_.native_handle();
+  MessageReader reader(closer_);
+  let_queues_go();
+  while (device_.phase() != BlockDevice::Phase::leaving) {
+    if (closer_ && closer_->is_full()) {
+      // Or a front end that has gone would keep its image.
+      if (!is_connected()) break;
+      co_await device_.loop.sleep(closer_interval);
+      continue;
+    }
+    CO_ASSIGN(std::optional<Message> message, reader.peek(socket));
+    if (message) {
+      co_await keep_queues_at_home();
+      CO_TRY(co_await deal_with(*message));
+      reader.note_taken(kept_->receipts().taking);
+      let_queues_go();
+      co_await device_.loop.yield();
+    } else if (!has_input(socket)) {
+      co_await readable(socket_);
+    } else {
+      // The socket stays readable meanwhile.
+      if (!is_connected()) break;
+      if (const ProxyJob* inspection = reader.inspection()) {
+        co_await wait_for_input(device_.loop, inspection->report(), fragment_interval);
+      } else {
+        co_await device_.loop.sleep(fragment_interval);
+      }
+    }
+  }
+  co_return ok();
+}
+
+Task<Status> Connection::deal_with(Message& message) {
+  Receipts& receipts = kept_->receipts();
+  if (!receipts.is_answered_but_not_taken()) {
+    receipts.clear();
+    CO_ASSIGN(Message copy, message.duplicate());
+    CO_ASSIGN(Reply reply, co_await handle(copy));
+    // A request may have been left unanswered, which a reply to a stop would deny.
+    if (device_.phase() == BlockDevice::Phase::leaving) co_return ok();
+    kept_->note(message);
+    co_await kept_->save();
+    if (!reply && message.header.flags & flag_wants_acknowledgement) {
+      reply = Message::of(message.header.verb, uint64_t(0));
+    }
+    if (reply) {
+      reply->header.flags |= flag_reply;
+      CO_TRY(send_message(socket_.native_handle(), *reply, &receipts.answer));
+    }
+  }
+  co_return take_message(socket_.native_handle(), message, &receipts.taking);
+}
+
+Task<Result<Connection::Reply>> Connection::handle(Message& message) {
+  switch (message.header.verb) {
+    case Verb::set_memory_table:
+      CO_TRY(co_await set_memory_table(message));
+      co_return Reply();
+    case Verb::set_ring_kick:
+      CO_TRY(co_await start_ring(message));
+      co_return Reply();
+    case Verb::get_ring_base:
+      co_return co_await stop_ring(message.as<RingNumber>().ring);
+    case Verb::set_config:
+      CO_TRY(co_await set_config(message.as<ConfigWindow>()));
+      co_return Reply();
+    default:
+      co_return handle_at_once(message);
+  }
+}
+
+Result<Connection::Reply> Connection::handle_at_once(Message& message) {
+  Verb verb = message.header.verb;
+  switch (verb) {
+    case Verb::get_features:
+      return Message::of(verb, offered_features(device_.disk));
+    case Verb::get_protocol_features:
+      return Message::of(verb, offered_protocol_features);
+    case Verb::get_queue_count:
+      return Message::of(verb, uint64_t(max_queues));
+    case Verb::get_config:
+      return get_config(message.as<ConfigWindow>());
+    case Verb::get_inflight:
+      return make_inflight_area(message.as<InflightDescription>());
+    case Verb::set_owner:
+    case Verb::set_protocol_features:  // each of them shows in the messages that follow
+      return Reply();
+    case Verb::set_features:
+      device_.features = message.as<uint64_t>();
+      device_.memory.set_logging(device_.features & feature_log_all);
+      device_.changed.notify_all();
+      return Reply();
+    case Verb::set_log_base: {
+      ASSIGN(Descriptor file, take_descriptor(message, &Descriptor::is_memory));
+      TRY(device_.memory.set_log(file, message.as<FileWindow>()));
+      device_.changed.notify_all();
+      return Message::of(verb, uint64_t(0));
+    }
+    case Verb::set_back_channel: {
+      ASSIGN(back_channel_, take_descriptor(message, &Descriptor::is_socket));
+      return Reply();
+    }
+    case Verb::set_inflight:
+      TRY(set_inflight_area(message));
+      return Reply();
+    default:
+      TRY(configure_ring(message));
+      return Reply();
+  }
+}
+
+Status Connection::configure_ring(Message& message) {
+  auto [index, number] = message.as<RingNumber>();
+  ASSIGN(Queue * ring, queue(index & ring_index_mask));
+  switch (message.header.verb) {
+    case Verb::set_ring_size:
+      ring->setup.size = number;
+      return ok();
+    case Verb::set_ring_base:
+      ring->setup.next_available = number;
+      return ok();
+    case Verb::set_ring_address:
+      ring->set_addresses(message.as<RingAddresses>());
+      return ok();
+    case Verb::set_ring_enable:
+      ring->set_enabled(number != 0);
+      return ok();
+    case Verb::set_ring_call: {
+      Descriptor call;
+      if (!(index & ring_has_no_descriptor)) {
+        ASSIGN(call, take_descriptor(message, &Descriptor::is_event));
+      }
+      ring->set_call(std::move(call));
+      return ok();
+    }
+    case Verb::set_ring_error:  // QEMU would only log it, as we do
+      return ok();
+    default:
+      return fail(Code::unsupported, "message {} was not offered", uint32_t(message.header.verb));
+  }
+}
+
+Result<Queue*> Connection::queue(uint32_t index) {
+  if (index >= max_queues) return fail(Code::invalid, "a disk has at most {} queues", max_queues);
+  return &queues_.try_emplace(index, device_).first->second;
+}
+
+std::vector<Queue*> Connection::started_queues() {
+  std::vector<Queue*> started;
+  for (auto& [index, ring] : queues_) {
+    if (ring.is_started()) started.push_back(&ring);
+  }
+  return started;
+}
+
+// Running requests point into the old table, so the rings stop for the change.
+Task<Status> Connection::set_memory_table(Message& message) {
+  std::vector<Queue*> started = started_queues();
+  co_await stop(started);
+  CO_TRY(device_.memory.set_table(message.as<MemoryTable>(), message.descriptors));
+  for (Queue* ring : started) CO_TRY(co_await start(*ring));
+  co_return ok();
+}
+
+Task<Status> Connection::start_ring(Message& message) {
+  uint32_t index = message.as<uint64_t>() & ring_index_mask;
+  CO_ASSIGN(Queue * ring, queue(index));
+  CO_ASSIGN(Descriptor kick, take_descriptor(message, &Descriptor::is_event));
+  co_await stop({ring});
+  CO_TRY(ring->set_kick(std::move(kick)));
+  ring->setup.event_index = device_.has_feature(VIRTIO_RING_F_EVENT_IDX);
+  bool has_table =
+      inflight_area_ && InflightTable::bytes_for(index + 1) <= inflight_area_->bytes().size();
+  ring->setup.inflight = has_table ? &InflightTable::within(*inflight_area_, index) : nullptr;
+  co_return co_await start(*ring);
+}
+
+Task<Status> Connection::start(Queue& ring) {
+  if (device_.phase() == BlockDevice::Phase::leaving) co_return ok();
+  CO_TRY(co_await ring.start());
+  unsettled_.insert(&ring);
+  if (!device_.claimed && claiming_.running() == 0) claiming_.spawn(claim_disk());
+  co_return ok();
+}
+
+// In the background, because QEMU's main loop waits for our replies.
+Task<> Connection::claim_disk() {
+  Instant since = device_.loop.now();
+  while (!started_queues().empty()) {
+    RingMark rings;
+    for (Queue* ring : started_queues()) rings = std::max(rings, ring->mark_at_start());
+    device_.claimed = co_await device_.disk.try_claim(device_.loop.now() - since, rings);
+    if (device_.claimed) break;
+    co_await device_.loop.sleep(claim_retry_interval);
+  }
+  device_.changed.notify_all();
+}
+
+Task<> Connection::stop(std::vector<Queue*> queues) {
+  if (std::ranges::none_of(queues, &Queue::is_started)) co_return;
+  device_.set_phase(BlockDevice::Phase::draining);
+  for (Queue* ring : queues) ring->begin_stop();
+  for (Queue* ring : queues) co_await ring->finish_stop();
+  device_.set_phase(BlockDevice::Phase::running);
+}
+
+// A pause, a reset and a migration's switchover all stop the rings. Only the dirty log tells the
+// last from the others. QEMU lets the target run only after this reply.
+Task<Result<Connection::Reply>> Connection::stop_ring(uint32_t index) {
+  CO_ASSIGN(Queue * ring, queue(index));
+  if (guard("repeats_come_before_a_stop"))
+    co_await take_repeats(*ring, kept_->state.rings[index].is_enabled);
+  co_await stop({ring});
+  kept_->note_stop(index, ring->setup.next_available);
+  bool migrating = device_.memory.is_logging() || !guard("paused_guest_keeps_lease");
+  if (started_queues().empty()) co_await settle(migrating);
+  co_return Message::of(Verb::get_ring_base, RingNumber{index, ring->setup.next_available});
+}
+
+// The reply to a stop says that they were answered. QEMU may have disabled the ring by now.
+Task<> Connection::take_repeats(Queue& ring, bool is_enabled) {
+  if (!ring.has_repeats()) co_return;
+  device_.set_phase(BlockDevice::Phase::draining);
+  ring.set_enabled(true);
+  while (ring.has_repeats() && device_.phase() != BlockDevice::Phase::leaving && is_connected()) {
+    ring.let_go();
+    co_await device_.loop.sleep(repeats_interval);
+    co_await ring.keep_at_home();
+  }
+  ring.set_enabled(is_enabled);
+}
+
+// Every ring has stopped.
+Task<> Connection::settle(bool migrating) {
+  co_await claiming_.wait_until_fewer_than(1);
+  const std::set<Queue*> rings = std::exchange(unsettled_, {});
+  if (std::exchange(device_.claimed, false)) {
+    // From here on no daemon may start these rings again, for the image may have been let go.
+    kept_->state.is_settling = true;
+    co_await kept_->save();
+    Task<Disk::Stop> stopping = migrating ? device_.disk.hand_over() : device_.disk.pause();
+    if (const Disk::Stop stamp = co_await stopping) {
+      for (Queue* ring : rings) co_await ring->mark_as_settled(*stamp);
+    }
+  }
+  kept_->note_settled();
+}
+
+Result<Connection::Reply> Connection::get_config(ConfigWindow window) {
+  if (window.offset > max_config_bytes || window.bytes > max_config_bytes - window.offset) {
+    return fail(Code::invalid, "a read beyond the device's configuration");
+  }
+  virtio_blk_config config = block_config(device_.disk);
+  std::array<uint8_t, max_config_bytes> whole{};
+  std::memcpy(whole.data(), &config, sizeof config);
+  std::copy_n(whole.begin() + window.offset, window.bytes, window.content.begin());
+  kept_->state.has_shown_size = true;
+  kept_->state.shown_size = device_.disk.size();
+  return Message::of(Verb::get_config, window, window.payload_bytes());
+}
+
+Task<Status> Connection::set_config(ConfigWindow window) {
+  if (window.offset != offsetof(virtio_blk_config, wce) || window.bytes != 1) {
+    co_return fail(Code::invalid, "only the write cache can be configured");
+  }
+  co_return co_await device_.disk.set_write_through(window.content[0] == 0);
+}
+
+Result<Connection::Reply> Connection::make_inflight_area(InflightDescription description) {
+  if (description.queues == 0 || description.queues > max_queues) {
+    return fail(Code::invalid, "a disk has from 1 to {} queues", max_queues);
+  }
+  description.window = {.bytes = InflightTable::bytes_for(description.queues)};
+  Message reply = Message::of(Verb::get_inflight, description);
+  ASSIGN(reply.descriptors.emplace_back(),
+         make_memory_file("atsfs-inflight", description.window.bytes));
+  return reply;
+}
+
+Status Connection::set_inflight_area(Message& message) {
+  FileWindow window = message.as<InflightDescription>().window;
+  if (!started_queues().empty() || window.offset != 0 ||
+      window.bytes > InflightTable::bytes_for(max_queues)) {
+    return fail(Code::invalid, "an inflight area that we did not make, or while rings run");
+  }
+  ASSIGN(Descriptor file, take_descriptor(message, &Descriptor::is_memory));
+  ASSIGN(inflight_area_, Mapping::map(file, window));
+  return ok();
+}
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,68 @@
+// One QEMU's connection to one disk: the vhost-user conversation, one message at a time.
+// A message that makes no sense ends the session, and nothing else.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "vhost/kept_connection.h"
+#include "vhost/queue.h"
+
+namespace atsfs::vhost {
+
+class Connection {
+ public:
+  // It goes on from the state of `kept`, and keeps that up to date.
+  Connection(EventLoop& loop, Disk& disk, Descriptor socket, std::unique_ptr<KeptConnection> kept,
+             Balancer* balancer = nullptr);
+  ~Connection() { close_socket(); }
+
+  // Returns when the connection has ended and no request is running.
+  Task<> run();
+  bool is_connected();
+  // Ends the connection in such a way that the guest can go on with the next daemon.
+  void leave();
+  // Tells the guest if the disk is no longer of the size that it was shown.
+  void announce_size();
+
+ private:
+  using Reply = std::optional<Message>;
+
+  void close_socket();
+  Task<> keep_queues_at_home();
+  void let_queues_go();
+  Task<Status> carry_on();
+  Task<Status> converse();
+  Task<Status> deal_with(Message& message);
+  Task<Result<Reply>> handle(Message& message);
+  Result<Reply> handle_at_once(Message& message);
+  Status configure_ring(Message& message);
+  Result<Queue*> queue(uint32_t index);
+  std::vector<Queue*> started_queues();
+
+  Task<Status> set_memory_table(Message& message);
+  Task<Status> start_ring(Message& message);
+  Task<Result<Reply>> stop_ring(uint32_t index);
+  Task<> take_repeats(Queue& ring, bool is_enabled);
+  Task<Status> start(Queue& ring);
+  Task<> stop(std::vector<Queue*> queues);
+  Task<> claim_disk();
+  Task<> settle(bool migrating);
+
+  Result<Reply> get_config(ConfigWindow window);
+  Task<Status> set_config(ConfigWindow window);
+  Result<Reply> make_inflight_area(InflightDescription description);
+  Status set_inflight_area(Message& message);
+
+  BlockDevice device_;
+  const std::shared_ptr<BackgroundCloser> closer_;
+  asio::posix::stream_descriptor socket_{device_.loop.context()};
+  std::unique_ptr<KeptConnection> kept_;
+  Descriptor back_channel_;
+  std::map<uint32_t, Queue> queues_;
+  std::set<Queue*> unsettled_;  // started since the guest last stopped
+  std::unique_ptr<Mapping> inflight_area_;
+  TaskGroup claiming_{device_.loop};
+};
+
+}  // namespace atsfs::vhost

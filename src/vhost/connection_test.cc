@@ -1,0 +1,478 @@
+// The protocol, with a client on the test's thread and the server on another.
+#include "vhost/connection.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/eventfd.h>
+
+#include <asio/post.hpp>
+#include <future>
+#include <thread>
+
+#include "tests/support/memory_disk.h"
+#include "tests/support/vhost_client.h"
+#include "vhost/balancer.h"
+#include "vhost/listener.h"
+
+namespace atsfs::vhost {
+namespace {
+
+constexpr uint64_t disk_bytes = 8 * MiB;
+constexpr uint8_t good = VIRTIO_BLK_S_OK, failed = VIRTIO_BLK_S_IOERR;
+
+VhostRequest write_of(uint32_t slot, uint64_t offset = 0, uint64_t bytes = 4 * KiB) {
+  return {VIRTIO_BLK_T_OUT, slot, offset, bytes};
+}
+VhostRequest read_of(uint32_t slot, uint64_t offset = 0, uint64_t bytes = 4 * KiB) {
+  return {VIRTIO_BLK_T_IN, slot, offset, bytes};
+}
+
+class SessionTest : public testing::Test {
+ protected:
+  SessionTest() {
+    fd_store_.stop_awaiting_keeper();
+    EXPECT_TRUE(listener_.listen(path_, std::nullopt));
+    server_ = std::jthread([this] { loop_.run(serve()); });
+  }
+  ~SessionTest() override {
+    client_.reset();
+    on_server([&] { disk_.release(), listener_.close(); });
+  }
+
+  Task<> serve() {
+    while (Descriptor socket = co_await listener_.accept()) {
+      auto kept = KeptConnection::begin(fd_store_, 0, socket).value();
+      Balancer* const balancer = uses_workers_ ? &balancer_ : nullptr;
+      co_await session_.emplace(loop_, disk_, std::move(socket), std::move(kept), balancer).run();
+      session_.reset();
+    }
+  }
+  template <typename Action>
+  auto on_server(Action action) -> decltype(action()) {
+    std::packaged_task<decltype(action())()> task(action);
+    auto result = task.get_future();
+    asio::post(loop_.context(), std::move(task));
+    return result.get();
+  }
+  template <typename Condition>
+  void wait_until(Condition condition) {
+    for (int tries = 0; tries < 60'000 && !on_server(condition); ++tries) {
+      std::this_thread::sleep_for(1ms);
+    }
+    ASSERT_TRUE(on_server(condition));
+  }
+  VhostClient& connect(VhostClientOptions options = {}) {
+    client_.reset();
+    client_ = VhostClient::connect(path_, options).value();
+    return *client_;
+  }
+  std::vector<uint32_t> wait_for_successes(size_t count) {
+    std::vector<uint32_t> slots;
+    while (slots.size() < count) {
+      std::vector<VhostCompletion> batch = client_->wait(60s);
+      if (batch.empty()) break;
+      for (auto [slot, status] : batch) slots.push_back(status == good ? slot : UINT32_MAX);
+    }
+    return slots;
+  }
+  uint32_t syncs() {
+    return on_server([&] { return disk_.syncs; });
+  }
+
+  std::filesystem::path path_ = fmt::format("{}vhost-{}", testing::TempDir(), getpid());
+  EventLoop loop_;
+  MemoryDisk disk_{loop_, disk_bytes};
+  bool uses_workers_ = false;
+  Workers workers_{loop_, 3, Workers::Use::always};
+  Balancer balancer_{workers_, [](ThreadId) { return true; }};
+  FdStore fd_store_{loop_, {}};
+  Listener listener_{loop_};
+  std::optional<Connection> session_;
+  std::unique_ptr<VhostClient> client_;
+  std::jthread server_;
+};
+
+TEST_F(SessionTest, SocketIsPrivateAndIsNotStolen) {
+  using std::filesystem::perms;
+  EXPECT_EQ(status(path_).permissions(), perms::owner_read | perms::owner_write);
+  EventLoop other;
+  EXPECT_FALSE(Listener(other).listen(path_, std::nullopt));
+  EXPECT_EQ(connect().perform(read_of(0)), good);
+}
+
+TEST_F(SessionTest, ReadsWhatItWroteOnEveryQueueAndKindOfMemory) {
+  for (bool sealed : {true, false}) {
+    VhostClient& client = connect({.queues = 4, .sealed_memory = sealed});
+    for (uint32_t slot = 0; slot < 4; ++slot) {
+      std::ranges::fill(client.buffer(slot), slot + 10 * sealed + 1);
+      ASSERT_EQ(client.perform(write_of(slot, slot * MiB, MiB)), good);
+      ASSERT_EQ(client.perform(read_of(slot + 5, slot * MiB, MiB)), good);
+      EXPECT_TRUE(std::ranges::equal(client.buffer(slot), client.buffer(slot + 5)));
+    }
+  }
+}
+
+TEST_F(SessionTest, LosesNoKickOrInterruptAcrossTheWrapOfItsIndexes) {
+  for (uint64_t declined : {uint64_t(0), bit(VIRTIO_RING_F_EVENT_IDX)}) {
+    VhostClient& client = connect({.depth = 32, .declined_features = declined});
+    for (uint32_t slot = 0; slot < 32; ++slot) client.submit(read_of(slot, 0, 512));
+    for (int done = 0; done < 70'000;) {
+      client.kick();
+      std::vector<VhostCompletion> batch = client.wait(60s);
+      ASSERT_FALSE(batch.empty());
+      for (auto [slot, status] : batch) client.submit(read_of(slot, 0, 512)), ++done;
+    }
+  }
+}
+
+TEST_F(SessionTest, RefusesRequestsOutsideTheDisk) {
+  VhostClient& client = connect();
+  for (uint32_t type : {VIRTIO_BLK_T_IN, VIRTIO_BLK_T_OUT, VIRTIO_BLK_T_DISCARD}) {
+    EXPECT_EQ(client.perform({type, 0, disk_bytes - 512, 512}), good);
+    EXPECT_EQ(client.perform({type, 0, disk_bytes - 512, 1024}), failed);
+    EXPECT_EQ(client.perform({type, 0, uint64_t(-512), 1024}), failed);
+  }
+  EXPECT_EQ(client.perform(write_of(0, 0, 100)), failed);
+  EXPECT_EQ(client.perform({.type = 99}), VIRTIO_BLK_S_UNSUPP);
+}
+
+TEST_F(SessionTest, ReadOnlyDiskRefusesEveryChange) {
+  on_server([&] { disk_.read_only = true; });
+  VhostClient& client = connect();
+  for (uint32_t type : {VIRTIO_BLK_T_OUT, VIRTIO_BLK_T_DISCARD, VIRTIO_BLK_T_WRITE_ZEROES}) {
+    EXPECT_EQ(client.perform({type, 0, 0, 512}), failed);
+  }
+}
+
+TEST_F(SessionTest, WriteZeroesKeepsItsSpaceUnlessAllowedToUnmap) {
+  VhostClient& client = connect();
+  for (auto [flags, mode] : {std::pair(0u, ZeroMode::reserve), std::pair(1u, ZeroMode::punch)}) {
+    ASSERT_EQ(client.perform({VIRTIO_BLK_T_WRITE_ZEROES, 0, 0, MiB, flags}), good);
+    EXPECT_EQ(on_server([&] { return disk_.last_zero_mode; }), mode);
+  }
+}
+
+TEST_F(SessionTest, SyncsEachWriteExactlyWhenTheGuestSeesNoCache) {
+  VhostClient& client = connect();
+  ASSERT_EQ(client.perform(write_of(0)), good);
+  EXPECT_EQ(syncs(), 0);
+  ASSERT_EQ(client.perform({VIRTIO_BLK_T_FLUSH}), good);
+  EXPECT_EQ(syncs(), 1);
+
+  ASSERT_TRUE(client.set_write_cache(false));
+  EXPECT_EQ(client.config()->wce, 0);
+  ASSERT_EQ(client.perform(write_of(0)), good);
+  EXPECT_EQ(syncs(), 2);
+
+  ASSERT_TRUE(client.set_write_cache(true));
+  ASSERT_EQ(connect({.declined_features = bit(VIRTIO_BLK_F_FLUSH)}).perform(write_of(0)), good);
+  EXPECT_EQ(syncs(), 3);
+}
+
+TEST_F(SessionTest, OnlyAStopWithTheDirtyLogOnHandsTheDiskOver) {
+  VhostClient& client = connect({.queues = 2});
+  ASSERT_TRUE(client.stop());
+  EXPECT_TRUE(on_server([&] { return disk_.claimed; }));
+  ASSERT_TRUE(client.start() && client.start_logging() && client.stop());
+  EXPECT_FALSE(on_server([&] { return disk_.claimed; }));
+  ASSERT_TRUE(client.start());  // the migration was cancelled
+  EXPECT_EQ(client.perform(write_of(0)), good);
+}
+
+TEST_F(SessionTest, RequestsWaitForTheClaim) {
+  on_server([&] { disk_.claimable = false; });
+  VhostClient& client = connect();
+  EXPECT_EQ(client.perform(write_of(0), 50ms), std::nullopt);
+  on_server([&] { disk_.claimable = true; });
+  EXPECT_THAT(wait_for_successes(1), testing::ElementsAre(0));
+}
+
+TEST_F(SessionTest, LogsEveryPageThatItWrites) {
+  VhostClient& client = connect();
+  ASSERT_TRUE(client.start_logging());
+  ASSERT_EQ(client.perform(read_of(0, 0, 8 * KiB)), good);
+  ASSERT_EQ(client.perform(write_of(1)), good);
+  ASSERT_TRUE(client.stop());
+  uint8_t *filled = client.buffer(0).data(), *sent = client.buffer(1).data();
+  for (void* place :
+       std::vector<void*>{filled, filled + 4 * KiB, filled - 1, sent - 1, client.ring(0).used}) {
+    EXPECT_TRUE(client.is_logged(place));
+  }
+  EXPECT_FALSE(client.is_logged(filled + 8 * KiB));
+  EXPECT_FALSE(client.is_logged(sent));
+}
+
+TEST_F(SessionTest, NextSessionRepeatsExactlyTheUnansweredRequests) {
+  on_server([&] { disk_.hold_from(MiB); });
+  VhostClient& client = connect();
+  for (uint32_t slot : {3, 0, 2, 1}) client.submit(write_of(slot, slot >= 2 ? MiB : 0));
+  client.kick();
+  ASSERT_THAT(wait_for_successes(2), testing::ElementsAre(0, 1));
+  on_server([&] { session_->leave(), disk_.failure = Code::fenced, disk_.release(); });
+  wait_until([&] { return !session_; });
+  EXPECT_THAT(client.collect(), testing::IsEmpty());
+
+  on_server([&] { disk_.failure.reset(); });
+  client.submit(write_of(4));
+  ASSERT_TRUE(client.reconnect());
+  EXPECT_THAT(wait_for_successes(3), testing::ElementsAre(3, 2, 4));
+  ASSERT_TRUE(client.stop());
+  EXPECT_EQ(on_server([&] { return disk_.writes; }), 5);
+}
+
+TEST_F(SessionTest, AStopWaitsForTheRequestsThatTheLastSessionLeft) {
+  on_server([&] { disk_.hold_from(0); });
+  VhostClient& client = connect();
+  client.submit(write_of(0));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  on_server([&] { session_->leave(), disk_.failure = Code::fenced, disk_.release(); });
+  wait_until([&] { return !session_; });
+  on_server([&] { disk_.failure.reset(), disk_.claimable = false; });
+  ASSERT_TRUE(client.reconnect());
+  on_server([&] { loop_.schedule(50ms, [&] { disk_.claimable = true; }); });
+  ASSERT_TRUE(client.stop());
+  EXPECT_EQ(client.collect().size(), 1);
+  wait_until([&] { return disk_.claimable; });
+}
+
+TEST_F(SessionTest, WaitsForTheRestOfAMessage) {
+  VhostClient& client = connect();
+  const MessageHeader header{.verb = Verb::set_owner, .payload_bytes = 1};
+  for (uint8_t byte : std::bit_cast<std::array<uint8_t, sizeof header>>(header)) {
+    ASSERT_EQ(write(client.socket(), &byte, 1), 1);
+    EXPECT_EQ(client.perform(read_of(0)), good);
+  }
+  ASSERT_EQ(write(client.socket(), "", 1), 1);
+  EXPECT_TRUE(client.config());
+}
+
+TEST_F(SessionTest, RingsAreSettledOnlyWhenEveryRequestWasAnswered) {
+  VhostClient& client = connect();
+  auto state_at_claim = [&] {
+    EXPECT_EQ(client.perform(read_of(1)), good);
+    return on_server([&] { return disk_.rings_at_claim; });
+  };
+  EXPECT_EQ(state_at_claim(), RingState::unused);
+  ASSERT_TRUE(client.stop() && client.start());
+  EXPECT_EQ(state_at_claim(), RingState::settled);
+
+  on_server([&] { disk_.hold_from(0); });
+  client.submit(write_of(0));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  on_server([&] { session_->leave(), disk_.failure = Code::fenced, disk_.release(); });
+  wait_until([&] { return !session_; });
+  on_server([&] { disk_.failure.reset(); });
+  ASSERT_TRUE(client.reconnect());
+  EXPECT_THAT(wait_for_successes(1), testing::ElementsAre(0));
+  EXPECT_EQ(state_at_claim(), RingState::running);
+}
+
+TEST(InflightTable, ADeathAroundAnAnswerRepeatsTheRequestOnlyIfTheGuestSawNone) {
+  for (uint16_t shown : {0, 1}) {
+    auto table = std::make_unique<InflightTable>();
+    table->taken(5);
+    table->taken(2);
+    table->answering(5);
+    auto expected = shown ? std::vector<uint16_t>{2} : std::vector<uint16_t>{5, 2};
+    EXPECT_EQ(table->recover(shown, 8).value(), expected);
+  }
+}
+
+TEST_F(SessionTest, WriteWaitsForSpaceUntilQemuNeedsAnAnswer) {
+  on_server([&] { disk_.failure = Code::no_space; });
+  VhostClient& client = connect();
+  EXPECT_EQ(client.perform(write_of(0), 50ms), std::nullopt);
+  on_server([&] { disk_.failure.reset(); });
+  EXPECT_THAT(wait_for_successes(1), testing::ElementsAre(0));
+
+  on_server([&] { disk_.failure = Code::no_space, disk_.hold_from(0); });
+  client.submit(write_of(0));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  on_server([&] { disk_.release(); });
+  ASSERT_TRUE(client.stop());
+  EXPECT_EQ(client.collect().at(0).status, failed);
+}
+
+TEST_F(SessionTest, AnnouncesANewSize) {
+  VhostClient& client = connect();
+  on_server([&] { disk_.content.resize(2 * disk_bytes), session_->announce_size(); });
+  EXPECT_TRUE(client.wait_for_config_change(60s));
+  EXPECT_EQ(uint64_t(client.config()->capacity), 2 * disk_bytes / sector_bytes);
+}
+
+TEST_F(SessionTest, BoundsWhatOneGuestHasRunning) {
+  on_server([&] { disk_.hold_from(0); });
+  VhostClient& client = connect({.queues = 4, .depth = 256, .buffer_bytes = 4 * KiB});
+  for (uint32_t slot = 0; slot < 1024; ++slot) client.submit(read_of(slot));
+  client.kick();
+  wait_until([&] { return disk_.running >= 256; });
+  for (int turn = 0; turn < 20; ++turn) ASSERT_TRUE(client.config());
+  EXPECT_EQ(on_server([&] { return disk_.running; }), 256);
+  on_server([&] { disk_.release(); });
+  EXPECT_EQ(wait_for_successes(1024).size(), 1024);
+}
+
+TEST_F(SessionTest, ManyQueuesOfRequestsThatNeverWaitDoNotKeepTheThread) {
+  constexpr uint32_t queues = 64;
+  on_server([&] { disk_.claimable = false; });  // so that every queue wakes in the same turn
+  VhostClient& client = connect({.queues = queues, .depth = 1});
+  for (uint32_t slot = 0; slot < queues; ++slot) client.submit(read_of(slot, 0, MiB));
+  client.kick();
+
+  uint32_t most_in_a_turn = 0, seen = 0;
+  std::function<void()> look = [&] {
+    most_in_a_turn = std::max(most_in_a_turn, disk_.reads - seen);
+    seen = disk_.reads;
+    if (seen < queues) asio::post(loop_.context(), look);
+  };
+  on_server([&] { disk_.claimable = true, look(); });
+  EXPECT_EQ(wait_for_successes(queues).size(), queues);
+  wait_until([&] { return seen == queues; });
+  EXPECT_LE(most_in_a_turn, 2);
+}
+
+TEST_F(SessionTest, AStopLeavesCappedRequestsInTheRingAndForgivesNoDebt) {
+  for (bool uses_workers : {false, true}) {
+    client_.reset();
+    on_server([&] { uses_workers_ = uses_workers, disk_.reads = 0, disk_.caps.set({.bytes = 1}); });
+    VhostClient& client = connect();
+    for (uint32_t slot = 0; slot < 8; ++slot) client.submit(read_of(slot));
+    client.kick();
+    ASSERT_EQ(wait_for_successes(1).size(), 1u);
+    ASSERT_TRUE(client.stop());
+    ASSERT_TRUE(client.start());
+    EXPECT_TRUE(client.wait(300ms).empty());
+    EXPECT_EQ(on_server([&] { return disk_.reads; }), 1u);
+    disk_.caps.set({});
+    EXPECT_EQ(wait_for_successes(7).size(), 7u);
+  }
+}
+
+// Reads every other page, from a disk that nobody writes.
+class HalfBypass final : public Bypass {
+ public:
+  explicit HalfBypass(const Bytes& content) : content_(content) {}
+
+  Task<bool> read(ThreadId worker, uint64_t offset, Buffers into) override {
+    if (offset / (4 * KiB) % 2) co_return false;
+    workers_seen |= 1 << worker.value;
+    scatter(std::span(content_).subspan(offset, total_bytes(into)), into);
+    co_return true;
+  }
+  Task<bool> write(ThreadId, uint64_t, Buffers) override { co_return false; }
+  bool sync(ThreadId) override { return false; }
+
+  std::atomic<uint32_t> workers_seen = 0;
+
+ private:
+  const Bytes& content_;
+};
+
+TEST_F(SessionTest, QueuesThatMoveBetweenThreadsAnswerEachRequestOnceAndRightly) {
+  constexpr uint32_t slots = 64, pages = disk_bytes / (4 * KiB), every_worker = 0b1110;
+  auto bypass = std::make_shared<HalfBypass>(disk_.content);
+  on_server([&] {
+    uses_workers_ = true;
+    disk_.offered_bypass = bypass;
+    for (uint64_t at = 0; at < disk_bytes; ++at) disk_.content[at] = uint8_t(at / (4 * KiB));
+  });
+  for (bool sealed : {true, false}) {
+    bypass->workers_seen = 0;
+    VhostClient& client = connect(
+        {.queues = 4, .depth = slots / 4, .buffer_bytes = 4 * KiB, .sealed_memory = sealed});
+    std::vector<uint32_t> page_of(slots);
+    uint32_t sent = 0;
+    auto send = [&](uint32_t slot) {
+      client.submit(read_of(slot, (page_of[slot] = sent++ % pages) * 4 * KiB));
+    };
+    for (uint32_t slot = 0; slot < slots; ++slot) send(slot);
+    for (uint32_t turn = 1; sent < 100'000 || bypass->workers_seen != every_worker; ++turn) {
+      client.kick();
+      const std::vector<VhostCompletion> batch = client.wait(60s);
+      ASSERT_FALSE(batch.empty());
+      for (auto [slot, status] : batch) {
+        ASSERT_EQ(status, good);
+        ASSERT_EQ(client.buffer(slot).back(), uint8_t(page_of[slot]));
+        send(slot);
+      }
+      if (turn % 1000 == 0) ASSERT_TRUE(client.config());
+      if (turn % 3000 == 0) ASSERT_TRUE(client.stop() && client.start());
+    }
+  }
+}
+
+TEST_F(SessionTest, AMessageIsAnsweredWhileAWorkersRequestsWait) {
+  auto bypass = std::make_shared<HalfBypass>(disk_.content);
+  on_server([&] { uses_workers_ = true, disk_.offered_bypass = bypass, disk_.hold_from(MiB); });
+  VhostClient& client = connect();
+  while (bypass->workers_seen == 0) ASSERT_EQ(client.perform(read_of(0)), good);
+  client.submit(write_of(1, MiB));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  EXPECT_TRUE(client.config());
+  on_server([&] { disk_.release(); });
+  EXPECT_THAT(wait_for_successes(1), testing::ElementsAre(1));
+}
+
+TEST_F(SessionTest, ABrokenRingLeavesTheOthersRunning) {
+  std::vector<vring_desc> hostile = {{.len = 1, .flags = VRING_DESC_F_NEXT, .next = 0},
+                                     {.len = 1, .flags = VRING_DESC_F_NEXT, .next = 60'000},
+                                     {.addr = TiB, .len = 1},
+                                     {.addr = uint64_t(-1), .len = 2},
+                                     {.len = 16, .flags = VRING_DESC_F_INDIRECT}};
+  for (vring_desc descriptor : hostile) {
+    VhostClient& client = connect({.queues = 2});
+    client.ring(0).descriptors[0] = descriptor;
+    client.publish(0, 0);
+    EXPECT_EQ(client.perform(read_of(1)), good);
+    ASSERT_TRUE(client.stop());
+    EXPECT_EQ(client.ring(0).used->idx, 0);
+  }
+}
+
+TEST_F(SessionTest, SurvivesMemoryThatShrinksUnderARequest) {
+  on_server([&] { disk_.hold_from(0); });
+  VhostClient& client = connect({.sealed_memory = false});
+  client.submit(read_of(0));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  ASSERT_EQ(ftruncate(client.memory_file(), 0), 0);
+  on_server([&] { disk_.release(); });
+  wait_until([&] { return disk_.running == 0; });
+  EXPECT_EQ(connect().perform(read_of(0)), good);
+}
+
+TEST_F(SessionTest, DiskNeverSeesMemoryThatCanVanish) {
+  on_server([&] { disk_.hold_from(0); });
+  VhostClient& client = connect({.sealed_memory = false});
+  client.buffer(0)[0] = 7;
+  client.submit(write_of(0));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  ASSERT_EQ(ftruncate(client.memory_file(), 0), 0);
+  on_server([&] { disk_.release(); });
+  wait_until([&] { return disk_.content[0] == 7; });
+}
+
+TEST_F(SessionTest, SurvivesAnInterruptThatBlocks) {
+  VhostClient& client = connect();
+  Descriptor jammed(eventfd(0, 0));
+  ASSERT_EQ(eventfd_write(jammed.number(), UINT64_MAX - 1), 0);
+  ASSERT_TRUE(client.tell(Message::of(Verb::set_ring_call, uint64_t(0)), jammed.number()));
+  EXPECT_TRUE(client.config());
+}
+
+TEST_F(SessionTest, HangsUpOnADescriptorOfTheWrongKind) {
+  Descriptor device(open("/dev/null", O_RDWR));
+  for (Verb verb : {Verb::set_ring_kick, Verb::set_ring_call, Verb::set_log_base}) {
+    VhostClient& client = connect();
+    EXPECT_TRUE(
+        failed_with(client.ask(Message::of(verb, uint64_t(0)), device.number()), Code::not_found));
+  }
+}
+
+}  // namespace
+}  // namespace atsfs::vhost

@@ -1,0 +1,89 @@
+#include "vhost/guest_memory.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/hooks.h"
+
+namespace atsfs::vhost {
+namespace {
+
+// So that one guest cannot use up the daemon's address space.
+constexpr uint64_t max_mapped_bytes = 8 * TiB;
+constexpr uint64_t max_log_bytes = 8 * GiB;
+
+}  // namespace
+
+Status GuestMemory::set_table(const MemoryTable& table, std::span<const Descriptor> files) {
+  if (table.count > max_regions || table.count != files.size()) {
+    return fail(Code::invalid, "a memory table has {} regions and {} files", table.count,
+                files.size());
+  }
+  std::vector<Region> regions;
+  uint64_t room = max_mapped_bytes;
+  for (const RegionDescription& region : std::span(table.regions).first(table.count)) {
+    if (region.bytes > room || region.file_offset > room - region.bytes) {
+      return fail(Code::too_large, "a guest may share {} of memory", format_size(max_mapped_bytes));
+    }
+    room -= region.file_offset + region.bytes;
+    ASSIGN(auto mapping, Mapping::map(files[regions.size()], {region.bytes, region.file_offset}));
+    regions.push_back({region, std::move(mapping)});
+  }
+  regions_ = std::move(regions);
+  stable_ = std::ranges::all_of(regions_, [](auto& region) { return region.mapping->is_stable(); });
+  return ok();
+}
+
+bool GuestMemory::is_lost() const {
+  return std::ranges::any_of(regions_, [](auto& region) { return region.mapping->is_lost(); });
+}
+
+std::span<uint8_t> GuestMemory::rest_of_region(uint64_t RegionDescription::* start,
+                                               uint64_t address) const {
+  for (const Region& region : regions_) {
+    uint64_t offset = address - region.description.*start;
+    if (offset < region.description.bytes) return region.mapping->bytes().subspan(offset);
+  }
+  return {};
+}
+
+bool GuestMemory::translate(GuestRange range, std::vector<iovec>& pieces) const {
+  for (size_t crossed = 0; range.bytes > 0; ++crossed) {
+    std::span rest = rest_of_region(&RegionDescription::guest_address, range.address);
+    if (rest.empty() || crossed == max_regions) return false;
+    uint64_t bytes = std::min<uint64_t>(range.bytes, rest.size());
+    pieces.push_back({rest.data(), bytes});
+    range = {range.address + bytes, range.bytes - bytes};
+  }
+  return true;
+}
+
+uint8_t* GuestMemory::at_guest_address(GuestRange range) const {
+  std::span rest = rest_of_region(&RegionDescription::guest_address, range.address);
+  return range.bytes <= rest.size() ? rest.data() : nullptr;
+}
+
+uint8_t* GuestMemory::at_front_end_address(uint64_t address, uint64_t bytes) const {
+  std::span rest = rest_of_region(&RegionDescription::front_end_address, address);
+  return bytes <= rest.size() ? rest.data() : nullptr;
+}
+
+Status GuestMemory::set_log(const Descriptor& file, FileWindow window) {
+  if (window.bytes > max_log_bytes || window.offset > max_log_bytes) {
+    return fail(Code::too_large, "the dirty log is too large");
+  }
+  ASSIGN(log_, Mapping::map(file, window));
+  return ok();
+}
+
+void GuestMemory::mark(GuestRange range) const {
+  if (range.bytes == 0 || !guard("guest_writes_are_logged")) return;
+  std::span log = log_->bytes();
+  uint64_t last = (range.address + range.bytes - 1) / log_page_bytes;
+  for (uint64_t page = range.address / log_page_bytes; page <= last && page / 8 < log.size();
+       ++page) {
+    std::atomic_ref(log[page / 8]).fetch_or(1 << page % 8);
+  }
+}
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,49 @@
+// A listening Unix socket that only its owner can connect to, from the moment that it exists.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/event_loop.h"
+#include "vhost/descriptor.h"
+
+namespace atsfs::vhost {
+
+struct SocketOwner {
+  uid_t user = 0;
+  gid_t group = 0;
+
+  bool operator==(const SocketOwner&) const = default;
+};
+
+class Listener {
+ public:
+  explicit Listener(EventLoop& loop, FdProxy* fd_proxy = nullptr)
+      : loop_(loop),
+        socket_(loop.context()),
+        closer_(std::make_shared<BackgroundCloser>(fd_proxy)) {}
+  ~Listener() { close(); }
+
+  // Replaces a socket that nobody listens on, and nothing else.
+  Status listen(const std::filesystem::path& path, std::optional<SocketOwner> owner);
+  // Goes on with an earlier daemon's socket. False if that can no longer be reached.
+  bool inherit(const std::filesystem::path& path, Descriptor socket);
+  Descriptor copy_of_socket();
+  const std::shared_ptr<BackgroundCloser>& closer() const { return closer_; }
+  // Invalid once the listener has been closed. The fd proxy holds the connection too, until the
+  // next call of either of these. By then it must have been hung up, or its stored descriptor sent.
+  Task<Descriptor> accept();
+  void release_escort();
+  void close();
+
+ private:
+  Task<Descriptor> take_caller();
+
+  EventLoop& loop_;
+  asio::posix::stream_descriptor socket_;
+  std::filesystem::path path_;
+  std::shared_ptr<BackgroundCloser> closer_;  // for all that its callers bring
+  Descriptor escort_;  // the channel of the fd proxy's job that holds the latest connection
+};
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,337 @@
+#include "vhost/queue.h"
+
+#include <thread>
+
+#include "base/hooks.h"
+#include "vhost/balancer.h"
+#include "vhost/bounce_buffer.h"
+
+namespace atsfs::vhost {
+namespace {
+
+Duration work_of(const BlockRequest& request) {
+  constexpr Duration for_a_request = 5us, for_a_mebibyte = 250us;
+  return for_a_request + for_a_mebibyte * int64_t(request.weight()) / int64_t(MiB);
+}
+
+constexpr uint64_t bytes_copied_in_a_turn = MiB;
+
+Task<> copy_in_turns(Runtime& runtime, bool from_guest, Buffers guests, std::span<uint8_t> ours) {
+  for (uint64_t done = 0; done < ours.size(); done += bytes_copied_in_a_turn) {
+    if (done > 0) co_await runtime.yield();
+    const auto part = ours.subspan(done, std::min(bytes_copied_in_a_turn, ours.size() - done));
+    const auto pieces = slice(guests, done, part.size());
+    from_guest ? gather(pieces, part) : scatter(part, pieces);
+  }
+}
+
+}  // namespace
+
+Queue::~Queue() {
+  if (device_.balancer) device_.balancer->forget(*this);
+}
+
+void Queue::move_to(ThreadId thread) {
+  if (destination_ == thread || (thread != the_core && (is_kept_at_home_ || !is_watched_))) return;
+  destination_ = thread;
+  calls_.spawn(call_away(thread_));
+}
+
+// If it has left `thread` meanwhile, it is awake, and looks at its destination before it rests.
+Task<> Queue::call_away(ThreadId thread) {
+  EventLoop& there = device_.loop_of(thread);
+  if (thread != the_core) co_await there.enter();
+  if (thread_ == thread) wake();
+  device_.ration_on(thread).summon_queues();
+  if (thread != the_core) co_await device_.loop.enter();
+  device_.changed.notify_all();
+}
+
+Task<> Queue::keep_at_home() {
+  is_kept_at_home_ = true;
+  move_to(the_core);
+  while (thread_ != the_core) co_await came_home_.wait();
+  co_await calls_.wait_until_fewer_than(1);
+}
+
+void Queue::let_go() {
+  is_kept_at_home_ = false;
+  if (station_ != the_core) device_.changed.notify_all();
+}
+
+Task<> Queue::travel_to(ThreadId thread) {
+  reached("queue_moved");
+  if (thread_ == the_core) {
+    access_ = device_.access();
+    left_home_.notify_all();
+  }
+  const int kick = kick_.release();
+  EventLoop& there = device_.loop_of(thread);
+  kick_ = asio::posix::stream_descriptor(there.context());
+  std::error_code failure;
+  std::ignore = kick_.assign(kick, failure);
+  if (failure) close(kick);  // the ring then counts as broken
+  thread_ = thread;
+  co_await there.enter();
+  if (thread == the_core) came_home_.notify_all();
+}
+
+Status Queue::set_kick(Descriptor kick) {
+  ATSFS_ASSERT(!is_started());
+  return adopt(kick_, std::move(kick));
+}
+
+void Queue::set_call(Descriptor call) {
+  ATSFS_ASSERT(thread_ == the_core);
+  call_ = std::move(call);
+  if (is_started()) interrupt();
+}
+
+void Queue::set_addresses(const RingAddresses& addresses) {
+  ATSFS_ASSERT(thread_ == the_core);
+  setup.addresses = addresses;
+  if (ring_) ring_->set_logged_address(addresses);
+}
+
+void Queue::set_enabled(bool enabled) {
+  ATSFS_ASSERT(thread_ == the_core);
+  enabled_ = enabled;
+  device_.changed.notify_all();
+}
+
+Task<Status> Queue::attach() {
+  CO_ASSIGN(ring_, Ring::attach(device_.memory, setup));
+  mark_at_start_ = read_mark(device_.memory, setup);
+  co_return ok();
+}
+
+Task<Status> Queue::start() {
+  ATSFS_ASSERT(!is_started() && thread_ == the_core);
+  CO_TRY(co_await run_on(device_.loop_of(station_), device_.loop, [this] { return attach(); }));
+  is_started_ = true;
+  stopping_ = is_marked_running_ = false;
+  interrupt();  // an earlier daemon may have died between an answer and its interrupt
+  tasks_.spawn(watch_ring());
+  co_return ok();
+}
+
+void Queue::begin_stop() {
+  ATSFS_ASSERT(is_kept_at_home_ && thread_ == the_core);
+  stopping_ = true;
+  wake();
+  device_.ration_on(the_core).summon_queues();
+  device_.changed.notify_all();
+}
+
+Task<> Queue::finish_stop() {
+  ATSFS_ASSERT(stopping_);
+  while (is_parked() && is_watched_) co_await device_.loop.yield();
+  if (is_parked() && tasks_.running() > 0) {
+    co_await travel_to(station_);
+    while (tasks_.running() > 0) co_await device_.ration_on(station_).summons().wait();
+    co_await travel_to(the_core);
+  }
+  co_await tasks_.wait_until_fewer_than(1);
+  if (ring_) setup.next_available = ring_->next_available();
+  ring_.reset();
+  access_ = {};
+  is_started_ = false;
+}
+
+Task<> Queue::mark_as_settled(RingStamp stamp) {
+  if (station_ != the_core) co_await device_.loop_of(station_).enter();
+  mark_settled(device_.memory, setup, stamp);
+  if (station_ != the_core) co_await device_.loop.enter();
+}
+
+bool Queue::is_open() const {
+  bool enabled = enabled_ || !(device_.features & feature_protocol);
+  return enabled && device_.claimed && !device_.memory.lacks_log();
+}
+
+Task<> Queue::watch_ring() {
+  is_watched_ = true;
+  while (!stopping_ && !is_open()) co_await device_.changed.wait();
+  if (is_capped()) debt_ = device_.limiter->whole_debt();
+  const Status status = co_await take_requests();
+  if (thread_ != the_core) co_await travel_to(the_core);
+  destination_ = the_core;
+  is_watched_ = false;
+  if (!status) device_.complain("a ring is out of use until the guest resets it", status.error());
+}
+
+Task<Status> Queue::take_requests() {
+  while (!stopping_) {
+    if (!kick_.is_open()) co_return fail(Code::io, "cannot watch its kick");
+    if (thread_ == the_core && (!is_open() || (is_parked() && is_kept_at_home_))) {
+      destination_ = the_core;
+      co_await device_.changed.wait();
+      continue;
+    }
+    if (is_parked()) destination_ = station_;
+    if (const ThreadId destination = destination_; destination != thread_) {
+      co_await travel_to(destination);
+      continue;
+    }
+    // No sooner, or the dirty log could miss it.
+    if (!std::exchange(is_marked_running_, true)) mark_running(device_.memory, setup);
+    Ration& ration = device_.ration_on(thread_);
+    if (!ration.has_room()) {
+      co_await ration.room().wait();
+      continue;
+    }
+    if (const Duration wait = wait_for_cap(); wait > 0s) {
+      co_await ration.summons().wait_for(wait);
+      continue;
+    }
+    auto turn = co_await ration.take_turn();
+    if (stopping_ || !is_open()) continue;
+    taking_ = true;
+    Result<bool> emptied = take_batch();
+    taking_ = false;
+    interrupt_if_wanted();
+    CO_TRY(emptied);
+    if (!ration.is_left()) co_await ration.renew();
+    turn.reset();
+    if (*emptied && !stopping_ && !is_called_away()) {
+      co_await wait_for_request();
+    } else {
+      co_await loop().yield();
+    }
+  }
+  co_return ok();
+}
+
+void Queue::charge(const BlockRequest& request) {
+  if (!is_capped() || (!request.moves_data() && request.kind != BlockRequest::Kind::zero)) return;
+  debt_ = device_.limiter->charge(loop().now(), request.moves_data() ? request.bytes : 0);
+}
+
+// The requests wait in the ring, so a stop need not wait for them. It does wait for repeats.
+Duration Queue::wait_for_cap() const {
+  if (!is_capped() || ring_->has_repeats()) return 0s;
+  return device_.limiter->next_wait(debt_, loop().now());
+}
+
+// It may return with the ring still empty.
+Task<> Queue::wait_for_request() {
+  EventLoop& here = loop();
+  pace_.note_empty_ring();
+  if (pace_.is_worth_looking()) {
+    do {
+      Instant before = here.now();
+      std::this_thread::yield();  // whoever we are waiting for may need this core
+      co_await here.yield();
+      pace_.note_look(here.now() - before);
+    } while (pace_.may_look_again() && ring_->is_empty() && !stopping_ && !is_called_away());
+  } else if (ring_->arm()) {
+    pace_.note_sleep();
+    asleep_ = true;
+    std::error_code woken = co_await readable(kick_);
+    asleep_ = false;
+    if (!woken) clear_event(kick_.native_handle());
+  } else {
+    co_await here.yield();
+  }
+}
+
+Result<bool> Queue::take_batch() {
+  const ThreadId here = thread_;
+  Ration& ration = device_.ration_on(here);
+  for (uint32_t left = pace_.next_batch(); left > 0 && ration.is_left() && ration.has_room();
+       --left) {
+    if (spare_chains_.empty()) spare_chains_.push_back(std::make_unique<Chain>());
+    ASSIGN(bool taken, ring_->take(*spare_chains_.back()));
+    if (!taken) return true;
+    std::unique_ptr<Chain> chain = std::move(spare_chains_.back());
+    spare_chains_.pop_back();
+    BlockRequest request =
+        parse_request(*chain, here == the_core ? device_.shape() : access_.shape);
+    ration.spend(request.weight());
+    const Duration work(work_ += work_of(request).count());
+    if (here == the_core && device_.balancer) device_.balancer->note_activity(*this, work);
+    charge(request);
+    tasks_.spawn(serve(std::move(chain), request));
+    if (wait_for_cap() > 0s) break;
+  }
+  return ring_->is_empty();
+}
+
+Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
+  ThreadId here = thread_;
+  EventLoop& origin = loop();
+  origin.lookout().note_request(origin.now());
+  device_.ration_on(here).note_start(request.weight());
+  std::optional<DiskAccess> access;
+  const bool needs_copy =
+      (request.fills_data() || request.moves_data()) && !device_.may_lend_memory();
+  const Outcome status = co_await (needs_copy ? carry_out_on_a_copy(request, access)
+                                              : carry_out(request, here, access_.bypass, access));
+  origin.lookout().note_answer(origin.now());
+  device_.ration_on(here).note_end(request.weight());
+  for (;;) {
+    while (here != thread_) co_await device_.loop_of(here = thread_).enter();
+    if (here != the_core || station_ == the_core) break;
+    co_await left_home_.wait();
+  }
+
+  if (access) access_ = *std::move(access);
+  if (status) {
+    if (request.status) *request.status = *status;
+    uint64_t data_bytes = request.fills_data() ? request.bytes : 0;
+    ring_->answer(*chain, data_bytes + (request.status ? 1 : 0));
+  }
+  spare_chains_.push_back(std::move(chain));
+
+  // The guest wakes while we answer the rest, and asks for no other interrupt until it has looked.
+  if (!taking_) interrupt_if_wanted();
+  pace_.note_answer();
+  if (pace_.is_worth_looking()) wake();
+  if (stopping_) device_.ration_on(here).summon_queues();
+}
+
+// It ends where it began, which the queue may have left.
+Task<Queue::Outcome> Queue::carry_out(const BlockRequest& request, ThreadId here,
+                                      std::shared_ptr<Bypass> bypass,
+                                      std::optional<DiskAccess>& access) {
+  if (here == the_core) co_return co_await device_.execute(request, here);
+  if (co_await device_.try_bypass(request, here, std::move(bypass))) co_return VIRTIO_BLK_S_OK;
+  co_await device_.loop.enter();
+  const Outcome outcome = co_await device_.execute(request, here);
+  access = device_.access();
+  co_await device_.loop_of(here).enter();
+  co_return outcome;
+}
+
+Task<Queue::Outcome> Queue::carry_out_on_a_copy(BlockRequest request,
+                                                std::optional<DiskAccess>& access) {
+  const ThreadId here = thread_;
+  const std::shared_ptr<Bypass> bypass = access_.bypass;
+  BounceBuffer buffer(request.bytes);
+  const std::span copy = buffer.bytes();
+  const iovec piece = as_iovec(copy);
+  const Buffers guests = std::exchange(request.data, {&piece, 1});
+  if (!request.fills_data()) {
+    co_await copy_in_turns(device_.loop_of(here), true, guests, copy);
+    if (device_.memory.is_lost()) co_return VIRTIO_BLK_S_IOERR;
+  }
+  const Outcome outcome = co_await carry_out(request, here, bypass, access);
+  if (request.fills_data() && outcome == VIRTIO_BLK_S_OK) {
+    co_await copy_in_turns(device_.loop_of(here), false, guests, copy);
+  }
+  co_return outcome;
+}
+
+void Queue::wake() {
+  if (std::exchange(asleep_, false) && kick_.is_open()) kick_.cancel();
+}
+
+void Queue::interrupt_if_wanted() {
+  if (ring_->wants_interrupt()) interrupt();
+}
+
+void Queue::interrupt() {
+  if (call_ && !device_.jammed && !call_.signal()) device_.jammed = true;
+}
+
+}  // namespace atsfs::vhost

@@ -1,0 +1,107 @@
+// Runs the requests of one ring, on the core or on a worker. A guest that keeps its ring full gets
+// one batch for each turn of that thread's loop, like everybody else.
+//
+// Invariants:
+// - The queue belongs to the thread that `thread_` names, and only that one passes it on. A request
+//   ends on the thread where it began, and then follows the queue to give its answer. So a move
+//   waits for no request.
+// - While it is away, nothing changes that it reads of the BlockDevice: see keep_at_home().
+// - A queue whose station is a worker touches the guest's memory only there. At home it is parked.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/task_group.h"
+#include "vhost/block_device.h"
+#include "vhost/pace.h"
+#include "vhost/ring_state.h"
+
+namespace atsfs::vhost {
+
+class Queue {
+ public:
+  explicit Queue(BlockDevice& device) : device_(device), station_(device.choose_station()) {}
+  ~Queue();
+
+  // For the Balancer. It ignores a move while it is kept at home.
+  void move_to(ThreadId thread);
+  ThreadId destination() const { return destination_; }
+  Duration take_work() { return Duration(work_.exchange(0)); }  // roughly, since the last call
+
+  // Brings it to the core until let_go(). Everything below is only for a queue that is kept so.
+  Task<> keep_at_home();
+  void let_go();
+
+  // Changes take effect at the next start.
+  RingSetup setup;
+
+  Status set_kick(Descriptor kick);  // while stopped
+  void set_call(Descriptor call);
+  void set_addresses(const RingAddresses& addresses);
+  void set_enabled(bool enabled);
+
+  // A ring that the guest has broken counts as started, but serves nothing more.
+  bool is_started() const { return is_started_; }
+  Task<Status> start();
+  RingMark mark_at_start() const { return mark_at_start_; }
+  // See Ring::has_repeats(). A broken ring has none.
+  bool has_repeats() const { return ring_ && ring_->has_repeats() && is_watched_; }
+  // Takes no more requests. Call it on every queue that is to stop before waiting for any.
+  void begin_stop();
+  // Waits for the running requests. `setup` then says where to resume.
+  Task<> finish_stop();
+  Task<> mark_as_settled(RingStamp stamp);  // while stopped
+
+ private:
+  EventLoop& loop() const { return device_.loop_of(thread_); }
+  bool is_called_away() const { return destination_.load() != thread_.load(); }
+  bool is_parked() const { return thread_.load() == the_core && station_ != the_core; }
+  bool is_open() const;
+  Task<Status> attach();
+  Task<> watch_ring();
+  Task<Status> take_requests();
+  bool is_capped() const { return device_.limiter && device_.limiter->is_capped(); }
+  void charge(const BlockRequest& request);
+  Duration wait_for_cap() const;
+  Task<> wait_for_request();
+  Task<> travel_to(ThreadId thread);
+  Task<> call_away(ThreadId thread);
+  Result<bool> take_batch();
+  Task<> serve(std::unique_ptr<Chain> chain, BlockRequest request);
+  using Outcome = std::optional<uint8_t>;  // see BlockDevice::execute()
+  Task<Outcome> carry_out(const BlockRequest& request, ThreadId here,
+                          std::shared_ptr<Bypass> bypass, std::optional<DiskAccess>& access);
+  Task<Outcome> carry_out_on_a_copy(BlockRequest request, std::optional<DiskAccess>& access);
+  void wake();
+  void interrupt_if_wanted();
+  void interrupt();
+
+  BlockDevice& device_;
+  const ThreadId station_;  // where it is unless the Balancer moves it
+  std::atomic<ThreadId> thread_, destination_;
+  std::atomic<Duration::rep> work_ = 0;
+
+  // The core's.
+  bool is_started_ = false, is_watched_ = false, is_kept_at_home_ = true;
+  RingMark mark_at_start_;
+  Signal came_home_{device_.loop}, left_home_{device_.loop};
+  TaskGroup calls_{device_.loop};
+
+  // Its thread's.
+  std::optional<Ring> ring_;
+  DiskAccess access_;  // as the core last gave it
+  asio::posix::stream_descriptor kick_{device_.loop.context()};
+  Descriptor call_;
+  bool enabled_ = false;
+  bool stopping_ = false;
+  bool is_marked_running_ = false;
+  bool taking_ = false;
+  bool asleep_ = false;
+  Pace pace_;
+  Limiter::Debt debt_;
+  std::vector<std::unique_ptr<Chain>> spare_chains_;
+  TaskGroup tasks_{device_.loop};  // it is waited for only at home
+};
+
+}  // namespace atsfs::vhost

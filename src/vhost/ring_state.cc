@@ -1,0 +1,58 @@
+#include "vhost/ring_state.h"
+
+#include <atomic>
+
+#include "base/hooks.h"
+
+namespace atsfs::vhost {
+namespace {
+
+constexpr uint16_t stamp_bits = uint16_t(RingStamp::paused) << 1;
+
+vring_used* find_used(const GuestMemory& memory, const RingSetup& setup) {
+  uint8_t* place = memory.at_front_end_address(setup.addresses.used, sizeof(vring_used));
+  return uintptr_t(place) % alignof(vring_used) == 0 ? reinterpret_cast<vring_used*>(place)
+                                                     : nullptr;
+}
+
+void write_mark(const GuestMemory& memory, const RingSetup& setup, vring_used& used,
+                RingMark mark) {
+  std::atomic_ref(used.flags).store(uint16_t(mark.state) | uint16_t(mark.stamp) << 1);
+  if (setup.addresses.flags & ring_logs_used) {
+    memory.log_write({setup.addresses.used_in_guest, sizeof used.flags});
+  }
+}
+
+}  // namespace
+
+RingStamp stamp_of_hand_over(uint32_t write_count) {
+  return RingStamp(write_count % (uint16_t(RingStamp::paused) - 1) + 1);
+}
+
+RingMark read_mark(const GuestMemory& memory, const RingSetup& setup) {
+  vring_used* used = find_used(memory, setup);
+  if (!used) return {};
+  const uint16_t flags = std::atomic_ref(used->flags).load();
+  const auto state = RingState(flags & ~stamp_bits);
+  if (state == RingState::running || state == RingState::settled) {
+    return {state, RingStamp((flags & stamp_bits) >> 1)};
+  }
+  // Another server leaves no state.
+  return {std::atomic_ref(used->idx).load() == 0 ? RingState::unused : RingState::settled};
+}
+
+void mark_running(const GuestMemory& memory, const RingSetup& setup) {
+  if (vring_used* used = find_used(memory, setup))
+    write_mark(memory, setup, *used, {RingState::running});
+}
+
+void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp stamp) {
+  vring_used* used = find_used(memory, setup);
+  if (!used) return;
+  bool all_answered = std::atomic_ref(used->idx).load() == setup.next_available;
+  if (all_answered || !guard("unanswered_request_unsettles_ring")) {
+    write_mark(memory, setup, *used, {RingState::settled, stamp});
+  }
+}
+
+}  // namespace atsfs::vhost
