@@ -20,7 +20,7 @@ VERSION = "src/restart/saved_state_version.cc"
 
 # By a file that uses them. Each brings along the types that it contains.
 TYPES = {
-    "cluster/succession.cc": ["Succession::Will"],
+    "cluster/succession.cc": ["Succession::RestartRecord"],
     "device/saved_writes.cc": ["SavedWrites::Header", "SavedWrites::Ends", "ResendPolicy"],
     "restart/kept_records.cc": ["(anonymous namespace)::Entry"],
     "fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer"],
