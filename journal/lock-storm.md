@@ -28,6 +28,9 @@ three structures to keep in step for a file that no guest has, and we did not bu
 Turns are booked by the size of the file's tables, and not by a measured time, which a call that waits for the array does not have.
 My first guess at the cost of an entry was five times too low.
 
+A waiter first paid for the file's openings each time that it was woken, and every unlock wakes them all: 400 jobs that queued for one `flock`
+took 44 s, where they had taken 4. Now one that a lock of this host holds up walks only the locks, and pays only for those.
+
 ## What it costs
 
 Nothing for root, for a probe, or for a file with at most 64 locks and openings, which is any guest's own disk. A base image

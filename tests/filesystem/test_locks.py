@@ -390,6 +390,31 @@ def test_a_user_who_crowds_a_file_gets_a_bounded_share(make_lab, monkeypatch, wi
     assert (busy < whole / 3) == (not without_guard), (busy, whole)
 
 
+QUEUE = """if True:
+    import fcntl, os, resource, sys, threading
+    resource.setrlimit(resource.RLIMIT_NOFILE, (9000, 9000))
+    os.setuid(int(sys.argv[2]))
+    files = [os.open(sys.argv[1], os.O_RDWR) for _ in range(2000)]
+    fcntl.flock(files[0], fcntl.LOCK_EX)
+    def job(file):
+        fcntl.flock(file, fcntl.LOCK_EX)
+        fcntl.flock(file, fcntl.LOCK_UN)
+    jobs = [threading.Thread(target=job, args=[file]) for file in files[1:300]]
+    [each.start() for each in jobs]
+    fcntl.flock(files[0], fcntl.LOCK_UN)
+    [each.join() for each in jobs]
+    print("over")
+"""
+
+
+def test_jobs_that_queue_for_a_lock_do_not_pay_for_each_others_turns(here):
+    """If they did, their 45,000 wake-ups would take three minutes."""
+    (here / "file").touch()
+    (here / "file").chmod(0o666)
+    with program(QUEUE, here / "file", NOBODY, cwd="/") as jobs:
+        assert jobs.communicate(timeout=60)[0] == "over\n"
+
+
 TRANSACTIONS = """if True:
     import sqlite3, sys
     database = sqlite3.connect(sys.argv[1], timeout=300, isolation_level=None)

@@ -40,10 +40,12 @@ ByteLock to_byte_lock(Request request, const fuse_file_info& info, const flock& 
   return result;
 }
 
-Task<> wait_for_turn(Request request, const OpenFile& file) {
+size_t entries_of(const OpenFile& file) { return file.locks->size() + file.openings.size(); }
+
+Task<> wait_for_turn(Request request, size_t entries) {
   EventLoop& loop = request.filesystem.host.loop();
-  const Duration wait = request.filesystem.files.quota().take_turn(
-      request.user(), file.locks->size() + file.openings.size(), loop.now());
+  const Duration wait =
+      request.filesystem.files.quota().take_turn(request.user(), entries, loop.now());
   if (wait > Duration{}) co_await loop.sleep(wait);
 }
 
@@ -220,6 +222,7 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
   }
   const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
   const Result<bool> granted = co_await locks->try_lock(*opening.handle, lock, waiter);
+  if (granted == false && file.locks->conflict_with(lock)) co_return false;  // nothing has changed
   file.charges.recount(*file.locks);
   if (granted == true) file.changed.notify_all();  // an exclusive lock may have become shared
   CO_TRY(co_await give_up_unlocked_leases(file));
@@ -249,11 +252,13 @@ Task<Result<int>> wait_for_lock(Request request, Opening& opening, ByteLock lock
     if (fuse_req_interrupted(request.raw)) co_return EINTR;
     if (request.filesystem.stopping) co_return ENOTCONN;
     request.note.inheritances = 0;  // it may wait through any number of restarts
-    const bool polls = !is_qemus_byte(lock.range) && !file.locks->conflict_with(lock);
+    const bool is_held_here = bool(file.locks->conflict_with(lock));
+    const bool polls = !is_qemus_byte(lock.range) && !is_held_here;
     const Duration until_poll = waiter.next_attempt() - request.filesystem.host.loop().now();
     co_await file.changed.wait_for(polls ? std::max<Duration>(until_poll, 1ms)
                                          : lease_retry_interval);
-    co_await wait_for_turn(request, file);
+    // Each change wakes every waiter, so one that has walked no openings must not pay for them.
+    co_await wait_for_turn(request, is_held_here ? file.locks->size() : entries_of(file));
   }
 }
 
@@ -297,7 +302,7 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
 
 Task<Status> set_lock(Request request, fuse_ino_t, fuse_file_info info, flock wanted, int wait) {
   Opening& opening = request.opening(info.fh);
-  co_await wait_for_turn(request, opening.file);
+  co_await wait_for_turn(request, entries_of(opening.file));
   const ByteLock lock = to_byte_lock(request, info, wanted);
   if (wanted.l_type != F_UNLCK) co_return co_await serve_lock(request, opening, lock, wait);
   if (opening.file.locks->would_split(lock) &&
@@ -309,7 +314,7 @@ Task<Status> set_lock(Request request, fuse_ino_t, fuse_file_info info, flock wa
 
 Task<Status> set_flock(Request request, fuse_ino_t, fuse_file_info info, int operation) {
   Opening& opening = request.opening(info.fh);
-  co_await wait_for_turn(request, opening.file);
+  co_await wait_for_turn(request, entries_of(opening.file));
   const ByteLock lock =
       to_byte_lock(request, info, LockedRange{flock_byte, bool(operation & LOCK_EX)});
   if (operation & LOCK_UN) co_return co_await serve_unlock(request, opening, lock);
