@@ -20,7 +20,11 @@ Even a mismatch that was noticed was noticed too late: the old daemon was dead, 
 | **The new program runs the keeper's in its place** | The restart seems to succeed, and only the log and `atsfs hosts` say that the version is the old one. |
 
 The last two were built. The keeper is always of the version that wrote the state, and its file lives as long as it does, so
-it passes that on with the rest. The earlier program gets the same arguments and settings, and fails if it does not know one of them.
+the new program finds it in `/proc`. The earlier program gets the same arguments and settings, and fails if it does not know one of them.
+
+At first the keeper passed its program along with the mount. But no keeper that was already installed did so, and the very next upgrade
+ended every guest, as a trial with 029c4ce showed. That version still names a deleted file to its keeper when it has been started in this way,
+so under `--background` or fstab it outlives one such restart and not a second.
 
 With no keeper there are no open files to save, and a daemon drops the run directory's state of another version, as a reboot would.
 That costs the exports. A guest that waits on one is refused even when it has been exported again, since its inflight area has the old version.

@@ -43,7 +43,12 @@ Parcel receive_parcel(int socket, iovec text, int flags) {
   Parcel parcel{TEMP_FAILURE_RETRY(recvmsg(socket, &envelope.message, flags | MSG_CMSG_CLOEXEC))};
   if (parcel.bytes < 0) return parcel;
   parcel.lacks_descriptors = envelope.message.msg_flags & MSG_CTRUNC;
-  if (cmsghdr* part = CMSG_FIRSTHDR(&envelope.message); part && part->cmsg_type == SCM_RIGHTS) {
+  cmsghdr* part = CMSG_FIRSTHDR(&envelope.message);
+  if (part && part->cmsg_type == SCM_CREDENTIALS) {
+    parcel.sender = reinterpret_cast<ucred*>(CMSG_DATA(part))->pid;
+    part = CMSG_NXTHDR(&envelope.message, part);
+  }
+  if (part && part->cmsg_type == SCM_RIGHTS) {
     const size_t count = (part->cmsg_len - CMSG_LEN(0)) / sizeof(int);
     parcel.descriptors = std::vector<FileDescriptor>(numbers_in(part), numbers_in(part) + count);
   }

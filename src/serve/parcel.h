@@ -16,6 +16,7 @@ struct Parcel {
   ssize_t bytes = 0;  // as from recvmsg(), which also leaves errno
   std::vector<FileDescriptor> descriptors;
   bool lacks_descriptors = false;  // more came than there was room for
+  pid_t sender = 0;                // if the socket has SO_PASSCRED
 };
 
 // Any descriptor that is negative is left out.

@@ -6,7 +6,7 @@
 // journal/saved-state.md.
 //
 // What never changes, since the version is found through it:
-// - A keeper's greeting: one byte, with /dev/fuse, the table, its listener and its program.
+// - A keeper's greeting: one byte, with /dev/fuse, the table and its listener.
 // - The table's first word is the version, and so is the second word of the run directory's lock.
 #pragma once
 

@@ -159,10 +159,8 @@ Deposited read_ledger() {
 FileDescriptor greet_caller(const Deposited& held) {
   FileDescriptor caller(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   char byte = 1;
-  const FileDescriptor program(open(own_program.c_str(), O_PATH | O_CLOEXEC));
-  const bool is_greeted =
-      caller && peer_of(caller).uid == geteuid() &&
-      send_parcel(caller.number(), {&byte, 1}, {device, table, listener, program.number()});
+  const bool is_greeted = caller && peer_of(caller).uid == geteuid() &&
+                          send_parcel(caller.number(), {&byte, 1}, {device, table, listener});
   if (!is_greeted) return {};
   limit_waiting(caller, SO_SNDTIMEO);
   for (const auto& [id, descriptor] : held) {
@@ -175,6 +173,13 @@ FileDescriptor greet_caller(const Deposited& held) {
 bool is_dismissed_by(const FileDescriptor& daemon) {
   char byte = 0;
   return TEMP_FAILURE_RETRY(read(daemon.number(), &byte, 1)) == 1;
+}
+
+// Nothing if that process has hung up, since its id may then be another's.
+FileDescriptor program_of(pid_t process, const FileDescriptor& connection) {
+  FileDescriptor program(open(fmt::format("/proc/{}/exe", process).c_str(), O_PATH | O_CLOEXEC));
+  pollfd end{connection.number(), POLLRDHUP};
+  return poll(&end, 1, 0) == 0 ? std::move(program) : FileDescriptor();
 }
 
 // Closing our descriptor does that too, unless a process that cannot die has another. The dead
@@ -215,18 +220,20 @@ Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>
 
 std::optional<Keeper> Keeper::find(const fs::path& socket, Keepsakes& keepsakes) {
   FileDescriptor connection = new_socket();
+  const int on = 1;  // SO_PEERCRED would name the daemon that made the listener
+  setsockopt(connection.number(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
   if (call_with_address(connect, connection, socket) != 0 ||
       !becomes_readable(connection.number())) {
     return std::nullopt;
   }
   char byte = 0;
-  std::vector<FileDescriptor> given = receive_parcel(connection.number(), {&byte, 1}).descriptors;
+  Parcel greeting = receive_parcel(connection.number(), {&byte, 1});
+  std::vector<FileDescriptor>& given = greeting.descriptors;
   if (given.size() < 3) return std::nullopt;
-  given.resize(4);
   keepsakes.device = std::move(given[0]);
   keepsakes.table = std::move(given[1]);
   keepsakes.listener = std::move(given[2]);
-  keepsakes.program = std::move(given[3]);
+  keepsakes.program = program_of(greeting.sender, connection);
   limit_waiting(connection, SO_RCVTIMEO);
   while (true) {
     std::optional<DepositNote> note = receive_note(connection.number());
