@@ -57,7 +57,8 @@ The second has a cure of five lines: a joiner leaves another host's recovered sl
 follow another in a slot, in any test. A path that matters to P2 and P3 would have gone untried, to spare a rare guest a reboot.
 
 The new rule for appends ([appends.md](appends.md)) gives `EBUSY` to a descriptor whose file a peer has shrunk, and three runs in 17 went red on it.
-It is accepted if the record shows that shrink, after the open or within a reader's lag before it, and not yet published by a close.
+It is accepted if the record shows that shrink, after the open. For a while a shrink just before the open counted too, which hid a defect
+([bugs.md](bugs.md)); now it counts only if a fault may have kept it from being published.
 
 The removal of the key that a leaver leaves behind was recorded as a fence of its host. That made one run red, and could have excused that host's
 errors in others. It is no fence now, and a write under that key is still late.

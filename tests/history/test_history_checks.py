@@ -177,22 +177,50 @@ def old_descriptor_is_refused_though_the_file_only_grew(story, doctored):
 
 
 @STORIES.of("P5", leases.check_refusals)
-def descriptor_is_refused_for_a_shrink_long_before_it(story, doctored):
-    peers = story.holder("h0")
+def write_under_a_lock_is_refused_for_a_shrink(story, doctored):
+    old, peers = story.open("h1"), story.holder("h0")
     peers.do("truncate")
+    peers.do("close")
+    old.do("lock" if doctored else "size")
+    old.write(error="EBUSY")
+
+
+@STORIES.of("P5", leases.check_refusals)
+def descriptor_is_refused_for_a_shrink_just_before_it(story, doctored):
+    peers = story.holder("h0")
+    early = story.open("h1")
+    peers.do("truncate")
+    late = story.open("h1")
+    peers.do("close")
+    (late if doctored else early).write(error="EBUSY")
+
+
+def shrink_during_a_fault(story):
+    peers = story.holder("h0")
+    story.add("array", "fault", path="fail_commands", target="h0")
+    story.wait(story.settings.window - 0.01)
+    peers.do("truncate", seconds=0.01)
+    return peers
+
+
+@STORIES.of("P5", leases.check_refusals)
+def descriptor_is_refused_for_a_shrink_long_before_it(story, doctored):
+    peers = shrink_during_a_fault(story)
     story.wait(2.1 if doctored else 1.9)
     new = story.open("h1")
     peers.do("close")
+    story.wait(story.settings.reclaim_deadline)
     new.write(error="EBUSY")
 
 
 @STORIES.of("P5", leases.check_refusals)
 def descriptor_is_refused_for_a_shrink_that_was_published(story, doctored):
-    peers = story.holder("h0")
-    peers.do("truncate")
+    peers = shrink_during_a_fault(story)
     early = story.open("h1")
     peers.do("close")
-    (story.open("h1") if doctored else early).write(error="EBUSY")
+    late = story.open("h1")
+    story.wait(story.settings.reclaim_deadline)
+    (late if doctored else early).write(error="EBUSY")
 
 
 @STORIES.of("P6", contents.check_contents)

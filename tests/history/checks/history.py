@@ -158,12 +158,21 @@ class History:
                 other.kind == "truncate"
                 and other.offset < size
                 and other.host != request.host
-                and self.handles[other.handle].closed_at > opened
-                and self.untroubled_time(other.host, min(other.end, opened), opened) < READER_LAG
+                and not self._was_published(other, opened)
             ):
                 return True
             size = max(size, other.offset + other.length)
         return False
+
+    def _was_published(self, shrink, by):
+        """A shrink publishes itself. If a fault stops that, a close or the next checkpoint does."""
+        if shrink.end > by:
+            return False
+        return (
+            (shrink.ok and not self.trouble(shrink.host).touching(shrink.start, shrink.end))
+            or self.handles[shrink.handle].closed_at <= by
+            or self.untroubled_time(shrink.host, shrink.end, by) >= READER_LAG
+        )
 
     def took_no_lease(self, request):
         return request.error == "EBUSY" and not self.met_a_shrink(request)

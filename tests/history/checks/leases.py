@@ -199,6 +199,18 @@ def arrived_on_a_fenced_host(history, refusal):
     )
 
 
+def is_under_its_lock(history, refusal):
+    """A write under QEMU's lock, which neither a handoff nor a fault can have ended."""
+    handle = history.handles.get(refusal.handle)
+    return (
+        refusal.kind == "write"
+        and any(each.kind == "lock" and each.ok and each.end < refusal.start for each in handle.requests)
+        and not any(entry.kind == "handoff" for entry in history.by_file[refusal.file]
+                    if handle.opened.start < entry.end and entry.start < refusal.end)
+        and not history.trouble(refusal.host).touching(handle.opened.start, refusal.end)
+    )
+
+
 def check_refusals(history):
     """EBUSY needs a holder: one that has not closed yet, or has failed within the deadline."""
     for entries in history.by_file.values():
@@ -212,7 +224,9 @@ def check_refusals(history):
             if arrived_on_a_fenced_host(history, refusal):
                 continue
             others = (claim for claim in known if claim[0] is not refusal)
-            if any(explains(history, claim, refusal) for claim in others):
+            if is_under_its_lock(history, refusal):
+                yield Violation("P5", "EBUSY for a write under its own lock", (refusal,))
+            elif any(explains(history, claim, refusal) for claim in others):
                 history.tally["refusals of a held image"] += 1
             elif history.met_a_shrink(refusal):
                 history.tally["refusals after a peer's shrink"] += 1
