@@ -162,3 +162,16 @@ The restart test on the oldest kernel picks the daemon by its threads as well as
 |---|---|
 | `checks/resumes.py` and `test_resume_checks.py` (8b74ee6) | As strict, for a changed rule. Another host's reader of a disk that the guest wrote now excuses a refusal, and makes a resume a violation. A refusal for the reader of a backing image is still one. Each has a doctored story. |
 | `users/guest.*` (8b74ee6) | Likewise. A mere request for a reader lease excuses a refusal, since it may have won unseen. For a guest without locks, "it writes the disk" is read from the product's own token, so there the checker is not independent. |
+
+## Saved state, and the checks that were restored
+
+| Edit | Verdict |
+|---|---|
+| `token_test.cc` (da56f18) | It went with its mechanism: a token has no version of its own, so one of all zeros is no longer refused. Of eight trial changes to saved state, `test_saved_layouts.py` caught seven. It missed two values that changed places under one key of an export's record. |
+| `test_systemd.py` (da56f18) | Stricter: a reload as well. No test has systemd meet another version. |
+| 2f4e86c, c2a6d27, f22d09a, 946505f | Stricter. |
+| The runs, `is_in_doubt` and power cuts (0071eda) | Stricter. The named kinds imply the ten that were demanded. |
+| A resume refused for an unanswered write (0071eda) | Looser, rightly: the guide already said so, and it needs a cache that was lost while that write waited. |
+| A resume refused for lack of proof (a0706e5) | **Looser**, and the guide was widened to match. It excuses only a refusal, never a resume, and we accept refusing what cannot be proved. But the record does not show slots, so any failed peer's return counts, and not only one into this host's slot. |
+| The errands' kills (5d3afb3) | As strict. Only commits are held now, which is what the test is about. |
+| `EBUSY` after a shrink (dac2c99) | **It was too loose, and is tightened.** It excused a shrink up to 2 s before the open, which was a defect (abdedd0); that now needs a fault. And a write under QEMU's lock could always be refused, since its own lease explained that. Now that needs a handoff or a fault. |
