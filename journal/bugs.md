@@ -269,3 +269,5 @@
 | QEMU with `-initrd` and git died of `SIGBUS`, and nginx served an empty ISO | a directed attack | Reads into the page cache are served, and their pages dropped soon after ([page-cache.md](page-cache.md)) |
 | With no verdict on draining, one reset led to others without end, as hosts preempted sessions that were only queueing for a login (P9) | 48 real hosts | Only a failed path is preempted ([reset-storm.md](reset-storm.md)) |
 | A descriptor that was opened just after another host had cut the file got `EBUSY`, as if it had been open during the cut | histories | A truncate that shrinks a file publishes it |
+| A guest with no locks that was restarted within the grace booted, and got I/O errors | review | Its first write waits for a silent holder's takeover ([reader-lag.md](reader-lag.md)) |
+| A read with no lease chased the end of a busy writer's journal for hundreds of round trips | review | It reads each copy of a stretch once |

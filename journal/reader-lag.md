@@ -44,7 +44,12 @@ The records are not replayed into the map, which would load a leaf for each. The
 With no writer, nothing: the lease record that follows each read already shows that none has come. (It must also show that a tidier has not become a writer,
 which keeps its tenure.) With a writer elsewhere, an open reads its journal, and a read through a descriptor that is open for writing makes three more round trips. The writer does nothing.
 
-Since no read waits for a silent writer, none needs its takeover. A guest with no locks that is started within the grace reads at once, and its writes fail until the grace has passed.
+Since no read waits for a silent writer, none needs its takeover. A guest with no locks that is started within the grace reads at once. At first its writes then failed
+until the grace had passed, which no booting guest survives. Now its first write waits while the holder is silent, and is refused as soon as that host beats again.
+The price: such a write to the image of a host that has only stalled ends that host at the grace, as one that came after the grace always did.
+
+The first reader asked the journal's other copy for each page that one lacked. A busy writer had always written it meanwhile, so the reader chased it:
+one read took 93 ms in the simulation, some 450 round trips. It now reads each copy of a stretch once.
 
 ## Wrong guess
 

@@ -133,7 +133,7 @@ Task<Status> Custody::take(Purpose purpose, Duration deadline, Readers readers, 
   };
   Semaphore::Permit place, kept_step;
   if (!suffices_for(purpose) && purpose != Purpose::tidy) place = co_await contenders_.acquire();
-  for (Contest contest(context_, id_, purpose, deadline);;) {
+  for (Contest contest(context_, id_, purpose, claimant, deadline);;) {
     Semaphore::Permit step = std::move(kept_step);
     if (!step) step = co_await steps_.acquire();
     if (awaits_release()) {

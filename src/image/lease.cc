@@ -18,6 +18,13 @@ void forget_successor(LeaseRecord& lease) {
   lease.is_name_only = lease.awaits_source = lease.is_asked_for = false;
 }
 
+// Its slot has just been read.
+bool is_silent(const ImageContext& context, Incarnation host) {
+  const Instant last_beat = context.registry.peer(host.slot).changed_at;
+  return context.registry.is_being_fenced(host) ||
+         context.session.runtime().now() - last_beat > context.session.beat_interval() * 3 / 2;
+}
+
 }  // namespace
 
 Lease::Lease(ImageContext& context, FileId file)
@@ -295,10 +302,12 @@ Task<Result<bool>> Lease::has_other_readers() {
   co_return claim_->readers != judged;
 }
 
-Contest::Contest(ImageContext& context, FileId file, Purpose purpose, Duration deadline)
+Contest::Contest(ImageContext& context, FileId file, Purpose purpose, Claimant claimant,
+                 Duration deadline)
     : context_(context),
       file_(file),
       purpose_(purpose),
+      claimant_(claimant),
       deadline_(deadline),
       last_resort_(context.deadline(context.session.patience())),
       began_(context.session.runtime().now()),
@@ -313,7 +322,11 @@ Task<Status> Contest::await_next_attempt(Lease::Attempt lost) {
     CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(found->host));
     if (has_ended && !context_.has_passed(last_resort_)) co_return ok();
   }
-  const bool is_patient = !found || (lost.is_only_tidying && is_for_a_user) ||
+  // No lock has kept its guest from booting, and to that a refusal would be a failed disk.
+  const bool awaits_takeover = found && claimant_.may_be_a_new_guest() &&
+                               is_silent(context_, found->host) &&
+                               guard("new_guest_outwaits_a_silent_host");
+  const bool is_patient = !found || (lost.is_only_tidying && is_for_a_user) || awaits_takeover ||
                           (lost.is_asked_to_go && guard("successor_waits_for_its_source"));
   const bool gives_up = is_patient ? context_.has_passed(last_resort_) : is_last_attempt_;
   if (found && gives_up) {

@@ -86,11 +86,12 @@ class Lease {
   Tenure tenure_;
 };
 
-// One request's wait for other hosts: until `deadline`, and for longer if one is only tidying or
-// has been asked to let go.
+// One request's wait for other hosts: until `deadline`, and for longer if one is only tidying, has
+// been asked to let go, or is silent as a guest starts.
 class Contest {
  public:
-  Contest(ImageContext& context, FileId file, Purpose purpose, Duration deadline);
+  Contest(ImageContext& context, FileId file, Purpose purpose, Claimant claimant,
+          Duration deadline);
 
   void begin_attempt() { is_last_attempt_ = context_.has_passed(deadline_); }
   // Fails when it is time to give up.
@@ -100,6 +101,7 @@ class Contest {
   ImageContext& context_;
   const FileId file_;
   const Purpose purpose_;
+  const Claimant claimant_;
   const Duration deadline_, last_resort_;
   const Instant began_;
   Backoff backoff_;

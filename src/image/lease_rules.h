@@ -24,6 +24,8 @@ struct Claimant {
   // and a source that goes on after a failed migration is old.
   enum class Age { unknown, fresh, old } age = Age::unknown;
   std::optional<uint32_t> handoffs_at_open;  // if it is open for writing
+
+  bool may_be_a_new_guest() const { return age == Age::fresh && handoffs_at_open; }
 };
 
 struct Obstacle {

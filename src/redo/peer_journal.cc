@@ -62,19 +62,22 @@ Task<Result<std::optional<PeerJournal::Records>>> PeerJournal::read_on() {
 Task<Result<PeerJournal::Scanned>> PeerJournal::scan() const {
   const Geometry& geometry = session_.geometry();
   Scanned scanned{.gap = next_};
-  // One copy is enough, until it lacks a page. Then the other is asked, from there on.
-  int copy = 0;
+  // One copy is enough, until it lacks a page. Neither is read twice: what both have lacked was not
+  // acknowledged before we began, and to ask again would be to chase a busy writer.
   for (uint32_t stride = first_read_pages; scanned.gap - next_ < geometry.journal_capacity;) {
-    const uint32_t count = geometry.journal_run(scanned.gap, stride);
-    CO_ASSIGN(const Bytes run, co_await read_pages(session_, writer_, scanned.gap, count, copy));
+    const Sequence first = scanned.gap;
+    const uint32_t count = geometry.journal_run(first, stride);
+    CO_ASSIGN(const Bytes run, co_await read_pages(session_, writer_, first, count, 0));
+    Bytes other;
     stride = std::min(2 * stride, max_read_pages);
     for (uint32_t step = 0; step < count; ++step) {
       JournalCopies copies{page_at(run, step), {}};
       JournalLookup found = look_up_journal_page(copies, geometry, writer_, scanned.gap);
       if (found.is_unknown) {
-        CO_ASSIGN(const Bytes other,
-                  co_await read_pages(session_, writer_, scanned.gap, 1, 1 - copy));
-        copies[1] = page_at(other, 0);
+        if (other.empty()) {
+          CO_ASSIGN(other, co_await read_pages(session_, writer_, first, count, 1));
+        }
+        copies[1] = page_at(other, step);
         found = look_up_journal_page(copies, geometry, writer_, scanned.gap);
       }
       if (found.is_unknown) {
@@ -87,10 +90,6 @@ Task<Result<PeerJournal::Scanned>> PeerJournal::scan() const {
         if (record.file == file_ && record.file_tenure == tenure_)
           scanned.records.push_back(record);
       }
-      if (found.copy == 0) continue;
-      copy = 1 - copy;
-      stride = 2;
-      break;
     }
   }
   co_return scanned;

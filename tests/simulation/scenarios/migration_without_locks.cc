@@ -124,6 +124,62 @@ SCENARIO(a_target_outwaits_a_source_that_has_stalled_or_died) {
   }
 }
 
+// Nothing keeps its QEMU from starting, and a guest that boots survives no failed write.
+SCENARIO(a_guest_that_is_started_elsewhere_waits_only_for_a_silent_host) {
+  for (bool dies : {false, true}) {
+    Silence stage(seed, 2);
+    CheckedFile& old = start_guest(stage);
+    stage.shift_phase();
+    if (dies) stage.faults.crash(stage.victim);
+    if (!dies) stage.faults.stall(stage.victim, hold_in_fabric, 8s);
+    stage.cluster.run_for(1s);
+    CheckedFile& image = start_qemu(stage, 1);
+    if (dies) {
+      stage.must(image.write(0, KiB), "restart");
+      require(stage.now() < stage.grace_ends() + 1s, "P5", "it waited for longer than the grace");
+    } else {
+      require_refused(stage, image, "a second guest's");
+      stage.must(old.write(0, KiB), "P8");
+      std::vector<const std::optional<Status>*> writes;
+      for (int count = 0; count < 32; ++count) writes.push_back(&stage.begin(image.write(0, KiB)));
+      stage.cluster.run_for(2500ms);
+      for (const auto* write : writes) require(*write && !**write, "P4", "a refusal is overdue");
+    }
+    stage.finish();
+  }
+}
+
+// Each write makes the file longer, and so takes a record.
+Task<Status> keep_appending(CheckedFile& file, const bool& is_over) {
+  while (!is_over) CO_TRY(co_await file.write(file.handle().size(), sector_bytes));
+  co_return ok();
+}
+
+// Its journal grows in every round trip. Prints the longest read.
+SCENARIO(a_reader_does_not_chase_the_end_of_a_busy_journal) {
+  ClusterOptions options = with_defaults(seed, 2);
+  options.format.journal_bytes = 8192 * journal_bytes_per_page;
+  fit_array(options, 32);
+  Silence stage(options);
+  start_guest(stage);
+  CheckedFile& target = start_qemu(stage, 1);
+  bool is_over = false;
+  std::vector<CheckedFile*> logs;
+  for (int log = 0; log < 12; ++log) logs.push_back(&stage.create(0, fmt::format("log{}", log)));
+  for (CheckedFile* log : logs) stage.begin(keep_appending(*log, is_over));
+  Duration worst{};
+  for (const Duration began = stage.now(); stage.now() < began + 100ms;) {
+    const Duration asked = stage.now();
+    stage.must(target.read(0, KiB));
+    worst = std::max(worst, stage.now() - asked);
+  }
+  is_over = true;
+  stage.cluster.run_for(1s);
+  require(worst < 20ms, "migration", "a read took {}", format_duration(worst));
+  fmt::print("{}\n", nlohmann::json{{"worst_us", worst / 1us}}.dump());
+  stage.finish({});
+}
+
 // With no lock, a guest holds no lease on a disk that it has only read.
 SCENARIO(a_guest_may_first_write_to_a_disk_while_it_migrates) {
   for (Duration copying : {1s, 90s}) {
