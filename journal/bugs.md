@@ -271,3 +271,4 @@
 | A descriptor that was opened just after another host had cut the file got `EBUSY`, as if it had been open during the cut | histories | A truncate that shrinks a file publishes it |
 | A guest with no locks that was restarted within the grace booted, and got I/O errors | review | Its first write waits for a silent holder's takeover ([reader-lag.md](reader-lag.md)) |
 | A read with no lease chased the end of a busy writer's journal for hundreds of round trips | review | It reads each copy of a stretch once |
+| While a name stood, a `cp` on that host emptied the disk of a running guest with no locks (P4) | review | Only a descriptor that is already open for writing asks |

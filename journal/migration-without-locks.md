@@ -21,6 +21,8 @@ only after the target runs. Nothing that we can see marks the switchover. [reade
 Only a descriptor that has never seen its host hold the lease may ask. Else the last migration's source, if nobody had ended it, could
 make a running guest let go as soon as its host was named for the way back, and then be refused itself.
 
+Nor may an open with `O_TRUNC`, or a truncate by name: QEMU makes neither, and a stray `cp` would empty a running guest's disk.
+
 The request waits as long as a takeover may take, and not the usual 2 s. Its guest is running, and would get an I/O error.
 
 ## How the source hears of a name from another host

@@ -175,3 +175,12 @@ The restart test on the oldest kernel picks the daemon by its threads as well as
 | A resume refused for lack of proof (a0706e5) | **Looser**, and the guide was widened to match. It excuses only a refusal, never a resume, and we accept refusing what cannot be proved. But the record does not show slots, so any failed peer's return counts, and not only one into this host's slot. |
 | The errands' kills (5d3afb3) | As strict. Only commits are held now, which is what the test is about. |
 | `EBUSY` after a shrink (dac2c99) | **It was too loose, and is tightened.** It excused a shrink up to 2 s before the open, which was a defect (abdedd0); that now needs a fault. And a write under QEMU's lock could always be refused, since its own lease explained that. Now that needs a handoff or a fault. |
+Migration without locks, read by somebody who did not write it:
+
+| Change | Verdict |
+|---|---|
+| `a_reader_that_waits_for_a_silent_writer_holds_up_no_guest` and four mutations, deleted (2bceed6) | Gone with the wait. `a_silent_writer_holds_up_no_read` is stricter: no read or seek may wait at all. |
+| Reader leases leave `whoever_needs_an_image...` and the referee's check of needs (2bceed6) | Gone with the need, and its absence is now checked. Nothing showed that such a lease is granted after the takeover; that is restored. |
+| The handoff checker admits a descriptor that was writable before the name (2bceed6) | As strict as the new rule: only if the handoff released nothing and no host was writing. |
+| The histories' check of handoffs ends at a cancellation (ac04552) | As strict: no history cancelled before, and the name binds until the cancellation begins. |
+| `discard_is_published_before_free` has another scenario | As strict: it still breaks P6. The old scenario still runs. |

@@ -38,7 +38,7 @@ bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnat
 bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,
                  Claimant claimant) {
   const bool is_named = lease.successor == self && has_successor(lease, registry);
-  return claimant.age == Claimant::Age::fresh && is_named && lease.writer != self &&
+  return claimant.may_be_a_new_guest() && is_named && lease.writer != self &&
          !registry.has_ended(lease.writer) && !lease.background && !lease.is_locked;
 }
 

@@ -25,6 +25,7 @@ struct Claimant {
   enum class Age { unknown, fresh, old } age = Age::unknown;
   std::optional<uint32_t> handoffs_at_open;  // if it is open for writing
 
+  // An open is not yet open for writing as it truncates, and no guest's does that.
   bool may_be_a_new_guest() const { return age == Age::fresh && handoffs_at_open; }
 };
 

@@ -215,3 +215,12 @@ def test_a_host_cancels_only_its_own_name(pair, here, there):
         name_successor(pair, there / "image")
         pair.atsfs("handoff", here / "image", "--here", "--cancel")
         os.pwrite(target, b"target", 0)
+
+
+def test_a_name_lets_no_copy_overwrite_a_running_guests_disk(pair, here, there):
+    with opened(here / "image") as guest:
+        os.pwrite(guest, b"running", 0)
+        pair.atsfs("handoff", there / "image", "--here", "--name-only")
+        with fails_with(errno.EBUSY):
+            os.open(there / "image", os.O_WRONLY | os.O_TRUNC)
+        os.pwrite(guest, b"on", 7)

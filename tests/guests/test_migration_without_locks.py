@@ -118,3 +118,13 @@ def test_target_runs_on_if_the_sources_host_is_killed_at_the_switchover(make_fle
     target.qmp("cont")
     target.wait_for_progress().finish_load()
     assert fleet.writers() == ["h0", "h1"]
+
+
+def test_a_guest_that_is_started_elsewhere_within_the_grace_gets_no_error(make_fleet):
+    fleet = make_fleet(grace="10s", stale_window="100s")
+    old = running_guest(fleet, QCOW2)
+    old.wait_for_progress().process.kill()
+    old.host.kill()
+    new = fleet.wake(fleet.lab.hosts[1], QCOW2).start_load()
+    new.wait_for_progress().finish_load()
+    assert not new.said(IO_ERROR)

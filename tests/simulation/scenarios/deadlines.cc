@@ -59,6 +59,8 @@ SCENARIO(a_host_that_nobody_needs_is_taken_over_after_the_window) {
     (void)stage.cluster.run(info.set_access(Access::shared));  // as qemu-img info does
     stage.cluster.run_for(1s);
   }
+  stage.wait_for_recovery(stage.victim);
+  stage.must(info.set_access(Access::shared), "P5");
   stage.must(info.set_access(Access::none));
   const Duration silence = stage.victim.fate.deposed.time - stage.victim.fate.last_beat;
   require(silence >= default_stale_window, "P8", "a read or a reader lease took a host over");

@@ -58,7 +58,7 @@ SCENARIO(a_guest_with_no_locks_migrates_there_and_back) {
 
 SCENARIO(only_a_named_hosts_new_handle_makes_a_source_let_go) {
   Silence stage(seed, 3);
-  CheckedFile& old = stage.create(1, "image");
+  CheckedFile& old = stage.create(1, "image").open_for_writing();
   stage.populate(old, 0, 1);
   stage.must(stage.client(1).handoff(old.id(), "h0", release));
   CheckedFile &source = start_qemu(stage, 0), &target = start_qemu(stage, 1);
@@ -72,6 +72,8 @@ SCENARIO(only_a_named_hosts_new_handle_makes_a_source_let_go) {
   name(stage, 1, source, "h1");
   require_source_stays(start_qemu(stage, 2), "a third host's");
   require_source_stays(old, "an earlier guest's");
+  require(!stage.cluster.run(stage.open(1, "image").truncate(0)), "P4",
+          "an open with O_TRUNC emptied a running guest's disk");
   name(stage, 1, source, "");
   require_source_stays(target, "a cancelled target's");
   name(stage, 0, source, "h1");
