@@ -122,9 +122,11 @@ def test_target_runs_on_if_the_sources_host_is_killed_at_the_switchover(make_fle
 
 def test_a_guest_that_is_started_elsewhere_within_the_grace_gets_no_error(make_fleet):
     fleet = make_fleet(grace="10s", stale_window="100s")
-    old = running_guest(fleet, QCOW2)
-    old.wait_for_progress().process.kill()
+    write = "dd if=/bin/busybox of=/dev/vda bs=64k count=1 oflag=direct conv=fsync"
+    fleet.create_image(QCOW2)
+    old = fleet.wake(fleet.lab.hosts[0], QCOW2)
+    old.run(write)
     old.host.kill()
-    new = fleet.wake(fleet.lab.hosts[1], QCOW2).start_load()
-    new.wait_for_progress().finish_load()
-    assert not new.said(IO_ERROR)
+    old.process.kill()
+    new = fleet.wake(fleet.lab.hosts[1], QCOW2)
+    assert "1+0 records out" in new.run(write) and not new.said(IO_ERROR)
