@@ -126,6 +126,21 @@ SCENARIO(a_target_outwaits_a_source_that_has_stalled_or_died) {
   }
 }
 
+// The source's host beats all the while.
+SCENARIO(a_target_outwaits_a_source_that_is_slow_to_let_go) {
+  Silence stage(seed, 2);
+  CheckedFile& source = start_guest(stage);
+  name(stage, 1, source, "h1");
+  CheckedFile& target = start_qemu(stage, 1);
+  stage.faults.hinder(
+      stage.victim,
+      {.effect = hold_reply, .scope = {.operations = {san::Operation::write}}, .duration = 4s});
+  const Duration began = stage.now();
+  stage.must(target.write(0, KiB), "migration");
+  require(stage.now() > began + 3s, "progress", "the fault missed the release");
+  stage.finish();
+}
+
 // Nothing keeps its QEMU from starting, and a guest that boots survives no failed write.
 SCENARIO(a_guest_that_is_started_elsewhere_waits_only_for_a_silent_host) {
   for (bool dies : {false, true}) {
