@@ -272,3 +272,8 @@
 | A guest with no locks that was restarted within the grace booted, and got I/O errors | review | Its first write waits for a silent holder's takeover ([reader-lag.md](reader-lag.md)) |
 | A read with no lease chased the end of a busy writer's journal for hundreds of round trips | review | It reads each copy of a stretch once |
 | While a name stood, a `cp` on that host emptied the disk of a running guest with no locks (P4) | review | Only a descriptor that is already open for writing asks |
+| A worker's slow commands could fill the command window of the session that it shared with the heartbeat (P12) | review, then a test on a real socket | The last two places are kept for urgent commands, and the read of the slots is one (`session_keeps_room_for_heartbeats`) |
+| A cache that was switched on while a path came up was missed for up to a second, since a later command swallowed the notice (P1, P4) | seeded simulation | The mode is read last (`cache_mode_is_read_last`) |
+| One BUSY left an idle host's window at one command for good, so its next burst began one command at a time | review, then a unit test | A refusal is forgotten after 5 s ([window.md](window.md)) |
+| After any notice, a stuck worker's old command ended its session again each second | review, then a scenario | Commands from before a login do not count against it |
+| With a fixed initiator name, each `status` tried every host's key before it replaced the one that the last had left | review | Leavers' keys are tried first |

@@ -34,6 +34,8 @@ Workers take the extra sessions first, and the core prefers one that no worker i
 Sharing opened one new way to lose a write. The array tells of a reset only once in each session, and may tell the worker. If that is
 stuck, the core's flush would vouch for a cache that is gone. So the session counts notices as they arrive, and the core looks at the count with each reply.
 
+It also let a worker fill the target's command window, which the core's budgets never did. So each session keeps its last two places for urgent commands.
+
 A login of any session now has the unflushed writes sent again. Two guards spared workers' logins and logouts that, and went with the logins.
 
 Sixteen guests on exports and four workers, at 200 us, in medians of five rounds. Before, the core had a fifth session. **The machine was overloaded,

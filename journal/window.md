@@ -32,6 +32,7 @@ together behind one read, each doubled what the last had let in, and the next he
 After BUSY or TASK SET FULL a path keeps to three quarters of what the array held, and adds one command for each round trip. At first a refused
 command gave up its place while it paused, and the next in line tried at once. With 40 hosts on a task set of 32, a host sent 11,500 reads for some 860
 answers, and heartbeats took 0.57 s. Now it keeps its place: 2,500 reads, and 0.17 s.
+A refusal is forgotten after 5 s. At first it never was, and one BUSY to an idle host's heartbeat had a later burst of 32 reads begin one at a time.
 
 All figures are in virtual time, from `src/device/congestion_test.cc`.
 

@@ -128,6 +128,14 @@ TEST(Congestion, AFullArrayIsSeldomSentMoreThanItTakes) {
   });
 }
 
+TEST(Congestion, OneRefusalDoesNotSlowALaterBurst) {
+  Crowd crowd({.service_delay = {10ms, 10ms}}, 1);
+  crowd.array.inject({.effect = Effect::busy, .count = 1});
+  crowd.world.run_for(10s);
+  crowd.flood(Operation::read, 4 * KiB, 32);
+  EXPECT_EQ(crowd.answers_in(15ms), 32);
+}
+
 TEST(Congestion, SlowCommandsThatHeartbeatsOvertakeHoldNobodyUp) {
   for (uint16_t paths : {1, 2}) {
     expect_guarded("punctual_heartbeat_opens_the_window", [&] {

@@ -144,6 +144,19 @@ TEST(Leaving, ItsKeyCostsTheNextHostNoSession) {
   EXPECT_EQ((*cluster.mount("beta"))->paths().at(0).sessions, 4);
 }
 
+// As `status` does each time, where its initiator's name is fixed.
+TEST(Leaving, WhoeverComesBackDoesNotTryEveryHostsKey) {
+  Cluster cluster;
+  for (int host = 0; host < 8; ++host) ASSERT_TRUE(cluster.mount(fmt::format("h{}", host)));
+  Device& leaver = **cluster.mount("alpha", 1);
+  EXPECT_TRUE(cluster.world.run(leaver.unregister_key()));
+  cluster.world.run(leaver.close());
+  const uint64_t before = cluster.count("alpha", Operation::reserve_out);
+  ASSERT_TRUE(cluster.mount("alpha", 1));
+  // A refusal, the registration, its confirmation, and the reservation.
+  EXPECT_EQ(cluster.count("alpha", Operation::reserve_out) - before, 4);
+}
+
 TEST(Leaving, AJoinerThatHasNoSlotYetKeepsItsKeys) {
   Cluster cluster;
   Device &joiner = **cluster.mount("alpha"), &leaver = **cluster.mount("beta");

@@ -121,6 +121,22 @@ TEST(Reconfiguring, ACacheThatIsSwitchedOnIsFlushed) {
   EXPECT_TRUE(rig.on_medium(5) == 1 && rig.on_medium(6) == 1);
 }
 
+TEST(Reconfiguring, ACacheThatIsSwitchedOnAsAPathComesUpIsFlushed) {
+  expect_guarded("cache_mode_is_read_last", [] {
+    DeviceRig rig({.volatile_cache = false});
+    Device& device = rig.open("alpha");
+    const san::FaultId read = rig.hold_next(san::Operation::read, Effect::hold_in_fabric, "alpha");
+    const auto registered = rig.start(device.register_key(alpha_key));
+    EXPECT_FALSE(*registered);
+    rig.array.reconfigure(cache_on(true));
+    rig.array.clear(read);
+    EXPECT_TRUE(rig.write(device, 5, 1));
+    EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
+    rig.array.power_cut(lose_everything);
+    return rig.on_medium(5) == 1;
+  });
+}
+
 TEST(Reconfiguring, ACacheThatIsSwitchedOnInSilenceIsFoundWithinASecond) {
   expect_guarded("cache_mode_is_watched", [] {
     DeviceRig rig({.volatile_cache = false});

@@ -12,7 +12,8 @@ constexpr uint8_t read_flag = 0x40, write_flag = 0x20, simple_task = 0x01;
 constexpr uint8_t overflow_flag = 0x04, underflow_flag = 0x02, status_flag = 0x01;
 constexpr uint8_t logical_unit_reset = 5, vendors_notice = 255;
 constexpr size_t max_commands = 4096;
-constexpr uint32_t ping_tag = 0xFFFE;  // no command has that place
+constexpr uint32_t kept_for_urgent_commands = 2;  // a heartbeat, and a probe or a preemption
+constexpr uint32_t ping_tag = 0xFFFE;             // no command has that place
 constexpr size_t max_waiting_pdus = 1 << 20;
 
 auto broken(std::string_view how) {
@@ -64,14 +65,18 @@ void FullFeaturePhase::ping() {
   outbox_.push(header);
 }
 
-bool FullFeaturePhase::window_is_open() const {
-  return !is_before(max_command_number_, next_command_number_) &&
-         sent_.size() - free_places_.size() < max_commands;
+bool FullFeaturePhase::has_room(bool is_urgent) const {
+  const size_t in_flight = sent_.size() - free_places_.size();
+  const bool takes_any = is_urgent || in_flight == 0 || !guard("session_keeps_room_for_heartbeats");
+  const uint32_t kept = takes_any ? 0 : kept_for_urgent_commands;
+  return !is_before(max_command_number_, next_command_number_ + kept) &&
+         in_flight + kept < max_commands;
 }
 
 void FullFeaturePhase::send_waiting_commands() {
   for (std::deque<Call*>* line : {&urgent_, &waiting_}) {
-    for (; !line->empty() && window_is_open(); line->pop_front()) send_command(*line->front());
+    for (; !line->empty() && has_room(line == &urgent_); line->pop_front())
+      send_command(*line->front());
   }
 }
 

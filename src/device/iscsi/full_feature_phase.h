@@ -4,6 +4,7 @@
 // Invariants:
 // - A reply accounts for the bytes that were really moved, whatever the target says of them.
 // - A Call is finished once. From then on its buffers are neither in the Outbox nor written to.
+// - Only urgent commands take the last places in the window, so slow ones cannot close it.
 // - Error recovery is level 0: whatever is not understood is an error, and ends the session.
 #pragma once
 
@@ -44,7 +45,7 @@ class FullFeaturePhase {
   void end();
 
  private:
-  bool window_is_open() const;
+  bool has_room(bool is_urgent) const;  // in the target's window
   void send_waiting_commands();
   void send_command(Call& call);
   void send_reset(Call& call);

@@ -22,6 +22,7 @@ class Target {
     std::ignore = loop_.run(serving_.join());
   }
 
+  san::Array& array() { return array_; }
   IscsiLogin login() const {
     return {.portal = fmt::format("127.0.0.1:{}", acceptor_.local_endpoint().port()),
             .target = config_.name,
@@ -47,7 +48,7 @@ class Target {
   tcp::acceptor acceptor_{loop_.context(), {asio::ip::address_v4::loopback(), 0}};
   san::Array array_{loop_, {.login_attention = false}};
   san::TargetConfig config_;
-  san::Connection target_{array_, config_, 1, [] {}, {}};
+  san::Connection target_{array_, config_, 1, [] {}, {.command_window = 8}};
   bool is_stopping_ = false;
   TaskGroup serving_{loop_};
 };
@@ -79,6 +80,33 @@ TEST(SharedConnection, TheCoreIsServedWhileTheWorkerIsStuck) {
     std::ignore = worker.run(writing.join());
     return probed.outcome == Outcome::good;
   });
+}
+
+// Nothing bounds what a worker sends on the session that it shares with the heartbeat.
+TEST(SharedConnection, SlowWritesLeaveRoomForAHeartbeatAndItsRead) {
+  for (const char* name : {"session_keeps_room_for_heartbeats", "control_read_is_urgent"}) {
+    expect_guarded(name, [] {
+      EventLoop core;
+      Target target(core);
+      std::vector<std::unique_ptr<Path>> paths;
+      paths.push_back(std::make_unique<IscsiPath>(core, target.login()));
+      const auto device = core.run(open_paths(core, std::move(paths))).value();
+      target.array().inject(
+          {.effect = san::Effect::hold_inside, .scope = {.operations = {san::Operation::write}}});
+      TaskGroup writes(core);
+      for (uint64_t sector = 8; sector < 24; ++sector) {
+        writes.spawn(DeviceRig::fill(*device, {{sector}, 1}, 1));
+      }
+
+      const TimerId limit = core.schedule(3s, [&] { device->abandon("too late"); });
+      const bool has_beaten = core.run(DeviceRig::swap(*device, 1, 0, 1)) == true &&
+                              core.run(DeviceRig::first_byte(*device, 1, Lane::control)) == 1;
+      core.cancel(limit);
+      core.run(device->close());
+      std::ignore = core.run(writes.join());
+      return has_beaten;
+    });
+  }
 }
 
 }  // namespace

@@ -66,7 +66,7 @@ struct Link {
   uint32_t outstanding = 0, waiting = 0;  // the second for the path's window
   std::map<uint64_t, uint32_t> outstanding_by_tick;
   std::optional<uint64_t> workers_oldest_tick;  // of the commands sent under the loan
-  uint64_t answered_at_tick = 0, noticed_at_tick = 0;
+  uint64_t logged_in_at_tick = 0, answered_at_tick = 0, noticed_at_tick = 0;
   uint32_t silent_ticks = 0;  // in a row, in which it held commands and answered none
 };
 

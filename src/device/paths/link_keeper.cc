@@ -64,6 +64,7 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     const std::optional<uint64_t> uptime = links_.uptime();
     Status status = co_await bring_up(link);
     if (status) status = co_await check_landmark(link);
+    if (status) status = co_await look_for_a_cache(link);
     links_.changed().notify_all();
     if (links_.have_ended()) break;
     if (!link.is_wanted) continue;  // the host is leaving
@@ -134,6 +135,7 @@ Task<Status> LinkKeeper::log_in(Link& link) {
   CO_TRY(co_await link.path->connect());
   if (!guard("login_proves_nothing")) link.dead_through = link.session;
   ++link.session;
+  link.logged_in_at_tick = links_.tick();
   links_.changed().notify_all();
 
   const Reply reply = co_await hear_notices(link);
@@ -159,6 +161,17 @@ Task<Status> LinkKeeper::check_landmark(Link& link) {
     links_.end(std::string(lun_has_gone_back));
   }
   co_return links_.check_not_ended();
+}
+
+// Last of all, since each command that brings a path up may swallow the notice of a new cache.
+Task<Status> LinkKeeper::look_for_a_cache(Link& link) {
+  if (lun_.info().volatile_cache || !guard("cache_mode_is_read_last")) co_return ok();
+  CO_ASSIGN(const Bytes caching, co_await read_caching(runtime_, *link.path));
+  if (caching.empty()) co_return ok();
+  LunTraits traits = lun_.traits();
+  traits.apply_caching(caching);
+  lun_.adopt(traits);
+  co_return ok();
 }
 
 Task<Reply> LinkKeeper::hear_notices(Link& link) {

@@ -24,6 +24,7 @@ class LinkKeeper {
   Task<Status> bring_up(Link& link);
   void do_without(Link& link);
   Task<Status> check_landmark(Link& link);
+  Task<Status> look_for_a_cache(Link& link);
   Task<Status> log_in(Link& link);
   Task<Status> end_old_sessions(Link& link);
   Task<Reply> hear_notices(Link& link);

@@ -124,8 +124,9 @@ bool PathSet::must_hold(const Command& command, Lane lane) const {
          runtime_.now() > *changes_held_after_;
 }
 
-Task<Result<Reply>> PathSet::send(const Command& command, Route route) {
+Task<Result<Reply>> PathSet::send(Command command, Route route) {
   const Lane lane = route.lane;
+  command.is_control = lane == Lane::control && guard("control_read_is_urgent");
   const uint64_t recalls = recalls_;
   uint32_t failures = 0;
   for (uint32_t attempt = 0;; ++attempt) {

@@ -32,7 +32,7 @@ class PathSet {
   Resetter& resetter() { return resetter_; }
 
   // The reply is the command's result: all that can be waited out or retried has been.
-  Task<Result<Reply>> send(const Command& command, Route route = Lane::control);
+  Task<Result<Reply>> send(Command command, Route route = Lane::control);
   void recall(Duration age);
   uint64_t recalls() const { return recalls_; }
   bool is_recalled(Lane lane, uint64_t recalls_before) const;

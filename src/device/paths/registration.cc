@@ -133,6 +133,7 @@ Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>
   uint64_t key = key_of(link);
   // REGISTER succeeds only when it quotes the path's key, and so tells which one it replaced.
   std::vector<uint64_t> candidates{0};
+  std::ranges::copy_if(present, std::back_inserter(candidates), is_leavers_key);
   for (uint64_t other : present) {
     if (is_kind({other}, KeyKind::host) && uint8_t(other) == uint8_t(key)) {
       candidates.push_back(other);

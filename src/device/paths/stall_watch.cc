@@ -51,9 +51,13 @@ void StallWatch::hear_from_worker(Link& link) {
 
 uint64_t StallWatch::age_of_oldest_command(Link& link) const {
   std::erase_if(link.outstanding_by_tick, [](const auto& entry) { return entry.second == 0; });
-  const uint64_t oldest =
-      link.outstanding == 0 ? links_.tick() : link.outstanding_by_tick.begin()->first;
-  return links_.tick() - std::min(oldest, link.workers_oldest_tick.value_or(oldest));
+  // One from before the login has ended, and only a worker that is held up has yet to say so.
+  const auto cores = link.outstanding_by_tick.lower_bound(link.logged_in_at_tick);
+  uint64_t oldest = cores == link.outstanding_by_tick.end() ? links_.tick() : cores->first;
+  if (link.workers_oldest_tick >= link.logged_in_at_tick) {
+    oldest = std::min(oldest, *link.workers_oldest_tick);
+  }
+  return links_.tick() - oldest;
 }
 
 void StallWatch::drop_holders_of_older_than(Duration age) {

@@ -43,7 +43,8 @@ void Window::Turn::end(const Reply& reply) {
   // A wide open window does not know how much is in flight. It does from now on.
   window_.rule_.note_full(state_ == State::uncounted
                               ? WindowRule::widest.commands
-                              : window_.rule_.in_flight().commands - window_.refused_);
+                              : window_.rule_.in_flight().commands - window_.refused_,
+                          runtime_.now());
   window_.review(runtime_.now());
 }
 

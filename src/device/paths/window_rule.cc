@@ -67,7 +67,8 @@ void WindowRule::note_answer(uint64_t bytes, Duration lag, Instant now) {
 }
 
 // Somewhat less than it held, which leaves room for heartbeats and for other hosts.
-void WindowRule::note_full(uint64_t held) {
+void WindowRule::note_full(uint64_t held, Instant now) {
+  refused_at_ = now;
   array_takes_ = std::clamp<uint64_t>(held * 3 / 4, 1, array_takes_);
   answers_since_growth_ = 0;
 }
@@ -78,6 +79,7 @@ void WindowRule::note_heartbeat(Load overtaken, Duration lag, Instant now) {
   overtaken_ = {share * double(overtaken.commands), share * double(overtaken.bytes)};
   overtaken_until_ = now + heartbeat_is_news_for;
   if (lag < period_) array_takes_ = std::max(array_takes_, overtaken.commands + 1);
+  if (now > refused_at_ + refusal_is_news_for) array_takes_ = widest.commands;
 }
 
 }  // namespace atsfs

@@ -20,6 +20,8 @@ class WindowRule {
   static constexpr Load widest{512, 64 * MiB};
   // What a heartbeat has shown lasts until the next one is overdue.
   static constexpr Duration heartbeat_is_news_for = 1500ms;
+  // An array that has refused nothing for so long was only busy for a moment.
+  static constexpr Duration refusal_is_news_for = 5s;
   // A smaller command is limited only as a command, so that it never waits for a large one.
   static constexpr bool is_large(uint64_t bytes) { return bytes > 16 * KiB; }
 
@@ -34,7 +36,8 @@ class WindowRule {
   void note_sent(uint64_t bytes);
   void note_ended(uint64_t bytes);  // answered or not
   void note_answer(uint64_t bytes, Duration lag, Instant now);
-  void note_full(uint64_t held);  // the array has refused a command, while it held so many of ours
+  // The array has refused a command, while it held so many of ours.
+  void note_full(uint64_t held, Instant now);
   // A heartbeat has `overtaken` what is still in flight, and left at least head_start() before it.
   void note_heartbeat(Load overtaken, Duration lag, Instant now);
   // It may pass a younger read at the disks, and that says nothing of the link.
@@ -58,6 +61,7 @@ class WindowRule {
 
   uint64_t array_takes_ = widest.commands;  // which stands for any number
   uint64_t answers_since_growth_ = 0;
+  Instant refused_at_{};
 };
 
 }  // namespace atsfs

@@ -71,7 +71,7 @@ TEST_F(WindowRuleTest, OnlyAPunctualHeartbeatWidensIt) {
 
 TEST_F(WindowRuleTest, StaysBelowWhatAFullArrayHeldAndThenGrowsByOne) {
   fill(512, 16);
-  rule.note_full(16);
+  rule.note_full(16, now);
   EXPECT_EQ(rule.limit(now).commands, 12);
   answer(16, 512);
   for (uint64_t expected : {13, 14, 15}) EXPECT_EQ(round_trip(512), expected);
@@ -82,7 +82,7 @@ TEST_F(WindowRuleTest, CountsNothingOnceItIsWideOpenButOnlyForAPeriod) {
   EXPECT_GT(rule.wide_open_until(false), now);
   EXPECT_LT(rule.wide_open_until(false), now + 400ms);
   EXPECT_LT(rule.wide_open_until(true), now);
-  rule.note_full(WindowRule::widest.commands);
+  rule.note_full(WindowRule::widest.commands, now);
   EXPECT_LT(rule.wide_open_until(false), now);
 }
 

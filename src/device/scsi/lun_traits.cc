@@ -175,11 +175,15 @@ Result<uint64_t> parse_capacity(std::span<const uint8_t> data) {
   return get_number(data, 0, 8) + 1;
 }
 
+Task<Result<Bytes>> read_caching(Runtime& runtime, Path& path) {
+  co_return co_await read_optional(runtime, path, scsi::read_caching_mode());
+}
+
 Task<Result<LunTraits>> read_traits(Runtime& runtime, Path& path) {
   CO_ASSIGN(Bytes capacity, co_await read_optional(runtime, path, scsi::read_capacity()));
   CO_ASSIGN(Bytes limits, co_await read_whole_page(runtime, path, limits_page));
   CO_ASSIGN(Bytes provisioning, co_await read_whole_page(runtime, path, provisioning_page));
-  CO_ASSIGN(Bytes caching, co_await read_optional(runtime, path, scsi::read_caching_mode()));
+  CO_ASSIGN(Bytes caching, co_await read_caching(runtime, path));
 
   LunTraits traits;
   if (!capacity.empty()) {

@@ -50,6 +50,7 @@ Task<Reply> execute_patiently(Runtime& runtime, Path& path, const Command& comma
 Task<Result<LunIdentity>> read_identity(Runtime& runtime, Path& path);
 // Code::unsupported for a LUN that atsfs cannot use.
 Task<Result<LunTraits>> read_traits(Runtime& runtime, Path& path);
+Task<Result<Bytes>> read_caching(Runtime& runtime, Path& path);  // for apply_caching()
 Result<uint64_t> parse_capacity(std::span<const uint8_t> data);
 
 }  // namespace atsfs

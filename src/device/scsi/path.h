@@ -27,6 +27,7 @@ struct Command {
   uint8_t cdb_bytes = 0;
   Buffers data_out;  // at most one of these two has any bytes
   Buffers data_in;
+  bool is_control = false;  // a heartbeat waits for it, whatever its kind
 };
 
 enum class Outcome : uint8_t {

@@ -195,8 +195,8 @@ bool must_move_all_data(const Command& command) {
 
 bool is_urgent(const Command& command) {
   const uint8_t code = command.cdb[0];
-  return code == test_unit_ready_6 || code == reservation_in_10 || code == reservation_out_10 ||
-         code == compare_and_write_16;
+  return command.is_control || code == test_unit_ready_6 || code == reservation_in_10 ||
+         code == reservation_out_10 || code == compare_and_write_16;
 }
 
 }  // namespace atsfs::scsi

@@ -215,6 +215,22 @@ SCENARIO(a_stuck_worker_does_not_hold_up_the_session_that_it_shares) {
   story.finish();
 }
 
+// The worker has yet to learn that its write has ended, which is no fault of the next session.
+SCENARIO(a_stuck_worker_does_not_keep_ending_its_session) {
+  Story story(with_one_session(with_workers(seed)));
+  story.move_to(worker, story.image);
+  const auto& written = story.hold_write(hold_reply, 100ms);
+  story.host.worker(worker).pause();
+  story.faults.meddle(san::Management::reset);
+  story.cluster.run_for(4s);
+  const san::SessionId newest = story.cluster.array().newest_session();
+  story.cluster.run_for(10s);
+  require(story.cluster.array().newest_session() == newest, "quiet", "it logs in again and again");
+  story.host.worker(worker).resume();
+  story.wait_for(written);
+  story.finish();
+}
+
 // The worker's read uses up the notice, and the worker is stuck before it can say so.
 SCENARIO(the_core_believes_no_reply_behind_a_workers_notice) {
   Story story(with_one_session(with_a_cache(seed)));
