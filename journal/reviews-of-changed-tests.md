@@ -184,3 +184,16 @@ Migration without locks, read by somebody who did not write it:
 | The handoff checker admits a descriptor that was writable before the name (2bceed6) | As strict as the new rule: only if the handoff released nothing and no host was writing. |
 | The histories' check of handoffs ends at a cancellation (ac04552) | As strict: no history cancelled before, and the name binds until the cancellation begins. |
 | `discard_is_published_before_free` has another scenario | As strict: it still breaks P6. The old scenario still runs. |
+## A fixed number of sessions, and the window
+
+| Edit | Verdict |
+|---|---|
+| `worker_sessions_test.cc`, `test_worker_sessions.py` (af06aca) | Most went with the spare, the giving back, and the promise that every host mounts. The dead portal that costs no reset had gone without need, and is **restored**. |
+| Two scenarios of a worker's login and logout, and three mutations (af06aca) | They went with their mechanism. Any login now has unflushed writes sent again. The third guard's scenario stays. |
+| `a_worker_changes_nothing_until...`, `die_while_burying_a_write` (bb784af) | As strict: each reaches the same state by another way, and its mutation is still red. |
+| `TheLastKeyStaysBehind` (af06aca) | As strict, for a changed rule: a leaver keeps one key until the next leaves. |
+| Seeds and histories ask only for sessions that fit (af06aca) | **Looser**, as the promise is. No seed now meets a refused session; only directed tests do. `check_workers` is stricter. |
+| The assertion that only a worker touches its path (af06aca) | It went, since both now do. Nothing in the simulation replaces it. ThreadSanitizer is silent on the real connection, also with one session and with swap. |
+| Logins that are counted (457d621, bf1d929) | As strict, for four sessions. |
+| The audit and a leaver's key (f69a1ba) | As strict: its removal excuses nothing now, and a write under it is still late. |
+| The fixture's service delay (5dc9235) | Unchanged for every older test. |

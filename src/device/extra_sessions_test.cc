@@ -76,6 +76,35 @@ TEST(ExtraSessions, OneThatIsRefusedIsNotAskedForAgain) {
   });
 }
 
+TEST(ExtraSessions, ADeadPortalCostsItsOwnSessionsAndNoReset) {
+  Cluster cluster;
+  Device &host = **cluster.mount("alpha", 6, 2), &peer = **cluster.mount("beta", 1);
+  for (Device* device : {&host, &peer}) device->trust_preemption_on(device->info().fingerprint);
+  cluster.array.inject(
+      {.effect = Effect::hold_in_fabric, .scope = {"alpha", 1, {Operation::write}}, .count = 1});
+  std::vector<Pending<Status>> writes;
+  for (uint64_t sector : {5, 6}) {
+    writes.push_back(cluster.start(DeviceRig::fill(host, {{sector}, 1}, 1)));
+  }
+  ASSERT_EQ(cluster.array.held().size(), 1);
+  const san::FaultId outage = cluster.cut_off("alpha", 1);
+  cluster.world.run_for(2s);
+  for (const auto& write : writes) EXPECT_TRUE(*write && **write);
+  EXPECT_EQ(host.paths().at(0).sessions, 0);
+  EXPECT_EQ(host.paths().at(1).sessions, 3);
+
+  cluster.world.run_for(3min);
+  cluster.array.clear(outage);
+  cluster.world.run_for(2s);
+  EXPECT_EQ(host.paths().at(0).sessions, 3);
+
+  cluster.cut_off("alpha", 2);
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.world.run(peer.preempt(DeviceRig::key_of(1), host.propose_paths())),
+            Preemption::drained);
+  EXPECT_EQ(peer.info().resets_noticed, 0);
+}
+
 // The list is made while a key that the host itself preempted is gone, and arrives once it is back.
 TEST(KeyList, AStaleOneFencesNobody) {
   Cluster cluster;
