@@ -61,6 +61,12 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 
 - The pieces of an asynchronous append arrive together. When the peer had added exactly a MiB, the first was interrupted and the second, at the true end, was written.
   A piece now shares the fate of the one before it, and they are judged in the kernel's order, although they wait for the lease side by side.
+  We first knew a piece by its being nearly a MiB long. But the kernel cuts a vector after 256 parts, however short, and a review so left half an append in the file.
+- A write waits for the lease, and an `lseek` does not. So a later `lseek` made the inode current under a write that had yet to be judged. Now it does not.
+- The notice needs the file's last page. With 136 MiB of writes waiting for it, the daemon stopped reading, and so never took that page's read: any user could hang the
+  mount for good. Such writes are now [set aside](request-memory.md), and refused beyond the bound.
+- Before Linux 6.9 a process is known by its start time, and `/proc/PID/stat` waits for an exec. A caller of the mount cannot exec, but an export's peer can. A child reads
+  that one, and the peer is turned away after 2 s.
 - Two answers with a growing file's size can cross. Taking the later, smaller one for a shrink would have given a migrated guest `EBUSY`. So a shrink is no event,
   but a comparison with the greatest size seen.
 - Two inodes of one file have two locks. While a change through one may move the end, the other is not current.
@@ -69,7 +75,9 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 
 - A guest that we do not know for one, by lock or name, gets `EBUSY` if its image *shrinks* between the target's start and the switchover.
 - From reading the kernel: it reads its size twice, to place an asynchronous append and to decide whether to wait for it. If the size rises in between, the append
-  lets go of the lock before we have it, and a plain write at the same offset, or an `lseek`, could overtake it and vouch for it. We cannot provoke that.
+  lets go of the lock before we have it. We still judge it first, unless the kernel also holds it back, having just reached `max_background`. Only then could a plain write
+  at the same offset, or an `lseek`, overtake it and vouch for it. We cannot provoke that.
+- A program that passes for QEMU, and does use `RWF_APPEND` after a peer has changed the size, appends at the old end.
 
 ## Durability
 

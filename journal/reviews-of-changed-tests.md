@@ -197,3 +197,11 @@ Migration without locks, read by somebody who did not write it:
 | Logins that are counted (457d621, bf1d929) | As strict, for four sessions. |
 | The audit and a leaver's key (f69a1ba) | As strict: its removal excuses nothing now, and a write under it is still late. |
 | The fixture's service delay (5dc9235) | Unchanged for every older test. |
+## Old inodes, cached pages and the backlog's bound
+
+| Edit | Verdict |
+|---|---|
+| `test_kernel_memory.py`, appends (efd7674) | As strict about bytes: every case still names the file's exact content, and each refusal one error. It now expects `EINTR` or `EBUSY` where some calls succeeded, which is the [new rule's price](appends.md). `file-call` repeats a call once at most. The tests of 32-bit callers, PID namespaces and a blind daemon went with their mechanism. It lacked vectors, and a seek behind a write; both failed, and are added. |
+| The same, reads after a delete or a fence (eb528eb) | Stricter before the fault, where every route must now succeed. The wait of 1 s is the documented life of a page. `EIO` takes the place of `EINVAL`, since the kernel reports any failed read of a page so, and no success is allowed. |
+| `test_restart.py`, `test_workers.py` (efd7674) | As strict. An append after a shrink is now refused, so the first uses growth; each still fails without its guard. The second only gained rounds. |
+| `test_floods.py`, `backlog_test.cc` (0bc19b8, 5393c61) | As strict. The loads and the verdicts are unchanged, and `--waiting-memory` only makes them independent of the machine. The guests' case keeps its GiB. The cases that are refused may take 152 MiB more, which is the least bound that can be set; the others keep their limit. |

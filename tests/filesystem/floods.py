@@ -12,7 +12,7 @@ import traceback
 from processes import wait_until
 
 IO_SETUP, IO_GETEVENTS, IO_SUBMIT, GETDENTS = 206, 208, 209, 217
-READ, WRITE = 0, 1
+READ, WRITE, WRITE_PARTS = 0, 1, 8
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _long = ctypes.c_long
@@ -37,8 +37,17 @@ class Requests:
 
     def submit(self, kind, descriptor, offset):
         address = ctypes.addressof(ctypes.c_char.from_buffer(self._buffer))
+        self._submit(kind, descriptor, address, self._size, offset)
+
+    def submit_parts(self, descriptor, count):
+        """One write of the buffer, `count` times over."""
+        address = ctypes.addressof(ctypes.c_char.from_buffer(self._buffer))
+        parts = ctypes.create_string_buffer(struct.pack("<QQ", address, self._size) * count)
+        self._submit(WRITE_PARTS, descriptor, ctypes.addressof(parts), count, 0)
+
+    def _submit(self, kind, descriptor, address, size, offset):
         block = ctypes.create_string_buffer(
-            struct.pack("<16xHhIQQq16x", kind, 0, descriptor, address, self._size, offset))
+            struct.pack("<16xHhIQQq16x", kind, 0, descriptor, address, size, offset))
         blocks = ctypes.c_void_p(ctypes.addressof(block))
         assert _libc.syscall(IO_SUBMIT, self._context, _long(1), ctypes.byref(blocks)) == 1
         self._pending += 1

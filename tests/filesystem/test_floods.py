@@ -4,6 +4,7 @@ A neighbour is served while the flood still waits, so no test here needs a time 
 """
 
 import contextlib
+import ctypes
 import errno
 import os
 import re
@@ -18,6 +19,7 @@ from processes import wait_until
 
 # What the map cache and the unflushed log may add is left out: these loads fill neither.
 MOST_MEMORY = (256 - 38 - 32) * MiB
+MNT_FORCE = 1
 LONG_WINDOW = {"stale_window": "120s", "grace": "100s"}
 
 
@@ -314,3 +316,26 @@ def test_guests_wait_out_a_stall_with_no_error(make_lab, kind, files, depth, siz
         lab.san.fault("stall", seconds=3)
         assert guests.step() == {size: files * depth}
     assert memory(host) < MOST_MEMORY
+
+
+@pytest.mark.parametrize("depth", [200, 600], ids=["within_the_bound", "beyond_it"])
+def test_writes_that_wait_for_a_page_do_not_keep_its_read_from_the_daemon(make_lab, depth):
+    """The file has grown, and the notice of that needs the last page, whose read comes after them."""
+    lab = make_lab(hosts=2, cache="protected", **LONG_WINDOW, **bound(256 * MiB))
+    host, peer = lab.hosts
+    (peer.mount / "file").write_bytes(bytes(2 * MiB + 1))
+    with opened(host.mount / "file") as reader, \
+            Caller(flood(WRITE, [host.mount / "file"], depth, MiB)) as writer:
+        host.pause()
+        try:
+            with opened(peer.mount / "file") as file:
+                os.pwrite(file, b"end", 2 * MiB + 1)
+            writer.step()
+            os.posix_fadvise(reader, 2 * MiB, 1, os.POSIX_FADV_WILLNEED)
+        finally:
+            host.resume()
+        writer.begin()
+        if not writer.has_answered(30):
+            ctypes.CDLL(None).umount2(bytes(host.mount), MNT_FORCE)  # or no caller could ever end
+            pytest.fail("the mount hangs")
+        assert writer.answer().keys() <= {MiB, -errno.EINTR, -errno.EAGAIN}

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from floods import WRITE, Requests
 from kernels import OldestKernel, ThisKernel
 
 from mounted import MiB, fails_with, opened, run, set_lock, succeeds
@@ -405,6 +406,35 @@ def append_after_growth(kernel, file, route, growth):
 @pytest.mark.parametrize("growth", [MiB, 7 * MiB])
 def test_an_interrupted_append_leaves_none_of_its_pieces(kernel, file, route, growth):
     assert append_after_growth(kernel, file, route, growth) == b""
+
+
+@pytest.mark.parametrize("part", [1, 512])
+def test_an_interrupted_append_of_many_parts_leaves_none_of_its_pieces(lab, file, part):
+    """The kernel cuts it after every 256 parts, however short they are."""
+    with opened(lab.hosts[0].mount / file.name, os.O_RDWR | os.O_APPEND | os.O_DIRECT) as log:
+        overwrite(file, b"B" * 256 * part, 8)
+        requests = Requests(1, part)
+        requests.submit_parts(log, 512)
+        (outcome,) = requests.outcomes()
+    left = file.read_bytes()[8 + 256 * part:]
+    assert (outcome, left) in ((-errno.EINTR, b""), (512 * part, b"f" * 512 * part))
+
+
+def test_a_seek_does_not_vouch_for_a_write_that_came_before_it(lab, file):
+    """That may be an append, which lets go of the inode's lock if the size rises as it is placed."""
+    host = lab.hosts[0]
+    with opened(host.mount / file.name, os.O_RDWR | os.O_DIRECT) as descriptor:
+        grow(file)
+        assert os.fstat(descriptor).st_size == 16
+        requests = Requests(1, 2)
+        lease = lab.san.fault("stall", host=host.name, op="compare_and_write")
+        try:
+            requests.submit(WRITE, descriptor, 8)
+            assert os.lseek(descriptor, 0, os.SEEK_END) == 16
+        finally:
+            lab.san.clear(lease)
+        assert requests.outcomes() == {-errno.EINTR: 1}
+    assert file.read_bytes() == b"AAAAAAAABBBBBBBB"
 
 
 @pytest.mark.parametrize("route", ["aio", "uring"])
