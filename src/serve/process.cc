@@ -1,14 +1,18 @@
 #include "serve/process.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "base/file_descriptor.h"
 
@@ -28,16 +32,38 @@ uint64_t number_of(const FileDescriptor& pidfd) {
   return has_one ? status.st_ino : 0;
 }
 
-uint64_t start_time(pid_t id) {
+uint64_t start_time_in(const std::string& line) {
   constexpr int start_time_field = 22, first_field_after_name = 3;
-  std::ifstream file(fmt::format("/proc/{}/stat", id));
-  std::string line, skipped;
-  if (!std::getline(file, line, '\0')) return 0;
+  std::string skipped;
   std::istringstream fields(line.substr(line.rfind(')') + 1));
   for (int field = first_field_after_name; field < start_time_field; ++field) fields >> skipped;
   uint64_t ticks = 0;
   fields >> ticks;
   return ticks;
+}
+
+uint64_t start_time(pid_t id) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", id)), line, '\0');
+  return start_time_in(line);
+}
+
+// For a thread of its own. A child reads, since no signal might end that wait, and a process ends
+// only with its last thread. The child inherits none of our descriptors.
+uint64_t start_time_by_a_child(pid_t id) {
+  sigset_t every_signal;
+  sigfillset(&every_signal);
+  pthread_sigmask(SIG_BLOCK, &every_signal, nullptr);
+  if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return start_time(id);
+  const FileDescriptor file(open(fmt::format("/proc/{}/stat", id).c_str(), O_RDONLY));
+  std::string line(1024, '\0');
+  // NOLINTBEGIN(*vfork*,*Vfork*): fork would copy the daemon's page tables
+  const pid_t child = vfork();
+  if (child <= 0) std::ignore = read(file.number(), line.data(), line.size());
+  if (child == 0) _exit(0);
+  // NOLINTEND(*vfork*,*Vfork*)
+  if (child > 0) waitpid(child, nullptr, 0);
+  return start_time_in(line);
 }
 
 pid_t first_thread_beside(pid_t thread) {
@@ -56,6 +82,22 @@ Process process_of(pid_t thread) {
   if (!pidfd) return {};
   const uint64_t number = number_of(pidfd);
   return {id, number != 0 ? number : start_time(id)};
+}
+
+std::future<Process> ask_about(pid_t id) {
+  std::promise<Process> answer;
+  std::future<Process> future = answer.get_future();
+  const FileDescriptor pidfd = open_pidfd(id);
+  if (!pidfd) {
+    answer.set_value({});
+  } else if (const uint64_t number = number_of(pidfd)) {
+    answer.set_value({id, number});
+  } else {
+    std::thread([id, answer = std::move(answer)]() mutable {
+      answer.set_value({id, start_time_by_a_child(id)});
+    }).detach();
+  }
+  return future;
 }
 
 bool is_alive(Process process) {

@@ -2,10 +2,12 @@
 //
 // Nothing here waits for the process. So it is asked about by a pidfd, and not through the files of
 // /proc that take its lock on exec or a reference to its memory. Only where a pidfd has no number
-// of its own, before Linux 6.9, does process_of() read the start time from one of those.
+// of its own, before Linux 6.9, is the start time read from one of those.
 #pragma once
 
 #include <sys/types.h>
+
+#include <future>
 
 #include "base/result.h"
 #include "image/token.h"
@@ -13,7 +15,10 @@
 namespace atsfs {
 
 // Of any of its threads. All that are hidden from us, in another PID namespace, count as one.
+// The daemon may ask only about a thread that waits for its answer, and so cannot exec or end.
 Process process_of(pid_t thread);
+// For any other process, which can withhold the answer for as long as it likes.
+std::future<Process> ask_about(pid_t id);
 // One that is hidden may be. Before Linux 6.9, so is one whose id has been reused: so
 // whoever remembers a process asks every few seconds, and not only when the answer is wanted.
 bool is_alive(Process process);

@@ -8,6 +8,7 @@ import fcntl
 import itertools
 import os
 import re
+import select
 import shutil
 import socket
 import struct
@@ -544,3 +545,36 @@ def test_the_daemon_stays_in_memory(make_lab, tmp_path):
         assert host.run("cat /proc/$daemon/oom_score_adj") == "-1000"
         unlocked = host.run("grep '^VmFlags:.* wr ' /proc/$daemon/smaps | grep -vc ' lo ' || true")
         assert unlocked == "0"
+
+
+def test_a_guest_that_withholds_its_start_time_holds_up_nobody_else(make_lab, tmp_path):
+    """Before Linux 6.9, which strace imitates, we need its /proc/PID/stat. That waits while it is
+    stuck in exec, which a pipe in the file's place imitates."""
+    lab = make_lab(hosts=1)
+    host = lab.hosts[0]
+    hostile, neighbours = export(lab, host.mount), export(lab, host.mount, "neighbour")
+    old_kernel = ["strace", "-o", os.devnull, "-e", "trace=fstatfs", "-e", "inject=fstatfs:error=ENOSYS"]
+    caller = """import socket, sys
+guest = socket.socket(socket.AF_UNIX)
+input()
+guest.connect(sys.argv[1])
+print(guest.recv(1), flush=True)
+input()"""
+    os.mkfifo(tmp_path / "stat")
+    with contextlib.ExitStack() as cleanup:
+        def start(*words):
+            pipe = subprocess.PIPE
+            process = cleanup.enter_context(subprocess.Popen(words, stdin=pipe, stdout=pipe, stderr=pipe))
+            cleanup.callback(process.terminate)
+            return process
+
+        assert b"attached" in start(*old_kernel, "-p", str(host.pid)).stderr.readline()
+        guest = start("/usr/bin/python3", "-c", caller, hostile)
+        subprocess.run(["mount", "--bind", tmp_path / "stat", f"/proc/{guest.pid}/stat"], check=True)
+        cleanup.callback(subprocess.run, ["umount", "--lazy", f"/proc/{guest.pid}/stat"])
+        cleanup.callback(os.close, os.open(tmp_path / "stat", os.O_RDWR))
+        os.write(guest.stdin.fileno(), b"\n")
+        assert select.select([guest.stdout], [], [], 20)[0] and guest.stdout.readline() == b"b''\n"
+        connect(neighbours).close()
+        (host.mount / "file").write_text("written meanwhile")
+    connect(hostile).close()

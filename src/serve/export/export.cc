@@ -10,13 +10,7 @@ namespace {
 
 constexpr Duration watch_interval = 250ms;
 constexpr Duration pause_after_turning_away = 100ms;
-
-Process peer_of(const Descriptor& socket) {
-  ucred peer{};
-  socklen_t bytes = sizeof peer;
-  getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &bytes);
-  return process_of(peer.pid);
-}
+constexpr Duration longest_wait_for_a_peer = 2s;
 
 }  // namespace
 
@@ -36,7 +30,7 @@ Task<Status> Export::start(Origin origin) {
   }
   if (origin == Origin::earlier_daemon) {
     co_await disk_.restore();
-    inherit_session();
+    co_await inherit_session();
   } else {
     CO_TRY(co_await disk_.create());
   }
@@ -57,15 +51,30 @@ Status Export::listen() {
   return listener_.listen(options.socket, options.owner);
 }
 
+// Nothing if this peer, or an earlier one that still does, keeps us waiting.
+Task<std::optional<Process>> Export::peer_of(const Descriptor& socket) {
+  auto is_owed = [this] {
+    return peer_.valid() && peer_.wait_for(0s) != std::future_status::ready;
+  };
+  if (is_owed()) co_return std::nullopt;
+  ucred peer{};
+  socklen_t bytes = sizeof peer;
+  getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &bytes);
+  peer_ = ask_about(peer.pid);
+  const Instant deadline = loop_.now() + longest_wait_for_a_peer;
+  while (is_owed() && loop_.now() < deadline) co_await loop_.sleep(200us);
+  co_return is_owed() ? std::nullopt : std::optional(peer_.get());
+}
+
 // If that fails, QEMU is disconnected and comes back by itself, as when the keeper has died too.
-void Export::inherit_session() {
+Task<> Export::inherit_session() {
   Descriptor socket;
   auto kept = KeptSession::inherit(deposits_, owner_, listener_.disposal(), socket);
   if (kept) {
-    const Process guest = peer_of(socket);
+    const std::optional<Process> guest = co_await peer_of(socket);
     // Its end may have come after another guest's turn, of which that keeper never heard.
-    if (socket.is_open_to_peer())
-      return visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
+    if (guest && socket.is_open_to_peer())
+      co_return visit_.spawn(serve(std::move(socket), std::move(*kept), *guest));
   } else if (!failed_with(kept, Code::not_found)) {
     spdlog::warn("{}: its guest must reconnect: {}", disk_.name(), kept.error().message);
   }
@@ -94,16 +103,16 @@ bool Export::has_guest() {
 
 Task<> Export::accept_guests() {
   while (Descriptor socket = co_await listener_.accept()) {
-    Process guest = peer_of(socket);
+    const std::optional<Process> guest = co_await peer_of(socket);
     bool returning = is_awaiting_guest() && guest == disk_.record().guest;
-    if (has_guest() && !returning) {
-      spdlog::debug("{}: turned process {} away, as it has a guest", disk_.name(), guest.id);
+    if (!guest || stopping_ || (has_guest() && !returning)) {
+      spdlog::debug("{}: turned process {} away", disk_.name(), guest.value_or(Process()).id);
       hang_up(std::move(socket));
       co_await loop_.sleep(pause_after_turning_away);
       continue;
     }
     if (is_awaiting_guest() && !returning) visit_.spawn(disk_.disconnect());
-    co_await admit(std::move(socket), guest);
+    co_await admit(std::move(socket), *guest);
   }
 }
 

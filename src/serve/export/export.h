@@ -22,7 +22,8 @@ class Export {
 
  private:
   Status listen();
-  void inherit_session();
+  Task<std::optional<Process>> peer_of(const Descriptor& socket);
+  Task<> inherit_session();
   Task<> accept_guests();
   Task<> admit(Descriptor socket, Process guest);
   Task<> serve(Descriptor socket, std::unique_ptr<KeptSession> kept, Process guest);
@@ -39,6 +40,7 @@ class Export {
   ImageDisk disk_;
   Listener listener_{loop_, &Porter::of_this_process()};
   std::optional<Session> session_;
+  std::future<Process> peer_;  // at most one is asked about at a time
   bool stopping_ = false;
   Signal stop_requested_{loop_};
   TaskGroup visit_{loop_};  // at most one task, which alone connects and disconnects the disk
