@@ -81,4 +81,5 @@ process now sends each notice. Not built: a child that calls `stat` instead. It 
 - A guest's write reaches a mapping of its disk a moment late, where the kernel does not drop the page itself.
 - Since Linux 6.6 the kernel itself makes a write wait for a page of the same inode that is being read. Only somebody who maps or sends a running guest's disk can cause that.
 - While the daemon is paused, a drop can stop at a page that was dropped and asked for again. The rest of that one read's pages then stay.
+  Sixteen such drops stop all later ones. The kernel has no drop that skips a locked page, so any bounded number of threads leaves this. An open or a lock still shows nothing older.
 - A paused daemon tells the kernel nothing, so an asynchronous read at the end returns 0 until it runs again.
