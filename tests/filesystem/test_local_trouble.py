@@ -575,6 +575,9 @@ input()"""
         cleanup.callback(os.close, os.open(tmp_path / "stat", os.O_RDWR))
         os.write(guest.stdin.fileno(), b"\n")
         assert select.select([guest.stdout], [], [], 20)[0] and guest.stdout.readline() == b"b''\n"
-        connect(neighbours).close()
+        start_time = Path("/proc/self/stat").read_bytes().rsplit(b")")[-1].split()[19]
+        with connect(neighbours):
+            records = (host.run_directory / "exports").iterdir()
+            assert any(start_time in record.read_bytes() for record in records if record.is_file())
         (host.mount / "file").write_text("written meanwhile")
     connect(hostile).close()
