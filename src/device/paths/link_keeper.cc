@@ -61,7 +61,8 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     }
     Session before = link.session;
     const bool is_new_extra = links_.is_extra(link) && link.registrations == 0;
-    const std::optional<uint64_t> uptime = links_.uptime();
+    const bool was_another_usable = links_.is_any_usable();
+    const uint64_t outages = links_.outages(), resets = lun_.info().resets_noticed;
     Status status = co_await bring_up(link);
     if (status) status = co_await check_landmark(link);
     if (status) status = co_await look_for_a_cache(link);
@@ -83,8 +84,12 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       continue;
     }
     auto answers = [](const Link& other) { return other.usable && other.silent_ticks == 0; };
+    // News of a reset shows that too. When a port fails for all hosts, each one's reset would
+    // otherwise make all the others begin again.
     const bool did_another_work =
-        uptime && uptime == links_.uptime() && std::ranges::any_of(links_.all(), answers);
+        outages == links_.outages() &&
+        ((was_another_usable && std::ranges::any_of(links_.all(), answers)) ||
+         resets != lun_.info().resets_noticed);
     link.has_failed |= did_another_work || !guard("outage_is_no_failure_of_a_path");
     links_.changed().notify_all();
     link.path->disconnect();

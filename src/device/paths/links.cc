@@ -148,9 +148,7 @@ void Links::put_away(Link& link) {
   link.path->disconnect();
 }
 
-std::optional<uint64_t> Links::uptime() const {
-  return std::ranges::any_of(links_, &Link::usable) ? std::optional(outages_) : std::nullopt;
-}
+bool Links::is_any_usable() const { return std::ranges::any_of(links_, &Link::usable); }
 
 void Links::suspect_lost_cache() {
   if (!ended_) disturbed_();
@@ -170,10 +168,10 @@ void Links::drop(Link& link, Session session, std::string_view why) {
   link.path->disconnect();
   if (!std::exchange(link.usable, false)) return;
   const bool was_reset = link.reset_in == session;
-  if (!uptime()) {
+  if (!is_any_usable() && !(was_reset && guard("reset_hides_no_failure"))) {
     ++outages_;
     // So it was the array that had failed, and we were only slow to learn that here.
-    for (Link& other : links_) other.has_failed &= was_reset;
+    for (Link& other : links_) other.has_failed = false;
   }
   // Where preemption is not known to drain, every takeover resets the LUN.
   const bool is_expected = was_reset && !lun_.info().preemption_drains;

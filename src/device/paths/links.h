@@ -43,8 +43,9 @@ class Links {
   // For a command that a worker has sent; execute() does it by itself.
   void note_reply(Link& link, Session session, const Reply& reply);
 
-  // Numbers the spells in which some session is usable. Empty between them.
-  std::optional<uint64_t> uptime() const;
+  bool is_any_usable() const;
+  // How often the last usable session has been lost, other than to a reset.
+  uint64_t outages() const { return outages_; }
 
   void suspect_lost_cache();
   void note_reset(Link& link, Session session);  // by anyone, and heard of there

@@ -133,6 +133,19 @@ SCENARIO(a_port_that_fails_for_all_hosts_costs_each_two_resets_at_most) {
   stage.require_quiet(2 * 11, 30s);
 }
 
+// Each host's reset ends the one good session of all the others, while they try the dead port.
+SCENARIO(a_port_that_goes_dark_for_all_hosts_is_soon_given_up) {
+  constexpr size_t hosts = 24;
+  for (san::Effect effect : {cut_off, hold_connection}) {
+    BusyCluster stage(seed, hosts, 2s);
+    for (size_t host = 0; host < hosts; ++host) {
+      stage.faults.hinder(stage.life(host), {effect, {.portal = 2}, 1h});
+    }
+    stage.cluster.array().drop_connections({.portal = 2});
+    stage.require_quiet(2 * hosts, 25s);
+  }
+}
+
 SCENARIO(a_path_that_fails_just_after_a_reset_is_given_up_in_the_end) {
   BusyCluster stage(seed, 3, 3s);
   stage.faults.meddle(san::Management::reset);

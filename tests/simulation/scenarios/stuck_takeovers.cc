@@ -167,6 +167,22 @@ SCENARIO(a_recoverer_that_cannot_flush_keeps_its_guests_and_the_job) {
   outage.go_on_and_finish();
 }
 
+// The flush that was sent beside it has long succeeded.
+SCENARIO(an_overdue_flush_that_fails_in_the_end_is_not_forgotten) {
+  Outage outage(seed, 3);
+  Stage& stage = outage.stage;
+  outage.on_first_step([&](Life& recoverer) {
+    stage.faults.hinder(recoverer, {hold_in_fabric, {.operations = {flush}}, 40s, 1, 1});
+  });
+  stage.cluster.run_for(39s);
+  require(outage.victim.fate.recovered.has_come(), "P5", "the takeover waited for a lost flush");
+  stage.faults.fail_commands(
+      {medium_error, {outage.first_recoverer->machine().name, {}, {flush}}, 2s, 1});
+  stage.cluster.run_for(2s);
+  require(!outage.first_recoverer->is_serving(), "P1", "a failed flush was forgotten");
+  stage.finish({});
+}
+
 // Nobody can write the root page. With `abort_time`, a host that tries to end its write falls
 // silent.
 void stick_a_sector(Outage outage, Duration abort_time, ptrdiff_t losses) {
