@@ -277,3 +277,4 @@
 | One BUSY left an idle host's window at one command for good, so its next burst began one command at a time | review, then a unit test | A refusal is forgotten after 5 s ([window.md](window.md)) |
 | After any notice, a stuck worker's old command ended its session again each second | review, then a scenario | Commands from before a login do not count against it |
 | With a fixed initiator name, each `status` tried every host's key before it replaced the one that the last had left | review | Leavers' keys are tried first |
+| With no verdict on draining, a port that failed for all hosts was given up by one host at a time, over minutes, since each one's reset voided the others' evidence (P9) | review, then a scenario | News of a reset counts as a session that works ([reset-storm.md](reset-storm.md)) |

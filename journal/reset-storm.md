@@ -25,7 +25,7 @@ The mistake was to take a slow login for a dead path. The simulated array logged
 
 Each has a scenario in `tests/simulation/scenarios/resets.cc`, which is red without its guard.
 
-1. A session has failed if it was silent while another answered, or if a whole attempt to log in failed while another session worked throughout. So neither
+1. A session has failed if it was silent while another answered, or if a whole attempt to log in failed while another session worked, or heard of a reset. So neither
    a queue of logins nor an outage of the whole array is a failure. A refused connection is one at once, so failover is as fast as it was.
 2. That is not enough, since a login is given up after 5 s, and with a queue of 9 s the resets came back. A path that has just reported a reset has shown that it
    works. So the session that a reset ended waits for its login, whatever fails meanwhile.
@@ -44,8 +44,21 @@ had 93% of the writes of before, and the next 10 s had 104%. No heartbeat was ol
 - I marked only the very session that had heard the notice. A second reset was heard by the *next* session of that path, as it came up, and so lifted the rule.
 - "Another session was usable" was at first asked once, as a login began. After a power cut an idle session looks usable until it is probed, so one path counted as failed.
   In a stall it looks usable for ever, which the referee found in seed 2364. So it must also be answering at the end.
+- "Throughout" was too much to ask. When a port fails for all hosts, each one's reset ends the good session of all the others, which threw their evidence
+  away. They failed over one at a time, minutes apart, with their heartbeats held meanwhile. News of a reset now counts as a session that works.
+
+| A port fails under 48 busy hosts; seconds until writes are back at 90% | Before these rules | With "throughout" | Now |
+|---|---:|---:|---:|
+| It refuses connections | 10 | 70 | 10 |
+| Its connections hang | 10 | 40 | 20 |
+| Its connections close, and new ones hang | 10 | only 8 hosts had failed over after 140 | 20 |
+
+That is the simulation, in steps of 10 s, with 2 s of logins after each reset. An array that aborts in silence now takes 40 to 50 s, and took 20 to 40 before these rules.
 
 ## What is left
 
-When a port fails for all hosts at once and there is no verdict, each host has to reset the LUN for its own lost writes. In the simulation, with 48 busy hosts and 2 s
-of logins after each, that was 47 and 49 resets over about 70 s, at 1 to 45% of the writes, with no host lost; then it was over. A verdict avoids all of them.
+Such a failure still costs a reset for each host, as it did before. One reset cannot serve them all: a host needs one that began after its own
+preemption and has ended, and a notice says neither. A verdict avoids all of them.
+
+If the array needs 12 s to log everybody in, and goes on serving logins that were given up, the queue never empties. After 30 s the second rule runs out, and
+resets follow. With 9 s there is none.

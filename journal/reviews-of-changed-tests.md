@@ -205,3 +205,17 @@ Migration without locks, read by somebody who did not write it:
 | The same, reads after a delete or a fence (eb528eb) | Stricter before the fault, where every route must now succeed. The wait of 1 s is the documented life of a page. `EIO` takes the place of `EINVAL`, since the kernel reports any failed read of a page so, and no success is allowed. |
 | `test_restart.py`, `test_workers.py` (efd7674) | As strict. An append after a shrink is now refused, so the first uses growth; each still fails without its guard. The second only gained rounds. |
 | `test_floods.py`, `backlog_test.cc` (0bc19b8, 5393c61) | As strict. The loads and the verdicts are unchanged, and `--waiting-memory` only makes them independent of the machine. The guests' case keeps its GiB. The cases that are refused may take 152 MiB more, which is the least bound that can be set; the others keep their limit. |
+
+## Resets, stuck recoverers and needs
+
+Judged by a reader who wrote none of them.
+
+| Edit | Verdict |
+|---|---|
+| `check_carried` (816190b) | The checker was wrong, since an heir may hand off what it adopted. Only holders after that request are excused, and only for a writer's lease. `check_granted` still judges them. |
+| `require_a_need` (c23f9a8) | Stricter: an overdue recoverer's job no longer excuses its early takeover. |
+| `a_recoverer_that_cannot_yield_is_fenced`, and the guard `stuck_recoverer_is_fenced` | Went with the mechanism. The replacement is stricter for P8, and **weaker for P5**: it wants the takeover within a second of the flush, and no longer within P5's deadline. P5's conditions say so. One lost flush still has the deadline. |
+| The guard `half_an_inheritance_is_flushed` | The flush is still sent, under `inherited_writes_are_flushed`. The scenario no longer tells whether it is, since the replay's first flush follows and can no longer be recalled. Nothing can yield in between. |
+| `KeyList.AStaleOneFencesNobody` (492ace1) | As strict. With sessions compared again instead of registrations, it is red. |
+| `Referee::check_reset` (7dd1566, 20ea4f9, e48c31a) | New, and loosened twice. With both of its rules removed, the storm is back (1,365 resets in 140 s), and the referee alone stops that run; of the random seeds, 201 is the first red one. It does not count the resets of a host that a fault is aimed at, nor ask how soon a host fails over. Only scenarios do. |
+| The audit's leavers' keys (f69a1ba) | Sound, and stricter where such a "fence" excused errors. No path's key ends in FFh, and a write under a removed one is still late. |

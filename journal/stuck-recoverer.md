@@ -67,6 +67,9 @@ or `any_one_command_of_a_takeover_may_be_stuck`, with a guard removed.
 
 My first rule was "no recall while a flush is awaited". A seed showed a flush that had never been sent, as it waited behind a stuck resend of an unflushed write. That is recalled.
 
+The second flush cannot hide a failure of the first. That still fences the host when it comes (`an_overdue_flush_that_fails_in_the_end_is_not_forgotten`),
+and a loss of the cache voids both. The takeover may have ended by then, which rests on [the assumption](../docs/array-freedoms.md) that no flush succeeds over a write that was dropped.
+
 A write must still be ended, and a slow abort can silence its sender. So a takeover no longer counts as a need for a recoverer that has said it is
 overdue: preempting it would wait for the same abort. With aborts of 25 s, a grace of 8 s and a window of 60 s that took the losses from one host to none.
 

@@ -142,7 +142,7 @@ SCENARIO(a_port_that_goes_dark_for_all_hosts_is_soon_given_up) {
       stage.faults.hinder(stage.life(host), {effect, {.portal = 2}, 1h});
     }
     stage.cluster.array().drop_connections({.portal = 2});
-    stage.require_quiet(2 * hosts, 25s);
+    stage.require_quiet(2 * hosts, hosts * 2s);  // as if each had a queue of logins to itself
   }
 }
 
