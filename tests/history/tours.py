@@ -217,8 +217,8 @@ class LocklessMigrant(Traveller):
                 with contextlib.ExitStack() as other:
                     mount = self.mount(but=source.mount.recorder.host)
                     target = self.start(other, mount, path)
-                    if self.move(source, target):
-                        source, ended = target, running.pop_all()
+                    if arrived := self.move(source, target, other):
+                        source, ended = arrived, running.pop_all()
                         running.push(other.pop_all())
                         ended.close()
             source.fsync()
@@ -228,12 +228,13 @@ class LocklessMigrant(Traveller):
         GuestIo(image, self.choices, 0).verify()
         return image
 
-    def move(self, source, target):
-        """Returns whether it has moved."""
+    def move(self, source, target, qemu):
+        """Returns the image on which it runs, if it has moved."""
         old, new = (GuestIo(image, self.choices, self.settings.pace) for image in (source, target))
         through = self.choices.choice([source, target]).mount
         source.hand_off(target.mount.recorder.host, "--name-only", through=through)
-        source.can_resize = False  # its image may grow, but nobody cuts it during a migration
+        # Only a real QEMU may write through a descriptor under which the file has shrunk.
+        reopens = source.can_resize = self.choices.random() < 0.5
         for _ in range(self.choices.randint(1, 3)):
             old.run(8, self.stopped)
             new.read()
@@ -243,7 +244,10 @@ class LocklessMigrant(Traveller):
             if self.choices.random() < 0.3:
                 self.trespass(target)
             old.take()
-            return False
+            return None
+        if reopens:  # as under -drive
+            target = qemu.enter_context(target.mount.open(target.path, os.O_RDWR | os.O_DIRECT))
+            new = GuestIo(target, self.choices, self.settings.pace)
         target.find_end()
         new.verify()
         with self.recorder(target.mount.recorder.host).request(
@@ -252,7 +256,7 @@ class LocklessMigrant(Traveller):
             new.take()
         self.trespass(source)
         new.verify()
-        return True
+        return target
 
     def trespass(self, image):
         with contextlib.suppress(OSError):
