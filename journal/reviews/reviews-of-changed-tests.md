@@ -162,3 +162,61 @@ The restart test on the oldest kernel picks the daemon by its threads as well as
 |---|---|
 | `checks/resumes.py` and `test_resume_checks.py` (8b74ee6) | As strict, for a changed rule. Another host's reader of a disk that the guest wrote now excuses a refusal, and makes a resume a violation. A refusal for the reader of a backing image is still one. Each has a doctored story. |
 | `users/guest.*` (8b74ee6) | Likewise. A mere request for a reader lease excuses a refusal, since it may have won unseen. For a guest without locks, "it writes the disk" is read from the product's own token, so there the checker is not independent. |
+
+## Saved state, and the checks that were restored
+
+| Edit | Verdict |
+|---|---|
+| `token_test.cc` (da56f18) | It went with its mechanism: a token has no version of its own, so one of all zeros is no longer refused. Of eight trial changes to saved state, `test_saved_layouts.py` caught seven. It missed two values that changed places under one key of an export's record. |
+| `test_systemd.py` (da56f18) | Stricter: a reload as well. No test has systemd meet another version. |
+| 2f4e86c, c2a6d27, f22d09a, 946505f | Stricter. |
+| The runs, `is_in_doubt` and power cuts (0071eda) | Stricter. The named kinds imply the ten that were demanded. |
+| A resume refused for an unanswered write (0071eda) | Looser, rightly: the guide already said so, and it needs a cache that was lost while that write waited. |
+| A resume refused for lack of proof (a0706e5) | **Looser**, and the guide was widened to match. It excuses only a refusal, never a resume, and we accept refusing what cannot be proved. But the record does not show slots, so any failed peer's return counts, and not only one into this host's slot. |
+| The errands' kills (5d3afb3) | As strict. Only commits are held now, which is what the test is about. |
+| `EBUSY` after a shrink (dac2c99) | **It was too loose, and is tightened.** It excused a shrink up to 2 s before the open, which was a defect (abdedd0); that now needs a fault. And a write under QEMU's lock could always be refused, since its own lease explained that. Now that needs a handoff or a fault. |
+Migration without locks, read by somebody who did not write it:
+
+| Change | Verdict |
+|---|---|
+| `a_reader_that_waits_for_a_silent_writer_holds_up_no_guest` and four mutations, deleted (2bceed6) | Gone with the wait. `a_silent_writer_holds_up_no_read` is stricter: no read or seek may wait at all. |
+| Reader leases leave `whoever_needs_an_image...` and the referee's check of needs (2bceed6) | Gone with the need, and its absence is now checked. Nothing showed that such a lease is granted after the takeover; that is restored. |
+| The handoff checker admits a descriptor that was writable before the name (2bceed6) | As strict as the new rule: only if the handoff released nothing and no host was writing. |
+| The histories' check of handoffs ends at a cancellation (ac04552) | As strict: no history cancelled before, and the name binds until the cancellation begins. |
+| `discard_is_published_before_free` has another scenario | As strict: it still breaks P6. The old scenario still runs. |
+## A fixed number of sessions, and the window
+
+| Edit | Verdict |
+|---|---|
+| `worker_sessions_test.cc`, `test_worker_sessions.py` (af06aca) | Most went with the spare, the giving back, and the promise that every host mounts. The dead portal that costs no reset had gone without need, and is **restored**. |
+| Two scenarios of a worker's login and logout, and three mutations (af06aca) | They went with their mechanism. Any login now has unflushed writes sent again. The third guard's scenario stays. |
+| `a_worker_changes_nothing_until...`, `die_while_burying_a_write` (bb784af) | As strict: each reaches the same state by another way, and its mutation is still red. |
+| `TheLastKeyStaysBehind` (af06aca) | As strict, for a changed rule: a leaver keeps one key until the next leaves. |
+| Seeds and histories ask only for sessions that fit (af06aca) | **Looser**, as the promise is. No seed now meets a refused session; only directed tests do. `check_workers` is stricter. |
+| The assertion that only a worker touches its path (af06aca) | It went, since both now do. Nothing in the simulation replaces it. ThreadSanitizer is silent on the real connection, also with one session and with swap. |
+| Logins that are counted (457d621, bf1d929) | As strict, for four sessions. |
+| The audit and a leaver's key (f69a1ba) | As strict: its removal excuses nothing now, and a write under it is still late. |
+| The fixture's service delay (5dc9235) | Unchanged for every older test. |
+## Old inodes, cached pages and the backlog's bound
+
+| Edit | Verdict |
+|---|---|
+| `test_kernel_memory.py`, appends (efd7674) | As strict about bytes: every case still names the file's exact content, and each refusal one error. It now expects `EINTR` or `EBUSY` where some calls succeeded, which is the [new rule's price](../appends.md). `file-call` repeats a call once at most. The tests of 32-bit callers, PID namespaces and a blind daemon went with their mechanism. It lacked vectors, and a seek behind a write; both failed, and are added. |
+| The same, reads after a delete or a fence (eb528eb) | Stricter before the fault, where every route must now succeed. The wait of 1 s is the documented life of a page. `EIO` takes the place of `EINVAL`, since the kernel reports any failed read of a page so, and no success is allowed. |
+| `test_restart.py`, `test_workers.py` (efd7674) | As strict. An append after a shrink is now refused, so the first uses growth; each still fails without its guard. The second only gained rounds. |
+| `test_floods.py`, `backlog_test.cc` (0bc19b8, 5393c61) | As strict. The loads and the verdicts are unchanged, and `--waiting-memory` only makes them independent of the machine. The guests' case keeps its GiB. The cases that are refused may take 152 MiB more, which is the least bound that can be set; the others keep their limit. |
+
+## Resets, stuck recoverers and needs
+
+Judged by a reader who wrote none of them.
+
+| Edit | Verdict |
+|---|---|
+| `check_carried` (816190b) | The checker was wrong, since an heir may hand off what it adopted. Only holders after that request are excused, and only for a writer's lease. `check_granted` still judges them. |
+| `require_a_need` (c23f9a8) | Stricter: an overdue recoverer's job no longer excuses its early takeover. |
+| `a_recoverer_that_cannot_yield_is_fenced`, and the guard `stuck_recoverer_is_fenced` | Went with the mechanism. The replacement is stricter for P8, and **weaker for P5**: it wants the takeover within a second of the flush, and no longer within P5's deadline. P5's conditions say so. One lost flush still has the deadline. |
+| The guard `half_an_inheritance_is_flushed` | The flush is still sent, under `inherited_writes_are_flushed`. The scenario no longer tells whether it is, since the replay's first flush follows and can no longer be recalled. Nothing can yield in between. |
+| `KeyList.AStaleOneFencesNobody` (492ace1) | As strict. With sessions compared again instead of registrations, it is red. |
+| `Referee::check_reset` (7dd1566, 20ea4f9, e48c31a) | New, and loosened twice. With both of its rules removed, the storm is back (1,365 resets in 140 s), and the referee alone stops that run; of the random seeds, 201 is the first red one. It does not count the resets of a host that a fault is aimed at, nor ask how soon a host fails over. Only scenarios do. |
+| The audit's leavers' keys (f69a1ba) | Sound, and stricter where such a "fence" excused errors. No path's key ends in FFh, and a write under a removed one is still late. |
+| The histories' guest with no locks does not shrink in a migration (74f0b9d) | Looser. It shrinks again in half of its migrations, whose target then reopens as under `-drive`: the imitation is no QEMU by name, so its old descriptor gets the documented `EBUSY`. |

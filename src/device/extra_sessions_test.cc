@@ -76,6 +76,35 @@ TEST(ExtraSessions, OneThatIsRefusedIsNotAskedForAgain) {
   });
 }
 
+TEST(ExtraSessions, ADeadPortalCostsItsOwnSessionsAndNoReset) {
+  Cluster cluster;
+  Device &host = **cluster.mount("alpha", 6, 2), &peer = **cluster.mount("beta", 1);
+  for (Device* device : {&host, &peer}) device->trust_preemption_on(device->info().fingerprint);
+  cluster.array.inject(
+      {.effect = Effect::hold_in_fabric, .scope = {"alpha", 1, {Operation::write}}, .count = 1});
+  std::vector<Pending<Status>> writes;
+  for (uint64_t sector : {5, 6}) {
+    writes.push_back(cluster.start(DeviceRig::fill(host, {{sector}, 1}, 1)));
+  }
+  ASSERT_EQ(cluster.array.held().size(), 1);
+  const san::FaultId outage = cluster.cut_off("alpha", 1);
+  cluster.world.run_for(2s);
+  for (const auto& write : writes) EXPECT_TRUE(*write && **write);
+  EXPECT_EQ(host.paths().at(0).sessions, 0);
+  EXPECT_EQ(host.paths().at(1).sessions, 3);
+
+  cluster.world.run_for(3min);
+  cluster.array.clear(outage);
+  cluster.world.run_for(2s);
+  EXPECT_EQ(host.paths().at(0).sessions, 3);
+
+  cluster.cut_off("alpha", 2);
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.world.run(peer.preempt(DeviceRig::key_of(1), host.propose_paths())),
+            Preemption::drained);
+  EXPECT_EQ(peer.info().resets_noticed, 0);
+}
+
 // The list is made while a key that the host itself preempted is gone, and arrives once it is back.
 TEST(KeyList, AStaleOneFencesNobody) {
   Cluster cluster;
@@ -142,6 +171,19 @@ TEST(Leaving, ItsKeyCostsTheNextHostNoSession) {
   Cluster cluster({.max_registrations = 4});
   EXPECT_TRUE(cluster.world.run((*cluster.mount("alpha"))->unregister_key()));
   EXPECT_EQ((*cluster.mount("beta"))->paths().at(0).sessions, 4);
+}
+
+// As `status` does each time, where its initiator's name is fixed.
+TEST(Leaving, WhoeverComesBackDoesNotTryEveryHostsKey) {
+  Cluster cluster;
+  for (int host = 0; host < 8; ++host) ASSERT_TRUE(cluster.mount(fmt::format("h{}", host)));
+  Device& leaver = **cluster.mount("alpha", 1);
+  EXPECT_TRUE(cluster.world.run(leaver.unregister_key()));
+  cluster.world.run(leaver.close());
+  const uint64_t before = cluster.count("alpha", Operation::reserve_out);
+  ASSERT_TRUE(cluster.mount("alpha", 1));
+  // A refusal, the registration, its confirmation, and the reservation.
+  EXPECT_EQ(cluster.count("alpha", Operation::reserve_out) - before, 4);
 }
 
 TEST(Leaving, AJoinerThatHasNoSlotYetKeepsItsKeys) {

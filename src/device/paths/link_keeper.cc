@@ -61,9 +61,11 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     }
     LoginNumber before = link.session;
     const bool is_new_extra = links_.is_extra(link) && link.registrations == 0;
-    const std::optional<uint64_t> uptime = links_.uptime();
+    const bool was_another_usable = links_.is_any_usable();
+    const uint64_t outages = links_.outages(), resets = lun_.info().resets_noticed;
     Status status = co_await bring_up(link);
     if (status) status = co_await check_rollback_mark(link);
+    if (status) status = co_await look_for_a_cache(link);
     links_.changed().notify_all();
     if (links_.have_ended()) break;
     if (!link.is_wanted) continue;  // the host is leaving
@@ -82,8 +84,12 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       continue;
     }
     auto answers = [](const Link& other) { return other.usable && other.silent_ticks == 0; };
+    // News of a reset shows that too. When a port fails for all hosts, each one's reset would
+    // otherwise make all the others begin again.
     const bool did_another_work =
-        uptime && uptime == links_.uptime() && std::ranges::any_of(links_.all(), answers);
+        outages == links_.outages() &&
+        ((was_another_usable && std::ranges::any_of(links_.all(), answers)) ||
+         resets != lun_.info().resets_noticed);
     link.has_failed |= did_another_work || !guard("outage_is_no_failure_of_a_path");
     links_.changed().notify_all();
     link.path->disconnect();
@@ -134,6 +140,7 @@ Task<Status> LinkKeeper::log_in(Link& link) {
   CO_TRY(co_await link.path->connect());
   if (!guard("login_proves_nothing")) link.dead_through = link.session;
   ++link.session;
+  link.logged_in_at_tick = links_.tick();
   links_.changed().notify_all();
 
   const Reply reply = co_await hear_notices(link);
@@ -160,6 +167,17 @@ Task<Status> LinkKeeper::check_rollback_mark(Link& link) {
     links_.end(std::string(lun_has_gone_back));
   }
   co_return links_.check_not_ended();
+}
+
+// Last of all, since each command that brings a path up may swallow the notice of a new cache.
+Task<Status> LinkKeeper::look_for_a_cache(Link& link) {
+  if (lun_.info().volatile_cache || !guard("cache_mode_is_read_last")) co_return ok();
+  CO_ASSIGN(const Bytes caching, co_await read_caching(runtime_, *link.path));
+  if (caching.empty()) co_return ok();
+  LunTraits traits = lun_.traits();
+  traits.apply_caching(caching);
+  lun_.adopt(traits);
+  co_return ok();
 }
 
 Task<Reply> LinkKeeper::hear_notices(Link& link) {
