@@ -81,6 +81,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Threads on the data path](data-path-threads.md). **No longer holds.**
 - [One host, all of its cores](workers.md)
 - [Several readers of one mount](fuse-readers.md)
+- [One pool places guests on workers](worker-pool.md)
 - [A fixed number of sessions, shared with the core](fixed-sessions.md)
 - [A spare place for a host that joins](spare-place.md). **No longer holds.**
 - [First writes on workers](first-writes-on-workers.md)

@@ -18,7 +18,7 @@ The core keeps the heartbeat, and also served quiet guests' rings. A page that i
 | Only workers touch it, on every host | Hosts with no swap would pay for nothing. |
 | **The same, where there is swap** | Chosen. |
 
-Only the last was built. Each queue gets one worker as its *station*, and the Balancer leaves it alone. A host with no workers starts a thread for this.
+Only the last was built. Each queue gets one worker as its *station*, and the pool leaves it alone. A host with no workers starts a thread for this.
 At home, where QEMU's messages are handled, the queue is parked. Even attaching its ring and marking it are trips to the station.
 Unsealed memory was already copied, in two places, and now shares the one copy in `Queue::serve`.
 

@@ -30,7 +30,7 @@ since it enters the log of unflushed writes. If it is large, its data still trav
 ## Why guests start on the core
 
 A first write needs the core, so on a worker it costs two more wake-ups, and an idle worker would still cost the array a registration.
-So a queue moves only when it takes 6% of a core, or when the core's guests take 20% together (`vhost/balance.cc`), and comes home
+So a queue moves only when it takes 6% of a core, or when the core's guests take 20% together (`guest/placement.cc`), and comes home
 when its peak has faded. A move waits for no request: one that ends after it follows the queue to give its answer. Every message from
 QEMU first brings the disk's queues home, so a worker never sees the memory table, the log or the features change.
 

@@ -22,10 +22,10 @@ size_t count_workers(const DaemonOptions& options) {
   if (is_kernel_device(options.device.url)) return 0;
   const size_t sessions = std::max(options.device.sessions, count_paths(options.device.url));
   return std::min(
-      {options.workers.value_or(Workers::default_count(sessions)), sessions, max_threads - 1});
+      {options.workers.value_or(WorkerPool::default_count(sessions)), sessions, max_threads - 1});
 }
 
-OpenOptions with_workers(OpenOptions device, Workers& workers) {
+OpenOptions with_workers(OpenOptions device, WorkerPool& workers) {
   device.workers = workers.loops();
   return device;
 }
@@ -41,7 +41,8 @@ Task<Result<Json>> restart(Json) {
 Daemon::Daemon(EventLoop& loop, DaemonOptions options, StoredFds inherited)
     : loop_(loop),
       options_(std::move(options)),
-      workers_(loop, count_workers(options_), options_.use_of_workers),
+      workers_(loop, count_workers(options_), options_.use_of_workers,
+               [this](ThreadId worker) { return volume()->can_use(worker); }),
       rejoiner_(loop, with_workers(options_.device, workers_), options_.mount),
       fd_store_(loop, std::move(inherited)),
       control_(loop),

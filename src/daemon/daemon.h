@@ -25,7 +25,7 @@ struct DaemonOptions {
   MountOptions mount;  // with the machine id of a HostLock that is held
   std::filesystem::path mountpoint, run_directory;
   std::optional<size_t> workers;  // by default, as the machine suggests
-  Workers::Use use_of_workers = Workers::Use::when_busy;
+  WorkerPool::Use use_of_workers = WorkerPool::Use::when_busy;
   bool has_inherited_mount = false;
   bool is_supervised = false;  // somebody starts the next daemon when this one dies
   std::function<void()> on_ready;
@@ -54,7 +54,7 @@ class Daemon final : public Host {
   std::set<Process> stopped_guests();
 
   EventLoop& loop() override { return loop_; }
-  Workers& workers() override { return workers_; }
+  WorkerPool& workers() override { return workers_; }
   std::shared_ptr<Volume> volume() override { return rejoiner_.volume(); }
   const std::filesystem::path& run_directory() const override { return options_.run_directory; }
   Activity& activity() override { return activity_; }
@@ -78,7 +78,7 @@ class Daemon final : public Host {
 
   EventLoop& loop_;
   DaemonOptions options_;
-  Workers workers_;
+  WorkerPool workers_;
   Rejoiner rejoiner_;
   Activity activity_;
   CapWatch cap_watch_{*this, loop_};

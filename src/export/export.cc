@@ -14,10 +14,10 @@ constexpr Duration longest_wait_for_a_peer = 2s;
 
 }  // namespace
 
-Export::Export(Host& host, Balancer& balancer, RecordFile file, ExportRecord record)
+Export::Export(Host& host, RecordFile file, ExportRecord record)
     : pins_(host.mount_pins()),
       loop_(host.loop()),
-      balancer_(balancer),
+      workers_(host.workers()),
       fd_store_(host.fd_store()),
       owner_(hash_of_socket(record.options.socket)),
       disk_(host, std::move(file), std::move(record)) {}
@@ -138,7 +138,7 @@ Task<> Export::admit(Descriptor socket, Process guest) {
 }
 
 Task<> Export::serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest) {
-  session_.emplace(loop_, disk_, std::move(socket), std::move(kept), &balancer_);
+  session_.emplace(loop_, disk_, std::move(socket), std::move(kept), &workers_);
   pin_mount_for_guest();
   co_await disk_.connect(guest);
   co_await session_->run();

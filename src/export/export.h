@@ -2,7 +2,6 @@
 #pragma once
 
 #include "export/image_disk.h"
-#include "vhost/balancer.h"
 #include "vhost/connection.h"
 
 namespace atsfs::vhost {
@@ -11,7 +10,7 @@ class Export {
  public:
   enum class Origin { command, earlier_daemon };
 
-  Export(Host& host, Balancer& balancer, RecordFile file, ExportRecord record);
+  Export(Host& host, RecordFile file, ExportRecord record);
 
   ImageDisk& disk() { return disk_; }
   bool has_guest();
@@ -34,7 +33,7 @@ class Export {
   MountPins& pins_;
   MountPins::Pin pin_;
   EventLoop& loop_;
-  Balancer& balancer_;
+  WorkerPool& workers_;
   FdStore& fd_store_;
   const uint64_t owner_;  // of its stored descriptors
   ImageDisk disk_;

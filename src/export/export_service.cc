@@ -79,7 +79,7 @@ class ExportService final : public Service {
 
   Task<Status> launch(RecordFile file, ExportRecord record, Export::Origin origin) {
     std::string socket = record.options.socket;
-    auto served = std::make_unique<Export>(host_, balancer_, std::move(file), std::move(record));
+    auto served = std::make_unique<Export>(host_, std::move(file), std::move(record));
     CO_TRY(co_await served->start(origin));
     exports_[socket] = std::move(served);
     co_return ok();
@@ -165,8 +165,6 @@ class ExportService final : public Service {
   }
 
   Host& host_;
-  Balancer balancer_{host_.workers(),
-                     [this](ThreadId worker) { return host_.volume()->can_use(worker); }};
   Semaphore changing_{host_.loop()};
   std::map<std::string, std::unique_ptr<Export>> exports_;  // by socket
 };

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "guest/activity.h"
-#include "guest/workers.h"
+#include "guest/worker_pool.h"
 #include "map/shortcut.h"
 #include "vhost/disk.h"
 
@@ -11,7 +11,7 @@ namespace atsfs::vhost {
 class ImageBypass final : public Bypass {
  public:
   // The workers and the meter outlive its requests.
-  ImageBypass(std::shared_ptr<Shortcut> shortcut, Workers& workers, Activity::Meter& meter)
+  ImageBypass(std::shared_ptr<Shortcut> shortcut, WorkerPool& workers, Activity::Meter& meter)
       : shortcut_(std::move(shortcut)), workers_(workers), meter_(meter) {}
 
   const std::shared_ptr<Shortcut>& shortcut() const { return shortcut_; }
@@ -43,7 +43,7 @@ class ImageBypass final : public Bypass {
   }
 
   const std::shared_ptr<Shortcut> shortcut_;
-  Workers& workers_;
+  WorkerPool& workers_;
   Activity::Meter& meter_;
 };
 

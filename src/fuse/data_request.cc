@@ -43,7 +43,7 @@ class Visit {
     const Duration took = filesystem_.host.loop().now() - started_;
     opening.file.meter->record(request_.operation, bytes, took, outcome.has_value());
     if (!outcome) return filesystem_.failures.report(outcome.error(), opening.handle->id());
-    filesystem_.demand.note_answer(the_core, bytes, took);
+    filesystem_.host.workers().note_mount_request(the_core, bytes, took);
     if (reader_ == the_core) return;
     filesystem_.files.share(opening, filesystem_.nodes.find(opening.node())->least_size);
   }

@@ -9,9 +9,9 @@
 #include <cstring>
 
 #include "base/completion.h"
-#include "fuse/crew.h"
 #include "fuse/held_up.h"
 #include "fuse/kernel_window.h"
+#include "fuse/reader_rotation.h"
 #include "fuse/request.h"
 
 namespace atsfs::fuse {
@@ -98,8 +98,8 @@ class FuseService final : public Service {
     serve_inherited_requests();
     intake_.emplace(*filesystem_, mount_.requests(), window_,
                     std::bind_front(&FuseService::take, this));
-    crew_.emplace(host_, *intake_, std::bind_front(&FuseService::note_end, this));
-    co_await crew_->start();
+    readers_.emplace(host_, *intake_, std::bind_front(&FuseService::note_end, this));
+    co_await readers_->start();
     // Only now, or the keeper's patience would never run out with daemons that die before this.
     tasks_.spawn(keep_a_keeper());
     co_return ok();
@@ -111,11 +111,11 @@ class FuseService final : public Service {
     co_await filesystem_->notices.stop();
     filesystem_->stopping = true;
     if (keeper_.is_open()) keeper_.cancel();
-    co_await crew_->stop();
+    co_await readers_->stop();
     (void)co_await tasks_.join();
     mount_.dismiss_keeper();
     filesystem_->files.wake_lock_waiters();
-    co_await crew_->join();
+    co_await readers_->join();
     (void)co_await filesystem_->requests.join();
     co_await filesystem_->files.close_all();
   }
@@ -277,7 +277,7 @@ class FuseService final : public Service {
   KernelWindow window_;
   fuse_session* session_ = nullptr;
   std::optional<Intake> intake_;
-  std::optional<Crew> crew_;
+  std::optional<ReaderRotation> readers_;
   asio::posix::stream_descriptor keeper_;  // the KeptMount's
   TaskGroup tasks_;
 };

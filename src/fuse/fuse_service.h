@@ -1,4 +1,4 @@
-// The mounted directory. Requests are read from /dev/fuse (crew.h), and run in parallel.
+// The mounted directory. Requests are read from /dev/fuse (reader_rotation.h), and run in parallel.
 #pragma once
 
 #include <functional>

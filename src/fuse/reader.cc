@@ -56,9 +56,9 @@ Reader::Reader(Intake& intake, ThreadId thread)
       read_buffers_(loop_, Filesystem::read_buffer_bytes),
       descriptor_(loop_.context()) {}
 
-Task<> Reader::set_on_duty(bool is_on_duty) {
-  is_on_duty_ = is_on_duty;
-  if (is_on_duty) co_return;
+Task<> Reader::set_enabled(bool is_enabled) {
+  is_enabled_ = is_enabled;
+  if (is_enabled) co_return;
   leave();
   if (thread_ == the_core) co_return;  // which is needed again as soon as guests are quiet
   intake_.requests.drop_landing(thread_);
@@ -73,7 +73,7 @@ Task<> Reader::finish_delivering() { (void)co_await delivering_.join(); }
 Task<> Reader::finish_serving() { (void)co_await serving_.join(); }
 
 Task<int> Reader::take_turn() {
-  for (uint64_t taken = 0; is_on_duty_ && taken < most_batch;) {
+  for (uint64_t taken = 0; is_enabled_ && taken < most_batch;) {
     if (!intake_.requests.has_room()) {
       intake_.window.follow(intake_.requests.count());
       co_await run_on(core_, loop_, [&] { return wait_for_room(intake_); });
@@ -119,7 +119,7 @@ std::expected<uint64_t, int> Reader::read_one() {
     const DataRequest request = *DataRequest::parse(*kept);
     serving_.spawn(serve(std::move(kept), request, std::move(opening)));
   }
-  return Demand::weight_of(data ? data->bytes : 0);
+  return depth_of(data ? data->bytes : 0);
 }
 
 Task<> Reader::deliver() {
@@ -127,7 +127,7 @@ Task<> Reader::deliver() {
 }
 
 Task<> Reader::serve(KeptRequests::Kept kept, DataRequest request, SharedOpening opening) {
-  const uint64_t weight = Demand::weight_of(request.bytes);
+  const uint64_t weight = depth_of(request.bytes);
   load_.store(load() + weight, std::memory_order_relaxed);
   if (thread_ == the_core) {
     co_await serve_on_core(intake_.filesystem, std::move(kept), request, the_core);
@@ -186,7 +186,7 @@ Task<bool> Reader::take_shortcut(const DataRequest& request, Party party,
   }
   const Duration took = loop_.now() - started;
   opening.meter->record(request.operation, request.bytes, took, true, thread_);
-  intake_.filesystem.demand.note_answer(thread_, request.bytes, took);
+  intake_.filesystem.host.workers().note_mount_request(thread_, request.bytes, took);
   request.answer(device_, {memory.data(), memory.size()});
   co_return true;
 }

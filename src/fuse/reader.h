@@ -44,11 +44,11 @@ class Reader {
   // From any thread. The weight of the requests that it has begun and not ended.
   uint64_t load() const { return load_.load(std::memory_order_relaxed); }
 
-  Task<> set_on_duty(bool is_on_duty);
-  // Reads a batch, and waits for that if need be, but only while on duty. Its requests begin when
+  Task<> set_enabled(bool is_enabled);
+  // Reads a batch, and waits for that if need be, but only while enabled. Its requests begin when
   // the caller next waits. Returns an errno if the mount has ended, or else 0.
   Task<int> take_turn();
-  // Before the watch goes to another thread. The kernel wakes every thread that has not left.
+  // Before the read loop goes to another thread. The kernel wakes every thread that has not left.
   void leave();
   // After the last turn. The first waits until the core has been given all that was read for it.
   Task<> finish_delivering();
@@ -67,7 +67,7 @@ class Reader {
   EventLoop &loop_, &core_;
   BufferPool read_buffers_;
   asio::posix::stream_descriptor descriptor_;  // open from a wait until leave()
-  bool is_on_duty_ = false;
+  bool is_enabled_ = false;
   std::atomic<uint64_t> load_ = 0;
   TaskGroup delivering_{loop_}, serving_{loop_};
 };

@@ -15,7 +15,6 @@
 #include <unordered_set>
 
 #include "fuse/buffer_pool.h"
-#include "fuse/demand.h"
 #include "fuse/failure_log.h"
 #include "fuse/kept_requests.h"
 #include "fuse/listings.h"
@@ -38,7 +37,6 @@ struct Filesystem {
         nodes(kept),
         failures(daemon.loop()),
         listings(daemon.loop()),
-        demand(daemon.loop()),
         requests(daemon.loop()) {}
 
   Host& host;
@@ -53,7 +51,6 @@ struct Filesystem {
   SizeRefresher size_refresher{host, files, nodes, notices};
   FailureLog failures;
   Listings listings;
-  Demand demand;
   TaskGroup requests;
   std::unordered_set<uint64_t> interruptible;  // the requests that libfuse has routed, and that run
   bool stopping = false;

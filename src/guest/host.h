@@ -9,7 +9,7 @@
 #include "base/event_loop.h"
 #include "guest/activity.h"
 #include "guest/cap_watch.h"
-#include "guest/workers.h"
+#include "guest/worker_pool.h"
 #include "locks/byte_locks.h"
 #include "machine/control.h"
 #include "machine/mount_pin.h"
@@ -23,7 +23,7 @@ class Host {
   virtual ~Host() = default;
 
   virtual EventLoop& loop() = 0;
-  virtual Workers& workers() = 0;
+  virtual WorkerPool& workers() = 0;
   // The present incarnation. Never null, but fenced while the daemon is rejoining. Keep the pointer
   // for as long as a request or a Handle uses it; Volume::wait_until_fenced() tells of its end.
   virtual std::shared_ptr<Volume> volume() = 0;

@@ -4,7 +4,6 @@
 #include <sys/sysinfo.h>
 
 #include "base/hooks.h"
-#include "vhost/balancer.h"
 
 namespace atsfs::vhost {
 namespace {
@@ -25,24 +24,21 @@ bool host_has_swap() {
 
 }  // namespace
 
-BlockDevice::BlockDevice(EventLoop& event_loop, Disk& served, Balancer* its_balancer)
-    : loop(event_loop),
-      disk(served),
-      balancer(its_balancer),
-      may_be_swapped_(balancer && host_has_swap()) {
-  const size_t workers = balancer ? balancer->workers().count() : 0;
-  for (ThreadId thread; thread.value <= workers; ++thread) rations_.emplace_back(loop_of(thread));
+BlockDevice::BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool)
+    : loop(event_loop), disk(served), workers(pool), may_be_swapped_(workers && host_has_swap()) {
+  const size_t count = workers ? workers->count() : 0;
+  for (ThreadId thread; thread.value <= count; ++thread) rations_.emplace_back(loop_of(thread));
 }
 
 ThreadId BlockDevice::choose_station() {
   const bool needs_one = may_be_swapped_ && guard("core_touches_nothing_swappable");
-  const ThreadId station = needs_one ? balancer->workers().next_in_turn() : the_core;
+  const ThreadId station = needs_one ? workers->next_in_turn() : the_core;
   if (station.value == rations_.size()) rations_.emplace_back(loop_of(station));
   return station;
 }
 
 EventLoop& BlockDevice::loop_of(ThreadId thread) const {
-  return thread == the_core ? loop : balancer->workers().loop(thread);
+  return thread == the_core ? loop : workers->loop(thread);
 }
 
 Task<bool> BlockDevice::try_bypass(const BlockRequest& request, ThreadId worker,
@@ -77,7 +73,7 @@ Task<std::optional<uint8_t>> BlockDevice::execute(const BlockRequest& request, T
   uint64_t setbacks = 0;
   do {  // once more for each resume that overtakes it
     setbacks = disk.setbacks();
-    disk.set_thread(balancer && from.value <= balancer->workers().count() ? from : the_core);
+    disk.set_thread(workers && from.value <= workers->count() ? from : the_core);
     status = co_await attempt(request);
     if (lacks_space(status)) status = co_await wait_for_space(request, std::move(status));
     if (!status || !is_change) break;

@@ -7,12 +7,11 @@
 
 #include "base/event_loop.h"
 #include "base/signal.h"
+#include "guest/worker_pool.h"
 #include "vhost/block_request.h"
 #include "vhost/ration.h"
 
 namespace atsfs::vhost {
-
-class Balancer;
 
 // What a queue takes along to a worker.
 struct DiskAccess {
@@ -28,8 +27,8 @@ class BlockDevice {
     leaving,   // the daemon is stopping: a request that fails is left for the next daemon
   };
 
-  // With no Balancer, its queues stay on the core.
-  BlockDevice(EventLoop& event_loop, Disk& served, Balancer* its_balancer);
+  // With no pool, its queues stay on the core.
+  BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool);
 
   // Touching a page that is swapped out blocks, and the core has the heartbeat to keep. So on a
   // host with swap this names a worker, and only that one may touch the guest's memory for a queue.
@@ -59,7 +58,7 @@ class BlockDevice {
   EventLoop& loop;
   Disk& disk;
   Limiter* const limiter = disk.limiter();
-  Balancer* const balancer;
+  WorkerPool* const workers;
   GuestMemory memory;
   uint64_t features = 0;
   bool claimed = false;              // no request is taken until it is

@@ -26,8 +26,8 @@ Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_ki
 }  // namespace
 
 Connection::Connection(EventLoop& loop, Disk& disk, Descriptor socket,
-                       std::unique_ptr<KeptConnection> kept, Balancer* balancer)
-    : device_(loop, disk, balancer), closer_(socket.closer()), kept_(std::move(kept)) {
+                       std::unique_ptr<KeptConnection> kept, WorkerPool* workers)
+    : device_(loop, disk, workers), closer_(socket.closer()), kept_(std::move(kept)) {
   std::ignore = adopt(socket_, std::move(socket));  // a failure looks like a hang-up
 }
 

@@ -14,7 +14,7 @@ class Connection {
  public:
   // It goes on from the state of `kept`, and keeps that up to date.
   Connection(EventLoop& loop, Disk& disk, Descriptor socket, std::unique_ptr<KeptConnection> kept,
-             Balancer* balancer = nullptr);
+             WorkerPool* workers = nullptr);
   ~Connection() { close_socket(); }
 
   // Returns when the connection has ended and no request is running.

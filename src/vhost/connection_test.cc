@@ -11,7 +11,6 @@
 
 #include "tests/support/memory_disk.h"
 #include "tests/support/vhost_client.h"
-#include "vhost/balancer.h"
 #include "vhost/listener.h"
 
 namespace atsfs::vhost {
@@ -42,8 +41,8 @@ class SessionTest : public testing::Test {
   Task<> serve() {
     while (Descriptor socket = co_await listener_.accept()) {
       auto kept = KeptConnection::begin(fd_store_, 0, socket).value();
-      Balancer* const balancer = uses_workers_ ? &balancer_ : nullptr;
-      co_await session_.emplace(loop_, disk_, std::move(socket), std::move(kept), balancer).run();
+      WorkerPool* const workers = uses_workers_ ? &workers_ : nullptr;
+      co_await session_.emplace(loop_, disk_, std::move(socket), std::move(kept), workers).run();
       session_.reset();
     }
   }
@@ -83,8 +82,7 @@ class SessionTest : public testing::Test {
   EventLoop loop_;
   MemoryDisk disk_{loop_, disk_bytes};
   bool uses_workers_ = false;
-  Workers workers_{loop_, 3, Workers::Use::always};
-  Balancer balancer_{workers_, [](ThreadId) { return true; }};
+  WorkerPool workers_{loop_, 3, WorkerPool::Use::always, [](ThreadId) { return true; }};
   FdStore fd_store_{loop_, {}};
   Listener listener_{loop_};
   std::optional<Connection> session_;

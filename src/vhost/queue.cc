@@ -3,16 +3,10 @@
 #include <thread>
 
 #include "base/hooks.h"
-#include "vhost/balancer.h"
 #include "vhost/bounce_buffer.h"
 
 namespace atsfs::vhost {
 namespace {
-
-Duration work_of(const BlockRequest& request) {
-  constexpr Duration for_a_request = 5us, for_a_mebibyte = 250us;
-  return for_a_request + for_a_mebibyte * int64_t(request.weight()) / int64_t(MiB);
-}
 
 constexpr uint64_t bytes_copied_in_a_turn = MiB;
 
@@ -28,7 +22,7 @@ Task<> copy_in_turns(Runtime& runtime, bool from_guest, Buffers guests, std::spa
 }  // namespace
 
 Queue::~Queue() {
-  if (device_.balancer) device_.balancer->forget(*this);
+  if (device_.workers) device_.workers->remove(*this);
 }
 
 void Queue::move_to(ThreadId thread) {
@@ -248,8 +242,7 @@ Result<bool> Queue::take_batch() {
     BlockRequest request =
         parse_request(*chain, here == the_core ? device_.shape() : access_.shape);
     ration.spend(request.weight());
-    const Duration work(work_ += work_of(request).count());
-    if (here == the_core && device_.balancer) device_.balancer->note_activity(*this, work);
+    if (device_.workers) device_.workers->note_request(*this, here, request.weight());
     charge(request);
     tasks_.spawn(serve(std::move(chain), request));
     if (wait_for_cap() > 0s) break;

@@ -19,15 +19,13 @@
 
 namespace atsfs::vhost {
 
-class Queue {
+class Queue final : public WorkerPool::Queue {
  public:
   explicit Queue(BlockDevice& device) : device_(device), station_(device.choose_station()) {}
   ~Queue();
 
-  // For the Balancer. It ignores a move while it is kept at home.
-  void move_to(ThreadId thread);
-  ThreadId destination() const { return destination_; }
-  Duration take_work() { return Duration(work_.exchange(0)); }  // roughly, since the last call
+  void move_to(ThreadId thread) override;  // it declines while it is kept at home
+  ThreadId destination() const override { return destination_; }
 
   // Brings it to the core until let_go(). Everything below is only for a queue that is kept so.
   Task<> keep_at_home();
@@ -78,9 +76,8 @@ class Queue {
   void interrupt();
 
   BlockDevice& device_;
-  const ThreadId station_;  // where it is unless the Balancer moves it
+  const ThreadId station_;  // where it is unless the pool moves it
   std::atomic<ThreadId> thread_, destination_;
-  std::atomic<Duration::rep> work_ = 0;
 
   // The core's.
   bool is_started_ = false, is_watched_ = false, is_kept_at_home_ = true;

@@ -177,7 +177,7 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   daemon.mount = options.mount;
   daemon.device.sessions = options.sessions;
   daemon.workers = options.workers;
-  if (options.eager_workers) daemon.use_of_workers = Workers::Use::always;
+  if (options.eager_workers) daemon.use_of_workers = WorkerPool::Use::always;
   daemon.mount.machine_id = lock->machine_id();
   return serve(options, daemon, *mount);
 }

@@ -1,0 +1,115 @@
+// The threads that carry busy guests' requests, each with a loop of its own. The pool measures its
+// clients' load, and tells them where place() wants them. It outlives every incarnation, and is the
+// core's unless a function says otherwise. See journal/worker-pool.md.
+//
+// Invariants:
+// - It has one timer, which is not set while the mount is quiet and every queue idle on the core.
+// - No client is sent to a worker that cannot have a session, but by next_in_turn().
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <thread>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "guest/placement.h"
+
+namespace atsfs {
+
+class WorkerPool {
+ public:
+  // A client that is on one thread at a time, and begins on the core.
+  class Queue {
+   public:
+    virtual void move_to(ThreadId thread) = 0;  // without waiting, and it may decline
+    virtual ThreadId destination() const = 0;   // where it is, or is going
+
+   protected:
+    ~Queue() = default;
+
+   private:
+    friend WorkerPool;
+    LoadMeter meter_;
+  };
+
+  // The client whose requests come to whichever thread reads them. The core does, to begin with.
+  class Mount {
+   public:
+    virtual void read_on(MountReaders readers) = 0;  // without waiting
+
+   protected:
+    ~Mount() = default;
+  };
+
+  enum class Use {
+    when_busy,
+    always,  // for tests, whose guests are seldom busy
+  };
+  using CanUse = std::function<bool(ThreadId)>;  // see Volume::can_use()
+
+  // One for each session, as far as this machine has cores for them.
+  static size_t default_count(size_t sessions);
+
+  WorkerPool(EventLoop& core, size_t count, Use use, CanUse can_use);
+  // It may have no client left, and nothing may be running on its threads.
+  ~WorkerPool();
+
+  size_t count() const { return count_; }
+  EventLoop& loop(ThreadId thread);  // the core's too, and from any thread
+  std::vector<EventLoop*> loops();   // of the workers, in order
+  // For work that may block, and so must keep off the core: each worker in turn. A host that has
+  // none gets a thread for this, which has no session.
+  ThreadId next_in_turn();
+
+  // On the thread `here`, as the queue takes a request: a flood must be seen before its answers.
+  // A request on the core makes it a client, until it has long been idle there or is removed.
+  void note_request(Queue& queue, ThreadId here, uint64_t bytes);
+  void remove(Queue& queue) { queues_.erase(&queue); }
+
+  void add(Mount& mount);
+  // On the thread `here`, when one has succeeded.
+  void note_mount_request(ThreadId here, uint64_t bytes, Duration took);
+  void remove(Mount& mount);
+
+ private:
+  struct Worker {
+    Task<> stay();
+
+    EventLoop loop;
+    Signal dismissed{loop};
+    std::jthread thread;
+  };
+
+  void start_thread();
+  void rebalance_by(Instant time);
+  void measure_queues_after(Duration delay);
+  void rebalance();
+  void measure_queues(Instant now);
+  void measure_mount(Instant now);
+  ChosenThreads choose_threads();
+  ChosenThreads place_at_random(std::span<const QueueLoad> queues, Threads usable);
+  void move_queues(std::span<const ThreadId> threads);
+
+  EventLoop& core_;
+  const size_t count_;
+  const Use use_;
+  const CanUse can_use_;
+  size_t turns_ = 0;
+
+  std::map<Queue*, QueueLoad> queues_;
+  Instant queues_measured_, queues_due_ = Instant::max();
+
+  Mount* mount_ = nullptr;
+  MountLoad mount_load_;
+  Instant mount_measured_;
+  std::array<LoadMeter, max_threads> mount_meters_;  // by thread
+
+  TimerId timer_;
+  Instant timer_due_ = Instant::max();
+  std::deque<Worker> workers_;
+};
+
+}  // namespace atsfs
