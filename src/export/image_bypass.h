@@ -20,24 +20,21 @@ class ImageBypass final : public Bypass {
     return count(Operation::read, total_bytes(into), worker, shortcut_->read(worker, offset, into));
   }
   Task<bool> write(ThreadId worker, uint64_t offset, Buffers from) override {
-    return count(Operation::write, total_bytes(from), worker, try_write(worker, offset, from));
+    return count(Operation::write, total_bytes(from), worker,
+                 shortcut_->write(worker, offset, from));
   }
   bool sync(ThreadId worker) override {
-    const bool is_done = shortcut_->sync(worker);
+    const bool is_done = shortcut_->sync(worker).is_done();
     if (is_done) meter_.record(Operation::sync, 0, 0s, true, worker);
     return is_done;
   }
 
  private:
-  // The core tries a failed one again, and may wait for space or a resume. Its guest has the lease.
-  Task<bool> try_write(ThreadId worker, uint64_t offset, Buffers from) {
-    co_return (co_await shortcut_->write(worker, offset, from)).value_or(false);
-  }
-
-  Task<bool> count(Operation operation, uint64_t bytes, ThreadId worker, Task<bool> request) {
+  // The core tries a failed write again, and may wait for space or a resume. It has the lease.
+  Task<bool> count(Operation operation, uint64_t bytes, ThreadId worker, Task<Served> request) {
     EventLoop& loop = workers_.loop(worker);
     const Instant started = loop.now();
-    const bool is_done = co_await request;
+    const bool is_done = (co_await request).is_done();
     if (is_done) meter_.record(operation, bytes, loop.now() - started, true, worker);
     co_return is_done;
   }

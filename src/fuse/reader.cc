@@ -163,25 +163,26 @@ Task<bool> Reader::take_shortcut(const DataRequest& request, Party party,
   BufferPool::Buffer memory(read_buffers_, party.key(), is_read ? request.bytes : 0);
   if (is_read) {
     const iovec into = co_await memory.take();
-    if (!co_await shortcut.read(thread_, request.offset, {&into, 1})) co_return false;
+    if ((co_await shortcut.read(thread_, request.offset, {&into, 1})).is_declined())
+      co_return false;
   } else if (request.operation == Operation::write) {
     const iovec from = request.data();
     // It is durable, as O_DSYNC asks. Once sent it must not go to the core, to be made twice.
-    const Result<bool> written = co_await shortcut.write(thread_, request.offset, {&from, 1});
-    if (!written) {
+    const Served written = co_await shortcut.write(thread_, request.offset, {&from, 1});
+    if (written.has_failed()) {
       co_await run_on(core_, loop_, [&] {
-        return note_failed_write(intake_.filesystem, request, thread_, written.error());
+        return note_failed_write(intake_.filesystem, request, thread_, written.error);
       });
-      request.answer_error(device_, written.error().code);
+      request.answer_error(device_, written.error.code);
       co_return true;
     }
-    if (!*written) co_return false;
+    if (written.is_declined()) co_return false;
     if (guard("workers_write_is_published")) ++*opening.changes;
     if (!opening.is_qemus && !opening.pages->is_empty()) {
       co_await run_on(core_, loop_,
                       [&] { return drop_written_pages(intake_.filesystem, request); });
     }
-  } else if (!shortcut.sync(thread_)) {
+  } else if (shortcut.sync(thread_).is_declined()) {
     co_return false;
   }
   const Duration took = loop_.now() - started;

@@ -6,18 +6,10 @@
 namespace atsfs {
 namespace {
 
+using enum Served::Kind;
+
 bool is_plain(uint64_t offset, uint64_t length) {
   return length > 0 && is_whole_sectors(offset, length) && check_range(offset, length);
-}
-
-Task<Status> as_status(Task<bool> attempt) {
-  co_return co_await attempt ? ok() : fail(Code::not_ready, "declined");
-}
-
-Result<bool> outcome_of_sent(const Status& write) {
-  if (write) return true;
-  if (!guard("doubtful_write_keeps_its_lease") || !guard("failed_rewrite_is_final")) return false;
-  return fail(write.error());
 }
 
 }  // namespace
@@ -62,52 +54,58 @@ std::optional<Sector> Shortcut::sector_at(Block block, uint64_t offset) const {
   return sector < volume_end_ ? std::optional(sector) : std::nullopt;
 }
 
-Task<bool> Shortcut::read(ThreadId worker, uint64_t offset, Buffers into) {
+Task<Served> Shortcut::read(ThreadId worker, uint64_t offset, Buffers into) {
   const uint64_t length = total_bytes(into);
   const Entry entry = is_plain(offset, length) ? enter(worker) : nullptr;
-  if (!entry) co_return false;
-  if (is_within_block(offset, length)) co_return co_await read_piece(worker, offset, into);
-  auto piece = [&](uint64_t at, Buffers part) { return as_status(read_piece(worker, at, part)); };
-  co_return (co_await in_parallel(channel(worker).runtime(), offset, into, length, piece))
-      .has_value();
+  if (!entry) co_return Served{declined};
+  Served served{done};
+  auto piece = [&](uint64_t at, Buffers part) { return read_piece(worker, at, part, served); };
+  if (is_within_block(offset, length)) {
+    co_await piece(offset, into);
+  } else {
+    (void)co_await in_parallel(channel(worker).runtime(), offset, into, length, piece);
+  }
+  co_return served;
 }
 
-Task<bool> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into) {
+Task<> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served) {
   const uint64_t length = total_bytes(into);
   const std::optional<MapEntry> found = content_.map()->peek(block_at(offset), offset + length);
-  if (!found) co_return false;
-  if (!found->is_live()) {
-    fill_with_zeros(into);
-    co_return true;
+  if (found && !found->is_live()) co_return fill_with_zeros(into);
+  const std::optional<Sector> first = found ? sector_at(found->block(), offset) : std::nullopt;
+  if (first && channel(worker).takes_reads(length)) {
+    const auto turn = co_await line(worker).take(length);
+    if (co_await channel(worker).read(*first, into)) co_return;
   }
-  const std::optional<Sector> first = sector_at(found->block(), offset);
-  if (!first || !channel(worker).takes_reads(length)) co_return false;
-  const auto turn = co_await line(worker).take(length);
-  co_return co_await channel(worker).read(*first, into);
+  served.kind = declined;
 }
 
-Task<Result<bool>> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
+Task<Served> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
   const uint64_t length = total_bytes(from), end = offset + length;
   const bool may_write =
       reach_ == Reach::reads_and_writes || !guard("worker_writes_need_the_lease");
   const Entry entry = may_write && is_plain(offset, length) ? enter(worker) : nullptr;
-  if (!entry || !channel(worker).takes_writes(std::min(length, block_bytes))) co_return false;
+  if (!entry || !channel(worker).takes_writes(std::min(length, block_bytes))) {
+    co_return Served{declined};
+  }
+  Served served{done};
   if (is_within_block(offset, length)) {
     const std::optional<Placement> placement = co_await place(worker, offset, end);
-    if (!placement) co_return false;
-    co_return outcome_of_sent(co_await write_piece(worker, *placement, offset, from));
+    if (!placement) co_return Served{declined};
+    co_await write_piece(worker, *placement, offset, from, served);
+    co_return served;
   }
   std::vector<Placement> placements;  // all of them before any is written
   for (uint64_t begin = offset; begin < end; begin = offset_of(block_at(begin) + 1)) {
     const std::optional<Placement> placement = co_await place(worker, begin, end);
-    if (!placement) co_return false;
+    if (!placement) co_return Served{declined};
     placements.push_back(*placement);
   }
   auto piece = [&](uint64_t at, Buffers part) {
-    return write_piece(worker, placements[block_at(at) - block_at(offset)], at, part);
+    return write_piece(worker, placements[block_at(at) - block_at(offset)], at, part, served);
   };
-  co_return outcome_of_sent(
-      co_await in_parallel(channel(worker).runtime(), offset, from, length, piece));
+  (void)co_await in_parallel(channel(worker).runtime(), offset, from, length, piece);
+  co_return served;
 }
 
 Task<std::optional<Placement>> Shortcut::place(ThreadId worker, uint64_t begin, uint64_t end) {
@@ -122,8 +120,8 @@ Task<std::optional<Placement>> Shortcut::place(ThreadId worker, uint64_t begin, 
   co_return placement&& sector_at(placement->block, 0) ? placement : std::nullopt;
 }
 
-Task<Status> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_t offset,
-                                   Buffers from) {
+Task<> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_t offset, Buffers from,
+                             Served& served) {
   Runtime& here = channel(worker).runtime();
   content_.note_write(here.wall_time());
   auto turn = co_await line(worker).take(total_bytes(from));
@@ -134,17 +132,23 @@ Task<Status> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_
     // The array may have been given a cache since the data came back.
     is_done &= channel(worker).takes_writes(0) || !guard("workers_record_is_in_no_cache");
   }
-  if (is_done) co_return ok();
+  if (is_done) co_return;
   // It may have landed, so it must not be refused later for want of the lease that it has now.
-  if (!guard("doubtful_write_keeps_its_lease")) co_return fail(Code::not_ready, "declined");
-  co_return co_await run_on(context_.session.runtime(), here,
-                            [&] { return content_.rewrite(placement.block, offset, from); });
+  if (!guard("doubtful_write_keeps_its_lease")) {
+    served.kind = declined;
+    co_return;
+  }
+  const Status rewritten = co_await run_on(context_.session.runtime(), here, [&] {
+    return content_.rewrite(placement.block, offset, from);
+  });
+  if (rewritten || !served.is_done()) co_return;
+  served = {guard("failed_rewrite_is_final") ? failed : declined, rewritten.error()};
 }
 
 // The array has no cache to lose, and whatever has been acknowledged is on it.
-bool Shortcut::sync(ThreadId worker) {
+Served Shortcut::sync(ThreadId worker) {
   const Entry entry = enter(worker);
-  return entry && channel(worker).takes_writes(0);
+  return {entry && channel(worker).takes_writes(0) ? done : declined};
 }
 
 bool Shortcut::knows_the_volume() const { return volume_end_ == context_.geometry().end(); }

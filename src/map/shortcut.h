@@ -5,10 +5,8 @@
 // needs either of those to end recalls it, and then waits as it would for any other request.
 //
 // Invariants:
-// - A call does the whole request and returns true, or else the request must go to the Handle. So
-//   every error, wait and decision is the core's.
-// - A write returns false only if none of it was sent, because the Handle may refuse it. Its error
-//   is the core's, which could not finish it.
+// - A call does the whole request or declines it. So every error, wait and decision is the core's.
+// - A write is declined only if none of it was sent, because the Handle may refuse it.
 // - It changes no metadata, but asks the core to map a hole. The file's size stays as it is.
 // - A write that it has done is durable, and so are the records that lead to its block.
 // - Once recalled it takes nothing more, for good. The core has it back when nobody is inside.
@@ -37,6 +35,22 @@ struct Placement {
   std::optional<Sequence> needed;
 };
 
+// What became of a request that a worker was asked to serve.
+struct Served {
+  enum class Kind {
+    done,
+    declined,  // it must go to the Handle
+    failed,    // a write that may have landed, and that the core could not finish either
+  };
+
+  Kind kind;
+  Error error{};  // if it has failed
+
+  bool is_done() const { return kind == Kind::done; }
+  bool is_declined() const { return kind == Kind::declined; }
+  bool has_failed() const { return kind == Kind::failed; }
+};
+
 class Shortcut {
  public:
   enum class Reach { reads, reads_and_writes };
@@ -44,9 +58,9 @@ class Shortcut {
   Shortcut(ImageContext& context, Content& content, Reach reach);
 
   // From the thread of `worker`.
-  Task<bool> read(ThreadId worker, uint64_t offset, Buffers into);
-  Task<Result<bool>> write(ThreadId worker, uint64_t offset, Buffers from);
-  bool sync(ThreadId worker);
+  Task<Served> read(ThreadId worker, uint64_t offset, Buffers into);
+  Task<Served> write(ThreadId worker, uint64_t offset, Buffers from);
+  Served sync(ThreadId worker);
 
   // From any thread.
   bool is_open() const { return !(state_.load(std::memory_order_relaxed) & recalled); }
@@ -70,10 +84,12 @@ class Shortcut {
   Channel& channel(ThreadId worker) const;
   FairShare& line(ThreadId worker);
   std::optional<Sector> sector_at(Block block, uint64_t offset) const;
-  Task<bool> read_piece(ThreadId worker, uint64_t offset, Buffers into);
   // For the first block of a write from `begin` to `end`.
   Task<std::optional<Placement>> place(ThreadId worker, uint64_t begin, uint64_t end);
-  Task<Status> write_piece(ThreadId worker, Placement placement, uint64_t offset, Buffers from);
+  // Each within one block. The first piece that is not done says so in `served`.
+  Task<> read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served);
+  Task<> write_piece(ThreadId worker, Placement placement, uint64_t offset, Buffers from,
+                     Served& served);
 
   // What these refer to may be gone for whoever is not inside.
   ImageContext& context_;

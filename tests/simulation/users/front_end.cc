@@ -35,7 +35,7 @@ Task<T> FrontEnd::ask_core(ThreadId thread, Task<T> request) {
 
 Task<Result<uint64_t>> FrontEnd::read(ThreadId thread, uint64_t offset, Buffers into) {
   if (const auto shortcut = shortcut_; shortcut && thread != the_core) {
-    if (co_await shortcut->read(thread, offset, into)) {
+    if ((co_await shortcut->read(thread, offset, into)).is_done()) {
       note_served(life_, thread, "shortcut_read");
       co_return total_bytes(into);
     }
@@ -45,8 +45,9 @@ Task<Result<uint64_t>> FrontEnd::read(ThreadId thread, uint64_t offset, Buffers 
 
 Task<Status> FrontEnd::write(ThreadId thread, uint64_t offset, Buffers from) {
   if (const auto shortcut = shortcut_; shortcut && thread != the_core) {
-    CO_ASSIGN(const bool is_done, co_await shortcut->write(thread, offset, from));
-    if (is_done) {
+    const Served served = co_await shortcut->write(thread, offset, from);
+    if (served.has_failed()) co_return fail(served.error);
+    if (served.is_done()) {
       note_served(life_, thread, "shortcut_write");
       co_return ok();
     }
@@ -55,7 +56,7 @@ Task<Status> FrontEnd::write(ThreadId thread, uint64_t offset, Buffers from) {
 }
 
 Task<Status> FrontEnd::sync(ThreadId thread) {
-  if (shortcut_ && thread != the_core && shortcut_->sync(thread)) {
+  if (shortcut_ && thread != the_core && shortcut_->sync(thread).is_done()) {
     note_served(life_, thread, "shortcut_sync");
     co_return ok();
   }
