@@ -86,7 +86,7 @@ Task<Result<bool>> Views::load() {
   // Else a load that began later has been shown already, and has all that this one has.
   if (ticket > shown_) {
     lease_holder_.show_view(root, records.lease);
-    if (changes) lease_holder_.content()->unpublished().add(*changes);
+    if (changes) lease_holder_.content()->map()->unpublished().add(*changes);
     source_ = std::make_shared<Source>(journal, ticket);
     shown_ = ticket;
     moves_when_shown_ = moves;
@@ -105,7 +105,7 @@ Task<Result<bool>> Views::catch_up() {
   CO_ASSIGN(const auto changes, co_await journal.read_on());
   if (!changes || ends_too_soon(journal, *changes, content->root())) co_return co_await load();
   reached("view_caught_up");
-  content->unpublished().add(*changes);
+  content->map()->unpublished().add(*changes);
   if (source == source_) source_ = std::make_shared<Source>(journal, ticket);
   co_return true;
 }
@@ -114,7 +114,7 @@ Task<Result<bool>> Views::is_still_true(const View& view) {
   CO_ASSIGN(FileRecords now, co_await read_file(session_, id_));
   if (!now.is_linked()) co_return fail(file_is_gone());
   bool is_true = is_same_basis(view.basis, now.lease);
-  if (is_true && view.content->unpublished().has_mapped() &&
+  if (is_true && view.content->map()->unpublished().has_mapped() &&
       guard("journals_blocks_end_with_the_writer")) {
     CO_ASSIGN(const bool has_ended,
               co_await has_ended_by_now(session_, context_.registry, view.basis.writer));

@@ -6,6 +6,10 @@ namespace {
 // A smaller one costs the core less to send than to pass to a worker and get back.
 constexpr uint64_t least_bytes_for_a_worker = 32 * KiB;
 
+bool fits_in_its_block(uint64_t offset, uint64_t length) {
+  return offset % block_bytes + length <= block_bytes;
+}
+
 }  // namespace
 
 BlockIo::BlockIo(ImageContext& context, FileIndex file)
@@ -23,6 +27,7 @@ ThreadId BlockIo::carrier_of(uint64_t offset, uint64_t length) const {
 Task<Status> BlockIo::read(Block block, uint64_t offset, Buffers into) {
   const Sector first = sector_of(block, offset);
   const uint64_t length = total_bytes(into);
+  ATSFS_ASSERT(fits_in_its_block(offset, length));
   const ThreadId carrier = carrier_of(offset, length);
   auto turn = co_await share_of(carrier).take(length);
   if (is_whole_sectors(offset, length))
@@ -37,10 +42,12 @@ Task<Status> BlockIo::read(Block block, uint64_t offset, Buffers into) {
 
 Task<Status> BlockIo::write(Block block, uint64_t offset, Buffers from) {
   const Sector first = sector_of(block, offset);
-  const ThreadId carrier = carrier_of(offset, total_bytes(from));
-  auto turn = co_await share_of(carrier).take(total_bytes(from));
+  const uint64_t length = total_bytes(from);
+  ATSFS_ASSERT(fits_in_its_block(offset, length));
+  const ThreadId carrier = carrier_of(offset, length);
+  auto turn = co_await share_of(carrier).take(length);
   Status status;
-  if (is_whole_sectors(offset, total_bytes(from))) {
+  if (is_whole_sectors(offset, length)) {
     status = co_await session_.write(first, from, {Lane::data, carrier}, label_);
   } else {
     status = co_await write_part_of_sectors(first, offset % sector_bytes, from);
@@ -64,6 +71,7 @@ Task<Status> BlockIo::write_part_of_sectors(Sector first, uint64_t head, Buffers
 }
 
 Task<Status> BlockIo::zero(Block block, uint64_t begin, uint64_t end) {
+  ATSFS_ASSERT(begin < end && fits_in_its_block(begin, end - begin));
   const uint64_t middle = std::min(round_up(begin, sector_bytes), end);
   const uint64_t tail = std::max(round_down(end, sector_bytes), middle);
   static constexpr SectorBytes zeros{};

@@ -71,27 +71,27 @@ std::span<const MapEntry> BlockMap::entries(LogicalBlock first) {
   if (found == leaves_.end()) {
     return std::span(no_entries).first(is_blank(leaf_of(first)) ? count : 0);
   }
-  Leaf& leaf = found->second;
-  if (leaf.evictable) {
-    cache_.evictable_.splice(cache_.evictable_.end(), cache_.evictable_, *leaf.evictable);
-  }
-  return std::span(leaf.stored.page.entries).subspan(offset_in_leaf(first), count);
+  note_use(the_core, found->second);
+  return std::span(found->second.stored.page.entries).subspan(offset_in_leaf(first), count);
 }
 
-std::optional<MapEntry> BlockMap::peek(LogicalBlock logical, uint64_t end) {
-  std::scoped_lock lock(mutex_);
-  return peek_locked(logical, end);
-}
-
-std::optional<MapEntry> BlockMap::peek_locked(LogicalBlock logical, uint64_t end) {
-  if (end > root_.size) return std::nullopt;
+std::optional<MapEntry> BlockMap::entry(ThreadId thread, LogicalBlock logical) {
+  ATSFS_ASSERT(logical < logical_end);
   if (is_direct(logical)) return root_.entries[logical.value];
   auto found = leaves_.find(leaf_of(logical));
   if (found == leaves_.end()) {
     return is_blank(leaf_of(logical)) ? std::optional(MapEntry{}) : std::nullopt;
   }
-  found->second.was_peeked = true;
+  note_use(thread, found->second);
   return found->second.stored.page.entries[offset_in_leaf(logical)];
+}
+
+void BlockMap::note_use(ThreadId thread, Leaf& leaf) {
+  if (thread != the_core) {
+    leaf.was_used_by_a_worker = true;
+  } else if (leaf.evictable) {
+    cache_.evictable_.splice(cache_.evictable_.end(), cache_.evictable_, *leaf.evictable);
+  }
 }
 
 Task<Status> BlockMap::load(LogicalBlock logical, Lane lane) {
@@ -115,6 +115,7 @@ Task<Status> BlockMap::load(LogicalBlock logical, Lane lane) {
 }
 
 Task<Status> BlockMap::read_run(LeafIndex first, LeafIndex wanted, Lane lane) {
+  ATSFS_ASSERT(runs_loading_.contains(first));
   std::vector<LeafIndex> missing;
   for (LeafIndex leaf = first; leaf < first + run_leaves; ++leaf) {
     if (!leaves_.contains(leaf) && !is_blank(leaf)) missing.push_back(leaf);
@@ -146,12 +147,13 @@ void BlockMap::make_room(uint64_t leaves) {
   while (cache_.leaves_ + leaves > cache_.limit_ && !line.empty()) {
     auto [map, index] = line.front();
     std::scoped_lock lock(map->mutex_);
-    if (reprieves > 0 && std::exchange(map->leaves_.at(index).was_peeked, false)) {
+    if (reprieves > 0 && std::exchange(map->leaves_.at(index).was_used_by_a_worker, false)) {
       --reprieves;
       line.splice(line.end(), line, line.begin());
       continue;
     }
     reached("map_leaf_evicted");
+    ATSFS_ASSERT(!map->changed_.contains(index) && !map->being_written_.contains(index));
     map->leaves_.erase(index);
     line.pop_front();
     --cache_.leaves_;
@@ -159,6 +161,7 @@ void BlockMap::make_room(uint64_t leaves) {
 }
 
 void BlockMap::let_evict(LeafIndex index, Leaf& leaf) {
+  ATSFS_ASSERT(!leaf.evictable);
   leaf.evictable = cache_.evictable_.insert(cache_.evictable_.end(), {this, index});
 }
 
@@ -250,7 +253,7 @@ void BlockMap::apply_to_root(const JournalRecord& record) {
 
 Task<> BlockMap::snapshot(Tenure tenure, std::function<Sequence()> end,
                           std::vector<PageWrite>& into) {
-  ATSFS_ASSERT(!writing_);
+  ATSFS_ASSERT(!writing_ && being_written_.empty());
   writing_ = true;
   being_written_ = changed_;
   for (LeafIndex index : being_written_) {
@@ -295,6 +298,7 @@ void BlockMap::finish_checkpoint(PagesWritten progress) {
   ATSFS_ASSERT(writing_);
   writing_ = false;
   const bool failed = progress != PagesWritten::both_copies;
+  ATSFS_ASSERT(failed || groups_due_.empty());
   auto next_spare = [&](uint8_t spare) {
     return uint8_t(failed ? spare ^ (progress == PagesWritten::spare_copy) : 0);
   };

@@ -5,7 +5,7 @@
 // - A leaf that is changed, or being written, stays in memory. Any other can go at the next wait.
 // - A root reaches the disk only after every group of leaves that it names.
 // - One checkpoint at a time, from snapshot() to finish_checkpoint().
-// - Workers only peek(). The core holds the lock while it changes what that reads.
+// - Workers read only entry() and the size. The core holds the lock while it changes those.
 #pragma once
 
 #include <bitset>
@@ -15,6 +15,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/threads.h"
 #include "layout/journal.h"
 #include "map/page_io.h"
 
@@ -55,8 +56,6 @@ class BlockMap {
   // The entries from `first` to the end of its page, valid until the next wait. Empty if the page
   // has to be loaded.
   std::span<const MapEntry> entries(LogicalBlock first);
-  // For any thread. Nothing if the page has to be loaded, or the file is shorter than `end`.
-  std::optional<MapEntry> peek(LogicalBlock logical, uint64_t end);
   // Loads the page and its neighbours.
   Task<Status> load(LogicalBlock logical, Lane lane = Lane::metadata);
   bool is_loaded(LogicalBlock logical) const;
@@ -78,19 +77,22 @@ class BlockMap {
   void finish_checkpoint(PagesWritten progress);
 
  protected:
-  std::optional<MapEntry> peek_locked(LogicalBlock logical, uint64_t end);
+  // Nothing if the page has to be loaded. A worker must hold the lock.
+  std::optional<MapEntry> entry(ThreadId thread, LogicalBlock logical);
   std::mutex mutex_;
 
  private:
   struct Leaf {
     ChosenPage<LeafPage> stored;
     std::optional<MapCache::Evictable::iterator> evictable;
-    bool was_peeked = false;  // since it last went to the back of the line
+    bool was_used_by_a_worker = false;  // since it last went to the back of the line
   };
 
   bool is_blank(LeafIndex leaf) const;
   Task<Status> read_run(LeafIndex first, LeafIndex wanted, Lane lane);
   void make_room(uint64_t leaves);  // not under the lock
+  // The cache's line is the core's, so a worker only marks the leaf.
+  void note_use(ThreadId thread, Leaf& leaf);
   void let_evict(LeafIndex index, Leaf& leaf);
   void add_group_of(LeafIndex leaf);
   std::span<MapEntry> entries_to_change(LogicalBlock first);

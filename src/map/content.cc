@@ -4,6 +4,18 @@
 #include "map/by_block.h"
 
 namespace atsfs {
+namespace {
+
+// By an earlier life of this host, whose tenure has been adopted.
+bool was_changed_in(const RootPage& root, Tenure tenure) {
+  return root.unclean && root.last_writers_tenure == tenure && guard("adopted_tenure_counts_once");
+}
+
+bool may_have_data_beyond_its_end(const RootPage& root) {
+  return root.unclean && guard("scrub_after_crash");
+}
+
+}  // namespace
 
 Status check_range(uint64_t offset, uint64_t length) {
   if (offset <= max_file_bytes && length <= max_file_bytes - offset) return ok();
@@ -22,9 +34,8 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
               }),
       touching_(session_.runtime()),
       appending_(session_.runtime()),
-      is_marked_as_changed_(root.page.unclean && root.page.last_writers_tenure == tenure &&
-                            guard("adopted_tenure_counts_once")),
-      scrub_due_(root.page.unclean && guard("scrub_after_crash")) {}
+      is_marked_as_changed_(was_changed_in(root.page, tenure)),
+      scrub_due_(may_have_data_beyond_its_end(root.page)) {}
 
 Task<Status> Content::touch() {
   auto permit = co_await touching_.acquire();
@@ -38,6 +49,7 @@ Task<Status> Content::touch() {
 }
 
 Task<Status> Content::mark_as_changed() {
+  ATSFS_ASSERT(!touched_ && !touching_.is_free());
   CO_TRY(co_await map_->prepare_step());
   auto now = session_.runtime().wall_time().time_since_epoch();
   map_->commit({.change = Change::touch, .value = uint64_t(now.count())});
@@ -65,26 +77,28 @@ Task<Result<uint64_t>> Content::read(uint64_t offset, Buffers into) {
 Task<Status> Content::read_piece(uint64_t offset, Buffers into) {
   const LogicalBlock logical = block_at(offset);
   if (!map_->is_loaded(logical)) CO_TRY(co_await map_->fetch(logical));
-  const MapEntry entry = unpublished_.over(logical, map_->entries(logical)[0]);
-  if (entry.is_live()) co_return co_await io_.read(entry.block(), offset, into);
+  const Location source = locate(Intent::read, logical);
+  ATSFS_ASSERT(!source.needs_core());
+  if (source.is_block()) co_return co_await io_.read(source.block, offset, into);
   fill_with_zeros(into);
   co_return ok();
 }
 
 Task<Result<uint64_t>> Content::seek(uint64_t offset, bool for_data) {
   if (offset >= size()) co_return fail(Code::no_more_data, "past the end of the file");
+  const Unpublished& unpublished = map_->unpublished();
   auto end = [&] {
-    return std::min(block_after(size()), std::max(root().mapped_end, unpublished_.mapped_end()));
+    return std::min(block_after(size()), std::max(root().mapped_end, unpublished.mapped_end()));
   };
   LogicalBlock logical = block_at(offset);
   for (;;) {
     if (for_data)
-      logical = std::min(map_->skip_absent_pages(logical), unpublished_.next_mapped(logical));
+      logical = std::min(map_->skip_absent_pages(logical), unpublished.next_mapped(logical));
     if (logical >= end()) break;
     CO_TRY(co_await map_->load(logical));
     auto entries = map_->entries(logical);
     auto found = entries.begin();
-    while (found != entries.end() && unpublished_.over(logical, *found).is_live() != for_data) {
+    while (found != entries.end() && unpublished.over(logical, *found).is_live() != for_data) {
       ++found, ++logical;
     }
     if (found != entries.end()) break;
@@ -94,6 +108,7 @@ Task<Result<uint64_t>> Content::seek(uint64_t offset, bool for_data) {
 }
 
 Task<Status> Content::write(uint64_t offset, Buffers from) {
+  ATSFS_ASSERT(tenure() != Tenure{});
   const uint64_t length = total_bytes(from);
   CO_TRY(check_range(offset, length));
   if (length == 0) co_return ok();
@@ -111,8 +126,7 @@ bool Content::may_starve(uint64_t offset, uint64_t length) {
   if (!is_host_hungry()) return false;
   if (offset > root().size || length > root().size - offset) return true;
   for (LogicalBlock logical = block_at(offset); logical < block_after(offset + length); ++logical) {
-    const auto entries = map_->entries(logical);
-    if (entries.empty() || !entries[0].is_live()) return true;
+    if (!locate(Intent::write, logical).is_block()) return true;
   }
   return false;
 }
@@ -152,51 +166,41 @@ Task<Result<uint64_t>> Content::append(Buffers from) {
 }
 
 Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starved) {
+  const LogicalBlock logical = block_at(offset);
   const uint64_t end = offset + total_bytes(from);
-  auto entries = map_->entries(block_at(offset));
-  Mapped target;
-  if (!entries.empty() && entries[0].is_live() && end <= root().size) {
-    target = {entries[0].block(), false};
-  } else {
+  Location target = locate(Intent::write, logical, end);
+  if (!target.is_block()) {
     if (end - offset == block_bytes) {
       CO_ASSIGN(bool filled, co_await fill_hole(offset, from));
       if (filled) co_return co_await map_->written();
     }
     // The record is only queued here, and goes out beside the data.
-    CO_ASSIGN(auto mapped, co_await make_live(block_at(offset), end));
-    if (!mapped) {
-      starved.insert(block_at(offset));
+    CO_ASSIGN(target, co_await make_live(logical, end));
+    if (!target.is_block()) {
+      starved.insert(logical);
       co_return ok();
     }
-    target = *mapped;
-    context_.first_writes += target.is_new;
+  } else if (!guard("second_write_waits_for_mapping")) {
+    target.needed.reset();
   }
-  // The block and the size follow from these records. Later ones would cost a second round trip.
-  const Sequence needed = map_->last_record();
   CO_TRY(co_await io_.write(target.block, offset, from));
-  if (!context_.journal.is_written(needed) &&
-      (target.is_new || guard("second_write_waits_for_mapping"))) {
-    CO_TRY(co_await context_.journal.written(needed));
+  if (target.needed && !context_.journal.is_written(*target.needed)) {
+    CO_TRY(co_await context_.journal.written(*target.needed));
   }
   co_return ok();
 }
 
-std::optional<Placement> Content::try_place(uint64_t begin, uint64_t end) {
+Location Content::try_place(uint64_t begin, uint64_t end) {
   const LogicalBlock logical = block_at(begin);
-  if (session_.is_fenced() || end > root().size || !map_->can_step(logical)) return std::nullopt;
-  const MapEntry entry = map_->entries(logical)[0];
-  if (entry.is_live()) return Placement{entry.block(), map_->last_record()};
-  if (!entry.is_hole() || !map_->has_page(logical)) return std::nullopt;
+  if (session_.is_fenced() || !map_->can_step(logical)) return {Location::Kind::needs_core};
+  const Location found = locate(Intent::write, logical, end);
+  if (!found.is_hole() || !map_->has_page(logical)) return found;
 
   const bool is_whole = begin == offset_of(logical) && end - begin >= block_bytes;
-  HeldRegion* region = is_whole && context_.pool.would_lend() ? nullptr : context_.pool.source();
-  if (!region) return std::nullopt;
-  reached("hole_mapped_for_a_worker");
-  const Block block = region->first_ready();
-  commit_new_block(logical, block, region, end);
-  context_.pool.note_taken();
-  ++context_.first_writes;
-  return Placement{block, map_->last_record()};
+  if (is_whole && context_.pool.would_lend()) return found;  // for fill_hole()
+  const Location mapped = map_ready_block(logical, end);
+  if (mapped.is_block()) reached("hole_mapped_for_a_worker");
+  return mapped;
 }
 
 Task<Status> Content::rewrite(Block block, uint64_t offset, Buffers from) {
@@ -209,61 +213,76 @@ Task<Status> Content::rewrite(Block block, uint64_t offset, Buffers from) {
 
 Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
   const LogicalBlock logical = block_at(offset);
-  auto is_hole = [&] { return map_->has_page(logical) && map_->entries(logical)[0].is_hole(); };
+  ATSFS_ASSERT(offset == offset_of(logical) && total_bytes(from) == block_bytes);
+  auto is_hole = [&] {
+    return map_->has_page(logical) && locate(Intent::write, logical).is_hole();
+  };
   CO_TRY(co_await map_->prepare_step(logical));
   const std::unique_ptr<Loan> loan = is_hole() ? context_.pool.lend() : nullptr;
   if (!loan) co_return false;
   CO_TRY(co_await loan->fill(io_.write(loan->block(), offset, from)));
 
   CO_TRY(co_await map_->prepare_step(logical));
-  if (!is_hole() && guard("filled_hole_is_looked_at_again")) {
+  const bool was_mapped_meanwhile = !is_hole() && guard("filled_hole_is_looked_at_again");
+  if (was_mapped_meanwhile) {
     reached("filled_hole_was_mapped_meanwhile");
     co_return false;
   }
   reached("hole_filled_without_zeroing");
   commit_new_block(logical, loan->block(), loan->spend(), offset + block_bytes);
-  ++context_.first_writes;
   co_return true;
 }
 
-Task<Result<std::optional<Content::Mapped>>> Content::make_live(LogicalBlock logical,
-                                                                uint64_t end) {
+Task<Result<Location>> Content::make_live(LogicalBlock logical, uint64_t end) {
   for (;;) {
     if (!map_->can_step(logical)) CO_TRY(co_await map_->prepare_step(logical));
-    const MapEntry entry = map_->entries(logical)[0];
-    if (entry.is_discarded()) {
-      CO_TRY(co_await discards_.revive({logical, entry.block()}));
-      continue;
-    }
-    if (entry.is_live()) {
+    const Location found = locate(Intent::write, logical);
+    if (found.is_block()) {
       commit_growth(end);
-      co_return Mapped{entry.block(), false};
+      co_return locate(Intent::write, logical, end);
     }
-    HeldRegion* region = context_.pool.source();
-    if (!region) co_return std::nullopt;
-    const Block block = region->first_ready();
-    if (!map_->has_page(logical)) {
-      const uint32_t copy = root().map_blocks[map_block_of(leaf_of(logical), 0)] != Block{};
-      map_->commit(
-          {.change = Change::add_map_block, .logical = logical, .count = copy, .block = block},
-          region);
-      context_.pool.note_taken();
+    if (found.is_discarded()) {
+      CO_TRY(co_await discards_.revive({logical, found.block}));
       continue;
     }
-    commit_new_block(logical, block, region, end);
-    context_.pool.note_taken();
-    co_return Mapped{block, true};
+    ATSFS_ASSERT(found.is_hole());
+    if (map_->has_page(logical)) co_return map_ready_block(logical, end);
+    if (!add_map_block(logical)) co_return found;
   }
 }
 
-void Content::commit_growth(uint64_t end) {
-  if (end > root().size) map_->commit({.change = Change::resize, .value = end});
+Location Content::map_ready_block(LogicalBlock logical, uint64_t end) {
+  HeldRegion* region = context_.pool.source();
+  if (!region) return {Location::Kind::hole};
+  const Block block = region->first_ready();
+  commit_new_block(logical, block, region, end);
+  context_.pool.note_taken();
+  return {Location::Kind::block, block, map_->last_record()};
+}
+
+bool Content::add_map_block(LogicalBlock logical) {
+  ATSFS_ASSERT(!map_->has_page(logical));
+  HeldRegion* region = context_.pool.source();
+  if (!region) return false;
+  const Block block = region->first_ready();
+  const uint32_t copy = root().map_blocks[map_block_of(leaf_of(logical), 0)] != Block{};
+  map_->commit({.change = Change::add_map_block, .logical = logical, .count = copy, .block = block},
+               region);
+  context_.pool.note_taken();
+  return true;
 }
 
 void Content::commit_new_block(LogicalBlock logical, Block block, HeldRegion* region,
                                uint64_t end) {
   commit_growth(end);
   map_->commit({.change = Change::map, .logical = logical, .block = block}, region);
+  if (end > 0) ++context_.first_writes;
+}
+
+void Content::commit_growth(uint64_t end) {
+  if (end <= root().size) return;
+  ATSFS_ASSERT(!scrub_due_);
+  map_->commit({.change = Change::resize, .value = end});
 }
 
 Status Content::check_extension(uint64_t end) const {

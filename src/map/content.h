@@ -2,6 +2,7 @@
 // LeaseHolder to decide; each lease, and each view without one, has its own Content.
 //
 // Invariants:
+// - Data goes only where JournalledMap::locate() says, or to a block from commit_new_block().
 // - A change is acknowledged only when the records that it depends on are on the device. So a
 //   second write into a new block cannot be acknowledged before the first one's mapping.
 // - Every command holds the range lock, so no I/O to a block is in flight once it is discarded.
@@ -13,7 +14,6 @@
 #include "map/discards.h"
 #include "map/range_lock.h"
 #include "map/shortcuts.h"
-#include "map/unpublished.h"
 
 namespace atsfs {
 
@@ -24,21 +24,18 @@ class Content {
   const std::shared_ptr<JournalledMap>& map() const { return map_; }
   Discards& discards() { return discards_; }
   const RootPage& root() const { return map_->root(); }
-  // Empty unless this is a view.
-  Unpublished& unpublished() { return unpublished_; }
-  uint64_t size() const { return unpublished_.size().value_or(root().size); }
+  uint64_t size() const { return map_->unpublished().size().value_or(root().size); }
   Tenure tenure() const { return map_->tenure(); }
   WallTime written_at() const { return std::max(root().written_at, written_at_.load()); }
 
   Shortcuts& shortcuts() { return shortcuts_; }
   // What a Shortcut holds in place of a lock for each request.
   std::optional<RangeLock::Ticket> try_share_everything() { return ranges_.try_share_everything(); }
-  void note_write(WallTime time) {
-    written_at_.store(time, std::memory_order_relaxed);
-  }  // any thread
-  // Maps the first block of a Shortcut's write. Nothing if that would take a wait, or if write()
-  // would do better.
-  std::optional<Placement> try_place(uint64_t begin, uint64_t end);
+  // From any thread.
+  void note_write(WallTime time) { written_at_.store(time, std::memory_order_relaxed); }
+  // Locates the first block of a Shortcut's write, and maps it if it is a hole. No block if that
+  // would take a wait, or if write() would do better.
+  Location try_place(uint64_t begin, uint64_t end);
   // For a Shortcut's write that its worker could not finish. It is durable when this returns.
   Task<Status> rewrite(Block block, uint64_t offset, Buffers from);
   void set_thread(ThreadId thread) { io_.set_thread(thread); }  // of the latest request
@@ -73,14 +70,13 @@ class Content {
  private:
   bool is_host_hungry() const { return context_.heartbeat.bulletin().hungry; }
   Task<Status> mark_as_changed();
-  struct Mapped {
-    Block block;
-    bool is_new = false;
-  };
   using Starved = std::set<LogicalBlock>;  // the parts of a change that the pool had no block for
   using Attempt = std::function<Task<Status>()>;
   enum class Locking { by_page, by_caller };
 
+  Location locate(Intent intent, LogicalBlock logical, uint64_t end = 0) {
+    return map_->locate(the_core, intent, logical, end);
+  }
   Task<Status> read_piece(uint64_t offset, Buffers into);
   Task<Status> write_what_fits(uint64_t offset, Buffers from, Starved& starved);
   // Waits for space and calls `again`, for as long as that leaves `logical` starved.
@@ -88,11 +84,15 @@ class Content {
   Task<Status> write_piece(uint64_t offset, Buffers from, Starved& starved);
   // Writes a whole block into a hole without waiting for zeros. False if it did nothing.
   Task<Result<bool>> fill_hole(uint64_t offset, Buffers from);
-  // Makes `logical` live, and the file at least `end` bytes long. Nothing if the pool is dry.
-  Task<Result<std::optional<Mapped>>> make_live(LogicalBlock logical, uint64_t end);
-  // Both leave the file at least `end` bytes long, within a step that the caller has prepared.
-  void commit_growth(uint64_t end);
+  // Gives `logical` a block, and makes the file at least `end` bytes long, which is 0 for a
+  // reservation. It stays a hole if the pool is dry.
+  Task<Result<Location>> make_live(LogicalBlock logical, uint64_t end);
+  // The rest go within a step that the caller has prepared. The first two take a zeroed block from
+  // the pool, unless it is dry.
+  Location map_ready_block(LogicalBlock logical, uint64_t end);
+  bool add_map_block(LogicalBlock logical);
   void commit_new_block(LogicalBlock logical, Block block, HeldRegion* region, uint64_t end);
+  void commit_growth(uint64_t end);
   Status check_extension(uint64_t end) const;
 
   Task<Status> reserve_if_it_fits(LogicalBlock logical, Starved& starved);
@@ -105,7 +105,6 @@ class Content {
   ImageContext& context_;
   HostSession& session_;
   const std::shared_ptr<JournalledMap> map_;  // a checkpoint or a read-ahead can outlive us
-  Unpublished unpublished_;
   BlockIo io_;
   Discards discards_;
   Shortcuts shortcuts_;

@@ -34,8 +34,8 @@ Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) 
 
 Task<Status> Content::reserve_if_it_fits(LogicalBlock logical, Starved& starved) {
   auto ticket = co_await ranges_.shared(offset_of(logical), offset_of(logical + 1));
-  CO_ASSIGN(auto mapped, co_await make_live(logical, 0));
-  if (!mapped) starved.insert(logical);
+  CO_ASSIGN(const Location target, co_await make_live(logical, 0));
+  if (!target.is_block()) starved.insert(logical);
   co_return ok();
 }
 
@@ -129,8 +129,9 @@ Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end) {
     } else {
       CO_TRY(co_await map_->load(logical));
       std::vector<Block> blocks;
-      for (MapEntry entry : map_->entries(logical).first(stop - logical)) {
-        if (entry.is_live()) blocks.push_back(entry.block());
+      for (LogicalBlock next = logical; next < stop; ++next) {
+        const Location target = locate(Intent::write, next);
+        if (target.is_block()) blocks.push_back(target.block);
       }
       CO_TRY(co_await io_.zero(blocks));
     }
@@ -143,20 +144,22 @@ Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end) {
 Task<Status> Content::zero_part_of_block(uint64_t begin, uint64_t end) {
   if (begin >= end) co_return ok();
   CO_TRY(co_await map_->load(block_at(begin)));
-  const MapEntry entry = map_->entries(block_at(begin))[0];
-  if (!entry.is_live()) co_return ok();
-  co_return co_await io_.zero(entry.block(), begin, end);
+  const Location target = locate(Intent::write, block_at(begin));
+  ATSFS_ASSERT(!target.needs_core());
+  if (!target.is_block()) co_return ok();
+  co_return co_await io_.zero(target.block, begin, end);
 }
 
 Task<Status> Content::discard(LogicalBlock first, LogicalBlock end, Locking locking) {
   const Duration tidy_delay = session_.beat_interval() / 8;
+  const bool must_lock = locking == Locking::by_page && guard("discard_drains_io");
   bool any = false;
   for (;; first = page_end(first)) {
     first = map_->skip_absent_pages(first);
     if (first >= std::min(end, root().mapped_end)) break;
     const LogicalBlock stop = std::min(end, page_end(first));
     std::optional<RangeLock::Ticket> ticket;
-    if (locking == Locking::by_page && guard("discard_drains_io")) {
+    if (must_lock) {
       ticket.emplace(co_await ranges_.exclusive(offset_of(first), offset_of(stop)));
     }
     CO_ASSIGN(bool had_blocks, co_await discards_.discard(first, stop - first));

@@ -26,6 +26,7 @@ Discards::Discards(ImageContext& context, JournalledMap& map, BlockIo& io)
 }
 
 Task<Result<bool>> Discards::discard(LogicalBlock first, uint32_t count) {
+  ATSFS_ASSERT(count <= page_end(first) - first);
   CO_TRY(co_await map_.prepare_step(first));
   const uint64_t live = std::ranges::count_if(map_.entries(first).first(count), &MapEntry::is_live);
   if (live == 0) co_return false;

@@ -38,6 +38,7 @@ Task<FairShare::Turn> FairShare::take(uint64_t bytes) {
 }
 
 void FairShare::give_back(uint64_t bytes) {
+  ATSFS_ASSERT(demand_.commands > 0 && demand_.bytes >= bytes);
   --demand_.commands, demand_.bytes -= bytes;
   adjust_limit();
   budget_.give_back(bytes);

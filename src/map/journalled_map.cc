@@ -7,6 +7,11 @@ namespace {
 
 constexpr Duration read_ahead_pause = 2ms;
 
+bool takes_or_frees_a_block(Change change) {
+  return change == Change::map || change == Change::free || change == Change::add_map_block ||
+         change == Change::free_map_block;
+}
+
 }  // namespace
 
 JournalledMap::JournalledMap(ImageContext& context, const ChosenPage<RootPage>& root, Tenure tenure)
@@ -14,6 +19,22 @@ JournalledMap::JournalledMap(ImageContext& context, const ChosenPage<RootPage>& 
       context_(context),
       tenure_(tenure),
       checkpointing_(context.session.runtime()) {}
+
+Location JournalledMap::locate(ThreadId thread, Intent intent, LogicalBlock logical, uint64_t end) {
+  using enum Location::Kind;
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (thread != the_core) lock.lock();
+  std::optional<MapEntry> found = end <= root().size ? entry(thread, logical) : std::nullopt;
+  if (!found) return {needs_core};
+  if (tenure_ == Tenure{}) found = unpublished_.over(logical, *found);
+
+  if (found->is_hole()) return {hole};
+  if (!found->is_live()) return {discarded, found->block()};
+  if (intent == Intent::read) return {block, found->block()};
+  // The block and the size follow from these records. Later ones would cost a second round trip.
+  if (thread == the_core) return {block, found->block(), last_record_};
+  return is_settled(logical) ? Location{block, found->block()} : Location{unsettled};
+}
 
 Task<Status> JournalledMap::fetch(LogicalBlock logical) {
   if (is_written_to_ && !std::exchange(read_ahead_begun_, true)) {
@@ -51,6 +72,7 @@ Task<Status> JournalledMap::prepare_step(LogicalBlock logical) {
 
 void JournalledMap::commit(JournalRecord record, HeldRegion* region) {
   ATSFS_ASSERT(!retired_ && tenure_ != Tenure{});
+  ATSFS_ASSERT(bool(region) == takes_or_frees_a_block(record.change));
   record.file = root().file.index;
   record.file_tenure = tenure_;
   if (region) record.region_tenure = region->tenure();
@@ -72,20 +94,17 @@ void JournalledMap::note_unsettled(const JournalRecord& record) {
   }
 }
 
-std::optional<Block> JournalledMap::peek_settled(LogicalBlock logical, uint64_t end) {
+bool JournalledMap::is_settled(LogicalBlock logical) const {
   constexpr size_t most_to_search = 256;
   const Sequence written = context_.journal.written_mark().get();
-  std::scoped_lock lock(mutex_);
-  const std::optional<MapEntry> entry = peek_locked(logical, end);
-  if (!entry || !entry->is_live()) return std::nullopt;
   size_t searched = 0;
   for (auto next = unsettled_.rbegin(); next != unsettled_.rend() && next->until > written;
        ++next) {
     const bool is_about_it =
         next->first <= logical && logical < next->end && guard("worker_waits_for_mapping");
-    if (is_about_it || ++searched == most_to_search) return std::nullopt;
+    if (is_about_it || ++searched == most_to_search) return false;
   }
-  return entry->block();
+  return true;
 }
 
 Task<Status> JournalledMap::checkpoint(std::vector<std::shared_ptr<JournalledMap>> maps,

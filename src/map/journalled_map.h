@@ -9,6 +9,8 @@
 #include <deque>
 
 #include "map/context.h"
+#include "map/location.h"
+#include "map/unpublished.h"
 
 namespace atsfs {
 
@@ -17,6 +19,12 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   JournalledMap(ImageContext& context, const ChosenPage<RootPage>& root, Tenure tenure);
 
   Tenure tenure() const { return tenure_; }
+  // Empty unless this is a view.
+  Unpublished& unpublished() { return unpublished_; }
+
+  // Where a read or a write of `logical` goes, in a file that must be at least `end` bytes long.
+  // It never waits, and takes the lock only on a worker.
+  Location locate(ThreadId thread, Intent intent, LogicalBlock logical, uint64_t end = 0);
 
   // Loads the page for a request that is waiting.
   Task<Status> fetch(LogicalBlock logical);
@@ -31,9 +39,6 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   // Returns once every record of this file so far is on the device.
   Task<Status> written() { return context_.journal.written(last_record_); }
 
-  // For any thread. As peek(), but only a live block that no unwritten record is about.
-  std::optional<Block> peek_settled(LogicalBlock logical, uint64_t end);
-
   // The maps share their flushes. Only one caller at a time may pass more than one.
   static Task<Status> checkpoint(std::vector<std::shared_ptr<JournalledMap>> maps, Lane lane);
   // The tenure is over.
@@ -46,11 +51,13 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   };
 
   void note_unsettled(const JournalRecord& record);
+  bool is_settled(LogicalBlock logical) const;  // no unwritten record is about it
   bool has_room() const;
   Task<> read_ahead(std::shared_ptr<JournalledMap> self);
 
   ImageContext& context_;
   const Tenure tenure_;
+  Unpublished unpublished_;
   Sequence last_record_;
   std::deque<Unsettled> unsettled_;  // oldest first, under the lock
   bool is_written_to_ = false, read_ahead_begun_ = false, retired_ = false;

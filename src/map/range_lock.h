@@ -48,6 +48,7 @@ class RangeLock {
 
  private:
   Task<Ticket> acquire(Range range) {
+    ATSFS_ASSERT(range.begin <= range.end);
     const Position position = ranges_.insert(ranges_.end(), range);
     exclusive_count_ += range.exclusive;
     if (range.exclusive) on_exclusive_();
@@ -64,6 +65,7 @@ class RangeLock {
   }
 
   void release(Position range) {
+    ATSFS_ASSERT(exclusive_count_ >= range->exclusive);
     exclusive_count_ -= range->exclusive;
     ranges_.erase(range);
     released_.notify_all();

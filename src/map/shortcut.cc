@@ -34,6 +34,7 @@ FairShare& Shortcut::line(ThreadId worker) {
 }
 
 Shortcut::Entry Shortcut::enter(ThreadId worker) {
+  ATSFS_ASSERT(worker != the_core);
   uint64_t state = state_.load(std::memory_order_relaxed);
   do {
     if (state & recalled) return nullptr;
@@ -45,13 +46,15 @@ Shortcut::Entry Shortcut::enter(ThreadId worker) {
 }
 
 void Shortcut::leave() {
-  if (state_.fetch_sub(1, std::memory_order_acq_rel) != (recalled | 1)) return;
+  const uint64_t before = state_.fetch_sub(1, std::memory_order_acq_rel);
+  ATSFS_ASSERT((before & ~recalled) > 0);
+  if (before != (recalled | 1)) return;
+  ATSFS_ASSERT(waiting_core_);
   context_.session.runtime().send(waiting_core_);
 }
 
-std::optional<Sector> Shortcut::sector_at(Block block, uint64_t offset) const {
-  const Sector sector = sector_of(block, offset);
-  return sector < volume_end_ ? std::optional(sector) : std::nullopt;
+bool Shortcut::can_reach(const Location& location) const {
+  return location.is_block() && first_sector(location.block) < volume_end_;
 }
 
 Task<Served> Shortcut::read(ThreadId worker, uint64_t offset, Buffers into) {
@@ -70,12 +73,12 @@ Task<Served> Shortcut::read(ThreadId worker, uint64_t offset, Buffers into) {
 
 Task<> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served) {
   const uint64_t length = total_bytes(into);
-  const std::optional<MapEntry> found = content_.map()->peek(block_at(offset), offset + length);
-  if (found && !found->is_live()) co_return fill_with_zeros(into);
-  const std::optional<Sector> first = found ? sector_at(found->block(), offset) : std::nullopt;
-  if (first && channel(worker).takes_reads(length)) {
+  const Location source =
+      content_.map()->locate(worker, Intent::read, block_at(offset), offset + length);
+  if (source.is_hole() || source.is_discarded()) co_return fill_with_zeros(into);
+  if (can_reach(source) && channel(worker).takes_reads(length)) {
     const auto turn = co_await line(worker).take(length);
-    if (co_await channel(worker).read(*first, into)) co_return;
+    if (co_await channel(worker).read(sector_of(source.block, offset), into)) co_return;
   }
   served.kind = declined;
 }
@@ -90,47 +93,46 @@ Task<Served> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
   }
   Served served{done};
   if (is_within_block(offset, length)) {
-    const std::optional<Placement> placement = co_await place(worker, offset, end);
-    if (!placement) co_return Served{declined};
-    co_await write_piece(worker, *placement, offset, from, served);
+    const Location target = co_await place(worker, offset, end);
+    if (!can_reach(target)) co_return Served{declined};
+    co_await write_piece(worker, target, offset, from, served);
     co_return served;
   }
-  std::vector<Placement> placements;  // all of them before any is written
+  std::vector<Location> targets;  // all of them before any is written
   for (uint64_t begin = offset; begin < end; begin = offset_of(block_at(begin) + 1)) {
-    const std::optional<Placement> placement = co_await place(worker, begin, end);
-    if (!placement) co_return Served{declined};
-    placements.push_back(*placement);
+    const Location target = co_await place(worker, begin, end);
+    if (!can_reach(target)) co_return Served{declined};
+    targets.push_back(target);
   }
   auto piece = [&](uint64_t at, Buffers part) {
-    return write_piece(worker, placements[block_at(at) - block_at(offset)], at, part, served);
+    return write_piece(worker, targets[block_at(at) - block_at(offset)], at, part, served);
   };
   (void)co_await in_parallel(channel(worker).runtime(), offset, from, length, piece);
   co_return served;
 }
 
-Task<std::optional<Placement>> Shortcut::place(ThreadId worker, uint64_t begin, uint64_t end) {
-  std::optional<Placement> placement;
-  if (const std::optional<Block> block = content_.map()->peek_settled(block_at(begin), end)) {
-    placement = {*block};
-  } else if (content_.map()->peek(block_at(begin), end)) {
-    co_await context_.session.runtime().enter();
-    placement = content_.try_place(begin, end);
-    co_await channel(worker).runtime().enter();
-  }
-  co_return placement&& sector_at(placement->block, 0) ? placement : std::nullopt;
+Task<Location> Shortcut::place(ThreadId worker, uint64_t begin, uint64_t end) {
+  Location target = content_.map()->locate(worker, Intent::write, block_at(begin), end);
+  if (target.is_block() || target.needs_core()) co_return target;
+  co_await context_.session.runtime().enter();
+  target = content_.try_place(begin, end);
+  co_await channel(worker).runtime().enter();
+  co_return target;
 }
 
-Task<> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_t offset, Buffers from,
+Task<> Shortcut::write_piece(ThreadId worker, Location target, uint64_t offset, Buffers from,
                              Served& served) {
+  ATSFS_ASSERT(can_reach(target));
   Runtime& here = channel(worker).runtime();
   content_.note_write(here.wall_time());
   auto turn = co_await line(worker).take(total_bytes(from));
-  bool is_done = co_await channel(worker).write(sector_of(placement.block, offset), from);
+  bool is_done = co_await channel(worker).write(sector_of(target.block, offset), from);
   turn.reset();
-  if (is_done && placement.needed && guard("worker_waits_for_its_record")) {
-    is_done = co_await context_.journal.written_mark().reaches(*placement.needed, here);
+  const bool must_await_record = target.needed && guard("worker_waits_for_its_record");
+  if (is_done && must_await_record) {
+    is_done = co_await context_.journal.written_mark().reaches(*target.needed, here);
     // The array may have been given a cache since the data came back.
-    is_done &= channel(worker).takes_writes(0) || !guard("workers_record_is_in_no_cache");
+    if (guard("workers_record_is_in_no_cache")) is_done &= channel(worker).takes_writes(0);
   }
   if (is_done) co_return;
   // It may have landed, so it must not be refused later for want of the lease that it has now.
@@ -139,7 +141,7 @@ Task<> Shortcut::write_piece(ThreadId worker, Placement placement, uint64_t offs
     co_return;
   }
   const Status rewritten = co_await run_on(context_.session.runtime(), here, [&] {
-    return content_.rewrite(placement.block, offset, from);
+    return content_.rewrite(target.block, offset, from);
   });
   if (rewritten || !served.is_done()) co_return;
   served = {guard("failed_rewrite_is_final") ? failed : declined, rewritten.error()};
@@ -170,6 +172,7 @@ Task<> Shortcut::returned() {
   }
   recall();
   co_await Emptied{{}, *this};
+  ATSFS_ASSERT(state_ == recalled);
 }
 
 }  // namespace atsfs

@@ -20,20 +20,14 @@
 
 #include "base/buffers.h"
 #include "base/threads.h"
-#include "layout/geometry.h"
 #include "map/fair_share.h"
+#include "map/location.h"
 
 namespace atsfs {
 
 class Channel;
 class Content;
 struct ImageContext;
-
-// Where a write goes, and how far the journal must be written before that holds after a crash.
-struct Placement {
-  Block block;
-  std::optional<Sequence> needed;
-};
 
 // What became of a request that a worker was asked to serve.
 struct Served {
@@ -83,12 +77,13 @@ class Shortcut {
   void leave();
   Channel& channel(ThreadId worker) const;
   FairShare& line(ThreadId worker);
-  std::optional<Sector> sector_at(Block block, uint64_t offset) const;
+  // It is a block, and not in a part that the volume has gained since this was made.
+  bool can_reach(const Location& location) const;
   // For the first block of a write from `begin` to `end`.
-  Task<std::optional<Placement>> place(ThreadId worker, uint64_t begin, uint64_t end);
+  Task<Location> place(ThreadId worker, uint64_t begin, uint64_t end);
   // Each within one block. The first piece that is not done says so in `served`.
   Task<> read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served);
-  Task<> write_piece(ThreadId worker, Placement placement, uint64_t offset, Buffers from,
+  Task<> write_piece(ThreadId worker, Location target, uint64_t offset, Buffers from,
                      Served& served);
 
   // What these refer to may be gone for whoever is not inside.

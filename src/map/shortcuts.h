@@ -18,6 +18,7 @@ class Shortcuts {
     return found != open_.end() && found->second->is_open() ? found->second : nullptr;
   }
   void replace(const User& user, std::shared_ptr<Shortcut> shortcut) {
+    ATSFS_ASSERT(shortcut->is_open());
     recall(user);
     open_.emplace_back(&user, std::move(shortcut));
   }
