@@ -220,3 +220,4 @@ Judged by a reader who wrote none of them.
 | `Referee::check_reset` (7dd1566, 20ea4f9, e48c31a) | New, and loosened twice. With both of its rules removed, the storm is back (1,365 resets in 140 s), and the referee alone stops that run; of the random seeds, 201 is the first red one. It does not count the resets of a host that a fault is aimed at, nor ask how soon a host fails over. Only scenarios do. |
 | The audit's leavers' keys (f69a1ba) | Sound, and stricter where such a "fence" excused errors. No path's key ends in FFh, and a write under a removed one is still late. |
 | The histories' guest with no locks does not shrink in a migration (74f0b9d) | Looser. It shrinks again in half of its migrations, whose target then reopens as under `-drive`: the imitation is no QEMU by name, so its old descriptor gets the documented `EBUSY`. |
+| LIO's cluster test and its relay | Changed in this review, so **it awaits another reader**. It held the host's last connection, which had become a refused extra session. Now that host has four sessions, and all are held. The relay passes on a hang-up unless it is holding: without that, logins that the fenced host had given up kept LIO from taking another for 120 s. |

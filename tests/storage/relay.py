@@ -21,7 +21,8 @@ class Connection:
 
     def hang_up_on_host(self):
         """The array's side stays open, and what is held can still reach it."""
-        self.client.shutdown(socket.SHUT_RDWR)
+        with contextlib.suppress(OSError):  # the host has hung up already
+            self.client.shutdown(socket.SHUT_RDWR)
 
     def release(self):
         with self._lock, contextlib.suppress(OSError):
@@ -36,6 +37,10 @@ class Connection:
                         self.server.sendall(data)
                     else:
                         self.held += data
+        # LIO takes one login at a time, and would wait 15 s for each that the host has given up.
+        with self._lock, contextlib.suppress(OSError):
+            if self.held is None:
+                self.server.shutdown(socket.SHUT_RDWR)
 
     def _answer(self):
         with contextlib.suppress(OSError):

@@ -55,10 +55,12 @@ def test_large_sectors_are_refused(tmp_path):
 
 @pytest.fixture
 def cluster(tmp_path):
-    """Three hosts that LIO admits by name. The first reaches it through a relay."""
+    """Three hosts that LIO admits by name. The first reaches it through a relay, and only that
+    one's extra sessions are admitted too."""
     names = [f"{SITE}:h{number}" for number in range(3)]
+    admitted = [*names, f"{names[1]}:observer", *(f"{names[0]}:path{n}" for n in (2, 3, 4))]
     with contextlib.ExitStack() as cleanup:
-        lio = cleanup.enter_context(Lio(tmp_path / "lio", initiators=[*names, f"{names[1]}:observer"]))
+        lio = cleanup.enter_context(Lio(tmp_path / "lio", initiators=admitted))
         relay = cleanup.enter_context(contextlib.closing(Relay(lio.port)))
         tool = [lio.url, "--initiator-name", names[1]]
         succeed("format", *tool, "--stale-window", "10s")
@@ -109,24 +111,31 @@ def take_over_with_a_write_on_its_way(victim, peer, relay, name, rejoin_first):
     descriptor = os.open(victim.mount / name, os.O_RDWR | os.O_CREAT)
     with concurrent.futures.ThreadPoolExecutor() as pool, contextlib.ExitStack() as cleanup:
         write_durably(descriptor, b"old " * 2048, 0)
-        connection = relay.connections[-1]
+        wait_until(lambda: victim.state()["paths"][0]["sessions"] == 4, "all of its sessions")
+        connections = list(relay.connections)
         cleanup.callback(victim.kill)  # on failure, so that the writer does not wait for ever
-        connection.hold()
+        for connection in connections:
+            connection.hold()
         late = pool.submit(write_durably, descriptor, b"late" * 1024, 0)
-        wait_until(lambda: b"late" * 1024 in connection.held, "the write to leave the host")
+
+        def carriers():
+            return [each for each in connections if b"late" * 1024 in each.held]
+
+        wait_until(carriers, "the write to leave the host")
         victim.pause()
+        (carrier,) = carriers()
         write_once_free(peer.mount / name, b"new " * 1024)
 
-        if rejoin_first:
-            connection.hang_up_on_host()
-        else:
-            connection.release()
-            wait_until(lambda: connection.answers, "LIO to answer the late commands")
+        for connection in connections:
+            connection.hang_up_on_host() if rejoin_first else connection.release()
+        if not rejoin_first:
+            wait_until(lambda: carrier.answers, "LIO to answer the late commands")
         victim.resume()
         assert late.exception(120).errno == errno.EIO
         victim.wait_for_rejoin(rejoins + 1, 120)
         if rejoin_first:
-            connection.release()
+            for connection in connections:
+                connection.release()
         cleanup.pop_all()
     with contextlib.suppress(OSError):
         os.close(descriptor)
