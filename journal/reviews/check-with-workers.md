@@ -10,7 +10,7 @@ The checker's README lists P1 to P10, the two deadlines, resuming and the keeper
 
 | Promise | How it was tried |
 |---|---|
-| Workers change only speed. A takeover drains their sessions like any path | `--eager`, and `--sprinters` for the default settings. A run fails if its workers served nothing |
+| Workers change only speed. A takeover drains their sessions like any path | `--eager`, and `--busy-hosts` for the default settings. A run fails if its workers served nothing |
 | While a guest sees no write cache, each write is durable when it is answered, even if the cache turns volatile | Such guests send no flush, and keep their belief through restarts and migrations. An ordeal turns the cache volatile, loses it, and evicts the host. With guests told wrongly that there is no cache, seed 71999 went red 104 times |
 | An export outlives its daemon's kill | `--keepers 1` |
 | On an array with few registrations every host still mounts | `--keys` |
@@ -42,8 +42,8 @@ The checker's README lists P1 to P10, the two deadlines, resuming and the keeper
 Most had 6 hosts and 130 to 200 s of load, up to three at a time on an 8-core machine, at seeds from 71100 to 72732 and 7236 to 7239:
 
 ```text
-python3 tests/history run DIR --hosts 6 --seconds 200 --size-gib 8 --fault-gap 2 --pace 0.015 --exports 2 --tours 2 --trades 1 \
-    --residents 2 --ordeals 5 --eager 6 --workers 3 --cache protected --paths 2 --keepers 1 --seed N
+python3 tests/history run DIR --hosts 6 --seconds 200 --size-gib 8 --fault-gap 2 --pace 0.015 --exports 2 --migrating-guests 2 --shared-images 1 \
+    --resumed-guests 2 --compound-faults 5 --eager 6 --workers 3 --cache protected --paths 2 --keepers 1 --seed N
 ```
 
 Three had their 5 or 10 hosts on five machines and the array on another, and passed: 71400 (eager, protected), 71700 (sprinters, volatile),

@@ -14,7 +14,7 @@ incident: a fenced host was slow to rejoin. 5f51686 fixes that, and **a fourth f
 |---|---|---|---|
 | Commit | a9f22b8 | a9f22b8 | 234d2d7 |
 | Paths, window | 2, 10 s | 1, 15 s | 2, 10 s |
-| Besides | | full, reordering | like LIO, `--trades 5` |
+| Besides | | full, reordering | like LIO, `--shared-images 5` |
 | Entries, without the errands' | 8,158,727 | 3,955,141 | 9,225,180 |
 | Faults | 3,369 | 2,893 | 3,547 |
 | P1, P6: reads checked | 2,365,229 | 1,173,830 | 2,619,156 |
@@ -47,7 +47,7 @@ incident: a fenced host was slow to rejoin. 5f51686 fixes that, and **a fourth f
 P9 and a reader's lag were judged for every request, and have no count of their own.
 
 ```text
-python3 tests/history/errands run DIR --hosts 48 --exports 1 --tours 6 --trades 4 --ordeals 100 --growth-gib 2 \
+python3 tests/history run DIR --small-files 1 --hosts 48 --exports 1 --migrating-guests 6 --shared-images 4 --compound-faults 100 --growth-gib 2 \
     --size-gib 24 --fault-gap 1.2 --pace 0.05 --calm 30 --seconds 3600 --paths P --stale-window W --seed N
 ```
 

@@ -2,7 +2,7 @@
 
 A second tester, who did not read the implementation, listed the promises in the user documents,
 compared them with [the history checker](../../tests/history/README.md), and added
-[what it lacked](../../tests/history/errands/README.md). Both sets of checks judged these runs.
+[what it lacked](../../tests/history/small_files.md). Both sets of checks judged these runs.
 
 ## Verdict
 
@@ -32,7 +32,7 @@ Each had 48 hosts, FUSE and vhost-user-blk, two paths and a volatile cache. They
 on one machine. The rest of the command was:
 
 ```text
-python3 tests/history/errands run DIR --hosts 48 --exports 1 --paths 2 --size-gib 24 --fault-gap 1.2
+python3 tests/history run DIR --small-files 1 --hosts 48 --exports 1 --paths 2 --size-gib 24 --fault-gap 1.2
 ```
 
 ## Findings

@@ -54,7 +54,7 @@ by the checker of their commit, without the fix of mistake 9.
 Each ran alone on an 8-core machine, against the simulated array with a volatile cache:
 
 ```text
-python3 tests/history/errands run DIR --hosts 48 --exports 1 --tours 6 --ordeals 100 --growth-gib 2 \
+python3 tests/history run DIR --small-files 1 --hosts 48 --exports 1 --migrating-guests 6 --compound-faults 100 --growth-gib 2 \
     --size-gib 24 --fault-gap 1.2 --pace 0.05 --calm 30 --seconds 3600 --paths P --stale-window W --seed N
 ```
 

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from history import relay
+from history.clients import relay
 from machines import BOTH_PATHS, VHOST, Disk
 from processes import wait_until
 

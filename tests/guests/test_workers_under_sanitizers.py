@@ -10,7 +10,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from history import relay
+from history.clients import relay
 from mounted import KEEP_SIZE, PUNCH_HOLE, QEMU_WRITES, MiB, fallocate, opened, set_lock
 from processes import ROOT, wait_until
 

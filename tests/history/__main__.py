@@ -8,9 +8,10 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.path[:1] = [str(HERE.parent), str(HERE.parent.parent / "tools")]
 
-from history import clock, machines, one_machine, ordeals, trades  # noqa: E402
+from history import clock, machines, one_machine, small_files_run  # noqa: E402
 from history.checks.verdict import judge_folder  # noqa: E402
-from history.client import Client  # noqa: E402
+from history.clients.client import Client, multi_host_users  # noqa: E402
+from history.faults import compound  # noqa: E402
 from history.record import Recorder  # noqa: E402
 from history.settings import Settings  # noqa: E402
 
@@ -30,9 +31,9 @@ def check(options):
     return report(judge_folder(options.folder))
 
 
-def witness(options):
+def time_server(options):
     """tell the time to the other machines of a run"""
-    clock.serve_witness(options.address)
+    clock.serve_time(options.address)
 
 
 def array(options):
@@ -44,7 +45,7 @@ def array(options):
         machine.serve()
         print(machine.url, flush=True)
         machine.recorder.clock.sleep_until(settings.begin)  # some faults are aimed by the layout
-        machine.start_faults(ordeals.all_faults(settings))
+        machine.start_faults(compound.all_faults(settings))
         signal.pause()
 
 
@@ -60,7 +61,7 @@ def hosts(options):
         settings, options.folder, options.url, options.names.split(",")
     ) as machine:
         machine.mount()
-        machine.start_load(ordeals.all_faults(settings))
+        machine.start_load(compound.all_faults(settings))
         machine.wait_for_load()
         print("the load is over", flush=True)
         signal.pause()
@@ -84,24 +85,30 @@ def client(options):
     Client(Settings.load(options.folder), options.folder, options.name, options.mountpoint).run()
 
 
-def tour(options):
-    """one of the users that travel; `run` starts it"""
+def multi_host_user(options):
+    """one of the users that go from host to host; `run` starts it"""
     settings, number = Settings.load(options.folder), int(options.number)
-    trades.cast(settings)[number](settings, options.folder, number).live()
+    multi_host_users(settings)[number](settings, options.folder, number).live()
+
+
+def small_files(options):
+    """the work on small files of all hosts; `run` starts it"""
+    small_files_run.work_on_every_host(Path(options.folder))
 
 
 # command: (its arguments, whether it takes the settings)
 COMMANDS = {
     run: ("folder", True),
     check: ("folder", False),
-    witness: ("address", False),
+    time_server: ("address", False),
     array: ("folder lun_folder listen", True),
     prepare: ("folder url", True),
     hosts: ("folder url names", True),
     inspect: ("folder url", True),
     note: ("folder", False),
     client: ("folder name mountpoint", False),
-    tour: ("folder number", False),
+    multi_host_user: ("folder number", False),
+    small_files: ("folder", False),
 }
 
 

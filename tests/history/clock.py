@@ -1,7 +1,7 @@
 """One time line for every record of a run, without comparing the clocks of two machines.
 
 On one machine all processes share the monotonic clock. On several, each reading is a round trip to
-a witness, so the answer is an instant that really lay between the question and the reply.
+a time server, so the answer is an instant that really lay between the question and the reply.
 """
 
 import socket
@@ -20,7 +20,7 @@ def split_address(address):
     return host, int(port)
 
 
-def serve_witness(address):
+def serve_time(address):
     """Answers with Unix time as it was at the start, plus the monotonic time since."""
     origin = time.time() - time.monotonic()
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as server:
@@ -31,12 +31,12 @@ def serve_witness(address):
 
 
 class Clock:
-    def __init__(self, witness=""):
-        self.witness = witness
+    def __init__(self, time_server=""):
+        self.time_server = time_server
         self._thread = threading.local()
 
     def now(self):
-        return round(self._ask() if self.witness else time.monotonic(), 6)
+        return round(self._ask() if self.time_server else time.monotonic(), 6)
 
     def sleep_until(self, instant):
         while (left := instant - self.now()) > 0:
@@ -47,7 +47,8 @@ class Clock:
         if not hasattr(thread, "socket"):
             thread.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
             thread.socket.settimeout(RESEND_SECONDS)
-            thread.address = socket.getaddrinfo(*split_address(self.witness), socket.AF_INET)[0][4]
+            host, port = split_address(self.time_server)
+            thread.address = socket.getaddrinfo(host, port, socket.AF_INET)[0][4]
             thread.questions = 0
         thread.questions += 1
         for _ in range(int(PATIENCE_SECONDS / RESEND_SECONDS)):
@@ -59,4 +60,4 @@ class Clock:
                         return instant
             except TimeoutError:
                 continue
-        raise RuntimeError(f"the witness at {self.witness} does not answer")
+        raise RuntimeError(f"the time server at {self.time_server} does not answer")

@@ -17,13 +17,15 @@ import time
 import traceback
 from pathlib import Path
 
-from history import habits, inspector, trades
-from history.audit import AuditFollower
+from history.checks.audit import AuditFollower
+from history.clients import inspector
+from history.clients.client import multi_host_users
+from history.clients.mount import Mount
 from history.clock import Clock
-from history.mount import Mount
-from history.nemesis import ArrayNemesis, HostNemesis
+from history.faults import array_profiles
+from history.faults.nemesis import ArrayNemesis, HostNemesis
+from history.faults.schedule import DONE_ON_THE_HOST, EVERYONE
 from history.record import Recorder
-from history.schedule import DONE_ON_THE_HOST, EVERYONE
 from lab_host import Host
 from processes import program
 from san import San
@@ -97,7 +99,7 @@ class HostMachine(contextlib.ExitStack):
     def __init__(self, settings, folder, url, names):
         super().__init__()
         self.settings, self.folder = settings, Path(folder)
-        self.recorder = Recorder(folder, "machine", Clock(settings.witness))
+        self.recorder = Recorder(folder, "machine", Clock(settings.time_server))
         self.daemons = {
             name: Daemon(name, url, folder, settings.mount_options(name)) for name in names
         }
@@ -121,8 +123,8 @@ class HostMachine(contextlib.ExitStack):
         self.settings.save(self.folder)
         for name, daemon in self.daemons.items():
             self._start_client(name, "client", self.folder, name, daemon.mount)
-        for number in range(len(trades.cast(self.settings))):
-            self._start_client(f"tour {number}", "tour", self.folder, str(number))
+        for number in range(len(multi_host_users(self.settings))):
+            self._start_client(f"user {number}", "multi_host_user", self.folder, str(number))
         self.nemesis.start(
             [
                 fault
@@ -156,7 +158,7 @@ class ArrayMachine(contextlib.ExitStack):
     def __init__(self, settings, folder, lun_folder, **san_options):
         super().__init__()
         self.settings, self.folder = settings, folder
-        self.recorder = Recorder(folder, "array", Clock(settings.witness))
+        self.recorder = Recorder(folder, "array", Clock(settings.time_server))
         self.san = San(
             Path(lun_folder),
             size=f"{settings.size_gib - settings.growth_gib}G",
@@ -164,8 +166,9 @@ class ArrayMachine(contextlib.ExitStack):
             cache=settings.cache,
             portals=settings.paths,
             audit_at_once=True,
+            arguments=os.environ.get("ATSFS_SAN_ARGUMENTS", "").split(),
             **({"max_registrations": settings.keys} if settings.keys else {}),
-            **(habits.draw(settings) | san_options),
+            **(array_profiles.draw(settings) | san_options),
         )
         self.follower = AuditFollower(Path(folder, "audit.log").resolve(), self.recorder)
         self.nemesis = ArrayNemesis(settings, self.recorder, self)
@@ -208,7 +211,7 @@ class ArrayMachine(contextlib.ExitStack):
 
 @contextlib.contextmanager
 def inspection(settings, folder, url):
-    recorder = Recorder(folder, inspector.NAME, Clock(settings.witness))
+    recorder = Recorder(folder, inspector.NAME, Clock(settings.time_server))
     host = Host(inspector.NAME, url, Path(folder, inspector.NAME))
     try:
         host.start()
@@ -234,7 +237,7 @@ def prepare(settings, folder, url):
 
 def inspect(settings, folder, url):
     """Checks the volume as the load left it, and again after emptying and filling it."""
-    recorder = Recorder(folder, inspector.NAME, Clock(settings.witness))
+    recorder = Recorder(folder, inspector.NAME, Clock(settings.time_server))
 
     def check_volume():
         done = subprocess.run(

@@ -1,10 +1,12 @@
 """A whole run on this machine."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
-from history import growth, machines, ordeals
+from history import machines, small_files_run
 from history.checks.verdict import judge_folder
+from history.faults import compound, growth
 
 CLIENT_START_SECONDS = 1.0
 
@@ -12,13 +14,20 @@ CLIENT_START_SECONDS = 1.0
 def run(settings, folder, faults=None):
     """Returns the verdict. The records and the logs stay in the folder; the LUN does not."""
     folder = Path(folder).resolve()
-    faults = ordeals.all_faults(settings) if faults is None else faults
+    faults = compound.all_faults(settings) if faults is None else faults
     try:
         with machines.ArrayMachine(settings, folder, folder / "san") as array:
             array.serve()
             machines.prepare(settings, folder, array.url)
+            if settings.small_files:
+                small_files_run.prepare(settings, folder, array.url)
             with machines.HostMachine(settings, folder, array.url, settings.names) as hosts:
-                load(settings, faults, array, hosts)
+                with contextlib.ExitStack() as more:
+                    if settings.small_files:
+                        more.enter_context(
+                            small_files_run.beside_the_load(settings, folder, array.url, hosts)
+                        )
+                    load(settings, faults, array, hosts)
                 machines.inspect(settings, folder, array.url)
     finally:
         shutil.rmtree(folder / "san", ignore_errors=True)

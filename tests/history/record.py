@@ -21,7 +21,7 @@ from history.settings import find
 NEVER = math.inf
 NO_ANSWER = "no answer"
 SERIAL_BITS = 24
-ERRANDS = "errands/apart"  # their records lie deeper than load() looks
+SMALL_FILES = "small_files/apart"  # their records lie deeper than load() looks
 
 
 class Recorder:

@@ -28,16 +28,17 @@ class Settings:
     pace: float = option(0.005, "mean seconds that a client thread rests between requests")
     bursts: int = option(0, "moments at which five hosts in six grow at once")
     exports: int = option(0, "guests on each host that use vhost-user-blk")
-    tenants: int = option(0, "hosts that overwrite one place, which as many others wait to take")
-    tours: int = option(0, "scribes, and as many migrants, that travel among one machine's hosts")
-    trades: int = option(0, "couriers, and as many librarians and streamers, that travel likewise")
-    residents: int = option(0, "guests on each host that are resumed, in a run on one machine")
-    ordeals: int = option(0, "long, wide or aimed faults, besides the random ones")
+    overwriters: int = option(0, "hosts that overwrite one place; as many others wait to take it")
+    migrating_guests: int = option(0, "of each kind, and as many unaligned writers, on one machine")
+    shared_images: int = option(0, "each that are handed off, shared read-only, and streamed")
+    resumed_guests: int = option(0, "guests on each host that are resumed, in a run on one machine")
+    small_files: int = option(0, "1 adds work on small files and names, in a run on one machine")
+    compound_faults: int = option(0, "long, wide or aimed faults, besides the random ones")
     keepers: int = option(0, "1 if a kill spares the keeper, so that open files carry over")
     workers: int = option(0, "worker threads of each daemon; 0 leaves that to the daemon")
     eager: int = option(0, "hosts whose workers serve every guest, busy or not")
-    sprinters: int = option(0, "hosts with a guest on each front end that is busy enough for workers")
-    cap: int = option(0, "requests a second to which every other traveller's image is limited")
+    busy_hosts: int = option(0, "hosts with a guest on each front end that is busy enough for workers")
+    cap: int = option(0, "requests a second to which half of the multi-host images are held")
     growth_gib: int = option(0, "how much of its size the LUN gains only during the load")
     size_gib: int = option(16, "size of the LUN")
     fill: float = option(0.0, "share of the volume to take up before the load starts")
@@ -47,11 +48,11 @@ class Settings:
     paths: int = option(1, "portals of the array, in a run on one machine")
     cache: str = option("volatile", "the array's write cache: volatile or protected")
     keys: int = option(0, "how many registrations the array has room for, if they are few")
-    habits: str = option("random", "the array's habits: random (by the seed), none or all")
+    array_profile: str = option("random", "the array's quirks: random (by the seed), none or all")
     latency: str = option("200us", "the array's time for a command")
     format_arguments: str = option("", "more arguments for atsfs format")
-    witness: str = option("", "ADDRESS:PORT of the witness, for a run on several machines")
-    begin: float = option(0.0, "when the load starts, in the witness's Unix time")
+    time_server: str = option("", "ADDRESS:PORT of the time server, for a run on several machines")
+    begin: float = option(0.0, "when the load starts, in the time server's Unix time")
 
     @property
     def names(self):
@@ -78,7 +79,12 @@ class Settings:
     @property
     def hosts_with_workers(self):
         """Those whose workers must be seen to serve requests."""
-        return self.names[: max(self.eager, self.sprinters)]
+        return self.names[: max(self.eager, self.busy_hosts)]
+
+    @property
+    def has_exports(self):
+        multi_host = self.migrating_guests or self.shared_images or self.resumed_guests
+        return bool(self.exports or self.busy_hosts or multi_host)
 
     def mount_options(self, host):
         number = ["--workers", self.workers] if self.workers else []
@@ -92,8 +98,9 @@ class Settings:
         return [f"pool{index}" for index in range(max(2, self.hosts // 4))]
 
     @property
-    def estates(self):
-        return [f"estate{index}" for index in range(self.tenants)]
+    def contested(self):
+        """The directory of each Overwriter's image."""
+        return [f"contested{index}" for index in range(self.overwriters)]
 
     def save(self, folder):
         Path(folder, "settings.json").write_text(json.dumps(dataclasses.asdict(self), indent=1))

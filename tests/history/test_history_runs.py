@@ -11,13 +11,12 @@ from pathlib import Path
 import pytest
 
 from history import one_machine
-from history.errands import run as with_errands
-from history.errands.checks import DEAD, NAMING, check_open_files
-from history.errands.exports import check_exports
-from history.residents import WAYS
-from history.schedule import EVERYONE, Fault, restart_in_power_cut
+from history.checks.exports import check_exports
+from history.checks.small_files import DEAD, NAMING, check_open_files
+from history.clients.resumed_guests import WAYS
+from history.clients.users import BURST_WRITES, burst_times
+from history.faults.schedule import EVERYONE, Fault, restart_in_power_cut
 from history.settings import Settings
-from history.users import BURST_WRITES, burst_times
 
 DEFAULTS = {"stale_window": 0, "region_size": ""}
 STALL_SECONDS = 90
@@ -29,8 +28,8 @@ OUTAGES = (
     "kill,pause,stall_fabric,stall_array,stall_and_tear,cut,evict,restart,drop,lose_replies,"
     "stall_all,pause_array,kill_array,power_cycle"
 )
-# An array with no odd habits, whose cache stays volatile and whose preemptions drain.
-ONLY_OUTAGES = {"kinds": OUTAGES, "habits": "none"}
+# An array with no quirks, whose cache stays volatile and whose preemptions drain.
+ONLY_OUTAGES = {"kinds": OUTAGES, "array_profile": "none"}
 
 
 def eager(hosts):
@@ -59,8 +58,8 @@ def run(request):
     folder = Path(tempfile.mkdtemp(prefix="atsfs-history-", dir="/dev/shm"))
     failures = request.session.testsfailed
 
-    def start(settings, faults=None, how=one_machine.run):
-        verdict = how(settings, folder, faults)
+    def start(settings, faults=None):
+        verdict = one_machine.run(settings, folder, faults)
         print(f"{verdict}\nThe records and the daemons' logs are in {folder}")
         return verdict
 
@@ -89,7 +88,9 @@ def assert_suffered(history, kinds):
     **eager(4),
 )
 def test_random_faults_under_load(run, mix, kinds):
-    settings = Settings(hosts=9, seed=1, seconds=60, fault_gap=1.5, exports=1, residents=3, **mix)
+    settings = Settings(
+        hosts=9, seed=1, seconds=60, fault_gap=1.5, exports=1, resumed_guests=3, **mix
+    )
     history = passed(run(settings))
     assert_suffered(history, kinds)
     for what in (
@@ -125,9 +126,16 @@ def test_random_faults_with_a_window_longer_than_the_grace(run, mode):
     "feign_success,busy,stall_flushes,power_cycle,meddle",
     **eager(3),
 )
-def test_tours_and_growth_under_ordeals(run, mix, kinds):
+def test_migrations_and_growth_under_compound_faults(run, mix, kinds):
     settings = Settings(
-        hosts=8, seed=3, seconds=50, pace=0.01, tours=3, ordeals=8, growth_gib=2, **mix
+        hosts=8,
+        seed=3,
+        seconds=50,
+        pace=0.01,
+        migrating_guests=3,
+        compound_faults=8,
+        growth_gib=2,
+        **mix,
     )
     history = passed(run(settings))
     assert_suffered(history, kinds)
@@ -139,7 +147,9 @@ def test_tours_and_growth_under_ordeals(run, mix, kinds):
 
 
 def test_guests_outlive_restarts_in_which_a_silent_array_loses_its_cache(run):
-    settings = Settings(hosts=3, seconds=16, exports=2, habits="all", stale_window=10, **eager(1))
+    settings = Settings(
+        hosts=3, seconds=16, exports=2, array_profile="all", stale_window=10, **eager(1)
+    )
     faults = [
         fault
         for turn in range(4)
@@ -170,7 +180,14 @@ def test_an_array_that_runs_full_and_fails_commands(run):
     """Nothing else goes wrong, so these faults alone must explain every error and every fence."""
     kinds = "fail_commands,run_out_of_space"
     settings = Settings(
-        hosts=6, seed=5, seconds=45, fault_gap=1, kinds=kinds, exports=1, residents=1, **eager(3)
+        hosts=6,
+        seed=5,
+        seconds=45,
+        fault_gap=1,
+        kinds=kinds,
+        exports=1,
+        resumed_guests=1,
+        **eager(3),
     )
     history = passed(run(settings))
     assert_suffered(history, kinds)
@@ -181,13 +198,15 @@ def test_an_array_that_runs_full_and_fails_commands(run):
 
 
 @second_lane
-def test_errands_under_random_faults(run):
+def test_small_files_under_random_faults(run):
     kinds = (
         "kill,pause,cut,evict,restart,drop,lose_replies,fail_commands,run_out_of_space,"
         "kill_array,power_cycle"
     )
-    settings = Settings(hosts=6, seed=6, seconds=60, fault_gap=1.5, kinds=kinds, exports=1)
-    history = passed(run(settings, how=with_errands.run))
+    settings = Settings(
+        hosts=6, seed=6, seconds=60, fault_gap=1.5, kinds=kinds, exports=1, small_files=1
+    )
+    history = passed(run(settings))
     assert_suffered(history, kinds)
     for what in (
         "synced appends",
@@ -203,22 +222,22 @@ def test_errands_under_random_faults(run):
 
 
 @second_lane
-def test_errands_outlive_kills_that_spare_the_keeper(run):
+def test_calls_on_small_files_outlive_kills_that_spare_the_keeper(run):
     """Each kill finds changes held at the array, done or not, whose outcome the next daemon must
     find out. Nothing here excuses an error."""
-    settings = Settings(hosts=6, seconds=36, exports=1, keepers=1, **DEFAULTS)
+    settings = Settings(hosts=6, seconds=36, exports=1, keepers=1, small_files=1, **DEFAULTS)
     faults = []
     for turn, host in enumerate(4 * settings.names):
         hold = "stall_replies_to_commits" if turn // settings.hosts % 2 else "stall_old_commits"
         faults += [Fault(2 + turn, hold, host, 0.6), Fault(2.5 + turn, "kill", host, 0)]
-    history = passed(run(settings, faults, how=with_errands.run))
-    assert not [entry for entry in history.errands if entry.error in DEAD]
+    history = passed(run(settings, faults))
+    assert not [entry for entry in history.small_file_calls if entry.error in DEAD]
     assert history.tally["kills that an open file outlived"] > 0
     assert any(
-        errand.kind in (*NAMING, "set") and errand.start < kill.start < errand.end
+        call.kind in (*NAMING, "set") and call.start < kill.start < call.end
         for kill in history.faults
-        for errand in history.errands
-        if kill.path == "kill" and kill.target == errand.host
+        for call in history.small_file_calls
+        if kill.path == "kill" and kill.target == call.host
     )
 
 
@@ -234,14 +253,16 @@ def test_a_host_stalls_for_90_seconds_with_writes_queued(run):
         Fault(4, "stall_fabric", "h2", 30),
         Fault(35, "kill", "h2", 0),
     ]
-    settings = Settings(hosts=7, tenants=3, seconds=STALL_SECONDS + 12, pace=0.01, **DEFAULTS)
+    settings = Settings(hosts=7, overwriters=3, seconds=STALL_SECONDS + 12, pace=0.01, **DEFAULTS)
     history = passed(run(settings, faults))
     released = settings.begin + 4 + STALL_SECONDS
     assert fenced_hosts(history) == {"h0", "h1", "h2"}
     assert {
         handle.opened.host
         for handle in history.handles.values()
-        if handle.opened.path.startswith("estate") and handle.taken and handle.taken.end < released
+        if handle.opened.path.startswith("contested")
+        and handle.taken
+        and handle.taken.end < released
     } >= {"h3", "h4", "h5"}, "the stalled hosts' images were not rewritten"
     assert history.tally["late writes stopped by the array"] > 0
     for host in ("h0", "h1", "h2"):
@@ -312,7 +333,7 @@ def test_40_of_48_hosts_grow_in_the_same_second(run, fill, size_gib):
 def test_replay_of_a_dead_hosts_journal_spares_what_survivors_rewrote(run, mode):
     """Images and blocks change hands several times a second, so every journal names some that have
     moved on. Each recoverer is stopped at a different step, and its own writes arrive late."""
-    faults = [Fault(4 + 17 * index, "ambush", f"h{index}", 9) for index in range(4)]
+    faults = [Fault(4 + 17 * index, "stall_takeover", f"h{index}", 9) for index in range(4)]
     settings = Settings(
         hosts=6, seconds=78, stale_window=4, size_gib=4, region_size="16M", **mode
     )
@@ -328,7 +349,7 @@ def test_timed_fencing_is_caught_when_a_stall_outlasts_its_declared_delay(run):
     verdict = run(
         Settings(
             hosts=3,
-            tenants=1,
+            overwriters=1,
             seconds=28,
             stale_window=3,
             format_arguments="--fencing timed --max-io-delay 2s --new-lun",

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from filesystem.floods import Caller
-from history import relay
+from history.clients import relay
 from mounted import KEEP_SIZE, NOBODY, PUNCH_HOLE, KiB, MiB, fallocate, opened
 from processes import program, wait_until
 

@@ -38,7 +38,7 @@ san::Options draw_array(Dice& dice) {
   return array;
 }
 
-void draw_session_habits(Dice& dice, san::Options& array) {
+void draw_session_quirks(Dice& dice, san::Options& array) {
   using enum san::LoginWait;
   array.login_wait = dice.pick({login, login, commands, medium_access});
   array.old_session_lingers = dice.spread(1ms, 100ms);
@@ -59,7 +59,7 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   ClusterOptions options{.seed = seed, .hosts = draw_hosts(dice), .mount_all = false};
   options.paths = dice.pick({1, 1, 2, 2, 3});
   options.array = draw_array(dice);
-  draw_session_habits(dice, options.array);
+  draw_session_quirks(dice, options.array);
   options.qualified = !dice.one_in(10);
   if (outruns_zeroing(seed)) {
     options.array.unmap_zeroes = dice.one_in(4);

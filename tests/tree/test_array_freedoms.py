@@ -1,6 +1,6 @@
 """Each row of docs/array-freedoms.md is covered, and by something that exists.
 
-A fault or habit is named as in the SAN's code (lose_reply); Python may tidy_turn it lose-reply.
+A fault or quirk is named as in the SAN's code (lose_reply); Python may spell it lose-reply.
 """
 
 import re
@@ -9,7 +9,7 @@ import pytest
 
 from processes import ROOT
 
-KINDS = "wire fault|wire habit|fault|habit|check|test"
+KINDS = "wire fault|wire quirk|fault|quirk|check|test"
 
 
 def text_of(*patterns):
@@ -18,7 +18,9 @@ def text_of(*patterns):
 
 SAN = text_of("san/model/*.h", "san/iscsi/*.h")
 SIMULATED_MIX = text_of("tests/simulation/faults/nemesis*.cc", "tests/simulation/seeded_run.cc")
-HISTORIES_MIX = text_of(*(f"tests/history/{name}.py" for name in ("nemesis", "schedule", "habits")))
+HISTORIES_MIX = text_of(
+    *(f"tests/history/faults/{name}.py" for name in ("nemesis", "schedule", "array_profiles"))
+)
 QUALIFY = text_of("src/qualify/qualify.cc")
 TESTS = text_of("src/**/*_test.cc", "san/**/*_test.cc", "tests/**/*.cc", "tests/**/test_*.py")
 
@@ -60,7 +62,7 @@ def complaints(cell):
     if len(named) != cell.count("`") // 2:
         yield f"each name needs one of these before it: {KINDS}"
     if "assumption" not in cell and all(kind == "test" for kind, _ in named):
-        yield "it needs a fault, a habit, a check or an assumption"
+        yield "it needs a fault, a quirk, a check or an assumption"
     yield from (f"{name}: {why}" for kind, name in named if (why := complaint(kind, name)))
 
 
@@ -78,7 +80,7 @@ def test_every_freedom_is_covered():
         "nothing",
         "`lose_reply`",
         "fault `melts`",
-        "habit `cache_bytes`",  # the SAN has it, but no mix does
+        "quirk `cache_bytes`",  # the SAN has it, but no mix does
         "check `the weather`",
         "test `test_every_freedom_is_covered`",
         "assumption, test `Gone.Missing`",

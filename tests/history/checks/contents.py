@@ -7,9 +7,9 @@ import dataclasses
 from history.checks.history import READER_LAG, Handle, Violation
 from history.checks.progress import outages, saves
 from history.checks.spans import Spans
+from history.clients.stamps import ZEROS
 from history.record import NEVER, Entry
 from history.settings import MIB
-from history.stamps import ZEROS
 
 FAILURES = {"EIO", "ENOTCONN", "ECONNABORTED"}
 

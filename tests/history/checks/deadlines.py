@@ -1,34 +1,36 @@
-"""Between the grace and the stale window, a silent host is taken over exactly if it is needed."""
+"""Between the grace and the stale window, a silent host is taken over exactly if it is needed.
+After the window it is taken over in any case."""
 
 import itertools
 
 from history.checks.history import AUDIT_LAG, ENDS_THE_DAEMON, Violation
-from history.errands.work import TOP
-from history.schedule import EVERYONE
+from history.clients.small_files import TOP
+from history.faults.schedule import EVERYONE
 
 NO_NEED = {"read", "fsync", "close", "open", "size", "list", "fetch", "attach"}
 NAMING = {"create", "rename", "unlink", "publish", "copy"}
-NAMING_ERRANDS = {"race", "clear", "build", "lodge", "demolish", "move", "hold"}
-CLAIMING_ERRANDS = {"append", "enter", "set"}
+NAMING_CALLS = {"race", "unlink_draft", "mkdir", "create_inside", "rmdir", "move", "hold"}
+CLAIMING_CALLS = {"append", "wait_for_lock", "set"}
 HEARTBEATS_TO_SPARE = 3.0  # seconds
+ALIVE_SECONDS = 2.0
 LAST_HEARTBEAT = 1.5  # a silence may begin this long before its fault
 
 
 def changes_a_name(entry):
-    is_draft = entry.kind == "reach" and entry.path.startswith(f"{TOP}/own/")
-    return entry.kind in NAMING | NAMING_ERRANDS or is_draft
+    is_draft = entry.kind == "open_path" and entry.path.startswith(f"{TOP}/own/")
+    return entry.kind in NAMING | NAMING_CALLS or is_draft
 
 
-def only_looks(errand):
-    if errand.kind == "poke":
-        return errand.target in NO_NEED
-    return errand.kind in ("get", "walk", "section", "reach") and not changes_a_name(errand)
+def only_looks(call):
+    if call.kind == "use_open_file":
+        return call.target in NO_NEED
+    return call.kind in ("get", "walk", "section", "open_path") and not changes_a_name(call)
 
 
-def claim_of(errand):
+def claim_of(call):
     """What of a file it keeps from other hosts. An attribute is apart from the lease and the locks."""
-    if errand.kind in CLAIMING_ERRANDS:
-        return errand.path, errand.kind == "set" and errand.target != "data"
+    if call.kind in CLAIMING_CALLS:
+        return call.path, call.kind == "set" and call.target != "data"
     return None
 
 
@@ -50,7 +52,9 @@ def may_need(history, request, victim, silent_since):
         return True
     unfinished = (
         entry
-        for entry in itertools.chain(history.errands, *(history.by_kind[kind] for kind in NAMING))
+        for entry in itertools.chain(
+            history.small_file_calls, *(history.by_kind[kind] for kind in NAMING)
+        )
         if entry.host == victim and entry.start < request.end and silent_since < entry.end
     )
     if changes_a_name(request):
@@ -89,7 +93,7 @@ def check_early_takeovers(history):
             and entry.start < fence.end
             and max(began + grace / 2, fence.end - 2 * AUDIT_LAG) < entry.end
             and may_need(history, entry, victim, began - AUDIT_LAG)
-            for entry in itertools.chain(history.entries, history.errands)
+            for entry in itertools.chain(history.entries, history.small_file_calls)
         ):
             yield Violation("P8", f"{recoverer} took {victim} over, and needed nothing", (fence,))
 
@@ -122,3 +126,26 @@ def check_needs(history):
                 )
                 if is_due and not has_ended:
                     yield Violation("P5", "a need after the grace was refused", (fault, entry))
+
+
+def check_takeovers(history):
+    """A host that was working and then stopped is fenced within the stale window and a minute."""
+    deadline = history.settings.last_deadline + 60
+    for fault in history.faults:
+        if fault.path not in ("kill", "pause") or fault.end - fault.start < deadline:
+            continue
+        limit = fault.start + deadline
+        for outage in history.faults_of(EVERYONE):  # the time runs from the end of the last
+            if outage.start < limit:
+                limit = max(limit, outage.end + deadline)
+        was_working = any(
+            fsync.ok and fsync.host == fault.target and 0 < fault.start - fsync.end < ALIVE_SECONDS
+            for fsync in history.by_kind["fsync"]
+        )
+        fenced = any(
+            fence.target == fault.target and fault.start - AUDIT_LAG < fence.end < limit
+            for fence in history.fences
+        )
+        history.tally["long silences ended by a takeover"] += fenced
+        if was_working and limit < fault.end and not fenced:
+            yield Violation("P5", "a silent host was not taken over in time", (fault,))

@@ -6,9 +6,9 @@ import dataclasses
 import functools
 
 from history.checks.spans import Spans
+from history.clients.resumed_guests import RESUMED
+from history.faults.schedule import EVERYONE
 from history.record import NEVER, Entry
-from history.residents import RESUMED
-from history.schedule import EVERYONE
 
 AUDIT_LAG = 2.0  # a fence is recorded when the audit log is read, a little after it happened
 READER_LAG = 2.0
@@ -88,8 +88,8 @@ class Handle:
 
 
 class History:
-    def __init__(self, settings, entries, errands=()):
-        self.settings, self.entries, self.errands = settings, entries, errands
+    def __init__(self, settings, entries, small_file_calls=()):
+        self.settings, self.entries, self.small_file_calls = settings, entries, small_file_calls
         self.by_kind = collections.defaultdict(list)
         self.by_file = collections.defaultdict(list)
         self.handles = {}

@@ -233,3 +233,10 @@ def check_refusals(history):
             else:
                 last = next((claim[0] for claim in known if claim[0].start < refusal.end), None)
                 yield Violation("P5", "EBUSY although no live host held the image", (refusal, last))
+
+
+def check_read_only_guests(history):
+    for write in history.by_kind["forbidden_write"]:
+        history.tally["writes tried by a read-only guest"] += 1
+        if write.result == "written":
+            yield Violation("P4", "a read-only guest wrote", (write,))

@@ -97,14 +97,14 @@ def check_listings(history, names):
 
 def check_survivors(history):
     """With the load over, each file has one name, even if a rename of it was cut short."""
-    for census in history.by_kind["census"]:
-        counts = collections.Counter(census.result)
+    for listing in history.by_kind["final_listing"]:
+        counts = collections.Counter(listing.result)
         for file, entries in history.by_file.items():
-            made = entries[0].kind == "create" and entries[0].ok and entries[0].end < census.start
+            made = entries[0].kind == "create" and entries[0].ok and entries[0].end < listing.start
             removable = any(
                 entry.kind in ("unlink", "publish")
                 and entry.error not in WITHOUT_EFFECT
-                and entry.start < census.start
+                and entry.start < listing.start
                 for entry in entries
             )
             if counts[file] > 1 or (made and not removable and not counts[file]):

@@ -6,8 +6,8 @@ import itertools
 
 from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, NO_SILENCE, Violation
 from history.checks.spans import Spans
+from history.faults.schedule import EVERYONE
 from history.record import NEVER, NO_ANSWER
-from history.schedule import EVERYONE
 
 # Answers that other checks judge.
 ORDINARY = {"", "EBUSY", "ENOSPC", "ENOENT"}

@@ -6,8 +6,8 @@ import re
 from history.checks.history import AUDIT_LAG, CHANGES, LOCKS, NO_SILENCE, Violation
 from history.checks.progress import outages, saves, setbacks
 from history.checks.spans import Spans
+from history.clients.resumed_guests import REFUSED, RESUMED, SUSPENDED, UNANSWERED
 from history.record import NEVER
-from history.residents import REFUSED, RESUMED, SUSPENDED, UNANSWERED
 
 TRANSFERS = CHANGES | {"read", "fsync"}
 FREEING = {"discard", "zero", "truncate"}

@@ -5,9 +5,21 @@ import dataclasses
 import gc
 from pathlib import Path
 
-from history import habits, record
-from history.checks import contents, deadlines, leases, names, progress, resumes, space, travel
+from history import record
+from history.checks import (
+    commands,
+    contents,
+    deadlines,
+    leases,
+    migrations,
+    names,
+    progress,
+    resumes,
+    small_files,
+    space,
+)
 from history.checks.history import History, Violation
+from history.faults import array_profiles
 from history.settings import Settings
 
 SHOWN_PER_KIND = 5
@@ -30,7 +42,7 @@ def check_alarms(history):
 
 def check_resets(history):
     """Where a preemption aborts nothing, only a reset makes a write late. So one must follow."""
-    if "lio_preemption" in habits.draw(history.settings):
+    if "lio_preemption" in array_profiles.draw(history.settings):
         for write in history.by_kind["undrained_write"]:  # result: the time since the preemption
             preempted = write.end - write.result
             if history.untroubled_time(write.target, preempted, write.end) > RESET_SECONDS:
@@ -46,7 +58,7 @@ def check_volume(history):
 
 
 def check_completeness(history):
-    for kind in ("capacity", "census", "filled", "volume_check", "audit"):
+    for kind in ("capacity", "final_listing", "filled", "volume_check", "audit"):
         if not history.by_kind[kind]:
             yield Violation("test", f"the record has no {kind} event, so the run is incomplete")
     for entry in history.by_kind["audit"]:
@@ -62,12 +74,22 @@ def check_workers(history):
         yield Violation("test", f"no worker of {host} was seen to serve a request")
 
 
+def check_exports_were_used(history):
+    """Nor does one show anything about exports if no exported guest got as far as a write."""
+    history.tally["exported guests that wrote"] = count = sum(
+        handle.opened.kind == "export" and bool(handle.taken) for handle in history.handles.values()
+    )
+    if history.settings.has_exports and not count:
+        yield Violation("test", "no exported guest wrote anything")
+
+
 CHECKS = [
     check_alarms,
     check_resets,
     check_volume,
     check_completeness,
     check_workers,
+    check_exports_were_used,
     contents.check_contents,
     deadlines.check_early_takeovers,
     deadlines.check_needs,
@@ -85,12 +107,13 @@ CHECKS = [
     progress.check_isolation,
     progress.check_progress,
     *resumes.CHECKS,
-    travel.check_stale_guests,
-    travel.check_arrivals,
-    travel.check_read_only_guests,
-    travel.check_copies,
-    travel.check_takeovers,
-    travel.check_caps,
+    migrations.check_stale_guests,
+    migrations.check_arrivals,
+    leases.check_read_only_guests,
+    commands.check_copies,
+    deadlines.check_takeovers,
+    commands.check_caps,
+    small_files.check_all,
 ]
 
 
@@ -133,15 +156,15 @@ def listed(counts):
     return ", ".join(f"{count} {name}" for name, count in sorted(counts.items())) or "none"
 
 
-def judge(history, checks=CHECKS):
-    return Verdict(history, [violation for check in checks for violation in check(history)])
+def judge(history):
+    return Verdict(history, [violation for check in CHECKS for violation in check(history)])
 
 
-def judge_folder(folder, checks=CHECKS):
+def judge_folder(folder):
     gc.disable()  # it would walk millions of entries again and again
     try:
-        errands = record.load(Path(folder, record.ERRANDS))
-        verdict = judge(History(Settings.load(folder), record.load(folder), errands), checks)
+        calls = record.load(Path(folder, record.SMALL_FILES))
+        verdict = judge(History(Settings.load(folder), record.load(folder), calls))
     finally:
         gc.enable()
     Path(folder, "verdict.txt").write_text(f"{verdict}\n")

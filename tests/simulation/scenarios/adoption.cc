@@ -23,9 +23,9 @@ ClusterOptions cluster_with_slots(uint64_t seed, size_t hosts, uint32_t slots) {
 }
 
 // Host 0 has one file of each kind, with writes that no flush has covered.
-class Household : public Stage {
+class HostWithFiles : public Stage {
  public:
-  explicit Household(uint64_t seed, size_t hosts = 2, uint32_t slots = roomy)
+  explicit HostWithFiles(uint64_t seed, size_t hosts = 2, uint32_t slots = roomy)
       : Stage(cluster_with_slots(seed, hosts, slots)) {
     CheckedFile& image = create(home, "image");
     must(image.set_access(Access::exclusive));
@@ -139,7 +139,7 @@ class Household : public Stage {
 };
 
 // Starts host 0, and kills it as it sends a step. False if it has mounted before that step.
-bool kill_at_step(Household& stage, uint64_t step, bool lands) {
+bool kill_at_step(HostWithFiles& stage, uint64_t step, bool lands) {
   Life& life = stage.cluster.start(home);
   stage.tripwire.arm_for_step(life, step, [&](Life&, const san::CommandView& command) {
     return stage.faults.hold(life, command.id, lands ? hold_reply : hold_in_fabric, 1h);
@@ -168,7 +168,7 @@ void hold_next(Stage& stage, Life& life, Operation operation, Sector sector, san
 }
 
 SCENARIO(a_restart_keeps_its_leases_and_locks) {
-  Household stage(seed);
+  HostWithFiles stage(seed);
   stage.begin_asking();
   stage.kill();
   stage.mount(home);
@@ -182,7 +182,7 @@ void kill_an_adoption_at_every_step(uint64_t seed, uint32_t slots) {
   bool was_mounting = true;
   for (uint64_t step = 0; was_mounting; ++step) {
     for (uint64_t second = (step + seed) % 9; second < 54; second += 9) {
-      Household stage(seed, 2, slots);
+      HostWithFiles stage(seed, 2, slots);
       stage.begin_asking();
       stage.kill();
       was_mounting = kill_at_step(stage, step, second % 2 == 0);
@@ -201,7 +201,7 @@ SCENARIO(an_adoption_with_every_slot_taken_may_be_killed_at_any_step) {
 }
 
 SCENARIO(a_restart_with_every_slot_taken_keeps_only_what_is_open) {
-  Household stage(seed, 2, 2);
+  HostWithFiles stage(seed, 2, 2);
   stage.close(stage.create(home, "forgotten"));
   stage.must(stage.open(home, "forgotten").set_access(Access::shared));
   stage.begin_asking();
@@ -215,7 +215,7 @@ SCENARIO(a_restart_with_every_slot_taken_keeps_only_what_is_open) {
 
 // The peer sweeps after the first life while the orphan's lease is with the second's rescue slot.
 SCENARIO(an_orphan_is_freed_if_its_rescuer_dies) {
-  Household stage(seed, 2, 2);
+  HostWithFiles stage(seed, 2, 2);
   Life& first = stage.life(home);
   stage.kill();
   Life& second = stage.cluster.start(home);
@@ -229,7 +229,7 @@ SCENARIO(an_orphan_is_freed_if_its_rescuer_dies) {
 }
 
 SCENARIO(a_file_is_read_while_its_lease_is_in_a_rescue_slot) {
-  Household stage(seed, 2, 2);
+  HostWithFiles stage(seed, 2, 2);
   Life& first = stage.life(home);
   stage.kill();
   Life& second = stage.cluster.start(home);
@@ -270,7 +270,7 @@ SCENARIO(an_orphan_is_freed_if_its_rescuer_keeps_nothing) {
 
 // The root says how far the first life's journal was applied, which is no measure for the second's.
 SCENARIO(an_adopted_tenure_is_replayed_from_both_journals) {
-  Household stage(seed);
+  HostWithFiles stage(seed);
   stage.kill();
   stage.mount(home);
   const SharedFile image = stage.must(stage.client(home).open(stage.written));
@@ -284,7 +284,7 @@ SCENARIO(an_adopted_tenure_is_replayed_from_both_journals) {
 }
 
 SCENARIO(what_nobody_reopens_is_given_back) {
-  Household stage(seed);
+  HostWithFiles stage(seed);
   stage.kill();
   stage.table->drop_opening({1});
   stage.mount(home);
@@ -297,7 +297,7 @@ SCENARIO(what_nobody_reopens_is_given_back) {
 }
 
 SCENARIO(an_adopted_lease_can_be_handed_off_before_the_adoption_ends) {
-  Household stage(seed);
+  HostWithFiles stage(seed);
   const Life& dead = stage.life(home);
   stage.kill();
   stage.mount(home);
@@ -312,7 +312,7 @@ SCENARIO(an_adopted_lease_can_be_handed_off_before_the_adoption_ends) {
 }
 
 SCENARIO(nothing_is_adopted_once_a_write_may_be_lost) {
-  Household stage(seed);
+  HostWithFiles stage(seed);
   stage.kill();
   stage.cluster.machine(home).memory->bytes()[LastingMemory::always_backed_bytes + 100] ^= 0x80;
   stage.mount(home);
@@ -326,7 +326,7 @@ SCENARIO(nothing_is_adopted_once_a_write_may_be_lost) {
 
 // The array refuses the write that would pass the lock, so the lock lapses and the peer takes it.
 SCENARIO(a_lock_that_could_not_be_passed_is_dropped) {
-  Household stage(seed);
+  HostWithFiles stage(seed);
   stage.kill();
   const Sector record = stage.cluster.geometry().directory(stage.locked.index);
   stage.faults.fail_commands(
@@ -343,7 +343,7 @@ SCENARIO(a_lock_that_could_not_be_passed_is_dropped) {
 }
 
 SCENARIO(a_lock_is_not_reported_free_during_a_restart) {
-  Household stage(seed);
+  HostWithFiles stage(seed);
   const auto locks = stage.cluster.volume(peer).locks(stage.open(peer, "locked").handle(),
                                                       std::make_shared<ByteLocks>());
   auto look = [&]() -> Task<Status> {
@@ -362,7 +362,7 @@ SCENARIO(a_lock_is_not_reported_free_during_a_restart) {
 }
 
 SCENARIO(a_restart_does_not_make_a_guest_of_a_plain_writer) {
-  Household stage(seed);
+  HostWithFiles stage(seed);
   const Token token = stage.create(home, "plain").handle().token();
   stage.cluster.machine(home).mount.inherited_files.push_back({token.file, token.lineage});
   stage.kill();
@@ -377,7 +377,7 @@ SCENARIO(a_restart_does_not_make_a_guest_of_a_plain_writer) {
 }
 
 SCENARIO(a_migrations_target_stays_named_across_its_restart) {
-  Household stage(seed, 3);
+  HostWithFiles stage(seed, 3);
   CheckedFile& image = stage.create(peer, "migrating");
   stage.must(image.set_access(Access::exclusive));
   stage.must(stage.client(home).handoff(image.id(), "h0", HandoffMode::name_only));

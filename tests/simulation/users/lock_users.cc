@@ -14,8 +14,8 @@ LockUsers::LockUsers(Referee& referee, Duration longest_rest)
       users_(referee.cluster().world()) {}
 
 void LockUsers::begin_on(Life& life) {
-  Desk& desk = desks_.emplace_back(referee_, life);
-  for (uint64_t user = 0; user < users_per_host_; ++user) users_.spawn(work(desk));
+  HostUsers& host = host_users_.emplace_back(referee_, life);
+  for (uint64_t user = 0; user < users_per_host_; ++user) users_.spawn(work(host));
 }
 
 void LockUsers::wind_down() {
@@ -29,23 +29,23 @@ LockedRange LockUsers::some_lock() {
   return {dice_.pick({part, part, all_cells, every_byte, flock_byte}), !dice_.one_in(3)};
 }
 
-Task<> LockUsers::work(Desk& desk) {
-  Life& life = desk.client.life();
+Task<> LockUsers::work(HostUsers& host) {
+  Life& life = host.client.life();
   while (life.is_serving() && is_at_work(life)) {
     co_await life.runtime().sleep(dice_.spread(1us, 5ms));
-    co_await use_file(desk, place(dice_.below(files_)));
+    co_await use_file(host, place(dice_.below(files_)));
     if (is_at_work(life)) co_await wound_down_.wait_for(dice_.spread(1ms, longest_rest_));
   }
 }
 
-Task<> LockUsers::use_file(Desk& desk, Place place) {
-  Life& life = desk.client.life();
+Task<> LockUsers::use_file(HostUsers& host, Place place) {
+  Life& life = host.client.life();
   if (!is_at_work(life)) co_return;
   const Releases removals_at_open = removals_;
-  Result<SharedFile> file = co_await desk.client.open(place);
-  if (failed_with(file, Code::not_found)) file = co_await desk.client.create(place);
+  Result<SharedFile> file = co_await host.client.open(place);
+  if (failed_with(file, Code::not_found)) file = co_await host.client.create(place);
   if (!file) co_return;
-  auto& table = desk.tables[(*file)->id()];
+  auto& table = host.tables[(*file)->id()];
   if (!table) table = std::make_shared<ByteLocks>();
   CheckedLocks locks(referee_, life, **file, table);
   // A fenced host is given one more turn, which must fail.
@@ -54,7 +54,7 @@ Task<> LockUsers::use_file(Desk& desk, Place place) {
     const Status status = co_await take_a_turn(life, locks, removals_at_open);
     if (dice_.one_in(40) && is_at_work(life)) {
       ++removals_.begun, ++removals_.running;
-      (void)co_await desk.client.unlink(place);
+      (void)co_await host.client.unlink(place);
       --removals_.running;
     }
     (void)co_await locks.unlock_all();
@@ -115,9 +115,9 @@ void LockUsers::require_all_free() {
     if (failed_with(file, Code::not_found)) continue;
     require(file.has_value(), "progress", "cannot open {}", place(number).name);
     std::shared_ptr<ByteLocks> table = std::make_shared<ByteLocks>();
-    for (Desk& desk : desks_) {
-      auto known = desk.tables.find((*file)->id());
-      if (&desk.client.life() == &*survivor && known != desk.tables.end()) table = known->second;
+    for (HostUsers& host : host_users_) {
+      auto known = host.tables.find((*file)->id());
+      if (&host.client.life() == &*survivor && known != host.tables.end()) table = known->second;
     }
     CheckedLocks locks(referee_, *survivor, **file, table);
     // An unlock that failed is tried again at the next heartbeat.

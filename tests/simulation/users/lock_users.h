@@ -20,8 +20,8 @@ class LockUsers {
   void require_all_free();
 
  private:
-  struct Desk {
-    Desk(Referee& referee, Life& life) : client(referee, life) {}
+  struct HostUsers {
+    HostUsers(Referee& referee, Life& life) : client(referee, life) {}
     Client client;
     std::map<FileId, std::shared_ptr<ByteLocks>> tables;
   };
@@ -30,8 +30,8 @@ class LockUsers {
   Place place(uint64_t number) const { return in_root(fmt::format("lock{}", number)); }
   LockedRange some_lock();
 
-  Task<> work(Desk& desk);
-  Task<> use_file(Desk& desk, Place place);
+  Task<> work(HostUsers& host);
+  Task<> use_file(HostUsers& host, Place place);
   Task<Status> take_a_turn(Life& life, CheckedLocks& locks, const Releases& removals_at_open);
   Task<Status> use_cell(CheckedLocks& locks, const Releases& removals_at_open);
 
@@ -40,7 +40,7 @@ class LockUsers {
   const Duration longest_rest_;
   const uint64_t users_per_host_, files_;
   Releases removals_;
-  std::list<Desk> desks_;
+  std::list<HostUsers> host_users_;
   bool is_winding_down_ = false;
   Signal wound_down_;
   TaskGroup users_;

@@ -45,17 +45,17 @@ Workload::Workload(Referee& referee, Dice& dice, WorkloadOptions options)
   }
 }
 
-Workload::Desk& Workload::desk_of(Life& life) {
-  for (Desk& desk : desks_) {
-    if (&desk.client.life() == &life) return desk;
+Workload::HostUsers& Workload::users_of(Life& life) {
+  for (HostUsers& host : host_users_) {
+    if (&host.client.life() == &life) return host;
   }
-  return desks_.emplace_back(referee_, life);
+  return host_users_.emplace_back(referee_, life);
 }
 
 void Workload::begin_on(Life& life) {
-  Desk& desk = desk_of(life);
-  desk.users += options_.users_per_host;
-  for (size_t user = 0; user < options_.users_per_host; ++user) users_.spawn(work(desk));
+  HostUsers& host = users_of(life);
+  host.users += options_.users_per_host;
+  for (size_t user = 0; user < options_.users_per_host; ++user) users_.spawn(work(host));
   lock_users_.begin_on(life);
   guests_.begin_on(life);
 }
@@ -67,8 +67,8 @@ void Workload::wind_down() {
   guests_.wind_down();
 }
 
-Task<> Workload::work(Desk& desk) {
-  Life& life = desk.client.life();
+Task<> Workload::work(HostUsers& host) {
+  Life& life = host.client.life();
   auto is_at_work = [&] { return !is_winding_down_ && !life.fate.ended.has_come(); };
   // A fenced host is given a few more requests, which must fail.
   for (bool was_serving = true; was_serving && is_at_work();) {
@@ -76,36 +76,36 @@ Task<> Workload::work(Desk& desk) {
     was_serving = life.is_serving();
     for (uint64_t burst = dice_.spread(1, 12); burst > 0; --burst) {
       co_await life.runtime().sleep(dice_.spread(1us, 5ms));  // which a pause stretches
-      if (is_at_work()) co_await make_request(desk);
+      if (is_at_work()) co_await make_request(host);
     }
   }
-  co_await leave(desk);
+  co_await leave(host);
 }
 
 Task<> Workload::reopen(const Life& dead, Life& heir) {
   while (heir.is_mounting()) co_await referee_.cluster().world().sleep(10ms);
   if (!heir.has_mounted()) co_return;
-  Desk& desk = desk_of(heir);
-  ++desk.users;
+  HostUsers& host = users_of(heir);
+  ++host.users;
   for (const InheritedFile& inherited_file : heir.inherited_files) {
     const Adopted adopted = heir.volume().adopted(inherited_file.file);
     if (!heir.is_serving() || !(adopted.writer || adopted.reader)) continue;
     referee_.check_carried(dead, heir, inherited_file.file);
     if (!used_.contains(inherited_file.file) || dice_.one_in(4)) continue;
-    const Result<SharedFile> file = co_await desk.client.open(inherited_file.file);
+    const Result<SharedFile> file = co_await host.client.open(inherited_file.file);
     if (!file) continue;
     (void)co_await (*file)->set_access(adopted.writer ? Access::exclusive : Access::shared);
     (void)co_await (*file)->verify();
-    desk.files.push_back(std::make_shared<OpenFile>(*file));
+    host.files.push_back(std::make_shared<OpenFile>(*file));
   }
   co_await heir.volume().end_adoption();
-  co_await leave(desk);
+  co_await leave(host);
 }
 
-Task<> Workload::leave(Desk& desk) {
-  if (--desk.users > 0) co_return;
-  co_await desk.client.life().runtime().yield();
-  for (auto& file : std::exchange(desk.files, {})) co_await put_away(std::move(file));
+Task<> Workload::leave(HostUsers& host) {
+  if (--host.users > 0) co_return;
+  co_await host.client.life().runtime().yield();
+  for (auto& file : std::exchange(host.files, {})) co_await put_away(std::move(file));
 }
 
 // Whoever lets go of a file last closes it, so no request is running then.
@@ -113,31 +113,31 @@ Task<> Workload::put_away(std::shared_ptr<OpenFile> file) {
   if (file.use_count() == 1) (void)co_await file->file->close();
 }
 
-Task<> Workload::make_request(Desk& desk) {
+Task<> Workload::make_request(HostUsers& host) {
   const Kind& kind = kinds[dice_.weighted(weights_)];
   if (kind.on_name) {
-    (void)co_await (this->*kind.on_name)(desk);
-  } else if (desk.files.empty()) {
-    (void)co_await open(desk);
+    (void)co_await (this->*kind.on_name)(host);
+  } else if (host.files.empty()) {
+    (void)co_await open(host);
   } else {
-    std::shared_ptr<OpenFile> file = dice_.pick_from(desk.files);
+    std::shared_ptr<OpenFile> file = dice_.pick_from(host.files);
     used_.insert(file->file->id());
-    TaskGroup queues(desk.client.life().runtime());
-    if (desk.client.life().workers() > 0 && dice_.one_in(4)) {
+    TaskGroup queues(host.client.life().runtime());
+    if (host.client.life().workers() > 0 && dice_.one_in(4)) {
       for (uint64_t depth = dice_.between(1, 3); depth > 0; --depth) queues.spawn(keep_busy(*file));
-      co_await desk.client.life().runtime().sleep(dice_.spread(10us, 10ms));
+      co_await host.client.life().runtime().sleep(dice_.spread(10us, 10ms));
     }
-    Status status = co_await (this->*kind.on_file)(desk, *file);
+    Status status = co_await (this->*kind.on_file)(host, *file);
     if (queues.running() > 0) co_await queues.wait_until_fewer_than(1);
     if (failed_with(status, Code::stale) || failed_with(status, Code::superseded) ||
         (failed_with(status, Code::busy) && dice_.one_in(2))) {
-      std::erase(desk.files, file);
+      std::erase(host.files, file);
     }
     co_await put_away(std::move(file));
   }
-  if (desk.files.size() > max_open_files) {
-    std::shared_ptr<OpenFile> oldest = std::move(desk.files.front());
-    desk.files.erase(desk.files.begin());
+  if (host.files.size() > max_open_files) {
+    std::shared_ptr<OpenFile> oldest = std::move(host.files.front());
+    host.files.erase(host.files.begin());
     co_await put_away(std::move(oldest));
   }
 }
@@ -184,20 +184,20 @@ uint64_t Workload::some_length() {
   return dice_.one_in(2) ? dice_.between(1, 8) * sector_bytes : dice_.spread(1, 4 * KiB);
 }
 
-Task<Status> Workload::read(Desk&, OpenFile& open) {
+Task<Status> Workload::read(HostUsers&, OpenFile& open) {
   uint64_t offset = some_offset(open);
   return open.file->read(offset, some_length());
 }
 
-Task<Status> Workload::write(Desk& desk, OpenFile& open) {
-  if (options_.whole_blocks && dice_.one_in(12)) return write_whole_blocks(desk, open);
+Task<Status> Workload::write(HostUsers& host, OpenFile& open) {
+  if (options_.whole_blocks && dice_.one_in(12)) return write_whole_blocks(host, open);
   uint64_t offset = some_offset(open);
   return open.file->write(offset, some_length());
 }
 
 // Small writes beside them use up the pool, and race them for their holes.
-Task<Status> Workload::write_whole_blocks(Desk& desk, OpenFile& open) {
-  TaskGroup writes(desk.client.life().runtime());
+Task<Status> Workload::write_whole_blocks(HostUsers& host, OpenFile& open) {
+  TaskGroup writes(host.client.life().runtime());
   const uint64_t first = some_block();
   for (uint64_t count = dice_.between(2, 10); count > 0; --count) {
     const uint64_t offset = (first + dice_.below(12)) * block_bytes;
@@ -207,8 +207,8 @@ Task<Status> Workload::write_whole_blocks(Desk& desk, OpenFile& open) {
 }
 
 // Neighbours that share a block and often a sector, all at once.
-Task<Status> Workload::write_together(Desk& desk, OpenFile& open) {
-  TaskGroup writes(desk.client.life().runtime());
+Task<Status> Workload::write_together(HostUsers& host, OpenFile& open) {
+  TaskGroup writes(host.client.life().runtime());
   uint64_t offset = some_offset(open);
   for (uint64_t count = dice_.between(2, 4); count > 0; --count) {
     uint64_t length = dice_.spread(1, KiB);
@@ -218,18 +218,18 @@ Task<Status> Workload::write_together(Desk& desk, OpenFile& open) {
   co_return co_await writes.join();
 }
 
-Task<Status> Workload::append(Desk&, OpenFile& open) {
+Task<Status> Workload::append(HostUsers&, OpenFile& open) {
   return open.file->append(dice_.spread(1, 2 * KiB));
 }
 
-Task<Status> Workload::sync(Desk&, OpenFile& open) { return open.file->sync(); }
-Task<Status> Workload::publish(Desk&, OpenFile& open) { return open.file->publish(); }
+Task<Status> Workload::sync(HostUsers&, OpenFile& open) { return open.file->sync(); }
+Task<Status> Workload::publish(HostUsers&, OpenFile& open) { return open.file->publish(); }
 
-Task<Status> Workload::truncate(Desk&, OpenFile& open) {
+Task<Status> Workload::truncate(HostUsers&, OpenFile& open) {
   return open.file->truncate(dice_.one_in(4) ? 0 : some_offset(open));
 }
 
-Task<Status> Workload::zero(Desk&, OpenFile& open) {
+Task<Status> Workload::zero(HostUsers&, OpenFile& open) {
   auto mode = dice_.one_in(5) ? ZeroMode::reserve : ZeroMode::punch;
   uint64_t offset = some_offset(open), length = some_length();
   if (!dice_.one_in(3)) {
@@ -241,19 +241,19 @@ Task<Status> Workload::zero(Desk&, OpenFile& open) {
   return open.file->zero(offset, length, mode, keep_size);
 }
 
-Task<Status> Workload::reserve(Desk&, OpenFile& open) {
+Task<Status> Workload::reserve(HostUsers&, OpenFile& open) {
   uint64_t offset = some_offset(open);
   uint64_t length = dice_.spread(1, options_.max_reserve) * block_bytes;
   if (offset + length > max_file_bytes) length = 1;
   return open.file->reserve(offset, length, dice_.one_in(3));
 }
 
-Task<Status> Workload::seek(Desk&, OpenFile& open) {
+Task<Status> Workload::seek(HostUsers&, OpenFile& open) {
   uint64_t offset = some_offset(open);
   return dice_.one_in(2) ? open.file->seek_data(offset) : open.file->seek_hole(offset);
 }
 
-Task<Status> Workload::set_access(Desk&, OpenFile& open) {
+Task<Status> Workload::set_access(HostUsers&, OpenFile& open) {
   if (std::exchange(open.is_changing_access, true)) co_return ok();
   Access access = dice_.pick({Access::none, Access::none, Access::shared, Access::exclusive});
   Status status = co_await open.file->set_access(access);
@@ -261,16 +261,16 @@ Task<Status> Workload::set_access(Desk&, OpenFile& open) {
   co_return status;
 }
 
-Task<Status> Workload::handoff(Desk& desk, OpenFile& open) {
+Task<Status> Workload::handoff(HostUsers& host, OpenFile& open) {
   SimulatedCluster& cluster = referee_.cluster();
-  std::string host = cluster.machine(dice_.below(cluster.hosts())).name;
-  if (dice_.one_in(4)) host = "";
+  std::string successor = cluster.machine(dice_.below(cluster.hosts())).name;
+  if (dice_.one_in(4)) successor = "";
   auto mode = dice_.one_in(2) ? HandoffMode::name_only : HandoffMode::release;
-  return desk.client.handoff(open.file->id(), host, mode);
+  return host.client.handoff(open.file->id(), successor, mode);
 }
 
-Task<Status> Workload::close(Desk& desk, OpenFile& open) {
-  std::erase_if(desk.files, [&](const auto& file) { return file.get() == &open; });
+Task<Status> Workload::close(HostUsers& host, OpenFile& open) {
+  std::erase_if(host.files, [&](const auto& file) { return file.get() == &open; });
   co_return ok();
 }
 

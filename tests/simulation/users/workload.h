@@ -41,14 +41,14 @@ class Workload {
     SharedFile file;
     bool is_changing_access = false;
   };
-  struct Desk {
-    Desk(Referee& referee, Life& life) : client(referee, life) {}
+  struct HostUsers {
+    HostUsers(Referee& referee, Life& life) : client(referee, life) {}
     Client client;
     std::vector<std::shared_ptr<OpenFile>> files;
     size_t users = 0;
   };
-  using FileRequest = Task<Status> (Workload::*)(Desk&, OpenFile&);
-  using NameRequest = Task<Status> (Workload::*)(Desk&);
+  using FileRequest = Task<Status> (Workload::*)(HostUsers&, OpenFile&);
+  using NameRequest = Task<Status> (Workload::*)(HostUsers&);
   struct Kind {
     uint32_t weight;
     bool is_essential;
@@ -57,37 +57,37 @@ class Workload {
   };
   static const Kind kinds[];
 
-  Desk& desk_of(Life& life);
-  Task<> work(Desk& desk);
+  HostUsers& users_of(Life& life);
+  Task<> work(HostUsers& host);
   Task<> reopen(const Life& dead, Life& heir);
-  Task<> leave(Desk& desk);
-  Task<> make_request(Desk& desk);
+  Task<> leave(HostUsers& host);
+  Task<> make_request(HostUsers& host);
   Task<> keep_busy(OpenFile& open);
   Task<> put_away(std::shared_ptr<OpenFile> file);
 
-  Task<Status> read(Desk&, OpenFile&);
-  Task<Status> write(Desk&, OpenFile&);
-  Task<Status> write_whole_blocks(Desk&, OpenFile&);
-  Task<Status> write_together(Desk&, OpenFile&);
-  Task<Status> append(Desk&, OpenFile&);
-  Task<Status> sync(Desk&, OpenFile&);
-  Task<Status> publish(Desk&, OpenFile&);
-  Task<Status> truncate(Desk&, OpenFile&);
-  Task<Status> zero(Desk&, OpenFile&);
-  Task<Status> reserve(Desk&, OpenFile&);
-  Task<Status> seek(Desk&, OpenFile&);
-  Task<Status> set_access(Desk&, OpenFile&);
-  Task<Status> handoff(Desk&, OpenFile&);
-  Task<Status> close(Desk&, OpenFile&);
+  Task<Status> read(HostUsers&, OpenFile&);
+  Task<Status> write(HostUsers&, OpenFile&);
+  Task<Status> write_whole_blocks(HostUsers&, OpenFile&);
+  Task<Status> write_together(HostUsers&, OpenFile&);
+  Task<Status> append(HostUsers&, OpenFile&);
+  Task<Status> sync(HostUsers&, OpenFile&);
+  Task<Status> publish(HostUsers&, OpenFile&);
+  Task<Status> truncate(HostUsers&, OpenFile&);
+  Task<Status> zero(HostUsers&, OpenFile&);
+  Task<Status> reserve(HostUsers&, OpenFile&);
+  Task<Status> seek(HostUsers&, OpenFile&);
+  Task<Status> set_access(HostUsers&, OpenFile&);
+  Task<Status> handoff(HostUsers&, OpenFile&);
+  Task<Status> close(HostUsers&, OpenFile&);
 
-  Task<Status> open(Desk&);
-  Task<Status> create_and_link(Desk&);
-  Task<Status> unlink(Desk&);
-  Task<Status> rename(Desk&);
-  Task<Status> make_directory(Desk&);
-  Task<Status> remove_directory(Desk&);
-  Task<Status> list(Desk&);
-  Task<Status> use_attributes(Desk&);
+  Task<Status> open(HostUsers&);
+  Task<Status> create_and_link(HostUsers&);
+  Task<Status> unlink(HostUsers&);
+  Task<Status> rename(HostUsers&);
+  Task<Status> make_directory(HostUsers&);
+  Task<Status> remove_directory(HostUsers&);
+  Task<Status> list(HostUsers&);
+  Task<Status> use_attributes(HostUsers&);
 
   uint64_t some_block();
   uint64_t some_offset(OpenFile& open);
@@ -100,7 +100,7 @@ class Workload {
   WorkloadOptions options_;
   std::vector<uint32_t> weights_;
   std::vector<FileId> directories_{root_directory};
-  std::list<Desk> desks_;
+  std::list<HostUsers> host_users_;
   std::set<FileId> used_;  // the others may be for those who take locks
   bool is_winding_down_ = false;
   Signal wound_down_;

@@ -27,62 +27,62 @@ Place Workload::some_directory_place() {
   return {dice_.pick_from(directories_), fmt::format("d{}", dice_.below(2))};
 }
 
-Task<Status> Workload::open(Desk& desk) {
+Task<Status> Workload::open(HostUsers& host) {
   Place place = some_place();
   if (!dice_.one_in(options_.locality + 1)) {
-    uint64_t own = desk.client.life().machine().mount.machine_id * 2 + dice_.below(2);
+    uint64_t own = host.client.life().machine().mount.machine_id * 2 + dice_.below(2);
     place = in_root(fmt::format("f{}", own % options_.names));
   }
   Result<SharedFile> file = fail(Code::not_found, "not looked for");
-  if (!dice_.one_in(4)) file = co_await desk.client.open(place);
-  if (failed_with(file, Code::not_found)) file = co_await desk.client.create(place);
+  if (!dice_.one_in(4)) file = co_await host.client.open(place);
+  if (failed_with(file, Code::not_found)) file = co_await host.client.create(place);
   if (!file) co_return fail(file.error());
   if (dice_.one_in(2)) (*file)->open_for_writing();
-  desk.files.push_back(std::make_shared<OpenFile>(OpenFile{*file}));
+  host.files.push_back(std::make_shared<OpenFile>(OpenFile{*file}));
   co_return ok();
 }
 
-Task<Status> Workload::create_and_link(Desk& desk) {
-  CO_ASSIGN(SharedFile file, co_await desk.client.create_unnamed());
+Task<Status> Workload::create_and_link(HostUsers& host) {
+  CO_ASSIGN(SharedFile file, co_await host.client.create_unnamed());
   auto open = std::make_shared<OpenFile>(OpenFile{file});
-  Status status = co_await write(desk, *open);
+  Status status = co_await write(host, *open);
   if (status && !dice_.one_in(4)) {
     auto mode = dice_.pick({RenameMode::replace, RenameMode::no_replace});
-    status = co_await desk.client.link(*file, some_place(), mode);
+    status = co_await host.client.link(*file, some_place(), mode);
   }
-  desk.files.push_back(std::move(open));
+  host.files.push_back(std::move(open));
   co_return status;
 }
 
-Task<Status> Workload::unlink(Desk& desk) { return desk.client.unlink(some_place()); }
+Task<Status> Workload::unlink(HostUsers& host) { return host.client.unlink(some_place()); }
 
-Task<Status> Workload::rename(Desk& desk) {
+Task<Status> Workload::rename(HostUsers& host) {
   bool of_directory = dice_.one_in(4);
   Place from = of_directory ? some_directory_place() : some_place();
   Place to = of_directory ? some_directory_place() : some_place();
   if (from == to) co_return ok();
   auto mode = dice_.one_in(3) ? RenameMode::no_replace : RenameMode::replace;
-  co_return co_await desk.client.rename(from, to, mode);
+  co_return co_await host.client.rename(from, to, mode);
 }
 
-Task<Status> Workload::make_directory(Desk& desk) {
-  CO_ASSIGN(FileId made, co_await desk.client.make_directory(some_directory_place()));
+Task<Status> Workload::make_directory(HostUsers& host) {
+  CO_ASSIGN(FileId made, co_await host.client.make_directory(some_directory_place()));
   // One that has been removed stays in use for a while, since hosts may race with its removal.
   if (directories_.size() == max_directories) directories_.erase(directories_.begin() + 1);
   directories_.push_back(made);
   co_return ok();
 }
 
-Task<Status> Workload::remove_directory(Desk& desk) {
-  return desk.client.remove_directory(some_directory_place());
+Task<Status> Workload::remove_directory(HostUsers& host) {
+  return host.client.remove_directory(some_directory_place());
 }
 
-Task<Status> Workload::list(Desk& desk) {
-  return status_of(desk.client.list(dice_.pick_from(directories_)));
+Task<Status> Workload::list(HostUsers& host) {
+  return status_of(host.client.list(dice_.pick_from(directories_)));
 }
 
-Task<Status> Workload::use_attributes(Desk& desk) {
-  Client& client = desk.client;
+Task<Status> Workload::use_attributes(HostUsers& host) {
+  Client& client = host.client;
   CO_ASSIGN(Attributes found, co_await client.lookup(some_place()));
   std::string name = dice_.one_in(2) ? "user.a" : "user.b";
   auto mode = dice_.pick({XattrMode::any, XattrMode::create, XattrMode::replace});

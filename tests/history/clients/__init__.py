@@ -1,0 +1,1 @@
+"""The load: what uses the volume, and records each request and its answer."""
