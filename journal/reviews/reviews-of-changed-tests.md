@@ -149,7 +149,7 @@ A reader who wrote none of them judged these from the diffs and the runs' fault 
 | `test_worker_sessions.py` (8fe72a8) | As strict. Both assertions moved unchanged to the default mode, where they are promised. |
 | The simulation in 58090ff | Only added to. A worker's failed write now reaches the checkers as an error, as it reaches a guest. |
 | Nemesis, referee and `fence_watcher.cc` (c2e02ea, 68a91b9) | Stricter: more faults, fewer excuses for a fence, and a need for the takeover of each slot. |
-| The histories in 3ed741d and 0260f49, and the rest of 2a40c15 | Stricter: a write without a cache counts as durable when answered, and there are new checks. Each run that gained eager hosts keeps plain ones. No run in CI uses `battery_fails`, `--sprinters`, `--cap` or `--keys`. |
+| The histories in 3ed741d and 0260f49, and the rest of 2a40c15 | Stricter: a write without a cache counts as durable when answered, and there are new checks. Each run that gained eager hosts keeps plain ones. No run in CI uses `battery_fails`, `--busy-hosts`, `--cap` or `--keys`. |
 | The array's wait (39cf7e9) | As strict: the faults keep their times. One that falls due while the layout is being read would be skipped, but none is drawn in the first second. |
 | Few registrations (ddb5248) | As strict for every older run. Only with the new `--keys` is one host with workers enough, and none is still red. |
 
@@ -221,3 +221,20 @@ Judged by a reader who wrote none of them.
 | The audit's leavers' keys (f69a1ba) | Sound, and stricter where such a "fence" excused errors. No path's key ends in FFh, and a write under a removed one is still late. |
 | The histories' guest with no locks does not shrink in a migration (74f0b9d) | Looser. It shrinks again in half of its migrations, whose target then reopens as under `-drive`: the imitation is no QEMU by name, so its old descriptor gets the documented `EBUSY`. |
 | LIO's cluster test and its relay | Changed in this review, so **it awaits another reader**. It held the host's last connection, which had become a refused extra session. Now that host has four sessions, and all are held. The relay passes on a hang-up unless it is holding: without that, logins that the fenced host had given up kept LIO from taking another for 120 s. |
+
+## The reviewers' own edits, and the end of format 1
+
+Judged by a reader who wrote none of them.
+
+| Edit | Verdict |
+|---|---|
+| The histories' excuse for `EBUSY` (93708ae) | Stricter. Every shrink that excuses now did so before, and a refusal under the writer's own lock is a new violation. |
+| The guest with no locks shrinks again, and its target reopens (9442f4f) | Stricter than its parent, and still **looser than before 74f0b9d**, for a reason: no history writes through a descriptor under which the file shrank. Only `test_qemu_without_locks_is_never_refused` does, with no faults. Naming the imitation `qemu` does not restore it: one process then stands for many QEMUs, and rightly gets `EIO` as it opens a disk that it has lost (19 and 13 times in two runs). It would take a process for each. |
+| Scenarios in 730275f and 15f6252 | Stricter. The first only adds. In the second the earlier guest's handle is now writable, or a new rule would refuse it before the one under test. The wait for the recovery comes after the times that are measured. |
+| `successor_waits_for_its_source` has another scenario (ce7f08b) | As strict. A second rule now outwaits a silent source, so the old scenario passes without this guard. It still runs, and the new one is red. |
+| The dark port's limit, 48 s for 25 (bb421b3) | **Looser than it needed to be, and half restored.** In four seeds writes were back within 16 s where aborts are answered, which has its 25 s again. With silent aborts they took 26 to 36 s, so there the system misses 25 s, as docs/storage.md admits. It keeps 48 s, and its mutation is red. |
+| The tests of format 1's conversion (1c72c8b) | Gone with their mechanism. The refusal of such a volume has a test. |
+| The tests of five feature flags (1c72c8b, 6602eab) | Gone with the flags. The switch keeps its five mutations, its seeds and its test under load. That a new field waits for its feature is shown by one scenario, both ways, but **no longer in the random seeds**, where `handoffs` is always on. Nothing tests that a resume is refused while it is off. |
+
+A history could pass with no exported guest if `atsfs-guest-relay` was not built, since clients took the missing program for a failed request.
+That is now an error of the test, and so is any run with exports in which no exported guest wrote.

@@ -142,7 +142,8 @@ SCENARIO(a_port_that_goes_dark_for_all_hosts_is_soon_given_up) {
       stage.faults.hinder(stage.life(host), {effect, {.portal = 2}, 1h});
     }
     stage.cluster.array().drop_connections({.portal = 2});
-    stage.require_quiet(2 * hosts, hosts * 2s);  // as if each had a queue of logins to itself
+    // Where aborts are silent, each host may take as long as one queue of logins.
+    stage.require_quiet(2 * hosts, stage.cluster.options().array.silent_aborts ? 48s : 25s);
   }
 }
 
