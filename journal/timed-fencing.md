@@ -52,6 +52,12 @@ once it had had no path for half a window and T. That missed BUSY, and a resend 
 could still take T more. Now the device itself holds every change while the heartbeat is overdue, so
 an outage of any length costs only time if nobody takes the host over.
 
+**One interface.** The core first tested the superblock's flag wherever the two differ, in nine files, and nobody could
+list the differences. They are now the questions of `src/claim/fencing.h`, with a class for each way, and every seed runs as
+it did. Most questions are only yes or no: what follows from the answer needs the state of a session or a takeover, and moving
+it into the policy would have made the policy know both. `check --repair` keeps a branch of its own, because the checker
+shares no code with the core.
+
 ## Random seeds
 
 Seeds from 10,000,000,000 on use timed fencing, on an array with no reservations. A first trial had made

@@ -1,6 +1,8 @@
 #include "claim/claim.h"
 
 #include "base/hooks.h"
+#include "claim/fencing.h"
+#include "claim/settlement.h"
 
 namespace atsfs {
 namespace {
@@ -18,10 +20,22 @@ bool is_of_volume(const SectorBytes& bytes, const Geometry& geometry) {
 // timed fencing, one that confirms this host.
 bool may_wait_for_a_flush(const HostSession& session, Sector address, Lane lane) {
   if (lane != Lane::control) return true;
-  if (session.superblock().timed_fencing) return false;
+  if (session.fencing().holds_flushes()) return false;
   const bool is_own_slot =
       session.self() && address == session.geometry().slot(session.self().slot);
   return !is_own_slot || !guard("heartbeat_waits_for_no_flush");
+}
+
+Reply reply_of(const Result<bool>& won) {
+  if (won) return Reply::miscompare;
+  return failed_with(won, Code::no_space) ? Reply::no_space : Reply::failure;
+}
+
+ReadBack compare(const Result<SectorBytes>& now, const SectorBytes& expected,
+                 const SectorBytes& desired) {
+  if (!now) return ReadBack::unreadable;
+  if (*now == desired) return ReadBack::desired;
+  return *now == expected ? ReadBack::unchanged : ReadBack::changed;
 }
 
 }  // namespace
@@ -47,36 +61,45 @@ Task<Result<SectorBytes>> ClaimedSector::fetch() {
 }
 
 Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Damage damage) {
+  ATSFS_ASSERT(desired != bytes_);  // or a win could not be told from a loss
   SectorBytes expected = bytes_;
   Backoff backoff(session_, 20ms, 1s);
   for (int attempt = 1;; ++attempt) {
+    ATSFS_ASSERT(attempt <= max_tries);
     Result<bool> won = co_await session_.compare_and_write(address_, expected, desired, lane_);
     if (won && *won) co_return desired;
     if (failed_with(won, Code::fenced)) co_return fail(won.error());
-    if (won && !guard("miscompare_is_read_back")) co_return expected;
+    const bool must_read_back = !won || guard("miscompare_is_read_back");
+    if (!must_read_back) co_return expected;
 
     Result<SectorBytes> now = co_await fetch();
-    if (now && *now == desired) {
-      reached("lost_reply_had_won");
-      if (!won && !may_wait_for_a_flush(session_, address_, lane_)) co_return fail(won.error());
-      if (!won) CO_TRY(co_await session_.barrier(lane_));  // a failed command promises no FUA
-      co_return desired;
+    const bool may_overwrite = now && damage == Damage::overwrite;
+    const bool may_be_the_next_volumes = may_overwrite &&
+                                         !is_of_volume(*now, session_.geometry()) &&
+                                         session_.fencing().lets_hosts_outlast_a_format();
+    if (may_be_the_next_volumes) CO_TRY(co_await session_.require_same_volume());
+
+    switch (settle({.reply = reply_of(won),
+                    .found = compare(now, expected, desired),
+                    .is_our_damage = may_overwrite && !open_envelope(*now),
+                    .is_last_try = attempt == max_tries})) {
+      case Settlement::won:
+        reached("lost_reply_had_won");
+        if (!won && !may_wait_for_a_flush(session_, address_, lane_)) co_return fail(won.error());
+        if (!won) CO_TRY(co_await session_.barrier(lane_));  // a failed command promises no FUA
+        co_return desired;
+      case Settlement::lost:
+        co_return now;
+      case Settlement::overwrite:
+        reached("owner_rewrote_damaged_record");
+        expected = *now;
+        break;
+      case Settlement::try_again:
+        CO_TRY(co_await backoff.pause());
+        break;
+      case Settlement::unknown:
+        co_return fail(won ? now.error() : won.error());
     }
-    // No key keeps a host of a timed volume out of the next volume on its LUN.
-    if (now && damage == Damage::overwrite && session_.superblock().timed_fencing &&
-        !is_of_volume(*now, session_.geometry())) {
-      CO_TRY(co_await session_.require_same_volume());
-    }
-    if (now && damage == Damage::overwrite && !open_envelope(*now) && attempt < max_tries) {
-      reached("owner_rewrote_damaged_record");
-      expected = *now;
-      continue;
-    }
-    if (now && (won || *now != expected)) co_return now;
-    if (attempt >= max_tries || failed_with(won, Code::no_space)) {
-      co_return fail(won ? now.error() : won.error());
-    }
-    CO_TRY(co_await backoff.pause());
   }
 }
 

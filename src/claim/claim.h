@@ -19,7 +19,9 @@ namespace atsfs {
 class Backoff {
  public:
   Backoff(HostSession& session, Duration first, Duration longest)
-      : session_(session), next_(first), longest_(longest) {}
+      : session_(session), next_(first), longest_(longest) {
+    ATSFS_ASSERT(0s < first && first <= longest);
+  }
   Task<Status> pause();
 
  private:
@@ -67,6 +69,7 @@ class Claim : public ClaimedSector {
 
   // Takes the copy from bytes that were read as part of a table.
   Status adopt(std::span<const uint8_t> bytes) {
+    ATSFS_ASSERT(bytes.size() == sector_bytes);
     ASSIGN(stamped_, decode<R>(bytes, session_.geometry(), address_, &receipts_));
     std::ranges::copy(bytes, bytes_.begin());
     return ok();

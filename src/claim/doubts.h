@@ -34,6 +34,7 @@ class Doubts {
       const Status status = co_await give_up_(key);
       if (!may_pass(status)) break;
     }
+    ATSFS_ASSERT(keys_.contains(key));
     keys_.erase(key);
   }
 

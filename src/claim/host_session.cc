@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "claim/fencing.h"
 
 namespace atsfs {
 namespace {
@@ -15,7 +16,26 @@ constexpr Duration first_flush_patience = 15s;
 }  // namespace
 
 HostSession::HostSession(Runtime& runtime, Device& device, VolumeDescription volume, Features known)
-    : runtime_(runtime), device_(device), volume_(std::move(volume)), known_features_(known) {}
+    : runtime_(runtime),
+      device_(device),
+      volume_(std::move(volume)),
+      fencing_(Fencing::of(superblock())),
+      known_features_(known) {}
+
+bool HostSession::has_the_pace_of(Deadlines other) const {
+  return fencing_.have_one_pace(superblock().deadlines(), other);
+}
+
+void HostSession::become(Incarnation self) {
+  ATSFS_ASSERT(!self_ && self && geometry().has_slot(self));
+  self_ = self;
+}
+
+void HostSession::become_nobody() {
+  ATSFS_ASSERT(self_.slot.value >= geometry().host_slots);  // so it has no journal to leave behind
+  self_ = {};
+  confirm_until(Instant::max());
+}
 
 Task<Status> HostSession::reread_superblock() {
   CO_ASSIGN(Bytes bytes, co_await read_table(superblock_address, 1, Lane::metadata));
@@ -23,7 +43,7 @@ Task<Status> HostSession::reread_superblock() {
   auto superblock = decode<Superblock>(bytes, geometry(), superblock_address);
   if (!superblock) co_return ok();
   device_.trust_preemption_on(superblock->record.drains_on);
-  if (!volume_.superblock.has_the_pace_of(superblock->record.deadlines())) {
+  if (!has_the_pace_of(superblock->record.deadlines())) {
     co_return fence("the volume's grace has changed under this host");
   }
   volume_.superblock.set_deadlines(superblock->record.deadlines());
@@ -70,24 +90,22 @@ std::unexpected<Error> HostSession::fence(std::string reason) {
 }
 
 void HostSession::note_heartbeat(Instant sent) {
+  ATSFS_ASSERT(self_);
   device_.set_grace(superblock().grace());
-  // Timed fencing waits out the longer span anyway.
-  const Duration span = superblock().timed_fencing ? confirmation_span() : memory_span();
-  claims_held_until_ = std::max(claims_held_until_, sent + span);
+  claims_held_until_ = std::max(claims_held_until_, sent + fencing_.heartbeat_vouches_for(*this));
   confirm_until(sent + confirmation_span());
 }
 
 void HostSession::confirm_until(Instant time) {
   confirmed_until_ = time;
   if (!fenced_) may_answer_until_ = std::min(confirmed_until_, claims_held_until_);
-  // The device retries and resends by itself, and the array would take that from a fenced host.
-  if (superblock().timed_fencing && guard("overdue_host_holds_resends"))
-    device_.hold_changes_after(time);
+  fencing_.hold_resends_after(device_, time);
   confirmation_.notify_all();
 }
 
 Task<Status> HostSession::confirmed() {
-  while (!is_confirmed() && guard("overdue_host_holds_requests")) {
+  if (!guard("overdue_host_holds_requests")) co_return alive();
+  while (!is_confirmed()) {
     reached("request_held_for_heartbeat");
     CO_TRY(co_await wait(confirmation_));
   }
@@ -95,7 +113,8 @@ Task<Status> HostSession::confirmed() {
 }
 
 Task<Status> HostSession::vouch_for(Instant asked) {
-  if (is_vouched_for(asked) || !guard("memory_is_vouched_for")) co_return ok();
+  const bool must_ask_the_array = !is_vouched_for(asked) && guard("memory_is_vouched_for");
+  if (!must_ask_the_array) co_return ok();
   reached("array_vouched_for_memory");
   SectorBytes any;
   co_return co_await read(superblock_address, any, Lane::metadata);
@@ -121,8 +140,7 @@ Task<Result<T>> HostSession::send(Task<Result<T>> command, Lane lane, bool meets
   Task<Result<T>> tracked =
       lane == Lane::recovery ? recovery_steps_.track(std::move(command)) : std::move(command);
   Result<T> outcome = watch(co_await tracked);
-  // The array still knew our key, and a takeover removes that first.
-  if (outcome && meets_array && !superblock().timed_fencing)
+  if (outcome && meets_array && fencing_.every_command_vouches())
     claims_held_until_ = std::max(claims_held_until_, sent);
   co_return outcome;
 }
@@ -141,12 +159,11 @@ Task<Status> HostSession::if_grown_to(Sector sector, Task<Status> change) {
 
 Task<Status> HostSession::read(Sector first, Buffers into, Route route) {
   const Lane lane = route.lane;
-  if (superblock().timed_fencing && lane != Lane::control) return read_aside(first, into, lane);
+  if (lane != Lane::control && fencing_.holds_read_answers()) return read_aside(first, into, lane);
   return send(device_.read(first, into, route), lane);
 }
 
-// With no key to lose, a late read can meet a block that has gone to another file (P6). And `into`
-// may be a guest's memory, so nothing goes there before a heartbeat has vouched for it.
+// `into` may be a guest's memory, so nothing goes there before a heartbeat has vouched for it (P6).
 Task<Status> HostSession::read_aside(Sector first, Buffers into, Lane lane) {
   Bytes bytes(total_bytes(into));
   const iovec aside = as_iovec(bytes);
@@ -190,9 +207,9 @@ void HostSession::recall_recovery(Duration age) {
 Task<Status> HostSession::flush(Lane lane) {
   if (lane == Lane::recovery) co_return co_await recovery_steps_.track(flush_a_replay());
   Status flushed = co_await send(device_.flush(lane), lane, device_.info().volatile_cache);
-  if (flushed || flushed.error().code == Code::fenced || !guard("failed_flush_is_final")) {
-    co_return flushed;
-  }
+  const bool fences =
+      !flushed && !failed_with(flushed, Code::fenced) && guard("failed_flush_is_final");
+  if (!fences) co_return flushed;
   co_return fence("the array failed a flush, so it may have lost writes: " +
                   flushed.error().message);
 }
@@ -203,14 +220,14 @@ Task<Status> HostSession::flush_a_replay() {
   const auto outcome = std::make_shared<std::optional<Status>>();
   ++replay_flushes_;
   for (Duration patience = first_flush_patience; !*outcome && !fenced_; patience *= 2) {
-    if (patience == first_flush_patience || guard("overdue_flush_is_sent_again")) {
-      background_.spawn(flush_into(outcome));
-    }
+    const bool sends_one = patience == first_flush_patience || guard("overdue_flush_is_sent_again");
+    if (sends_one) background_.spawn(flush_into(outcome));
     const Instant deadline = runtime_.now() + patience;
     while (!*outcome && !fenced_ && runtime_.now() < deadline) {
       (void)co_await wait(flushed_, deadline - runtime_.now());
     }
   }
+  ATSFS_ASSERT(replay_flushes_ > 0);
   --replay_flushes_;
   co_return outcome->value_or(alive());
 }
@@ -237,6 +254,7 @@ Task<Result<Bytes>> HostSession::read_table(Sector first, uint64_t sectors, Lane
 }
 
 Task<Status> HostSession::read_what_can_be(Sector first, std::span<uint8_t> into, Lane lane) {
+  ATSFS_ASSERT(into.size() % sector_bytes == 0);
   Status status = co_await read(first, into, lane);
   if (!failed_with(status, Code::io)) co_return status;
   uint64_t half = into.size() / sector_bytes / 2;
@@ -256,6 +274,7 @@ Task<Status> HostSession::quiesce() {
 }
 
 bool is_unreadable(std::span<const uint8_t> sectors) {
+  ATSFS_ASSERT(sectors.size() % sector_bytes == 0);
   for (; !sectors.empty(); sectors = sectors.subspan(sector_bytes)) {
     auto is_filler = [](uint8_t byte) { return byte == unreadable_filler; };
     if (std::ranges::all_of(sectors.first(sector_bytes), is_filler)) return true;

@@ -2,7 +2,8 @@
 //
 // Invariants:
 // - Fencing is final. It fails every command and ends every wait, so all tasks unwind.
-// - While the heartbeat is overdue, only the control lane sends anything.
+// - While the heartbeat is overdue, only the control lane sends anything. What stops a command that
+//   is already on its way is in claim/fencing.h.
 // - No answer is given to a request that was made after this host's takeover ended: see vouch_for.
 // - A failed flush fences: the array may have dropped what it could not write, so no later flush
 //   could vouch for it.
@@ -20,6 +21,8 @@
 
 namespace atsfs {
 
+class Fencing;
+
 class HostSession {
  public:
   HostSession(Runtime& runtime, Device& device, VolumeDescription volume,
@@ -29,6 +32,9 @@ class HostSession {
   Device& device() const { return device_; }
   const Geometry& geometry() const { return volume_.geometry; }
   const Superblock& superblock() const { return volume_.superblock; }
+  const Fencing& fencing() const { return fencing_; }
+  // Whether this host can run beside hosts that go by `other`.
+  bool has_the_pace_of(Deadlines other) const;
   // Whether this host has heard that the feature is on, and so may write what it adds.
   bool has(Feature feature) const { return features_.has(feature); }
   Features features() const { return features_; }
@@ -41,7 +47,8 @@ class HostSession {
   Task<Status> require_same_volume();
 
   Incarnation self() const { return self_; }
-  void become(Incarnation self) { self_ = self; }
+  void become(Incarnation self);
+  void become_nobody();  // it has left a rescue slot, and has no heartbeat to be overdue
 
   Duration beat_interval() const { return superblock().deadlines().beat_interval(); }
   // How long after it was sent a heartbeat lets this host go on.
@@ -61,7 +68,6 @@ class HostSession {
   std::unexpected<Error> fence(std::string reason);
 
   void note_heartbeat(Instant sent);
-  void confirm_until(Instant time);
   bool is_confirmed() const { return !fenced_ && runtime_.now() <= confirmed_until_; }
   Task<Status> confirmed();
 
@@ -103,6 +109,7 @@ class HostSession {
   Task<T> recallable(Task<T> replay) {
     ++replays_;
     T outcome = co_await replay;
+    ATSFS_ASSERT(replays_ > 0);
     if (--replays_ == 0) is_recalled_ = false;
     co_return outcome;
   }
@@ -124,6 +131,7 @@ class HostSession {
  private:
   template <typename T>
   Task<Result<T>> send(Task<Result<T>> command, Lane lane, bool meets_array = true);
+  void confirm_until(Instant time);
   Task<Status> flush_a_replay();
   Task<> flush_into(std::shared_ptr<std::optional<Status>> outcome);
   Task<Status> hear_once_durable(Features seen);
@@ -135,6 +143,7 @@ class HostSession {
   Runtime& runtime_;
   Device& device_;
   VolumeDescription volume_;
+  const Fencing& fencing_;
   Features known_features_, features_;
   Incarnation self_;
   std::optional<Error> fenced_;
@@ -155,6 +164,7 @@ class HostSession {
 inline Error being_unmounted() { return {Code::fenced, "the volume is being unmounted"}; }
 
 inline std::span<const uint8_t> sector_at(const Bytes& table, uint64_t index, uint64_t count = 1) {
+  ATSFS_ASSERT((index + count) * sector_bytes <= table.size());
   return std::span(table).subspan(index * sector_bytes, count * sector_bytes);
 }
 

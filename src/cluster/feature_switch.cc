@@ -1,6 +1,7 @@
 #include "cluster/feature_switch.h"
 
 #include "base/hooks.h"
+#include "claim/fencing.h"
 
 namespace atsfs {
 namespace {
@@ -19,7 +20,8 @@ Task<Status> require_of_every_host(HostSession& session, Features wanted) {
     if (slot.record.is_reusable() || !(wanted - slot.record.known_features)) continue;
     older.push_back(fmt::format("{} (atsfs {})", slot.record.name, slot.record.version));
   }
-  if (older.empty() || !guard("feature_waits_for_every_host")) co_return ok();
+  const bool must_wait = !older.empty() && guard("feature_waits_for_every_host");
+  if (!must_wait) co_return ok();
   co_return fail(Code::busy,
                  "{} cannot go on while these hosts lack it: {}; install the new atsfs there and "
                  "restart it, or evict a host that is dead",
@@ -29,6 +31,7 @@ Task<Status> require_of_every_host(HostSession& session, Features wanted) {
 // False if somebody else has written to the superblock meanwhile.
 Task<Result<bool>> propose_and_commit(HostSession& session, Claim<Superblock>& superblock,
                                       Features wanted) {
+  ATSFS_ASSERT(wanted && !(wanted & superblock->features));
   CO_TRY(co_await require_of_every_host(session, wanted));  // so that a refusal writes nothing
   Superblock next = superblock.record();
   next.proposed = wanted;
@@ -72,7 +75,8 @@ Task<Status> require_no_hosts(HostSession& session) {
   CO_ASSIGN(const Bytes table,
             co_await session.read_table({any_slot_table}, most_slots, Lane::metadata));
   const std::vector<std::string> hosts = mounted_hosts(table);
-  if (hosts.empty() || !guard("pace_changes_only_when_idle")) co_return ok();
+  const bool must_wait = !hosts.empty() && guard("pace_changes_only_when_idle");
+  if (!must_wait) co_return ok();
   co_return fail(Code::busy,
                  "this grace would change the heartbeat or the timed fencing, which cannot be done "
                  "under {}; unmount or evict every host, and give the LUN's URL",
@@ -83,7 +87,7 @@ Task<Status> require_no_hosts(HostSession& session) {
 Task<Result<bool>> try_deadlines(HostSession& session, Claim<Superblock>& superblock,
                                  Deadlines wanted) {
   Superblock next = superblock.record();
-  if (!next.has_the_pace_of(wanted)) {
+  if (!Fencing::of(next).have_one_pace(next.deadlines(), wanted)) {
     CO_TRY(co_await require_no_hosts(session));  // so that a refusal writes nothing
     next.is_retiming = true;
     CO_ASSIGN(const bool is_proposed, co_await superblock.try_write(next));
@@ -119,18 +123,20 @@ Task<Result<Deadlines>> change_deadlines(HostSession& session, Deadlines asked) 
 }
 
 Task<Status> confirm_features(HostSession& session) {
+  ATSFS_ASSERT(session.self());  // it writes before it reads
   const Features known = session.known_features();
   Claim<Superblock> superblock(session, superblock_address, Lane::control);
   CO_TRY(co_await superblock.load_and_update([&](Superblock& next) -> Result<Decision> {
     if (guard("joiner_looks_after_joining")) TRY(require_features(next.features, known));
-    if (!session.superblock().has_the_pace_of(next.deadlines()) &&
-        guard("joiner_checks_its_pace")) {
+    const bool is_out_of_pace =
+        !session.has_the_pace_of(next.deadlines()) && guard("joiner_checks_its_pace");
+    if (is_out_of_pace)
       return fail(Code::not_ready, "the volume's grace has just changed; try again");
-    }
-    const bool objects = std::exchange(next.is_retiming, false) && guard("joiner_stops_a_retiming");
-    if (!(next.proposed - known) || !guard("joiner_strikes_out_a_proposal")) {
-      return objects ? Decision::write : Decision::leave;
-    }
+    const bool stops_a_retiming =
+        std::exchange(next.is_retiming, false) && guard("joiner_stops_a_retiming");
+    const bool strikes_out_a_proposal =
+        next.proposed - known && guard("joiner_strikes_out_a_proposal");
+    if (!strikes_out_a_proposal) return stops_a_retiming ? Decision::write : Decision::leave;
     reached("joiner_struck_out_a_proposal");
     next.proposed = {};
     return Decision::write;

@@ -3,16 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "cluster/slot_rules.h"
 
 namespace atsfs {
-namespace {
-
-Punctuality judge(bool succeeded, Duration lateness, Duration interval, Duration grace) {
-  if (lateness > grace / 3) return Punctuality::stalled;
-  return succeeded && lateness <= interval ? Punctuality::punctual : Punctuality::late;
-}
-
-}  // namespace
 
 SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallTime now) {
   return {.state = SlotState::live,
@@ -38,6 +31,7 @@ Heartbeat::Heartbeat(HostSession& session, Registry& registry, std::function<voi
       ticked_(session.runtime()) {}
 
 Task<Result<bool>> Heartbeat::join(const HostIdentity& identity, Incarnation kept) {
+  ATSFS_ASSERT(!session_.self() && !beating_ && !has_name_);
   Runtime& runtime = session_.runtime();
   CO_TRY(co_await registry_.refresh());
   for (const Peer& peer : registry_.peers()) {
@@ -51,11 +45,7 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity, Incarnation kep
         next.paths = session_.device().propose_paths();
         return Decision::write;
       }
-      if (!next.is_reusable() || next.number == UINT32_MAX) return Decision::leave;
-      // We won unseen, and have been taken over. With timed fencing only the slot can tell us.
-      if (next.key == identity.key.value && next.state == SlotState::recovered) {
-        return Decision::leave;
-      }
+      if (!may_join_in(next, identity.key)) return Decision::leave;
       next = next_life(next, identity, runtime.wall_time());
       next.known_features = session_.known_features();
       next.paths = session_.device().propose_paths();
@@ -83,11 +73,13 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity, Incarnation kep
 }
 
 Task<Status> Heartbeat::take_name() {
+  ATSFS_ASSERT(session_.self() && !has_name_);
   has_name_ = true;
   return announce();
 }
 
 Task<Status> Heartbeat::leave() {
+  ATSFS_ASSERT(session_.self());
   leaving_ = true;
   wake_.notify_all();
   while (beating_) CO_TRY(co_await session_.wait(beaten_));
@@ -116,6 +108,7 @@ Duration Heartbeat::healthy_time() const {
 Task<> Heartbeat::run() {
   Runtime& runtime = session_.runtime();
   const Duration interval = session_.beat_interval();
+  ATSFS_ASSERT(!beating_);
   beating_ = true;
   for (Instant due = runtime.now() + interval; !leaving_ && !session_.is_fenced();) {
     bool scheduled = runtime.now() >= due;
@@ -128,7 +121,8 @@ Task<> Heartbeat::run() {
     if (status) status = co_await registry_.refresh();
 
     Instant now = runtime.now();
-    auto punctuality = judge(bool(status), now - due, interval, session_.superblock().grace());
+    auto punctuality =
+        judge_punctuality(bool(status), now - due, session_.superblock().deadlines());
     registry_.tick(punctuality);
     if (punctuality == Punctuality::punctual) {
       healthy_time_ += interval;
@@ -136,8 +130,9 @@ Task<> Heartbeat::run() {
     }
     // A beat that was held up confirms little, so the next one follows at once.
     if (!session_.is_confirmed() && status) wanted_ = true;
-    due = (now - due <= interval || !guard("silence_counts_only_when_punctual") ? due : now) +
-          interval;
+    const bool skips_missed_beats =
+        now - due > interval && guard("silence_counts_only_when_punctual");
+    due = (skips_missed_beats ? now : due) + interval;
     ticked_.notify_all();
   }
   beating_ = false;
@@ -152,6 +147,7 @@ Task<Status> Heartbeat::beat(bool scheduled) {
   if (status) {
     session_.device().note_announced(session_.geometry().slot(session_.self().slot),
                                      (*slot_)->paths);
+    ATSFS_ASSERT(number == beats_begun_);  // beats do not overlap
     last_good_beat_ = number;
     last_good_beat_sent_ = sent;
     session_.note_heartbeat(sent);
@@ -176,10 +172,12 @@ void Heartbeat::note_durable() {
 
 Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
   const Incarnation self = session_.self();
+  ATSFS_ASSERT(self && slot_);
+  ATSFS_ASSERT(state == (beating_ ? SlotState::live : SlotState::left));
   auto decide = [&](SlotRecord& next) -> Result<Decision> {
-    if (slot_->version() < durable_version_ && guard("slot_that_went_back_fences")) {
-      return session_.fence(std::string(lun_has_gone_back));
-    }
+    const bool has_gone_back =
+        slot_->version() < durable_version_ && guard("slot_that_went_back_fences");
+    if (has_gone_back) return session_.fence(std::string(lun_has_gone_back));
     bool ours = next.number == self.number;
     if (state == SlotState::left && (!ours || next.state == state)) return Decision::leave;
     if (!ours || next.state != SlotState::live) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "claim/fencing.h"
 #include "cluster/feature_switch.h"
 #include "cluster/reservation.h"
 
@@ -15,7 +16,7 @@ constexpr int ticks_before_telling_of_a_wait = 3;
 }  // namespace
 
 Membership::Membership(HostSession& session, LastingMemory* memory, Replay replay,
-                       Estate inherited_files)
+                       InheritedFiles inherited_files)
     : session_(session),
       registry_(session),
       succession_(session, registry_, memory),
@@ -24,11 +25,14 @@ Membership::Membership(HostSession& session, LastingMemory* memory, Replay repla
                  std::move(inherited_files)) {}
 
 bool Membership::is_predecessor(const Peer& peer) const {
+  const bool is_elsewhere =
+      peer.record.machine_id != identity_.machine_id && guard("predecessor_is_same_machine");
   return peer.record.name == identity_.name && peer.record.key != identity_.key.value &&
-         (peer.record.machine_id == identity_.machine_id || !guard("predecessor_is_same_machine"));
+         !is_elsewhere;
 }
 
 Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
+  ATSFS_ASSERT(!session_.self());
   identity_ = std::move(identity);
   CO_TRY(co_await registry_.refresh());
   CO_TRY(co_await succession_.read_record(identity_));
@@ -52,7 +56,7 @@ Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
       CO_TRY(co_await take_name());
       co_await succession_.begin(find_losses);
       CO_TRY(session_.alive());
-      if (!session_.superblock().timed_fencing) {
+      if (session_.fencing().keeps_a_reservation()) {
         session_.background().spawn(watch_reservation(session_, registry_, heartbeat_));
       }
       co_return ok();
@@ -63,8 +67,7 @@ Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
     kept = co_await takeovers_.pass_to_next_life();
     co_await succession_.note_clean_exit();
     CO_TRY(co_await heartbeat_.leave());
-    session_.become({});
-    session_.confirm_until(Instant::max());
+    session_.become_nobody();
     if (!kept) CO_TRY(freed);
   }
   co_return fail(registry_full());
@@ -80,12 +83,14 @@ Task<Status> Membership::leave() {
 // Each joiner writes its slot before it reads the others, so of two with one name at least one sees
 // the other. See journal/host-names.md.
 Task<Status> Membership::take_name() {
+  ATSFS_ASSERT(session_.self().slot.value < session_.geometry().host_slots);
   CO_TRY(co_await registry_.refresh());
   const std::vector<Peer> at_first = registry_.peers();
   auto is_namesake = [&](const Peer& peer) {
+    const bool has_or_asks_for_it =
+        !peer.record.is_joining || guard("joiners_respect_each_others_name");
     return peer.is_live() && peer.record.name == identity_.name &&
-           peer.slot != session_.self().slot &&
-           (!peer.record.is_joining || guard("joiners_respect_each_others_name"));
+           peer.slot != session_.self().slot && has_or_asks_for_it;
   };
   // One that is silent may be dead or only stalled, and nothing but its takeover settles that.
   auto has_the_better_claim = [&](const Peer& peer) {
@@ -109,8 +114,8 @@ Task<Status> Membership::take_name() {
                    identity_.name);
     }
     for (const Peer& peer : registry_.peers()) {
-      if (is_namesake(peer) && guard("joiner_needs_its_namesake"))
-        registry_.need(peer.incarnation());
+      if (!is_namesake(peer)) continue;
+      if (guard("joiner_needs_its_namesake")) registry_.need(peer.incarnation());
     }
     CO_TRY(co_await heartbeat_.next_tick());
   }
@@ -146,6 +151,7 @@ Task<Status> Membership::wait_until_ended(Incarnation victim) {
 }
 
 Task<Status> Membership::wait_for_host_slot() {
+  ATSFS_ASSERT(session_.self().slot.value >= session_.geometry().host_slots);
   const std::vector<Peer> at_first = registry_.peers();
   const Duration deadline = heartbeat_.healthy_time() + session_.patience();
   while (heartbeat_.healthy_time() < deadline) {
@@ -167,6 +173,7 @@ Task<Status> Membership::wait_for_host_slot() {
 
 // A rescue slot has no journal, so a host with no slot at all may take it over.
 Task<Status> Membership::free_a_rescue_slot() {
+  ATSFS_ASSERT(!session_.self());
   const std::vector<Peer> at_first = registry_.peers();
   // With no heartbeat of our own, punctual reads are what shows that the array was working (P8).
   const Duration interval = session_.beat_interval();
@@ -176,7 +183,9 @@ Task<Status> Membership::free_a_rescue_slot() {
     CO_TRY(co_await registry_.refresh());
     if (session_.runtime().now() - began > 2 * interval) co_return ok();  // the caller looks again
     // The janitor spares our key only while every slot is taken.
-    if (registry_.has_free_slot() && guard("joiner_takes_a_free_slot_at_once")) co_return ok();
+    const bool must_join_now =
+        registry_.has_free_slot() && guard("joiner_takes_a_free_slot_at_once");
+    if (must_join_now) co_return ok();
     watched += interval;
   }
   // All at once: with timed fencing each is a long wait.

@@ -7,7 +7,8 @@ namespace atsfs {
 
 class Membership {
  public:
-  Membership(HostSession& session, LastingMemory* memory, Replay replay, Estate inherited_files);
+  Membership(HostSession& session, LastingMemory* memory, Replay replay,
+             InheritedFiles inherited_files);
 
   Registry& registry() { return registry_; }
   Heartbeat& heartbeat() { return heartbeat_; }

@@ -12,6 +12,7 @@ constexpr Duration most_patience = 1h;
 }  // namespace
 
 void Progress::review(bool may_recall) {
+  ATSFS_ASSERT(session_.self());
   const uint64_t beats = registry_.peer(session_.self().slot).record.beats;
   const std::optional<uint64_t> oldest = session_.recovery_steps().oldest();
   if (std::exchange(oldest_step_, oldest) != oldest || !oldest) {
@@ -31,10 +32,13 @@ void Progress::review(bool may_recall) {
   }
   heartbeat_.bulletin().overdue_beats = overdue;
   // A flush is the command most likely to be slow, and the end of its session would wait for it.
-  if (session_.is_flushing_a_replay() && guard("flush_is_not_recalled")) return;
+  const bool spares_a_flush = session_.is_flushing_a_replay() && guard("flush_is_not_recalled");
+  if (spares_a_flush) return;
   // Once for each step, or a slow one would be sent again for ever.
   const bool is_announced = overdue > 0 && heartbeat_.announced().overdue_beats > 0;
-  if (is_announced && may_recall && !has_recalled_ && guard("overdue_takeover_is_recalled")) {
+  const bool recalls =
+      is_announced && may_recall && !has_recalled_ && guard("overdue_takeover_is_recalled");
+  if (recalls) {
     has_recalled_ = true;
     reached("takeover_recalled");
     session_.recall_recovery(patience_ / 2);

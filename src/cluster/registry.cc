@@ -35,31 +35,9 @@ std::string Registry::name_of(Incarnation incarnation) const {
   return fmt::format("the host in slot {}", incarnation.slot);
 }
 
-bool Registry::has_ended(Incarnation incarnation) const {
-  const SlotRecord& record = peer(incarnation.slot).record;
-  if (!incarnation || record.number > incarnation.number) return true;
-  if (record.number < incarnation.number) return !guard("old_copy_voids_nothing");
-  return record.is_reusable() || (record.drained && !guard("claims_wait_for_replay"));
-}
-
-bool Registry::is_being_fenced(Incarnation incarnation) const {
-  const Peer& known = peer(incarnation.slot);
-  return known.incarnation() == incarnation && known.record.state == SlotState::fencing;
-}
-
-bool Registry::is_drained(Incarnation incarnation) const {
-  return has_ended(incarnation) ||
-         (is_being_fenced(incarnation) && peer(incarnation.slot).record.drained);
-}
-
 bool Registry::is_past_its_grace(const Peer& peer) const {
-  const Duration interval = session_.beat_interval(), grace = session_.superblock().grace();
-  // The first tick may have been late, so ticks alone can fall short of the time.
-  const bool has_passed =
-      peer.silent_ticks * interval >= grace && session_.runtime().now() - peer.changed_at >= grace;
-  // One reset postpones no takeover, unless the grace is short. A storm of them does (P8).
-  return peer.is_live() && peer.incarnation() != session_.self() && has_passed &&
-         peer.unexplained_ticks * interval > grace / 2;
+  return peer.incarnation() != session_.self() &&
+         peer.is_past_its_grace(deadlines(), session_.runtime().now());
 }
 
 bool Registry::is_answering(Incarnation host) const {
@@ -68,20 +46,25 @@ bool Registry::is_answering(Incarnation host) const {
 }
 
 bool Registry::is_stale(const Peer& peer) const {
-  const bool is_past_the_window =
-      peer.watched_ticks * session_.beat_interval() > session_.superblock().stale_window;
-  return is_past_its_grace(peer) &&
-         (peer.is_needed || is_past_the_window || !guard("takeover_waits_for_a_need"));
+  return peer.incarnation() != session_.self() &&
+         peer.is_stale(deadlines(), session_.runtime().now());
 }
 
 void Registry::need(Incarnation host) {
+  ATSFS_ASSERT(host.slot.value < peers_.size());
   Peer& peer = peers_[host.slot.value];
   if (peer.incarnation() != host || peer.is_needed) return;
-  if (!is_past_its_grace(peer) && guard("early_need_is_forgotten")) return;
+  const bool is_too_early = !is_past_its_grace(peer) && guard("early_need_is_forgotten");
+  if (is_too_early) return;
   if (!guard("need_ends_the_wait")) return;
   reached("silent_host_needed");
   peer.is_needed = true;
   if (on_need_) on_need_();
+}
+
+void Registry::on_need(std::function<void()> call) {
+  ATSFS_ASSERT(!on_need_);
+  on_need_ = std::move(call);
 }
 
 void Registry::need_everyone() {
@@ -97,10 +80,10 @@ bool Registry::is_going_for_silence(Incarnation host) const {
 
 Task<Result<bool>> Registry::need_and_await(Incarnation host) {
   need(host);
+  if (!guard("need_awaits_its_takeover")) co_return has_ended(host);
   const Instant deadline = session_.runtime().now() + wait_for_takeover;
   Backoff backoff(session_, 2ms, 50ms);
-  while (is_going_for_silence(host) && session_.runtime().now() < deadline &&
-         guard("need_awaits_its_takeover")) {
+  while (is_going_for_silence(host) && session_.runtime().now() < deadline) {
     CO_TRY(co_await backoff.pause());
     CO_TRY(co_await refresh(host));
   }
@@ -138,6 +121,7 @@ Task<Status> Registry::refresh(Incarnation incarnation) {
 }
 
 Task<Status> Registry::read_slots(uint32_t first, uint32_t count) {
+  ATSFS_ASSERT(count > 0 && first + count <= peers_.size());
   const Geometry& geometry = session_.geometry();
   CO_ASSIGN(Bytes table,
             co_await session_.read_table(geometry.slot_table + first, count, Lane::control));
@@ -151,6 +135,7 @@ Task<Status> Registry::read_slots(uint32_t first, uint32_t count) {
 }
 
 void Registry::note(SlotIndex slot, const SlotRecord& record, uint64_t version) {
+  ATSFS_ASSERT(slot.value < peers_.size());
   Peer& peer = peers_[slot.value];
   if (version <= peer.version) return;
   peer = {slot, record, version, true};
@@ -164,28 +149,10 @@ bool Registry::follows_a_reset() {
   return now < reset_felt_until_;
 }
 
-bool Registry::may_share_our_stall(const Peer& peer) const {
-  if (!guard("stalls_postpone_only_so_long")) return true;
-  return peer.watched_ticks * session_.beat_interval() < session_.superblock().grace() &&
-         guard("stall_gives_a_new_grace");
-}
-
 void Registry::tick(Punctuality punctuality) {
   const bool is_explained = follows_a_reset() && guard("resets_explain_silence");
   if (!guard("silence_counts_only_when_punctual")) punctuality = Punctuality::punctual;
-  for (Peer& peer : peers_) {
-    if (std::exchange(peer.changed_since_tick, false)) {
-      peer.watched_ticks = peer.silent_ticks = peer.unexplained_ticks = 0;
-      peer.is_needed = false;
-    } else if (punctuality == Punctuality::stalled) {
-      if (may_share_our_stall(peer)) peer.silent_ticks = peer.unexplained_ticks = 0;
-      peer.is_needed = false;
-    } else if (punctuality == Punctuality::punctual && peer.intact) {
-      ++peer.watched_ticks;
-      ++peer.silent_ticks;
-      peer.unexplained_ticks += !is_explained;
-    }
-  }
+  for (Peer& peer : peers_) peer.tick(punctuality, is_explained, deadlines());
 }
 
 }  // namespace atsfs

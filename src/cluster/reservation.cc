@@ -39,10 +39,12 @@ Task<Status> sweep_keys(HostSession& session, Registry& registry, Duration now,
 }  // namespace
 
 Task<> watch_reservation(HostSession& session, Registry& registry, Heartbeat& heartbeat) {
+  ATSFS_ASSERT(session.self());  // so a slot names its own key, which it must never sweep
   std::map<Key, Duration> unnamed_since;
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
     // A joiner that finds every slot taken has to wait, so its time begins again.
-    if (!registry.has_free_slot() && guard("full_table_spares_keys")) unnamed_since.clear();
+    const bool spares_keys = !registry.has_free_slot() && guard("full_table_spares_keys");
+    if (spares_keys) unnamed_since.clear();
     auto is_time = [&](Duration period) {
       return tick % std::max<uint64_t>(period / session.beat_interval(), 1) == 0;
     };

@@ -32,9 +32,10 @@ Succession::Succession(HostSession& session, Registry& registry, LastingMemory* 
 }
 
 Task<Status> Succession::read_record(const HostIdentity& identity) {
+  ATSFS_ASSERT(!session_.self());
   identity_ = identity;
   if (memory_) session_.device().save_writes_in(memory_->writes);
-  const std::optional<RestartRecord> found = memory_ ? memory_->will.load() : std::nullopt;
+  const std::optional<RestartRecord> found = memory_ ? memory_->record.load() : std::nullopt;
   if (!found || found->place != place_of(session_, identity_) ||
       !session_.geometry().has_slot(found->life())) {
     begin_history();
@@ -48,7 +49,7 @@ Task<Status> Succession::read_record(const HostIdentity& identity) {
   CO_TRY(session_.alive());
   if (!loaded) {
     break_lineage(loaded.error().message);
-  } else if (has_gone_back(slot) && guard("older_clone_is_another_history")) {
+  } else if (is_another_history(slot)) {
     spdlog::warn("this LUN is older than when {} last used it: it is a clone, or was rolled back",
                  identity_.name);
     begin_history();
@@ -60,7 +61,8 @@ Task<Status> Succession::read_record(const HostIdentity& identity) {
 }
 
 // A takeover on a clone raises the version there too, but not the count of heartbeats.
-bool Succession::has_gone_back(const Claim<SlotRecord>& slot) const {
+bool Succession::is_another_history(const Claim<SlotRecord>& slot) const {
+  if (!guard("older_clone_is_another_history")) return false;
   if (slot.version() < record_.version || slot->number < record_.number) return true;
   return slot->number == record_.number &&
          (slot->key != record_.key || slot->beats < record_.beats);
@@ -96,10 +98,12 @@ Task<Status> Succession::inherit(Incarnation victim) {
 }
 
 Task<Status> Succession::send_saved_writes() {
+  ATSFS_ASSERT(memory_ && owes_writes_);
   if (memory_->writes.resend_policy() == ResendPolicy::none)
     co_return fail(Code::io, "{}", flush_has_failed);
   CO_ASSIGN(const std::vector<Piece> saved, memory_->writes.read());
-  if (saved.empty() || !guard("inherited_writes_are_sent")) co_return ok();
+  if (saved.empty()) co_return ok();
+  if (!guard("inherited_writes_are_sent")) co_return ok();
   reached("inherited_writes_sent");
   TaskGroup group(session_.runtime());
   for (const Piece& piece : newest_content(saved)) {
@@ -127,17 +131,21 @@ Task<Status> Succession::send(Piece piece) {
 }
 
 Task<> Succession::begin(const FindLosses& find_losses) {
+  ATSFS_ASSERT(session_.self() && session_.self().slot.value < session_.geometry().host_slots);
   auto turn = co_await settling_.acquire();
   if (session_.is_fenced()) co_return;  // the next life may yet inherit
-  if (owes_writes_ && guard("lineage_needs_inherited_writes")) {
+  const bool lineage_breaks = owes_writes_ && guard("lineage_needs_inherited_writes");
+  if (lineage_breaks) {
     co_await give_up_writes(find_losses);
     if (session_.is_fenced()) co_return;
   }
   name_self();
+  ATSFS_ASSERT(names_self() && !owes_writes_);  // the saved writes are those of the life it names
   if (memory_) memory_->writes.begin_saving();
 }
 
 Task<> Succession::give_up_writes(const FindLosses& find_losses) {
+  ATSFS_ASSERT(memory_ && owes_writes_);
   const Result<std::vector<Piece>> saved = memory_->writes.read();
   if (!saved) co_return break_lineage(saved.error().message);
   const Result<std::vector<FileIndex>> lost = co_await find_losses(record_.life(), *saved);
@@ -145,19 +153,19 @@ Task<> Succession::give_up_writes(const FindLosses& find_losses) {
   if (!lost) co_return break_lineage(lost.error().message);
   // Only now, for a flush may also have failed during the comparison.
   const ResendPolicy enough = saved->empty() ? ResendPolicy::resend : ResendPolicy::compare;
-  if (memory_->writes.resend_policy() > enough && guard("failed_flush_is_not_compared_away")) {
-    co_return break_lineage(flush_has_failed);
-  }
+  const bool is_beyond_comparing =
+      memory_->writes.resend_policy() > enough && guard("failed_flush_is_not_compared_away");
+  if (is_beyond_comparing) co_return break_lineage(flush_has_failed);
   break_lineage("a peer took it over", &*lost);
 }
 
 void Succession::note_own_slot() {
   if (!names_self()) return;
   const Peer& own = registry_.peer(session_.self().slot);
-  RestartRecord will = record_;
-  will.version = own.version;
-  will.beats = own.record.beats;
-  store(will);
+  RestartRecord next = record_;
+  next.version = own.version;
+  next.beats = own.record.beats;
+  store(next);
 }
 
 Task<> Succession::note_clean_exit() {
@@ -166,9 +174,9 @@ Task<> Succession::note_clean_exit() {
                              .recoverer = session_.self(),
                              .time = session_.runtime().wall_time(),
                              .victim_name = identity_.name};
-  RestartRecord will = record_;
-  will.farewell = farewell.time.time_since_epoch().count();
-  store(will);
+  RestartRecord next = record_;
+  next.farewell = farewell.time.time_since_epoch().count();
+  store(next);
   memory_->writes.clear();
   co_await record_event(session_, farewell, Lane::control);
 }
@@ -179,18 +187,18 @@ void Succession::begin_history() {
 
 void Succession::break_lineage(std::string_view why, const std::vector<FileIndex>* lost) {
   reached("lineage_broken");
-  RestartRecord will{
+  RestartRecord next{
       record_.place, {record_.lineage.history, record_.lineage.breaks + 1}, record_.losses};
   if (lost) {
     spdlog::info("the last mount's guests wait for 'atsfs resume', as {}. {} files lost writes",
                  why, lost->size());
-    will.losses.add(*lost, will.lineage);
+    next.losses.add(*lost, next.lineage);
   } else {
     spdlog::warn("the last mount's guests cannot go on, as its unflushed writes may be lost: {}",
                  why);
-    will.losses.add_everything(will.lineage);
+    next.losses.add_everything(next.lineage);
   }
-  store(will);
+  store(next);
   owes_writes_ = false;
 }
 
@@ -212,9 +220,9 @@ void Succession::name_self() {
   owes_writes_ = false;
 }
 
-void Succession::store(const RestartRecord& will) {
-  record_ = will;
-  if (memory_) memory_->will.store(record_);
+void Succession::store(const RestartRecord& next) {
+  record_ = next;
+  if (memory_) memory_->record.store(record_);
 }
 
 }  // namespace atsfs

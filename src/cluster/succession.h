@@ -9,9 +9,8 @@
 //
 // Invariants:
 // - The writes are sent only to the LUN that the record describes, and only by the recoverer that
-// the
-//   slot names, after the drain, and before anyone has begun the replay. Until then all that the
-//   dead incarnation held is still its own, so this is what it could have done itself.
+//   the slot names, after the drain, and before anyone has begun the replay. Until then all that
+//   the dead incarnation held is still its own, so this is what it could have done itself.
 // - The saved writes are those of the life that the record names. They are cleared before it names
 //   another, and it names another or none before the replay begins.
 #pragma once
@@ -59,11 +58,11 @@ class Succession {
     Incarnation life() const { return {{uint16_t(slot)}, uint32_t(number)}; }
   };
   struct Memory {
-    Lasting<RestartRecord> will;
+    Lasting<RestartRecord> record;
     SavedWrites writes;
   };
 
-  bool has_gone_back(const Claim<SlotRecord>& slot) const;
+  bool is_another_history(const Claim<SlotRecord>& slot) const;
   Task<bool> has_left_in_order(const SlotRecord& slot);
   Task<Status> send_saved_writes();
   Task<Status> send(Piece piece);
@@ -73,7 +72,7 @@ class Succession {
   void break_lineage(std::string_view why, const std::vector<FileIndex>* lost = nullptr);
   bool names_self() const;
   void name_self();
-  void store(const RestartRecord& will);
+  void store(const RestartRecord& next);
 
   HostSession& session_;
   Registry& registry_;

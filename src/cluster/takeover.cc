@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "claim/fencing.h"
 #include "cluster/events.h"
+#include "cluster/slot_rules.h"
 #include "layout/file.h"
 
 namespace atsfs {
@@ -15,36 +17,14 @@ constexpr int rest_ticks = 3;
 constexpr int looks_while_waiting = 24;
 constexpr uint32_t successors_head_start_ticks = 2;
 
-bool is_fencing(const SlotRecord& record, Incarnation victim) {
-  return record.number == victim.number && record.state == SlotState::fencing;
-}
-
 bool is_job_of(const SlotRecord& record, Incarnation recoverer) {
   return record.state == SlotState::fencing && record.recoverer == recoverer;
-}
-
-// The control lane is not held back with an overdue heartbeat, so only a key can stop it (P3).
-Lane lane_for(const HostSession& session) {
-  const bool is_timed = session.superblock().timed_fencing;
-  return is_timed && guard("overdue_recoverer_is_held") ? Lane::metadata : Lane::control;
-}
-
-Task<Status> preempt(HostSession& session, SlotRecord victim, std::function<bool()> is_awaited) {
-  Device& device = session.device();
-  CO_ASSIGN(Preemption outcome,
-            session.watch(co_await device.preempt(Key{victim.key}, victim.paths)));
-  if (outcome == Preemption::key_missing && guard("reset_when_key_missing")) {
-    if (!is_awaited()) co_return fail(recalled());  // the next recoverer sends its own
-    reached("reset_for_missing_key");
-    CO_TRY(session.watch(co_await device.reset()));
-  }
-  co_return ok();
 }
 
 }  // namespace
 
 Takeovers::Takeovers(HostSession& session, Registry& registry, Heartbeat& heartbeat,
-                     Succession& succession, Replay replay, Estate inherited_files)
+                     Succession& succession, Replay replay, InheritedFiles inherited_files)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),
@@ -57,6 +37,7 @@ Takeovers::Takeovers(HostSession& session, Registry& registry, Heartbeat& heartb
 }
 
 void Takeovers::start() {
+  ATSFS_ASSERT(session_.self());
   stopping_ = false;
   session_.background().spawn(watch());
 }
@@ -75,11 +56,7 @@ Task<> Takeovers::watch() {
     for (const Peer& victim : registry_.peers()) {
       if (victim.record.state != SlotState::fencing) continue;
       const Incarnation recoverer = victim.record.recoverer;
-      // It is likely to be waiting for the abort of its own command, as its takeover would too.
-      const bool may_be_recalling =
-          registry_.peer(recoverer.slot).record.bulletin.overdue_beats > 0;
-      if (may_be_recalling && guard("recalling_recoverer_is_no_need")) continue;
-      if (guard("takeover_needs_its_recoverer")) registry_.need(recoverer);
+      if (is_needed_as_recoverer(recoverer)) registry_.need(recoverer);
     }
     begin_what_is_due();
   }
@@ -90,6 +67,14 @@ void Takeovers::begin_what_is_due() {
     if (stopping_ || !needs_us(peer)) continue;
     tasks_.spawn(attempt(peer.incarnation(), TakeoverReason::stale));
   }
+}
+
+// One that is overdue is likely to be waiting for the abort of its own command, as its takeover
+// would too.
+bool Takeovers::is_needed_as_recoverer(Incarnation recoverer) const {
+  const bool may_be_recalling = registry_.peer(recoverer.slot).record.bulletin.overdue_beats > 0 &&
+                                guard("recalling_recoverer_is_no_need");
+  return !may_be_recalling && guard("takeover_needs_its_recoverer");
 }
 
 bool Takeovers::is_replaceable(Incarnation recoverer) const {
@@ -150,16 +135,12 @@ Task<Status> Takeovers::advance(Incarnation victim, TakeoverReason reason) {
   if (stopping_ && session_.self())
     co_return fail(Code::not_ready, "this host is unmounting; use another");
   active_.insert(victim.slot);
-  Slot slot(session_, session_.geometry().slot(victim.slot), lane_for(session_));
+  Slot slot(session_, session_.geometry().slot(victim.slot), session_.fencing().recoverers_lane());
   Status status = co_await take_steps(slot, victim, reason);
   if (!status) {
     // Every command of our replay has ended, so a successor need not wait for us to be fenced.
-    (void)co_await tracked(slot.update([&](SlotRecord& next) {
-      if (!is_fencing(next, victim) || next.recoverer != session_.self()) return Decision::leave;
-      reached("recoverer_yielded");
-      next.recoverer = {};
-      return Decision::write;
-    }));
+    (void)co_await tracked(slot.update(
+        [&](SlotRecord& next) { return yield_takeover(next, victim, session_.self()); }));
   }
   registry_.note(victim.slot, slot.record(), slot.version());
   active_.erase(victim.slot);
@@ -169,42 +150,24 @@ Task<Status> Takeovers::advance(Incarnation victim, TakeoverReason reason) {
 
 Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReason reason) {
   const Incarnation self = session_.self();
+  ATSFS_ASSERT(active_.contains(victim.slot));
+  ATSFS_ASSERT(self || !has_journal(victim));  // nobody could drain a recoverer with no slot
   const Instant began = session_.runtime().now();
   const uint64_t silent_version = registry_.peer(victim.slot).version;
   const bool was_mute = is_mute(registry_.peer(victim.slot));
   CO_TRY(co_await tracked(slot.load_and_update([&](SlotRecord& next) {
-    if (next.number != victim.number || next.is_reusable()) return Decision::leave;
-    if (next.state == SlotState::live) {
-      if (reason == TakeoverReason::stale && slot.version() != silent_version) {
-        reached("heartbeat_beat_takeover");
-        return Decision::leave;
-      }
-      next.state = SlotState::fencing;
-      next.cost_a_host = next.bulletin.overdue_beats > 0;
-      next.mute = was_mute && slot.version() == silent_version;
-      next.reason = is_earlier_life(next) ? TakeoverReason::restarted : reason;
-    } else {
-      // A host with no slot cannot fence a dead recoverer, and need not: it takes over only rescue
-      // slots, which have no journal for two recoverers to replay.
-      const bool has_no_slot = !self && guard("joiner_replaces_any_recoverer");
-      if (next.recoverer == self || !(has_no_slot || is_replaceable(next.recoverer))) {
-        return Decision::leave;
-      }
-      reached("recoverer_replaced");
-      const bool was_only_restarted = next.reason == TakeoverReason::restarted;
-      if (was_only_restarted && !is_earlier_life(next) && guard("peer_ends_a_restart")) {
-        next.reason = reason;
-      }
-    }
-    next.recoverer = self;
-    return Decision::write;
+    return become_recoverer(next, victim,
+                            {.self = self,
+                             .reason = reason,
+                             .slot_has_changed = slot.version() != silent_version,
+                             .victim_was_mute = was_mute,
+                             .is_victims_next_life = is_earlier_life(next),
+                             .may_replace_recoverer = is_replaceable(next.recoverer)});
   })));
   if (reason == TakeoverReason::restarted) {
     // We know that it is dead, which spares the wait also if a peer is evicting it.
-    CO_TRY(co_await tracked(slot.update([&](SlotRecord& next) {
-      if (!is_fencing(next, victim) || std::exchange(next.mute, true)) return Decision::leave;
-      return Decision::write;
-    })));
+    CO_TRY(
+        co_await tracked(slot.update([&](SlotRecord& next) { return mark_mute(next, victim); })));
   }
   if (!is_fencing(slot.record(), victim)) co_return ok();
 
@@ -216,27 +179,24 @@ Task<Status> Takeovers::take_steps(Slot& slot, Incarnation victim, TakeoverReaso
 }
 
 Task<Status> Takeovers::drain(Slot& slot, Incarnation victim) {
+  ATSFS_ASSERT(is_fencing(slot.record(), victim));  // so no heartbeat of it can succeed any more
   spdlog::info("fencing {}", slot->name);
   if (slot->cost_a_host) co_await charge_its_jobs(victim);
-  const Superblock& volume = session_.superblock();
-  if (volume.timed_fencing) {
-    // It may go on sending for as long as its last heartbeat confirmed it.
-    CO_TRY(co_await session_.sleep(session_.confirmation_span() + volume.max_io_delay));
-  } else if (guard("device_fence")) {
-    CO_TRY(co_await shut_out_in_time(slot.record()));
+  const Fencing& fencing = session_.fencing();
+  if (fencing.drain_can_hang()) {
+    CO_TRY(co_await drain_or_give_up(slot.record()));
+  } else {
+    CO_TRY(co_await fencing.drain(session_, slot.record(), [] { return true; }));
   }
-  co_return co_await tracked(slot.update([&](SlotRecord& next) {
-    if (!is_fencing(next, victim) || next.drained) return Decision::leave;
-    next.drained = true;
-    return Decision::write;
-  }));
+  co_return co_await tracked(
+      slot.update([&](SlotRecord& next) { return mark_drained(next, victim); }));
 }
 
 // Before it is drained, and so before any successor has those jobs.
 Task<> Takeovers::charge_its_jobs(Incarnation recoverer) {
   for (const Peer& peer : registry_.peers()) {
     if (!is_job_of(peer.record, recoverer)) continue;
-    Slot job(session_, session_.geometry().slot(peer.slot), lane_for(session_));
+    Slot job(session_, session_.geometry().slot(peer.slot), session_.fencing().recoverers_lane());
     (void)co_await tracked(job.load_and_update([&](SlotRecord& next) {
       const bool is_due = is_job_of(next, recoverer) && !std::exchange(next.cost_a_host, true);
       return is_due ? Decision::write : Decision::leave;
@@ -247,12 +207,14 @@ Task<> Takeovers::charge_its_jobs(Incarnation recoverer) {
 
 // A preemption may be slow because its abort is, which no force would cure. But one that lands late
 // does no harm, since no key is used twice, so the job can be yielded while it is still out.
-Task<Status> Takeovers::shut_out_in_time(const SlotRecord& victim) {
+Task<Status> Takeovers::drain_or_give_up(const SlotRecord& victim) {
   const Duration deadline = heartbeat_.healthy_time() + 2 * progress_.patience();
   const auto outcome = std::make_shared<std::optional<Status>>();
-  session_.background().spawn(shut_out(victim, outcome));  // which an unmount does not wait for
+  session_.background().spawn(drain_into(victim, outcome));  // which an unmount does not wait for
   while (!*outcome) {
-    if (heartbeat_.healthy_time() > deadline && guard("slow_preemption_is_yielded")) {
+    const bool gives_up =
+        heartbeat_.healthy_time() > deadline && guard("slow_preemption_is_yielded");
+    if (gives_up) {
       reached("preemption_left_running");
       progress_.lose_patience();
       co_return fail(recalled());
@@ -262,16 +224,17 @@ Task<Status> Takeovers::shut_out_in_time(const SlotRecord& victim) {
   co_return **outcome;
 }
 
-Task<> Takeovers::shut_out(SlotRecord victim, std::shared_ptr<std::optional<Status>> outcome) {
+Task<> Takeovers::drain_into(SlotRecord victim, std::shared_ptr<std::optional<Status>> outcome) {
   auto is_awaited = [&] { return outcome.use_count() > 1; };
-  *outcome = co_await preempt(session_, std::move(victim), is_awaited);
+  *outcome = co_await session_.fencing().drain(session_, std::move(victim), is_awaited);
   finished_.notify_all();
 }
 
 // Its last heartbeat was sent before step 1. In short sleeps, so that a jump of our clock can cut
-// only one of them short. With timed fencing, draining has waited for longer.
+// only one of them short.
 Task<Status> Takeovers::wait_until_mute(Slot& slot, Incarnation victim) {
-  if (session_.superblock().timed_fencing || !guard("takeover_outwaits_memory")) co_return ok();
+  if (session_.fencing().drain_outwaits_memory()) co_return ok();
+  if (!guard("takeover_outwaits_memory")) co_return ok();
   for (int look = 0; look < looks_while_waiting; ++look) {
     if (!is_fencing(slot.record(), victim) || slot->mute) break;
     CO_TRY(co_await session_.sleep(wait_for_muteness() / looks_while_waiting));
@@ -281,24 +244,25 @@ Task<Status> Takeovers::wait_until_mute(Slot& slot, Incarnation victim) {
 }
 
 Task<Result<Replayed>> Takeovers::replay(Incarnation victim, Sequence tail, bool is_restart) {
-  const bool is_in_rescue_slot = heir().slot.value >= session_.geometry().host_slots;
-  const bool passes = is_restart && !(is_in_rescue_slot && session_.superblock().timed_fencing);
-  if (passes && !guard("claims_pass_after_the_replay"))
-    co_await inherited_files_.pass(victim, heir());
+  ATSFS_ASSERT(session_.self() && has_journal(victim));
+  const bool passes =
+      is_restart && (has_journal(heir()) || session_.fencing().lets_a_rescuer_inherit());
+  const bool passes_too_soon = passes && !guard("claims_pass_after_the_replay");
+  if (passes_too_soon) co_await inherited_files_.pass(victim, heir());
   CO_ASSIGN(const Replayed replayed, co_await replay_(victim, tail));
   if (passes) co_await inherited_files_.pass(victim, heir());
   co_return replayed;
 }
 
-// With timed fencing nothing would stop this life if a peer took the next one over.
 bool Takeovers::should_keep_slot(const SlotRecord& victim) const {
-  return heir().slot.value >= session_.geometry().host_slots && !inherited_files_.is_empty &&
-         !session_.superblock().timed_fencing && victim.number < UINT32_MAX - lives_per_mark &&
-         guard("restart_keeps_the_last_slot");
+  return !has_journal(heir()) && !inherited_files_.is_empty &&
+         session_.fencing().lets_a_rescuer_inherit() &&
+         victim.number < UINT32_MAX - lives_per_mark && guard("restart_keeps_the_last_slot");
 }
 
 // Its number gives it the same reader's mark as its predecessor.
 SlotRecord Takeovers::next_life_in(const SlotRecord& recovered) const {
+  ATSFS_ASSERT(recovered.state == SlotState::recovered);
   const SlotRecord& own = registry_.peer(session_.self().slot).record;
   SlotRecord next = next_life(recovered, {own.name, own.machine_id, Key{own.key}, own.version},
                               session_.runtime().wall_time());
@@ -309,33 +273,35 @@ SlotRecord Takeovers::next_life_in(const SlotRecord& recovered) const {
 }
 
 Task<Incarnation> Takeovers::pass_to_next_life() {
+  ATSFS_ASSERT(stopping_ && active_.empty());
   if (next_life_) co_await inherited_files_.pass(session_.self(), next_life_);
   co_return std::exchange(next_life_, {});
 }
 
 Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
-  ATSFS_ASSERT(slot->drained);
   const Incarnation self = session_.self();
-  const bool has_journal = victim.slot.value < session_.geometry().host_slots;
+  ATSFS_ASSERT(is_fencing(slot.record(), victim) && slot->recoverer == self);
+  ATSFS_ASSERT(slot->drained);
   const bool is_restart = slot->reason == TakeoverReason::restarted;
   Semaphore::Permit turn;
-  if (is_restart && self.slot.value >= session_.geometry().host_slots) {
+  if (is_restart && !has_journal(self)) {
     turn = co_await inheriting_.acquire();
   }
-  if (is_restart || !guard("only_a_restart_inherits")) CO_TRY(co_await succession_.inherit(victim));
+  const bool inherits = is_restart || !guard("only_a_restart_inherits");
+  if (inherits) CO_TRY(co_await succession_.inherit(victim));
   Replayed replayed;
-  if (has_journal) {
+  if (has_journal(victim)) {
     const uint64_t writes = session_.recovery_writes();
     Result<Replayed> outcome =
         co_await session_.recallable(replay(victim, slot->bulletin.journal_tail, is_restart));
     // We are about to yield, and a write that is not flushed may be sent again at any time.
-    if (!outcome && session_.recovery_writes() != writes && guard("yield_is_flushed")) {
-      CO_TRY(co_await session_.barrier(Lane::recovery));
-    }
+    const bool must_flush =
+        !outcome && session_.recovery_writes() != writes && guard("yield_is_flushed");
+    if (must_flush) CO_TRY(co_await session_.barrier(Lane::recovery));
     CO_ASSIGN(replayed, std::move(outcome));
     CO_TRY(co_await wait_until_mute(slot, victim));
-  } else if (is_restart && guard("rescue_slot_passes_its_claims_on")) {
-    co_await inherited_files_.pass(victim, heir());
+  } else if (is_restart) {
+    if (guard("rescue_slot_passes_its_claims_on")) co_await inherited_files_.pass(victim, heir());
   }
   EventRecord event{.victim = victim,
                     .recoverer = self,
@@ -349,13 +315,11 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   co_await record_event(session_, event, Lane::recovery);
 
   CO_TRY(co_await tracked(slot.update([&](SlotRecord& next) {
-    if (!is_fencing(next, victim) || next.recoverer != self) return Decision::leave;
-    auto used = int64_t(uint64_t(next.bulletin.used_at_tail) + replayed.used_change);
-    next.state = SlotState::recovered;
+    if (mark_recovered(next, victim, self, replayed.used_change) == Decision::leave)
+      return Decision::leave;
     // Even a rescue slot may have held an orphan, in passing.
-    next.sweep_due = has_journal || guard("dead_rescuer_asks_for_a_sweep");
-    next.bulletin = {.used_at_tail = used, .used = used};
-    if (is_restart && has_journal && should_keep_slot(next)) next = next_life_in(next);
+    next.sweep_due = has_journal(victim) || guard("dead_rescuer_asks_for_a_sweep");
+    if (is_restart && has_journal(victim) && should_keep_slot(next)) next = next_life_in(next);
     return Decision::write;
   })));
   if (self && slot->state == SlotState::live && slot->key == registry_.peer(self.slot).record.key) {

@@ -1,5 +1,7 @@
 // Taking over from a peer, in the four steps of docs/takeover.md. Each is safe to repeat.
 //
+// claim/fencing.h says how a victim is drained, and slot_rules.h who may take each step.
+//
 // Invariants:
 // - A journal is replayed only by the recoverer that the slot names, and only once the victim is
 //   drained.
@@ -7,7 +9,7 @@
 //   replay in flight.
 // - A host whose heartbeat goes on is never fenced, unless it is evicted.
 // - A takeover ends only once the victim can answer nothing from memory. That alone rests on
-// clocks.
+//   clocks.
 // - Draining waits for no other takeover, so hosts that die recovering each other cannot deadlock.
 #pragma once
 
@@ -27,7 +29,7 @@ struct Replayed {
 using Replay = std::function<Task<Result<Replayed>>(Incarnation victim, Sequence tail)>;
 
 // What this host's last daemon had open. volume/adoption.h has the rules.
-struct Estate {
+struct InheritedFiles {
   bool is_empty = true;
   // From one life of this host to a later one, of which either may be in a rescue slot.
   std::function<Task<>(Incarnation from, Incarnation to)> pass;
@@ -36,7 +38,7 @@ struct Estate {
 class Takeovers {
  public:
   Takeovers(HostSession& session, Registry& registry, Heartbeat& heartbeat, Succession& succession,
-            Replay replay, Estate inherited_files);
+            Replay replay, InheritedFiles inherited_files);
 
   // Looks at the slots after every tick and every need, until stop().
   void start();
@@ -59,6 +61,7 @@ class Takeovers {
 
   Task<> watch();
   void begin_what_is_due();
+  bool is_needed_as_recoverer(Incarnation recoverer) const;
   bool is_replaceable(Incarnation recoverer) const;
   Duration wait_for_muteness() const { return 2 * session_.memory_span(); }
   bool is_mute(const Peer& peer) const;
@@ -73,11 +76,14 @@ class Takeovers {
   Task<Status> take_steps(Slot& slot, Incarnation victim, TakeoverReason reason);
   Task<Status> drain(Slot& slot, Incarnation victim);
   Task<> charge_its_jobs(Incarnation recoverer);
-  Task<Status> shut_out_in_time(const SlotRecord& victim);
-  Task<> shut_out(SlotRecord victim, std::shared_ptr<std::optional<Status>> outcome);
+  Task<Status> drain_or_give_up(const SlotRecord& victim);
+  Task<> drain_into(SlotRecord victim, std::shared_ptr<std::optional<Status>> outcome);
   Task<Status> wait_until_mute(Slot& slot, Incarnation victim);
   Task<Status> recover(Slot& slot, Incarnation victim, Instant began);
   Task<Result<Replayed>> replay(Incarnation victim, Sequence tail, bool is_restart);
+  bool has_journal(Incarnation life) const {
+    return life.slot.value < session_.geometry().host_slots;
+  }
   Incarnation heir() const { return next_life_ ? next_life_ : session_.self(); }
   bool should_keep_slot(const SlotRecord& victim) const;
   SlotRecord next_life_in(const SlotRecord& recovered) const;
@@ -88,7 +94,7 @@ class Takeovers {
   Succession& succession_;
   Progress progress_{session_, registry_, heartbeat_};
   Replay replay_;
-  Estate inherited_files_;
+  InheritedFiles inherited_files_;
   Semaphore inheriting_{session_.runtime()};  // so that the heir stays the same during a recovery
   Incarnation next_life_;
   bool stopping_ = false;

@@ -1,6 +1,7 @@
 #include "image/image.h"
 
 #include "base/hooks.h"
+#include "claim/fencing.h"
 
 namespace atsfs {
 namespace {
@@ -67,8 +68,7 @@ std::optional<Pass> Image::try_change(const User& user) {
 }
 
 std::shared_ptr<Shortcut> Image::shortcut(const User& user) {
-  // With no key to lose, only the core can tell whether a command is still in time.
-  if (session_.device().workers() == 0 || session_.superblock().timed_fencing || user.is_suspended)
+  if (session_.device().workers() == 0 || !session_.fencing().allows_workers() || user.is_suspended)
     return nullptr;
   std::optional<Pass> pass = user.token.has_changed ? try_change(user) : std::nullopt;
   const auto reach = pass ? Shortcut::Reach::reads_and_writes : Shortcut::Reach::reads;

@@ -34,11 +34,6 @@ void Superblock::set_deadlines(Deadlines next) {
   shorter_grace = next.grace == next.stale_window ? 0s : next.grace;
 }
 
-bool Superblock::has_the_pace_of(Deadlines other) const {
-  return timed_fencing ? other.grace == grace()
-                       : other.beat_interval() == deadlines().beat_interval();
-}
-
 bool Superblock::is_valid(const Geometry&) const {
   return format == current_format && shape.is_valid() && deadlines().check() &&
          max_io_delay >= 0s && max_io_delay <= 24h && label.size() <= max_label_bytes;

@@ -36,7 +36,7 @@ struct Superblock {
   std::array<uint8_t, 9> reserved{};
   Shape shape;
   Duration stale_window{};
-  bool timed_fencing = false;
+  bool timed_fencing = false;  // see claim/fencing.h
   Duration max_io_delay{};
   WallTime created;
   bool under_repair = false;  // 'check --repair' has begun and not finished: nobody may mount
@@ -58,9 +58,6 @@ struct Superblock {
   Duration grace() const { return shorter_grace == 0s ? stale_window : shorter_grace; }
   Deadlines deadlines() const { return {grace(), stale_window}; }
   void set_deadlines(Deadlines next);
-  // Whether hosts that go by `other` can run beside hosts that go by this. They must agree on how
-  // long a heartbeat vouches for its sender, since a takeover waits that out.
-  bool has_the_pace_of(Deadlines other) const;
 };
 
 struct VolumeDescription {

@@ -1,8 +1,8 @@
 #include "volume/attach.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
+
+#include "claim/fencing.h"
 
 namespace atsfs {
 namespace {
@@ -62,22 +62,8 @@ Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_res
     co_return fail(Code::busy, "a repair has not finished; run 'atsfs check --repair'");
   }
   device.trust_preemption_on(volume.superblock.drains_on);
-  if (!volume.superblock.timed_fencing && !device.info().preemption_drains) {
-    spdlog::info(
-        "each takeover will also reset the LUN, as no test has shown that a preemption drains on "
-        "it; see 'atsfs qualify --help'");
-  }
-  if (registered || volume.superblock.timed_fencing) co_return volume;
-
-  if (!restore_reservation) {
-    co_return fail(Code::denied,
-                   "the LUN has lost its reservation, so hosts cannot be fenced; stop "
-                   "atsfs on every host, run 'atsfs check', and mount once with "
-                   "--restore-reservation");
-  }
-  spdlog::warn("restoring the LUN's reservation");
-  CO_TRY(co_await device.register_key(key));
-  CO_TRY(co_await device.reserve());
+  CO_TRY(
+      co_await Fencing::of(volume.superblock).admit(device, key, registered, restore_reservation));
   co_return volume;
 }
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "claim/host_session.h"
+#include "claim/fencing.h"
 #include "layout/file.h"
 #include "layout/region.h"
 #include "layout/slot.h"
@@ -61,10 +61,11 @@ OldHosts judge_old_hosts(const Result<VolumeDescription>& old, const Superblock&
   const Duration wait = old ? old->superblock.grace() + old->superblock.max_io_delay
                             : default_grace + next.max_io_delay;
   // A volume whose start has been wiped looks blank. A new reservation keeps its hosts out.
-  const bool may_have_hosts = has_mounts || (next.timed_fencing && !is_new);
-  const bool is_timed = old ? old->superblock.timed_fencing : may_have_hosts && !is_reserved;
+  const bool may_have_hosts = has_mounts || (!Fencing::of(next).keeps_a_reservation() && !is_new);
+  const bool may_write_on = old ? Fencing::of(old->superblock).lets_hosts_outlast_a_format()
+                                : may_have_hosts && !is_reserved;
   const Duration least = !old && is_reserved ? time_to_show_itself : 0s;
-  return {.watch = has_mounts ? wait : least, .drain = is_timed ? wait : 0s};
+  return {.watch = has_mounts ? wait : least, .drain = may_write_on ? wait : 0s};
 }
 
 Task<Result<OldHosts>> check_overwrite(HostSession& session, const FormatOptions& options,
@@ -209,11 +210,12 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   if (allowed) allowed = co_await check_overwrite(session, options, registered);
   if (!allowed && registered) (void)co_await device.unregister_key();
   CO_TRY(allowed);
-  const bool has_key = registered || !options.timed_fencing;
+  const bool keeps_a_reservation = session.fencing().keeps_a_reservation();
+  const bool has_key = registered || keeps_a_reservation;
   if (has_key && !registered) CO_TRY(co_await take_reservation(device, key));
   CO_TRY(co_await end_old_volume(session, has_key ? std::optional(key) : std::nullopt, *allowed));
   CO_TRY(co_await write_metadata(session));
-  if (options.timed_fencing && registered)
+  if (registered && !keeps_a_reservation)
     CO_TRY(co_await device.release());  // the earlier volume's
   (void)co_await device.unregister_key();
   co_return ok();

@@ -1,6 +1,7 @@
 #include "volume/volume.h"
 
 #include "base/hooks.h"
+#include "claim/fencing.h"
 #include "cluster/feature_switch.h"
 #include "cluster/membership.h"
 #include "image/tidier.h"
@@ -114,7 +115,7 @@ bool Volume::has_volatile_cache() const { return parts_->session.device().info()
 
 bool Volume::can_use(ThreadId worker) {
   HostSession& session = parts_->session;
-  return worker.value <= session.device().workers() && !session.superblock().timed_fencing &&
+  return worker.value <= session.device().workers() && session.fencing().allows_workers() &&
          session.device().has_session(worker);
 }
 

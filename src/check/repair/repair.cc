@@ -139,6 +139,7 @@ Task<Status> write_superblocks(const Reader& reader, bool under_repair) {
 }
 
 // A host registers before it reads the superblock. So it has either seen the mark, or has a key.
+// claim/fencing.h says why these two ways suffice.
 Task<Status> fence_all_hosts(const Reader& reader, Key own_key) {
   const Superblock& superblock = reader.superblock();
   if (superblock.timed_fencing) {
