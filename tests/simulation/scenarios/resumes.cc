@@ -87,6 +87,19 @@ SCENARIO(a_guest_resumes_beside_one_that_was_started_elsewhere) {
   story.end();
 }
 
+SCENARIO(a_guest_that_was_resumed_twice_outlives_a_restart) {
+  Story story(seed);
+  Guest& guest = story.start_guest("image");
+  for (int takeover = 0; takeover < 2; ++takeover) {
+    story.take_over_and_rejoin();
+    story.require_resumed(guest);
+  }
+  story.faults.crash(story.life(0));
+  story.mount(0);
+  story.require_resumed(guest);
+  story.end();
+}
+
 SCENARIO(a_rival_that_has_only_just_joined_is_named) {
   Story story(seed, 3);
   // Host 0 will rejoin in the lowest free slot, and so wipe out that name if it is the rival's.

@@ -43,7 +43,12 @@ CheckedFile::CheckedFile(Referee& referee, Life& life, std::unique_ptr<Handle> h
       opened_(opened),
       releases_(&releases) {
   life.opened.insert(id_);
-  handle_->keep_token([weak = std::weak_ptr(self_)](const Token& token) {
+  keep_token([](const Token&) {});
+}
+
+void CheckedFile::keep_token(std::function<void(const Token&)> keep) {
+  handle_->keep_token([keep = std::move(keep), weak = std::weak_ptr(self_)](const Token& token) {
+    keep(token);
     if (const auto self = weak.lock(); self && token.has_let_go) (*self)->note_letting_go();
   });
 }

@@ -47,6 +47,8 @@ class CheckedFile {
   void note_created(Moment began) { note_granted(true, {began, referee_.now()}, Releases{}); }
   // The handle is from an earlier life, and has its lease back. With Access::none, as a writer.
   void note_woken(Access access, Moment began);
+  // In place of Handle::keep_token(), which this class needs too.
+  void keep_token(std::function<void(const Token&)> keep);
   std::unique_ptr<Handle> take_handle() { return std::move(handle_); }
   // A handoff is about to take the lease from handles that only wrote.
   void note_handoff();

@@ -21,24 +21,24 @@ Task<Status> Guest::attach(Client& client, Place place, Access access) {
     co_return held ? fail(Code::fenced, "crashed") : held;
   }
   Disk& disk = disks_.emplace_back((*file)->id(), access, leased_by(), *file);
-  keep_token(disk, disk.file->handle());
+  disk.file->keep_token(keeper_of(disk));
   co_return ok();
 }
 
 // A host that was paused may answer a request long after the lease that it took has ended.
 Moment Guest::leased_by() { return std::min(referee_.now(), life().fate.recovered); }
 
-void Guest::keep_token(Disk& disk, Handle& handle) {
-  handle.keep_token([this, &disk](const Token& token) {
+std::function<void(const Token&)> Guest::keeper_of(Disk& disk) {
+  return [this, &disk](const Token& token) {
     if (!life().has_crashed()) disk.kept = save(token);
-  });
+  };
 }
 
 void Guest::suspend(Disk& disk, Life& next, bool has_died) {
   if (disk.file) disk.suspended = std::exchange(disk.file, nullptr)->take_handle();
   if (!has_died) return disk.suspended->note_fence();
   disk.suspended = next.volume().restore(load_token(disk.kept).value());
-  keep_token(disk, *disk.suspended);
+  disk.suspended->keep_token(keeper_of(disk));
 }
 
 Task<> Guest::require_errors(Disk& disk) {
@@ -117,6 +117,7 @@ void Guest::note_woken(Disk& disk, Moment began, bool by_resume) {
   for (const Life* earlier : lives_) history.content.note_synced(earlier->fate, {now, now});
   disk.file = std::make_shared<CheckedFile>(referee_, life(), std::move(disk.suspended), began,
                                             disk.releases);
+  disk.file->keep_token(keeper_of(disk));
   disk.file->note_woken(disk.access, began);
 }
 

@@ -43,7 +43,7 @@ class Guest {
   };
 
   Moment leased_by();
-  void keep_token(Disk& disk, Handle& handle);
+  std::function<void(const Token&)> keeper_of(Disk& disk);
   void suspend(Disk& disk, Life& next, bool has_died);
   Task<> require_errors(Disk& disk);
   void note_woken(Disk& disk, Moment began, bool by_resume);
