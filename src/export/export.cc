@@ -24,7 +24,7 @@ Export::Export(Host& host, RecordFile file, ExportRecord record)
 
 Task<Status> Export::start(Origin origin) {
   if (const Status listening = listen(); !listening) {
-    if (!disk_.record().connected) co_return listening;
+    if (!disk_.record().is_connected()) co_return listening;
     spdlog::warn("{}: only a guest that is still connected can use it: {}. Export it anew later",
                  disk_.name(), listening.error().message);
   }
@@ -82,9 +82,8 @@ Task<> Export::inherit_session() {
 }
 
 Task<> Export::stop() {
-  stopping_ = true;
-  stop_requested_.notify_all();
   disk_.begin_leaving();
+  stop_requested_.notify_all();
   listener_.close();
   fd_store_.withdraw({owner_, KeptConnection::listener});
   if (session_) session_->leave();
@@ -94,7 +93,9 @@ Task<> Export::stop() {
 }
 
 // The last daemon's guest has yet to reconnect.
-bool Export::is_awaiting_guest() const { return visit_.running() == 0 && disk_.record().connected; }
+bool Export::is_awaiting_guest() const {
+  return visit_.running() == 0 && disk_.record().is_connected();
+}
 
 bool Export::has_guest() {
   return session_ ? session_->is_connected()
@@ -105,7 +106,7 @@ Task<> Export::accept_guests() {
   while (Descriptor socket = co_await listener_.accept()) {
     const std::optional<Process> guest = co_await peer_of(socket);
     bool returning = is_awaiting_guest() && guest == disk_.record().guest;
-    if (!guest || stopping_ || (has_guest() && !returning)) {
+    if (!guest || disk_.is_leaving() || (has_guest() && !returning)) {
       spdlog::debug("{}: turned process {} away", disk_.name(), guest.value_or(Process()).id);
       hang_up(std::move(socket));
       co_await loop_.sleep(pause_after_turning_away);
@@ -125,7 +126,7 @@ Task<> Export::admit(Descriptor socket, Process guest) {
   co_await fd_store_.catch_up();
   listener_.release_escort();
   co_await visit_.wait_until_fewer_than(1);
-  if (stopping_) {
+  if (disk_.is_leaving()) {
     hang_up(std::move(socket));
     co_return fd_store_.withdraw(newcomer);
   }
@@ -138,22 +139,23 @@ Task<> Export::admit(Descriptor socket, Process guest) {
 }
 
 Task<> Export::serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest) {
+  ATSFS_ASSERT(!session_);
   session_.emplace(loop_, disk_, std::move(socket), std::move(kept), &workers_);
   pin_mount_for_guest();
   co_await disk_.connect(guest);
   co_await session_->run();
   session_.reset();
-  if (!stopping_) co_await disk_.disconnect();
+  if (!disk_.is_leaving()) co_await disk_.disconnect();
   pin_mount_for_guest();
 }
 
 void Export::pin_mount_for_guest() {
-  const bool is_needed = session_ || disk_.record().connected;
-  pin_ = is_needed && guard("guest_pins_the_mount") ? pins_.take() : nullptr;
+  const bool is_needed = session_ || disk_.record().is_connected();
+  if (guard("guest_pins_the_mount")) pin_ = is_needed ? pins_.take() : nullptr;
 }
 
 Task<> Export::watch() {
-  while (!stopping_) {
+  while (!disk_.is_leaving()) {
     disk_.look_around();
     pin_mount_for_guest();
     if (session_) session_->announce_size();

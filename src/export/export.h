@@ -40,7 +40,6 @@ class Export {
   Listener listener_{loop_, &FdProxy::of_this_process()};
   std::optional<Connection> session_;
   std::future<Process> peer_;  // at most one is asked about at a time
-  bool stopping_ = false;
   Signal stop_requested_{loop_};
   TaskGroup visit_{loop_};  // at most one task, which alone connects and disconnects the disk
   TaskGroup tasks_{loop_};

@@ -11,6 +11,34 @@ namespace fs = std::filesystem;
 
 }  // namespace
 
+bool ExportRecord::is_consistent() const {
+  const bool has_handed_over = token && token->has_handed_over;
+  switch (state) {
+    case DiskState::idle:
+      return !token || has_handed_over;
+    case DiskState::connected:
+      return !token && refusal.empty();
+    case DiskState::serving:
+      return token && !has_handed_over && refusal.empty();
+    case DiskState::released:
+      return has_handed_over && refusal.empty();
+    case DiskState::interrupted:
+    case DiskState::resume_refused:
+      return token && !has_handed_over && !refusal.empty();
+    case DiskState::refused:
+    case DiskState::dead:
+    case DiskState::dead_and_idle:
+      return !refusal.empty();
+  }
+  return false;
+}
+
+void ExportRecord::enter(DiskState next) {
+  ATSFS_ASSERT(may_follow(state, next));
+  state = next;
+  ATSFS_ASSERT(is_consistent());
+}
+
 uint64_t hash_of_socket(const std::string& socket) {
   return XXH3_64bits(socket.data(), socket.size());
 }
@@ -57,19 +85,17 @@ Result<ExportRecord> RecordFile::load() const try {
   ExportRecord record{
       .history = json.at("history"),
       .size = json.at("size"),
+      .state = json.at("state"),
       .guest = {json.at("guest").at(0), json.at("guest").at(1)},
-      .connected = json.at("connected"),
       .arrival = {json.at("ran_on_at_arrival"), {json.at("holder_at_arrival").get<uint32_t>()}},
       .write_count = json.at("write_count"),
       .refusal = json.at("refusal"),
-      .dead = json.at("dead"),
-      .resume_was_refused = json.at("resume_was_refused"),
       .writes_through = json.at("writes_through"),
       .answers_are_flushed = json.at("answers_are_flushed")};
   ASSIGN(record.options, parse_options(json));
   if (json.contains("token")) record.token = load_token(json["token"]);
-  if (!record.token && json.contains("token")) {
-    record.dead = true;
+  if (record.token.has_value() != json.contains("token") || !record.is_consistent()) {
+    record.state = record.is_connected() ? DiskState::dead : DiskState::dead_and_idle;
     record.refusal = "the record of its guest is damaged";
   }
   return record;
@@ -82,13 +108,11 @@ Status RecordFile::save(const ExportRecord& record) const {
   json.update({{"history", record.history},
                {"size", record.size},
                {"guest", {record.guest.id, record.guest.birth}},
-               {"connected", record.connected},
+               {"state", record.state},
                {"ran_on_at_arrival", record.arrival.ran_on},
                {"holder_at_arrival", record.arrival.holder.value},
                {"write_count", record.write_count},
                {"refusal", record.refusal},
-               {"dead", record.dead},
-               {"resume_was_refused", record.resume_was_refused},
                {"writes_through", record.writes_through},
                {"answers_are_flushed", record.answers_are_flushed}});
   if (record.token) json["token"] = atsfs::save(*record.token);

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "export/disk_state.h"
 #include "export/image_notes.h"
 #include "machine/control.h"
 #include "machine/process.h"
@@ -27,18 +28,30 @@ struct ExportRecord {
   ExportOptions options;
   uint64_t history = 0;  // in which its file id means this image; see Lineage
   uint64_t size = 0;
-  Process guest;  // since a reconnection looks just like a new guest
-  bool connected = false;
+  DiskState state = DiskState::idle;
+  Process guest;  // the present one, or else the last; and the rest is about it
   Arrival arrival;
-  std::optional<Token> token;  // once its guest has run
-  uint32_t write_count = 0;    // the image's, when its guest last handed over
-  std::string refusal;         // why every request of this guest fails
-  bool dead = false;           // and of any other, until the image is exported anew or resumed
-  bool resume_was_refused = false;
-  bool writes_through = false;       // its guest may believe that the disk has no cache
+  std::optional<Token> token;        // once it has run
+  uint32_t write_count = 0;          // the image's, when it last handed over
+  std::string refusal;               // why its requests fail
+  bool writes_through = false;       // it may believe that the disk has no cache
   bool answers_are_flushed = false;  // see Token, whose own copy may be out of date
 
-  bool is_holding() const { return token && !token->has_handed_over; }
+  bool is_connected() const {
+    return state != DiskState::idle && state != DiskState::dead_and_idle;
+  }
+  bool is_interrupted() const {
+    return state == DiskState::interrupted || state == DiskState::resume_refused;
+  }
+  bool is_holding() const { return state == DiskState::serving || is_interrupted(); }
+  bool is_dead() const {
+    return is_interrupted() || state == DiskState::dead || state == DiskState::dead_and_idle;
+  }
+  bool fails_requests() const { return state == DiskState::refused || is_dead(); }
+  // The token and the refusal are as the state says.
+  bool is_consistent() const;
+  // Asserts that it may follow, and that the rest has been changed to match.
+  void enter(DiskState next);
 };
 
 uint64_t hash_of_socket(const std::string& socket);

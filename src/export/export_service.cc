@@ -16,18 +16,20 @@ namespace fs = std::filesystem;
 
 constexpr size_t max_exports = 4096;
 
+// A guest that holds nothing may be a migration's target, and named as the successor.
+bool is_to_be_adopted(const ExportRecord& record) {
+  return record.is_connected() && !record.fails_requests() && is_alive(record.guest) &&
+         guard("exports_are_adopted");
+}
+
 class ExportService final : public Service {
  public:
   explicit ExportService(Host& host) : host_(host) {}
 
-  // A guest that holds nothing may be a migration's target, and named as the successor.
   void list_inherited_files(std::vector<InheritedFile>& inherited_files) override {
     for (const fs::path& path : RecordFile::list(directory())) {
       const Result<ExportRecord> record = RecordFile(path).load();
-      if (!record || !record->connected || !record->refusal.empty() || !is_alive(record->guest) ||
-          !guard("exports_are_adopted")) {
-        continue;
-      }
+      if (!record || !is_to_be_adopted(*record)) continue;
       inherited_files.push_back(
           {record->options.file, record->token ? record->token->lineage : Lineage{}});
     }
@@ -61,7 +63,7 @@ class ExportService final : public Service {
   bool is_exported_to(Process process) override {
     return std::ranges::any_of(exports_, [&](const auto& entry) {
       const ExportRecord& record = entry.second->disk().record();
-      return record.connected && record.guest == process;
+      return record.is_connected() && record.guest == process;
     });
   }
   bool awaits_its_writer(FileId file) override {
@@ -116,7 +118,7 @@ class ExportService final : public Service {
                        options.socket, record.options.image);
       }
       if (found->second->has_guest()) {
-        if (record.options == options && record.refusal.empty()) co_return Json::object();
+        if (record.options == options && !record.fails_requests()) co_return Json::object();
         co_return still_in_use(record);
       }
       co_await erase(options.socket);

@@ -1,20 +1,71 @@
-// Guests coming and going. Their claims are in image_tenure.cc, their requests in
-// image_requests.cc.
 #include "export/image_disk.h"
 
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "base/task_group.h"
 
 namespace atsfs::vhost {
 namespace {
 
-std::string_view state_of(const ExportRecord& record) {
-  if (record.dead) return "dead";
-  if (!record.connected) return "idle";
-  if (!record.refusal.empty()) return "refused";
-  if (record.is_holding()) return "serving";
-  return record.token ? "released" : "connected";
+using enum DiskState;
+
+// Errors that pass should not cost a guest its lease, which it might not get back.
+constexpr Duration note_patience = 2s;
+constexpr Duration release_retry_interval = 100ms;
+
+// A refusal is for good, so whatever may pass is waited out first.
+Duration patience_for(Code failure, const ExportOptions& options) {
+  switch (failure) {
+    case Code::no_space:
+      return patience_for_space;
+    case Code::busy:
+    case Code::fenced:
+    case Code::io:
+    case Code::not_ready:
+    case Code::recalled:
+      return options.wait;
+    default:
+      return 0s;
+  }
+}
+
+// As `atsfs exports` shows it.
+std::string_view name_of(DiskState state) {
+  switch (state) {
+    case idle:
+      return "idle";
+    case connected:
+      return "connected";
+    case serving:
+      return "serving";
+    case released:
+      return "released";
+    case refused:
+      return "refused";
+    default:
+      return "dead";
+  }
+}
+
+DiskState state_on_connecting(const ExportRecord& record) {
+  if (record.is_dead()) return dead;
+  if (!record.refusal.empty()) return refused;
+  return record.token ? released : connected;
+}
+
+bool is_of_another_history(const ExportRecord& record, const Volume& volume) {
+  return record.history != volume.lineage().history && guard("export_checks_history");
+}
+
+bool comes_with_unsettled_rings(const ExportRecord& record, RingMark rings) {
+  return !record.token && rings.state == RingState::running &&
+         guard("target_checks_that_rings_settled");
+}
+
+// A target can tell without a note, if the guest's next write is in a new tenure.
+bool needs_a_new_tenure(const Status& noted) {
+  return !noted && !failed_with(noted, Code::fenced) && guard("new_tenure_stands_in_for_a_note");
 }
 
 }  // namespace
@@ -23,13 +74,14 @@ ImageDisk::ImageDisk(Host& host, RecordFile file, ExportRecord record)
     : host_(host),
       file_(std::move(file)),
       record_(std::move(record)),
+      notes_(host.loop(), record_.options.file, name(), is_read_only()),
       meter_(host.activity().meter(record_.options.file)) {}
 
 Json ImageDisk::describe() const {
   Json json = to_json(record_.options);
-  json.update({{"state", holds_requests() ? "holding" : state_of(record_)},
-               {"guest_process", record_.connected ? Json(record_.guest.id) : Json()},
-               {"problem", record_.connected || record_.dead ? record_.refusal : ""},
+  json.update({{"state", holds_requests() ? "holding" : name_of(record_.state)},
+               {"guest_process", record_.is_connected() ? Json(record_.guest.id) : Json()},
+               {"problem", record_.fails_requests() ? record_.refusal : ""},
                {"last_claim_nanoseconds", last_claim_.count()},
                {"last_hand_over_nanoseconds", last_hand_over_.count()}});
   return json;
@@ -41,6 +93,7 @@ std::string ImageDisk::serial() const {
 }
 
 Task<Status> ImageDisk::create() {
+  ATSFS_ASSERT(record_.state == idle && !hold_);
   record_.history = host_.volume()->lineage().history;
   CO_TRY(co_await open());
   co_await close();
@@ -48,20 +101,21 @@ Task<Status> ImageDisk::create() {
 }
 
 Task<> ImageDisk::restore() {
+  ATSFS_ASSERT(!hold_);
   const std::shared_ptr<Volume> volume = host_.volume();
-  if (record_.history != volume->lineage().history && guard("export_checks_history")) {
+  if (is_of_another_history(record_, *volume)) {
     die({Code::superseded,
          "the LUN is an older copy or another volume, or the run directory has lost a file"});
   }
-  if (!record_.connected) co_return;
-  is_inherited_ = record_.token.has_value();
+  if (!record_.is_connected()) co_return;
+  if (record_.token) notes_.inherit_guest_that_ran();
   if (!is_alive(record_.guest)) co_return co_await disconnect();
   // The last daemon knew only of its fence, and not what became of its writes.
-  if (is_suspended() && !record_.resume_was_refused &&
-      record_.history == volume->lineage().history && record_.token->lineage != volume->lineage()) {
+  if (record_.state == interrupted && record_.history == volume->lineage().history &&
+      record_.token->lineage != volume->lineage()) {
     record_.refusal = explain(Verdict::taken_over).message;
   }
-  if (!record_.is_holding() || !record_.refusal.empty()) co_return;
+  if (record_.state != serving) co_return;
 
   // At once, and not when the rings start: the guest may be paused.
   const Status status = co_await claim({RingState::running});
@@ -71,19 +125,20 @@ Task<> ImageDisk::restore() {
 }
 
 Task<> ImageDisk::connect(Process guest) {
-  bool is_new = guest != record_.guest;
+  const bool is_new = guest != record_.guest;
   if (is_new) {
     record_.guest = guest;
     record_.token.reset();
-    has_run_on_ = is_inherited_ = record_.writes_through = record_.resume_was_refused = false;
-    record_.answers_are_flushed = false;
+    record_.writes_through = record_.answers_are_flushed = false;
+    notes_.begin_new_guest();
     flushed_changes_ = changes_;
-    if (!record_.dead) record_.refusal.clear();
+    if (!record_.is_dead()) record_.refusal.clear();
   }
-  record_.connected = true;
+  if (is_new || !record_.is_connected()) record_.enter(state_on_connecting(record_));
   // For the size and the notes. A failure is no matter: a claim has read them, or will.
   if (Status opened = co_await open()) (void)co_await learn_notes();
-  if (is_new) record_.arrival = {ran_on_, hold_ ? hold_->handle().token().opened_during : Tenure{}};
+  if (is_new)
+    record_.arrival = notes_.arrival(hold_ ? hold_->handle().token().opened_during : Tenure{});
   save();
   if (is_new && hold_) co_await report_no_cache_if_true();
 }
@@ -95,13 +150,13 @@ Task<> ImageDisk::disconnect() {
   }
   co_await close();
   if (record_.token) record_.token->has_handed_over = true;
-  record_.connected = false;
+  record_.enter(record_.is_dead() ? dead_and_idle : idle);
   save();
 }
 
 Task<> ImageDisk::close() {
   if (!hold_) co_return;
-  if (record_.is_holding() && has_unflushed_writes() && !record_.dead) (void)co_await sync();
+  if (record_.state == serving && has_unflushed_writes()) (void)co_await sync();
   record_.size = size();
   std::unique_ptr<ImageHold> closing = std::move(hold_);
   co_await closing->close();
@@ -129,7 +184,7 @@ void ImageDisk::look_around() {
 Task<Status> ImageDisk::open() {
   if (hold_ && hold_->volume().is_fenced() && !record_.is_holding()) co_await close();
   if (hold_) co_return ok();
-  if (!record_.token || !record_.refusal.empty()) {
+  if (!record_.token || record_.fails_requests()) {
     CO_ASSIGN(auto opened, co_await ImageHold::open(host_, record_.options.file));
     if (hold_) {
       co_await opened->close();  // a resume has come meanwhile, and its handle has the lease
@@ -151,6 +206,7 @@ Task<Status> ImageDisk::open() {
 
 // The record is saved before a release, so its token may still show the lease.
 std::unique_ptr<ImageHold> ImageDisk::restore_hold() const {
+  ATSFS_ASSERT(record_.token);
   Token token = *record_.token;
   token.answers_are_flushed = record_.answers_are_flushed;
   if (token.has_handed_over) {
@@ -161,9 +217,215 @@ std::unique_ptr<ImageHold> ImageDisk::restore_hold() const {
   return std::make_unique<ImageHold>(volume, volume->restore(token), host_.locks(token.file));
 }
 
+Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
+  const bool has_run_here = record_.token.has_value();
+  if (comes_with_unsettled_rings(record_, rings)) {
+    refuse({Code::superseded, "this guest left its last export while that was down or failing"});
+  }
+  if (record_.fails_requests()) co_return true;
+  if (record_.state == serving) {
+    if (!guard("paused_source_notes_running_on")) co_return true;
+    const Status noted = co_await notes_.note_running_on(hold_->volume());
+    if (!needs_a_new_tenure(noted)) co_return true;
+    if (leaving_ || (failed_with(noted, Code::io) && waited < note_patience)) co_return false;
+    const Stop stopped = co_await hand_over();
+    if (!stopped) co_return true;
+  }
+  Instant started = host_.loop().now();
+  Status status = co_await claim(rings);
+  if (status) {
+    if (has_run_here) (void)co_await notes_.note_running_on(hold_->volume());
+    last_claim_ = waited + (host_.loop().now() - started);
+    spdlog::info("{}: claimed for process {} in {}", name(), record_.guest.id,
+                 format_duration(last_claim_));
+    co_return true;
+  }
+  Code code = status.error().code;
+  if (leaving_ || waited < patience_for(code, record_.options)) co_return false;
+  if (code == Code::fenced) {
+    die(status.error());
+  } else {
+    refuse(status.error());
+  }
+  co_return true;
+}
+
+Task<Status> ImageDisk::claim(RingMark rings) {
+  CO_TRY(co_await open());
+  CO_TRY(
+      co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
+  Status status = co_await begin_tenure(rings);
+  if (!status) (void)co_await hold_->release();
+  co_return status;
+}
+
+Task<Status> ImageDisk::begin_tenure(RingMark rings) {
+  Handle& image = hold_->handle();
+  // A guest that runs on has no more use for them, and they may be what is failing.
+  if (!notes_.has_guest_run_on()) {
+    TaskGroup reads(host_.loop());
+    reads.spawn(host_.cap_watch().learn(record_.options.file));
+    reads.spawn(learn_notes());
+    CO_TRY(co_await reads.join());
+  }
+  if (record_.fails_requests()) co_return fail(Code::superseded, "{}", record_.refusal);
+  CO_TRY(image.begin_run(notes_.migration(record_.arrival, rings, image.write_mark())));
+  ExportRecord holding = record_;
+  holding.token = image.token();
+  holding.answers_are_flushed &= hold_->volume().has_volatile_cache();
+  holding.enter(serving);
+  CO_TRY(file_.save(holding));
+  record_ = std::move(holding);
+  co_return ok();
+}
+
+Task<Status> ImageDisk::learn_notes() {
+  CO_TRY(co_await notes_.read(hold_->volume()));
+  // Only ever off: QEMU may already have shown the guest that it has no cache.
+  record_.writes_through |= notes_.says_write_through();
+  co_return ok();
+}
+
+// A paused guest can be migrated with no further word to us.
+Task<Disk::Stop> ImageDisk::pause() {
+  if (record_.state != serving) co_return std::nullopt;
+  if (has_unflushed_writes()) {
+    Status flushed = co_await sync();
+    if (!flushed) co_return std::nullopt;
+  }
+  co_return RingStamp::paused;
+}
+
+// If the guest no longer holds the image, the last daemon died in here, and we do the rest.
+Task<Disk::Stop> ImageDisk::hand_over() {
+  if (!record_.token || record_.fails_requests()) co_return std::nullopt;
+  Instant started = host_.loop().now();
+  Task<Status> ending = record_.is_holding() ? end_tenure() : open();
+  Status status = co_await ending;
+  const WriteMark mark{record_.write_count};
+  if (status) co_await notes_.note_hand_over(hold_->volume(), mark);
+  if (status) status = co_await release_patiently();
+  if (!status) {
+    die(status.error());
+    co_return std::nullopt;
+  }
+  last_hand_over_ = host_.loop().now() - started;
+  spdlog::info("{}: handed over in {}", name(), format_duration(last_hand_over_));
+  co_return stamp_of_hand_over(mark.count);
+}
+
+// QEMU waits for us meanwhile, so the target does not begin its own wait for the lease.
+Task<Status> ImageDisk::release_patiently() {
+  const Instant started = host_.loop().now();
+  for (;;) {
+    const Status status = co_await hold_->release();
+    if (status || leaving_ || failed_with(status, Code::fenced) ||
+        host_.loop().now() - started >= patience_for(status.error().code, record_.options)) {
+      co_return status;
+    }
+    co_await host_.loop().sleep(release_retry_interval);
+  }
+}
+
+// QEMU sends no flush at a switchover, and the next host could not vouch for our writes.
+Task<Status> ImageDisk::end_tenure() {
+  if (has_unflushed_writes()) CO_TRY(co_await sync());
+  // An earlier holder may have removed it, or the guest have switched while it awaited a resume.
+  if (record_.writes_through && !notes_.says_write_through() && !is_read_only() &&
+      !record_.is_dead()) {
+    CO_TRY(co_await notes_.note_write_through(host_.volume(), true));
+  }
+  hold_->handle().hand_over();
+  record_.token = hold_->handle().token();
+  record_.write_count = hold_->handle().write_mark().count;
+  record_.enter(record_.is_dead() ? dead : released);
+  save();
+  co_return ok();
+}
+
+// Such a guest sends no flushes. The note comes first, because it goes on sending none after a
+// restart or a migration, when the array may have a cache.
+Task<> ImageDisk::report_no_cache_if_true() {
+  if (record_.writes_through || is_read_only() || host_.volume()->has_volatile_cache()) co_return;
+  if (!co_await notes_.note_write_through(host_.volume(), true)) co_return;
+  record_.writes_through = true;
+  save();
+}
+
+Task<Status> ImageDisk::set_write_through(bool on) {
+  record_.writes_through = on;
+  save();
+  if (is_read_only() || record_.fails_requests()) co_return ok();
+  if (!on && !record_.is_holding()) co_return ok();  // the note may be another guest's
+  if (on && record_.is_holding()) CO_TRY(co_await sync());
+  co_return co_await notes_.note_write_through(host_.volume(), on);
+}
+
+// A dead export may also have opened the image anew, only to learn its size.
+bool ImageDisk::is_suspended() const {
+  return record_.is_interrupted() &&
+         (!hold_ || hold_->handle().is_suspended() || !hold_->handle().token().has_run);
+}
+
+bool ImageDisk::may_be_resumed() const { return record_.state == interrupted && is_suspended(); }
+
+bool ImageDisk::holds_requests() const {
+  return record_.options.holds && may_be_resumed() && !leaving_ && is_alive(record_.guest);
+}
+
+bool ImageDisk::may_resume_writing() const { return may_be_resumed() && !is_read_only(); }
+
+void ImageDisk::list_if_stopped(std::vector<StoppedDisk>& disks) {
+  look_around();
+  if (!record_.is_connected() || !record_.fails_requests() || leaving_) return;
+  disks.push_back({.process = record_.guest,
+                   .file = record_.options.file,
+                   .is_suspended = is_suspended(),
+                   .attach = [this](const std::shared_ptr<Volume>&) { return attach(); }});
+  if (is_suspended()) disks.back().conclude = std::bind_front(&ImageDisk::conclude, this);
+}
+
+Result<Handle*> ImageDisk::attach() {
+  if (!is_suspended()) return fail(Code::superseded, "{}", record_.refusal);
+  hold_ = restore_hold();
+  TRY(hold_->lock(record_.token->access, record_.guest.id));
+  return &hold_->handle();
+}
+
+void ImageDisk::conclude(const std::optional<Refusal>& refusal) {
+  if (!hold_ || !record_.is_interrupted()) return;  // it is being closed, or its guest has gone
+  if (!refusal) {
+    record_.token = hold_->handle().token();
+    setbacks_ += record_.token->answers_are_flushed;  // so a loss would not have refused it
+    record_.answers_are_flushed &= hold_->volume().has_volatile_cache();
+    record_.refusal.clear();
+    record_.enter(serving);
+  } else {
+    hold_->unlock();
+    if (!refusal->is_final()) return;
+    record_.refusal = "its resume was refused: " + refusal->error.message;
+    record_.enter(resume_refused);
+  }
+  save();
+  hold_may_end_.notify_all();
+}
+
+void ImageDisk::die(const Error& reason) {
+  // A daemon that cannot stop in time fences itself. The next one finds out whether a peer came.
+  if (record_.is_dead() || (leaving_ && reason.code == Code::fenced)) return;
+  stop_guest(record_.state == serving ? interrupted
+             : record_.is_connected() ? dead
+                                      : dead_and_idle,
+             reason);
+}
+
 void ImageDisk::refuse(const Error& reason) {
-  if (!record_.refusal.empty()) return;
+  if (!record_.fails_requests()) stop_guest(refused, reason);
+}
+
+void ImageDisk::stop_guest(DiskState next, const Error& reason) {
   record_.refusal = reason.message;
+  record_.enter(next);
   if (hold_) hold_->handle().recall_shortcut();
   spdlog::error("{}: its guest {}: {}", name(),
                 holds_requests() ? "waits for 'atsfs resume'"
@@ -171,14 +433,6 @@ void ImageDisk::refuse(const Error& reason) {
                                  : "gets I/O errors from now on, and must be stopped",
                 reason.message);
   save();
-}
-
-void ImageDisk::die(const Error& reason) {
-  // A daemon that cannot stop in time fences itself. The next one finds out whether a peer came.
-  if (record_.dead || (leaving_ && reason.code == Code::fenced)) return;
-  record_.dead = true;
-  record_.refusal.clear();
-  refuse(reason);
 }
 
 void ImageDisk::save() {

@@ -1,5 +1,6 @@
 // An image as the disk of one guest after another. It decides when the guest holds the lease, and
-// when the guest must never touch the image again.
+// when the guest must never touch the image again. disk_state.h has its states and their
+// transitions.
 //
 // Invariants:
 // - No request reaches the image unless the record says that this guest holds it.
@@ -34,6 +35,7 @@ class ImageDisk final : public Disk {
   void look_around();
   // From here on, the record stays as the next daemon needs it.
   void begin_leaving();
+  bool is_leaving() const { return leaving_; }
   bool holds_requests() const;
   bool may_resume_writing() const;
   void list_if_stopped(std::vector<StoppedDisk>& disks);
@@ -65,6 +67,7 @@ class ImageDisk final : public Disk {
  private:
   bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
   bool is_suspended() const;
+  bool may_be_resumed() const;
   Result<Handle*> attach();
   void conclude(const std::optional<Refusal>& refusal);
   Task<Status> open();
@@ -73,13 +76,11 @@ class ImageDisk final : public Disk {
   Task<Status> begin_tenure(RingMark rings);
   Task<Status> learn_notes();
   Task<> report_no_cache_if_true();
-  Task<Status> note_write_through(bool on);
-  Task<Status> note_running_on();
-  Task<Status> leave_note(std::string value);
   Task<Status> end_tenure();
   Task<Status> release_patiently();
   void refuse(const Error& reason);
   void die(const Error& reason);
+  void stop_guest(DiskState next, const Error& reason);
   void save();
   // The time at which the request starts, if it may.
   Result<Instant> admit() const;
@@ -90,14 +91,11 @@ class ImageDisk final : public Disk {
   Host& host_;
   RecordFile file_;
   ExportRecord record_;
+  ImageNotes notes_;
   std::unique_ptr<ImageHold> hold_;
   std::shared_ptr<Activity::Meter> meter_;
   std::shared_ptr<ImageBypass> bypass_;
-  bool is_write_through_noted_ = false;  // as last read or written
-  std::string ran_on_;                   // the note, as last read
-  bool has_run_on_ = false;              // this guest, after a stop
-  bool is_inherited_ = false;  // this guest ran under an earlier daemon, and so may have run on
-  bool leaving_ = false;
+  bool leaving_ = false;  // this daemon is, which is no state of the export
   Signal hold_may_end_{host_.loop()};
   uint64_t changes_ = 0, flushed_changes_ = 0;
   uint64_t unsynced_answers_ = 0, setbacks_ = 0;

@@ -24,7 +24,8 @@ Status ImageHold::lock(Access access, pid_t guest) {
   bool writing = access == Access::exclusive;
   std::optional<ByteLock> rival = locks_->conflict_with(lock_on(qemu_writes, true, guest));
   if (!rival) rival = locks_->conflict_with(lock_on(qemu_forbids_writers, writing, guest));
-  if (rival && guard("export_respects_local_locks")) {
+  const bool must_yield_to_a_local_guest = rival && guard("export_respects_local_locks");
+  if (must_yield_to_a_local_guest) {
     return fail(Code::busy, "another guest on this host is using the image");
   }
   if (writing) locks_->lock(lock_on(qemu_writes, false, guest));
@@ -52,8 +53,8 @@ Task<Status> ImageHold::release() {
 void ImageHold::unlock() { locks_->drop_opening({uintptr_t(this)}); }
 
 Task<> ImageHold::close() {
-  (void)co_await handle_
-      ->close();  // nobody is left to tell; the guest's flushes have been answered
+  // Nobody is left to tell of a failure; the guest's flushes have been answered.
+  (void)co_await handle_->close();
   unlock();
 }
 

@@ -1,11 +1,17 @@
 #include "export/image_notes.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/hooks.h"
 #include "base/task_group.h"
 
 namespace atsfs::vhost {
 namespace {
 
+constexpr const char* write_through_note = "user.atsfs.write_through";
+constexpr const char* ran_on_note = "user.atsfs.ran_on";
+
+// An empty note is an absent one.
 Task<Status> read_note(Volume& volume, FileId file, const char* name, std::string& into) {
   Result<std::string> value = co_await volume.get_xattr(file, name);
   if (failed_with(value, Code::no_attribute)) co_return ok();
@@ -13,34 +19,66 @@ Task<Status> read_note(Volume& volume, FileId file, const char* name, std::strin
   co_return ok();
 }
 
-}  // namespace
-
-std::string handed_over_at(WriteMark mark) { return fmt::format("handed over at {}", mark.count); }
-
-Migration migration_of(const Arrival& arrival, RingMark rings, const std::string& ran_on,
-                       WriteMark mark) {
-  // A guest that boots has new rings, but so has a target between two drivers.
-  if (rings.state == RingState::unused && !guard("target_without_rings_is_checked")) return {};
-  return {.source = arrival.holder,
-          .has_run_on = ran_on != arrival.ran_on,
-          .is_handed_over = ran_on == handed_over_at(mark),
-          .is_another_stop =
-              rings.stamp != RingStamp::none && rings.stamp != stamp_of_hand_over(mark.count)};
-}
-
-Task<Result<ImageNotes>> read_notes(Runtime& runtime, Volume& volume, FileId file) {
-  ImageNotes notes;
-  TaskGroup reads(runtime);
-  reads.spawn(read_note(volume, file, write_through_note, notes.write_through));
-  reads.spawn(read_note(volume, file, ran_on_note, notes.ran_on));
-  CO_TRY(co_await reads.join());
-  co_return notes;
-}
-
 Task<Status> write_note(Volume& volume, FileId file, const char* name, std::string value) {
   if (!value.empty()) co_return co_await volume.set_xattr(file, name, value, XattrMode::any);
   Status removed = co_await volume.remove_xattr(file, name);
   co_return failed_with(removed, Code::no_attribute) ? ok() : removed;
+}
+
+std::string handed_over_at(WriteMark mark) { return fmt::format("handed over at {}", mark.count); }
+
+// A guest that boots has new rings, but so has a target between two drivers.
+bool may_be_a_target(RingMark rings) {
+  return rings.state != RingState::unused || guard("target_without_rings_is_checked");
+}
+
+}  // namespace
+
+Task<Status> ImageNotes::read(Volume& volume) {
+  std::string write_through, ran_on;
+  TaskGroup reads(runtime_);
+  reads.spawn(read_note(volume, file_, write_through_note, write_through));
+  reads.spawn(read_note(volume, file_, ran_on_note, ran_on));
+  CO_TRY(co_await reads.join());
+  says_write_through_ = !write_through.empty();
+  ran_on_ = std::move(ran_on);
+  co_return ok();
+}
+
+Migration ImageNotes::migration(const Arrival& arrival, RingMark rings, WriteMark mark) const {
+  if (!may_be_a_target(rings)) return {};
+  return {.source = arrival.holder,
+          .has_run_on = ran_on_ != arrival.ran_on,
+          .is_handed_over = ran_on_ == handed_over_at(mark),
+          .is_another_stop =
+              rings.stamp != RingStamp::none && rings.stamp != stamp_of_hand_over(mark.count)};
+}
+
+Task<Status> ImageNotes::note_write_through(std::shared_ptr<Volume> volume, bool on) {
+  ATSFS_ASSERT(!is_read_only_);
+  const Status status = co_await write_note(*volume, file_, write_through_note, on ? "1" : "");
+  says_write_through_ = on && status;
+  co_return status;
+}
+
+Task<Status> ImageNotes::note_running_on(Volume& volume) {
+  has_run_on_ = RunOn::yes;
+  return write_ran_on(volume, fmt::format("{:016x}", runtime_.random()));
+}
+
+Task<> ImageNotes::note_hand_over(Volume& volume, WriteMark mark) {
+  if (has_run_on_ != RunOn::no) (void)co_await write_ran_on(volume, handed_over_at(mark));
+}
+
+// A failure here is no reason to take the disk from a guest that has every right to it.
+Task<Status> ImageNotes::write_ran_on(Volume& volume, std::string value) {
+  if (is_read_only_) co_return ok();
+  Status status = co_await write_note(volume, file_, ran_on_note, std::move(value));
+  if (!status) {
+    spdlog::warn("{}: cannot leave a note for a migration's target: {}", name_,
+                 status.error().message);
+  }
+  co_return status;
 }
 
 }  // namespace atsfs::vhost

@@ -1,4 +1,4 @@
-// The guest's requests to an ImageDisk, and its cache mode.
+// The guest's requests to an ImageDisk.
 #include "base/hooks.h"
 #include "export/image_disk.h"
 
@@ -24,7 +24,7 @@ Status ImageDisk::account(Operation operation, uint64_t bytes, Instant started, 
 template <typename T, typename Request>
 Task<Status> ImageDisk::serve(Operation operation, uint64_t bytes, Request request) {
   for (;;) {
-    while (record_.dead && holds_requests()) co_await hold_may_end_.wait();
+    while (record_.is_dead() && holds_requests()) co_await hold_may_end_.wait();
     CO_ASSIGN(const Instant started, admit());
     const uint64_t covered = changes_;
     Result<T> result = co_await request(hold_->handle());
@@ -90,32 +90,6 @@ void ImageDisk::note_unsynced_answer() {
   if (!guard("unsynced_answer_is_recorded")) return;
   ++unsynced_answers_;
   if (std::exchange(record_.answers_are_flushed, false)) save();
-}
-
-// Such a guest sends no flushes. The note comes first, because it goes on sending none after a
-// restart or a migration, when the array may have a cache.
-Task<> ImageDisk::report_no_cache_if_true() {
-  if (record_.writes_through || is_read_only() || host_.volume()->has_volatile_cache()) co_return;
-  if (!co_await note_write_through(true)) co_return;
-  record_.writes_through = true;
-  save();
-}
-
-Task<Status> ImageDisk::set_write_through(bool on) {
-  record_.writes_through = on;
-  save();
-  if (is_read_only() || !record_.refusal.empty()) co_return ok();
-  if (!on && !record_.is_holding()) co_return ok();  // the note may be another guest's
-  if (on && record_.is_holding()) CO_TRY(co_await sync());
-  co_return co_await note_write_through(on);
-}
-
-Task<Status> ImageDisk::note_write_through(bool on) {
-  const std::shared_ptr<Volume> volume = host_.volume();
-  const Status status =
-      co_await write_note(*volume, record_.options.file, write_through_note, on ? "1" : "");
-  is_write_through_noted_ = on && status;
-  co_return status;
 }
 
 }  // namespace atsfs::vhost

@@ -22,6 +22,7 @@ VERSION = "src/restart/saved_state_version.cc"
 TYPES = {
     "cluster/succession.cc": ["Succession::RestartRecord"],
     "device/saved_writes.cc": ["SavedWrites::Header", "SavedWrites::Ends", "ResendPolicy"],
+    "export/disk_state.cc": ["vhost::DiskState"],
     "restart/kept_records.cc": ["(anonymous namespace)::Entry"],
     "fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer"],
     "fuse/nodes.cc": ["fuse::Node::Saved"],
