@@ -30,6 +30,20 @@ so under `--background` or fstab it outlives one such restart and not a second.
 With no keeper there are no open files to save, and a daemon drops the run directory's state of another version, as a reboot would.
 That costs the exports. A guest that waits on one is refused even when it has been exported again, since its inflight area has the old version.
 
+## Two stores
+
+Each front end had made its own store, and each had its own way to name, replace and drop files. `SavedState` now hands out
+descriptors and memory files, which the keeper holds, and records, which are files in the run directory. One store was considered, and not built:
+
+| Option | Against it |
+|---|---|
+| All with the keeper | An export outlasts an unmount, and a guest that lost its disk with the mount must stay refused. |
+| All in the run directory | Descriptors cannot go there, and the mount's table is needed before the array has said which directory is ours. |
+| Records in one mapped file, like the mount's table | A full `/run` would be a SIGBUS in place of an error, and one damaged byte would cost every export. |
+
+The mount's table and an export's conversation are the same kind of memory file. Descriptors that nobody claims are let go once
+every front end has started; the exports used to do that, and would have closed those of any front end that came after them.
+
 ## The test
 
 `static_assert(sizeof ...)` was what we had, in two places. It misses a field that fits into padding, two that change places, and a reordered enum.

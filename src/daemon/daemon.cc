@@ -9,7 +9,6 @@
 #include "daemon/readings.h"
 #include "daemon/resume.h"
 #include "machine/mount_table.h"
-#include "restart/saved_state.h"
 
 namespace atsfs {
 namespace {
@@ -38,19 +37,24 @@ Task<Result<Json>> restart(Json) {
 
 }  // namespace
 
-Daemon::Daemon(EventLoop& loop, DaemonOptions options, StoredFds inherited)
+Daemon::Daemon(EventLoop& loop, DaemonOptions options, SavedState& saved_state)
     : loop_(loop),
       options_(std::move(options)),
       workers_(loop, count_workers(options_), options_.use_of_workers,
                [this](ThreadId worker) { return volume()->can_use(worker); }),
       rejoiner_(loop, with_workers(options_.device, workers_), options_.mount),
-      fd_store_(loop, std::move(inherited)),
+      saved_state_(saved_state),
       control_(loop),
       signals_(loop.context(), SIGTERM, SIGINT),
       stop_requested_(loop) {
   add_volume_commands(*this);
   add_command("restart", restart);
   add_command("resume", make_resume_command(*this, [this] { return stopped_disks(); }));
+}
+
+void Daemon::add_service(std::unique_ptr<Service> service) {
+  ATSFS_ASSERT(started_services_ == 0);
+  services_.push_back(std::move(service));
 }
 
 Task<Status> Daemon::run() {
@@ -65,12 +69,13 @@ Task<Status> Daemon::run() {
   rejoining.spawn(stay_joined());
 
   Status started = co_await start();
-  if (!started && is_successor && !stopping_ && guard("failed_start_gives_nothing_back")) {
-    options_.exit_at_once(started.error());
-  }
+  const bool must_leave_all_to_the_next =
+      !started && is_successor && !stopping_ && guard("failed_start_gives_nothing_back");
+  if (must_leave_all_to_the_next) options_.exit_at_once(started.error());
   co_await heir->end_adoption();
   heir.reset();
   if (started) {
+    ATSFS_ASSERT(started_services_ == services_.size());
     spdlog::info("{} is mounted on {}", options_.device.url, options_.mountpoint.string());
     options_.on_ready();
     while (!stopping_) co_await stop_requested_.wait();
@@ -104,10 +109,12 @@ void Daemon::watch_signals() {
 }
 
 Task<Status> Daemon::start() {
+  ATSFS_ASSERT(started_services_ == 0);
   for (const auto& service : services_) {
     CO_TRY(co_await service->start());
     ++started_services_;
   }
+  saved_state_.end_restoring();
   watching_caps_.spawn(cap_watch_.run());
   mount_pins_.note_mounted(options_.mountpoint);
   keep_trying([this] { return open_control_socket(); });
@@ -150,7 +157,7 @@ Task<Status> Daemon::shut_down() {
   (void)co_await trying_.join();
   TimerId deadline = loop_.schedule(
       longest_shutdown, [this] { rejoiner_.abandon("the array did not answer in time"); });
-  fd_store_.stop_awaiting_keeper();
+  saved_state_.descriptors().stop_awaiting_keeper();
   co_await control_.stop();
   while (started_services_ > 0) co_await services_[--started_services_]->stop();
   cap_watch_.stop();

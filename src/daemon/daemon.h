@@ -23,7 +23,7 @@ namespace atsfs {
 struct DaemonOptions {
   OpenOptions device;
   MountOptions mount;  // with the machine id of a HostLock that is held
-  std::filesystem::path mountpoint, run_directory;
+  std::filesystem::path mountpoint;
   std::optional<size_t> workers;  // by default, as the machine suggests
   WorkerPool::Use use_of_workers = WorkerPool::Use::when_busy;
   bool has_inherited_mount = false;
@@ -34,10 +34,10 @@ struct DaemonOptions {
 
 class Daemon final : public Host {
  public:
-  Daemon(EventLoop& loop, DaemonOptions options, StoredFds inherited);
+  Daemon(EventLoop& loop, DaemonOptions options, SavedState& saved_state);
 
   // Services start in the order of their adding. One of them must mount the mountpoint.
-  void add_service(std::unique_ptr<Service> service) { services_.push_back(std::move(service)); }
+  void add_service(std::unique_ptr<Service> service);
   // Until SIGTERM, SIGINT or request_stop().
   Task<Status> run();
   void request_stop(std::string_view why);
@@ -56,11 +56,10 @@ class Daemon final : public Host {
   EventLoop& loop() override { return loop_; }
   WorkerPool& workers() override { return workers_; }
   std::shared_ptr<Volume> volume() override { return rejoiner_.volume(); }
-  const std::filesystem::path& run_directory() const override { return options_.run_directory; }
+  SavedState& saved_state() override { return saved_state_; }
   Activity& activity() override { return activity_; }
   CapWatch& cap_watch() override { return cap_watch_; }
   MountPins& mount_pins() override { return mount_pins_; }
-  FdStore& fd_store() override { return fd_store_; }
   std::shared_ptr<ByteLocks> locks(FileId file) override;
   bool is_exported_to(Process process) override;
   bool awaits_its_writer(FileId file) override;
@@ -84,7 +83,7 @@ class Daemon final : public Host {
   CapWatch cap_watch_{*this, loop_};
   TaskGroup watching_caps_{loop_}, trying_{loop_};
   MountPins mount_pins_;
-  FdStore fd_store_;
+  SavedState& saved_state_;
   std::map<FileId, std::weak_ptr<ByteLocks>> locks_;
   ControlServer control_;
   std::vector<std::unique_ptr<Service>> services_;

@@ -10,6 +10,12 @@ namespace {
 // Short, because a failing array may be back for only a few seconds before it stalls again.
 constexpr Duration first_rejoin_delay = 100ms, longest_rejoin_delay = 1s;
 
+// The kernel still knows files by their ids on the old volume.
+bool may_go_on_with(const Volume& next, const Volume& last) {
+  return next.lineage().history == last.lineage().history ||
+         !guard("rejoin_needs_the_same_history");
+}
+
 }  // namespace
 
 Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role)
@@ -23,6 +29,7 @@ Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyK
 }
 
 Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
+  ATSFS_ASSERT(!joining_ && (!life_ || life_->ended));
   auto life = std::make_shared<Life>();
   CO_ASSIGN(life->device, co_await open_device(loop_, device_options_));
   joining_ = life->device.get();
@@ -41,6 +48,7 @@ Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
 }
 
 Task<Status> Rejoiner::end_life(std::shared_ptr<Life> life, bool give_back) {
+  ATSFS_ASSERT(!life->ended);
   life->ended = true;
   Status status;
   if (give_back) {
@@ -53,6 +61,7 @@ Task<Status> Rejoiner::end_life(std::shared_ptr<Life> life, bool give_back) {
 }
 
 Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files) {
+  ATSFS_ASSERT(!life_);
   mount_options_.inherited_files = std::move(inherited_files);
   auto life = co_await begin_life();
   mount_options_.inherited_files.clear();
@@ -89,9 +98,7 @@ Task<Status> Rejoiner::rejoin() {
       co_await stop_requested_.wait_for(delay);
       continue;
     }
-    // The kernel still knows files by their ids on the old volume.
-    bool same_volume = (*life)->volume->lineage().history == life_->volume->lineage().history ||
-                       !guard("rejoin_needs_the_same_history");
+    const bool same_volume = may_go_on_with(*(*life)->volume, *life_->volume);
     if (same_volume && !stopping_) {
       life_ = *life;
       ++rejoins_;

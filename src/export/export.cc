@@ -14,13 +14,13 @@ constexpr Duration longest_wait_for_a_peer = 2s;
 
 }  // namespace
 
-Export::Export(Host& host, RecordFile file, ExportRecord record)
+Export::Export(Host& host, ExportRecord record)
     : pins_(host.mount_pins()),
       loop_(host.loop()),
       workers_(host.workers()),
-      fd_store_(host.fd_store()),
+      fd_store_(host.saved_state().descriptors()),
       owner_(hash_of_socket(record.options.socket)),
-      disk_(host, std::move(file), std::move(record)) {}
+      disk_(host, std::move(record)) {}
 
 Task<Status> Export::start(Origin origin) {
   if (const Status listening = listen(); !listening) {

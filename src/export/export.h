@@ -10,7 +10,7 @@ class Export {
  public:
   enum class Origin { command, earlier_daemon };
 
-  Export(Host& host, RecordFile file, ExportRecord record);
+  Export(Host& host, ExportRecord record);
 
   ImageDisk& disk() { return disk_; }
   bool has_guest();

@@ -1,13 +1,37 @@
 #include "export/export_record.h"
 
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
-
-#include <fstream>
 
 namespace atsfs::vhost {
 namespace {
 
-namespace fs = std::filesystem;
+std::string name_of_record(const std::string& socket) {
+  return fmt::format("{:016x}.json", hash_of_socket(socket));
+}
+
+Result<ExportRecord> parse_record(const std::string& text) try {
+  const Json json = Json::parse(text);
+  ExportRecord record{
+      .history = json.at("history"),
+      .size = json.at("size"),
+      .state = json.at("state"),
+      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
+      .arrival = {json.at("ran_on_at_arrival"), {json.at("holder_at_arrival").get<uint32_t>()}},
+      .write_count = json.at("write_count"),
+      .refusal = json.at("refusal"),
+      .writes_through = json.at("writes_through"),
+      .answers_are_flushed = json.at("answers_are_flushed")};
+  ASSIGN(record.options, parse_options(json));
+  if (json.contains("token")) record.token = load_token(json["token"]);
+  if (record.token.has_value() != json.contains("token") || !record.is_consistent()) {
+    record.state = record.is_connected() ? DiskState::dead : DiskState::dead_and_idle;
+    record.refusal = "the record of its guest is damaged";
+  }
+  return record;
+} catch (const Json::exception& error) {
+  return fail(Code::damaged, "its record is damaged: {}", error.what());
+}
 
 }  // namespace
 
@@ -67,43 +91,21 @@ Result<ExportOptions> parse_options(const Json& json) try {
   return fail(Code::invalid, "an export is not fully described: {}", error.what());
 }
 
-std::vector<fs::path> RecordFile::list(const fs::path& directory) {
-  std::vector<fs::path> paths;
-  std::error_code ignored;
-  for (const fs::path& path : fs::directory_iterator(directory, ignored)) {
-    if (path.extension() == ".json") paths.push_back(path);
+std::vector<ExportRecord> load_records(SavedState& saved) {
+  const RecordFiles files = saved.records(RecordKind::exports);
+  std::vector<ExportRecord> records;
+  for (const std::string& name : files.names()) {
+    if (Result<ExportRecord> record = parse_record(files.load(name))) {
+      records.push_back(std::move(*record));
+    } else {
+      spdlog::error("an export could not be restored: {}: {}", name, record.error().message);
+      files.erase(name);
+    }
   }
-  return paths;
+  return records;
 }
 
-fs::path RecordFile::path_for(const fs::path& directory, const std::string& socket) {
-  return directory / fmt::format("{:016x}.json", hash_of_socket(socket));
-}
-
-Result<ExportRecord> RecordFile::load() const try {
-  const Json json = Json::parse(std::ifstream(path_));
-  ExportRecord record{
-      .history = json.at("history"),
-      .size = json.at("size"),
-      .state = json.at("state"),
-      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
-      .arrival = {json.at("ran_on_at_arrival"), {json.at("holder_at_arrival").get<uint32_t>()}},
-      .write_count = json.at("write_count"),
-      .refusal = json.at("refusal"),
-      .writes_through = json.at("writes_through"),
-      .answers_are_flushed = json.at("answers_are_flushed")};
-  ASSIGN(record.options, parse_options(json));
-  if (json.contains("token")) record.token = load_token(json["token"]);
-  if (record.token.has_value() != json.contains("token") || !record.is_consistent()) {
-    record.state = record.is_connected() ? DiskState::dead : DiskState::dead_and_idle;
-    record.refusal = "the record of its guest is damaged";
-  }
-  return record;
-} catch (const Json::exception& error) {
-  return fail(Code::damaged, "{} is damaged: {}", path_.native(), error.what());
-}
-
-Status RecordFile::save(const ExportRecord& record) const {
+Status save_record(SavedState& saved, const ExportRecord& record) {
   Json json = to_json(record.options);
   json.update({{"history", record.history},
                {"size", record.size},
@@ -116,18 +118,12 @@ Status RecordFile::save(const ExportRecord& record) const {
                {"writes_through", record.writes_through},
                {"answers_are_flushed", record.answers_are_flushed}});
   if (record.token) json["token"] = atsfs::save(*record.token);
-  std::error_code ignored;
-  fs::create_directory(path_.parent_path(), ignored);
-  fs::path draft = fs::path(path_).replace_extension("draft");
-  std::ofstream file(draft);
-  file << json.dump(-1, ' ', false, Json::error_handler_t::replace);
-  file.close();
-  if (file && rename(draft.c_str(), path_.c_str()) == 0) return ok();
-  auto failure = fail_with_errno(Code::io, "cannot write {}", path_.native());
-  unlink(path_.c_str());  // no record is safer than an old one
-  return failure;
+  const std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return saved.records(RecordKind::exports).save(name_of_record(record.options.socket), text);
 }
 
-void RecordFile::remove(const fs::path& path) { unlink(path.c_str()); }
+void erase_record(SavedState& saved, const std::string& socket) {
+  saved.records(RecordKind::exports).erase(name_of_record(socket));
+}
 
 }  // namespace atsfs::vhost

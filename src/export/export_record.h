@@ -1,12 +1,11 @@
-// What an export leaves in the run directory for the next daemon.
+// What an export leaves for the next daemon.
 #pragma once
-
-#include <filesystem>
 
 #include "export/disk_state.h"
 #include "export/image_notes.h"
 #include "machine/control.h"
 #include "machine/process.h"
+#include "restart/saved_state.h"
 #include "vhost/listener.h"
 #include "volume/volume.h"
 
@@ -58,21 +57,9 @@ uint64_t hash_of_socket(const std::string& socket);
 Json to_json(const ExportOptions& options);
 Result<ExportOptions> parse_options(const Json& json);
 
-// The file of one export. It is never synced: it need only outlast a process.
-class RecordFile {
- public:
-  static std::vector<std::filesystem::path> list(const std::filesystem::path& directory);
-  static std::filesystem::path path_for(const std::filesystem::path& directory,
-                                        const std::string& socket);
-  static void remove(const std::filesystem::path& path);
-
-  explicit RecordFile(std::filesystem::path path) : path_(std::move(path)) {}
-
-  Result<ExportRecord> load() const;
-  Status save(const ExportRecord& record) const;
-
- private:
-  std::filesystem::path path_;
-};
+// Any that cannot be read is reported and erased.
+std::vector<ExportRecord> load_records(SavedState& saved);
+Status save_record(SavedState& saved, const ExportRecord& record);
+void erase_record(SavedState& saved, const std::string& socket);
 
 }  // namespace atsfs::vhost

@@ -7,12 +7,9 @@
 #include "base/hooks.h"
 #include "base/semaphore.h"
 #include "export/export.h"
-#include "restart/saved_state.h"
 
 namespace atsfs::vhost {
 namespace {
-
-namespace fs = std::filesystem;
 
 constexpr size_t max_exports = 4096;
 
@@ -24,24 +21,21 @@ bool is_to_be_adopted(const ExportRecord& record) {
 
 class ExportService final : public Service {
  public:
-  explicit ExportService(Host& host) : host_(host) {}
+  explicit ExportService(Host& host) : host_(host), inherited_(load_records(host.saved_state())) {}
 
   void list_inherited_files(std::vector<InheritedFile>& inherited_files) override {
-    for (const fs::path& path : RecordFile::list(directory())) {
-      const Result<ExportRecord> record = RecordFile(path).load();
-      if (!record || !is_to_be_adopted(*record)) continue;
+    for (const ExportRecord& record : inherited_) {
+      if (!is_to_be_adopted(record)) continue;
       inherited_files.push_back(
-          {record->options.file, record->token ? record->token->lineage : Lineage{}});
+          {record.options.file, record.token ? record.token->lineage : Lineage{}});
     }
   }
 
   Task<Status> start() override {
     TaskGroup restoring(host_.loop());
-    for (const fs::path& path : RecordFile::list(directory())) {
-      restoring.spawn(restore_or_drop(path));
-    }
+    for (ExportRecord& record : std::exchange(inherited_, {}))
+      restoring.spawn(restore(std::move(record)));
     co_await restoring.wait_until_fewer_than(1);
-    host_.fd_store().withdraw_unclaimed(FdProxy::of_this_process());
 
     host_.add_command("export", std::bind_front(&ExportService::add, this));
     host_.add_command("unexport", std::bind_front(&ExportService::remove, this));
@@ -77,34 +71,28 @@ class ExportService final : public Service {
   }
 
  private:
-  fs::path directory() const { return SavedFiles(host_.run_directory()).exports; }
-
-  Task<Status> launch(RecordFile file, ExportRecord record, Export::Origin origin) {
-    std::string socket = record.options.socket;
-    auto served = std::make_unique<Export>(host_, std::move(file), std::move(record));
-    CO_TRY(co_await served->start(origin));
-    exports_[socket] = std::move(served);
-    co_return ok();
+  // A failure erases its record: one that sat out an incarnation could never be trusted again.
+  Task<Status> launch(ExportRecord record, Export::Origin origin) {
+    const std::string socket = record.options.socket;
+    auto served = std::make_unique<Export>(host_, std::move(record));
+    const Status started = co_await served->start(origin);
+    if (started) {
+      exports_[socket] = std::move(served);
+    } else {
+      erase_record(host_.saved_state(), socket);
+    }
+    co_return started;
   }
 
-  Task<Status> restore(fs::path path) {
-    RecordFile file(path);
-    CO_ASSIGN(ExportRecord record, file.load());
-    co_return co_await launch(std::move(file), std::move(record), Export::Origin::earlier_daemon);
-  }
-
-  // A record that sat out one incarnation could never be trusted again.
-  Task<> restore_or_drop(fs::path path) {
-    Status status = co_await restore(path);
-    if (status) co_return;
-    spdlog::error("an export could not be restored: {}", status.error().message);
-    RecordFile::remove(path);
+  Task<> restore(ExportRecord record) {
+    const Status status = co_await launch(std::move(record), Export::Origin::earlier_daemon);
+    if (!status) spdlog::error("an export could not be restored: {}", status.error().message);
   }
 
   Task<> erase(std::string socket) {
     co_await exports_.at(socket)->stop();
     exports_.erase(socket);
-    RecordFile::remove(RecordFile::path_for(directory(), socket));
+    erase_record(host_.saved_state(), socket);
   }
 
   Task<Result<Json>> add(Json request) {
@@ -126,11 +114,7 @@ class ExportService final : public Service {
     if (exports_.size() >= max_exports) {
       co_return fail(Code::no_space, "a host can have {} exports; unexport some", max_exports);
     }
-    fs::path path = RecordFile::path_for(directory(), options.socket);
-    Status status =
-        co_await launch(RecordFile(path), {.options = options}, Export::Origin::command);
-    if (!status) RecordFile::remove(path);
-    CO_TRY(status);
+    CO_TRY(co_await launch({.options = options}, Export::Origin::command));
     co_return Json::object();
   }
 
@@ -167,6 +151,7 @@ class ExportService final : public Service {
   }
 
   Host& host_;
+  std::vector<ExportRecord> inherited_;  // until start()
   Semaphore changing_{host_.loop()};
   std::map<std::string, std::unique_ptr<Export>> exports_;  // by socket
 };

@@ -70,9 +70,8 @@ bool needs_a_new_tenure(const Status& noted) {
 
 }  // namespace
 
-ImageDisk::ImageDisk(Host& host, RecordFile file, ExportRecord record)
+ImageDisk::ImageDisk(Host& host, ExportRecord record)
     : host_(host),
-      file_(std::move(file)),
       record_(std::move(record)),
       notes_(host.loop(), record_.options.file, name(), is_read_only()),
       meter_(host.activity().meter(record_.options.file)) {}
@@ -97,7 +96,7 @@ Task<Status> ImageDisk::create() {
   record_.history = host_.volume()->lineage().history;
   CO_TRY(co_await open());
   co_await close();
-  co_return file_.save(record_);
+  co_return save_record(host_.saved_state(), record_);
 }
 
 Task<> ImageDisk::restore() {
@@ -274,7 +273,7 @@ Task<Status> ImageDisk::begin_tenure(RingMark rings) {
   holding.token = image.token();
   holding.answers_are_flushed &= hold_->volume().has_volatile_cache();
   holding.enter(serving);
-  CO_TRY(file_.save(holding));
+  CO_TRY(save_record(host_.saved_state(), holding));
   record_ = std::move(holding);
   co_return ok();
 }
@@ -436,7 +435,7 @@ void ImageDisk::stop_guest(DiskState next, const Error& reason) {
 }
 
 void ImageDisk::save() {
-  if (Status saved = file_.save(record_); !saved) {
+  if (Status saved = save_record(host_.saved_state(), record_); !saved) {
     spdlog::error("{}: its export will not survive a restart: {}", name(), saved.error().message);
   }
 }

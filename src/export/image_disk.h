@@ -20,7 +20,7 @@ namespace atsfs::vhost {
 
 class ImageDisk final : public Disk {
  public:
-  ImageDisk(Host& host, RecordFile file, ExportRecord record);
+  ImageDisk(Host& host, ExportRecord record);
 
   const ExportRecord& record() const { return record_; }
   Json describe() const;
@@ -89,7 +89,6 @@ class ImageDisk final : public Disk {
   Status account(Operation operation, uint64_t bytes, Instant started, Status status);
 
   Host& host_;
-  RecordFile file_;
   ExportRecord record_;
   ImageNotes notes_;
   std::unique_ptr<ImageHold> hold_;

@@ -205,13 +205,13 @@ class FuseService final : public Service {
 
   Task<> keep_a_keeper() {
     while (!filesystem_->stopping) {
-      const Result<int> connection = mount_.start_keeper(host_.fd_store());
+      const Result<int> connection = mount_.start_keeper(host_.saved_state().descriptors());
       if (connection) {
         keeper_.assign(*connection);
         co_await completion([&](auto done) { keeper_.async_wait(keeper_.wait_read, done); });
         keeper_.release();
       }
-      host_.fd_store().detach();
+      host_.saved_state().descriptors().detach();
       if (filesystem_->stopping) break;
       spdlog::warn("{}; trying again",
                    connection ? "the mount's keeper has died" : connection.error().message);

@@ -1,22 +1,23 @@
 #include "fuse/guest_files.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
-#include <fstream>
 #include <sstream>
 
 #include "machine/process.h"
 
 namespace atsfs::fuse {
+namespace {
 
-namespace fs = std::filesystem;
+std::string name_of(Process guest, FileId file) {
+  return fmt::format("{}-{}-{}", guest.id, guest.birth, file.inode_number());
+}
 
-GuestFiles::GuestFiles(fs::path directory) : directory_(std::move(directory)) {
-  std::error_code ignored;
-  fs::create_directory(directory_, ignored);
-  for (const fs::path& path : fs::directory_iterator(directory_, ignored)) {
-    std::istringstream name(path.filename());
+}  // namespace
+
+GuestFiles::GuestFiles(RecordFiles records) : records_(std::move(records)) {
+  for (const std::string& record : records_.names()) {
+    std::istringstream name(record);
     Process guest;
     uint64_t inode = 0;
     char dash = 0;
@@ -25,10 +26,6 @@ GuestFiles::GuestFiles(fs::path directory) : directory_(std::move(directory)) {
     }
   }
   forget_ended_guests(files_.size());
-}
-
-fs::path GuestFiles::path_of(Process guest, FileId file) const {
-  return directory_ / fmt::format("{}-{}-{}", guest.id, guest.birth, file.inode_number());
 }
 
 bool GuestFiles::has(Process guest, FileId file) const {
@@ -45,16 +42,16 @@ Status GuestFiles::add(Process guest, FileId file) {
                 max_files_of_a_guest, guest.id);
   }
   files.insert(file);
-  if (!std::ofstream(path_of(guest, file))) {
-    spdlog::error("cannot write to {}, so the next daemon will not know process {} for a guest",
-                  directory_.string(), guest.id);
+  if (const Status saved = records_.save(name_of(guest, file), ""); !saved) {
+    spdlog::error("the next daemon will not know process {} for a guest: {}", guest.id,
+                  saved.error().message);
   }
   return ok();
 }
 
 void GuestFiles::remove(Process guest, FileId file) {
   if (!has(guest, file)) return;
-  unlink(path_of(guest, file).c_str());
+  records_.erase(name_of(guest, file));
   files_.at(guest).erase(file);
   if (files_.at(guest).empty()) files_.erase(guest);
 }
@@ -70,7 +67,7 @@ void GuestFiles::forget_ended_guests(size_t looks) {
     if (next == files_.end()) next = files_.begin();
     last_looked_at_ = next->first;
     if (is_alive(next->first)) continue;
-    for (FileId file : next->second) unlink(path_of(next->first, file).c_str());
+    for (FileId file : next->second) records_.erase(name_of(next->first, file));
     files_.erase(next);
   }
 }

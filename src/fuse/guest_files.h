@@ -2,15 +2,15 @@
 // that is listed with a file and has no descriptor for it may remember a disk that has changed
 // since.
 //
-// Each entry is an empty file in the run directory, so it outlasts the daemon, the keeper and the
+// Each entry is the name of an empty saved record, so it outlasts the daemon, the keeper and the
 // mount. It ends with its process.
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <set>
 
 #include "lease/token.h"
+#include "restart/record_files.h"
 
 namespace atsfs::fuse {
 
@@ -18,7 +18,7 @@ class GuestFiles {
  public:
   static constexpr size_t max_files_of_a_guest = 4096;
 
-  explicit GuestFiles(std::filesystem::path directory);
+  explicit GuestFiles(RecordFiles records);
 
   bool has(Process guest, FileId file) const;
   // Code::no_space if the guest has too many.
@@ -29,9 +29,7 @@ class GuestFiles {
   void forget_ended_guests(size_t looks = 8);
 
  private:
-  std::filesystem::path path_of(Process guest, FileId file) const;
-
-  const std::filesystem::path directory_;
+  const RecordFiles records_;
   std::map<Process, std::set<FileId>> files_;
   Process last_looked_at_;
 };

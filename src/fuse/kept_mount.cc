@@ -1,7 +1,5 @@
 #include "fuse/kept_mount.h"
 
-#include <sys/mman.h>
-
 #include "base/hooks.h"
 #include "restart/saved_state.h"
 
@@ -14,12 +12,10 @@ constexpr uint64_t table_bytes = version_bytes + records_bytes + KeptRequests::b
 
 }  // namespace
 
-KeptMount::Table::Table(SharedMemory whole)
-    : memory(whole),
-      records(whole.part(version_bytes, records_bytes)),
-      requests(whole.part(version_bytes + records_bytes, KeptRequests::bytes)) {}
-
-KeptMount::Table::~Table() { munmap(memory.bytes().data(), memory.bytes().size()); }
+KeptMount::Table::Table(std::unique_ptr<MemoryFile> mapped)
+    : file(std::move(mapped)),
+      records(file->memory().part(version_bytes, records_bytes)),
+      requests(file->memory().part(version_bytes + records_bytes, KeptRequests::bytes)) {}
 
 std::unique_ptr<KeptMount> KeptMount::inherit(KeeperOptions options) {
   std::unique_ptr<KeptMount> mount(new KeptMount(std::move(options)));
@@ -35,30 +31,21 @@ Status KeptMount::read_table() {
   uint64_t version = 0;
   std::ignore = pread(mount_fds_.table.number(), &version, sizeof version, 0);
   TRY(check_saved_state_version(version, mountpoint()));
-  return map_table();
+  ASSIGN(auto file, MemoryFile::inherit(std::move(mount_fds_.table), table_bytes));
+  return use_table(std::move(file));
 }
 
 Status KeptMount::prepare() {
   ATSFS_ASSERT(!is_mounted());
   ASSIGN(options_.mountpoint, prepare_mountpoint(mountpoint()));
-  mount_fds_.table = FileDescriptor(memfd_create("atsfs-table", MFD_CLOEXEC));
-  const int file = mount_fds_.table.number();
-  const uint64_t version = saved_state_version;
-  if (ftruncate(file, table_bytes) != 0 ||
-      pwrite(file, &version, sizeof version, 0) != sizeof version) {
-    return fail_with_errno(Code::io, "cannot make the table of open files");
-  }
-  return map_table();
+  ASSIGN(auto file, MemoryFile::create("atsfs-table", table_bytes));
+  file->memory().as<uint64_t>() = saved_state_version;
+  return use_table(std::move(file));
 }
 
-Status KeptMount::map_table() {
-  const int file = mount_fds_.table.number();
-  void* start = mmap(nullptr, table_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-  if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot map the table of open files");
-  // Nothing can take the mount over from a daemon that is still dumping core.
-  madvise(start, table_bytes, MADV_DONTDUMP);
-  madvise(start, table_bytes, MADV_NOHUGEPAGE);
-  table_.emplace(SharedMemory(file, 0, {static_cast<uint8_t*>(start), table_bytes}));
+Status KeptMount::use_table(std::unique_ptr<MemoryFile> file) {
+  ASSIGN(mount_fds_.table, file->copy_of_descriptor());
+  table_.emplace(std::move(file));
   return ok();
 }
 

@@ -14,6 +14,7 @@
 #include "machine/mount_table.h"
 #include "restart/keeper.h"
 #include "restart/kept_records.h"
+#include "restart/memory_file.h"
 
 namespace atsfs::fuse {
 
@@ -50,16 +51,15 @@ class KeptMount {
 
  private:
   struct Table {
-    explicit Table(SharedMemory whole);
-    ~Table();
+    explicit Table(std::unique_ptr<MemoryFile> mapped);
 
-    SharedMemory memory;
+    std::unique_ptr<MemoryFile> file;
     KeptRecords records;
     KeptRequests requests;
   };
 
   explicit KeptMount(KeeperOptions options) : options_(std::move(options)) {}
-  Status map_table();
+  Status use_table(std::unique_ptr<MemoryFile> file);
 
   KeeperOptions options_;
   MountEntry entry_;

@@ -139,7 +139,7 @@ class OpenFiles {
 
   Host& host_;
   KeptRecords& kept_;
-  GuestFiles guest_files_{host_.run_directory() / "guests"};
+  GuestFiles guest_files_{host_.saved_state().records(RecordKind::guest_files)};
   std::map<FileId, Inherited> inherited_;  // until carry_on()
   UserQuota quota_;
   SharedOpenings shared_;

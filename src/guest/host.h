@@ -2,7 +2,6 @@
 // All of it belongs to the core's thread.
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -13,7 +12,7 @@
 #include "locks/byte_locks.h"
 #include "machine/control.h"
 #include "machine/mount_pin.h"
-#include "restart/fd_store.h"
+#include "restart/saved_state.h"
 #include "volume/volume.h"
 
 namespace atsfs {
@@ -27,12 +26,10 @@ class Host {
   // The present incarnation. Never null, but fenced while the daemon is rejoining. Keep the pointer
   // for as long as a request or a Handle uses it; Volume::wait_until_fenced() tells of its end.
   virtual std::shared_ptr<Volume> volume() = 0;
-  // Private to this host name and volume on this machine. It outlasts the daemon, not a reboot.
-  virtual const std::filesystem::path& run_directory() const = 0;
+  virtual SavedState& saved_state() = 0;
   virtual Activity& activity() = 0;
   virtual CapWatch& cap_watch() = 0;
   virtual MountPins& mount_pins() = 0;
-  virtual FdStore& fd_store() = 0;
   // Front ends share a host's leases, so they keep each other off an image through these locks.
   // A file's locks last for as long as anyone holds the pointer.
   virtual std::shared_ptr<ByteLocks> locks(FileId file) = 0;

@@ -7,6 +7,7 @@
 #include <system_error>
 #include <thread>
 
+#include "base/assert.h"
 #include "base/hooks.h"
 #include "base/units.h"
 
@@ -84,10 +85,12 @@ void BackgroundCloser::work() {
     lock.unlock();
     item.release();
     lock.lock();
+    ATSFS_ASSERT(weight_ >= item.weight);
     weight_ -= item.weight;
     items_.pop_front();
     if (items_.empty()) is_filling_.wait_for(lock, nap);
   }
+  ATSFS_ASSERT(has_thread_ && weight_ == 0);
   has_thread_ = false;
 }
 

@@ -16,6 +16,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/assert.h"
 #include "base/units.h"
 #include "machine/fd_message.h"
 
@@ -108,6 +109,7 @@ class Runners {
       char kind = 0;
       FdMessage fd_message = receive_fd_message(STDIN_FILENO, {&kind, 1});
       std::unique_lock lock(mutex_);
+      ATSFS_ASSERT(free_ > 0);
       --free_;
       if (fd_message.bytes <= 0) {
         is_dismissed_ = true;

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "base/assert.h"
 #include "machine/fd_message.h"
 
 namespace atsfs {
@@ -96,6 +97,7 @@ std::map<StoredFdId, int> FdStore::list() const {
 }
 
 void FdStore::attach(FileDescriptor channel, pid_t keeper) {
+  ATSFS_ASSERT(channel && keeper > 0);  // or a stall would have us kill some other process
   detach();
   keeper_ = Keeper::attached;
   keeper_process_ = keeper;
@@ -118,12 +120,15 @@ void FdStore::stop_awaiting_keeper() {
 void FdStore::change(StoredFdId id, std::shared_ptr<Item> item) {
   Note note{id, item, std::exchange(items_[id], item)};
   if (!item) items_.erase(id);
+  ATSFS_ASSERT(note.added || note.removed);
   if (keeper_ != Keeper::attached) return;
   notes_.push_back(std::move(note));
   exchange_notes();
 }
 
 void FdStore::exchange_notes() {
+  ATSFS_ASSERT(keeper_ == Keeper::attached);
+  ATSFS_ASSERT(sent_ <= std::min(notes_.size(), max_unconfirmed));
   for (; sent_ > 0 && receive_note(channel_.number(), MSG_DONTWAIT); --sent_) {
     notes_.pop_front();
     silent_looks_ = 0;

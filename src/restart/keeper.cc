@@ -15,6 +15,7 @@
 #include <cstring>
 #include <span>
 
+#include "base/assert.h"
 #include "machine/fd_message.h"
 #include "machine/mount_table.h"
 
@@ -258,6 +259,7 @@ Result<FileDescriptor> Keeper::listen(const fs::path& socket) {
 
 Result<Keeper> Keeper::start(const KeeperOptions& options, const MountFds& mount_fds,
                              FdStore& fd_store, const std::optional<Keeper>& to_relieve) {
+  ATSFS_ASSERT(mount_fds.table && mount_fds.listener);
   ASSIGN(auto connection, new_pair(SOCK_STREAM));
   ASSIGN(auto notes, new_pair(SOCK_SEQPACKET));
   const FileDescriptor ids(memfd_create("atsfs-ledger", MFD_CLOEXEC));
@@ -272,6 +274,7 @@ Result<Keeper> Keeper::start(const KeeperOptions& options, const MountFds& mount
                          notes.second.number(),
                          ids.number(),
                          mount_fds.page_expiry.keepers_end()};
+  ATSFS_ASSERT(given.size() == first_stored_fd);
   std::vector<StoredFdId> listed;
   for (const auto& [id, descriptor] : fd_store.list()) {
     listed.push_back(id);

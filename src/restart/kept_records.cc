@@ -64,11 +64,15 @@ void KeptRecords::compact() {
   half_ = !half_;
   end_ = live_bytes_ = 0;
   for (const auto& [key, value] : std::exchange(index_, {})) append(key, value);
+  ATSFS_ASSERT(end_ == live_bytes_);
   commit();
   half(!half_).erase();
 }
 
-void KeptRecords::commit() { store_in_order(memory_.as<uint64_t>(), end_ << 1 | half_); }
+void KeptRecords::commit() {
+  ATSFS_ASSERT(live_bytes_ <= end_);
+  store_in_order(memory_.as<uint64_t>(), end_ << 1 | half_);
+}
 
 SharedMemory KeptRecords::half(bool which) const {
   const uint64_t bytes = (memory_.bytes().size() - header_bytes) / 2 / header_bytes * header_bytes;

@@ -67,6 +67,7 @@ void tell_kernel_to_drop(int device, uint64_t node, ByteRange range) {
 }
 
 void Notices::start(int device) {
+  ATSFS_ASSERT(!device_ && unsent_ == 0);
   device_ = device;
   asio::post(size_parent_, [device] { keep_only(device); });
 }

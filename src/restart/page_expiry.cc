@@ -57,7 +57,8 @@ Status PageExpiry::open() {
 }
 
 void PageExpiry::announce(uint64_t node, ByteRange range) {
-  if (!daemons_end_ || !guard("keeper_drops_pages")) return;
+  const bool is_keeper_told = daemons_end_ && guard("keeper_drops_pages");
+  if (!is_keeper_told) return;
   const Announcement pages{node, range};
   std::ignore = write(daemons_end_.number(), &pages, sizeof pages);
   has_announced_ = true;

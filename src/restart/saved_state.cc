@@ -5,6 +5,22 @@
 #include "base/hooks.h"
 
 namespace atsfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// In the run directory.
+constexpr const char* unflushed_file = "unflushed";
+const char* directory_of(RecordKind kind) {
+  return kind == RecordKind::exports ? "exports" : "guests";
+}
+
+bool must_drop_files(const HostLock& lock) {
+  return lock.saved_version() != saved_state_version &&
+         guard("state_of_another_version_is_dropped");
+}
+
+}  // namespace
 
 Status check_saved_state_version(uint64_t version, const std::filesystem::path& mountpoint) {
   if (version == saved_state_version) return ok();
@@ -14,15 +30,31 @@ Status check_saved_state_version(uint64_t version, const std::filesystem::path& 
               mountpoint.string(), version, saved_state_version);
 }
 
-Status SavedFiles::drop_if_of_another_version(HostLock& lock) const {
-  const uint64_t version = lock.saved_version();
-  if (version == saved_state_version || !guard("state_of_another_version_is_dropped")) return ok();
-  std::error_code error;
-  if (std::filesystem::exists(exports, error) && !std::filesystem::is_empty(exports, error)) {
+Result<std::unique_ptr<SavedState>> SavedState::open(EventLoop& loop, const fs::path& run_directory,
+                                                     HostLock& lock, StoredFds inherited,
+                                                     uint64_t unflushed_bytes) {
+  std::unique_ptr<SavedState> state(new SavedState(loop, run_directory, std::move(inherited)));
+  TRY(state->drop_files_of_another_version(lock));
+  ASSIGN(state->unflushed_writes_,
+         MappedMemory::open(run_directory / unflushed_file, unflushed_bytes));
+  return state;
+}
+
+RecordFiles SavedState::records(RecordKind kind) const {
+  return RecordFiles(run_directory_ / directory_of(kind));
+}
+
+void SavedState::end_restoring() { descriptors_.withdraw_unclaimed(FdProxy::of_this_process()); }
+
+Status SavedState::drop_files_of_another_version(HostLock& lock) const {
+  if (!must_drop_files(lock)) return ok();
+  if (!records(RecordKind::exports).names().empty()) {
     spdlog::warn("another version of atsfs had exports here. Export those images again");
   }
-  for (const std::filesystem::path& path : {exports, unflushed}) {
-    std::filesystem::remove_all(path, error);
+  for (const char* name : {directory_of(RecordKind::exports), unflushed_file}) {
+    const fs::path path = run_directory_ / name;
+    std::error_code error;
+    fs::remove_all(path, error);
     if (error) return fail(Code::io, "cannot remove {}: {}", path.string(), error.message());
   }
   return lock.set_saved_version(saved_state_version);  // last, in case we are killed

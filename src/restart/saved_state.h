@@ -1,13 +1,23 @@
-// All that a daemon leaves for the next has one version: the mount's table, the keeper's stored
-// descriptors, the exports' records and sessions, QEMU's inflight areas, and the unflushed writes.
+// All that a daemon leaves for the next. A front end saves and restores through this, and has no
+// store of its own. There are two, because there are two lifetimes:
 //
-// A daemon reads no state of another version. While a keeper holds such state, that keeper's own
-// program serves. Without a keeper the state is dropped, as by a reboot. See
-// journal/saved-state.md.
+//   The keeper, for as long as the mount lasts. What is worth nothing once a descriptor is closed.
+//   - descriptors(): sockets, eventfds, and a MemoryFile for whatever changes with each request.
+//   - The mount's own /dev/fuse and MemoryFile. They come ahead of the rest, as a daemon needs them
+//     before it knows its run directory.
 //
-// What never changes, since the version is found through it:
+//   The run directory, until a reboot. What must still be known after an unmount or a dead keeper.
+//   - records(): what was exported, and what each guest has seen.
+//   - unflushed_writes(): what the array may yet lose.
+//
+// All of it has one version, and so have QEMU's inflight areas. A daemon reads no state of another.
+// While a keeper holds such state, that keeper's own program serves. Without a keeper the state is
+// dropped, as by a reboot. See journal/saved-state.md.
+//
+// What never changes:
 // - A keeper's greeting: one byte, with /dev/fuse, the table and its listener.
 // - The table's first word is the version, and so is the second word of the run directory's lock.
+// - The records of guests' files, which are never dropped: such a guest must stay refused.
 #pragma once
 
 #include <cstdint>
@@ -15,6 +25,9 @@
 
 #include "base/result.h"
 #include "machine/host_lock.h"
+#include "restart/fd_store.h"
+#include "restart/mapped_memory.h"
+#include "restart/record_files.h"
 
 namespace atsfs {
 
@@ -23,14 +36,31 @@ extern const uint32_t saved_state_version;
 // Unless this program can take over from one that has saved its state in `version`.
 Status check_saved_state_version(uint64_t version, const std::filesystem::path& mountpoint);
 
-// Where a daemon's state is in its run directory.
-struct SavedFiles {
-  explicit SavedFiles(const std::filesystem::path& run_directory)
-      : unflushed(run_directory / "unflushed"), exports(run_directory / "exports") {}
+enum class RecordKind { exports, guest_files };
 
-  Status drop_if_of_another_version(HostLock& lock) const;
+class SavedState {
+ public:
+  // `lock` is that of the run directory, and outlives it. `inherited` is what the keeper had.
+  static Result<std::unique_ptr<SavedState>> open(EventLoop& loop,
+                                                  const std::filesystem::path& run_directory,
+                                                  HostLock& lock, StoredFds inherited,
+                                                  uint64_t unflushed_bytes);
 
-  const std::filesystem::path unflushed, exports;
+  FdStore& descriptors() { return descriptors_; }
+  RecordFiles records(RecordKind kind) const;
+  LastingMemory& unflushed_writes() { return *unflushed_writes_; }
+
+  // Every front end has started, so a descriptor that none has claimed is let go.
+  void end_restoring();
+
+ private:
+  SavedState(EventLoop& loop, std::filesystem::path run_directory, StoredFds inherited)
+      : run_directory_(std::move(run_directory)), descriptors_(loop, std::move(inherited)) {}
+  Status drop_files_of_another_version(HostLock& lock) const;
+
+  const std::filesystem::path run_directory_;
+  FdStore descriptors_;
+  std::unique_ptr<MappedMemory> unflushed_writes_;
 };
 
 }  // namespace atsfs

@@ -9,12 +9,12 @@ using Stage = ConnectionState::Ring::Stage;
 Result<std::unique_ptr<KeptConnection>> KeptConnection::begin(FdStore& fd_store, uint64_t owner,
                                                               const Descriptor& socket) {
   std::unique_ptr<KeptConnection> kept(new KeptConnection(fd_store, owner, socket.closer()));
-  ASSIGN(Descriptor file, make_memory_file("atsfs-session", sizeof(Shared)));
-  ASSIGN(kept->memory_, Mapping::map(file, {.bytes = sizeof(Shared)}));
+  ASSIGN(kept->state_file_, MemoryFile::create("atsfs-session", sizeof(Shared)));
+  ASSIGN(FileDescriptor file, kept->state_file_->copy_of_descriptor());
   ASSIGN(Descriptor copy, socket.duplicate());
   kept->state.last_serial = last_fixed;
   kept->shared().states[0] = kept->state;
-  kept->put(state_file, std::move(file));
+  kept->put(state_file, Descriptor(file.release()));
   kept->put(connection, std::move(copy));
   return kept;
 }
@@ -23,10 +23,10 @@ Result<std::unique_ptr<KeptConnection>> KeptConnection::inherit(
     FdStore& fd_store, uint64_t owner, std::shared_ptr<BackgroundCloser> closer,
     Descriptor& socket) {
   std::unique_ptr<KeptConnection> kept(new KeptConnection(fd_store, owner, std::move(closer)));
-  const Descriptor file = kept->claim(state_file);
+  Descriptor file = kept->claim(state_file);
   socket = kept->claim(connection);
   if (!socket || !file) return fail(Code::not_found, "the keeper had no connection");
-  ASSIGN(kept->memory_, Mapping::map(file, {.bytes = sizeof(Shared)}));
+  ASSIGN(kept->state_file_, MemoryFile::inherit(FileDescriptor(file.release()), sizeof(Shared)));
   kept->state = kept->shared().states.at(kept->shared().current);
   ASSIGN(kept->story_, kept->retell());
   return kept;

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "restart/fd_store.h"
+#include "restart/memory_file.h"
 #include "vhost/inflight.h"
 #include "vhost/message.h"
 
@@ -84,7 +85,7 @@ class KeptConnection {
 
   KeptConnection(FdStore& fd_store, uint64_t owner, std::shared_ptr<BackgroundCloser> closer)
       : fd_store_(fd_store), owner_(owner), closer_(std::move(closer)) {}
-  Shared& shared() { return *reinterpret_cast<Shared*>(memory_->bytes().data()); }
+  Shared& shared() { return state_file_->memory().as<Shared>(); }
   Result<std::vector<Message>> retell();
   void note_of_ring(Message& message);
   void put(Serial serial, Descriptor descriptor);
@@ -95,7 +96,7 @@ class KeptConnection {
   FdStore& fd_store_;
   const uint64_t owner_;
   const std::shared_ptr<BackgroundCloser> closer_;
-  std::unique_ptr<Mapping> memory_;
+  std::unique_ptr<MemoryFile> state_file_;
   std::vector<Message> story_;
   std::set<Serial> stored_fds_;
   std::vector<Serial> replaced_;  // the saved state may still name them

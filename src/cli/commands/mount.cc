@@ -22,7 +22,6 @@
 #include "machine/host_lock.h"
 #include "machine/memory_lock.h"
 #include "machine/mount_table.h"
-#include "restart/mapped_memory.h"
 #include "restart/saved_state.h"
 
 namespace atsfs::cli {
@@ -130,13 +129,14 @@ Status read_table_or_step_aside(fuse::KeptMount& mount, const Options& options, 
   return fail_with_errno(Code::io, "cannot start the earlier atsfs");
 }
 
-Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMount& mount) {
-  ASSIGN(std::unique_ptr<MappedMemory> memory,
-         MappedMemory::open(SavedFiles(daemon_options.run_directory).unflushed,
-                            daemon_options.device.device.unflushed_limit_bytes));
-  daemon_options.mount.memory = memory.get();
+Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMount& mount,
+             const fs::path& run_directory, HostLock& lock) {
   EventLoop loop;
-  Daemon daemon(loop, daemon_options, mount.take_stored_fds());
+  ASSIGN(const std::unique_ptr<SavedState> saved_state,
+         SavedState::open(loop, run_directory, lock, mount.take_stored_fds(),
+                          daemon_options.device.device.unflushed_limit_bytes));
+  daemon_options.mount.memory = &saved_state->unflushed_writes();
+  Daemon daemon(loop, daemon_options, *saved_state);
   daemon.add_service(vhost::make_export_service(daemon));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(
@@ -166,10 +166,9 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   options.keeper.mountpoint = full_path(options.mountpoint);
   const std::unique_ptr<fuse::KeptMount> mount = fuse::KeptMount::inherit(options.keeper);
   if (mount->is_mounted()) TRY(read_table_or_step_aside(*mount, options, log));
-  ASSIGN(daemon.run_directory, choose_run_directory(options, daemon.device));
+  ASSIGN(const fs::path run_directory, choose_run_directory(options, daemon.device));
   // Before any login, which would end the sessions of a daemon that is still running.
-  ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(daemon.run_directory));
-  TRY(SavedFiles(daemon.run_directory).drop_if_of_another_version(*lock));
+  ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(run_directory));
   daemon.is_supervised = options.background || getenv("NOTIFY_SOCKET");
   daemon.has_inherited_mount = mount->is_mounted();
   if (!mount->is_mounted()) TRY(mount->prepare());
@@ -179,7 +178,7 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   daemon.workers = options.workers;
   if (options.eager_workers) daemon.use_of_workers = WorkerPool::Use::always;
   daemon.mount.machine_id = lock->machine_id();
-  return serve(options, daemon, *mount);
+  return serve(options, daemon, *mount, run_directory, *lock);
 }
 
 Result<int> run(Options options) {
