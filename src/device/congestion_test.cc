@@ -1,5 +1,5 @@
 // A healthy host keeps its heartbeat on a slow link, on a full array, and past a stuck connection.
-#include "device/device_test_fixture.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs {
 namespace {

@@ -1,9 +1,9 @@
 // A host's sessions and their keys: on arrays with few to give, after outages, and as it leaves.
 #include <deque>
 
-#include "device/device_test_fixture.h"
 #include "device/scsi/lun_traits.h"
 #include "device/scsi/scsi.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs {
 namespace {

@@ -1,7 +1,7 @@
 // Lost connections, takeovers and rejoins, with one path to a host.
-#include "device/device_test_fixture.h"
 #include "device/scsi/lun_traits.h"
 #include "device/scsi/scsi.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs {
 namespace {

@@ -1,5 +1,5 @@
 // A host with several paths.
-#include "device/device_test_fixture.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs {
 namespace {

@@ -1,7 +1,7 @@
 // What SPC and SBC let an array answer, and what it may change under a host.
-#include "device/device_test_fixture.h"
 #include "device/scsi/ending.h"
 #include "device/scsi/scsi.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs {
 namespace {

@@ -1,7 +1,7 @@
 #include "device/open.h"
 
-#include "device/device_test_fixture.h"
 #include "device/iscsi/iscsi_path.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs {
 namespace {

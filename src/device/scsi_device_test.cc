@@ -1,8 +1,8 @@
 // Transfers, zeroing, lanes and the array's cache.
 #include <numeric>
 
-#include "device/device_test_fixture.h"
 #include "device/scsi/lun_traits.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs {
 namespace {

@@ -1,5 +1,5 @@
 // Arrays that take liberties with logins, notices and lists of keys.
-#include "device/device_test_fixture.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs {
 namespace {

@@ -1,10 +1,10 @@
 #include "qualify/qualify.h"
 
-#include "device/device_test_fixture.h"
 #include "device/scsi/scsi.h"
 #include "layout/slot.h"
 #include "layout/superblock.h"
 #include "qualify/trial.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs::qualify {
 namespace {

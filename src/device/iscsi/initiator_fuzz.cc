@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "device/iscsi/wire_fixture.h"
 #include "device/scsi/scsi.h"
+#include "tests/support/wire_fixture.h"
 
 namespace atsfs::iscsi {
 namespace {

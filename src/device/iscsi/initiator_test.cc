@@ -1,10 +1,10 @@
 #include <deque>
 #include <random>
 
-#include "device/device_test_fixture.h"
-#include "device/iscsi/wire_fixture.h"
 #include "device/scsi/scsi.h"
 #include "san/iscsi/connection.h"
+#include "tests/support/device_fixture.h"
+#include "tests/support/wire_fixture.h"
 
 namespace atsfs::iscsi {
 namespace {

@@ -3,10 +3,10 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/write.hpp>
 
-#include "device/device_test_fixture.h"
 #include "device/iscsi/iscsi_path.h"
 #include "device/scsi/shared_session.h"
 #include "san/iscsi/connection.h"
+#include "tests/support/device_fixture.h"
 
 namespace atsfs {
 namespace {
