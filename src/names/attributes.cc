@@ -53,8 +53,9 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileK
 // root.
 Task<Result<std::optional<uint64_t>>> FileAttributes::unpublished_size(FileId file) {
   const std::shared_ptr<Image> image = images_.find(file);
-  if (!image || image->try_read() || !guard("open_file_has_its_writers_size"))
-    co_return std::nullopt;
+  const bool is_open_without_lease =
+      image && !image->try_read() && guard("open_file_has_its_writers_size");
+  if (!is_open_without_lease) co_return std::nullopt;
   CO_ASSIGN(const FileRecords records, co_await read_file(session_, file));
   PeerJournal journal(session_, context_.registry, file.index, records.lease);
   std::optional<PeerJournal::Records> found;

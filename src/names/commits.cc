@@ -19,9 +19,9 @@ Task<Result<bool>> has_been(HostSession& session, Sector address, Receipt attemp
 }  // namespace
 
 Task<Result<bool>> was_committed(HostSession& session, CommitNote note) {
-  if (note.state == CommitNote::State::unsent || !guard("inherited_change_is_made_once")) {
-    co_return false;
-  }
+  const bool was_sent =
+      note.state != CommitNote::State::unsent && guard("inherited_change_is_made_once");
+  if (!was_sent) co_return false;
   if (note.state == CommitNote::State::won) co_return true;
   const auto& [file, xattr_sector, receipt] = note.attempt;
   if (xattr_sector != 0) co_return co_await has_been<XattrRecord>(session, {xattr_sector}, receipt);

@@ -26,28 +26,30 @@ template <typename Try>
 Task<Status> NameChanges::repeat(Try try_once) {
   for (int count = 0; count < max_name_attempts; ++count) {
     Attempt attempt;
-    Result<bool> done = co_await try_once(attempt);
+    Result<Tried> tried = co_await try_once(attempt);
     // A commit stands even if these fail. They are finished in the background.
     for (; !attempt.locked.empty(); attempt.locked.pop_back()) {
       (void)co_await locks_.unlock(attempt.locked.back());
     }
-    if (attempt.victim) (void)co_await attempt.victim->close();
-    CO_TRY(done);
-    if (!*done) continue;
+    if (attempt.outgoing) (void)co_await attempt.outgoing->close();
+    CO_TRY(tried);
+    if (*tried == Tried::again) continue;
     for (FileId directory : attempt.changed_directories) co_await note_change(directory);
-    // From here on no host may report a full volume until the victim's blocks are free (P7).
-    if (attempt.victim) (void)co_await context_.tidy_queue.announced();
+    // From here on no host may report a full volume until the outgoing file's blocks are free (P7).
+    if (attempt.outgoing) (void)co_await context_.tidy_queue.announced();
     co_return ok();
   }
   co_return fail(name_is_contended());
 }
 
 Task<Status> NameChanges::give_first_name(Move move) {
+  ATSFS_ASSERT(!move.from);
   auto try_once = [&](Attempt& attempt) { return try_move(attempt, move); };
   co_return co_await repeat(try_once);
 }
 
 Task<Status> NameChanges::rename(FileId from_directory, std::string from_name, Move move) {
+  ATSFS_ASSERT(!move.ownership);
   auto try_once = [&](Attempt& attempt) {
     return try_rename(attempt, from_directory, from_name, move);
   };
@@ -70,11 +72,12 @@ NameChanges::Outcome NameChanges::try_rename(Attempt& attempt, FileId from_direc
   move.from = index_.name_of(from_directory, from_name);
   if (move.from == index_.name_of(move.directory, move.name)) {
     if (move.mode == RenameMode::no_replace) co_return fail(name_is_taken());
-    co_return true;
+    co_return Tried::done;
   }
   if (from_directory != move.directory) {
     attempt.changed_directories.push_back(from_directory);
     if (move.kind == FileKind::directory) {
+      ATSFS_ASSERT(attempt.locked.empty() && !attempt.outgoing);
       CO_TRY(co_await lock(attempt, rules_.moving_directories()));
       CO_TRY(co_await rules_.check_not_inside(move.directory, move.file));
     }
@@ -86,45 +89,46 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
   const Name to = index_.name_of(move.directory, move.name);
   if (move.mode == RenameMode::replace) {
     CO_ASSIGN(auto seen, co_await index_.resolve(to));
-    if (seen && seen->id == move.file) co_return false;
+    if (seen && seen->id == move.file) co_return Tried::again;
     if (seen) {
-      CO_ASSIGN(bool held, co_await hold_victim(attempt, *seen, move.kind));
-      if (!held) co_return false;
+      CO_ASSIGN(bool held, co_await hold_outgoing(attempt, *seen, move.kind));
+      if (!held) co_return Tried::again;
     }
   }
-  if (move.from && *move.from < to) CO_TRY(co_await lock(attempt, *move.from));
-  CO_ASSIGN(NameEntry target, co_await lock(attempt, to, move.file.index));
-  if (move.from && to < *move.from) CO_TRY(co_await lock(attempt, *move.from));
+  NameEntry target;
+  for (const Name& name : in_lock_order(move.from, to)) {
+    const FileIndex incoming = name == to ? move.file.index : FileIndex{};
+    CO_ASSIGN(const NameEntry entry, co_await lock(attempt, name, incoming));
+    if (name == to) target = entry;
+  }
 
   if (move.from) {
     CO_ASSIGN(auto source, co_await index_.resolve(*move.from));
-    if (!source || source->id != move.file) co_return false;
+    if (!source || source->id != move.file) co_return Tried::again;
   }
-  CO_ASSIGN(auto existing, co_await index_.resolve(move.directory, target));
-  if (existing && move.mode == RenameMode::no_replace) co_return fail(name_is_taken());
-  Handle* const victim = attempt.victim.get();
-  if (existing ? !victim || victim->id() != existing->id : victim != nullptr) co_return false;
-  if (existing && existing->inode.name != move.name) {
-    co_return fail(Code::no_space, "another name here has the same hash; choose a different one");
-  }
-  CO_TRY(co_await rules_.check_open_for_names(move.directory));
+  CO_ASSIGN(const auto owner, co_await index_.resolve(move.directory, target));
+  Handle* const outgoing = attempt.outgoing.get();
+  const auto leased = outgoing ? std::optional(outgoing->id()) : std::nullopt;
+  CO_ASSIGN(const bool may_commit, may_take_name(move.name, move.mode, owner, leased));
+  if (!may_commit) co_return Tried::again;
+  CO_TRY(co_await rules_.check_open_for_names(to));
   CO_TRY(co_await commit(move));
   note_win(move.note);
   // While the name is still locked, or an unlink on this host could come first.
   if (!move.from) images_.get(move.file)->lease_holder().set_linked(true);
-  if (victim) victim->image().lease_holder().set_linked(false);
+  if (outgoing) outgoing->image().lease_holder().set_linked(false);
   attempt.changed_directories.push_back(move.directory);
-  co_return true;
+  co_return Tried::done;
 }
 
 NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory, std::string name,
                                              FileKind kind, CommitNote* note) {
   CO_ASSIGN(Named seen, co_await index_.lookup(directory, name));
-  CO_ASSIGN(bool held, co_await hold_victim(attempt, seen, kind));
-  if (!held) co_return false;
+  CO_ASSIGN(bool held, co_await hold_outgoing(attempt, seen, kind));
+  if (!held) co_return Tried::again;
   CO_ASSIGN(NameEntry entry, co_await lock(attempt, index_.name_of(directory, name)));
   CO_ASSIGN(auto named, co_await index_.resolve(directory, entry));
-  if (!named || named->id != seen.id) co_return false;
+  if (!named || named->id != seen.id) co_return Tried::again;
 
   Claim<InodeRecord> inode(session_, context_.geometry().inode(seen.id.index));
   Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
@@ -136,25 +140,32 @@ NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory,
   if (!unlinked) context_.tidy_queue.add(seen.id);  // it may have won, and the tidier will look
   CO_TRY(unlinked);
   note_win(note);
-  attempt.victim->image().lease_holder().set_linked(false);
+  attempt.outgoing->image().lease_holder().set_linked(false);
   attempt.changed_directories.push_back(directory);
-  co_return true;
+  co_return Tried::done;
+}
+
+bool NameChanges::has_locked_a_name(const Attempt& attempt) const {
+  return !attempt.locked.empty() && attempt.locked.back() != rules_.moving_directories();
 }
 
 Task<Result<NameEntry>> NameChanges::lock(Attempt& attempt, Name name, FileIndex incoming) {
+  ATSFS_ASSERT(!has_locked_a_name(attempt) || attempt.locked.back() < name);
   CO_ASSIGN(NameEntry entry, co_await locks_.lock(name, incoming));
   attempt.locked.push_back(name);
   co_return entry;
 }
 
 // False if the file has gone meanwhile.
-NameChanges::Outcome NameChanges::hold_victim(Attempt& attempt, const Named& named, FileKind kind) {
+Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& named, FileKind kind) {
+  ATSFS_ASSERT(!attempt.outgoing && !has_locked_a_name(attempt));
   if (named.inode.kind != kind) {
     co_return kind == FileKind::directory ? fail(not_a_directory())
                                           : fail(Code::is_directory, "a directory");
   }
-  attempt.victim = std::make_unique<Handle>(images_.get(named.id));
-  Status status = co_await attempt.victim->image().hold_for_removal(attempt.victim->user(), kind);
+  attempt.outgoing = std::make_unique<Handle>(images_.get(named.id));
+  Status status =
+      co_await attempt.outgoing->image().hold_for_removal(attempt.outgoing->user(), kind);
   if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);
@@ -162,6 +173,8 @@ NameChanges::Outcome NameChanges::hold_victim(Attempt& attempt, const Named& nam
 }
 
 Task<Status> NameChanges::commit(const Move& move) {
+  ATSFS_ASSERT(locks_.is_locked_here(index_.name_of(move.directory, move.name)));
+  ATSFS_ASSERT(!move.from || locks_.is_locked_here(*move.from));
   Claim<InodeRecord> inode(session_, context_.geometry().inode(move.file.index));
   co_return co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
     const WallTime now = session_.runtime().wall_time();

@@ -40,11 +40,11 @@ class NameChanges {
  private:
   struct Attempt {
     std::vector<Name> locked;
-    std::unique_ptr<Handle> victim;  // holds the lease of the file that is to lose its name
+    std::unique_ptr<Handle> outgoing;  // holds the lease of the file that is to lose its name
     std::vector<FileId> changed_directories;
   };
-  // Whether it was done, or must be tried again because a name changed before it was locked.
-  using Outcome = Task<Result<bool>>;
+  enum class Tried { done, again };  // again, if a name changed before it was locked
+  using Outcome = Task<Result<Tried>>;
 
   template <typename Try>
   Task<Status> repeat(Try try_once);
@@ -53,8 +53,9 @@ class NameChanges {
   Outcome try_remove(Attempt& attempt, FileId directory, std::string name, FileKind kind,
                      CommitNote* note);
 
+  bool has_locked_a_name(const Attempt& attempt) const;
   Task<Result<NameEntry>> lock(Attempt& attempt, Name name, FileIndex incoming = {});
-  Outcome hold_victim(Attempt& attempt, const Named& named, FileKind kind);
+  Task<Result<bool>> hold_outgoing(Attempt& attempt, const Named& named, FileKind kind);
   Task<Status> commit(const Move& move);
   Task<> note_change(FileId directory);
 

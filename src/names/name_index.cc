@@ -1,27 +1,6 @@
 #include "names/name_index.h"
 
 namespace atsfs {
-namespace {
-
-// A directory's own bucket is handed down with its index.
-Result<BucketRecord> own_bucket(BucketRecord record, FileId directory) {
-  if (record.generation > directory.generation) return fail(file_is_gone());
-  if (record.generation < directory.generation) return BucketRecord{directory.generation};
-  return record;
-}
-
-}  // namespace
-
-Status check_name(std::string_view text) {
-  if (text.size() > max_name_bytes) {
-    return fail(Code::name_too_long, "a name can be at most {} bytes", max_name_bytes);
-  }
-  if (text.empty() || text == "." || text == ".." ||
-      text.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
-    return fail(Code::invalid, "'{}' cannot be a file's name", text);
-  }
-  return ok();
-}
 
 Name NameIndex::name_of(FileId directory, std::string_view text) const {
   return {directory, hash_name(session_.geometry(), directory, text)};
@@ -54,7 +33,7 @@ Task<Result<std::optional<Named>>> NameIndex::read_if_named(Name name, uint16_t 
   if (file == 0) co_return std::nullopt;
   Claim<InodeRecord> inode(session_, session_.geometry().inode({file}));
   CO_TRY(co_await inode.load());
-  if (!inode->linked || name_of(inode->parent, inode->name) != name) co_return std::nullopt;
+  if (!bears(session_.geometry(), inode.record(), name)) co_return std::nullopt;
   co_return Named{{{file}, inode->generation}, inode.record()};
 }
 
@@ -63,7 +42,7 @@ Task<Result<std::optional<Named>>> NameIndex::resolve(FileId directory, NameEntr
   const Name name{directory, entry.hash};
   CO_ASSIGN(auto settled, co_await read_if_named(name, entry.file));
   CO_ASSIGN(auto incoming, co_await read_if_named(name, entry.incoming));
-  co_return incoming ? incoming : settled;
+  co_return owner_of_name(std::move(settled), std::move(incoming));
 }
 
 Task<Result<std::optional<Named>>> NameIndex::resolve(Name name) {

@@ -3,30 +3,14 @@
 #pragma once
 
 #include "claim/claim.h"
-#include "layout/bucket.h"
 #include "lease/file_records.h"
+#include "names/name_rules.h"
 
 namespace atsfs {
-
-struct Name {
-  FileId directory;
-  NameHash hash;
-
-  auto operator<=>(const Name&) const = default;
-};
-
-struct Named {
-  FileId id;
-  InodeRecord inode;
-};
 
 // How often something that other hosts keep changing is tried again.
 constexpr int max_name_attempts = 100;
 
-Status check_name(std::string_view text);
-inline Error no_such_name() { return {Code::not_found, "no such file or directory"}; }
-inline Error name_is_taken() { return {Code::exists, "the name is taken"}; }
-inline Error not_a_directory() { return {Code::not_directory, "not a directory"}; }
 inline Error name_is_contended() {
   return {Code::not_ready, "other hosts keep this name busy; try again"};
 }

@@ -3,6 +3,22 @@
 #include "base/hooks.h"
 
 namespace atsfs {
+namespace {
+
+// No other task here has the name locked, so our own lock on it is as good as a dead host's.
+bool may_take_lock(const Registry& registry, Incarnation self, Incarnation holder) {
+  return holder == self || registry.has_ended(holder) || !guard("name_lock_excludes");
+}
+
+bool needs_the_holder(NameLocks::For purpose) {
+  return purpose == NameLocks::For::request || !guard("sweep_is_no_need");
+}
+
+bool background_gives_way(const Registry& registry, Incarnation holder) {
+  return registry.is_past_its_grace(registry.peer(holder.slot)) && guard("sweep_gives_way");
+}
+
+}  // namespace
 
 NameLocks::NameLocks(ImageContext& context, NameIndex& index)
     : context_(context),
@@ -12,7 +28,7 @@ NameLocks::NameLocks(ImageContext& context, NameIndex& index)
       unlocked_(session_.runtime()) {}
 
 Task<Result<NameEntry>> NameLocks::lock(Name name, FileIndex incoming, For purpose) {
-  while (locked_here_.contains(name)) CO_TRY(co_await session_.wait(unlocked_));
+  while (is_locked_here(name)) CO_TRY(co_await session_.wait(unlocked_));
   locked_here_.insert(name);
   Result<NameEntry> entry = co_await lock_on_disk(name, incoming, purpose);
   if (!entry) end_lock(name, fail(entry.error()));
@@ -20,6 +36,8 @@ Task<Result<NameEntry>> NameLocks::lock(Name name, FileIndex incoming, For purpo
 }
 
 Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, For purpose) {
+  ATSFS_ASSERT(is_locked_here(name));
+  Registry& registry = context_.registry;
   const Incarnation self = session_.self();
   const Duration deadline = context_.deadline(session_.patience());
   Backoff backoff(session_, 200us, 50ms);
@@ -37,11 +55,10 @@ Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, F
     if (!entry) {
       entry = &located.record.entries.emplace_back(name.hash, uint16_t(name.directory.index.value));
     }
-    // No other task here has it locked, so our own name on it is as good as a dead host's.
     const Incarnation holder = std::exchange(entry->holder, self);
-    if (holder != self) CO_TRY(co_await context_.registry.refresh(holder));
+    if (holder != self) CO_TRY(co_await registry.refresh(holder));
     bool won = false;
-    if (holder == self || context_.registry.has_ended(holder) || !guard("name_lock_excludes")) {
+    if (may_take_lock(registry, self, holder)) {
       if (!holder) entry->incoming = uint16_t(incoming.value);
       CO_ASSIGN(won, co_await located.bucket->try_write(located.record));
     }
@@ -51,10 +68,9 @@ Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, F
       CO_TRY(co_await unlock_on_disk(name));
       continue;
     }
-    Registry& registry = context_.registry;
-    if (purpose == For::request || !guard("sweep_is_no_need")) {
+    if (needs_the_holder(purpose)) {
       if (guard("name_is_a_need")) registry.need(holder);
-    } else if (registry.is_past_its_grace(registry.peer(holder.slot)) && guard("sweep_gives_way")) {
+    } else if (background_gives_way(registry, holder)) {
       break;
     }
     CO_TRY(co_await backoff.pause());
@@ -63,7 +79,6 @@ Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, F
 }
 
 Task<Status> NameLocks::unlock(Name name) {
-  ATSFS_ASSERT(locked_here_.contains(name));
   Status status = co_await unlock_on_disk(name);
   end_lock(name, status);
   co_return status;
@@ -75,6 +90,7 @@ Task<Status> NameLocks::settle(Name name, For purpose) {
 }
 
 void NameLocks::end_lock(Name name, const Status& outcome) {
+  ATSFS_ASSERT(is_locked_here(name));
   locked_here_.erase(name);
   unlocked_.notify_all();
   // A wait that ran out may have followed a claim that won behind a miscompare.
@@ -83,44 +99,38 @@ void NameLocks::end_lock(Name name, const Status& outcome) {
 
 Task<Status> NameLocks::unlock_if_left_locked(Name name) {
   reached("name_left_locked");
-  while (locked_here_.contains(name)) CO_TRY(co_await session_.wait(unlocked_));
+  while (is_locked_here(name)) CO_TRY(co_await session_.wait(unlocked_));
   locked_here_.insert(name);
   co_return co_await unlock(name);
 }
 
 Task<Status> NameLocks::unlock_on_disk(Name name) {
+  ATSFS_ASSERT(is_locked_here(name));
   CO_ASSIGN(auto located, co_await index_.locate(name));
   const NameEntry* locked = located.find(name.hash);
   if (!locked || locked->holder != session_.self()) co_return ok();
-  CO_ASSIGN(uint16_t winner, co_await choose_winner(name, *locked));
+  const auto settled = co_await index_.read_if_named(name, locked->file);
+  CO_ASSIGN(const auto incoming, co_await index_.read_if_named(name, locked->incoming));
+  CO_ASSIGN(const Settlement settlement, settlement_of(*locked, settled, incoming));
+  if (settlement.outranked) CO_TRY(co_await unlink_outranked(*settlement.outranked));
   co_return co_await located.bucket->update([&](BucketRecord& next) {
     auto entry = std::ranges::find(next.entries, name.hash, &NameEntry::hash);
     if (entry == next.entries.end() || entry->holder != session_.self()) return Decision::leave;
-    *entry = {entry->hash, entry->directory, winner};
-    if (winner == 0) next.entries.erase(entry);
+    *entry = {entry->hash, entry->directory, settlement.file};
+    if (settlement.file == 0) next.entries.erase(entry);
     return Decision::write;
   });
 }
 
-Task<Result<uint16_t>> NameLocks::choose_winner(Name name, NameEntry entry) {
-  auto settled = co_await index_.read_if_named(name, entry.file);
-  CO_ASSIGN(auto incoming, co_await index_.read_if_named(name, entry.incoming));
-  // A damaged inode keeps its entry, so that lookups report it and a repair can find it.
-  if (!incoming && failed_with(settled, Code::damaged)) co_return entry.file;
-  CO_TRY(settled);
-  if (!incoming) co_return *settled ? entry.file : 0;
-  if (!*settled || entry.file == entry.incoming) co_return entry.incoming;
-
-  const FileId replaced = (*settled)->id;
-  Claim<InodeRecord> inode(session_, context_.geometry().inode(replaced.index));
+Task<Status> NameLocks::unlink_outranked(FileId file) {
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index));
   Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
-    if (next.generation != replaced.generation || !next.linked) return Decision::leave;
+    if (next.generation != file.generation || !next.linked) return Decision::leave;
     next.linked = false;
     return Decision::write;
   });
-  context_.tidy_queue.add(replaced);  // a failure may have won all the same
-  CO_TRY(unlinked);
-  co_return entry.incoming;
+  context_.tidy_queue.add(file);  // a failure may have won all the same
+  co_return unlinked;
 }
 
 }  // namespace atsfs

@@ -27,13 +27,14 @@ class NameLocks {
   Task<Status> unlock(Name name);
   // Finishes what a dead host left half done to this name.
   Task<Status> settle(Name name, For purpose);
+  bool is_locked_here(Name name) const { return locked_here_.contains(name); }
 
  private:
   Task<Result<NameEntry>> lock_on_disk(Name name, FileIndex incoming, For purpose);
   Task<Status> unlock_on_disk(Name name);
   Task<Status> unlock_if_left_locked(Name name);
   void end_lock(Name name, const Status& outcome);
-  Task<Result<uint16_t>> choose_winner(Name name, NameEntry entry);
+  Task<Status> unlink_outranked(FileId file);
 
   ImageContext& context_;
   HostSession& session_;

@@ -15,7 +15,7 @@ Task<Status> TreeRules::check_empty(FileId directory) {
       CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(entry.holder));
       if (has_ended) co_return co_await check_empty(directory);
     }
-    if (named || (in_progress && guard("rmdir_sees_locked_names"))) {
+    if (occupies_directory(named.has_value(), !in_progress)) {
       co_return fail(Code::not_empty, "the directory is not empty");
     }
     if (entry.holder && !in_progress) CO_TRY(co_await locks_.settle(name, NameLocks::For::request));
@@ -23,13 +23,17 @@ Task<Status> TreeRules::check_empty(FileId directory) {
   co_return ok();
 }
 
-Task<Status> TreeRules::check_open_for_names(FileId directory) {
-  const bool is_root = directory == root_directory;
-  if (!is_root && guard("create_waits_for_rmdir")) CO_TRY(co_await wait_for_remover(directory));
+Task<Status> TreeRules::check_open_for_names(Name locked) {
+  ATSFS_ASSERT(locks_.is_locked_here(locked));
+  const FileId directory = locked.directory;
+  const bool may_be_removed = directory != root_directory && guard("create_waits_for_rmdir");
+  if (may_be_removed) CO_TRY(co_await wait_for_remover(directory));
   CO_ASSIGN(InodeRecord inode, co_await read_linked_inode(directory));
   if (inode.kind != FileKind::directory) co_return fail(not_a_directory());
-  if (is_root || !guard("create_resolves_its_directory")) co_return ok();
-  co_return co_await check_not_replaced(directory, std::move(inode));
+  const bool may_be_replaced =
+      directory != root_directory && guard("create_resolves_its_directory");
+  if (may_be_replaced) CO_TRY(co_await check_not_replaced(directory, std::move(inode)));
+  co_return ok();
 }
 
 Task<Status> TreeRules::wait_for_remover(FileId directory) {
@@ -39,10 +43,8 @@ Task<Status> TreeRules::wait_for_remover(FileId directory) {
   for (;;) {
     CO_TRY(co_await lease.load());
     CO_TRY(co_await context_.registry.refresh(lease->writer));
-    if (lease->background || lease->generation != directory.generation ||
-        context_.registry.has_ended(lease->writer)) {
-      co_return ok();
-    }
+    const bool has_ended = context_.registry.has_ended(lease->writer);
+    if (!may_be_in_removal(directory, lease.record(), has_ended)) co_return ok();
     if (context_.has_passed(deadline)) co_return fail(name_is_contended());
     if (guard("remover_is_needed")) context_.registry.need(lease->writer);
     CO_TRY(co_await backoff.pause());
@@ -64,10 +66,8 @@ Task<Status> TreeRules::check_not_replaced(FileId directory, InodeRecord inode) 
     auto named = co_await index_.resolve(index_.name_of(inode.parent, inode.name));
     if (!failed_with(named, Code::stale)) CO_TRY(named);
     if (named && *named && (*named)->id == directory) co_return ok();
-    // It has lost that name. Only a rename, which rewrites the inode, can have given it another.
     CO_ASSIGN(InodeRecord now, co_await read_linked_inode(directory));
-    if (std::tie(now.parent, now.name, now.changed) ==
-        std::tie(inode.parent, inode.name, inode.changed)) {
+    if (!may_have_been_renamed(inode, now)) {
       reached("create_in_replaced_directory");
       co_return fail(no_such_name());
     }
@@ -77,6 +77,7 @@ Task<Status> TreeRules::check_not_replaced(FileId directory, InodeRecord inode) 
 }
 
 Task<Status> TreeRules::check_not_inside(FileId directory, FileId ancestor) {
+  ATSFS_ASSERT(locks_.is_locked_here(moving_directories()));
   for (uint32_t depth = 0; depth < context_.geometry().files; ++depth) {
     if (directory == ancestor) co_return fail(Code::invalid, "a directory cannot go inside itself");
     if (directory == root_directory) co_return ok();

@@ -15,8 +15,8 @@ class TreeRules {
 
   // The caller holds the directory's lease.
   Task<Status> check_empty(FileId directory);
-  // The caller has locked a name in the directory.
-  Task<Status> check_open_for_names(FileId directory);
+  // Of the directory in which the caller has locked this name.
+  Task<Status> check_open_for_names(Name locked);
   // The caller has locked moving_directories().
   Task<Status> check_not_inside(FileId directory, FileId ancestor);
   Name moving_directories() const { return index_.name_of(root_directory, ""); }
