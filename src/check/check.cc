@@ -13,7 +13,8 @@ namespace {
 Task<Result<Findings>> check_records(Runtime& runtime, Device& device, Report& report) {
   CO_ASSIGN(Reader reader, co_await Reader::open(runtime, device));
   CO_ASSIGN(const Findings first, co_await look_at_records(reader, report));
-  if (first.empty() || !guard("check_looks_twice")) co_return first;
+  const bool needs_a_second_look = !first.empty() && guard("check_looks_twice");
+  if (!needs_a_second_look) co_return first;
 
   CO_ASSIGN(reader, co_await Reader::open(runtime, device));
   CO_ASSIGN(Findings second, co_await look_at_records(reader, report));

@@ -1,7 +1,6 @@
 #include "locks/file_locks.h"
 
 #include "base/hooks.h"
-#include "locks/remote_guests.h"
 
 namespace atsfs {
 namespace {
@@ -59,25 +58,34 @@ FileLocks::FileLocks(std::shared_ptr<Image> image, std::shared_ptr<ByteLocks> ta
       record_(session_, session_.geometry().directory(image_->id().index)),
       changing_(session_.runtime()) {}
 
-// A record is handed down with its index, and a lock is void once its host has ended.
+bool FileLocks::has_lost_its_locks(Incarnation host) const {
+  if (!guard("lock_waits_for_takeover") && registry_.peer(host.slot).silent_ticks > 1) return true;
+  return registry_.has_ended(host) && guard("locks_end_with_their_host");
+}
+
+// No takeover would help while a host that answers stands in the way too.
+bool FileLocks::needs_one_of(std::span<const Roster::Obstacle> rivals) const {
+  auto is_answering = [&](const auto& rival) { return registry_.is_answering(rival.host); };
+  const bool is_refused_anyway =
+      std::ranges::any_of(rivals, is_answering) && guard("live_locker_ends_the_need");
+  return !rivals.empty() && !is_refused_anyway && guard("lock_is_a_need");
+}
+
+// A record is handed down with its index.
 Result<Roster> FileLocks::roster_of(const LockRecord& record) const {
   const uint32_t generation = image_->id().generation;
-  if (record.generation > generation && guard("deleted_file_takes_no_lock")) {
-    return fail(file_is_gone());
-  }
+  const bool is_handed_on = record.generation > generation && guard("deleted_file_takes_no_lock");
+  if (is_handed_on) return fail(file_is_gone());
   const bool is_inherited = record.generation < generation && guard("old_files_locks_are_void");
   Roster roster(is_inherited ? LockRecord{} : record);
-  roster.remove_if([&](Incarnation host) {
-    if (!guard("lock_waits_for_takeover") && registry_.peer(host.slot).silent_ticks > 1)
-      return true;
-    return registry_.has_ended(host) && guard("locks_end_with_their_host");
-  });
+  roster.remove_if([&](Incarnation host) { return has_lost_its_locks(host); });
   return roster;
 }
 
 // Our copy of the slots may be a heartbeat old, and nobody must be refused for a host that has been
 // taken over. So the slot of each rival is read again, until one is found that has not ended.
 Task<Result<Roster>> FileLocks::confirm_rival(const FindRival& find_rival) {
+  ATSFS_ASSERT(!changing_.is_free());
   for (;;) {
     CO_ASSIGN(Roster roster, roster_of(record_.record()));
     const std::optional<Roster::Obstacle> rival = find_rival(roster);
@@ -100,14 +108,15 @@ Task<Result<std::optional<LockedRange>>> FileLocks::find_remote_holder(LockedRan
     CO_ASSIGN(const Roster roster, co_await confirm_rival(find_holder));
     if (const auto holder = find_holder(roster)) co_return holder->lock;
     const auto shown = find_holder(Roster(record_.record()));
-    if (!shown || judged == record_.version() || !guard("ended_locker_may_have_an_heir")) {
-      co_return std::nullopt;
-    }
+    const bool may_have_an_heir =
+        shown && judged != record_.version() && guard("ended_locker_may_have_an_heir");
+    if (!may_have_an_heir) co_return std::nullopt;
     judged = record_.version();
   }
 }
 
 Task<bool> FileLocks::adopt() {
+  ATSFS_ASSERT(claimed_.is_empty() && waiters_.empty());
   auto permit = co_await changing_.acquire();
   const Incarnation self = session_.self();
   const Status loaded = co_await record_.load();
@@ -115,9 +124,10 @@ Task<bool> FileLocks::adopt() {
   if (roster) claimed_ = roster->held_by(self);
   untidy_ = true;  // it may also show the waiters of that life
   const bool shows_all = std::ranges::all_of(table_->all(), [&](const ByteLock& lock) {
-    return !lock.life || claimed_.with(lock.lock()) == claimed_;
+    return !lock.life || claimed_.covers(lock.lock());
   });
-  if (shows_all || !guard("adopted_locks_are_in_the_record")) co_return true;
+  const bool are_lost = !shows_all && guard("adopted_locks_are_in_the_record");
+  if (!are_lost) co_return true;
   reached("locks_were_not_adopted");
   table_->pass_to({});
   co_return false;
@@ -129,9 +139,7 @@ Task<Result<bool>> FileLocks::try_lock(Handle& handle, ByteLock wanted, Waiter* 
     if (granted || table_->conflict_with(wanted)) co_return granted;
     CO_ASSIGN(const Roster roster, roster_of(record_.record()));
     const auto rivals = roster.holders(session_.self(), wanted.lock());
-    if (rivals.empty() || !guard("lock_is_a_need")) break;
-    auto is_answering = [&](const auto& rival) { return registry_.is_answering(rival.host); };
-    if (std::ranges::any_of(rivals, is_answering) && guard("live_locker_ends_the_need")) break;
+    if (!needs_one_of(rivals)) break;
     registry_.need(rivals.front().host);
     if (waiter) break;  // it polls
     CO_ASSIGN(const bool has_ended, co_await registry_.need_and_await(rivals.front().host));
@@ -181,9 +189,8 @@ std::vector<LockedRange> FileLocks::awaited(const Waiter* except) const {
 std::optional<Roster::Obstacle> FileLocks::find_earlier_waiter(const Roster& roster,
                                                                const ByteLock& wanted,
                                                                const Waiter* waiter) const {
-  if ((waiter && waiter->has_yielded_enough()) || !guard("lock_waiters_come_first")) {
-    return std::nullopt;
-  }
+  const bool yields = !(waiter && waiter->has_yielded_enough()) && guard("lock_waiters_come_first");
+  if (!yields) return std::nullopt;
   for (const Roster::Obstacle& other : roster.waiters_ahead(session_.self(), wanted.lock())) {
     if (registry_.peer(other.host.slot).silent_ticks >= ticks_until_ignored) continue;
     if (waiter ? !table_->stands_in_the_way(wanted.owner, other.lock)
@@ -194,15 +201,16 @@ std::optional<Roster::Obstacle> FileLocks::find_earlier_waiter(const Roster& ros
   return std::nullopt;
 }
 
-Task<Result<std::optional<LockedRange>>> FileLocks::find_guest(LockedRange wanted) {
+Task<Result<std::optional<LockedRange>>> FileLocks::find_guest(LockedRange wanted, Asks asks) {
   auto admitted = co_await traffic_.admit();
-  co_return co_await find_remote_guest(image_->context(), image_->id(), wanted);
+  co_return co_await find_remote_guest(image_->context(), image_->id(), wanted, asks);
 }
 
 Task<Status> FileLocks::check_guest_is_welcome() {
   auto holder = co_await find_remote_holder({qemus_bytes});
   // If a second silent host stands in its way too, the next attempt needs that one.
-  if (holder && *holder && guard("guest_needs_a_silent_locker")) {
+  const bool needs_the_locker = holder && *holder && guard("guest_needs_a_silent_locker");
+  if (needs_the_locker) {
     CO_ASSIGN(const Roster roster, roster_of(record_.record()));
     const auto rival = roster.find_holder(session_.self(), {qemus_bytes});
     CO_ASSIGN(const bool has_ended,
@@ -211,19 +219,15 @@ Task<Status> FileLocks::check_guest_is_welcome() {
   }
   // Nobody can have a lock from a damaged record.
   if (!failed_with(holder, Code::damaged)) CO_TRY(holder);
-  if (!holder || !*holder || !guard("guest_meets_a_remote_lock")) co_return ok();
+  const bool is_locked_out = holder && *holder && guard("guest_meets_a_remote_lock");
+  if (!is_locked_out) co_return ok();
   co_return fail(Code::busy, "another host has locked this image; see 'atsfs inspect locks'");
 }
 
 // The second look decides. The first keeps a waiter's attempts out of the record, where a
 // migration's target would meet them.
 Task<Result<bool>> FileLocks::claim_unless_a_guest_has_it(const ByteLock& wanted, Waiter* waiter) {
-  std::optional<LockedRange> guest;
-  {
-    auto admitted = co_await traffic_.admit();
-    CO_ASSIGN(guest, co_await find_remote_guest(image_->context(), image_->id(), wanted.lock(),
-                                                Asks::to_lock));
-  }
+  CO_ASSIGN(const auto guest, co_await find_guest(wanted.lock(), Asks::to_lock));
   if (!guest) {
     CO_ASSIGN(const bool granted, co_await claim(wanted, waiter));
     if (!granted) co_return false;
@@ -243,6 +247,7 @@ Task<Result<bool>> FileLocks::claim_unless_a_guest_has_it(const ByteLock& wanted
 
 // The one step that adds to the record.
 Task<Result<bool>> FileLocks::claim(const ByteLock& wanted, Waiter* waiter) {
+  ATSFS_ASSERT(!changing_.is_free());
   auto admitted = co_await traffic_.admit();
   const LockedRange lock = wanted.lock();
   const Incarnation self = session_.self();
@@ -258,7 +263,7 @@ Task<Result<bool>> FileLocks::claim(const ByteLock& wanted, Waiter* waiter) {
   auto decide = [&](LockRecord& next) -> Result<Decision> {
     ASSIGN(Roster roster, roster_of(next));
     const Holdings ours = roster.held_by(self);
-    const bool has_won = has_written && ours.with(lock) == ours;
+    const bool has_won = has_written && ours.covers(lock);
     is_held = roster.find_holder(self, lock) && guard("locks_exclude_other_hosts");
     granted = !is_held && (has_won || !find_earlier_waiter(roster, wanted, waiter));
     if (!granted && !waiter) return Decision::leave;
@@ -269,7 +274,8 @@ Task<Result<bool>> FileLocks::claim(const ByteLock& wanted, Waiter* waiter) {
   };
   const Status status = co_await record_.update(decide);
   // No failure proves that the write lost.
-  if (!status && has_written && guard("failed_lock_is_undone")) untidy_ = true;
+  const bool may_have_won = !status && has_written && guard("failed_lock_is_undone");
+  untidy_ |= may_have_won;
   CO_TRY(status);
   if (waiter && granted) waiter->awaited_.reset();
   if (waiter && !granted) waiter->note_refusal(is_held);
@@ -311,6 +317,7 @@ Task<Status> FileLocks::settle() {
 }
 
 Task<Status> FileLocks::settle_locked() {
+  ATSFS_ASSERT(!changing_.is_free());
   Holdings needed = table_->holdings_of(session_.self());
   if (needed != claimed_) {
     if (guard("unlock_ends_the_turn")) CO_TRY(co_await image_->end_turn());
@@ -327,6 +334,7 @@ Task<Status> FileLocks::settle_locked() {
 
 // The one step that takes away.
 Task<Status> FileLocks::withdraw() {
+  ATSFS_ASSERT(!changing_.is_free());
   auto admitted = co_await traffic_.admit();
   const Incarnation self = session_.self();
   const uint32_t generation = image_->id().generation;
@@ -346,7 +354,8 @@ Task<Status> FileLocks::withdraw() {
   };
   Status status = co_await record_.update(decide);
   const bool is_moot = failed_with(status, Code::stale);  // its index has a later file
-  if (!status) untidy_ = !is_moot && guard("failed_unlock_is_retried");
+  const bool must_be_retried = !is_moot && guard("failed_unlock_is_retried");
+  if (!status) untidy_ = must_be_retried;
   co_return is_moot ? ok() : status;
 }
 

@@ -15,6 +15,7 @@
 #include "base/hooks.h"
 #include "image/image.h"
 #include "locks/byte_locks.h"
+#include "locks/remote_guests.h"
 #include "locks/roster.h"
 
 namespace atsfs {
@@ -66,17 +67,19 @@ class FileLocks {
   };
 
   FileLocks(std::shared_ptr<Image> image, std::shared_ptr<ByteLocks> table, LockTraffic& traffic);
+  ~FileLocks() { ATSFS_ASSERT(waiters_.empty()); }
 
   // For a table that comes from an earlier life, before anything else. Unless the record shows all
   // of its locks as this life's, they are dropped.
   Task<bool> adopt();
   // False if a process here or another host stands in the way. Code::too_large if the record is
-  // full, and Code::unsupported if the volume has no such records yet.
+  // full.
   Task<Result<bool>> try_lock(Handle& handle, ByteLock wanted, Waiter* waiter = nullptr);
   // A lock of another host that conflicts with `wanted`, other than QEMU's.
   Task<Result<std::optional<LockedRange>>> find_remote_holder(LockedRange wanted);
   // A lock of QEMU's on another host that does. See remote_guests.h.
-  Task<Result<std::optional<LockedRange>>> find_guest(LockedRange wanted);
+  Task<Result<std::optional<LockedRange>>> find_guest(LockedRange wanted,
+                                                      Asks asks = Asks::to_look);
   // For a guest that has just taken its lease. Code::busy if another host has locked one
   // of QEMU's bytes exclusively.
   Task<Status> check_guest_is_welcome();
@@ -90,6 +93,8 @@ class FileLocks {
  private:
   using FindRival = std::function<std::optional<Roster::Obstacle>(const Roster&)>;
 
+  bool has_lost_its_locks(Incarnation host) const;
+  bool needs_one_of(std::span<const Roster::Obstacle> rivals) const;
   Result<Roster> roster_of(const LockRecord& record) const;
   Task<Result<Roster>> confirm_rival(const FindRival& find_rival);
   std::vector<LockedRange> awaited(const Waiter* except = nullptr) const;

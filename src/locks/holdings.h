@@ -21,6 +21,7 @@ class Holdings {
   const std::vector<LockedRange>& ranges() const { return ranges_; }
   bool is_empty() const { return ranges_.empty(); }
   bool conflicts_with(LockedRange lock) const;
+  bool covers(LockedRange lock) const { return with(lock) == *this; }
 
   Holdings with(LockedRange lock) const;
   // Those of our ranges that overlap any of `needed`, whole.

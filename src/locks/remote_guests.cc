@@ -17,9 +17,8 @@ LockedRange shown_as(ByteRange byte, LockedRange wanted) {
 }
 
 Task<Status> need(Registry& registry, Incarnation host, Asks asks) {
-  if (asks == Asks::to_lock && guard("lock_needs_a_silent_guest")) {
-    CO_TRY(co_await registry.need_and_await(host));
-  }
+  const bool is_a_need = asks == Asks::to_lock && guard("lock_needs_a_silent_guest");
+  if (is_a_need) CO_TRY(co_await registry.need_and_await(host));
   co_return ok();
 }
 
@@ -27,9 +26,9 @@ Task<Status> need(Registry& registry, Incarnation host, Asks asks) {
 
 Task<Result<std::optional<LockedRange>>> find_remote_guest(ImageContext& context, FileId file,
                                                            LockedRange wanted, Asks asks) {
-  if (!wanted.conflicts_with({qemus_bytes}) || !guard("lock_meets_a_remote_guest")) {
-    co_return std::nullopt;
-  }
+  const bool may_meet_a_guest =
+      wanted.conflicts_with({qemus_bytes}) && guard("lock_meets_a_remote_guest");
+  if (!may_meet_a_guest) co_return std::nullopt;
   const Incarnation self = context.session.self();
   // Those that have ended. A restarted daemon may have taken their place since the lease was read.
   Incarnation ended_writer;

@@ -70,7 +70,7 @@ std::vector<Roster::Obstacle> Roster::waiters_ahead(Incarnation self, LockedRang
 bool Roster::is_free(LockedRange lock) const { return !find_holder({}, lock); }
 
 void Roster::put(Member member) {
-  ATSFS_ASSERT(std::ranges::is_sorted(member.awaited));
+  ATSFS_ASSERT(member.host && std::ranges::is_sorted(member.awaited));
   auto place = std::ranges::find(members_, member.host, &Member::host);
   if (place == members_.end()) place = members_.emplace(place);
   *place = std::move(member);

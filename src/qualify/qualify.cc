@@ -87,7 +87,8 @@ Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   report.description = trial.lun.description;
   report.model = trial.lun.model;
   report.bytes = trial.traits.sectors * sector_bytes;
-  if (by_keys != Occupancy::free && guard("qualify_spares_a_lun_in_use")) {
+  const bool is_in_use = by_keys != Occupancy::free && guard("qualify_spares_a_lun_in_use");
+  if (is_in_use) {
     report.occupancy = by_keys;
     co_return Bytes();
   }

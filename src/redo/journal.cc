@@ -26,6 +26,7 @@ Journal::Journal(HostSession& session, Heartbeat& heartbeat)
       checkpointed_(session.runtime()) {}
 
 Task<Status> Journal::start(Sequence first) {
+  ATSFS_ASSERT(unwritten_.empty() && writes_ == 0);
   heartbeat_.bulletin().journal_tail = durable_end_ = written_end_ = sent_end_ = first;
   written_mark_.raise_to(first);
   if (heartbeat_.announced().journal_tail != first) CO_TRY(co_await heartbeat_.announce());
@@ -48,6 +49,7 @@ Sequence Journal::append(const JournalRecord& record) {
     sendable_.notify_all();
     if (is_under_pressure()) checkpoint_due_.notify_all();
   }
+  ATSFS_ASSERT(sent_end_ < end());
   unwritten_.back().page.records.push_back(record);
   heartbeat_.bulletin().used += record.used_change();
   return end();
@@ -59,6 +61,7 @@ bool Journal::is_refused_since(Attempt arrival) const {
 }
 
 Task<Status> Journal::written(Sequence end) {
+  ATSFS_ASSERT(end <= this->end());
   const Attempt arrival = last_attempt_;
   while (!is_written(end)) {
     if (is_refused_since(arrival)) co_return fail(refusal_->error);
@@ -98,6 +101,7 @@ Task<> Journal::send_batches() {
 }
 
 Task<> Journal::write_batch(Sequence first, uint32_t count) {
+  ATSFS_ASSERT(durable_end_ <= written_end_ && written_end_ <= first && first + count <= sent_end_);
   const Geometry& geometry = session_.geometry();
   const Incarnation self = session_.self();
   Bytes bytes(count * page_bytes);
@@ -108,6 +112,7 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
            std::span(bytes).subspan(index * page_bytes, page_bytes));
   }
 
+  ATSFS_ASSERT(batches_in_flight_ < max_batches_in_flight);
   ++batches_in_flight_;
   ++writes_;
   TaskGroup copies(session_.runtime());
@@ -122,6 +127,7 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
     unwritten_.pop_front();
     refusal_.reset();
   }
+  ATSFS_ASSERT(written_end_ <= sent_end_);
   written_mark_.raise_to(written_end_);
   // A guest that sees no cache sends no flush, and a worker tells us of none.
   if (!session_.device().info().volatile_cache) note_durable(written_end_);
@@ -166,6 +172,7 @@ Journal::Mark Journal::mark() {
 
 Task<Status> Journal::advance_tail(Mark mark) {
   CO_TRY(co_await written(mark.sequence));
+  ATSFS_ASSERT(heartbeat_.bulletin().journal_tail <= mark.sequence);
   // Readers on other hosts start from it.
   if (heartbeat_.bulletin().journal_tail != mark.sequence) heartbeat_.announce_soon();
   heartbeat_.bulletin().journal_tail = mark.sequence;

@@ -15,6 +15,7 @@ bool SharedMark::enlist(const Waiter& waiter) {
 
 template <typename Predicate>
 void SharedMark::wake_if(Predicate is_due) {
+  ATSFS_ASSERT(waking_.empty());
   {
     std::scoped_lock lock(mutex_);
     std::ranges::copy_if(waiters_, std::back_inserter(waking_), is_due);

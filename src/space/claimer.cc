@@ -39,6 +39,7 @@ void Claimer::top_up(uint64_t held, uint64_t wanted) {
 }
 
 Task<> Claimer::claim(Candidate candidate) {
+  ATSFS_ASSERT(running_ < max_claims && candidate.free_blocks > 0);
   ++running_;
   blocks_coming_ += candidate.free_blocks;
   auto region = co_await regions_.claim(candidate.index, candidate.bytes);
@@ -58,6 +59,7 @@ Task<> Claimer::claim(Candidate candidate) {
 }
 
 Task<> Claimer::search() {
+  ATSFS_ASSERT(!searching_);
   searching_ = true;
   Status status = co_await search_and_judge();
   if (candidates_.empty() && (!status || heartbeat_.bulletin().hungry)) {
@@ -74,10 +76,10 @@ Task<Status> Claimer::search_and_judge() {
   bool more_to_come = true;
   if (judging) {
     CO_TRY(co_await session_.reread_superblock());
-    more_to_come = heartbeat_.bulletin().tidying;
+    const bool is_tidying = heartbeat_.bulletin().tidying;
     CO_TRY(co_await registry_.refresh());
-    more_to_come |= may_space_return(registry_, session_.self());
-    more_to_come &= guard("no_space_waits_for_frees");
+    more_to_come = (is_tidying || may_space_return(registry_, session_.self())) &&
+                   guard("no_space_waits_for_frees");
   }
   CO_ASSIGN(Findings findings, co_await search_regions(session_, registry_, regions_));
   candidates_ = std::move(findings.candidates);
@@ -88,7 +90,8 @@ Task<Status> Claimer::search_and_judge() {
   if (!judging) co_return ok();
   if (more_to_come || findings.free_elsewhere) {
     set_hungry(true);
-    if (waiters_.count > 0 && guard("hunger_is_a_need")) registry_.need_everyone();
+    const bool is_a_need = waiters_.count > 0 && guard("hunger_is_a_need");
+    if (is_a_need) registry_.need_everyone();
     co_return ok();
   }
   reached("volume_full");

@@ -3,6 +3,14 @@
 #include "base/hooks.h"
 
 namespace atsfs {
+namespace {
+
+// Only an orderly release says so. A host that died may have written to any free block.
+bool has_zeroed_free_blocks(const RegionRecord& record) {
+  return record.zeroed || (record.owner && !guard("dead_hosts_free_blocks_are_dirty"));
+}
+
+}  // namespace
 
 OwnedRegion::OwnedRegion(HostSession& session, Journal& journal, RegionIndex index)
     : session_(session),
@@ -12,8 +20,9 @@ OwnedRegion::OwnedRegion(HostSession& session, Journal& journal, RegionIndex ind
       writing_(session.runtime()) {}
 
 Task<Result<bool>> OwnedRegion::acquire() {
+  ATSFS_ASSERT(!owned_ && free_blocks() == 0);
   RegionRecord next = claim_.record();
-  const bool zeroed = next.zeroed || (next.owner && !guard("dead_hosts_free_blocks_are_dirty"));
+  const bool zeroed = has_zeroed_free_blocks(next);
   next.owner = session_.self();
   next.zeroed = false;
   tenure_ = ++next.tenure;
@@ -30,6 +39,7 @@ Task<Result<bool>> OwnedRegion::acquire() {
 }
 
 bool OwnedRegion::is_used(Block block) const {
+  ATSFS_ASSERT(session_.geometry().region_of(block) == index_);
   return used_.test(session_.geometry().offset_in_region(block));
 }
 
@@ -47,6 +57,7 @@ void OwnedRegion::apply(const JournalRecord& record, Sequence end) {
   const uint32_t offset = session_.geometry().offset_in_region(record.block);
   const bool taken = record.used_change() > 0;
   ATSFS_ASSERT(taken ? ready_.test(offset) : used_.test(offset));
+  ATSFS_ASSERT(!busy_.test(offset) && last_change_ <= end);
   used_.set(offset, taken);
   ready_.set(offset, false);
   freed_.set(offset, !taken);
@@ -60,22 +71,26 @@ void OwnedRegion::apply(const JournalRecord& record, Sequence end) {
 }
 
 std::vector<uint32_t> OwnedRegion::begin_batch(uint32_t limit, const BlockBitmap* among) {
+  ATSFS_ASSERT(owned_);
   std::vector<uint32_t> offsets;
   for (uint32_t offset = 0; offset < session_.geometry().region_blocks && offsets.size() < limit;
        ++offset) {
     if (used_.test(offset) || ready_.test(offset) || (among && !among->test(offset))) continue;
-    if (busy_.test(offset) && guard("batches_share_no_block")) continue;
+    const bool is_in_a_batch = busy_.test(offset) && guard("batches_share_no_block");
+    if (is_in_a_batch) continue;
     busy_.set(offset, true);
     freed_.set(offset, false);
     offsets.push_back(offset);
   }
   busy_count_ = busy_.count();
+  ATSFS_ASSERT(busy_count_ <= dirty_count_);
   return offsets;
 }
 
 void OwnedRegion::end_batch(std::span<const uint32_t> offsets, bool ready) {
   for (uint32_t offset : offsets) {
     if (!busy_.test(offset)) continue;
+    ATSFS_ASSERT(!used_.test(offset) && !ready_.test(offset));
     busy_.set(offset, false);
     ready_.set(offset, ready);
     --busy_count_;
@@ -122,15 +137,16 @@ Task<Status> OwnedRegion::overwrite(Task<Status> command, Lane lane) {
   }
   Status status = co_await command;
   // After a failure too: the part that succeeded could be sent again, over the next owner's data.
-  if (status ? guard("zeroing_is_flushed") : guard("failed_zeroing_is_flushed")) {
-    CO_TRY(co_await session_.barrier(lane));
-  }
+  const bool must_flush = status ? guard("zeroing_is_flushed") : guard("failed_zeroing_is_flushed");
+  if (must_flush) CO_TRY(co_await session_.barrier(lane));
   co_return status;
 }
 
 Task<Status> OwnedRegion::write_back(bool release, Lane lane) {
   auto permit = co_await writing_.acquire();
   if (!owned_ || (!release && last_change_ == last_written_)) co_return ok();
+  ATSFS_ASSERT(ready_.count() == ready_count_);
+  ATSFS_ASSERT(!release || busy_count_ == 0);
   const BlockBitmap used = used_;
   // Later records must not share this sequence, or they would pass for written.
   const Sequence reflected = last_change_;
@@ -142,7 +158,8 @@ Task<Status> OwnedRegion::write_back(bool release, Lane lane) {
       if (release) return Decision::leave;  // it won, and a peer has the region already
       return session_.fence(fmt::format("another host has taken region {}", index_));
     }
-    if (!release || guard("release_writes_bitmap")) next.used = used;
+    const bool writes_bitmap = !release || guard("release_writes_bitmap");
+    if (writes_bitmap) next.used = used;
     if (release) {
       next.owner = {};
       next.zeroed = dirty_count_ == 0;
@@ -152,6 +169,7 @@ Task<Status> OwnedRegion::write_back(bool release, Lane lane) {
   // After a release that won unseen, a damaged sector could be the next owner's.
   auto damage = release ? ClaimedSector::Damage::fail : ClaimedSector::Damage::overwrite;
   Status status = co_await claim_.update(decide, damage);
+  ATSFS_ASSERT(!release || last_change_ == reflected);
   if (status) last_written_ = reflected;
   // Nobody can use a damaged region, so there is nothing more to give back.
   if (release && (status || status.error().code == Code::damaged)) {

@@ -113,6 +113,7 @@ Task<Status> Pool::wait_for_block(Duration deadline) {
     }
     if (status) status = co_await session_.wait(waiters_.news, session_.beat_interval());
   }
+  ATSFS_ASSERT(waiters_.count > 0);
   --waiters_.count;
   co_return status;
 }
@@ -121,9 +122,10 @@ Task<Status> Pool::wait_until_free(uint64_t blocks, Duration deadline) {
   const Incarnation self = session_.self();
   auto fits = [&] {
     const uint64_t used = used_blocks(registry_, self, heartbeat_.bulletin());
-    return used + blocks <= session_.geometry().data_blocks();
+    return used + blocks <= session_.geometry().data_blocks() ||
+           !guard("reservation_waits_until_it_fits");
   };
-  while (!fits() && guard("reservation_waits_until_it_fits")) {
+  while (!fits()) {
     CO_TRY(co_await session_.reread_superblock());
     CO_TRY(co_await registry_.refresh());
     if (fits()) break;
@@ -203,6 +205,7 @@ bool Pool::should_give_back(const HeldRegion& region, bool famine) const {
 }
 
 Task<> Pool::release(RegionPointer region) {
+  ATSFS_ASSERT(is_in_pool(*region));
   (void)co_await regions_.release(std::move(region), Lane::metadata);
 }
 

@@ -19,9 +19,10 @@ Regions::Regions(HostSession& session, Registry& registry, Heartbeat& heartbeat,
 
 bool Regions::is_claimable(RegionIndex index, const RegionRecord& record) const {
   // Our own name on a region that we do not hold is a claim whose outcome we never learnt.
-  return !held_.contains(index) &&
-         (record.owner == session_.self() || registry_.has_ended(record.owner) ||
-          !guard("region_has_one_owner"));
+  const bool has_no_other_owner = record.owner == session_.self() ||
+                                  registry_.has_ended(record.owner) ||
+                                  !guard("region_has_one_owner");
+  return has_no_other_owner && !held_.contains(index);
 }
 
 Task<Result<RegionPointer>> Regions::claim(RegionIndex index, SectorBytes bytes) {
@@ -35,6 +36,7 @@ Task<Result<RegionPointer>> Regions::race_for(RegionPointer region) {
   if (!is_claimable(region->index(), region->claim().record())) co_return nullptr;
   held_[region->index()] = region;
   Result<bool> won = co_await region->acquire();
+  ATSFS_ASSERT(held_.at(region->index()) == region && region->phase == HeldRegion::Phase::claiming);
   changed_.notify_all();
   if (!won || !*won) {
     held_.erase(region->index());
@@ -90,6 +92,7 @@ Task<Status> Regions::give_back(RegionPointer region) {
       changed_.notify_all();
     }
   }
+  ATSFS_ASSERT(region->is_owned() && region->pins > 0);
   --region->pins;
   changed_.notify_all();
   if (region->is_idle() && !region->pooled) co_return co_await release(region, Lane::background);

@@ -75,9 +75,9 @@ bool is_space_being_freed(const Registry& registry, Incarnation self) {
 
 bool may_space_return(const Registry& registry, Incarnation self) {
   auto is_silent = [&](const Peer& peer) { return registry.is_past_its_grace(peer); };
-  return is_space_being_freed(registry, self) ||
-         (std::ranges::any_of(registry.peers(), is_silent) &&
-          guard("silent_host_may_have_orphans"));
+  const bool may_have_orphans =
+      std::ranges::any_of(registry.peers(), is_silent) && guard("silent_host_may_have_orphans");
+  return may_have_orphans || is_space_being_freed(registry, self);
 }
 
 uint64_t used_blocks(const Registry& registry, Incarnation self, const Bulletin& own) {

@@ -22,6 +22,7 @@ bool Zeroer::is_due(uint64_t ready, uint64_t wanted) const {
 void Zeroer::begin(RegionPointer region) { session_.background().spawn(zero(std::move(region))); }
 
 Task<> Zeroer::zero(RegionPointer region) {
+  ATSFS_ASSERT(region->is_owned() && region->idle_dirty_blocks() > 0);
   const uint32_t blocks = std::min(throttle_.batch_blocks(), region->idle_dirty_blocks());
   ++running_;
   ++region->pins;
@@ -42,6 +43,7 @@ Task<> Zeroer::zero(RegionPointer region) {
     region->pooled = region->pooled && region->ready_blocks() > 0;  // try another instead
   }
   blocks_coming_ -= blocks;
+  ATSFS_ASSERT(region->is_owned() && region->pins > 0);
   --region->pins;
   --running_;
   regions_.changed().notify_all();

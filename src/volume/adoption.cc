@@ -43,10 +43,9 @@ Task<Status> pass_locks(HostSession& session, FileId file, Incarnation from, Inc
   Claim<LockRecord> record(session, session.geometry().directory(file.index), Lane::recovery);
   co_return co_await record.load_and_update([&](LockRecord& next) {
     const auto place = std::ranges::find(next.hosts, from);
-    if (next.generation != file.generation || place == next.hosts.end() ||
-        std::ranges::count(next.hosts, to) > 0 || !guard("locks_are_adopted")) {
-      return Decision::leave;
-    }
+    const bool passes = next.generation == file.generation && place != next.hosts.end() &&
+                        std::ranges::count(next.hosts, to) == 0 && guard("locks_are_adopted");
+    if (!passes) return Decision::leave;
     *place = to;
     return Decision::write;
   });
@@ -56,8 +55,8 @@ bool has_recorded_locks(const ByteLocks& table) {
   return std::ranges::any_of(table.all(), [](const ByteLock& lock) { return bool(lock.life); });
 }
 
-Task<> close(std::unique_ptr<Handle> keeper) {
-  (void)co_await keeper->close();  // a release that fails is finished in the background
+Task<> close(std::unique_ptr<Handle> handle) {
+  (void)co_await handle->close();  // a release that fails is finished in the background
 }
 
 }  // namespace
@@ -97,6 +96,7 @@ Task<> Adoption::pass_claims(Incarnation from, Incarnation to) {
 }
 
 Task<Sequence> Adoption::take_up() {
+  ATSFS_ASSERT(!has_joined_);
   has_joined_ = true;
   while (!passing_.is_empty()) co_await passing_.emptied().wait();
   TaskGroup group(session_.runtime());
@@ -112,23 +112,26 @@ Task<Sequence> Adoption::take_up() {
   // A root says how far its tenure's records have been applied, and the tenure goes on with ours.
   Sequence first;
   for (const auto& [file, held_file] : held_files_) {
-    if (!held_file.adopted.writer || !guard("journal_goes_on_with_the_tenure")) continue;
-    first = std::max(first, held_file.keeper->image().content()->root().applied_sequence);
+    const bool tenure_goes_on =
+        held_file.adopted.writer && guard("journal_goes_on_with_the_tenure");
+    if (!tenure_goes_on) continue;
+    first = std::max(first, held_file.handle->image().content()->root().applied_sequence);
   }
   co_return first;
 }
 
 Task<> Adoption::take_up_lease(FileId file, HeldFile& held_file, bool keep) {
-  auto keeper = std::make_unique<Handle>(images_.get(file));
-  const Status adopted = co_await keeper->image().adopt(keeper->user());
+  ATSFS_ASSERT(passing_.is_empty() && !held_file.handle);
+  auto handle = std::make_unique<Handle>(images_.get(file));
+  const Status adopted = co_await handle->image().adopt(handle->user());
   // A kept slot keeps a reader's mark even if the writer beside it could not be passed.
-  const Lease& lease = keeper->image().lease_holder().lease();
+  const Lease& lease = handle->image().lease_holder().lease();
   const bool has_lapsed = lease.record().writer && !lease.record().background && !lease.is_writer();
-  if (!adopted || !keep || has_lapsed) co_return co_await close(std::move(keeper));
-  if (keeper->image().is_writer()) (void)co_await finish_replacement(keeper->image());
-  held_file.adopted.writer = keeper->image().is_writer();
-  held_file.adopted.reader = keeper->image().lease_holder().lease().is_reader();
-  held_file.keeper = std::move(keeper);
+  if (!adopted || !keep || has_lapsed) co_return co_await close(std::move(handle));
+  if (handle->image().is_writer()) (void)co_await finish_replacement(handle->image());
+  held_file.adopted.writer = handle->image().is_writer();
+  held_file.adopted.reader = lease.is_reader();
+  held_file.handle = std::move(handle);
 }
 
 // A rename onto a file's name commits before that file's inode says that it has none. Left to the
@@ -147,6 +150,7 @@ Task<Status> Adoption::finish_replacement(Image& image) {
 }
 
 Task<> Adoption::take_up_locks(FileId file, HeldFile& held_file, bool keep) {
+  ATSFS_ASSERT(passing_.is_empty());
   held_file.locks->pass_to(keep ? session_.self() : Incarnation{});
   const std::shared_ptr<FileLocks> locks = locks_.of(file, held_file.locks);
   const bool are_recorded = co_await locks->adopt();
@@ -159,11 +163,12 @@ Adopted Adoption::find(FileId file) const {
 }
 
 Task<> Adoption::end() {
+  ATSFS_ASSERT(has_joined_);
   auto held_files = std::exchange(held_files_, {});
   TaskGroup group(session_.runtime());
   for (auto& [file, held_file] : held_files) {
     co_await group.wait_until_fewer_than(parallel_claims);
-    if (held_file.keeper) group.spawn(close(std::move(held_file.keeper)));
+    if (held_file.handle) group.spawn(close(std::move(held_file.handle)));
   }
   co_await group.wait_until_fewer_than(1);
 }

@@ -35,7 +35,7 @@ class Adoption {
   struct HeldFile {
     std::vector<Lineage> lineages;
     std::shared_ptr<ByteLocks> locks;  // only if it has any that belong in the record
-    std::unique_ptr<Handle> keeper;    // which needs the lease, until the file's own handles do
+    std::unique_ptr<Handle> handle;    // needs the lease, until the file's own handles do
     Adopted adopted;
   };
 

@@ -59,17 +59,19 @@ bool has_sector(const Piece& piece, Sector sector, std::span<const uint8_t> foun
 
 Task<Result<std::vector<FileIndex>>> Comparison::run(std::span<const Piece> saved) {
   // What we then read stays, although the recoverer may not have got as far as its own flush.
-  if (!saved.empty() && guard("flush_before_comparing")) {
-    CO_TRY(co_await session_.flush(Lane::metadata));
-  }
+  const bool must_flush = !saved.empty() && guard("flush_before_comparing");
+  if (must_flush) CO_TRY(co_await session_.flush(Lane::metadata));
   std::ranges::copy_if(saved, std::back_inserter(in_doubt_), &Piece::is_in_doubt);
   TaskGroup group(session_.runtime());
   for (const Piece& piece : newest_content(saved)) {
     co_await group.wait_until_fewer_than(parallel_reads);
     // The rest are map pages, which the journal covers, and zeros for blocks that are in no file.
-    if (piece.label != Label{} && guard("unflushed_data_is_compared")) {
+    const bool is_data = piece.label != Label{} && guard("unflushed_data_is_compared");
+    const bool is_journal =
+        is_in_journal(piece.extent.first) && guard("unflushed_journal_is_compared");
+    if (is_data) {
       group.spawn(compare_data(piece));
-    } else if (is_in_journal(piece.extent.first) && guard("unflushed_journal_is_compared")) {
+    } else if (is_journal) {
       group.spawn(compare_pages(piece));
     }
   }
@@ -157,7 +159,8 @@ Task<Status> Comparison::judge_file(FileIndex index, const Differences& differen
 
 Task<Result<bool>> Comparison::is_excused(FileIndex index, const Differences& differences) {
   // Until then its map lacks what only the journal knows.
-  if (!registry_.has_ended(victim_) && guard("only_a_replayed_map_excuses")) co_return false;
+  const bool awaits_replay = !registry_.has_ended(victim_) && guard("only_a_replayed_map_excuses");
+  if (awaits_replay) co_return false;
   Claim<LeaseRecord> lease(session_, session_.geometry().lease(index));
   CO_TRY(co_await lease.load());
   if (!lease->in_use || lease->last_holder != host_) co_return true;

@@ -29,8 +29,9 @@ Task<Result<Records>> read_journal(HostSession& session, Incarnation victim, Seq
 }
 
 bool still_holds(Incarnation victim, Incarnation owner, Tenure recorded, Tenure tenure) {
-  return (owner == victim || !guard("replay_checks_owner")) &&
-         (recorded == tenure || !guard("replay_checks_tenure") || !guard("replay_checks_owner"));
+  if (!guard("replay_checks_owner")) return true;
+  const bool is_same_tenure = recorded == tenure || !guard("replay_checks_tenure");
+  return owner == victim && is_same_tenure;
 }
 
 Task<Status> replay_region(HostSession& session, Incarnation victim, RegionIndex index,
@@ -52,6 +53,8 @@ Task<Status> replay_region(HostSession& session, Incarnation victim, RegionIndex
 
 Task<Status> replay_map(HostSession& session, Incarnation victim, FileIndex index,
                         const LeaseRecord& lease, const Records& records) {
+  ATSFS_ASSERT(lease.in_use && !records.empty());
+  ATSFS_ASSERT(std::ranges::is_sorted(records, {}, &SequencedRecord::sequence));
   const Tenure tenure = lease.tenure;
   CO_ASSIGN(auto root,
             co_await read_root(session, {index, lease.generation}, lease.has_root, Lane::recovery));
@@ -64,9 +67,9 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, FileIndex inde
       }
       CO_TRY(co_await map.load(record.logical, Lane::recovery));
     }
-    const bool in_root =
-        root.page.applied_tenure == tenure && sequence < root.page.applied_sequence;
-    map.apply(record, in_root && guard("replay_counts_once"));
+    const bool in_root = root.page.applied_tenure == tenure &&
+                         sequence < root.page.applied_sequence && guard("replay_counts_once");
+    map.apply(record, in_root);
     if (record.change == Change::touch) {
       map.amend_root().last_writer = victim;
       map.amend_root().last_writers_tenure = tenure;

@@ -92,10 +92,9 @@ Task<Result<bool>> Sweeper::find_work() {
 // A life that has its predecessor's mark also has it on files that it never adopted.
 Task<Status> Sweeper::drop_stray_mark(FileId file, const LeaseRecord& lease) {
   const Incarnation self = session_.self();
-  if (lease.readers[self.slot.value] != reader_mark(self.number) ||
-      !guard("sweep_drops_stray_marks")) {
-    co_return ok();
-  }
+  const bool has_our_mark = lease.readers[self.slot.value] == reader_mark(self.number) &&
+                            guard("sweep_drops_stray_marks");
+  if (!has_our_mark) co_return ok();
   const std::shared_ptr<Image> image = images_.get(file);
   co_return co_await image->lease_holder().drop_stray_mark();
 }

@@ -102,9 +102,8 @@ Task<Status> Volume::Parts::give_everything_back() {
   CO_TRY(co_await images.close());
   CO_TRY(co_await pool.close());
   CO_TRY(co_await checkpointer.checkpoint());
-  heartbeat.bulletin().tidying =
-      !context.tidy_queue.is_idle() ||
-      (sweeper.is_unfinished() && guard("unfinished_sweep_is_handed_on"));
+  const bool leaves_a_sweep = sweeper.is_unfinished() && guard("unfinished_sweep_is_handed_on");
+  heartbeat.bulletin().tidying = leaves_a_sweep || !context.tidy_queue.is_idle();
   co_return co_await membership.leave();
 }
 
@@ -168,7 +167,10 @@ Task<Error> Volume::wait_until_fenced() {
 }
 
 bool Volume::is_fenced() const { return parts_->session.is_fenced(); }
-std::string Volume::why_fenced() const { return parts_->session.alive().error().message; }
+std::string Volume::why_fenced() const {
+  ATSFS_ASSERT(is_fenced());
+  return parts_->session.alive().error().message;
+}
 Incarnation Volume::incarnation() const { return parts_->session.self(); }
 uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
 

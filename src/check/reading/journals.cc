@@ -27,7 +27,8 @@ Task<Result<std::optional<Error>>> flaw_from(const Reader& reader, Incarnation h
 template <typename Map>
 Records look_up(const Map& records, const typename Map::key_type& claim) {
   auto found = records.find(claim);
-  return found == records.end() || !guard("check_applies_journals") ? Records() : found->second;
+  const bool has_records = found != records.end() && guard("check_applies_journals");
+  return has_records ? found->second : Records();
 }
 
 }  // namespace

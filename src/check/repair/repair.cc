@@ -75,9 +75,8 @@ Task<Status> write(Device& device, Sector first, std::span<const uint8_t> bytes)
 // is only for a sector that cannot be read, and therefore not compared.
 Task<Status> replace_record(Device& device, Sector address, const SectorBytes& found,
                             const SectorBytes& desired) {
-  if (is_unreadable(found) || !guard("repair_spares_neighbours")) {
-    co_return co_await write(device, address, desired);
-  }
+  const bool can_compare = !is_unreadable(found) && guard("repair_spares_neighbours");
+  if (!can_compare) co_return co_await write(device, address, desired);
   CO_ASSIGN(const bool won,
             co_await device.compare_and_write(address, found, desired, Lane::metadata));
   SectorBytes now = desired;

@@ -108,7 +108,8 @@ Status copy_consistently(int from, int to, const Options& options) {
   const Result<CopyProgress> copied = copy_sparsely(from, to, size, observe);
   if (verbose) say(stderr, "\n");
   TRY(copied);
-  if (watch.end() || !guard("uncertain_source_is_read_again")) return ok();
+  const bool may_have_changed = !watch.end() && guard("uncertain_source_is_read_again");
+  if (!may_have_changed) return ok();
 
   // What two readings in a row agree on was all there in between.
   if (verbose) say(stderr, "Reading it again, since something could have written to it\n");
