@@ -8,7 +8,7 @@ import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-SIMULATED = "device layout claim cluster redo space lease map image names volume".split()
+SIMULATED = "device layout claim cluster redo space lease map image locks names volume".split()
 BROKEN_PROMISE = 3  # its exit code
 RARE_PATHS = tomllib.loads((ROOT / "tests/simulation/rare_paths.toml").read_text())
 
