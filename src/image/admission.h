@@ -27,13 +27,17 @@ class Admission {
   explicit Admission(Runtime& runtime) : passes_(runtime), changes_(runtime) {}
 
   const Admits& admits() const { return admits_; }
-  void set(Admits admits) { admits_ = admits; }
+  void set(Admits admits) {
+    ATSFS_ASSERT(!admits.changes || (admits.reads && admits.frees));
+    admits_ = admits;
+  }
 
   // A release lets those that count as changes end before it shuts anything else out.
   enum class Counts { as_a_change, otherwise };
   std::optional<Pass> admit(bool Admits::* request, const std::shared_ptr<Content>& content,
                             Counts counts) {
     if (!(admits_.*request)) return std::nullopt;
+    ATSFS_ASSERT(content);
     Pass pass;
     pass.entry_ = passes_.enter();
     if (counts == Counts::as_a_change) pass.change_ = changes_.enter();
@@ -46,12 +50,14 @@ class Admission {
 
   Task<> emptied() {
     ATSFS_ASSERT(!admits_.reads && !admits_.changes && !admits_.frees);
-    while (!passes_.is_empty() && guard("release_drains") && guard("release_waits_for_writes")) {
-      co_await passes_.emptied().wait();
-    }
+    while (release_must_wait()) co_await passes_.emptied().wait();
   }
 
  private:
+  bool release_must_wait() const {
+    return !passes_.is_empty() && guard("release_drains") && guard("release_waits_for_writes");
+  }
+
   Admits admits_;
   Gate passes_, changes_;  // the changes are among the Passes
 };

@@ -94,6 +94,7 @@ Task<Result<RegionPointer>> Turn::borrow(Block block) {
 }
 
 Task<Status> Turn::free_in_region(std::span<const Discarded> blocks) {
+  ATSFS_ASSERT(!blocks.empty());
   CO_ASSIGN(RegionPointer region, co_await borrow(blocks[0].block));
   if (!region) co_return ok();
   Status status;

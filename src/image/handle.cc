@@ -108,7 +108,10 @@ WriteMark Handle::write_mark() const {
   return {root.write_count, root.last_writer};
 }
 
-const Token& Handle::token() const { return user_->token; }
+const Token& Handle::token() const {
+  ATSFS_ASSERT(user_);
+  return user_->token;
+}
 
 void Handle::keep_token(std::function<void(const Token&)> keep) {
   user_->keep_token = std::move(keep);
@@ -168,9 +171,8 @@ Status Handle::begin_run(const Migration& migration) {
 
 Status Handle::reopen(const Handle& earlier) {
   ATSFS_ASSERT(earlier.id() == id());
-  if (earlier.is_suspended() && guard("suspended_disk_is_not_reopened")) {
-    return fail(suspended(*earlier.user_));
-  }
+  const bool needs_a_resume = earlier.is_suspended() && guard("suspended_disk_is_not_reopened");
+  if (needs_a_resume) return fail(suspended(*earlier.user_));
   user_->amend([&](Token& next) { next = having_reopened(next, earlier.token()); });
   return ok();
 }

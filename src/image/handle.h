@@ -122,7 +122,10 @@ class Handle {
 
   // For the layers of the core.
   Image& image() { return *image_; }
-  User& user() { return *user_; }
+  User& user() {
+    ATSFS_ASSERT(user_);
+    return *user_;
+  }
   Semaphore& waking() { return waking_; }
   Status check_awake() const;
   void note_opened();

@@ -30,6 +30,7 @@ Claimant claimant_of(const User& user) {
 // Holds for the workers what each of their requests would hold on the core.
 Task<> lend(std::shared_ptr<Image>, std::shared_ptr<Content>, std::shared_ptr<Shortcut> shortcut,
             std::optional<Pass> pass, std::optional<RangeLock::Ticket> share) {
+  ATSFS_ASSERT(pass && share);
   if (!guard("discard_waits_for_workers")) share.reset();
   if (!guard("release_waits_for_workers")) pass.reset();
   co_await shortcut->returned();
@@ -123,15 +124,12 @@ Tenure Image::writers_tenure() const {
 }
 
 // The caller marks the user as needing the lease before its next wait.
-Task<Status> Image::hold(User& user, Purpose purpose, FileKind kind) {
+Task<Status> Image::hold(User& user, Purpose purpose, Duration wait) {
   auto is_refused = [&] { return purpose != Purpose::read && user.is_superseded(); };
   if (is_refused()) co_return fail(superseded());
   // A local reader keeps out only a writer that is new, and is somebody else.
   const bool yields =
       purpose == Purpose::write && user.access != Access::shared && !user.is_suspended;
-  // Only a remover holds a directory, and not for longer than it takes to finish or be taken over.
-  const bool waits_it_out = kind == FileKind::directory && guard("remover_waits_for_a_remover");
-  const Duration wait = waits_it_out ? session_.patience() : lease_wait;
   Status status = co_await lease_holder_.take(
       purpose, context_.deadline(wait),
       yields ? LeaseHolder::Readers::refuse : LeaseHolder::Readers::allow,
@@ -147,7 +145,7 @@ Task<Status> Image::hold(User& user, Purpose purpose, FileKind kind) {
 
 Task<Result<Pass>> Image::begin_change(User& user) {
   CO_TRY(co_await session_.confirmed());
-  CO_TRY(co_await hold(user, Purpose::write));
+  CO_TRY(co_await hold(user, Purpose::write, lease_wait));
   user.has_changed = true;
   std::optional<Pass> pass = lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);
   ATSFS_ASSERT(pass);
@@ -163,11 +161,10 @@ Task<Status> Image::set_access(User& user, Access access) {
     user.has_changed = false;
   } else if (access != Access::none) {
     CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
-    CO_TRY(co_await hold(user, purpose_of(user, access)));
+    CO_TRY(co_await hold(user, purpose_of(user, access), lease_wait));
     // Now, for an unmount may have given the lease up again by the time that we return.
-    if (!user.is_suspended && guard("lease_is_witnessed_while_held")) {
-      user.amend([&](Token& next) { next = having_seen(next, finding()); });
-    }
+    const bool is_a_witness = !user.is_suspended && guard("lease_is_witnessed_while_held");
+    if (is_a_witness) user.amend([&](Token& next) { next = having_seen(next, finding()); });
   }
   user.access = access;
   co_return co_await lease_holder_.settle();
@@ -177,7 +174,8 @@ Task<Status> Image::publish() {
   CO_TRY(session_.alive());
   // A lease that is being loaded has nothing to publish, and one being released only the same.
   const std::shared_ptr<Content> published = content();
-  if (!is_writer() || !published || !guard("close_publishes")) co_return ok();
+  const bool must_publish = is_writer() && published && guard("close_publishes");
+  if (!must_publish) co_return ok();
   CO_TRY(co_await published->publish());
   // Peers now go by the root page, so they must know that a blank one is damage.
   co_return lease_holder_.is_root_unrecorded() ? co_await lease_holder_.record_root() : ok();
@@ -203,7 +201,9 @@ Task<Result<bool>> Image::create(User& user, std::span<const uint8_t> lease_byte
 }
 
 Task<Status> Image::hold_for_removal(User& user, FileKind kind) {
-  CO_TRY(co_await hold(user, Purpose::remove, kind));
+  // Only a remover holds a directory, and not for longer than it takes to finish or be taken over.
+  const bool waits_it_out = kind == FileKind::directory && guard("remover_waits_for_a_remover");
+  CO_TRY(co_await hold(user, Purpose::remove, waits_it_out ? session_.patience() : lease_wait));
   user.access = Access::exclusive;  // which a handoff cannot take away
   co_return ok();
 }

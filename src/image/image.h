@@ -1,10 +1,10 @@
 // One file as this host has it open: its users, and what each of their requests needs of the lease.
 //
-//   LeaseHolder    owns the lease and the Content, and is the state machine (image_state.h)
-//   Admission  says whether a request may go, and when none is left
-//   Views      serve reads while there is no lease
+//   LeaseHolder     owns the lease and the Content, and is the state machine (image_state.h)
+//   Admission       says whether a request may go, and when none is left
+//   Views           serve reads while there is no lease
 //   SuccessorWatch  lets go when a migration's target asks
-//   TidyTurn      is the tidier's turn with the lease
+//   TidyTurn        is the tidier's turn with the lease
 #pragma once
 
 #include "image/handle.h"
@@ -65,7 +65,7 @@ class Image : public std::enable_shared_from_this<Image> {
   void watch_for_successor() { watch_.start_if_due(shared_from_this()); }
 
  private:
-  Task<Status> hold(User& user, Purpose purpose, FileKind kind = FileKind::regular);
+  Task<Status> hold(User& user, Purpose purpose, Duration wait);
 
   ImageContext& context_;
   HostSession& session_;

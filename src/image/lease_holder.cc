@@ -55,7 +55,8 @@ void LeaseHolder::move_to(ImageState next) {
 
 void LeaseHolder::review_admission() {
   admission_.set(admitted_in(state_, condition_));
-  if (content_ && guard("release_recalls_shortcuts")) content_->shortcuts().recall_all();
+  if (!content_) return;
+  if (guard("release_recalls_shortcuts")) content_->shortcuts().recall_all();
 }
 
 void LeaseHolder::set_condition(Condition condition, Error trouble) {
@@ -70,6 +71,7 @@ ImageState LeaseHolder::state_under_lease() const {
 }
 
 Finding LeaseHolder::finding() const {
+  ATSFS_ASSERT(content_);
   const bool is_at_rest = state_ == state_under_lease() || state_ == finishing;
   return {.lineage = context_.lineage,
           .life = session_.self(),
@@ -156,6 +158,7 @@ Task<Status> LeaseHolder::take(Purpose purpose, Duration deadline, Readers reade
 
 Task<Result<Lease::Attempt>> LeaseHolder::attempt(Purpose purpose, Readers readers,
                                                   Claimant claimant) {
+  ATSFS_ASSERT(is_in_a_step());
   if (state_ == withdrawing) CO_TRY(co_await release());
   if (context_.closing) co_return fail(being_unmounted());
   if (suffices_for(purpose)) {
@@ -181,6 +184,7 @@ Task<Result<Lease::Attempt>> LeaseHolder::attempt(Purpose purpose, Readers reade
 }
 
 void LeaseHolder::note_foreground() {
+  ATSFS_ASSERT(state_ == writing);
   if (!is_usable(condition_)) return;
   users_.note_lease_is_back(finding());
   if (needs_tidying(content_->root())) context_.tidy_queue.add(id_);
@@ -218,6 +222,7 @@ Task<Status> LeaseHolder::drop_stray_mark() {
 
 // Follows the winning of a lease with no wait between. A failure becomes the condition.
 Task<> LeaseHolder::load(Condition if_unlinked) {
+  ATSFS_ASSERT(is_in_a_step());
   move_to(loading);
   co_await admission_.emptied();
   FileRecords records;
@@ -246,6 +251,7 @@ Task<> LeaseHolder::load(Condition if_unlinked) {
 }
 
 void LeaseHolder::replace_content(const ChosenPage<RootPage>& root, Tenure tenure) {
+  ATSFS_ASSERT(!admission_.admits().reads && !admission_.admits().frees);
   if (content_) content_->map()->retire();
   content_ = std::make_shared<Content>(context_, root, tenure);
 }
@@ -257,16 +263,19 @@ void LeaseHolder::show_view(const ChosenPage<RootPage>& root, const LeaseRecord&
 }
 
 Task<Status> LeaseHolder::await_reading() {
-  while (state_ == finishing && !guard("held_read_skips_the_release")) co_await moved_.wait();
+  if (!guard("held_read_skips_the_release")) {
+    while (state_ == finishing) co_await moved_.wait();
+  }
   if (state_ == unleased || admission_.admits().reads) co_return ok();
   auto step = co_await steps_.acquire();
-  if (state_ == withdrawing && !guard("read_passes_a_failed_release")) CO_TRY(co_await release());
+  const bool must_release_first = state_ == withdrawing && !guard("read_passes_a_failed_release");
+  if (must_release_first) CO_TRY(co_await release());
   if (must_load_again()) co_await load();
   co_return is_viewed() ? ok() : usability();
 }
 
 bool LeaseHolder::is_unsettled() const {
-  return steps_.is_free() && state_ != finishing && (holds_too_much() || lease_.is_in_doubt());
+  return !is_in_a_step() && state_ != finishing && (holds_too_much() || lease_.is_in_doubt());
 }
 
 Task<Status> LeaseHolder::settle() {
@@ -289,6 +298,7 @@ Task<Status> LeaseHolder::settle() {
 
 // After a failure the lease is held as before.
 Task<Status> LeaseHolder::drain() {
+  ATSFS_ASSERT(is_in_a_step());
   move_to(draining);
   co_await admission_.emptied();
   if (lease_.is_writer()) {
@@ -309,6 +319,7 @@ Task<Status> LeaseHolder::drain() {
 
 // Gives up the writer lease, staying on as a reader if that is needed; or else the reader lease.
 Task<Status> LeaseHolder::release() {
+  ATSFS_ASSERT(is_in_a_step());
   if (state_ != withdrawing) CO_TRY(co_await drain());
   if (lease_.is_writer()) {
     CO_TRY(co_await withdraw_as_writer());
@@ -322,6 +333,7 @@ Task<Status> LeaseHolder::release() {
 }
 
 Task<Status> LeaseHolder::withdraw_as_writer() {
+  ATSFS_ASSERT(state_ == withdrawing);
   if (condition_ == Condition::orphan) set_condition(Condition::deleted, file_is_gone());
   const bool was_in_use = lease_.is_foreground_writer();
   const bool deleted = condition_ == Condition::deleted;

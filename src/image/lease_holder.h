@@ -87,6 +87,7 @@ class LeaseHolder {
   bool holds_too_much() const;
   bool suffices_for(Purpose purpose) const;
   bool must_load_again() const;
+  bool is_in_a_step() const { return !steps_.is_free(); }
 
   // Steps, and parts of them.
   Task<Result<Lease::Attempt>> attempt(Purpose purpose, Readers readers, Claimant claimant);

@@ -68,6 +68,7 @@ void Tidier::update_bulletin() {
 }
 
 Task<> Tidier::work(FileId file, Job& job) {
+  ATSFS_ASSERT(!job.running && running_ < max_jobs);
   ++running_;
   job.running = true;
   job.asked_at.reset();

@@ -25,7 +25,10 @@ Task<Result<TidyTurn::Kind>> TidyTurn::begin() {
 Result<Pass> TidyTurn::step(Release release) {
   using enum Admission::Counts;
   TRY(lease_holder_.check_tenure(tenure_));
-  return *lease_holder_.admit(&Admits::frees, release == Release::waits ? as_a_change : otherwise);
+  auto pass =
+      lease_holder_.admit(&Admits::frees, release == Release::waits ? as_a_change : otherwise);
+  ATSFS_ASSERT(pass);
+  return std::move(*pass);
 }
 
 Task<Status> TidyTurn::raise_reuse_count(Release release) {

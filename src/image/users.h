@@ -5,6 +5,7 @@
 #include <functional>
 #include <list>
 
+#include "base/assert.h"
 #include "base/hooks.h"
 #include "lease/token.h"
 
@@ -23,9 +24,9 @@ struct User {
 
   // Letting it write again would put a migrated guest's old memory over a newer disk.
   bool is_superseded() const {
-    if (token.has_let_go && guard("source_lets_go_for_good")) return true;
-    return token.stage == Stage::superseded &&
-           !(token.takes_turns && guard("lock_holder_is_not_superseded"));
+    const bool has_let_go = token.has_let_go && guard("source_lets_go_for_good");
+    const bool expects_writers = token.takes_turns && guard("lock_holder_is_not_superseded");
+    return has_let_go || (token.stage == Stage::superseded && !expects_writers);
   }
 
   void amend(auto change) {
@@ -45,7 +46,8 @@ class Users {
   bool is_empty() const { return users_.empty(); }
   User& add() { return users_.emplace_back(); }
   void remove(const User& user) {
-    users_.remove_if([&](const User& other) { return &other == &user; });
+    const size_t removed = users_.remove_if([&](const User& other) { return &other == &user; });
+    ATSFS_ASSERT(removed == 1);
   }
 
   bool any_has(Access access) const {
@@ -58,6 +60,7 @@ class Users {
     for (User& user : users_) user.forget_changes();
   }
   void let_go() {
+    ATSFS_ASSERT(!any_has(Access::exclusive));
     for (User& user : users_) {
       user.has_changed = false;
       user.amend([](Token& next) {

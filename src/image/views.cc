@@ -9,10 +9,11 @@ namespace {
 constexpr Duration view_life = 1500ms;
 
 bool is_same_basis(const LeaseRecord& then, const LeaseRecord& now) {
-  return (then.reuse_count == now.reuse_count && then.tenure == now.tenure &&
-          then.writer == now.writer &&
-          (then.background == now.background || !guard("reader_sees_a_tidier_become_a_writer"))) ||
-         !guard("reader_checks_reuse_count");
+  if (!guard("reader_checks_reuse_count")) return true;
+  const bool has_come_forward =
+      then.background != now.background && guard("reader_sees_a_tidier_become_a_writer");
+  return then.reuse_count == now.reuse_count && then.tenure == now.tenure &&
+         then.writer == now.writer && !has_come_forward;
 }
 
 // The root shows records that the journal lacked. One of them could be the discard of a block that
@@ -75,11 +76,14 @@ Task<Result<bool>> Views::load() {
   PeerJournal journal(session_, context_.registry, id_.index, records.lease);
   ChosenPage<RootPage> root;
   std::optional<PeerJournal::Records> changes;
+  auto must_read_on = [&] {
+    return !journal.is_overtaken() && guard("reader_reads_writers_journal");
+  };
   do {
     CO_ASSIGN(changes, co_await journal.read_on());
     if (changes) break;
     CO_ASSIGN(root, co_await read_root(session_, id_, records.lease.has_root));
-  } while (!journal.is_overtaken() && guard("reader_reads_writers_journal"));
+  } while (must_read_on());
   if (lease_holder_.moves() != moves) co_return false;
   if (changes && ends_too_soon(journal, *changes, root.page)) co_return false;
 
@@ -99,6 +103,7 @@ Task<Result<bool>> Views::load() {
 Task<Result<bool>> Views::catch_up() {
   const std::shared_ptr<Source> source = source_;
   const std::shared_ptr<Content> content = lease_holder_.content();
+  ATSFS_ASSERT(source && content->tenure() == Tenure{});
   const uint64_t ticket = ++tickets_;
   // On a copy, since this view must not go on from a later map than its own.
   PeerJournal journal = source->journal;
@@ -111,11 +116,13 @@ Task<Result<bool>> Views::catch_up() {
 }
 
 Task<Result<bool>> Views::is_still_true(const View& view) {
+  ATSFS_ASSERT(view.content->tenure() == Tenure{});
   CO_ASSIGN(FileRecords now, co_await read_file(session_, id_));
   if (!now.is_linked()) co_return fail(file_is_gone());
   bool is_true = is_same_basis(view.basis, now.lease);
-  if (is_true && view.content->map()->unpublished().has_mapped() &&
-      guard("journals_blocks_end_with_the_writer")) {
+  const bool depends_on_the_writer = view.content->map()->unpublished().has_mapped() &&
+                                     guard("journals_blocks_end_with_the_writer");
+  if (is_true && depends_on_the_writer) {
     CO_ASSIGN(const bool has_ended,
               co_await has_ended_by_now(session_, context_.registry, view.basis.writer));
     is_true = !has_ended;

@@ -61,6 +61,7 @@ Task<Status> take_back(Membership& membership, Handle& handle, Occasion occasion
 
 void finish(Handle& handle) {
   User& user = handle.user();
+  ATSFS_ASSERT(user.is_suspended);
   user.is_suspended = false;
   user.access = user.token.access;
   user.has_changed = user.token.has_changed;

@@ -44,6 +44,7 @@ void Lease::note_hold(LeaseRecord& lease) const {
 }
 
 Task<Result<bool>> Lease::create(std::span<const uint8_t> bytes) {
+  ATSFS_ASSERT(!is_held());
   CO_TRY(claim_.adopt(bytes));
   ATSFS_ASSERT(!claim_->in_use && claim_->generation + 1 == file_.generation);
   LeaseRecord fresh{.generation = file_.generation,
@@ -103,7 +104,7 @@ Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose, Claimant claimant) 
     if (!outcome.has_won) return has_news ? Decision::write : Decision::leave;
     enter(next, purpose, claimant);
     // From here on no failure, not even a miscompare, proves that the claim lost.
-    in_doubt_ |= guard("failed_claim_is_undone");
+    if (guard("failed_claim_is_undone")) in_doubt_ = true;
     return Decision::write;
   }));
   if (!outcome.has_won) co_return outcome;
@@ -162,6 +163,7 @@ bool Lease::note_writers_end(LeaseRecord& lease) const {
 // Takes out of the record whatever it shows of this host beyond `keep`.
 template <typename Also>
 Task<Status> Lease::withdraw(Standing keep, Also also) {
+  ATSFS_ASSERT(!keep.writer || standing_.writer);
   const SlotIndex slot = session_.self().slot;
   Status status = co_await claim_.update([&](LeaseRecord& next) {
     if (!is_generation(next, file_)) return Decision::leave;
@@ -179,6 +181,7 @@ Task<Status> Lease::withdraw(Standing keep, Also also) {
 }
 
 Task<Status> Lease::release(bool tidy_due, bool stay_reader, bool has_root) {
+  ATSFS_ASSERT(standing_.writer);
   return withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
     const Incarnation self = session_.self();
     if (next.awaits_release) keep_for_successor(next, successor_wait);
@@ -203,6 +206,7 @@ Task<Status> Lease::end_doubt() {
 }
 
 Task<Status> Lease::destroy() {
+  ATSFS_ASSERT(standing_.writer);
   CO_TRY(co_await claim_.update([&](LeaseRecord& next) {
     if (!is_ours(next)) return Decision::leave;
     next = {.generation = next.generation, .tenure = next.tenure};
@@ -224,6 +228,7 @@ Task<Status> Lease::amend(Amend change) {
 }
 
 Task<Status> Lease::note_lock() {
+  ATSFS_ASSERT(is_foreground_writer());
   if (claim_->is_locked) co_return ok();
   co_return co_await amend([](LeaseRecord& next) { next.is_locked = true; });
 }
@@ -256,7 +261,9 @@ Task<Status> Lease::record_root() {
 Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
   auto decide = [&](LeaseRecord& next) -> Result<Decision> {
     if (!is_generation(next, file_)) return fail(file_is_gone());
-    if (with_release && next.last_holder != host_tag() && guard("only_the_holder_hands_off")) {
+    const bool is_anothers_to_release =
+        next.last_holder != host_tag() && guard("only_the_holder_hands_off");
+    if (with_release && is_anothers_to_release) {
       return fail(Code::busy,
                   "another host holds this image, or held it last; run the handoff there (see "
                   "'atsfs ls'), or add --name-only");
@@ -264,7 +271,8 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
     forget_successor(next);
     next.successor = successor;
     // The minute also runs from now, since the writer may not live to release.
-    if (successor && guard("name_holds_from_the_handoff")) keep_for_successor(next, successor_wait);
+    const bool starts_the_wait = successor && guard("name_holds_from_the_handoff");
+    if (starts_the_wait) keep_for_successor(next, successor_wait);
     next.awaits_release =
         successor && !next.background && !context_.registry.has_ended(next.writer);
     if (!session_.has(Feature::handoffs)) return Decision::write;
@@ -311,22 +319,32 @@ Contest::Contest(LeaseContext& context, FileId file, Purpose purpose, Claimant c
       began_(context.session.runtime().now()),
       backoff_(context.session, 1ms, 50ms) {}
 
+// Only a need lets a silent host be taken over.
+bool Contest::is_a_need() const {
+  if (purpose_ == Purpose::tidy || !guard("lease_is_a_need")) return false;
+  return purpose_ != Purpose::read || !guard("reader_lease_is_no_need");
+}
+
+bool Contest::waits_beyond_deadline(const Lease::Attempt& lost) const {
+  if (!lost.obstacle) return true;
+  const bool awaits_tidier = lost.is_only_tidying && purpose_ != Purpose::tidy;
+  const bool awaits_source = lost.is_asked_to_go && guard("successor_waits_for_its_source");
+  // No lock has kept its guest from booting, and to that a refusal would be a failed disk.
+  const bool awaits_takeover = claimant_.may_be_a_new_guest() &&
+                               is_silent(context_, lost.obstacle->host) &&
+                               guard("new_guest_outwaits_a_silent_host");
+  return awaits_tidier || awaits_source || awaits_takeover;
+}
+
 Task<Status> Contest::await_next_attempt(Lease::Attempt lost) {
+  ATSFS_ASSERT(!lost.has_won);
   const std::optional<Obstacle>& found = lost.obstacle;
-  const bool is_for_a_user = purpose_ != Purpose::tidy;
-  const bool is_a_need =
-      is_for_a_user && (purpose_ != Purpose::read || !guard("reader_lease_is_no_need"));
-  if (found && is_a_need && guard("lease_is_a_need")) {
+  if (found && is_a_need()) {
     CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(found->host));
     if (has_ended && !context_.has_passed(last_resort_)) co_return ok();
   }
-  // No lock has kept its guest from booting, and to that a refusal would be a failed disk.
-  const bool awaits_takeover = found && claimant_.may_be_a_new_guest() &&
-                               is_silent(context_, found->host) &&
-                               guard("new_guest_outwaits_a_silent_host");
-  const bool is_patient = !found || (lost.is_only_tidying && is_for_a_user) || awaits_takeover ||
-                          (lost.is_asked_to_go && guard("successor_waits_for_its_source"));
-  const bool gives_up = is_patient ? context_.has_passed(last_resort_) : is_last_attempt_;
+  const bool gives_up =
+      waits_beyond_deadline(lost) ? context_.has_passed(last_resort_) : is_last_attempt_;
   if (found && gives_up) {
     co_return fail(Code::busy, "{} is {} this file; see 'atsfs ls'",
                    context_.registry.name_of(found->host), found->doing);

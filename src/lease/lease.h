@@ -98,6 +98,9 @@ class Contest {
   Task<Status> await_next_attempt(Lease::Attempt lost);
 
  private:
+  bool is_a_need() const;
+  bool waits_beyond_deadline(const Lease::Attempt& lost) const;
+
   LeaseContext& context_;
   const FileId file_;
   const Purpose purpose_;

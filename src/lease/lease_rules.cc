@@ -6,6 +6,21 @@
 namespace atsfs {
 namespace {
 
+bool is_kept_by_its_writer(const LeaseRecord& lease, Purpose purpose, const Registry& registry,
+                           Incarnation self) {
+  const bool has_other_writer = lease.writer != self && !registry.has_ended(lease.writer);
+  // Tidying changes no content, so it and reading can overlap.
+  const bool may_overlap = purpose == Purpose::read && lease.background;
+  return has_other_writer && !may_overlap && guard("lease_has_one_writer");
+}
+
+bool may_be_reading(const LeaseRecord& lease, const Peer& peer) {
+  const uint8_t mark = lease.readers[peer.slot.value];
+  if (mark == reader_mark(peer.record.number) && !peer.record.is_reusable()) return true;
+  // A slot that we could not read may hold a later life than our copy shows.
+  return mark != 0 && !peer.intact && guard("unreadable_slot_may_be_a_reader");
+}
+
 bool is_kept_for_successor(const LeaseRecord& lease, Purpose purpose, const Registry& registry,
                            Incarnation self, HostTag host, Claimant claimant) {
   if (lease.successor == self || !has_successor(lease, registry)) return false;
@@ -45,20 +60,18 @@ bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation
 std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
                                       const Registry& registry, Incarnation self, HostTag host,
                                       Claimant claimant) {
-  const bool has_other_writer = lease.writer != self && !registry.has_ended(lease.writer);
-  // Tidying changes no content, so it and reading can overlap.
-  const bool may_overlap = purpose == Purpose::read && lease.background;
-  if (has_other_writer && !may_overlap && guard("lease_has_one_writer")) {
+  if (is_kept_by_its_writer(lease, purpose, registry, self)) {
     return Obstacle{lease.writer, lease.background ? "tidying" : "writing"};
   }
   if (purpose == Purpose::read || purpose == Purpose::tidy) return std::nullopt;
 
-  auto reader = find_other_reader(lease, registry, self);
-  if (reader && guard("readers_exclude_writer")) return reader;
-  if (is_kept_for_successor(lease, purpose, registry, self, host, claimant) &&
-      !is_late_source(lease, registry, self, claimant) && guard("successor_comes_first")) {
-    return Obstacle{lease.successor, "about to take"};
+  if (guard("readers_exclude_writer")) {
+    if (auto reader = find_other_reader(lease, registry, self)) return reader;
   }
+  const bool successor_comes_first =
+      is_kept_for_successor(lease, purpose, registry, self, host, claimant) &&
+      !is_late_source(lease, registry, self, claimant) && guard("successor_comes_first");
+  if (successor_comes_first) return Obstacle{lease.successor, "about to take"};
   return std::nullopt;
 }
 
@@ -67,14 +80,12 @@ std::optional<Obstacle> find_other_reader(const LeaseRecord& lease, const Regist
   std::optional<Obstacle> found;
   for (const Peer& peer : registry.peers()) {
     if (peer.slot.value >= max_host_slots || peer.slot == self.slot) continue;
-    const uint8_t mark = lease.readers[peer.slot.value];
-    const bool is_current = mark == reader_mark(peer.record.number) && !peer.record.is_reusable();
-    // A slot that we could not read may hold a later life than our copy shows.
-    if (is_current || (mark != 0 && !peer.intact && guard("unreadable_slot_may_be_a_reader"))) {
-      found = Obstacle{peer.incarnation(), "reading"};
-      // While that one is in the way, the takeover of a silent one would gain nothing.
-      if (registry.is_answering(found->host) || !guard("live_reader_is_met_first")) break;
-    }
+    if (!may_be_reading(lease, peer)) continue;
+    found = Obstacle{peer.incarnation(), "reading"};
+    // While that one is in the way, the takeover of a silent one would gain nothing.
+    const bool ends_the_search =
+        registry.is_answering(found->host) || !guard("live_reader_is_met_first");
+    if (ends_the_search) break;
   }
   return found;
 }

@@ -32,7 +32,8 @@ class TidyQueue {
   void add(FileId file, Duration delay = {}) {
     Job& job = jobs_[file];
     const Duration now = heartbeat_.healthy_time();
-    if (!job.asked_at || !guard("frees_are_put_off_only_so_long")) job.asked_at = now;
+    const bool is_already_put_off = job.asked_at && guard("frees_are_put_off_only_so_long");
+    if (!is_already_put_off) job.asked_at = now;
     job.not_before = std::min(now, *job.asked_at + session_.beat_interval()) + delay;
     job.retried = false;
     ++job.additions;
@@ -43,7 +44,10 @@ class TidyQueue {
     ++sweeps_;
     raise_flag();
   }
-  void end_sweep() { --sweeps_; }
+  void end_sweep() {
+    ATSFS_ASSERT(sweeps_ > 0);
+    --sweeps_;
+  }
   // Returns once peers can see the flag.
   Task<Status> announced() {
     if (heartbeat_.announced().tidying && heartbeat_.in_flight().tidying) co_return ok();

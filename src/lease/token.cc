@@ -24,38 +24,46 @@ bool is_shared_by_rival(const Token& token, const Finding& disk) {
   return writes && token.sharing != disk.sharing && guard("resume_checks_readers");
 }
 
-Verdict judge_arrival(const Finding& disk) {
-  const Migration& migration = disk.migration;
-  if (migration.is_handed_over &&
-      !(migration.is_another_stop && guard("hand_over_excuses_only_its_own_target"))) {
-    return Verdict::go_on;
-  }
-  if (migration.source != Tenure{} && disk.last_written_in > migration.source &&
-      guard("late_target_is_superseded")) {
-    return Verdict::written_since_arrival;
-  }
-  if (migration.has_run_on && guard("target_checks_that_source_stayed_stopped")) {
-    return Verdict::source_ran_on;
-  }
-  return Verdict::go_on;
+bool is_handed_over_to_it(const Migration& migration) {
+  return migration.is_handed_over &&
+         !(migration.is_another_stop && guard("hand_over_excuses_only_its_own_target"));
+}
+
+bool is_written_since_arrival(const Finding& disk) {
+  const Tenure source = disk.migration.source;
+  return source != Tenure{} && disk.last_written_in > source && guard("late_target_is_superseded");
+}
+
+bool has_source_run_on(const Migration& migration) {
+  return migration.has_run_on && guard("target_checks_that_source_stayed_stopped");
+}
+
+bool is_written_since_hand_over(const Token& token, const Finding& disk) {
+  return token.has_handed_over && disk.last_written_in > token.seen_at_hand_over &&
+         guard("local_source_is_superseded");
 }
 
 Verdict judge_run(const Token& token, const Finding& disk) {
-  if (token.has_handed_over && disk.last_written_in > token.seen_at_hand_over &&
-      guard("local_source_is_superseded")) {
-    return Verdict::written_since_hand_over;
-  }
-  return token.has_run ? Verdict::go_on : judge_arrival(disk);
+  if (is_written_since_hand_over(token, disk)) return Verdict::written_since_hand_over;
+  if (token.has_run || is_handed_over_to_it(disk.migration)) return Verdict::go_on;
+  if (is_written_since_arrival(disk)) return Verdict::written_since_arrival;
+  if (has_source_run_on(disk.migration)) return Verdict::source_ran_on;
+  return Verdict::go_on;
+}
+
+Verdict judge_lease(const Token& token, const Finding& disk) {
+  const bool is_superseded =
+      token.stage != Stage::fresh && is_written(token, disk) && guard("old_handle_is_superseded");
+  return is_superseded ? Verdict::written : Verdict::go_on;
 }
 
 Verdict judge_restart(const Token& token, const Finding& disk) {
-  if ((token.lineage != disk.lineage || token.was_fenced) && guard("restart_checks_lineage")) {
-    return Verdict::taken_over;
-  }
-  if (relies_on_its_lease(token) && is_written(token, disk) && guard("restart_checks_writes")) {
-    return Verdict::written;
-  }
-  return Verdict::go_on;
+  const bool is_taken_over =
+      (token.lineage != disk.lineage || token.was_fenced) && guard("restart_checks_lineage");
+  const bool is_written_under_it =
+      relies_on_its_lease(token) && is_written(token, disk) && guard("restart_checks_writes");
+  if (is_taken_over) return Verdict::taken_over;
+  return is_written_under_it ? Verdict::written : Verdict::go_on;
 }
 
 // It had nothing that a takeover could cost it. Occasion::run will see to other writers.
@@ -64,18 +72,25 @@ Verdict judge_comeback(const Token& token, const Finding& disk) {
   return token.lineage.history == disk.lineage.history ? Verdict::go_on : Verdict::writes_lost;
 }
 
+// Writes that the guest was never told of are no loss to it.
+bool may_have_lost_its_writes(const Token& token, const Finding& disk) {
+  const bool was_never_told = token.answers_are_flushed && disk.is_loss_of_saved_writes;
+  return disk.may_have_lost_writes && !was_never_told && guard("resume_checks_losses");
+}
+
 Verdict judge_resume(const Token& token, const Finding& disk) {
+  const bool is_held_by_rival = token.rival != disk.rival && guard("resume_checks_rivals");
+  const bool has_lost_a_lock = token.has_lock && guard("ended_lock_is_not_resumed");
+  const bool is_written_under_it =
+      relies_on_its_lease(token) && is_written(token, disk) && guard("resume_checks_writes");
+
   if (token.lineage.history != disk.lineage.history) return Verdict::writes_lost;
-  if (token.rival != disk.rival && guard("resume_checks_rivals")) return Verdict::held_by_rival;
+  if (is_held_by_rival) return Verdict::held_by_rival;
   if (is_shared_by_rival(token, disk)) return Verdict::shared_by_rival;
   if (token.has_run && token.stage == Stage::superseded) return Verdict::written;
-  if (token.has_lock && guard("ended_lock_is_not_resumed")) return Verdict::lock_ended;
-  if (relies_on_its_lease(token) && is_written(token, disk) && guard("resume_checks_writes")) {
-    return Verdict::written;
-  }
-  const bool was_never_told = token.answers_are_flushed && disk.is_loss_of_saved_writes;
-  if (disk.may_have_lost_writes && !was_never_told && guard("resume_checks_losses"))
-    return Verdict::writes_lost;
+  if (has_lost_a_lock) return Verdict::lock_ended;
+  if (is_written_under_it) return Verdict::written;
+  if (may_have_lost_its_writes(token, disk)) return Verdict::writes_lost;
   return Verdict::go_on;
 }
 
@@ -84,10 +99,7 @@ Verdict judge_resume(const Token& token, const Finding& disk) {
 Verdict judge(const Token& token, const Finding& disk, Occasion occasion) {
   switch (occasion) {
     case Occasion::lease:
-      return token.stage != Stage::fresh && is_written(token, disk) &&
-                     guard("old_handle_is_superseded")
-                 ? Verdict::written
-                 : Verdict::go_on;
+      return judge_lease(token, disk);
     case Occasion::run:
       return judge_run(token, disk);
     case Occasion::restart:
