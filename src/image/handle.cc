@@ -51,8 +51,8 @@ Task<Result<uint64_t>> take_and_read(Content& content, uint64_t offset, LateBuff
 }
 
 // Runs `apply(content)` under the writer lease.
-template <typename T, typename Apply>
-Task<Result<T>> change(Handle& handle, Apply apply) {
+template <typename Apply>
+Task<Status> change(Handle& handle, Apply apply) {
   Image& image = handle.image();
   User& user = handle.user();
   if (user.is_suspended) co_return fail(suspended(user));
@@ -64,7 +64,7 @@ Task<Result<T>> change(Handle& handle, Apply apply) {
     pass.emplace(std::move(granted));
   }
   if (user.has_changed && !user.token.has_changed) handle.note_lease();
-  Result<T> result = co_await apply(**pass);
+  Status result = co_await apply(**pass);
   if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
   co_return result;
 }
@@ -229,11 +229,7 @@ bool Handle::can_write_at_once(uint64_t offset, uint64_t length) const {
 }
 
 Task<Status> Handle::write(uint64_t offset, Buffers from) {
-  return change<void>(*this, [=](Content& content) { return content.write(offset, from); });
-}
-
-Task<Result<uint64_t>> Handle::append(Buffers from) {
-  return change<uint64_t>(*this, [=](Content& content) { return content.append(from); });
+  return change(*this, [=](Content& content) { return content.write(offset, from); });
 }
 
 // Whatever has been acknowledged is on the device already, mapping and all.
@@ -249,17 +245,17 @@ Task<Status> Handle::sync() {
 }
 
 Task<Status> Handle::truncate(uint64_t size) {
-  return change<void>(*this, [=](Content& content) { return content.truncate(size); });
+  return change(*this, [=](Content& content) { return content.truncate(size); });
 }
 
 Task<Status> Handle::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
-  return change<void>(
-      *this, [=](Content& content) { return content.zero(offset, length, mode, keep_size); });
+  return change(*this,
+                [=](Content& content) { return content.zero(offset, length, mode, keep_size); });
 }
 
 Task<Status> Handle::reserve(uint64_t offset, uint64_t length, bool keep_size) {
-  return change<void>(*this,
-                      [=](Content& content) { return content.reserve(offset, length, keep_size); });
+  return change(*this,
+                [=](Content& content) { return content.reserve(offset, length, keep_size); });
 }
 
 Task<Result<uint64_t>> Handle::seek_data(uint64_t offset) {

@@ -73,8 +73,6 @@ class Handle {
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
   Task<Result<uint64_t>> read(uint64_t offset, LateBuffer& into);
   Task<Status> write(uint64_t offset, Buffers from);
-  // Writes at the end of the file as the holder of the lease knows it, and returns that offset.
-  Task<Result<uint64_t>> append(Buffers from);
   // Makes durable every change to this file that has returned on this host.
   Task<Status> sync();
 

@@ -33,7 +33,6 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
                 if (guard("discard_recalls_shortcuts")) shortcuts_.recall_all();
               }),
       touching_(session_.runtime()),
-      appending_(session_.runtime()),
       is_marked_as_changed_(was_changed_in(root.page, tenure)),
       scrub_due_(may_have_data_beyond_its_end(root.page)) {}
 
@@ -156,13 +155,6 @@ Task<Status> Content::write_what_fits(uint64_t offset, Buffers from, Starved& st
   if (is_within_block(offset, length)) co_return co_await write_piece(offset, from, starved);
   auto piece = [&](uint64_t at, Buffers part) { return write_piece(at, part, starved); };
   co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
-}
-
-Task<Result<uint64_t>> Content::append(Buffers from) {
-  auto permit = co_await appending_.acquire();
-  const uint64_t offset = root().size;
-  CO_TRY(co_await write(offset, from));
-  co_return offset;
 }
 
 Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starved) {

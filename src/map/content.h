@@ -51,7 +51,6 @@ class Content {
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
   Task<Result<uint64_t>> seek(uint64_t offset, bool for_data);
   Task<Status> write(uint64_t offset, Buffers from);
-  Task<Result<uint64_t>> append(Buffers from);
   Task<Status> sync();
 
   // A checkpoint that includes every change that has ended, and the time of the last.
@@ -109,7 +108,7 @@ class Content {
   Discards discards_;
   Shortcuts shortcuts_;
   RangeLock ranges_;
-  Semaphore touching_, appending_;
+  Semaphore touching_;
   std::atomic<WallTime> written_at_;
   uint64_t waiting_for_blocks_ = 0;
   bool touched_ = false, is_marked_as_changed_, scrub_due_;

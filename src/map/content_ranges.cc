@@ -49,7 +49,6 @@ Task<Status> Content::extend(uint64_t end) {
 
 Task<Status> Content::truncate(uint64_t size) {
   CO_TRY(check_range(size, 0));
-  auto permit = co_await appending_.acquire();  // an append has chosen its offset before it waits
   auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
   CO_TRY(check_extension(size));
   CO_TRY(co_await map_->prepare_step());

@@ -208,15 +208,19 @@ Task<Status> CheckedFile::append(uint64_t length) {
   co_return co_await apply(edit, append_into(edit, pieces));
 }
 
+// As the mount does it: a write at the size that is found under the lease.
 Task<Status> CheckedFile::append_into(Edit& edit, Buffers from) {
-  CO_ASSIGN(uint64_t offset, co_await handle_->append(from));
+  CO_TRY(co_await handle_->prepare_change());
+  const uint64_t offset = handle_->size();
   edit.appended_bytes = 0;
-  if (!life_.has_crashed()) {
-    Reader who = referee_.reader(life_, {edit.when.began, referee_.now()}, opened_, true);
-    history_.content.check_size(who, offset, offset);
-  }
   edit.first = offset;
   edit.size = edit.last = offset + total_bytes(from);
+  CO_TRY(co_await handle_->write(offset, from));
+  if (life_.has_crashed()) co_return ok();
+  Reader who = referee_.reader(life_, {edit.when.began, referee_.now()}, opened_, true);
+  edit.size = 0;  // or this write would excuse its own offset
+  history_.content.check_size(who, offset, offset);
+  edit.size = edit.last;
   co_return ok();
 }
 
