@@ -7,7 +7,7 @@ namespace atsfs {
 namespace {
 
 bool may_hold_changes(const Link& link) {
-  return link.dead_through < link.changed_in && guard("path_is_named_until_dead");
+  return link.has_live_changes() && guard("path_is_named_until_dead");
 }
 
 }  // namespace
@@ -15,8 +15,8 @@ bool may_hold_changes(const Link& link) {
 PathBits Announcement::propose_paths() {
   PathBits paths = 0;
   for (Link& link : links_.all()) {
-    if (link.standing == Standing::established) link.standing = Standing::proposed;
-    if (link.is_established() || may_hold_changes(link)) paths |= path_bit(link.index);
+    if (link.key.standing() == Standing::established) link.key.propose();
+    if (link.key.is_established() || may_hold_changes(link)) paths |= path_bit(link.index());
   }
   return paths;
 }
@@ -24,23 +24,23 @@ PathBits Announcement::propose_paths() {
 void Announcement::note_announced(Sector slot, PathBits paths) {
   slot_ = slot;
   for (Link& link : links_.all()) {
-    if (link.standing != Standing::proposed || !(paths & path_bit(link.index))) continue;
-    link.standing = Standing::announced;
+    if (link.key.standing() != Standing::proposed || !(paths & path_bit(link.index()))) continue;
+    link.key.announce();
     links_.changed().notify_all();
   }
 }
 
 void Announcement::forget_slot() {
   slot_.reset();
-  for (Link& link : links_.all()) link.standing = std::min(link.standing, Standing::established);
+  for (Link& link : links_.all()) link.key.forget_slot();
   links_.changed().notify_all();
 }
 
 Standing Announcement::needed_for(const Command& command) const {
   const bool changes_medium = scsi::changes_state(command) && !scsi::is_reservation_out(command);
-  const bool must_be_named = slot_ && changes_medium && !scsi::is_swap_of(command, *slot_);
-  return must_be_named && guard("path_is_announced_first") ? Standing::announced
-                                                           : Standing::established;
+  const bool must_be_named = slot_ && changes_medium && !scsi::is_swap_of(command, *slot_) &&
+                             guard("path_is_announced_first");
+  return must_be_named ? Standing::announced : Standing::established;
 }
 
 }  // namespace atsfs

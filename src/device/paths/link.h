@@ -1,9 +1,24 @@
-// One of a host's sessions: a Path, with what the host knows about it.
+// One of a host's sessions: a Path, and what the host knows about it. No I/O.
+//
+//   From        By                 To          When
+//   unwanted    want()             down        the host has its key, so extra sessions may open
+//   down        begin_attempt()    coming_up   the LinkKeeper logs in, and looks after the key
+//   coming_up   put_to_use()       usable      all of that has succeeded
+//   coming_up   fail_attempt()     down        it has not
+//   coming_up   cancel_attempt()   down        the host got its key meanwhile, or the links ended
+//   usable      take_out_of_use()  down        the session is in doubt, or lacks the host's new key
+//   usable      give_up()          leaving     it may still remove its own key
+//   leaving     take_out_of_use()  unwanted
+//   down, coming_up: give_up()     unwanted    the array refuses it, or the host is leaving
+//
+// Invariants:
+// - Only a usable or leaving link carries a caller's command.
+// - Only a session that has logged in is ever called dead, and it stays dead.
+// - A login alone proves nothing about the commands of earlier sessions.
 #pragma once
 
 #include <map>
 #include <memory>
-#include <optional>
 
 #include "device/paths/session_loan.h"
 
@@ -17,57 +32,121 @@ enum class Standing : uint8_t {
   announced,    // and that write has won
 };
 
-struct Link {
-  Link(std::unique_ptr<Path> its_path, size_t its_index)
-      : path(std::move(its_path)), index(its_index) {}
+// The Registration establishes it, and the Announcement takes it on from there, one step at a time.
+class PathKey {
+ public:
+  Standing standing() const { return standing_; }
+  bool is_established() const { return standing_ != Standing::keyless; }
+  // A path that has no key, where there is none to have, is as good as any.
+  bool suffices_for(Standing needed) const { return !is_established() || standing_ >= needed; }
+  uint64_t registrations() const { return registrations_; }  // how often it became established
 
-  bool is_established() const { return standing != Standing::keyless; }
-  // The array has answered its last attempt, and said no.
-  bool was_refused() const {
-    return !last_attempt && !failed_with(last_attempt, Code::not_ready) &&
-           !failed_with(last_attempt, Code::io);
-  }
+  void establish();
+  void propose();
+  void announce();
+  void forget_slot();
+  void lose() { standing_ = Standing::keyless; }
 
-  std::unique_ptr<Path> path;
-  size_t index;
+  LoginNumber checked_in;  // the last session that has looked after it
+  uint64_t replaced = 0;   // an earlier Device's key, whose commands may not all be dead yet
+  uint32_t preemptions_in_doubt = 0;  // by this host; each may explain the key's absence
 
-  // An extra session is wanted from when the host has a key until the array refuses it.
-  bool is_wanted = true;
+ private:
+  Standing standing_ = Standing::keyless;
+  uint64_t registrations_ = 0;
+};
 
-  std::unique_ptr<SessionLoan> loan;      // if a worker uses it too
-  std::shared_ptr<SharedSession> shared;  // the last session that was fit for that
-  uint64_t notices_heeded = 0;            // of those that `shared` has counted
+// Links counts it. It spreads the load, and shows the StallWatch a stall.
+struct Traffic {
+  void note_answer(uint64_t tick) { answered_at_tick = tick, silent_ticks = 0; }
 
-  LoginNumber session;
-  LoginNumber dead_through;  // no command of this session or an earlier one can land
-  LoginNumber changed_in;    // the last session that was given a change to carry
-  LoginNumber keyed_in;      // the last session that has looked after its key
-  LoginNumber burying;       // the last session that a task is making sure of
-  LoginNumber reset_in;      // the last session that a reset of the LUN has ended
-  bool usable = false;
-  // Since it was last usable, it has been silent or has failed to come up, while another worked.
-  bool has_failed = false;
-
-  uint64_t attempts = 0;  // to make it usable, that have ended
-  Status last_attempt;
-
-  Standing standing = Standing::keyless;
-  uint64_t registrations = 0;  // how often it has become established
-  uint64_t replaced_key = 0;   // an earlier Device's, whose commands may not all be dead yet
-  // Preemptions of its key by this host that may explain the key's absence.
-  uint32_t preemptions_in_doubt = 0;
-
-  // Resets of ours that it is carrying, and whether it has passed over a notice for their sake.
-  uint32_t resets = 0;
-  bool notice_deferred = false;
-  uint32_t holds = 0;  // it takes no new command, because a reset is about to be sent
-
-  // For spreading load and noticing stalls.
-  uint32_t outstanding = 0, waiting = 0;  // the second for the path's window
+  uint32_t outstanding = 0;
+  uint32_t waiting = 0;  // for the path's window
   std::map<uint64_t, uint32_t> outstanding_by_tick;
-  std::optional<uint64_t> workers_oldest_tick;  // of the commands sent under the loan
   uint64_t logged_in_at_tick = 0, answered_at_tick = 0, noticed_at_tick = 0;
   uint32_t silent_ticks = 0;  // in a row, in which it held commands and answered none
+};
+
+// The Resetter's. It has one reset under way at a time.
+struct OwnReset {
+  enum class Stage : uint8_t { none, awaiting_quiet, sent };
+
+  bool is_under_way() const { return stage != Stage::none; }
+
+  Stage stage = Stage::none;
+  bool is_notice_deferred = false;  // the link is to be dropped once the reset has its reply
+};
+
+// Empty unless a worker uses the link too.
+struct Sharing {
+  void recall_loan() {
+    if (loan) loan->recall();
+  }
+
+  std::unique_ptr<SessionLoan> loan;
+  std::shared_ptr<SharedSession> session;  // the last that was put to use
+  uint64_t notices_heeded = 0;             // of those that `session` has counted
+};
+
+class Link {
+ public:
+  enum class State : uint8_t { unwanted, down, coming_up, usable, leaving };
+
+  // It begins down or unwanted.
+  Link(std::unique_ptr<Path> path, size_t index, State state);
+
+  Path& path() const { return *path_; }
+  size_t index() const { return index_; }
+
+  State state() const { return state_; }
+  bool is_usable() const { return state_ == State::usable || state_ == State::leaving; }
+  bool is_wanted() const { return state_ != State::unwanted && state_ != State::leaving; }
+  bool is_awaited() const { return state_ == State::down || state_ == State::coming_up; }
+  bool is_answering() const { return is_usable() && traffic.silent_ticks == 0; }
+  bool is_fit_for(Standing needed) const;  // to take a new command
+
+  void want();
+  void begin_attempt();
+  void put_to_use();
+  void fail_attempt(Error error);
+  void cancel_attempt();
+  // These two leave a link as it is in a state that the table does not name.
+  void take_out_of_use();
+  void give_up();
+
+  uint64_t attempts() const { return attempts_; }  // that have succeeded or failed
+  const Status& last_attempt() const { return last_attempt_; }
+  bool was_refused() const;  // the array has answered its last attempt, and said no
+
+  // Since it was last put to use, it has been silent or has not come up, while another worked.
+  bool has_failed() const { return has_failed_; }
+  void blame() { has_failed_ = true; }
+  void excuse() { has_failed_ = false; }
+
+  LoginNumber session() const { return session_; }
+  void note_login(uint64_t tick);
+  // No command of a dead session can land.
+  bool is_dead(LoginNumber session) const { return dead_through_ >= session; }
+  void note_dead_through(LoginNumber session);
+  // The present session is given a change to carry.
+  void note_change();
+  bool has_live_changes() const { return !is_dead(changed_in_); }
+  LoginNumber reset_in() const { return reset_in_; }  // the last session that a reset has ended
+  void note_reset_in(LoginNumber session);
+
+  PathKey key;
+  Traffic traffic;
+  OwnReset own_reset;
+  Sharing sharing;
+
+ private:
+  std::unique_ptr<Path> path_;
+  size_t index_;
+  State state_;
+  bool has_failed_ = false;
+  uint64_t attempts_ = 0;
+  Status last_attempt_;
+  LoginNumber session_, dead_through_, changed_in_, reset_in_;
 };
 
 }  // namespace atsfs

@@ -17,21 +17,25 @@ constexpr Duration slowest_retry_of_new_extra = 1min;
 
 // The path works, and the LUN behind it is the wrong one or of no use.
 bool is_unfit(const Link& link) {
-  return failed_with(link.last_attempt, Code::unsupported) ||
-         failed_with(link.last_attempt, Code::invalid);
+  return failed_with(link.last_attempt(), Code::unsupported) ||
+         failed_with(link.last_attempt(), Code::invalid);
 }
 
 // A path that logged in and was then cut off, as the end of a stall can do, gets another try.
 bool may_yet_open(const Link& link) {
-  return (link.is_wanted && link.attempts == 0) ||
-         (link.session != LoginNumber{} && failed_with(link.last_attempt, Code::not_ready));
+  return (link.is_wanted() && link.attempts() == 0) ||
+         (link.session() != LoginNumber{} && failed_with(link.last_attempt(), Code::not_ready));
+}
+
+bool is_refused_for_good(const Link& link, bool is_new_extra) {
+  return is_new_extra && link.was_refused() && guard("refused_session_is_done_without");
 }
 
 Error path_error(const Link& link) {
-  Error error = link.last_attempt
+  Error error = link.last_attempt()
                     ? Error{Code::not_ready, "the array does not answer; try again when it does"}
-                    : link.last_attempt.error();
-  return {error.code, fmt::format("{}: {}", link.path->name(), error.message)};
+                    : link.last_attempt().error();
+  return {error.code, fmt::format("{}: {}", link.path().name(), error.message)};
 }
 
 }  // namespace
@@ -46,7 +50,7 @@ Task<Status> LinkKeeper::wait_until_open() {
   co_await links_.wait_for_stragglers(std::vector<uint64_t>(links_.count()));
   for (const Link& link : links_.all().first(links_.paths())) {
     if (is_unfit(link)) co_return fail(path_error(link));
-    if (!link.usable) spdlog::warn("going on without {}", path_error(link).message);
+    if (!link.is_usable()) spdlog::warn("going on without {}", path_error(link).message);
   }
   opened_ = true;
   co_return ok();
@@ -55,71 +59,76 @@ Task<Status> LinkKeeper::wait_until_open() {
 Task<> LinkKeeper::keep_usable(Link& link) {
   Duration pause = first_retry;
   while (!links_.have_ended()) {
-    if (link.usable || !link.is_wanted) {
+    if (link.state() != Link::State::down) {
       co_await links_.changed().wait();
       continue;
     }
-    LoginNumber before = link.session;
-    const bool is_new_extra = links_.is_extra(link) && link.registrations == 0;
-    const bool was_another_usable = links_.is_any_usable();
-    const uint64_t outages = links_.outages(), resets = lun_.info().resets_noticed;
+    LoginNumber before = link.session();
+    const bool is_new_extra = links_.is_extra(link) && link.key.registrations() == 0;
+    const Outset outset{links_.is_any_usable(), links_.outages(), lun_.info().resets_noticed};
+    link.begin_attempt();
     Status status = co_await bring_up(link);
     if (status) status = co_await check_rollback_mark(link);
     if (status) status = co_await look_for_a_cache(link);
     links_.changed().notify_all();
-    if (links_.have_ended()) break;
-    if (!link.is_wanted) continue;  // the host is leaving
-    if (status && registration_.key() && !link.is_established())
-      continue;  // the key came meanwhile
-
-    bool news =
-        link.last_attempt || status || status.error().code != link.last_attempt.error().code;
-    link.last_attempt = status;
-    ++link.attempts;
+    if (!link.is_wanted()) continue;  // the host is leaving
+    const bool key_came_meanwhile = status && registration_.key() && !link.key.is_established();
+    if (key_came_meanwhile || links_.have_ended()) {
+      link.cancel_attempt();
+      continue;
+    }
     if (status) {
-      if (opened_ && link.session != before && !is_new_extra)
-        spdlog::info("path {} is up", link.path->name());
+      if (opened_ && link.session() != before && !is_new_extra)
+        spdlog::info("path {} is up", link.path().name());
       pause = first_retry;
       links_.put_to_use(link);
       continue;
     }
-    auto answers = [](const Link& other) { return other.usable && other.silent_ticks == 0; };
-    // News of a reset shows that too. When a port fails for all hosts, each one's reset would
-    // otherwise make all the others begin again.
-    const bool did_another_work =
-        outages == links_.outages() &&
-        ((was_another_usable && std::ranges::any_of(links_.all(), answers)) ||
-         resets != lun_.info().resets_noticed);
-    link.has_failed |= did_another_work || !guard("outage_is_no_failure_of_a_path");
+
+    const bool is_news = !failed_with(link.last_attempt(), status.error().code);
+    link.fail_attempt(status.error());
+    if (is_to_blame(outset)) link.blame();
     links_.changed().notify_all();
-    link.path->disconnect();
-    if (is_new_extra && link.was_refused() && guard("refused_session_is_done_without")) {
+    link.path().disconnect();
+    if (is_refused_for_good(link, is_new_extra)) {
       do_without(link);
       continue;
     }
-    if (opened_ && news && (registration_.is_complete() || !registration_.key())) {
-      spdlog::warn("path {} stays down: {}", link.path->name(), status.error().message);
+    if (opened_ && is_news && (registration_.is_complete() || !registration_.key())) {
+      spdlog::warn("path {} stays down: {}", link.path().name(), status.error().message);
     }
     co_await links_.pause(pause);
     pause = std::min(2 * pause, is_new_extra ? slowest_retry_of_new_extra : slowest_retry);
   }
 }
 
+// A failed attempt is held against its path only if another path worked all the while. News of a
+// reset shows that too. When a port fails for all hosts, each one's reset would otherwise make all
+// the others begin again.
+bool LinkKeeper::is_to_blame(const Outset& outset) {
+  const bool did_another_work =
+      outset.outages == links_.outages() &&
+      ((outset.was_another_usable && std::ranges::any_of(links_.all(), &Link::is_answering)) ||
+       outset.resets != lun_.info().resets_noticed);
+  return did_another_work || !guard("outage_is_no_failure_of_a_path");
+}
+
 void LinkKeeper::do_without(Link& link) {
+  ATSFS_ASSERT(links_.is_extra(link));
   reached("extra_session_refused");
-  link.is_wanted = false;
+  link.give_up();
   spdlog::warn("going on without an extra session, which costs busy guests only speed: {}",
                path_error(link).message);
 }
 
 Task<Status> LinkKeeper::bring_up(Link& link) {
-  if (!link.path->is_connected()) CO_TRY(co_await log_in(link));
+  if (!link.path().is_connected()) CO_TRY(co_await log_in(link));
   if (registration_.key()) CO_TRY(co_await registration_.establish(link));
   // After the registration, since a reservation hides the cache mode from strangers.
-  CO_ASSIGN(LunTraits traits, co_await read_traits(runtime_, *link.path));
+  CO_ASSIGN(LunTraits traits, co_await read_traits(runtime_, link.path()));
   for (const Link& other : links_.all()) {
     traits.max_transfer_sectors =
-        std::min(traits.max_transfer_sectors, other.path->max_transfer_bytes() / sector_bytes);
+        std::min(traits.max_transfer_sectors, other.path().max_transfer_bytes() / sector_bytes);
   }
   lun_.adopt(traits);
   co_return co_await end_old_sessions(link);
@@ -127,20 +136,18 @@ Task<Status> LinkKeeper::bring_up(Link& link) {
 
 // Last, since only a path that has its key can read, and only sectors of a known size.
 Task<Status> LinkKeeper::end_old_sessions(Link& link) {
-  const Status outlasted = co_await outlast_old_sessions(runtime_, *link.path);
+  const Status outlasted = co_await outlast_old_sessions(runtime_, link.path());
   if (!failed_with(outlasted, Code::denied)) CO_TRY(outlasted);
   // A stranger to the reservation has sent no change that it could be waiting for.
-  if (!outlasted && link.is_established()) co_return registration_.note_key_useless(link);
-  link.dead_through = std::max(link.dead_through, LoginNumber{link.session.value - 1});
+  if (!outlasted && link.key.is_established()) co_return registration_.note_key_useless(link);
+  link.note_dead_through({link.session().value - 1});
   registration_.note_old_sessions_dead(link);
   co_return ok();
 }
 
 Task<Status> LinkKeeper::log_in(Link& link) {
-  CO_TRY(co_await link.path->connect());
-  if (!guard("login_proves_nothing")) link.dead_through = link.session;
-  ++link.session;
-  link.logged_in_at_tick = links_.tick();
+  CO_TRY(co_await link.path().connect());
+  link.note_login(links_.tick());
   links_.changed().notify_all();
 
   const Reply reply = co_await hear_notices(link);
@@ -148,7 +155,7 @@ Task<Status> LinkKeeper::log_in(Link& link) {
     co_return scsi::to_status(reply, "use the LUN");
   }
 
-  CO_ASSIGN(LunIdentity identity, co_await read_identity(runtime_, *link.path));
+  CO_ASSIGN(LunIdentity identity, co_await read_identity(runtime_, link.path()));
   co_return lun_.check_identity(identity);
 }
 
@@ -158,7 +165,7 @@ Task<Status> LinkKeeper::check_rollback_mark(Link& link) {
   if (!rollback_mark) co_return ok();
   SectorBytes bytes{};
   const iovec into = as_iovec(bytes);
-  const Reply reply = co_await execute_patiently(runtime_, *link.path,
+  const Reply reply = co_await execute_patiently(runtime_, link.path(),
                                                  scsi::read(rollback_mark->sector, {&into, 1}));
   if (scsi::remedy_for(reply) != scsi::Remedy::none)
     co_return scsi::to_status(reply, "use the LUN");
@@ -171,8 +178,9 @@ Task<Status> LinkKeeper::check_rollback_mark(Link& link) {
 
 // Last of all, since each command that brings a path up may swallow the notice of a new cache.
 Task<Status> LinkKeeper::look_for_a_cache(Link& link) {
-  if (lun_.info().volatile_cache || !guard("cache_mode_is_read_last")) co_return ok();
-  CO_ASSIGN(const Bytes caching, co_await read_caching(runtime_, *link.path));
+  const bool may_have_missed_one = !lun_.info().volatile_cache && guard("cache_mode_is_read_last");
+  if (!may_have_missed_one) co_return ok();
+  CO_ASSIGN(const Bytes caching, co_await read_caching(runtime_, link.path()));
   if (caching.empty()) co_return ok();
   LunTraits traits = lun_.traits();
   traits.apply_caching(caching);
@@ -184,10 +192,10 @@ Task<Reply> LinkKeeper::hear_notices(Link& link) {
   constexpr int max_notices = 32;
   Reply reply;
   for (int notices = 0; notices < max_notices; ++notices) {
-    reply = co_await link.path->execute(scsi::test_unit_ready());
+    reply = co_await link.path().execute(scsi::test_unit_ready());
     // An array may keep its notices behind a conflict, but no reservation refuses this command.
     if (reply.outcome == Outcome::reservation_conflict) {
-      reply = co_await link.path->execute(scsi::read_reservation());
+      reply = co_await link.path().execute(scsi::read_reservation());
     }
     if (scsi::is_power_on_notice(reply)) links_.suspect_lost_cache();
     if (scsi::is_unit_attention(reply)) continue;

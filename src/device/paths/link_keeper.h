@@ -21,6 +21,13 @@ class LinkKeeper {
   Task<Status> wait_until_open();
 
  private:
+  // What was so when an attempt began.
+  struct Outset {
+    bool was_another_usable;
+    uint64_t outages, resets;
+  };
+
+  bool is_to_blame(const Outset& outset);
   Task<Status> bring_up(Link& link);
   void do_without(Link& link);
   Task<Status> check_rollback_mark(Link& link);

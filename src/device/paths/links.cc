@@ -19,9 +19,12 @@ Links::Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<v
       lun_(lun),
       disturbed_(std::move(disturbed)),
       paths_(sessions.paths.size()) {
-  for (auto& path : sessions.paths) links_.emplace_back(std::move(path), links_.size());
+  ATSFS_ASSERT(paths_ > 0 && paths_ + sessions.extra.size() <= max_paths);
+  for (auto& path : sessions.paths) {
+    links_.emplace_back(std::move(path), links_.size(), Link::State::down);
+  }
   for (auto& path : sessions.extra) {
-    links_.emplace_back(std::move(path), links_.size()).is_wanted = false;
+    links_.emplace_back(std::move(path), links_.size(), Link::State::unwanted);
   }
 }
 
@@ -29,34 +32,31 @@ std::vector<PathState> Links::states() const {
   std::vector<PathState> states(paths_);
   for (const Link& link : links_) {
     PathState& state = states[path_of(link)];
-    if (!is_extra(link)) state.name = link.path->name();
-    const bool is_up = link.usable && link.path->is_connected();
+    if (!is_extra(link)) state.name = link.path().name();
+    const bool is_up = link.is_usable() && link.path().is_connected();
     state.usable |= is_up;
     state.sessions += is_up;
-    if (is_extra(link) && state.usable && link.registrations == 0 && !link.last_attempt) {
-      state.refusals.push_back(link.last_attempt.error().message);
+    if (is_extra(link) && state.usable && link.key.registrations() == 0 && !link.last_attempt()) {
+      state.refusals.push_back(link.last_attempt().error().message);
     }
   }
   return states;
-}
-
-bool Links::is_fit(const Link& link, Standing needed) {
-  return link.usable && link.holds == 0 && (!link.is_established() || link.standing >= needed);
 }
 
 // The least loaded of the sessions that answer; equals take turns. One for each path is enough for
 // the core, and lets it send many commands in one system call.
 Link* Links::choose(Standing needed) {
   auto load = [&](const Link& link) {
-    return std::tuple(link.silent_ticks, link.loan && link.loan->is_in_use(), is_extra(link),
-                      link.outstanding + link.waiting);
+    return std::tuple(link.traffic.silent_ticks,
+                      link.sharing.loan && link.sharing.loan->is_in_use(), is_extra(link),
+                      link.traffic.outstanding + link.traffic.waiting);
   };
   Link* best = nullptr;
   for (size_t i = 0; i < links_.size(); ++i) {
     Link& link = links_[(next_link_ + i) % links_.size()];
-    if (is_fit(link, needed) && (!best || load(link) < load(*best))) best = &link;
+    if (link.is_fit_for(needed) && (!best || load(link) < load(*best))) best = &link;
   }
-  if (best) next_link_ = best->index + 1;
+  if (best) next_link_ = best->index() + 1;
   return best;
 }
 
@@ -71,7 +71,7 @@ Task<Result<Link*>> Links::wait_for_usable() {
 Task<> Links::wait_for_stragglers(std::vector<uint64_t> attempts_before) {
   Instant deadline = runtime_.now() + straggler_limit;
   auto straggles = [&](const Link& link) {
-    return link.is_wanted && link.attempts == attempts_before[link.index];
+    return link.is_wanted() && link.attempts() == attempts_before[link.index()];
   };
   while (!ended_ && std::ranges::any_of(links_, straggles) && runtime_.now() < deadline) {
     co_await changed_.wait_for(deadline - runtime_.now());
@@ -79,76 +79,82 @@ Task<> Links::wait_for_stragglers(std::vector<uint64_t> attempts_before) {
 }
 
 Task<Reply> Links::execute(Link& link, const Command& command, ThreadId sender) {
-  LoginNumber session = link.session;
-  uint32_t& outstanding_in_tick = link.outstanding_by_tick[tick_];
-  ++outstanding_in_tick, ++link.outstanding;
+  LoginNumber session = link.session();
+  uint32_t& outstanding_in_tick = link.traffic.outstanding_by_tick[tick_];
+  ++outstanding_in_tick, ++link.traffic.outstanding;
   Reply reply;
   if (sender == the_core) {
-    reply = co_await link.path->execute(command);
+    reply = co_await link.path().execute(command);
   } else {
-    reply = co_await run_on(link.loan->runtime(), runtime_, [&command, shared = link.shared] {
-      return shared->execute_on_worker(command);
-    });
+    ATSFS_ASSERT(&link == &of(sender) && link.sharing.session);
+    reply = co_await run_on(
+        link.sharing.loan->runtime(), runtime_,
+        [&command, shared = link.sharing.session] { return shared->execute_on_worker(command); });
   }
-  --outstanding_in_tick, --link.outstanding;
+  ATSFS_ASSERT(outstanding_in_tick > 0 && link.traffic.outstanding >= outstanding_in_tick);
+  --outstanding_in_tick, --link.traffic.outstanding;
   note_reply(link, session, reply);
   co_return reply;
 }
 
 void Links::note_reply(Link& link, LoginNumber session, const Reply& reply) {
   heed(link, session, reply);
-  // The worker may have been told something ahead of this reply, and be slow to pass it on.
-  if (!link.shared || !link.usable || !guard("core_heeds_a_workers_notice")) return;
-  const uint64_t notices = link.shared->notices();
-  if (std::exchange(link.notices_heeded, notices) != notices) {
-    heed(link, link.session, link.shared->last_notice());
+  if (guard("core_heeds_a_workers_notice")) heed_workers_notice(link);
+}
+
+// The worker may have been told something ahead of a reply, and be slow to pass it on.
+void Links::heed_workers_notice(Link& link) {
+  if (!link.sharing.session || !link.is_usable()) return;
+  const uint64_t notices = link.sharing.session->notices();
+  if (std::exchange(link.sharing.notices_heeded, notices) != notices) {
+    heed(link, link.session(), link.sharing.session->last_notice());
   }
 }
 
 void Links::heed(Link& link, LoginNumber session, const Reply& reply) {
   if (reply.outcome == Outcome::lost) return drop(link, session, "the connection was lost");
-  link.answered_at_tick = tick_;
-  link.silent_ticks = 0;
+  link.traffic.note_answer(tick_);
   if (scsi::is_power_on_notice(reply)) suspect_lost_cache();
   if (scsi::is_low_space_notice(reply))
     spdlog::warn("the array's thin pool is running low; add space");
-  if (scsi::is_unit_attention(reply)) link.noticed_at_tick = tick_;
+  if (scsi::is_unit_attention(reply)) link.traffic.noticed_at_tick = tick_;
   if (scsi::is_reset_notice(reply)) note_reset(link, session);
-  if (link.resets > 0 && scsi::is_reset_notice(reply)) {
+  if (link.own_reset.is_under_way() && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
-    link.notice_deferred = true;
+    link.own_reset.is_notice_deferred = true;
   } else if (scsi::remedy_for(reply) == scsi::Remedy::reconnect) {
     // A reset or a preemption may have ended other commands in silence. A login ends the doubt.
     reached("path_met_notice");
     drop(link, session, scsi::to_status(reply, "use it").error().message);
   }
-  if (lun_.info().volatile_cache && link.path->may_have_missed_a_notice()) suspect_lost_cache();
+  if (lun_.info().volatile_cache && link.path().may_have_missed_a_notice()) suspect_lost_cache();
 }
 
 void Links::advance_tick() {
   ++tick_;
   for (Link& link : links_) {
-    if (link.loan) link.loan->set_tick(tick_);
+    if (link.sharing.loan) link.sharing.loan->set_tick(tick_);
   }
 }
 
 void Links::put_to_use(Link& link) {
-  link.usable = true;
-  link.has_failed = false;
-  link.silent_ticks = 0;
-  if (link.loan) link.shared = link.path->share_with(link.loan->runtime());
-  if (link.shared) link.notices_heeded = link.shared->notices();
+  ATSFS_ASSERT(!ended_);
+  link.put_to_use();
+  if (link.sharing.loan)
+    link.sharing.session = link.path().share_with(link.sharing.loan->runtime());
+  if (link.sharing.session) link.sharing.notices_heeded = link.sharing.session->notices();
   disturbed_();
 }
 
 void Links::put_away(Link& link) {
-  link.is_wanted = link.usable = false;
-  link.standing = Standing::keyless;
-  if (link.loan) link.loan->recall();
-  link.path->disconnect();
+  link.give_up();
+  link.take_out_of_use();
+  link.key.lose();
+  link.sharing.recall_loan();
+  link.path().disconnect();
 }
 
-bool Links::is_any_usable() const { return std::ranges::any_of(links_, &Link::usable); }
+bool Links::is_any_usable() const { return std::ranges::any_of(links_, &Link::is_usable); }
 
 void Links::suspect_lost_cache() {
   if (!ended_) disturbed_();
@@ -156,27 +162,33 @@ void Links::suspect_lost_cache() {
 
 // At once: a path that is carrying a reset of ours stays in use, and could carry a flush.
 void Links::note_reset(Link& link, LoginNumber session) {
-  link.reset_in = std::max(link.reset_in, session);
+  link.note_reset_in(session);
   lun_.note_reset();
   if (guard("reset_may_lose_the_cache")) suspect_lost_cache();
 }
 
+// Of a session that has just been lost. A reset ends them all, and is no failure of the array.
+bool Links::is_outage(bool was_reset) const {
+  return !is_any_usable() && !(was_reset && guard("reset_hides_no_failure"));
+}
+
 void Links::drop(Link& link, LoginNumber session, std::string_view why) {
-  bool logging_in = !link.usable && !link.path->is_connected();
-  if (link.session != session || logging_in) return;
-  if (link.loan) link.loan->recall();
-  link.path->disconnect();
-  if (!std::exchange(link.usable, false)) return;
-  const bool was_reset = link.reset_in == session;
-  if (!is_any_usable() && !(was_reset && guard("reset_hides_no_failure"))) {
+  bool logging_in = !link.is_usable() && !link.path().is_connected();
+  if (link.session() != session || logging_in) return;
+  link.sharing.recall_loan();
+  link.path().disconnect();
+  if (!link.is_usable()) return;
+  link.take_out_of_use();
+  const bool was_reset = link.reset_in() == session;
+  if (is_outage(was_reset)) {
     ++outages_;
     // So it was the array that had failed, and we were only slow to learn that here.
-    for (Link& other : links_) other.has_failed = false;
+    for (Link& other : links_) other.excuse();
   }
   // Where preemption is not known to drain, every takeover resets the LUN.
   const bool is_expected = was_reset && !lun_.info().preemption_drains;
   spdlog::log(is_expected ? spdlog::level::info : spdlog::level::warn, "path {} is down: {}",
-              link.path->name(), why);
+              link.path().name(), why);
   disturbed_();
   changed_.notify_all();
 }
@@ -185,9 +197,9 @@ void Links::end(std::string reason) {
   if (ended_) return;
   ended_ = Error{Code::fenced, std::move(reason)};
   for (Link& link : links_) {
-    link.usable = false;
-    if (link.loan) link.loan->recall();
-    link.path->retire();
+    link.take_out_of_use();
+    link.sharing.recall_loan();
+    link.path().retire();
   }
   changed_.notify_all();
   ending_.notify_all();

@@ -26,16 +26,14 @@ class Links {
   size_t count() const { return links_.size(); }
   size_t paths() const { return paths_; }
   std::span<Link> extra() { return all().subspan(paths_); }
-  bool is_extra(const Link& link) const { return link.index >= paths_; }
-  size_t path_of(const Link& link) const { return link.index % paths_; }
+  bool is_extra(const Link& link) const { return link.index() >= paths_; }
+  size_t path_of(const Link& link) const { return link.index() % paths_; }
   Window& window_of(const Link& link) { return windows_[path_of(link)]; }
   // Workers take the extra sessions first, so that the core has the others to itself for longest.
   Link& of(ThreadId worker) { return links_[(paths_ + worker.value - 1) % links_.size()]; }
   std::vector<PathState> states() const;
 
-  // A path that has no key, where there is none to have, is as good as any.
   Link* choose(Standing needed = Standing::established);
-  static bool is_fit(const Link& link, Standing needed);
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
@@ -69,6 +67,8 @@ class Links {
 
  private:
   void heed(Link& link, LoginNumber session, const Reply& reply);
+  void heed_workers_notice(Link& link);
+  bool is_outage(bool was_reset) const;
 
   Runtime& runtime_;
   KnownLun& lun_;

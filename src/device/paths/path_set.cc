@@ -22,10 +22,18 @@ Duration backoff(uint32_t attempt, Lane lane, const Reply& reply) {
   return 100us * (1 << std::min(attempt, is_urgent ? 6u : 10u));
 }
 
+bool is_waiting_for_space(const Reply& reply) {
+  return scsi::is_allocating(reply) && guard("allocation_is_a_stall");
+}
+
+bool may_still_land(const Command& command, const Reply& reply) {
+  return reply.outcome == Outcome::lost && scsi::changes_state(command);
+}
+
 // As opposed to a stall, a notice or a lost connection.
 bool has_failed_in_array(const Reply& reply) {
   if (reply.outcome == Outcome::lost) return reply.sense.key != 0;
-  if (scsi::is_allocating(reply) && guard("allocation_is_a_stall")) return false;
+  if (is_waiting_for_space(reply)) return false;
   return reply.outcome == Outcome::check_condition &&
          scsi::remedy_for(reply) == scsi::Remedy::retry;
 }
@@ -45,7 +53,8 @@ PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, Duration fa
       watch_(runtime, links_, tasks_, failover_after) {
   for (ThreadId worker{1}; worker.value <= workers_.size(); ++worker) {
     Link& link = links_.of(worker);
-    link.loan =
+    ATSFS_ASSERT(!link.sharing.loan);
+    link.sharing.loan =
         std::make_unique<SessionLoan>(runtime, *workers_[worker.value - 1], links_.window_of(link),
                                       std::bind_front(&PathSet::settle, this, std::ref(link)));
   }
@@ -60,43 +69,40 @@ Task<Status> PathSet::open() {
 Task<> PathSet::join() { (void)co_await tasks_.join(); }
 
 bool PathSet::may_carry_changes(const Link& link) const {
-  return link.usable && link.shared &&
-         (!link.is_established() || link.standing >= announcement_.needed_for_changes() ||
-          !guard("workers_path_is_announced_first"));
+  const bool is_named = link.key.suffices_for(announcement_.needed_for_changes()) ||
+                        !guard("workers_path_is_announced_first");
+  return link.is_usable() && link.sharing.session && is_named;
 }
 
 bool PathSet::lend(uint64_t max_bytes, bool with_writes) {
   bool has_lent = false;
   for (Link& link : links_.all()) {
-    if (!link.loan) continue;
+    if (!link.sharing.loan) continue;
     if (!may_carry_changes(link)) {
-      link.loan->recall();
+      link.sharing.loan->recall();
       continue;
     }
-    if (guard("lent_path_is_named_until_dead")) link.changed_in = link.session;
-    link.loan->lend({link.session, link.shared, max_bytes, with_writes, link.notices_heeded});
+    if (guard("lent_path_is_named_until_dead")) link.note_change();
+    link.sharing.loan->lend({link.session(), link.sharing.session, max_bytes, with_writes,
+                             link.sharing.notices_heeded});
     has_lent = true;
   }
   return has_lent;
 }
 
 void PathSet::recall_loans() {
-  for (Link& link : links_.all()) {
-    if (link.loan) link.loan->recall();
-  }
+  for (Link& link : links_.all()) link.sharing.recall_loan();
 }
 
 // As send() would, but the sending again is left to the caller.
 Task<> PathSet::settle(Link& link, const Command& command, Reply reply, LoginNumber session) {
   if (links_.have_ended()) co_return;
   links_.note_reply(link, session, reply);
-  if (reply.outcome == Outcome::reservation_conflict && link.session == session) {
+  if (reply.outcome == Outcome::reservation_conflict && link.session() == session) {
     registration_.note_key_missing(link);
   }
-  if (reply.outcome == Outcome::lost && scsi::changes_state(command) && !links_.have_ended() &&
-      guard("workers_resend_waits_for_old_copy")) {
-    co_await wait_until_dead(link, session);
-  }
+  if (!may_still_land(command, reply) || links_.have_ended()) co_return;
+  if (guard("workers_resend_waits_for_old_copy")) co_await wait_until_dead(link, session);
 }
 
 void PathSet::set_grace(Duration grace) {
@@ -140,19 +146,18 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
     if (sender != the_core) link = &links_.of(sender);
     Window::Turn turn(links_.window_of(*link), runtime_, command);
     if (lane != Lane::control && !turn.try_take()) {
-      ++link->waiting;
+      ++link->traffic.waiting;
       co_await turn.take(lane);
-      --link->waiting;
-      const bool is_fit = sender == the_core
-                              ? Links::is_fit(*link, announcement_.needed_for(command))
-                              : has_session(sender);
+      --link->traffic.waiting;
+      const bool is_fit = sender == the_core ? link->is_fit_for(announcement_.needed_for(command))
+                                             : has_session(sender);
       if (!is_fit || must_hold(command, lane) || is_recalled(lane, recalls)) continue;
     }
-    LoginNumber session = link->session;
+    LoginNumber session = link->session();
     bool reservation_out = scsi::is_reservation_out(command);
     if (reservation_out) scsi::set_own_key(command, registration_.key_of(*link));
-    bool had_key = link->is_established();
-    if (scsi::changes_state(command)) link->changed_in = session;
+    bool had_key = link->key.is_established();
+    if (scsi::changes_state(command)) link->note_change();
 
     const Instant sent = lane == Lane::control ? runtime_.now() : Instant();
     Reply reply = co_await links_.execute(*link, command, sender);
@@ -161,13 +166,13 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
     CO_TRY(links_.check_not_ended());
     // To PERSISTENT RESERVE OUT, a conflict may also mean that the other key is missing.
     if (reply.outcome == Outcome::reservation_conflict && had_key && !reservation_out) {
-      if (link->session == session) registration_.note_key_missing(*link);
+      if (link->session() == session) registration_.note_key_missing(*link);
       continue;
     }
     const bool is_cut_short = scsi::is_cut_short(command, reply);
     scsi::Remedy remedy = is_cut_short ? scsi::Remedy::retry : scsi::remedy_for(reply);
     if (remedy == scsi::Remedy::none) co_return reply;
-    if (reply.outcome == Outcome::lost && scsi::changes_state(command)) {
+    if (may_still_land(command, reply)) {
       reached("command_lost");
       if (guard("resend_waits_for_old_copy")) co_await wait_until_dead(*link, session);
     }
@@ -185,14 +190,15 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
   std::vector<uint64_t> registrations;
   registrations.reserve(links_.count());
   for (const Link& link : links_.all()) {
-    registrations.push_back(link.is_established() ? link.registrations : 0);
+    registrations.push_back(link.key.is_established() ? link.key.registrations() : 0);
   }
   auto command = scsi::read_keys();
   CO_ASSIGN(Reply reply, co_await send(command));
   CO_TRY(scsi::to_status(reply, "read the reservation keys"));
   CO_ASSIGN(auto present, scsi::parse_keys(command.received(reply)));
   for (Link& link : links_.all()) {
-    const bool expected = link.is_established() && registrations[link.index] == link.registrations;
+    const bool expected =
+        link.key.is_established() && registrations[link.index()] == link.key.registrations();
     if (expected && std::ranges::count(present, registration_.key_of(link)) == 0) {
       registration_.note_key_missing(link);
     }
@@ -202,39 +208,45 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
 }
 
 Task<> PathSet::wait_until_dead(Link& link, LoginNumber session) {
-  if (link.burying < session && links_.count() > 1) {
-    link.burying = session;
+  ATSFS_ASSERT(session <= link.session());
+  if (LoginNumber& burying = burying_[link.index()]; burying < session && links_.count() > 1) {
+    burying = session;
     tasks_.spawn(bury(link, session));
   }
-  while (!links_.have_ended() && link.dead_through < session) co_await links_.changed().wait();
+  while (!links_.have_ended() && !link.is_dead(session)) co_await links_.changed().wait();
 }
 
-// Ends a session from another path, if its own path has failed. A slow login is no failure: a reset
-// makes every host's slow, and ending a session can take a reset.
+Duration PathSet::head_start_of_login(const Link& link, LoginNumber lost,
+                                      uint64_t attempts_before) const {
+  const bool takes_a_reset = !lun_.info().preemption_drains || link.key.preemptions_in_doubt > 0;
+  const bool would_answer_reset_with_reset =
+      takes_a_reset && link.reset_in() >= lost && guard("reset_leads_to_no_reset");
+  if (would_answer_reset_with_reset) return login_head_start_after_a_reset;
+  return link.attempts() == attempts_before ? login_head_start : 0s;
+}
+
+// A slow login is no failure: a reset makes every host's slow, and ending a session can take a
+// reset. Without a reservation, losing its key would not stop a command that is still on its way.
+bool PathSet::may_preempt(const Link& link) const {
+  const bool has_failed = link.has_failed() || !guard("slow_login_is_no_failure");
+  return has_failed && registration_.key() && registration_.has_seen_reservation();
+}
+
+// Ends a session from another path, if its own path has failed.
 Task<> PathSet::bury(Link& link, LoginNumber session) {
   const Instant lost_at = runtime_.now();
-  const uint64_t attempts = link.attempts;
-  auto settled = [&] { return links_.have_ended() || link.dead_through >= session; };
-  auto head_start = [&] {
-    const bool takes_a_reset = !lun_.info().preemption_drains || link.preemptions_in_doubt > 0;
-    if (takes_a_reset && link.reset_in >= session && guard("reset_leads_to_no_reset")) {
-      return login_head_start_after_a_reset;
-    }
-    return link.attempts == attempts ? login_head_start : 0s;
-  };
+  const uint64_t attempts = link.attempts();
+  auto settled = [&] { return links_.have_ended() || link.is_dead(session); };
   while (!settled()) {
-    const bool has_failed = link.has_failed || !guard("slow_login_is_no_failure");
-    // Without a reservation, losing its key would not stop a command that is still on its way.
-    const bool can_preempt =
-        has_failed && registration_.key() && registration_.has_seen_reservation();
-    Link* helper = can_preempt ? links_.choose() : nullptr;
+    Link* helper = may_preempt(link) ? links_.choose() : nullptr;
+    const Duration left = lost_at + head_start_of_login(link, session, attempts) - runtime_.now();
     if (!helper) {
       co_await links_.changed().wait();
-    } else if (const Duration left = lost_at + head_start() - runtime_.now(); left > 0s) {
+    } else if (left > 0s) {
       co_await links_.changed().wait_for(left);
     } else if (co_await preempt_own_path(link, session, *helper)) {
       reached("own_path_preempted");
-      link.dead_through = std::max(link.dead_through, session);
+      link.note_dead_through(session);
       links_.changed().notify_all();
     } else if (!settled()) {
       co_await links_.pause(pause_between_preemptions);
@@ -243,26 +255,26 @@ Task<> PathSet::bury(Link& link, LoginNumber session) {
 }
 
 Task<bool> PathSet::preempt_own_path(Link& link, LoginNumber session, Link& helper) {
+  ATSFS_ASSERT(registration_.key() && helper.is_usable() && !link.is_dead(session));
   uint64_t key = registration_.key_of(link);
-  ++link.preemptions_in_doubt;
+  ++link.key.preemptions_in_doubt;
   Reply reply = co_await links_.execute(
       helper, scsi::reservation_out(scsi::ReservationAction::preempt_and_abort,
                                     registration_.key_of(helper), key));
   if (reply.outcome == Outcome::good) {
     // If the path has come back meanwhile, it has yet to find out which came first.
-    if (link.keyed_in <= session) {
-      --link.preemptions_in_doubt;
-      link.standing = Standing::keyless;
+    if (link.key.checked_in <= session) {
+      --link.key.preemptions_in_doubt;
+      link.key.lose();
     }
     Status status = co_await resetter_.finish_preemption();
     co_return status.has_value();
   }
   if (reply.outcome != Outcome::reservation_conflict) co_return false;
 
-  --link.preemptions_in_doubt;
+  --link.key.preemptions_in_doubt;
   auto present = co_await read_keys();
-  if (!present || link.dead_through >= session || std::ranges::count(*present, key) > 0)
-    co_return false;
+  if (!present || link.is_dead(session) || std::ranges::count(*present, key) > 0) co_return false;
   // An earlier try removed the key and its reply was lost, so its abort may still be running.
   reached("own_path_reset");
   Status status = co_await resetter_.reset();

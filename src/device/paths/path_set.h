@@ -42,7 +42,7 @@ class PathSet {
   Task<Result<std::vector<uint64_t>>> read_keys();
 
   size_t workers() const { return workers_.size(); }
-  Channel& channel(ThreadId worker) { return *links_.of(worker).loan; }
+  Channel& channel(ThreadId worker) { return *links_.of(worker).sharing.loan; }
   bool has_session(ThreadId worker) { return may_carry_changes(links_.of(worker)); }
   // Lends each worker its session, if that may carry changes. False if none may.
   bool lend(uint64_t max_bytes, bool with_writes);
@@ -53,6 +53,8 @@ class PathSet {
   bool may_carry_changes(const Link& link) const;
   Task<> settle(Link& link, const Command& command, Reply reply, LoginNumber session);
   bool must_hold(const Command& command, Lane lane) const;
+  Duration head_start_of_login(const Link& link, LoginNumber lost, uint64_t attempts_before) const;
+  bool may_preempt(const Link& link) const;
   Task<> wait_until_dead(Link& link, LoginNumber session);
   Task<> bury(Link& link, LoginNumber session);
   Task<bool> preempt_own_path(Link& link, LoginNumber session, Link& helper);
@@ -67,6 +69,8 @@ class PathSet {
   Resetter resetter_;
   LinkKeeper keeper_;
   StallWatch watch_;
+  // By link: the last session that bury() was started for.
+  std::vector<LoginNumber> burying_ = std::vector<LoginNumber>(links_.count());
   std::optional<Instant> changes_held_after_;
   uint64_t recalls_ = 0;
 };

@@ -22,7 +22,11 @@ Task<Reply> change_key(Runtime& runtime, Path& path, Action action, uint64_t fro
 
 uint64_t Registration::key_of(const Link& link) const {
   if (!key_) return 0;
-  return has_left_ ? leavers_key(*key_) : path_key(*key_, link.index);
+  return has_left_ ? leavers_key(*key_) : path_key(*key_, link.index());
+}
+
+bool Registration::is_any_established() const {
+  return std::ranges::any_of(links_.all(), &PathKey::is_established, &Link::key);
 }
 
 Task<Status> Registration::register_key(Key key) {
@@ -32,13 +36,13 @@ Task<Status> Registration::register_key(Key key) {
   std::vector<uint64_t> attempts;
   attempts.reserve(links_.count());
   for (Link& link : links_.all()) {
-    attempts.push_back(link.attempts);
-    link.usable = false;
+    attempts.push_back(link.attempts());
+    link.take_out_of_use();
   }
   links_.changed().notify_all();
 
   auto refused = [&](const Link& link) {
-    return link.attempts != attempts[link.index] && link.was_refused();
+    return link.attempts() != attempts[link.index()] && link.was_refused();
   };
   while (!links_.have_ended() && !links_.choose() && std::ranges::none_of(links_.all(), refused)) {
     co_await links_.changed().wait();
@@ -46,9 +50,9 @@ Task<Status> Registration::register_key(Key key) {
   co_await links_.wait_for_stragglers(attempts);
   CO_TRY(links_.check_not_ended());
   if (auto refuser = std::ranges::find_if(links_.all(), refused);
-      refuser != links_.all().end() && std::ranges::none_of(links_.all(), &Link::is_established)) {
+      refuser != links_.all().end() && !is_any_established()) {
     key_.reset();
-    co_return refuser->last_attempt;
+    co_return refuser->last_attempt();
   }
   CO_TRY(co_await links_.wait_for_usable());
   registered_ = true;
@@ -56,10 +60,11 @@ Task<Status> Registration::register_key(Key key) {
 }
 
 Task<> Registration::open_extra_sessions() {
+  ATSFS_ASSERT(registered_);
   std::vector<uint64_t> attempts(links_.count(), UINT64_MAX);
   for (Link& link : links_.extra()) {
-    link.is_wanted = true;
-    if (links_.all()[links_.path_of(link)].usable) attempts[link.index] = link.attempts;
+    link.want();
+    if (links_.all()[links_.path_of(link)].is_usable()) attempts[link.index()] = link.attempts();
   }
   links_.changed().notify_all();
   if (guard("restart_replaces_workers_keys")) co_await links_.wait_for_stragglers(attempts);
@@ -67,37 +72,39 @@ Task<> Registration::open_extra_sessions() {
 
 Task<Status> Registration::unregister_key() {
   key_.reset();
-  for (Link& link : links_.extra()) link.is_wanted = false;
+  for (Link& link : links_.extra()) link.give_up();
   std::vector<Link*> registered;
   for (Link& link : links_.all()) {
-    if (link.is_established() && link.usable) registered.push_back(&link);
-    link.standing = Standing::keyless;
+    if (link.key.is_established() && link.is_usable()) registered.push_back(&link);
+    link.key.lose();
   }
   // A key that stays on a path that is down does no harm, and the hosts will sweep it away.
   for (Link* link : registered) {
-    if (!link->usable) continue;
+    if (!link->is_usable()) continue;
     co_await links_.execute(*link, scsi::reservation_out(Action::register_over_any_key, 0, 0));
   }
   co_return links_.check_not_ended();
 }
 
 Task<Status> Registration::establish(Link& link) {
-  link.keyed_in = link.session;
-  if (link.is_established()) {
-    CO_ASSIGN(const bool has_it, co_await has_key(runtime_, *link.path, key_of(link)));
+  ATSFS_ASSERT(key_ && !link.is_usable());
+  link.key.checked_in = link.session();
+  if (link.key.is_established()) {
+    CO_ASSIGN(const bool has_it, co_await has_key(runtime_, link.path(), key_of(link)));
     if (!has_it) {
       note_key_missing(link);
       co_return fail(Code::denied, "its key is gone");
     }
   } else {
     CO_TRY(co_await register_until_confirmed(link));
-    CO_TRY(co_await read_keys_with_witness(link, registered_ && guard("new_path_needs_witness")));
+    const bool needs_witness = registered_ && guard("new_path_needs_witness");
+    CO_TRY(co_await read_keys_with_witness(link, needs_witness));
     if (registered_) reached("path_registered_again");
-    if (key_) link.standing = Standing::established, ++link.registrations;
+    if (key_) link.key.establish();
   }
   const bool was_seen = reservation_seen_;
   auto command = scsi::read_reservation();
-  Reply reply = co_await execute_patiently(runtime_, *link.path, command);
+  Reply reply = co_await execute_patiently(runtime_, link.path(), command);
   CO_TRY(scsi::to_status(reply, "read the reservation"));
   Result<bool> reserved = scsi::parse_is_reserved(command.received(reply));
   // To a host that has relied on ours, a reservation of another type is as good as none.
@@ -114,8 +121,9 @@ Task<Status> Registration::register_until_confirmed(Link& link) {
     // A witness here spares the array a key of no use.
     CO_ASSIGN(auto present, co_await read_keys_with_witness(link, registered_));
     CO_TRY(co_await register_path(link, present));
-    if (!key_ || !guard("registration_is_confirmed")) co_return ok();
-    CO_ASSIGN(const bool confirmed, co_await has_key(runtime_, *link.path, key_of(link)));
+    const bool needs_confirming = key_ && guard("registration_is_confirmed");
+    if (!needs_confirming) co_return ok();
+    CO_ASSIGN(const bool confirmed, co_await has_key(runtime_, link.path(), key_of(link)));
     if (confirmed) co_return ok();
     const bool may_yet_work = co_await handover.again();
     if (!may_yet_work) {
@@ -126,7 +134,7 @@ Task<Status> Registration::register_until_confirmed(Link& link) {
 }
 
 void Registration::note_old_sessions_dead(Link& link) {
-  if (link.replaced_key != 0) replaced_keys_.insert(std::exchange(link.replaced_key, 0));
+  if (link.key.replaced != 0) replaced_keys_.insert(std::exchange(link.key.replaced, 0));
 }
 
 Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>& present) {
@@ -140,12 +148,12 @@ Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>
     }
   }
   for (uint64_t old : candidates) {
-    Reply reply = co_await change_key(runtime_, *link.path, Action::register_key, old, key);
+    Reply reply = co_await change_key(runtime_, link.path(), Action::register_key, old, key);
     if (reply.outcome == Outcome::reservation_conflict) continue;
-    if (reply.outcome == Outcome::good && old != 0 && old != key) link.replaced_key = old;
+    if (reply.outcome == Outcome::good && old != 0 && old != key) link.key.replaced = old;
     co_return scsi::to_status(reply, "register a key that persists through power loss");
   }
-  Reply reply = co_await change_key(runtime_, *link.path, Action::register_over_any_key, 0, key);
+  Reply reply = co_await change_key(runtime_, link.path(), Action::register_over_any_key, 0, key);
   co_return scsi::to_status(reply, "register a key that persists through power loss");
 }
 
@@ -153,27 +161,30 @@ Task<Result<std::vector<uint64_t>>> Registration::read_keys_with_witness(Link& l
                                                                          bool needs_witness) {
   auto registrations = [&] {
     uint64_t sum = 0;
-    for (const Link& each : links_.all()) sum += each.registrations;
+    for (const Link& each : links_.all()) sum += each.key.registrations();
     return sum;
   };
   const uint64_t before = registrations();
-  CO_ASSIGN(auto present, co_await read_keys_on(runtime_, *link.path));
+  CO_ASSIGN(auto present, co_await read_keys_on(runtime_, link.path()));
   auto witnesses = [&](const Link& other) {
-    return other.is_established() && std::ranges::count(present, key_of(other)) > 0;
+    return other.key.is_established() && std::ranges::count(present, key_of(other)) > 0;
   };
   if (needs_witness && std::ranges::none_of(links_.all(), witnesses)) {
-    if (registrations() != before && guard("stale_list_lacks_no_witness")) {
-      co_return fail(Code::not_ready, "the list of keys came too late");
-    }
+    const bool is_list_stale = registrations() != before && guard("stale_list_lacks_no_witness");
+    if (is_list_stale) co_return fail(Code::not_ready, "the list of keys came too late");
     links_.end(std::string(preempted));
   }
   CO_TRY(links_.check_not_ended());
   co_return present;
 }
 
+bool Registration::is_lapse(bool reserved) const {
+  return reservation_seen_ && !reserved && guard("lapsed_reservation_fences");
+}
+
 Status Registration::note_reservation(bool reserved) {
   if (!key_) return ok();
-  if (reservation_seen_ && !reserved && guard("lapsed_reservation_fences")) {
+  if (is_lapse(reserved)) {
     links_.end("the LUN's reservation is gone, so nothing keeps a fenced host out");
   }
   reservation_seen_ |= reserved;
@@ -182,18 +193,19 @@ Status Registration::note_reservation(bool reserved) {
 
 Status Registration::note_key_useless(Link& link) {
   if (registered_) note_key_missing(link);
-  link.standing = Standing::keyless;
+  link.key.lose();
   return fail(Code::denied,
               "the array keeps this initiator out of the LUN; if another atsfs command ran "
               "under the same --initiator-name just now, try again in two stale windows");
 }
 
 void Registration::note_key_missing(Link& link) {
-  if (std::exchange(link.standing, Standing::keyless) == Standing::keyless) return;
-  if (link.preemptions_in_doubt == 0 || std::ranges::none_of(links_.all(), &Link::is_established)) {
+  if (!link.key.is_established()) return;
+  link.key.lose();
+  if (link.key.preemptions_in_doubt == 0 || !is_any_established()) {
     return links_.end(std::string(preempted));
   }
-  links_.drop(link, link.session, "this host preempted it");
+  links_.drop(link, link.session(), "this host preempted it");
 }
 
 }  // namespace atsfs

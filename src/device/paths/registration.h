@@ -41,6 +41,8 @@ class Registration {
   void forget_reservation() { reservation_seen_ = false; }
 
  private:
+  bool is_any_established() const;
+  bool is_lapse(bool reserved) const;
   Task<Status> register_until_confirmed(Link& link);
   Task<Status> register_path(Link& link, const std::vector<uint64_t>& present);
   Task<Result<std::vector<uint64_t>>> read_keys_with_witness(Link& link, bool needs_witness);

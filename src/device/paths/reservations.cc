@@ -24,12 +24,15 @@ Task<Status> preempt_path(PathSet& paths, uint64_t key, std::set<uint64_t>& drai
   co_return ok();
 }
 
+bool is_left_by_another(uint64_t key, Key own) {
+  return is_leavers_key(key) && key != leavers_key(own) && guard("leaver_removes_old_keys");
+}
+
 Task<Status> remove_leavers_keys(PathSet& paths) {
   const Key own = *paths.registration().key();
   CO_ASSIGN(const auto present, co_await paths.read_keys());
   for (uint64_t key : std::set(present.begin(), present.end())) {
-    if (key == leavers_key(own) || !is_leavers_key(key) || !guard("leaver_removes_old_keys"))
-      continue;
+    if (!is_left_by_another(key, own)) continue;
     // A conflict means that another leaver was quicker, with that key or with ours.
     CO_TRY(co_await paths.send(scsi::reservation_out(Action::preempt, 0, key)));
   }
@@ -46,9 +49,9 @@ Task<Status> leave_one_key(PathSet& paths) {
   }
   // These first, since our last key may go as soon as it is marked.
   for (const Link& link : paths.links().all()) {
-    if (&link == last || link.registrations == 0) continue;
-    CO_TRY(
-        co_await paths.send(scsi::reservation_out(Action::preempt, 0, path_key(own, link.index))));
+    if (&link == last || link.key.registrations() == 0) continue;
+    CO_TRY(co_await paths.send(
+        scsi::reservation_out(Action::preempt, 0, path_key(own, link.index()))));
   }
   CO_ASSIGN(const Reply reply,
             co_await paths.send(scsi::reservation_out(Action::register_key, 0, leavers_key(own))));
@@ -106,9 +109,9 @@ Task<Status> join_lun(PathSet& paths, Key key) {
 Task<Status> leave_lun(Runtime& runtime, PathSet& paths) {
   Registration& registration = paths.registration();
   if (!registration.key() || paths.announcement().has_slot()) co_return paths.check_not_ended();
-  if (!registration.has_seen_reservation() || !guard("last_key_stays")) {
-    co_return co_await registration.unregister_key();
-  }
+  const bool must_keep_the_reservation =
+      registration.has_seen_reservation() && guard("last_key_stays");
+  if (!must_keep_the_reservation) co_return co_await registration.unregister_key();
   // Mounted hosts sweep what is left, so this need not outlast a stall.
   const TimerId timer =
       runtime.schedule(longest_leaving, [&] { paths.end("the array is silent"); });
@@ -131,12 +134,13 @@ Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key vict
     bool once_is_enough = round > 0 && !guard("preempt_reads_keys_again");
     if (std::ranges::none_of(present, is_victims) || once_is_enough) {
       // Hosts seldom look, and without it the loss of a key stops nothing.
-      if (used != 0 && guard("preemption_needs_the_reservation"))
-        CO_TRY(co_await is_lun_reserved(paths));
+      const bool relies_on_the_reservation = used != 0 && guard("preemption_needs_the_reservation");
+      if (relies_on_the_reservation) CO_TRY(co_await is_lun_reserved(paths));
       const PathBits preempted = paths_among(drained, victim);
       const PathBits ended = preempted | paths_among(paths.registration().replaced_keys(), victim);
-      const bool all = guard("preempt_counts_paths") ? (used & ended) == used : ended != 0;
-      if (used == 0 || !all) co_return Preemption::key_missing;
+      const bool have_all_ended =
+          guard("preempt_counts_paths") ? (used & ended) == used : ended != 0;
+      if (used == 0 || !have_all_ended) co_return Preemption::key_missing;
       if (used & preempted) CO_TRY(co_await paths.resetter().finish_preemption());
       co_return Preemption::drained;
     }

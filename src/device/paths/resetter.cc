@@ -13,6 +13,7 @@ Task<Status> Resetter::reset() {
   if (last_good_reset_ >= needed) co_return links_.check_not_ended();
   const uint64_t number = ++resets_begun_;
   CO_TRY(co_await send_reset());
+  ATSFS_ASSERT(number >= needed && number == resets_begun_);
   last_good_reset_ = number;
   co_return ok();
 }
@@ -21,34 +22,35 @@ Task<Status> Resetter::reset() {
 // new caller does this, or a reset that is merely slow would be sent for ever.
 void Resetter::give_up_on_a_forgotten_reset() {
   constexpr uint64_t patience_ticks = 20;
-  if (links_.tick() - sent_at_tick_ < patience_ticks || !guard("forgotten_reset_is_sent_again"))
-    return;
+  const bool is_overdue =
+      links_.tick() - sent_at_tick_ >= patience_ticks && guard("forgotten_reset_is_sent_again");
+  if (!is_overdue) return;
   for (Link& link : links_.all()) {
-    if (link.resets > 0 && link.path->can_end_commands()) {
-      links_.drop(link, link.session, "the array has forgotten a reset");
+    if (link.own_reset.is_under_way() && link.path().can_end_commands()) {
+      links_.drop(link, link.session(), "the array has forgotten a reset");
     }
   }
 }
 
 Task<Status> Resetter::finish_preemption() {
-  if (lun_.info().preemption_drains || !guard("unproven_preemption_is_followed_by_reset")) {
-    co_return ok();
-  }
+  const bool needs_reset =
+      !lun_.info().preemption_drains && guard("unproven_preemption_is_followed_by_reset");
+  if (!needs_reset) co_return ok();
   co_return co_await reset();
 }
 
 Task<Status> Resetter::send_reset() {
   for (;;) {
     CO_ASSIGN(Link * link, co_await links_.wait_for_usable());
-    LoginNumber session = link->session;
-    ++link->resets;
+    LoginNumber session = link->session();
     sent_at_tick_ = links_.tick();
     co_await let_commands_end(*link);
-    Reply reply = co_await link->path->reset_unit();
+    Reply reply = co_await link->path().reset_unit();
     CO_TRY(links_.check_not_ended());
     // Without a reply it may have happened, but it may also be the path that has failed.
     links_.note_reset(*link, reply.outcome == Outcome::lost ? LoginNumber{} : session);
-    if (--link->resets == 0 && std::exchange(link->notice_deferred, false)) {
+    ATSFS_ASSERT(link->own_reset.stage == OwnReset::Stage::sent);
+    if (std::exchange(link->own_reset, {}).is_notice_deferred) {
       links_.drop(*link, session, "this host has reset the LUN");
     }
     if (reply.outcome != Outcome::lost) co_return scsi::to_status(reply, "reset the LUN");
@@ -60,11 +62,13 @@ Task<Status> Resetter::send_reset() {
 // returned. A heartbeat among them would wait for the slowest abort in the array.
 Task<> Resetter::let_commands_end(Link& link) {
   constexpr int max_waits = 200;
-  ++link.holds;
-  for (int waits = 0; waits < max_waits && link.outstanding > 0 && !links_.have_ended(); ++waits) {
+  ATSFS_ASSERT(!link.own_reset.is_under_way());
+  link.own_reset.stage = OwnReset::Stage::awaiting_quiet;
+  for (int waits = 0; waits < max_waits && link.traffic.outstanding > 0 && !links_.have_ended();
+       ++waits) {
     co_await links_.pause(1ms);
   }
-  --link.holds;
+  link.own_reset.stage = OwnReset::Stage::sent;
   links_.changed().notify_all();
 }
 

@@ -29,8 +29,18 @@ class StallWatch {
     uint64_t replaced_at_tick = 0;
   };
 
+  // What only this class needs to know of a link.
+  struct Watched {
+    Pings pings;
+    std::optional<uint64_t> workers_oldest_tick;  // of the commands sent under the loan
+    LoginNumber session;                          // which has been coming up
+    uint64_t coming_up_since_tick = 0;
+  };
+
+  void watch_coming_up(Link& link);
   bool is_stuck(Link& link, bool is_silent);
   uint64_t age_of_oldest_command(Link& link) const;  // in ticks
+  bool may_have_missed_an_abort(const Link& link, uint64_t oldest) const;
   void hear_from_worker(Link& link);
   void inspect(Link& link);
   Task<> probe(Link& link);
@@ -42,7 +52,8 @@ class StallWatch {
   uint64_t patience_ticks_ = 120;
   uint64_t keyless_patience_ticks_ = 15;  // while conflicts may be hiding the news of an abort
   uint32_t ping_patience_ticks_ = 5;
-  std::vector<Pings> pings_{links_.count()};  // by link
+  uint64_t extra_login_ticks_ = 0;  // one for each attempt cut short since all links were up
+  std::vector<Watched> watched_{links_.count()};  // by link
   // Of the last heartbeat, on any path.
   Instant heartbeat_answered_{};
   Duration heartbeat_lag_{};

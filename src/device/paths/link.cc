@@ -1,0 +1,102 @@
+#include "device/paths/link.h"
+
+#include <algorithm>
+
+#include "base/hooks.h"
+
+namespace atsfs {
+
+void PathKey::establish() {
+  ATSFS_ASSERT(standing_ == Standing::keyless);
+  standing_ = Standing::established;
+  ++registrations_;
+}
+
+void PathKey::propose() {
+  ATSFS_ASSERT(standing_ == Standing::established);
+  standing_ = Standing::proposed;
+}
+
+void PathKey::announce() {
+  ATSFS_ASSERT(standing_ == Standing::proposed);
+  standing_ = Standing::announced;
+}
+
+void PathKey::forget_slot() { standing_ = std::min(standing_, Standing::established); }
+
+Link::Link(std::unique_ptr<Path> path, size_t index, State state)
+    : path_(std::move(path)), index_(index), state_(state) {
+  ATSFS_ASSERT(state == State::down || state == State::unwanted);
+}
+
+bool Link::is_fit_for(Standing needed) const {
+  return is_usable() && own_reset.stage != OwnReset::Stage::awaiting_quiet &&
+         key.suffices_for(needed);
+}
+
+void Link::want() {
+  ATSFS_ASSERT(state_ == State::unwanted && attempts_ == 0);
+  state_ = State::down;
+}
+
+void Link::begin_attempt() {
+  ATSFS_ASSERT(state_ == State::down);
+  state_ = State::coming_up;
+}
+
+void Link::put_to_use() {
+  ATSFS_ASSERT(state_ == State::coming_up);
+  ATSFS_ASSERT(is_dead({session_.value - 1}));
+  state_ = State::usable;
+  ++attempts_;
+  last_attempt_ = ok();
+  has_failed_ = false;
+  traffic.silent_ticks = 0;
+}
+
+void Link::fail_attempt(Error error) {
+  ATSFS_ASSERT(state_ == State::coming_up);
+  state_ = State::down;
+  ++attempts_;
+  last_attempt_ = fail(std::move(error));
+}
+
+void Link::cancel_attempt() {
+  ATSFS_ASSERT(state_ == State::coming_up);
+  state_ = State::down;
+}
+
+void Link::take_out_of_use() {
+  if (is_usable()) state_ = is_wanted() ? State::down : State::unwanted;
+}
+
+void Link::give_up() { state_ = is_usable() ? State::leaving : State::unwanted; }
+
+bool Link::was_refused() const {
+  return !last_attempt_ && !failed_with(last_attempt_, Code::not_ready) &&
+         !failed_with(last_attempt_, Code::io);
+}
+
+void Link::note_login(uint64_t tick) {
+  ATSFS_ASSERT(!is_usable());
+  if (!guard("login_proves_nothing")) note_dead_through(session_);
+  ++session_;
+  traffic.logged_in_at_tick = tick;
+}
+
+void Link::note_dead_through(LoginNumber session) {
+  ATSFS_ASSERT(session <= session_);
+  dead_through_ = std::max(dead_through_, session);
+}
+
+void Link::note_change() {
+  ATSFS_ASSERT(is_usable());
+  changed_in_ = session_;
+}
+
+void Link::note_reset_in(LoginNumber session) {
+  ATSFS_ASSERT(session <= session_);
+  reset_in_ = std::max(reset_in_, session);
+}
+
+}  // namespace atsfs
