@@ -59,11 +59,13 @@ Result<Identity> identity_of(EventLoop& loop, const OpenOptions& options) {
 }
 
 std::string initiator_name(const OpenOptions& options, uint64_t identity, size_t path) {
+  const bool must_differ_from_hosts =
+      options.role == KeyKind::observer && guard("observer_has_own_name");
   std::string name = options.initiator_name;
   if (name.empty()) {
     std::string host = options.host_name.empty() ? "observer" : options.host_name;
     name = fmt::format("iqn.2027-01.dev.atsfs:{}:{:016x}", as_part_of_iscsi_name(host), identity);
-  } else if (options.role == KeyKind::observer && guard("observer_has_own_name")) {
+  } else if (must_differ_from_hosts) {
     name += ":observer";
   }
   return path == 0 ? name : fmt::format("{}:path{}", name, path + 1);

@@ -85,11 +85,12 @@ Result<std::vector<Piece>> SavedWrites::read() const {
     const Position data = position + Header::bytes;
     if (header.data_bytes > next_lap(data) - data ||
         (header.data_bytes != 0 && header.data_bytes != header.extent.sectors * sector_bytes) ||
-        !back(position, Header::bytes + header.data_bytes) ||
-        (header.sum != header.sum_at(position, at(position)) &&
-         guard("saved_writes_are_checked"))) {
+        !back(position, Header::bytes + header.data_bytes)) {
       return damaged;
     }
+    const bool is_altered =
+        header.sum != header.sum_at(position, at(position)) && guard("saved_writes_are_checked");
+    if (is_altered) return damaged;
     if (header.extent.sectors > 0) {
       pieces.push_back({header.extent, header.data_bytes > 0 ? at(data) : nullptr, header.label,
                         header.is_in_doubt != 0});

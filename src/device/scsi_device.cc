@@ -165,8 +165,8 @@ Task<Status> ScsiDevice::transfer_part(Direction direction, Sector first, std::v
 Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Route route) {
   bool may_overtake =
       route.lane == Lane::control && !unflushed_.touches({first, total_bytes(into) / sector_bytes});
-  Order order = may_overtake || !guard("reads_wait_for_resent_writes") ? Order::any
-                                                                       : Order::after_resent_writes;
+  const bool must_wait = !may_overtake && guard("reads_wait_for_resent_writes");
+  const Order order = must_wait ? Order::after_resent_writes : Order::any;
   for (;;) {
     uint64_t disturbances = disturbances_;
     CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), route, order));
@@ -249,9 +249,9 @@ Task<Status> ScsiDevice::unmap(std::span<const Extent> extents, Lane lane) {
 Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorBytes& expected,
                                                  const SectorBytes& desired, Lane lane) {
   // Otherwise a plain write to this sector could be sent again, over the result.
-  if (unflushed_.touches({sector, 1}) && guard("claim_flushes_plain_write")) {
-    CO_TRY(co_await flush(lane));
-  }
+  const bool may_be_overwritten =
+      unflushed_.touches({sector, 1}) && guard("claim_flushes_plain_write");
+  if (may_be_overwritten) CO_TRY(co_await flush(lane));
   for (;;) {
     bool forced = info().volatile_cache && lun_.traits().force_unit_access;
     uint64_t disturbances = disturbances_;
@@ -259,7 +259,9 @@ Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorByte
                                         lane, Order::any));
     bool won = !scsi::is_miscompare(reply);
     if (won) CO_TRY(scsi::to_status(reply, "compare and write"));
-    if (forced || !info().volatile_cache || !guard("claim_without_fua_is_flushed")) co_return won;
+    const bool needs_flush =
+        !forced && info().volatile_cache && guard("claim_without_fua_is_flushed");
+    if (!needs_flush) co_return won;
 
     // After a miscompare too, since an earlier copy may have won.
     CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), lane, Order::any));

@@ -6,7 +6,7 @@
 //   reply. Otherwise it is sent again, after the unflushed writes have been.
 // - So the log of unflushed writes does not change while they are being sent again.
 // - Workers have their sessions on loan except during a resend, and write only while the log is
-// empty.
+//   empty.
 #pragma once
 
 #include <array>

@@ -15,6 +15,7 @@ Task<Status> ScsiDevice::flush(Lane lane) {
   CO_TRY(judge_flush(reply));
   unflushed_.note_flush(covered);
   unlogged_and_flushed_ = std::max(unlogged_and_flushed_, unlogged);
+  ATSFS_ASSERT(unlogged_and_flushed_ <= unlogged_);
   co_return ok();
 }
 
@@ -25,7 +26,8 @@ bool ScsiDevice::log(Extent extent, Buffers data, Lane lane, Label label) {
   }
   // A login has only just told of the cache. A resend of this write would undo a worker's later
   // one.
-  if (workers_may_write_ && guard("logged_write_ends_workers_writes")) review_loans();
+  const bool workers_must_stop = workers_may_write_ && guard("logged_write_ends_workers_writes");
+  if (workers_must_stop) review_loans();
   // Only a flush empties the log. If a later login said that there is no cache, none would come.
   if (guard("supposed_cache_is_kept")) lun_.rely_on_cache();
   // Once this host is drained, another may finish its recoveries, and others write there.
@@ -33,7 +35,8 @@ bool ScsiDevice::log(Extent extent, Buffers data, Lane lane, Label label) {
   const bool is_kept = unflushed_.add(extent, data, is_own, label);
   if (!is_kept) reached("no_room_to_save_a_write");
   flush_early_if_due();
-  return is_kept || !guard("unsaved_write_is_flushed");
+  const bool needs_flush = !is_kept && guard("unsaved_write_is_flushed");
+  return !needs_flush;
 }
 
 // A write cache can be switched on at any time. Not every array gives notice of that, and on a
@@ -44,7 +47,8 @@ Task<> ScsiDevice::watch_for_a_cache() {
   while (lun_.traits().write_cache != true && paths_.check_not_ended()) {
     has_skipped_flushes |= !info().volatile_cache;
     co_await abandoned_.wait_for(interval);
-    if (info().volatile_cache || !guard("cache_mode_is_watched")) continue;
+    const bool must_ask = !info().volatile_cache && guard("cache_mode_is_watched");
+    if (!must_ask) continue;
     const auto command = scsi::read_caching_mode();
     const Result<Reply> reply = co_await paths_.send(command, Lane::background);
     if (!reply || reply->outcome != Outcome::good) continue;
@@ -96,7 +100,8 @@ void ScsiDevice::review_loans() {
   const bool with_writes = !info().volatile_cache || !guard("worker_writes_need_a_protected_cache");
   // We cannot know whether they have written, and none of it is in the log.
   if (!with_writes && std::exchange(workers_may_write_, false)) ++unlogged_;
-  if (resending_ && guard("no_loan_during_a_resend")) return paths_.recall_loans();
+  const bool workers_must_wait = resending_ && guard("no_loan_during_a_resend");
+  if (workers_must_wait) return paths_.recall_loans();
   const bool has_lent = paths_.lend(lun_.traits().max_transfer_sectors * sector_bytes, with_writes);
   workers_may_write_ |= has_lent && with_writes;
 }
@@ -111,7 +116,9 @@ Task<> ScsiDevice::resend_unflushed() {
     const uint64_t disturbances = disturbances_;
     status = co_await resend_all();
     // A thin array that is full takes them once it is given room, so that is an outage.
-    if (failed_with(status, Code::no_space) && guard("resend_waits_for_room")) {
+    const bool waits_for_room =
+        failed_with(status, Code::no_space) && guard("resend_waits_for_room");
+    if (waits_for_room) {
       if (!std::exchange(has_warned, true)) {
         spdlog::warn("the array has no space for writes that it may have lost; all I/O waits");
       }
@@ -132,6 +139,7 @@ Task<> ScsiDevice::resend_unflushed() {
 
 // It stops early if the array is disturbed again.
 Task<Status> ScsiDevice::resend_all() {
+  ATSFS_ASSERT(resending_);
   constexpr size_t max_commands = 32;
   const uint64_t disturbances = disturbances_;
   TaskGroup resends(runtime_);
@@ -172,6 +180,7 @@ void ScsiDevice::flush_early_if_due() {
 }
 
 Task<> ScsiDevice::flush_early() {
+  ATSFS_ASSERT(flushing_early_);
   // On failure the log stays as it is, and a writer that finds it full meets the error itself.
   (void)co_await flush(Lane::metadata);
   flushing_early_ = false;

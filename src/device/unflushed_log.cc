@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
 #include "base/hooks.h"
 
 namespace atsfs {
@@ -33,20 +34,25 @@ void UnflushedLog::note_doubt(Extent extent, Buffers data, Label label) {
 
 // The array's cache is shared, so this also counts against the predecessor's writes.
 void UnflushedLog::note_failed_flush(bool is_complete) {
-  if (!saved_ || !(is_saving() || guard("successor_notes_failed_flushes"))) return;
+  const bool concerns_saved_writes =
+      is_saving() || (saved_ && guard("successor_notes_failed_flushes"));
+  if (!concerns_saved_writes) return;
   const ResendPolicy needed =
       is_complete || !is_saving() ? ResendPolicy::resend : ResendPolicy::none;
   saved_->set_resend_policy(std::max(saved_->resend_policy(), needed));
 }
 
 void UnflushedLog::note_flush(Mark covered) {
+  ATSFS_ASSERT(covered <= end());
   std::optional<SavedWrites::Position> saved_until;
   for (; first_ < covered; ++first_) {
     if (entries_.front().saved_until) saved_until = entries_.front().saved_until;
     memory_bytes_ -= cost(entries_.front());
     entries_.pop_front();
   }
-  if (saved_until && guard("flushed_writes_are_not_inherited")) saved_->forget_before(*saved_until);
+  ATSFS_ASSERT(entries_.empty() == (memory_bytes_ == 0));
+  const bool has_flushed_saved_writes = saved_until && guard("flushed_writes_are_not_inherited");
+  if (has_flushed_saved_writes) saved_->forget_before(*saved_until);
   if (is_saving() && saved_->resend_policy() == ResendPolicy::resend)
     saved_->set_resend_policy(ResendPolicy::compare);
 }

@@ -195,13 +195,14 @@ Status FullFeaturePhase::conclude(Call& call, const Header& header,
                                   std::span<const uint8_t> sense) {
   // The target cannot have taken what is still in the Outbox.
   const uint32_t unmoved = outbox_.has_sent(call.last_pdu) ? call.length - call.moved : call.length;
+  const uint32_t counted = guard("moved_bytes_are_counted") ? unmoved : 0;
   const uint32_t reported = header.flags() & underflow_flag ? header[Field::residual] : 0;
   call.reply = scsi::to_reply(
       *call.command,
       {.target_failed = header.opcode() == Opcode::response && header.bytes[2] != 0,
        .status = header.bytes[3],
        .sense = sense,
-       .missing_bytes = std::max(guard("moved_bytes_are_counted") ? unmoved : 0, reported),
+       .missing_bytes = std::max(counted, reported),
        .overflowed = (header.flags() & overflow_flag) && header[Field::residual] > 0});
   if (call.reply.outcome == Outcome::lost) {
     return fail(Code::io, "the target failed a command (response {}, status {})", header.bytes[2],

@@ -96,6 +96,7 @@ void Connection::connect(const tcp::endpoint& endpoint) {
 }
 
 void Connection::begin_login() {
+  ATSFS_ASSERT(state_ == State::connecting);
   state_ = State::logging_in;
   login_phase_.emplace(login_, outbox_);
   listen_on(core_);  // anew, or Asio would go on being woken whenever the socket has room
@@ -114,6 +115,7 @@ Status Connection::continue_login() {
   if (!admission) return fail(Code::not_ready, "the target sends us on");
   inbox_.use(admission->terms.digests);
   outbox_.use(admission->terms.digests);
+  ATSFS_ASSERT(state_ == State::logging_in && !session_);
   session_.emplace(*admission, login_.lun, outbox_, [this](Call& call) { finish(call); });
   state_ = State::working;
   return ok();
@@ -186,6 +188,7 @@ Task<Reply> Connection::execute_on_worker(const Command& command) {
 
 void Connection::start(Call& call) {
   Side& side = call.is_workers ? worker_ : core_;
+  ATSFS_ASSERT(side.loop);
   running_ = &side;
   if (state_ != State::working) return side.loop->post(call.waiter);
   ++side.calls;
@@ -198,6 +201,7 @@ void Connection::start(Call& call) {
 void Connection::finish(Call& call) {
   note_arrival(call.reply);
   Side& side = call.is_workers ? worker_ : core_;
+  ATSFS_ASSERT(side.calls > 0);  // a Call is finished once
   --side.calls;
   &side == running_ ? side.loop->post(call.waiter) : side.loop->send(call.waiter);
 }

@@ -34,7 +34,8 @@ Task<Status> IscsiPath::log_in() {
 // Another group is another port of the array. A login there has ended no session, and has no key.
 Status IscsiPath::check_portal_group(const std::string& group) {
   if (!portal_group_) portal_group_ = group;
-  if (group == *portal_group_ || !guard("login_stays_in_its_portal_group")) return ok();
+  const bool has_strayed = group != *portal_group_ && guard("login_stays_in_its_portal_group");
+  if (!has_strayed) return ok();
   return fail(Code::not_ready,
               "that address now leads to portal group {} and not {}; give each group a URL of its "
               "own, or restart the daemon",

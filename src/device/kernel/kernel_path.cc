@@ -47,7 +47,8 @@ Task<Status> KernelPath::wait_until_drained(uint64_t attempt) {
   Instant deadline = loop_.now() + patience_;
   while (attempt == attempt_) {
     CO_ASSIGN(bool ours, lock_ ? lock_->try_to_take() : Result<bool>(true));
-    if ((ours && !calls_.is_busy()) || !guard("kernel_path_drains_first")) co_return ok();
+    const bool is_drained = (ours && !calls_.is_busy()) || !guard("kernel_path_drains_first");
+    if (is_drained) co_return ok();
     if (loop_.now() > deadline) {
       if (ours) co_return fail(Code::not_ready, "the kernel still holds commands for it");
       co_return fail(Code::not_ready,

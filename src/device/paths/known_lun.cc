@@ -1,5 +1,6 @@
 #include "device/paths/known_lun.h"
 
+#include "base/assert.h"
 #include "base/hooks.h"
 
 namespace atsfs {
@@ -11,7 +12,8 @@ Status KnownLun::check_identity(const LunIdentity& identity) {
     info_.model = identity.model;
     info_.fingerprint = identity.fingerprint();
   }
-  if (!identity.is_same_lun(*identity_) && guard("paths_lead_to_one_lun")) {
+  const bool is_another_lun = !identity.is_same_lun(*identity_) && guard("paths_lead_to_one_lun");
+  if (is_another_lun) {
     return fail(Code::invalid, "it leads to {}, and not to {}; give only paths to one LUN",
                 identity.description, identity_->description);
   }
@@ -22,11 +24,13 @@ Status KnownLun::check_identity(const LunIdentity& identity) {
 
 void KnownLun::trust_preemption_on(uint64_t fingerprint) {
   drains_on_ = fingerprint;
-  info_.preemption_drains = drains_on_ != 0 && (drains_on_ == info_.fingerprint ||
-                                                !guard("draining_is_shown_for_one_lun"));
+  const bool is_this_lun =
+      drains_on_ == info_.fingerprint || !guard("draining_is_shown_for_one_lun");
+  info_.preemption_drains = drains_on_ != 0 && is_this_lun;
 }
 
 void KnownLun::adopt(LunTraits traits) {
+  ATSFS_ASSERT(identity_.has_value());
   if (traits.sectors == 0) traits.sectors = traits_.sectors;
   // A cache that has been seen once may hold our writes still.
   if (!traits.write_cache || traits_.write_cache == true) traits.write_cache = traits_.write_cache;

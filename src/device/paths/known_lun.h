@@ -14,9 +14,9 @@ class KnownLun {
 
   // The first path to log in says which LUN this is, and every later login must agree.
   Status check_identity(const LunIdentity& identity);
-  // Adds what a path has just read to what was known.
   // From now on there is a write cache, whatever the array says.
   void rely_on_cache() { traits_.write_cache = true; }
+  // Adds what a path has just read to what was known.
   void adopt(LunTraits traits);
   void set_size(uint64_t sectors) { info_.sectors = traits_.sectors = sectors; }
   // See LunTraits. What they give up is tried again after the next login.

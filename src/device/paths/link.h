@@ -12,7 +12,7 @@
 //   down, coming_up: give_up()     unwanted    the array refuses it, or the host is leaving
 //
 // Invariants:
-// - Only a usable or leaving link carries a caller's command.
+// - Only a usable or leaving link is given a command of the Device's callers.
 // - Only a session that has logged in is ever called dead, and it stays dead.
 // - A login alone proves nothing about the commands of earlier sessions.
 #pragma once
@@ -101,7 +101,7 @@ class Link {
   State state() const { return state_; }
   bool is_usable() const { return state_ == State::usable || state_ == State::leaving; }
   bool is_wanted() const { return state_ != State::unwanted && state_ != State::leaving; }
-  bool is_awaited() const { return state_ == State::down || state_ == State::coming_up; }
+  bool is_missing() const { return is_wanted() && !is_usable(); }
   bool is_answering() const { return is_usable() && traffic.silent_ticks == 0; }
   bool is_fit_for(Standing needed) const;  // to take a new command
 

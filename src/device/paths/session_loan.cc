@@ -9,6 +9,7 @@
 namespace atsfs {
 
 void SessionLoan::lend(const Terms& terms) {
+  ATSFS_ASSERT(terms.shared && terms.session != LoginNumber{});
   std::scoped_lock lock(mutex_);
   loan_ += std::exchange(terms_, terms) != terms;
 }
@@ -33,8 +34,8 @@ void SessionLoan::set_tick(uint64_t tick) {
 }
 
 bool SessionLoan::stands() const {
-  return terms_ &&
-         (terms_->notices_heeded == terms_->shared->notices() || !guard("notice_ends_the_loan"));
+  if (!terms_) return false;
+  return terms_->notices_heeded == terms_->shared->notices() || !guard("notice_ends_the_loan");
 }
 
 bool SessionLoan::allows(uint64_t bytes, bool is_write) const {
@@ -68,10 +69,13 @@ std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command) {
 
 bool SessionLoan::end(const Sending& sending, const Reply& reply) {
   std::scoped_lock lock(mutex_);
-  --outstanding_by_tick_[sending.tick];
+  uint32_t& outstanding_in_tick = outstanding_by_tick_[sending.tick];
+  ATSFS_ASSERT(outstanding_in_tick > 0);
+  --outstanding_in_tick;
   --outstanding_;
   has_answered_ |= reply.outcome != Outcome::lost;
-  return (sending.loan == loan_ && stands()) || !guard("reply_needs_the_same_loan");
+  const bool is_same_loan = sending.loan == loan_ && stands();
+  return is_same_loan || !guard("reply_needs_the_same_loan");
 }
 
 Task<bool> SessionLoan::send(Command command) {

@@ -23,7 +23,7 @@ Task<> StallWatch::run() {
       if (link.is_usable()) inspect(link);
       watch_coming_up(link);
     }
-    if (std::ranges::none_of(links_.all(), &Link::is_awaited)) extra_login_ticks_ = 0;
+    if (std::ranges::none_of(links_.all(), &Link::is_missing)) extra_login_ticks_ = 0;
     links_.advance_tick();
   }
 }

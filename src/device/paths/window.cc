@@ -13,8 +13,9 @@ Window::Turn::Turn(Window& window, Runtime& runtime, const Command& command)
 
 bool Window::Turn::try_take() {
   const Instant now = runtime_.now();
-  if (now < window_.wide_open_until_[WindowRule::is_large(bytes_)].load() ||
-      !guard("path_has_a_window")) {
+  const bool is_wide_open = now < window_.wide_open_until_[WindowRule::is_large(bytes_)].load() ||
+                            !guard("path_has_a_window");
+  if (is_wide_open) {
     state_ = State::uncounted;
     return true;
   }
@@ -35,9 +36,9 @@ void Window::Turn::join_line(std::coroutine_handle<> waiter, Lane lane) {
 }
 
 void Window::Turn::end(const Reply& reply) {
-  if (reply.outcome != Outcome::busy || !guard("full_array_narrows_the_window")) {
-    return give_back(reply.outcome == Outcome::good);
-  }
+  const bool is_array_full =
+      reply.outcome == Outcome::busy && guard("full_array_narrows_the_window");
+  if (!is_array_full) return give_back(reply.outcome == Outcome::good);
   std::scoped_lock lock(window_.mutex_);
   if (state_ == State::counted) state_ = State::refused, ++window_.refused_;
   // A wide open window does not know how much is in flight. It does from now on.
@@ -54,6 +55,7 @@ void Window::Turn::give_back(bool was_answered) {
   std::scoped_lock lock(window_.mutex_);
   window_.refused_ -= std::exchange(state_, State::none) == State::refused;
   window_.counted_.erase(place_);
+  ATSFS_ASSERT(window_.refused_ <= window_.counted_.size());
   window_.rule_.note_ended(bytes_);
   if (was_answered) window_.rule_.note_answer(bytes_, now - sent_, now);
   window_.review(now);
@@ -78,6 +80,7 @@ void Window::note_heartbeat(Duration lag, Instant now) {
 }
 
 void Window::count(Turn& turn, Instant now) {
+  ATSFS_ASSERT(turn.state_ == Turn::State::none);
   rule_.note_sent(turn.bytes_);
   turn.state_ = Turn::State::counted;
   turn.sent_ = now;

@@ -30,9 +30,8 @@ Reply from_sense(std::span<const uint8_t> sense) {
 }
 
 Reply from_status(const Ending& ending) {
-  if (ending.target_failed && guard("target_failure_is_no_success")) {
-    return {Outcome::lost, internal_target_failure};
-  }
+  const bool is_status_void = ending.target_failed && guard("target_failure_is_no_success");
+  if (is_status_void) return {Outcome::lost, internal_target_failure};
   switch (ending.status) {
     case good:
       return {};

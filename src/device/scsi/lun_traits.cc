@@ -30,11 +30,13 @@ Task<Result<Bytes>> read_optional(Runtime& runtime, Path& path, const scsi::Owne
 Task<Result<Bytes>> read_whole_page(Runtime& runtime, Path& path, uint8_t code) {
   CO_ASSIGN(Bytes page, co_await read_optional(runtime, path, scsi::inquiry_page(code)));
   const auto length = uint16_t(std::min<uint64_t>(4 + get_number(page, 2, 2), UINT16_MAX));
-  if (!page.empty() && page.size() < length && guard("long_page_is_read_whole")) {
+  const bool is_cut_off = !page.empty() && page.size() < length && guard("long_page_is_read_whole");
+  if (is_cut_off) {
     CO_ASSIGN(page, co_await read_optional(runtime, path, scsi::inquiry_page(code, length)));
   }
   // A target may fill the rest of the room with whatever its buffer last held.
-  if (page.size() > length && guard("page_ends_where_it_says")) page.resize(length);
+  const bool is_padded = page.size() > length && guard("page_ends_where_it_says");
+  if (is_padded) page.resize(length);
   co_return page;
 }
 
@@ -83,9 +85,8 @@ void apply_provisioning(LunTraits& traits, std::span<const uint8_t> capacity,
   const bool unmapped_reads_zeros = get_number(capacity, 14, 1) & 0x40;
   const uint64_t commands = is_thin ? get_number(page, 5, 1) : 0;
   if (commands & 0x80) traits.max_unmap_sectors = GiB / sector_bytes;
-  if ((commands & 0x40) && (unmapped_reads_zeros || !guard("unmap_bit_needs_lbprz"))) {
-    traits.zeroing = Zeroing::unmapping_write_same;
-  }
+  const bool unmapping_zeroes = unmapped_reads_zeros || !guard("unmap_bit_needs_lbprz");
+  if ((commands & 0x40) && unmapping_zeroes) traits.zeroing = Zeroing::unmapping_write_same;
 }
 
 }  // namespace
@@ -99,8 +100,9 @@ void LunTraits::apply_caching(std::span<const uint8_t> mode) {
 }
 
 bool LunTraits::lower_after_transfer(uint64_t rejected_sectors) {
-  if (rejected_sectors * sector_bytes <= min_transfer_bytes || !guard("rejected_transfer_is_split"))
-    return false;
+  const bool can_be_split =
+      rejected_sectors * sector_bytes > min_transfer_bytes && guard("rejected_transfer_is_split");
+  if (!can_be_split) return false;
   lower_to(max_transfer_sectors, std::bit_floor(rejected_sectors - 1));
   return true;
 }

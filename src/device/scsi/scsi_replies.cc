@@ -5,6 +5,10 @@
 namespace atsfs::scsi {
 namespace {
 
+bool gives_no_reason(Sense sense) {
+  return sense.code == not_given && guard("not_ready_needs_no_reason");
+}
+
 bool has_sense(const Reply& reply, SenseKey key) {
   return reply.outcome == Outcome::check_condition && reply.sense.key == key;
 }
@@ -18,7 +22,7 @@ Remedy remedy_for(Sense sense) {
     }
     case not_ready:
       if (sense.code == space_allocation_in_progress) return Remedy::retry;
-      if (sense.code == not_given && guard("not_ready_needs_no_reason")) return Remedy::reconnect;
+      if (gives_no_reason(sense)) return Remedy::reconnect;
       // 04h is a port that is starting or on standby. LIO reports failed I/O as not ready too.
       return sense.code >> 8 == 0x04 ? Remedy::reconnect : Remedy::none;
     case illegal_request:
@@ -120,9 +124,9 @@ bool is_unsupported(const Reply& reply) {
 bool is_reset_notice(const Reply& reply) {
   const uint16_t code = reply.sense.code;
   // An array may name the wider event, or just say that there was one.
-  const bool is_wider = code >> 8 == power_on_or_reset >> 8 && code != nexus_lost;
-  return is_unit_attention(reply) &&
-         (code == logical_unit_reset || (is_wider && guard("any_reset_notice_counts")));
+  const bool is_wider =
+      code >> 8 == power_on_or_reset >> 8 && code != nexus_lost && guard("any_reset_notice_counts");
+  return is_unit_attention(reply) && (code == logical_unit_reset || is_wider);
 }
 bool is_power_on_notice(const Reply& reply) {
   uint16_t code = reply.sense.code;
