@@ -220,7 +220,8 @@ Judged by a reader who wrote none of them.
 | `Referee::check_reset` (7dd1566, 20ea4f9, e48c31a) | New, and loosened twice. With both of its rules removed, the storm is back (1,365 resets in 140 s), and the referee alone stops that run; of the random seeds, 201 is the first red one. It does not count the resets of a host that a fault is aimed at, nor ask how soon a host fails over. Only scenarios do. |
 | The audit's leavers' keys (f69a1ba) | Sound, and stricter where such a "fence" excused errors. No path's key ends in FFh, and a write under a removed one is still late. |
 | The histories' guest with no locks does not shrink in a migration (74f0b9d) | Looser. It shrinks again in half of its migrations, whose target then reopens as under `-drive`: the imitation is no QEMU by name, so its old descriptor gets the documented `EBUSY`. |
-| LIO's cluster test and its relay | Changed in this review, so **it awaits another reader**. It held the host's last connection, which had become a refused extra session. Now that host has four sessions, and all are held. The relay passes on a hang-up unless it is holding: without that, logins that the fenced host had given up kept LIO from taking another for 120 s. |
+| LIO's cluster test and its relay (f8ad95f) | As strict, says a second reader, who read it and did not run it. It had held the host's last connection, which had become a refused extra session. Now all four sessions are held, exactly one must carry the late write, and the limits and the bytes are unchanged. The other two hosts still meet refused sessions. The relay passes on a hang-up unless it is holding, so a held write can still reach LIO. |
+| The same: the fenced host could not log in for 120 s | The relay's fault. LIO takes one login at a time and waits 15 s for a silent one. We give a login up after 5 s, and always reset its connection, which the old relay hid from LIO. So each try left an obstacle that outlived it. A real array gets the reset, or after a cut waits once for each session. What remains: we never get into an array that takes more than 5 s over every login. |
 
 ## The reviewers' own edits, and the end of format 1
 
