@@ -82,6 +82,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [One host, all of its cores](workers.md)
 - [Several readers of one mount](fuse-readers.md)
 - [One pool places guests on workers](worker-pool.md)
+- [One class for a guest's request](guest-disk.md)
 - [A fixed number of sessions, shared with the core](fixed-sessions.md)
 - [A spare place for a host that joins](spare-place.md). **No longer holds.**
 - [First writes on workers](first-writes-on-workers.md)

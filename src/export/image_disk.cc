@@ -74,7 +74,7 @@ ImageDisk::ImageDisk(Host& host, ExportRecord record)
     : host_(host),
       record_(std::move(record)),
       notes_(host.loop(), record_.options.file, name(), is_read_only()),
-      meter_(host.activity().meter(record_.options.file)) {}
+      queue_(host.workers(), host.activity().meter(record_.options.file)) {}
 
 Json ImageDisk::describe() const {
   Json json = to_json(record_.options);

@@ -11,7 +11,6 @@
 #pragma once
 
 #include "export/export_record.h"
-#include "export/image_bypass.h"
 #include "export/image_hold.h"
 #include "export/image_notes.h"
 #include "vhost/disk.h"
@@ -53,13 +52,9 @@ class ImageDisk final : public Disk {
   Task<bool> try_claim(Duration waited, RingMark rings) override;
   Task<Stop> pause() override;
   Task<Stop> hand_over() override;
-  Limiter* limiter() override { return &meter_->limiter; }
-  std::shared_ptr<Bypass> bypass() override;
-  void set_thread(ThreadId thread) override;
-  Task<Status> read(uint64_t offset, Buffers into) override;
-  Task<Status> write(uint64_t offset, Buffers from) override;
-  Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) override;
-  Task<Status> sync() override;
+  GuestDisk& guest_disk() override { return guest_disk_; }
+  Handle* handle() override;
+  Task<Status> serve(GuestRequest& request) override;
   Task<Status> sync_before_answer() override;
   void note_unsynced_answer() override;
   uint64_t setbacks() const override { return setbacks_; }
@@ -82,18 +77,15 @@ class ImageDisk final : public Disk {
   void die(const Error& reason);
   void stop_guest(DiskState next, const Error& reason);
   void save();
-  // The time at which the request starts, if it may.
-  Result<Instant> admit() const;
-  template <typename T, typename Request>
-  Task<Status> serve(Operation operation, uint64_t bytes, Request request);
-  Status account(Operation operation, uint64_t bytes, Instant started, Status status);
+  Status admit() const;
+  Task<Status> sync();
 
   Host& host_;
   ExportRecord record_;
   ImageNotes notes_;
   std::unique_ptr<ImageHold> hold_;
-  std::shared_ptr<Activity::Meter> meter_;
-  std::shared_ptr<ImageBypass> bypass_;
+  ImageQueue queue_;
+  GuestDisk guest_disk_{queue_};
   bool leaving_ = false;  // this daemon is, which is no state of the export
   Signal hold_may_end_{host_.loop()};
   uint64_t changes_ = 0, flushed_changes_ = 0;

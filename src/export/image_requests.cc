@@ -4,74 +4,40 @@
 
 namespace atsfs::vhost {
 
-Result<Instant> ImageDisk::admit() const {
+Status ImageDisk::admit() const {
   if (!record_.refusal.empty()) return fail(Code::io, "{}", record_.refusal);
   ATSFS_ASSERT(hold_ && record_.is_holding());
-  return host_.loop().now();
+  return ok();
 }
 
-Status ImageDisk::account(Operation operation, uint64_t bytes, Instant started, Status status) {
-  meter_->record(operation, bytes, host_.loop().now() - started, status.has_value());
-  if (operation == Operation::write || operation == Operation::discard) ++changes_;
-  // A failed flush must stay failed, in the next daemon too.
-  if (!status && (operation == Operation::sync || status.error().code == Code::fenced)) {
-    die(status.error());
-  }
-  return status;
+Handle* ImageDisk::handle() {
+  const bool is_serving = hold_ && record_.is_holding() && record_.refusal.empty();
+  return is_serving ? &hold_->handle() : nullptr;
 }
 
-// `request(handle)` is made once, unless the export holds requests across a fence.
-template <typename T, typename Request>
-Task<Status> ImageDisk::serve(Operation operation, uint64_t bytes, Request request) {
+// It is made once, unless the export holds requests across a fence.
+Task<Status> ImageDisk::serve(GuestRequest& request) {
+  const Operation operation = request.operation;
+  const uint64_t asked = request.bytes;
   for (;;) {
     while (record_.is_dead() && holds_requests()) co_await hold_may_end_.wait();
-    CO_ASSIGN(const Instant started, admit());
+    CO_TRY(admit());
     const uint64_t covered = changes_;
-    Result<T> result = co_await request(hold_->handle());
-    if constexpr (!std::is_void_v<T>) {
-      if (result && *result < bytes)
-        result = fail(Code::io, "the image has shrunk under the guest");
-    }
-    if (result && operation == Operation::sync) {
+    Status status = co_await request.apply_to(hold_->handle());
+    if (request.bytes < asked) status = fail(Code::io, "the image has shrunk under the guest");
+    if (operation == Operation::write || operation == Operation::discard) ++changes_;
+    if (operation == Operation::sync && status)
       flushed_changes_ = std::max(flushed_changes_, covered);
-    }
-    Status status = account(operation, bytes, started, result ? ok() : fail(result.error()));
-    if (!failed_with(status, Code::fenced) || !holds_requests()) co_return status;
+    // A failed flush must stay failed, in the next daemon too.
+    const bool is_fenced = failed_with(status, Code::fenced);
+    if (is_fenced || (operation == Operation::sync && !status)) die(status.error());
+    if (!is_fenced || !holds_requests()) co_return status;
   }
-}
-
-std::shared_ptr<Bypass> ImageDisk::bypass() {
-  const bool is_serving = hold_ && record_.is_holding() && record_.refusal.empty();
-  std::shared_ptr<Shortcut> shortcut = is_serving ? hold_->handle().shortcut() : nullptr;
-  if (!shortcut) return bypass_ = nullptr;
-  if (!bypass_ || bypass_->shortcut() != shortcut) {
-    bypass_ = std::make_shared<ImageBypass>(std::move(shortcut), host_.workers(), *meter_);
-  }
-  return bypass_;
-}
-
-void ImageDisk::set_thread(ThreadId thread) {
-  if (hold_) hold_->handle().set_thread(thread);
-}
-
-Task<Status> ImageDisk::read(uint64_t offset, Buffers into) {
-  return serve<uint64_t>(Operation::read, total_bytes(into),
-                         [=](Handle& image) { return image.read(offset, into); });
-}
-
-Task<Status> ImageDisk::write(uint64_t offset, Buffers from) {
-  return serve<void>(Operation::write, total_bytes(from),
-                     [=](Handle& image) { return image.write(offset, from); });
-}
-
-Task<Status> ImageDisk::zero(uint64_t offset, uint64_t length, ZeroMode mode) {
-  return serve<void>(Operation::discard, length, [=](Handle& image) {
-    return image.zero(offset, length, mode, /*keep_size=*/true);
-  });
 }
 
 Task<Status> ImageDisk::sync() {
-  return serve<void>(Operation::sync, 0, [](Handle& image) { return image.sync(); });
+  GuestRequest request{.operation = Operation::sync};
+  co_return co_await serve(request);
 }
 
 // While no cache is known none is flushed, and one may have been switched on unnoticed. So it takes

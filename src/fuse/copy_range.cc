@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/task_group.h"
-#include "fuse/capped.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -14,8 +13,8 @@ constexpr Duration longest_call = 2s;
 constexpr uint64_t most_bytes_per_call = 2 * GiB;
 
 Task<Status> copy_piece(Filesystem& filesystem, RangeCopy copy, uint64_t skip, uint64_t length) {
-  if (is_capped(copy.from)) co_await wait_for_cap(filesystem, copy.from, length);
-  if (is_capped(copy.to)) co_await wait_for_cap(filesystem, copy.to, length);
+  co_await filesystem.wait_for_cap(copy.from, length);
+  co_await filesystem.wait_for_cap(copy.to, length);
   BufferPool::Buffer buffer(filesystem.copy_buffers, copy.party, length);
   CO_ASSIGN(const uint64_t found, co_await copy.from.handle->read(copy.from_offset + skip, buffer));
   if (found < length) co_return fail(Code::not_ready, "the source shrank during a copy");
@@ -35,7 +34,7 @@ Task<Result<uint64_t>> copy_step(Filesystem& filesystem, RangeCopy copy, uint64_
       data = std::max(copy.from.handle->size(), copy.from_offset);
     if (!data) co_return data;
     uint64_t length = std::min(*data - copy.from_offset, limit);
-    if (is_capped(copy.to)) co_await wait_for_cap(filesystem, copy.to, 0);
+    co_await filesystem.wait_for_cap(copy.to, 0);
     if (length > 0)
       CO_TRY(co_await copy.to.handle->zero(copy.to_offset, length, ZeroMode::punch, false));
     co_return length;

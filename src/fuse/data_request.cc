@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include "base/hooks.h"
-#include "fuse/capped.h"
 #include "fuse/changes.h"
 #include "image/image.h"
 
@@ -27,37 +26,7 @@ void send(int device, uint64_t request, int error, std::span<const uint8_t> body
   std::ignore = writev(device, parts, std::size(parts));
 }
 
-// The core's time with one request, after which its reader may serve the next ones itself.
-class Visit {
- public:
-  Visit(Filesystem& filesystem, const DataRequest& request, ThreadId reader)
-      : opening(filesystem.files.at(request.opening)),
-        filesystem_(filesystem),
-        request_(request),
-        reader_(reader),
-        started_(filesystem.host.loop().now()) {
-    opening.handle->set_thread(reader);
-  }
-
-  void end(uint64_t bytes, const Status& outcome) {
-    const Duration took = filesystem_.host.loop().now() - started_;
-    opening.file.meter->record(request_.operation, bytes, took, outcome.has_value());
-    if (!outcome) return filesystem_.failures.report(outcome.error(), opening.handle->id());
-    filesystem_.host.workers().note_mount_request(the_core, bytes, took);
-    if (reader_ == the_core) return;
-    filesystem_.files.share(opening, filesystem_.nodes.find(opening.node())->least_size);
-  }
-
-  Opening& opening;
-
- private:
-  Filesystem& filesystem_;
-  const DataRequest& request_;
-  const ThreadId reader_;
-  const Instant started_;
-};
-
-Task<> answer_read(int device, const DataRequest& request, std::span<const uint8_t> bytes) {
+Task<> answer_with(int device, const DataRequest& request, std::span<const uint8_t> bytes) {
   co_return request.answer(device, bytes);
 }
 
@@ -91,21 +60,102 @@ Task<Result<uint64_t>> read_into_cache(Filesystem& filesystem, const DataRequest
   co_return length;
 }
 
-Task<> read(Filesystem& filesystem, const DataRequest& request, Party party, ThreadId reader) {
-  Opening& opening = filesystem.files.at(request.opening);
-  Visit visit(filesystem, request, reader);
-  BufferPool::Buffer memory(filesystem.read_buffers, party.key(), request.bytes);
-  Task<Result<uint64_t>> reading = request.fills_cache
-                                       ? read_into_cache(filesystem, request, opening, memory)
-                                       : opening.handle->read(request.offset, memory);
-  const Result<uint64_t> length = co_await reading;
-  visit.end(length.value_or(0), length ? ok() : fail(length.error()));
-  if (!length) co_return request.answer_error(filesystem.device, length.error().code);
-  const std::span<const uint8_t> bytes(memory.data(), *length);
-  if (bytes.size() < least_bytes_for_a_worker) co_return request.answer(filesystem.device, bytes);
-  co_await run_on(filesystem.host.workers().loop(reader), filesystem.host.loop(),
-                  [&] { return answer_read(filesystem.device, request, bytes); });
-}
+// One request, as a GuestDisk takes it, and what the mount does round it on the core.
+class MountRequest final : public FrontEnd {
+ public:
+  MountRequest(Filesystem& filesystem, const DataRequest& request, Party party, ThreadId reader)
+      : guest_request{.operation = request.operation,
+                      .offset = request.offset,
+                      .bytes = request.bytes,
+                      .origin = reader},
+        filesystem_(filesystem),
+        request_(request),
+        written_(request.data()),
+        memory_(filesystem.read_buffers, party.key(), is_read() ? request.bytes : 0) {
+    if (is_read()) guest_request.cores_memory = &memory_;
+    if (is_write()) guest_request.data = {&written_, 1};
+  }
+
+  bool is_read() const { return request_.operation == Operation::read; }
+  bool is_write() const { return request_.operation == Operation::write; }
+
+  Handle* handle() override { return opening().handle.get(); }
+
+  Task<Status> serve(GuestRequest&) override {
+    if (is_write()) return write();
+    return request_.fills_cache ? fill_cache() : guest_request.apply_to(*handle());
+  }
+
+  // A read is answered from here, because its memory is the core's.
+  Task<> conclude(const GuestRequest&, const Status& status) override {
+    if (!status) {
+      report(status.error());
+    } else {
+      filesystem_.host.workers().note_mount_request(the_core, guest_request.bytes,
+                                                    guest_request.took);
+      if (guest_request.origin != the_core)
+        filesystem_.files.share(opening(), filesystem_.nodes.find(opening().node())->least_size);
+    }
+    if (is_read()) co_await answer_read(status);
+    memory_.drop();
+  }
+
+  // On the core. A write that has failed may have landed.
+  Task<> conclude_workers_write(const Status& status) {
+    co_await drop_changed_pages(filesystem_, opening(), request_.range());
+    if (!status) report(status.error());
+  }
+
+  GuestRequest guest_request;
+
+ private:
+  Opening& opening() {
+    if (!opening_) opening_ = &filesystem_.files.at(request_.opening);
+    return *opening_;
+  }
+  void report(const Error& error) { filesystem_.failures.report(error, handle()->id()); }
+
+  Task<Status> fill_cache() {
+    CO_ASSIGN(guest_request.bytes,
+              co_await read_into_cache(filesystem_, request_, opening(), memory_));
+    co_return ok();
+  }
+
+  Task<> answer_read(const Status& status) {
+    const int device = filesystem_.device;
+    if (!status) co_return request_.answer_error(device, status.error().code);
+    const std::span<const uint8_t> bytes(memory_.data(), guest_request.bytes);
+    if (bytes.size() < least_bytes_for_a_worker) co_return request_.answer(device, bytes);
+    co_await run_on(filesystem_.host.workers().loop(guest_request.origin), filesystem_.host.loop(),
+                    [&] { return answer_with(device, request_, bytes); });
+  }
+
+  Task<Status> write() {
+    Opening& opening = this->opening();
+    const bool may_append = request_.may_append(filesystem_.files.is_qemus(opening));
+    ByteRange changed = request_.range();
+    Status status;
+    if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes,
+                     may_append)) {
+      status = co_await guest_request.apply_to(*opening.handle);
+      ++opening.changes;
+    } else {
+      const Request checked(filesystem_, request_.buffer);
+      status = co_await write_checked(checked, opening, guest_request.offset, guest_request.data,
+                                      may_append);
+      changed.first = 0;  // the page with the kernel's old end may be anywhere
+    }
+    if (!opening.file.pages->is_empty()) co_await drop_changed_pages(filesystem_, opening, changed);
+    if (status && request_.is_synchronous()) status = co_await opening.handle->sync();
+    co_return status;
+  }
+
+  Filesystem& filesystem_;
+  const DataRequest& request_;
+  const iovec written_;
+  BufferPool::Buffer memory_;   // the core's, and empty outside serve() and conclude()
+  Opening* opening_ = nullptr;  // only the core can look it up
+};
 
 // The kernel gives us a write's data whether we want it or not. So the write is made at once, and
 // only its answer waits.
@@ -115,7 +165,7 @@ Task<> answer_under_a_cap(Filesystem& filesystem, KeptRequests::Kept kept) {
   requests.hold_back(kept);
   const DataRequest request = *DataRequest::parse(*kept);
   Opening& opening = filesystem.files.at(request.opening);
-  co_await wait_for_cap(filesystem, opening, request.bytes);
+  co_await filesystem.wait_for_cap(opening, request.bytes);
   if (opening.handle->is_suspended())
     co_return request.answer_error(filesystem.device, Code::fenced);
   request.answer(filesystem.device);
@@ -167,60 +217,51 @@ void DataRequest::answer_error(int device, Code code) const {
   send(device, buffer.header.unique, to_errno(code), {});
 }
 
-Task<Status> write_or_sync(Filesystem& filesystem, const DataRequest& request, ThreadId reader) {
-  Opening& opening = filesystem.files.at(request.opening);
-  const bool is_write = request.operation == Operation::write;
-  Visit visit(filesystem, request, reader);
-  Status status;
-  const iovec data = request.data();
-  const bool may_append = request.may_append(filesystem.files.is_qemus(opening));
-  ByteRange changed = request.range();
-  if (is_write && is_overwrite(filesystem, opening, request.offset + request.bytes, may_append)) {
-    status = co_await opening.handle->write(request.offset, {&data, 1});
-    ++opening.changes;
-  } else if (is_write) {
-    const Request checked(filesystem, request.buffer);
-    status = co_await write_checked(checked, opening, request.offset, {&data, 1}, may_append);
-    changed.first = 0;  // the page with the kernel's old end may be anywhere
-  }
-  if (is_write && !opening.file.pages->is_empty())
-    co_await drop_changed_pages(filesystem, opening, changed);
-  if (status && (!is_write || request.is_synchronous())) status = co_await opening.handle->sync();
-  visit.end(request.bytes, status);
-  co_return status;
-}
-
+// Under a cap a read waits before it has a buffer, and the Backlog sets it aside.
 Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
                      ThreadId reader) {
   Opening& opening = filesystem.files.at(request.opening);
-  if (request.operation == Operation::read) {
-    if (is_capped(opening)) {
-      kept.get_deleter().owner->hold_back(kept);
-      co_await wait_for_cap(filesystem, opening, request.bytes);
-    }
-    co_return co_await read(filesystem, request, kept.get_deleter().entry.party, reader);
+  MountRequest ours(filesystem, request, kept.get_deleter().entry.party, reader);
+  if (ours.is_read() && opening.file.queue.is_capped()) {
+    kept.get_deleter().owner->hold_back(kept);
+    co_await filesystem.wait_for_cap(opening, request.bytes);
   }
-  if (KeptRequests::has_dropped_data(*kept)) {  // under an earlier daemon
+  if (!ours.is_read() && KeptRequests::has_dropped_data(*kept)) {  // under an earlier daemon
     co_return co_await answer_under_a_cap(filesystem, std::move(kept));
   }
-  const Status status = co_await write_or_sync(filesystem, request, reader);
+  const Status status = co_await opening.disk.submit(the_core, ours.guest_request, ours);
+  if (ours.is_read()) co_return;  // it has been answered
   if (!status) co_return request.answer_error(filesystem.device, status.error().code);
-  if (request.operation == Operation::write && is_capped(opening)) {
+  if (ours.is_write() && opening.file.queue.is_capped()) {
     co_return co_await answer_under_a_cap(filesystem, std::move(kept));
   }
   request.answer(filesystem.device);
 }
 
-Task<> note_failed_write(Filesystem& filesystem, const DataRequest& request, ThreadId reader,
-                         Error error) {
-  Visit visit(filesystem, request, reader);
-  ++visit.opening.changes;
-  co_await drop_written_pages(filesystem, request);
-  co_return visit.end(request.bytes, fail(std::move(error)));
-}
-
-Task<> drop_written_pages(Filesystem& filesystem, const DataRequest& request) {
-  return drop_changed_pages(filesystem, filesystem.files.at(request.opening), request.range());
+Task<> serve_on_worker(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
+                       ThreadId worker, const SharedOpening& opening, BufferPool& read_buffers) {
+  EventLoop &core = filesystem.host.loop(), &here = filesystem.host.workers().loop(worker);
+  if (!opening.disk || opening.disk->queue().is_capped() || request.fills_cache) {
+    co_return co_await run_on(
+        core, here, [&] { return serve_on_core(filesystem, std::move(kept), request, worker); });
+  }
+  const Party party = kept.get_deleter().entry.party;
+  MountRequest ours(filesystem, request, party, worker);
+  BufferPool::Buffer memory(read_buffers, party.key(), ours.is_read() ? request.bytes : 0);
+  if (ours.is_read()) ours.guest_request.workers_memory = &memory;
+  const Status status = co_await opening.disk->submit(worker, ours.guest_request, ours);
+  const bool stayed_here = ours.guest_request.served_by == worker;
+  if (!stayed_here && ours.is_read()) co_return;  // it has been answered
+  if (stayed_here && ours.is_write()) {           // it is durable, as O_DSYNC asks
+    if (guard("workers_write_is_published")) ++*opening.changes;
+    const bool has_pages_to_drop = !opening.is_qemus && !opening.pages->is_empty();
+    if (has_pages_to_drop || !status)
+      co_await run_on(core, here, [&] { return ours.conclude_workers_write(status); });
+  }
+  if (!status) co_return request.answer_error(filesystem.device, status.error().code);
+  if (stayed_here)
+    filesystem.host.workers().note_mount_request(worker, request.bytes, ours.guest_request.took);
+  request.answer(filesystem.device, {memory.data(), memory.size()});
 }
 
 }  // namespace atsfs::fuse

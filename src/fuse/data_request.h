@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "fuse/buffer_pool.h"
 #include "fuse/kept_requests.h"
 #include "fuse/shared_openings.h"
 
@@ -37,15 +38,12 @@ struct DataRequest {
   bool fills_cache = false;  // see cached_pages.h
 };
 
-// These run on the core, for a request that the thread `reader` has read. A write that needs its
-// order must be started in that order. The first leaves the answer to its caller.
-Task<Status> write_or_sync(Filesystem& filesystem, const DataRequest& request, ThreadId reader);
+// Each of these gives a request to its GuestDisk, and answers it.
+// For one that the thread `reader` has read. A write that needs its order must be started in that.
 Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
                      ThreadId reader);
-// On the core too, for a write that failed in its Shortcut, and so may have landed.
-Task<> note_failed_write(Filesystem& filesystem, const DataRequest& request, ThreadId reader,
-                         Error error);
-// And for one that a worker has made to a file with cached pages.
-Task<> drop_written_pages(Filesystem& filesystem, const DataRequest& request);
+// For one that needs no order. The pool and the opening outlast it.
+Task<> serve_on_worker(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
+                       ThreadId worker, const SharedOpening& opening, BufferPool& read_buffers);
 
 }  // namespace atsfs::fuse

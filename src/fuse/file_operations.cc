@@ -1,7 +1,6 @@
 // Opening files, and what is done to their data but for reads, writes and syncs (data_request.h).
 #include <fcntl.h>
 
-#include "fuse/capped.h"
 #include "fuse/changes.h"
 #include "fuse/copy_range.h"
 #include "fuse/request.h"
@@ -54,7 +53,7 @@ Task<Status> release(Request request, fuse_ino_t, fuse_file_info info) {
 Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t length,
                       fuse_file_info info) {
   Opening& opening = request.opening(info.fh);
-  if (is_capped(opening)) co_await wait_for_cap(request.filesystem, opening, 0);
+  co_await request.filesystem.wait_for_cap(opening, 0);
   bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
   int action = mode & ~FALLOC_FL_KEEP_SIZE;
   if (action != 0 && action != FALLOC_FL_PUNCH_HOLE && action != FALLOC_FL_ZERO_RANGE) {
@@ -66,12 +65,13 @@ Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t
   if (action == 0) {
     status = co_await opening.handle->reserve(offset, length, keep_size);
   } else {
-    EventLoop& loop = request.filesystem.host.loop();
-    const Instant started = loop.now();
-    ZeroMode zero_mode = action == FALLOC_FL_PUNCH_HOLE ? ZeroMode::punch : ZeroMode::reserve;
-    status = co_await opening.handle->zero(offset, length, zero_mode, keep_size);
-    opening.file.meter->record(Operation::discard, length, loop.now() - started,
-                               status.has_value());
+    GuestRequest zeroing{
+        .operation = Operation::discard,
+        .offset = uint64_t(offset),
+        .bytes = uint64_t(length),
+        .zero_mode = action == FALLOC_FL_PUNCH_HOLE ? ZeroMode::punch : ZeroMode::reserve,
+        .keeps_size = keep_size};
+    status = co_await opening.disk.submit(the_core, zeroing, *opening.handle);
   }
   CO_TRY(co_await end_change(request.filesystem, opening, status));
   co_return request.reply_done();

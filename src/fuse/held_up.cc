@@ -37,7 +37,7 @@ bool may_refuse(OpenFiles& files, const fuse_in_header& request) {
   const auto& write = *reinterpret_cast<const fuse_write_in*>(&request + 1);
   const Opening* opening = files.find_opening({write.fh});
   if (!opening) return false;
-  if (!opening->file.capped_line.is_free()) return true;
+  if (opening->file.queue.is_delaying()) return true;
   if (request.opcode == FUSE_READ) return !opening->handle->is_leased();
   if (waits_for_a_notice(opening->file) && !files.is_qemus(*opening)) return true;
   return !opening->handle->can_write_at_once(write.offset, write.size);

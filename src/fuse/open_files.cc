@@ -97,7 +97,7 @@ Opening& OpenFiles::add(OpeningId id, std::shared_ptr<Volume> volume,
   OpenFile& file = files_.try_emplace(file_id, host_, file_id, quota_).first->second;
   file.locks->watch([this, file_id] { keep_locks(file_id); });
   Opening& opening =
-      file.openings.emplace_back(id, file, std::move(volume), std::move(handle), marks);
+      file.openings.emplace_back(id, file, std::move(volume), std::move(handle), marks, file.queue);
   ATSFS_ASSERT(openings_.emplace(id.value, &opening).second);
   file.charges.add(marks.user, UserQuota::Kind::opening);
   opening.handle->keep_token([this, &opening](const Token&) { keep(opening); });
@@ -135,13 +135,12 @@ void OpenFiles::keep(Opening& opening) {
 }
 
 void OpenFiles::share(Opening& opening, LeastSize least_size) {
-  update_shared(opening,
-                {.shortcut = opening.handle->shortcut(), .least_size = std::move(least_size)});
+  update_shared(opening, {.least_size = std::move(least_size)});
 }
 
 void OpenFiles::update_shared(Opening& opening, SharedOpening shared) {
   shared.is_guests_disk = opening.access() == Access::exclusive;
-  shared.meter = opening.file.meter.get();
+  shared.disk = &opening.disk;
   shared.changes = &opening.changes;
   shared.is_qemus = is_qemus(opening);
   shared.pages = opening.file.pages.get();

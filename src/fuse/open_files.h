@@ -44,6 +44,7 @@ struct Opening {
   std::shared_ptr<Volume> volume;
   std::unique_ptr<Handle> handle;
   Marks marks;
+  GuestDisk disk;
   std::atomic<uint64_t> changes = 0;  // counts those that have ended, well or not
   uint64_t published_changes = 0;
   bool closing = false;
@@ -58,18 +59,17 @@ struct Opening {
 
 struct OpenFile {
   OpenFile(Host& host, FileId id, UserQuota& quota)
-      : meter(host.activity().meter(id)),
+      : queue(host.workers(), host.activity().meter(id)),
         locks(host.locks(id)),
         pages(std::make_shared<CachedPages>(host.loop())),
         charges(quota),
         lock_changes(host.loop()),
         changed(host.loop()),
-        judged(host.loop()),
-        capped_line(host.loop()) {}
+        judged(host.loop()) {}
   ~OpenFile() { locks->watch(nullptr); }
 
+  ImageQueue queue;
   std::list<Opening> openings;
-  std::shared_ptr<Activity::Meter> meter;
   std::shared_ptr<ByteLocks> locks;
   std::shared_ptr<CachedPages> pages;
   UserQuota::Charges charges;
@@ -78,7 +78,6 @@ struct OpenFile {
   Signal judged;                                // a write has been: see changes.h
   uint64_t growing_writes = 0, growing_to = 0;  // those under way, and the furthest end
   uint64_t awaited_notices = 0;                 // by changes that are about to be interrupted
-  Semaphore capped_line;                        // see capped.h
 };
 
 class OpenFiles {
@@ -104,7 +103,7 @@ class OpenFiles {
   }
   // After a change to its marks.
   void keep(Opening& opening);
-  // Lets workers serve it, as far as they may at present.
+  // Lets workers tell its overwrites from appends.
   void share(Opening& opening, LeastSize least_size);
   const SharedOpenings& shared() const { return shared_; }  // for any thread
   // Drops its locks at once, then its leases, then the Opening itself.

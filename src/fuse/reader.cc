@@ -1,7 +1,6 @@
 #include "fuse/reader.h"
 
 #include "base/completion.h"
-#include "base/hooks.h"
 #include "fuse/held_up.h"
 #include "fuse/request.h"
 
@@ -133,63 +132,10 @@ Task<> Reader::serve(KeptRequests::Kept kept, DataRequest request, SharedOpening
     co_await serve_on_core(intake_.filesystem, std::move(kept), request, the_core);
   } else {
     co_await loop_.yield();  // so that the next thread can read meanwhile
-    co_await answer(std::move(kept), request, opening);
+    co_await serve_on_worker(intake_.filesystem, std::move(kept), request, thread_, opening,
+                             read_buffers_);
   }
   load_.store(load() - weight, std::memory_order_relaxed);
-}
-
-Task<> Reader::answer(KeptRequests::Kept kept, const DataRequest& request,
-                      const SharedOpening& opening) {
-  const bool is_capped = opening.meter && opening.meter->limiter.is_capped();
-  if (opening.shortcut && opening.shortcut->is_open() && !request.fills_cache && !is_capped) {
-    if (co_await take_shortcut(request, kept.get_deleter().entry.party, opening)) co_return;
-  }
-  Filesystem& filesystem = intake_.filesystem;
-  if (request.operation == Operation::read || is_capped) {
-    co_return co_await run_on(
-        core_, loop_, [&] { return serve_on_core(filesystem, std::move(kept), request, thread_); });
-  }
-  const Status status =
-      co_await run_on(core_, loop_, [&] { return write_or_sync(filesystem, request, thread_); });
-  if (!status) co_return request.answer_error(device_, status.error().code);
-  request.answer(device_);
-}
-
-Task<bool> Reader::take_shortcut(const DataRequest& request, Party party,
-                                 const SharedOpening& opening) {
-  const Instant started = loop_.now();
-  Shortcut& shortcut = *opening.shortcut;
-  const bool is_read = request.operation == Operation::read;
-  BufferPool::Buffer memory(read_buffers_, party.key(), is_read ? request.bytes : 0);
-  if (is_read) {
-    const iovec into = co_await memory.take();
-    if ((co_await shortcut.read(thread_, request.offset, {&into, 1})).is_declined())
-      co_return false;
-  } else if (request.operation == Operation::write) {
-    const iovec from = request.data();
-    // It is durable, as O_DSYNC asks. Once sent it must not go to the core, to be made twice.
-    const Served written = co_await shortcut.write(thread_, request.offset, {&from, 1});
-    if (written.has_failed()) {
-      co_await run_on(core_, loop_, [&] {
-        return note_failed_write(intake_.filesystem, request, thread_, written.error);
-      });
-      request.answer_error(device_, written.error.code);
-      co_return true;
-    }
-    if (written.is_declined()) co_return false;
-    if (guard("workers_write_is_published")) ++*opening.changes;
-    if (!opening.is_qemus && !opening.pages->is_empty()) {
-      co_await run_on(core_, loop_,
-                      [&] { return drop_written_pages(intake_.filesystem, request); });
-    }
-  } else if (shortcut.sync(thread_).is_declined()) {
-    co_return false;
-  }
-  const Duration took = loop_.now() - started;
-  opening.meter->record(request.operation, request.bytes, took, true, thread_);
-  intake_.filesystem.host.workers().note_mount_request(thread_, request.bytes, took);
-  request.answer(device_, {memory.data(), memory.size()});
-  co_return true;
 }
 
 }  // namespace atsfs::fuse

@@ -1,5 +1,5 @@
 // One thread's part in serving the mount. It reads requests from the kernel, which gives any of
-// them to any reader. A worker serves those that a Shortcut takes, and brings the rest to the core.
+// them to any reader. A worker serves reads, overwrites and syncs, and brings the rest to the core.
 // See journal/fuse-readers.md.
 //
 // Invariants:
@@ -58,8 +58,6 @@ class Reader {
   std::expected<uint64_t, int> read_one();
   Task<> deliver();
   Task<> serve(KeptRequests::Kept kept, DataRequest request, SharedOpening opening);
-  Task<> answer(KeptRequests::Kept kept, const DataRequest& request, const SharedOpening& opening);
-  Task<bool> take_shortcut(const DataRequest& request, Party party, const SharedOpening& opening);
 
   Intake& intake_;
   const ThreadId thread_;

@@ -39,6 +39,11 @@ struct Filesystem {
         listings(daemon.loop()),
         requests(daemon.loop()) {}
 
+  // Returns at once unless the file has caps.
+  Task<> wait_for_cap(Opening& opening, uint64_t bytes) {
+    return opening.file.queue.delay(bytes, *opening.handle, stopping);
+  }
+
   Host& host;
   int device = -1;  // /dev/fuse, from before the first request
   BufferPool read_buffers;

@@ -9,9 +9,8 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "guest/activity.h"
+#include "guest/guest_disk.h"
 #include "locks/byte_locks.h"
-#include "map/shortcut.h"
 
 namespace atsfs::fuse {
 
@@ -23,12 +22,10 @@ using LeastSize = std::shared_ptr<const std::atomic<uint64_t>>;
 struct SharedOpening {
   bool is_guests_disk = false;
   bool is_qemus = false;  // see OpenFiles
-  Activity::Meter* meter = nullptr;
+  GuestDisk* disk = nullptr;
   std::atomic<uint64_t>* changes = nullptr;
   const CachedPages* pages = nullptr;
-  // These two are null until a worker has brought a request to the core.
-  std::shared_ptr<Shortcut> shortcut;
-  LeastSize least_size;
+  LeastSize least_size;  // null until a worker has brought a request to the core
 
   bool operator==(const SharedOpening&) const = default;
 };

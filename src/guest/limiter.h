@@ -1,5 +1,5 @@
 // One image's token buckets on this host, for all of its queues, handles and threads. It keeps the
-// accounts, and the front ends do the waiting. See journal/limits.md.
+// accounts, and an ImageQueue does the waiting. See journal/limits.md.
 //
 // A request is never too large to go: it leaves a debt, and its line takes no other until that is
 // paid. Debts are paid in the order of their making, so lines take turns.

@@ -17,6 +17,21 @@ bool lacks_space(const Status& status) {
   return failed_with(status, Code::no_space) || failed_with(status, Code::not_ready);
 }
 
+std::optional<Operation> operation_of(Kind kind) {
+  switch (kind) {
+    case Kind::read:
+      return Operation::read;
+    case Kind::write:
+      return Operation::write;
+    case Kind::zero:
+      return Operation::discard;
+    case Kind::sync:
+      return Operation::sync;
+    default:
+      return std::nullopt;
+  }
+}
+
 bool host_has_swap() {
   struct sysinfo host{};
   return sysinfo(&host) != 0 || host.totalswap > 0;
@@ -25,30 +40,20 @@ bool host_has_swap() {
 }  // namespace
 
 BlockDevice::BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool)
-    : loop(event_loop), disk(served), workers(pool), may_be_swapped_(workers && host_has_swap()) {
-  const size_t count = workers ? workers->count() : 0;
-  for (ThreadId thread; thread.value <= count; ++thread) rations_.emplace_back(loop_of(thread));
-}
+    : loop(event_loop), disk(served), workers(pool), may_be_swapped_(workers && host_has_swap()) {}
 
 ThreadId BlockDevice::choose_station() {
   const bool needs_one = may_be_swapped_ && guard("core_touches_nothing_swappable");
-  const ThreadId station = needs_one ? workers->next_in_turn() : the_core;
-  if (station.value == rations_.size()) rations_.emplace_back(loop_of(station));
-  return station;
+  return needs_one ? workers->next_in_turn() : the_core;
 }
 
 EventLoop& BlockDevice::loop_of(ThreadId thread) const {
   return thread == the_core ? loop : workers->loop(thread);
 }
 
-Task<bool> BlockDevice::try_bypass(const BlockRequest& request, ThreadId worker,
-                                   std::shared_ptr<Bypass> bypass) {
-  if (!bypass) co_return false;
-  if (request.kind == Kind::sync) co_return bypass->sync(worker);
-  const bool is_read = request.kind == Kind::read;
-  if (!is_read && request.kind != Kind::write) co_return false;
-  co_return co_await (is_read ? bypass->read(worker, request.offset, request.data)
-                              : bypass->write(worker, request.offset, request.data));
+DiskShape BlockDevice::shape_on(ThreadId thread) const {
+  if (thread == the_core) return {disk.size(), disk.is_read_only()};
+  return {size_.load(std::memory_order_relaxed), is_read_only_};
 }
 
 bool BlockDevice::may_lend_memory() const {
@@ -60,21 +65,47 @@ void BlockDevice::set_phase(Phase phase) {
   phase_changed_.notify_all();
 }
 
-Task<std::optional<uint8_t>> BlockDevice::execute(const BlockRequest& request, ThreadId from) {
+Task<BlockDevice::Answer> BlockDevice::execute(const BlockRequest& request, ThreadId here) {
+  const std::optional<Operation> operation = operation_of(request.kind);
+  if (!operation)
+    co_return co_await run_on(loop, loop_of(here), [&] { return answer_without_io(request); });
+  GuestRequest guest_request{.operation = *operation,
+                             .offset = request.offset,
+                             .bytes = request.bytes,
+                             .data = request.data,
+                             .zero_mode = request.zero_mode,
+                             .origin = here};
+  if (co_await guest_disk_.submit(here, guest_request, *this)) co_return VIRTIO_BLK_S_OK;
+  co_return phase_ == Phase::leaving ? Answer() : VIRTIO_BLK_S_IOERR;
+}
+
+Task<BlockDevice::Answer> BlockDevice::answer_without_io(const BlockRequest& request) {
+  learn_size();
   if (request.kind == Kind::unsupported) co_return VIRTIO_BLK_S_UNSUPP;
   if (request.kind == Kind::malformed) co_return VIRTIO_BLK_S_IOERR;
-  // A worker's idea of the size may be old.
-  const bool has_place = request.kind != Kind::identify && request.kind != Kind::sync;
-  if (from != the_core && has_place && request.offset + request.bytes > disk.size())
-    co_return VIRTIO_BLK_S_IOERR;
+  ATSFS_ASSERT(request.kind == Kind::identify);
+  std::string serial = disk.serial();
+  Bytes text(serial.begin(), serial.end());
+  text.resize(request.bytes);
+  scatter(text, slice(request.data, 0, request.bytes));
+  co_return VIRTIO_BLK_S_OK;
+}
 
-  const bool is_change = request.kind == Kind::write || request.kind == Kind::zero;
+Task<Status> BlockDevice::serve(GuestRequest& request) {
+  if (request.origin != the_core) {
+    learn_size();
+    if (request.offset + request.bytes > size_) co_return fail(Code::io, "the disk has shrunk");
+  }
+  const bool is_change =
+      request.operation == Operation::write || request.operation == Operation::discard;
   Status status;
   uint64_t setbacks = 0;
+  const auto may_have_been_lost = [&] {
+    return status && setbacks != disk.setbacks() && guard("unanswered_change_is_made_again");
+  };
   do {  // once more for each resume that overtakes it
     setbacks = disk.setbacks();
-    disk.set_thread(workers && from.value <= workers->count() ? from : the_core);
-    status = co_await attempt(request);
+    status = co_await disk.serve(request);
     if (lacks_space(status)) status = co_await wait_for_space(request, std::move(status));
     if (!status || !is_change) break;
     if (must_sync_changes()) {
@@ -82,44 +113,17 @@ Task<std::optional<uint8_t>> BlockDevice::execute(const BlockRequest& request, T
     } else {
       disk.note_unsynced_answer();
     }
-  } while (status && setbacks != disk.setbacks() && guard("unanswered_change_is_made_again"));
-
-  if (status) co_return VIRTIO_BLK_S_OK;
-  if (phase_ == Phase::leaving) co_return std::nullopt;
-  complain("a request failed", status.error());
-  co_return VIRTIO_BLK_S_IOERR;
+  } while (may_have_been_lost());
+  if (!status && phase_ != Phase::leaving) complain("a request failed", status.error());
+  co_return status;
 }
 
-Task<Status> BlockDevice::attempt(const BlockRequest& request) {
-  switch (request.kind) {
-    case Kind::read:
-      return disk.read(request.offset, request.data);
-    case Kind::write:
-      return disk.write(request.offset, request.data);
-    case Kind::zero:
-      return disk.zero(request.offset, request.bytes, request.zero_mode);
-    case Kind::identify:
-      return identify(request);
-    default:
-      ATSFS_ASSERT(request.kind == Kind::sync);
-      return disk.sync();
-  }
-}
-
-Task<Status> BlockDevice::identify(const BlockRequest& request) {
-  std::string serial = disk.serial();
-  Bytes text(serial.begin(), serial.end());
-  text.resize(request.bytes);
-  scatter(text, slice(request.data, 0, request.bytes));
-  co_return ok();
-}
-
-Task<Status> BlockDevice::wait_for_space(const BlockRequest& request, Status status) {
+Task<Status> BlockDevice::wait_for_space(GuestRequest& request, Status status) {
   Instant deadline = loop.now() + patience_for_space;
   while (lacks_space(status) && phase_ == Phase::running && loop.now() < deadline) {
     complain("the guest is waiting", status.error());
     co_await phase_changed_.wait_for(space_retry_interval);
-    status = co_await attempt(request);
+    status = co_await disk.serve(request);
   }
   co_return status;
 }

@@ -3,23 +3,15 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 
 #include "base/event_loop.h"
 #include "base/signal.h"
 #include "guest/worker_pool.h"
 #include "vhost/block_request.h"
-#include "vhost/ration.h"
 
 namespace atsfs::vhost {
 
-// What a queue takes along to a worker.
-struct DiskAccess {
-  DiskShape shape;
-  std::shared_ptr<Bypass> bypass;
-};
-
-class BlockDevice {
+class BlockDevice final : private FrontEnd {
  public:
   enum class Phase {
     running,
@@ -34,20 +26,19 @@ class BlockDevice {
   // host with swap this names a worker, and only that one may touch the guest's memory for a queue.
   ThreadId choose_station();
 
-  // The status for the guest, or none if the request must stay in flight.
-  Task<std::optional<uint8_t>> execute(const BlockRequest& request, ThreadId from);
-  DiskShape shape() const { return {disk.size(), disk.is_read_only()}; }
-  DiskAccess access() { return {shape(), disk.bypass()}; }
+  void learn_size() { size_ = disk.size(); }
 
   // For any thread.
+  // The status for the guest, or none if the request must stay in flight.
+  using Answer = std::optional<uint8_t>;
+  Task<Answer> execute(const BlockRequest& request, ThreadId here);
+  // A worker's may be old.
+  DiskShape shape_on(ThreadId thread) const;
   EventLoop& loop_of(ThreadId thread) const;
-  Ration& ration_on(ThreadId thread) { return rations_.at(thread.value); }
+  ImageQueue& image_queue() const { return guest_disk_.queue(); }
   // Whether the array's connection, which all guests share, may meet this guest's pages. It must
   // never meet one that has vanished or is swapped out.
   bool may_lend_memory() const;
-  // False if the request must go to execute().
-  Task<bool> try_bypass(const BlockRequest& request, ThreadId worker,
-                        std::shared_ptr<Bypass> bypass);
 
   void set_phase(Phase phase);
   Phase phase() const { return phase_; }
@@ -57,7 +48,6 @@ class BlockDevice {
 
   EventLoop& loop;
   Disk& disk;
-  Limiter* const limiter = disk.limiter();
   WorkerPool* const workers;
   GuestMemory memory;
   uint64_t features = 0;
@@ -66,15 +56,20 @@ class BlockDevice {
   Signal changed{loop};              // something that a queue may be waiting for
 
  private:
-  Task<Status> attempt(const BlockRequest& request);
-  Task<Status> identify(const BlockRequest& request);
-  Task<Status> wait_for_space(const BlockRequest& request, Status status);
+  Handle* handle() override { return disk.handle(); }
+  Task<Status> serve(GuestRequest& request) override;
+  bool holds_the_lease() const override { return true; }
+
+  Task<Answer> answer_without_io(const BlockRequest& request);
+  Task<Status> wait_for_space(GuestRequest& request, Status status);
   bool must_sync_changes() const;
 
+  GuestDisk& guest_disk_ = disk.guest_disk();
+  const bool is_read_only_ = disk.is_read_only();
   const bool may_be_swapped_;
-  Phase phase_ = Phase::running;
+  std::atomic<uint64_t> size_ = 0;  // for workers
+  std::atomic<Phase> phase_ = Phase::running;
   Signal phase_changed_{loop};
-  std::deque<Ration> rations_;  // by thread, and each is its thread's
   std::optional<Instant> last_complaint_;
 };
 

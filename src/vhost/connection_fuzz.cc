@@ -147,7 +147,8 @@ class Attack {
   Descriptor kick_{eventfd(0, EFD_NONBLOCK)}, call_{eventfd(0, EFD_NONBLOCK)};
   uint16_t published_ = 0;
   bool margins_shared_ = false;
-  MemoryDisk disk_{loop_, 16 * KiB};
+  WorkerPool workers_{loop_, 0, WorkerPool::Use::when_busy, [](ThreadId) { return false; }};
+  MemoryDisk disk_{workers_, 16 * KiB};
   FdStore fd_store_{loop_, {}};
   std::optional<Connection> session_;
   TaskGroup serving_{loop_};

@@ -80,9 +80,9 @@ class SessionTest : public testing::Test {
 
   std::filesystem::path path_ = fmt::format("{}vhost-{}", testing::TempDir(), getpid());
   EventLoop loop_;
-  MemoryDisk disk_{loop_, disk_bytes};
   bool uses_workers_ = false;
   WorkerPool workers_{loop_, 3, WorkerPool::Use::always, [](ThreadId) { return true; }};
+  MemoryDisk disk_{workers_, disk_bytes};
   FdStore fd_store_{loop_, {}};
   Listener listener_{loop_};
   std::optional<Connection> session_;
@@ -335,7 +335,8 @@ TEST_F(SessionTest, ManyQueuesOfRequestsThatNeverWaitDoNotKeepTheThread) {
 TEST_F(SessionTest, AStopLeavesCappedRequestsInTheRingAndForgivesNoDebt) {
   for (bool uses_workers : {false, true}) {
     client_.reset();
-    on_server([&] { uses_workers_ = uses_workers, disk_.reads = 0, disk_.caps.set({.bytes = 1}); });
+    on_server(
+        [&] { uses_workers_ = uses_workers, disk_.reads = 0, disk_.caps().set({.bytes = 1}); });
     VhostClient& client = connect();
     for (uint32_t slot = 0; slot < 8; ++slot) client.submit(read_of(slot));
     client.kick();
@@ -344,41 +345,20 @@ TEST_F(SessionTest, AStopLeavesCappedRequestsInTheRingAndForgivesNoDebt) {
     ASSERT_TRUE(client.start());
     EXPECT_TRUE(client.wait(300ms).empty());
     EXPECT_EQ(on_server([&] { return disk_.reads; }), 1u);
-    disk_.caps.set({});
+    disk_.caps().set({});
     EXPECT_EQ(wait_for_successes(7).size(), 7u);
   }
 }
 
-// Reads every other page, from a disk that nobody writes.
-class HalfBypass final : public Bypass {
- public:
-  explicit HalfBypass(const Bytes& content) : content_(content) {}
-
-  Task<bool> read(ThreadId worker, uint64_t offset, Buffers into) override {
-    if (offset / (4 * KiB) % 2) co_return false;
-    workers_seen |= 1 << worker.value;
-    scatter(std::span(content_).subspan(offset, total_bytes(into)), into);
-    co_return true;
-  }
-  Task<bool> write(ThreadId, uint64_t, Buffers) override { co_return false; }
-  bool sync(ThreadId) override { return false; }
-
-  std::atomic<uint32_t> workers_seen = 0;
-
- private:
-  const Bytes& content_;
-};
-
 TEST_F(SessionTest, QueuesThatMoveBetweenThreadsAnswerEachRequestOnceAndRightly) {
   constexpr uint32_t slots = 64, pages = disk_bytes / (4 * KiB), every_worker = 0b1110;
-  auto bypass = std::make_shared<HalfBypass>(disk_.content);
   on_server([&] {
     uses_workers_ = true;
-    disk_.offered_bypass = bypass;
+    disk_.has_shortcut = true;
     for (uint64_t at = 0; at < disk_bytes; ++at) disk_.content[at] = uint8_t(at / (4 * KiB));
   });
   for (bool sealed : {true, false}) {
-    bypass->workers_seen = 0;
+    disk_.workers_seen = 0;
     VhostClient& client = connect(
         {.queues = 4, .depth = slots / 4, .buffer_bytes = 4 * KiB, .sealed_memory = sealed});
     std::vector<uint32_t> page_of(slots);
@@ -387,7 +367,7 @@ TEST_F(SessionTest, QueuesThatMoveBetweenThreadsAnswerEachRequestOnceAndRightly)
       client.submit(read_of(slot, (page_of[slot] = sent++ % pages) * 4 * KiB));
     };
     for (uint32_t slot = 0; slot < slots; ++slot) send(slot);
-    for (uint32_t turn = 1; sent < 100'000 || bypass->workers_seen != every_worker; ++turn) {
+    for (uint32_t turn = 1; sent < 100'000 || disk_.workers_seen != every_worker; ++turn) {
       client.kick();
       const std::vector<VhostCompletion> batch = client.wait(60s);
       ASSERT_FALSE(batch.empty());
@@ -403,10 +383,9 @@ TEST_F(SessionTest, QueuesThatMoveBetweenThreadsAnswerEachRequestOnceAndRightly)
 }
 
 TEST_F(SessionTest, AMessageIsAnsweredWhileAWorkersRequestsWait) {
-  auto bypass = std::make_shared<HalfBypass>(disk_.content);
-  on_server([&] { uses_workers_ = true, disk_.offered_bypass = bypass, disk_.hold_from(MiB); });
+  on_server([&] { uses_workers_ = true, disk_.has_shortcut = true, disk_.hold_from(MiB); });
   VhostClient& client = connect();
-  while (bypass->workers_seen == 0) ASSERT_EQ(client.perform(read_of(0)), good);
+  while (disk_.workers_seen == 0) ASSERT_EQ(client.perform(read_of(0)), good);
   client.submit(write_of(1, MiB));
   client.kick();
   wait_until([&] { return disk_.running == 1; });

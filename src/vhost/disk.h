@@ -7,8 +7,7 @@
 
 #include "base/buffers.h"
 #include "base/task.h"
-#include "guest/limiter.h"
-#include "image/handle.h"
+#include "guest/guest_disk.h"
 #include "vhost/ring_state.h"
 
 namespace atsfs::vhost {
@@ -19,17 +18,6 @@ inline constexpr Duration patience_for_space = 10min;
 struct DiskShape {
   uint64_t size = 0;
   bool is_read_only = false;
-};
-
-// What a worker can do for a disk without the core: see map/shortcut.h. Any thread may hold one.
-// A write that it does is durable.
-class Bypass {
- public:
-  virtual ~Bypass() = default;
-
-  virtual Task<bool> read(ThreadId worker, uint64_t offset, Buffers into) = 0;
-  virtual Task<bool> write(ThreadId worker, uint64_t offset, Buffers from) = 0;
-  virtual bool sync(ThreadId worker) = 0;
 };
 
 // All of it is the core's.
@@ -55,18 +43,13 @@ class Disk {
   virtual Task<Stop> pause() = 0;
   virtual Task<Stop> hand_over() = 0;
 
-  virtual Limiter* limiter() { return nullptr; }  // always the same, and for any thread
-  virtual std::shared_ptr<Bypass> bypass() { return nullptr; }
-  virtual void set_thread(ThreadId) {}  // that the next request has come from
-
-  // Whole sectors within size().
-  virtual Task<Status> read(uint64_t offset, Buffers into) = 0;
-  virtual Task<Status> write(uint64_t offset, Buffers from) = 0;
-  virtual Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) = 0;
-  virtual Task<Status> sync() = 0;
+  // Every request goes through it, and it calls the next two for those that come to the core.
+  virtual GuestDisk& guest_disk() = 0;  // always the same, and for any thread
+  virtual Handle* handle() { return nullptr; }
+  virtual Task<Status> serve(GuestRequest& request) = 0;  // whole sectors within size()
 
   // One of these comes between a request's last change and the answer that it has succeeded.
-  virtual Task<Status> sync_before_answer() { return sync(); }
+  virtual Task<Status> sync_before_answer() = 0;
   virtual void note_unsynced_answer() {}
   // Rises when changes may have been lost whose requests have yet to be answered.
   virtual uint64_t setbacks() const { return 0; }

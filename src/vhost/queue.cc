@@ -36,7 +36,7 @@ Task<> Queue::call_away(ThreadId thread) {
   EventLoop& there = device_.loop_of(thread);
   if (thread != the_core) co_await there.enter();
   if (thread_ == thread) wake();
-  device_.ration_on(thread).summon_queues();
+  lane_on(thread).wake();
   if (thread != the_core) co_await device_.loop.enter();
   device_.changed.notify_all();
 }
@@ -56,7 +56,7 @@ void Queue::let_go() {
 Task<> Queue::travel_to(ThreadId thread) {
   reached("queue_moved");
   if (thread_ == the_core) {
-    access_ = device_.access();
+    device_.learn_size();
     left_home_.notify_all();
   }
   const int kick = kick_.release();
@@ -113,7 +113,7 @@ void Queue::begin_stop() {
   ATSFS_ASSERT(is_kept_at_home_ && thread_ == the_core);
   stopping_ = true;
   wake();
-  device_.ration_on(the_core).summon_queues();
+  lane_on(the_core).wake();
   device_.changed.notify_all();
 }
 
@@ -122,13 +122,12 @@ Task<> Queue::finish_stop() {
   while (is_parked() && is_watched_) co_await device_.loop.yield();
   if (is_parked() && tasks_.running() > 0) {
     co_await travel_to(station_);
-    while (tasks_.running() > 0) co_await device_.ration_on(station_).summons().wait();
+    while (tasks_.running() > 0) co_await lane_on(station_).woken().wait();
     co_await travel_to(the_core);
   }
   co_await tasks_.wait_until_fewer_than(1);
   if (ring_) setup.next_available = ring_->next_available();
   ring_.reset();
-  access_ = {};
   is_started_ = false;
 }
 
@@ -146,7 +145,7 @@ bool Queue::is_open() const {
 Task<> Queue::watch_ring() {
   is_watched_ = true;
   while (!stopping_ && !is_open()) co_await device_.changed.wait();
-  if (is_capped()) debt_ = device_.limiter->whole_debt();
+  debt_ = device_.image_queue().whole_debt();
   const Status status = co_await take_requests();
   if (thread_ != the_core) co_await travel_to(the_core);
   destination_ = the_core;
@@ -169,23 +168,19 @@ Task<Status> Queue::take_requests() {
     }
     // No sooner, or the dirty log could miss it.
     if (!std::exchange(is_marked_running_, true)) mark_running(device_.memory, setup);
-    Ration& ration = device_.ration_on(thread_);
-    if (!ration.has_room()) {
-      co_await ration.room().wait();
+    ImageQueue::Lane& lane = lane_on(thread_);
+    if (!lane.may_start(debt())) {
+      co_await lane.wait(debt());
       continue;
     }
-    if (const Duration wait = wait_for_cap(); wait > 0s) {
-      co_await ration.summons().wait_for(wait);
-      continue;
-    }
-    auto turn = co_await ration.take_turn();
+    auto turn = co_await lane.take_turn();
     if (stopping_ || !is_open()) continue;
     taking_ = true;
     Result<bool> emptied = take_batch();
     taking_ = false;
     interrupt_if_wanted();
     CO_TRY(emptied);
-    if (!ration.is_left()) co_await ration.renew();
+    if (lane.is_turn_over()) co_await lane.renew_turn();
     turn.reset();
     if (*emptied && !stopping_ && !is_called_away()) {
       co_await wait_for_request();
@@ -196,16 +191,8 @@ Task<Status> Queue::take_requests() {
   co_return ok();
 }
 
-void Queue::charge(const BlockRequest& request) {
-  if (!is_capped() || (!request.moves_data() && request.kind != BlockRequest::Kind::zero)) return;
-  debt_ = device_.limiter->charge(loop().now(), request.moves_data() ? request.bytes : 0);
-}
-
-// The requests wait in the ring, so a stop need not wait for them. It does wait for repeats.
-Duration Queue::wait_for_cap() const {
-  if (!is_capped() || ring_->has_repeats()) return 0s;
-  return device_.limiter->next_wait(debt_, loop().now());
-}
+// Capped requests wait in the ring, so a stop need not wait for them. It does wait for repeats.
+ImageQueue::Debt Queue::debt() const { return ring_->has_repeats() ? ImageQueue::Debt{} : debt_; }
 
 // It may return with the ring still empty.
 Task<> Queue::wait_for_request() {
@@ -231,21 +218,20 @@ Task<> Queue::wait_for_request() {
 
 Result<bool> Queue::take_batch() {
   const ThreadId here = thread_;
-  Ration& ration = device_.ration_on(here);
-  for (uint32_t left = pace_.next_batch(); left > 0 && ration.is_left() && ration.has_room();
-       --left) {
+  ImageQueue::Lane& lane = lane_on(here);
+  for (uint32_t left = pace_.next_batch();
+       left > 0 && !lane.is_turn_over() && lane.may_start(debt()); --left) {
     if (spare_chains_.empty()) spare_chains_.push_back(std::make_unique<Chain>());
     ASSIGN(bool taken, ring_->take(*spare_chains_.back()));
     if (!taken) return true;
     std::unique_ptr<Chain> chain = std::move(spare_chains_.back());
     spare_chains_.pop_back();
-    BlockRequest request =
-        parse_request(*chain, here == the_core ? device_.shape() : access_.shape);
-    ration.spend(request.weight());
+    BlockRequest request = parse_request(*chain, device_.shape_on(here));
+    lane.note_start(request.weight());
     if (device_.workers) device_.workers->note_request(*this, here, request.weight());
-    charge(request);
+    if (request.moves_data()) lane.charge(debt_, request.bytes);
+    if (request.kind == BlockRequest::Kind::zero) lane.charge(debt_, 0);
     tasks_.spawn(serve(std::move(chain), request));
-    if (wait_for_cap() > 0s) break;
   }
   return ring_->is_empty();
 }
@@ -254,21 +240,18 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
   ThreadId here = thread_;
   EventLoop& origin = loop();
   origin.lookout().note_request(origin.now());
-  device_.ration_on(here).note_start(request.weight());
-  std::optional<DiskAccess> access;
   const bool needs_copy =
       (request.fills_data() || request.moves_data()) && !device_.may_lend_memory();
-  const Outcome status = co_await (needs_copy ? carry_out_on_a_copy(request, access)
-                                              : carry_out(request, here, access_.bypass, access));
+  const BlockDevice::Answer status =
+      co_await (needs_copy ? execute_on_a_copy(request, here) : device_.execute(request, here));
   origin.lookout().note_answer(origin.now());
-  device_.ration_on(here).note_end(request.weight());
+  lane_on(here).note_end(request.weight());
   for (;;) {
     while (here != thread_) co_await device_.loop_of(here = thread_).enter();
     if (here != the_core || station_ == the_core) break;
     co_await left_home_.wait();
   }
 
-  if (access) access_ = *std::move(access);
   if (status) {
     if (request.status) *request.status = *status;
     uint64_t data_bytes = request.fills_data() ? request.bytes : 0;
@@ -280,26 +263,10 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
   if (!taking_) interrupt_if_wanted();
   pace_.note_answer();
   if (pace_.is_worth_looking()) wake();
-  if (stopping_) device_.ration_on(here).summon_queues();
+  if (stopping_) lane_on(here).wake();
 }
 
-// It ends where it began, which the queue may have left.
-Task<Queue::Outcome> Queue::carry_out(const BlockRequest& request, ThreadId here,
-                                      std::shared_ptr<Bypass> bypass,
-                                      std::optional<DiskAccess>& access) {
-  if (here == the_core) co_return co_await device_.execute(request, here);
-  if (co_await device_.try_bypass(request, here, std::move(bypass))) co_return VIRTIO_BLK_S_OK;
-  co_await device_.loop.enter();
-  const Outcome outcome = co_await device_.execute(request, here);
-  access = device_.access();
-  co_await device_.loop_of(here).enter();
-  co_return outcome;
-}
-
-Task<Queue::Outcome> Queue::carry_out_on_a_copy(BlockRequest request,
-                                                std::optional<DiskAccess>& access) {
-  const ThreadId here = thread_;
-  const std::shared_ptr<Bypass> bypass = access_.bypass;
+Task<BlockDevice::Answer> Queue::execute_on_a_copy(BlockRequest request, ThreadId here) {
   BounceBuffer buffer(request.bytes);
   const std::span copy = buffer.bytes();
   const iovec piece = as_iovec(copy);
@@ -308,11 +275,11 @@ Task<Queue::Outcome> Queue::carry_out_on_a_copy(BlockRequest request,
     co_await copy_in_turns(device_.loop_of(here), true, guests, copy);
     if (device_.memory.is_lost()) co_return VIRTIO_BLK_S_IOERR;
   }
-  const Outcome outcome = co_await carry_out(request, here, bypass, access);
-  if (request.fills_data() && outcome == VIRTIO_BLK_S_OK) {
+  const BlockDevice::Answer answer = co_await device_.execute(request, here);
+  if (request.fills_data() && answer == VIRTIO_BLK_S_OK) {
     co_await copy_in_turns(device_.loop_of(here), false, guests, copy);
   }
-  co_return outcome;
+  co_return answer;
 }
 
 void Queue::wake() {

@@ -59,18 +59,14 @@ class Queue final : public WorkerPool::Queue {
   Task<Status> attach();
   Task<> watch_ring();
   Task<Status> take_requests();
-  bool is_capped() const { return device_.limiter && device_.limiter->is_capped(); }
-  void charge(const BlockRequest& request);
-  Duration wait_for_cap() const;
+  ImageQueue::Lane& lane_on(ThreadId thread) const { return device_.image_queue().lane(thread); }
+  ImageQueue::Debt debt() const;
   Task<> wait_for_request();
   Task<> travel_to(ThreadId thread);
   Task<> call_away(ThreadId thread);
   Result<bool> take_batch();
   Task<> serve(std::unique_ptr<Chain> chain, BlockRequest request);
-  using Outcome = std::optional<uint8_t>;  // see BlockDevice::execute()
-  Task<Outcome> carry_out(const BlockRequest& request, ThreadId here,
-                          std::shared_ptr<Bypass> bypass, std::optional<DiskAccess>& access);
-  Task<Outcome> carry_out_on_a_copy(BlockRequest request, std::optional<DiskAccess>& access);
+  Task<BlockDevice::Answer> execute_on_a_copy(BlockRequest request, ThreadId here);
   void wake();
   void interrupt_if_wanted();
   void interrupt();
@@ -87,7 +83,6 @@ class Queue final : public WorkerPool::Queue {
 
   // Its thread's.
   std::optional<Ring> ring_;
-  DiskAccess access_;  // as the core last gave it
   asio::posix::stream_descriptor kick_{device_.loop.context()};
   Descriptor call_;
   bool enabled_ = false;
@@ -96,7 +91,7 @@ class Queue final : public WorkerPool::Queue {
   bool taking_ = false;
   bool asleep_ = false;
   Pace pace_;
-  Limiter::Debt debt_;
+  ImageQueue::Debt debt_;
   std::vector<std::unique_ptr<Chain>> spare_chains_;
   TaskGroup tasks_{device_.loop};  // it is waited for only at home
 };

@@ -12,13 +12,15 @@ namespace atsfs {
 
 class MemoryDisk final : public vhost::Disk {
  public:
-  MemoryDisk(Runtime& runtime, uint64_t bytes) : content(bytes), released_(runtime) {}
+  MemoryDisk(WorkerPool& workers, uint64_t bytes)
+      : content(bytes), queue_(workers, activity_.meter({})), released_(workers.loop(the_core)) {}
 
   Bytes content;
   bool read_only = false, write_through = false, claimable = true, claimed = false;
   std::optional<Code> failure;
-  std::shared_ptr<vhost::Bypass> offered_bypass;
-  Limiter caps;
+  // If so, workers read every other page by themselves. Nobody may write those.
+  std::atomic<bool> has_shortcut = false;
+  std::atomic<uint32_t> workers_seen = 0;  // a bit for each that has done so
   uint32_t syncs = 0, reads = 0, writes = 0, running = 0;
   std::optional<ZeroMode> last_zero_mode;
   std::optional<vhost::RingState> rings_at_claim;
@@ -30,7 +32,8 @@ class MemoryDisk final : public vhost::Disk {
   }
   void release() { hold_from(UINT64_MAX); }
 
-  Limiter* limiter() override { return &caps; }
+  Limiter& caps() { return queue_.meter().limiter; }
+
   std::string name() const override { return "memory"; }
   std::string serial() const override { return "serial"; }
   uint64_t size() const override { return content.size(); }
@@ -53,14 +56,41 @@ class MemoryDisk final : public vhost::Disk {
     return pause();
   }
 
-  std::shared_ptr<vhost::Bypass> bypass() override { return offered_bypass; }
-  Task<Status> read(uint64_t offset, Buffers into) override {
+  GuestDisk& guest_disk() override { return guest_disk_; }
+  Task<Status> serve(GuestRequest& request) override {
+    if (request.operation == Operation::read) return read(request.offset, request.data);
+    if (request.operation == Operation::write) return write(request.offset, request.data);
+    if (request.operation == Operation::sync) return sync();
+    return zero(request.offset, request.bytes, request.zero_mode);
+  }
+  Task<Status> sync_before_answer() override { return sync(); }
+
+ private:
+  class HalfOnWorkers final : public GuestDisk {
+   public:
+    explicit HalfOnWorkers(MemoryDisk& disk) : GuestDisk(disk.queue_), disk_(disk) {}
+
+   private:
+    Task<Served> try_shortcut(ThreadId worker, GuestRequest& request) override {
+      using Kind = Served::Kind;
+      const bool is_odd = request.offset / (4 * KiB) % 2;
+      if (!disk_.has_shortcut || request.operation != Operation::read || is_odd)
+        co_return Served{Kind::declined};
+      disk_.workers_seen |= 1 << worker.value;
+      scatter(std::span(disk_.content).subspan(request.offset, request.bytes), request.data);
+      co_return Served{Kind::done};
+    }
+
+    MemoryDisk& disk_;
+  };
+
+  Task<Status> read(uint64_t offset, Buffers into) {
     CO_ASSIGN(std::span part, co_await reach(offset, total_bytes(into)));
     scatter(part, into);
     ++reads;
     co_return ok();
   }
-  Task<Status> write(uint64_t offset, Buffers from) override {
+  Task<Status> write(uint64_t offset, Buffers from) {
     ATSFS_ASSERT(!read_only);
     CO_ASSIGN(std::span part, co_await reach(offset, total_bytes(from)));
     for (const iovec& piece : from) {  // as a socket would, the kernel reads the guest's memory
@@ -72,19 +102,17 @@ class MemoryDisk final : public vhost::Disk {
     ++writes;
     co_return ok();
   }
-  Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) override {
+  Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode) {
     ATSFS_ASSERT(!read_only);
     CO_ASSIGN(std::span part, co_await reach(offset, length));
     std::ranges::fill(part, 0);
     last_zero_mode = mode;
     co_return ok();
   }
-  Task<Status> sync() override {
+  Task<Status> sync() {
     ++syncs;
     co_return ok();
   }
-
- private:
   Task<Result<std::span<uint8_t>>> reach(uint64_t offset, uint64_t length) {
     ATSFS_ASSERT(claimed && offset <= size() && length <= size() - offset);
     ATSFS_ASSERT(offset % sector_bytes == 0 && length % sector_bytes == 0);
@@ -95,6 +123,9 @@ class MemoryDisk final : public vhost::Disk {
     co_return std::span(content).subspan(offset, length);
   }
 
+  Activity activity_;
+  ImageQueue queue_;
+  HalfOnWorkers guest_disk_{*this};
   uint64_t held_from_ = UINT64_MAX;
   Signal released_;
 };

@@ -1,0 +1,118 @@
+#include "guest/guest_disk.h"
+
+namespace atsfs {
+namespace {
+
+class PlainFrontEnd final : public FrontEnd {
+ public:
+  explicit PlainFrontEnd(Handle& handle) : handle_(handle) {}
+  Handle* handle() override { return &handle_; }
+
+ private:
+  Handle& handle_;
+};
+
+Task<Status> note_length(Task<Result<uint64_t>> read, GuestRequest& request) {
+  CO_ASSIGN(request.bytes, co_await read);
+  co_return ok();
+}
+
+}  // namespace
+
+Task<Status> GuestRequest::apply_to(Handle& handle) {
+  switch (operation) {
+    case Operation::read:
+      return note_length(
+          cores_memory ? handle.read(offset, *cores_memory) : handle.read(offset, data), *this);
+    case Operation::write:
+      return handle.write(offset, data);
+    case Operation::discard:
+      return handle.zero(offset, bytes, zero_mode, keeps_size);
+    case Operation::sync:
+      return handle.sync();
+  }
+  std::unreachable();
+}
+
+Task<Status> GuestDisk::submit(ThreadId thread, GuestRequest& request, FrontEnd& front_end) {
+  if (thread == the_core) return serve_on_core(request, front_end);
+  ATSFS_ASSERT(request.origin == thread &&
+               bool(request.workers_memory) == bool(request.cores_memory));
+  return serve_from_worker(thread, request, front_end);
+}
+
+Task<Status> GuestDisk::submit(ThreadId thread, GuestRequest& request, Handle& handle) {
+  PlainFrontEnd front_end(handle);
+  co_return co_await submit(thread, request, front_end);
+}
+
+Task<Status> GuestDisk::serve_from_worker(ThreadId worker, GuestRequest& request,
+                                          FrontEnd& front_end) {
+  EventLoop& here = queue_.workers().loop(worker);
+  const Instant started = here.now();
+  const Served served = co_await try_shortcut(worker, request);
+  ATSFS_ASSERT(!served.has_failed() || request.operation == Operation::write);
+  const bool is_sent_and_could_be_refused = served.has_failed() && !front_end.holds_the_lease();
+  if (served.is_done() || is_sent_and_could_be_refused) {
+    const Status status = served.is_done() ? ok() : fail(served.error);
+    count(request, worker, here.now() - started, status);
+    co_return status;
+  }
+  if (request.workers_memory) request.workers_memory->drop();  // the core may wait for a peer
+  co_return co_await run_on(queue_.workers().loop(the_core), here,
+                            [&] { return serve_on_core(request, front_end); });
+}
+
+Task<Served> GuestDisk::try_shortcut(ThreadId worker, GuestRequest& request) {
+  const std::shared_ptr<Shortcut> shortcut = shortcut_of(worker);
+  if (!shortcut || !shortcut->is_open() || request.operation == Operation::discard)
+    co_return Served{Served::Kind::declined};
+  if (request.operation == Operation::sync) co_return shortcut->sync(worker);
+  if (request.operation == Operation::write)
+    co_return co_await shortcut->write(worker, request.offset, request.data);
+  if (!request.workers_memory)
+    co_return co_await shortcut->read(worker, request.offset, request.data);
+  const iovec into = co_await request.workers_memory->take();
+  co_return co_await shortcut->read(worker, request.offset, {&into, 1});
+}
+
+Task<Status> GuestDisk::serve_on_core(GuestRequest& request, FrontEnd& front_end) {
+  EventLoop& core = queue_.workers().loop(the_core);
+  const Instant started = core.now();
+  const bool origin_has_a_session = request.origin.value <= queue_.workers().count();
+  const ThreadId carrier = origin_has_a_session ? request.origin : the_core;
+  if (Handle* handle = front_end.handle()) handle->set_thread(carrier);
+  const Status status = co_await front_end.serve(request);
+  count(request, the_core, core.now() - started, status);
+  if (status && carrier != the_core) {
+    Handle* const handle = front_end.handle();
+    lend(handle ? handle->shortcut() : nullptr);
+  }
+  co_await front_end.conclude(request, status);
+  co_return status;
+}
+
+// An old Shortcut does no harm, since whatever ends a handle's rights recalls it.
+std::shared_ptr<Shortcut> GuestDisk::shortcut_of(ThreadId worker) {
+  std::shared_ptr<Shortcut>& borrowed = borrowed_.at(worker.value);
+  if (borrowed.get() != lent_address_.load(std::memory_order_relaxed)) {
+    std::scoped_lock lock(lending_);
+    borrowed = lent_;
+  }
+  return borrowed;
+}
+
+void GuestDisk::lend(std::shared_ptr<Shortcut> shortcut) {
+  if (shortcut == lent_) return;
+  std::scoped_lock lock(lending_);
+  lent_ = std::move(shortcut);
+  lent_address_ = lent_.get();
+}
+
+void GuestDisk::count(GuestRequest& request, ThreadId thread, Duration took, const Status& status) {
+  request.served_by = thread;
+  request.took = took;
+  queue_.meter().record(request.operation, request.bytes, took, status.has_value(), thread);
+}
+
+}  // namespace atsfs

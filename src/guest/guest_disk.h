@@ -1,0 +1,89 @@
+// Serves one Handle's reads, writes, zeroings and syncs, for every front end and on any thread. A
+// worker first tries the Shortcut. What that declines goes to the core, which uses the Handle and
+// then lends the workers its present Shortcut. See journal/guest-disk.md.
+//
+// Invariants:
+// - A request ends on the thread that submitted it, and is counted once.
+// - A write that has been sent is never refused.
+// - A worker takes no lock here, unless the core has lent another Shortcut since its last request.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "guest/image_queue.h"
+#include "image/handle.h"
+#include "image/late_buffer.h"
+#include "map/shortcut.h"
+
+namespace atsfs {
+
+struct GuestRequest {
+  // On the core: the request itself, and nothing round it.
+  Task<Status> apply_to(Handle& handle);
+
+  Operation operation;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;  // lowered by a read that meets the end of the file
+  Buffers data;
+  // In place of `data`, for a read that takes its memory late. Each is used only on its thread.
+  LateBuffer *workers_memory = nullptr, *cores_memory = nullptr;
+  ZeroMode zero_mode = ZeroMode::punch;
+  bool keeps_size = true;  // of a zeroing
+  ThreadId origin;         // where it arrived, and so whose session should carry its data
+
+  // GuestDisk sets these.
+  ThreadId served_by;
+  Duration took{};
+};
+
+// What a front end does on the core, round a request that no worker could serve.
+class FrontEnd {
+ public:
+  // Null while its guest may not touch the image.
+  virtual Handle* handle() = 0;
+  virtual Task<Status> serve(GuestRequest& request) { return request.apply_to(*handle()); }
+  // When the request has been counted, and before it goes back. If the front end answers here, the
+  // GuestDisk may be destroyed from then on.
+  virtual Task<> conclude(const GuestRequest&, const Status&) { co_return; }
+  // From any thread. Whether its guest has the lease for as long as it has requests, so that
+  // serve() may be given a write that has failed on a worker, and cannot refuse it.
+  virtual bool holds_the_lease() const { return false; }
+
+ protected:
+  ~FrontEnd() = default;
+};
+
+// It is made and destroyed on the core, when no request is running.
+class GuestDisk {
+ public:
+  GuestDisk(ImageQueue& queue) : queue_(queue) {}
+  virtual ~GuestDisk() = default;
+
+  // A front end asks this before it starts a request.
+  ImageQueue& queue() const { return queue_; }
+
+  // From `thread`.
+  Task<Status> submit(ThreadId thread, GuestRequest& request, FrontEnd& front_end);
+  // For a front end that has nothing to add.
+  Task<Status> submit(ThreadId thread, GuestRequest& request, Handle& handle);
+
+ private:
+  Task<Status> serve_from_worker(ThreadId worker, GuestRequest& request, FrontEnd& front_end);
+  Task<Status> serve_on_core(GuestRequest& request, FrontEnd& front_end);
+  // Virtual for tests that have no volume.
+  virtual Task<Served> try_shortcut(ThreadId worker, GuestRequest& request);
+  std::shared_ptr<Shortcut> shortcut_of(ThreadId worker);
+  void lend(std::shared_ptr<Shortcut> shortcut);
+  void count(GuestRequest& request, ThreadId thread, Duration took, const Status& status);
+
+  ImageQueue& queue_;
+  std::mutex lending_;
+  std::shared_ptr<Shortcut> lent_;                               // the core changes it
+  std::atomic<const Shortcut*> lent_address_ = nullptr;          // to notice that with no lock
+  std::array<std::shared_ptr<Shortcut>, max_threads> borrowed_;  // each is its worker's
+};
+
+}  // namespace atsfs
