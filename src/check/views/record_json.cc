@@ -25,7 +25,9 @@ struct Render {
   static Json of(const std::string& text) { return text; }
   static Json of(Duration duration) { return duration.count(); }
   static Json of(WallTime time) { return format_time(time); }
-  static Json of(Features features) { return features.names(); }
+  static Json of(Features features) {
+    return {{"bits", features.bits}, {"names", features.names()}};  // some bits have no name
+  }
   static Json of(SlotState state) { return name_of(state); }
   static Json of(TakeoverReason reason) { return name_of(reason); }
   static Json of(FileKind kind) { return pick({"regular", "directory"}, kind); }
