@@ -1,4 +1,4 @@
-"""A hostile front end on a real daemon. src/vhost/connection_fuzz.cc goes much deeper."""
+"""A hostile front end on a real daemon. src/vhost/vhost_fuzz.cc goes much deeper."""
 
 import contextlib
 import mmap
