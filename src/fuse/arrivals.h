@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/assert.h"
 #include "base/threads.h"
 
 namespace atsfs::fuse {
@@ -20,7 +21,10 @@ namespace atsfs::fuse {
 template <typename Request>
 class Arrivals {
  public:
-  void begin_read(ThreadId thread) { readers_.at(thread.value).added_before = added_.load(); }
+  void begin_read(ThreadId thread) {
+    ATSFS_ASSERT(!is_reading(thread));
+    readers_.at(thread.value).added_before = added_.load();
+  }
   // During a read. The kernel's numbers rise in the order of its queue. One that has passed that
   // queue has none.
   void add(std::optional<uint64_t> number, Request request) {
@@ -30,6 +34,7 @@ class Arrivals {
   }
   // If this returns true, the caller must see to it that take_ready() is called.
   bool end_read(ThreadId thread) {
+    ATSFS_ASSERT(is_reading(thread));
     readers_.at(thread.value).added_before = not_reading;
     return has_held_ && release();
   }
@@ -48,6 +53,10 @@ class Arrivals {
     uint64_t added_before;
     Request request;
   };
+
+  bool is_reading(ThreadId thread) const {
+    return readers_.at(thread.value).added_before.load(std::memory_order_relaxed) != not_reading;
+  }
 
   bool release() {
     std::scoped_lock lock(mutex_);

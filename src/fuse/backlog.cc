@@ -34,6 +34,7 @@ bool Backlog::is_over_its_share(Party party) const {
 }
 
 Backlog::Entry Backlog::add(Party party, uint64_t inode, uint64_t bytes) {
+  ATSFS_ASSERT(bytes > 0);
   Account& account = accounts_[party];
   ++account.requests, account.bytes += bytes;
   ++all_.requests, all_.bytes += bytes;
@@ -47,11 +48,14 @@ void Backlog::remove(const Entry& entry) {
   Line& line = found->second;
   const uint64_t aside = entry.number < line.aside_before ? entry.bytes : 0;
   line.bytes -= entry.bytes, line.bytes_aside -= aside;
+  ATSFS_ASSERT(line.bytes_aside <= line.bytes);
   if (line.bytes == 0) lines_.erase(found);
 
   Account& account = accounts_.at(entry.party);
   --account.requests, account.bytes -= entry.bytes;
   --all_.requests, all_.bytes -= entry.bytes, bytes_aside_ -= aside;
+  ATSFS_ASSERT((account.requests == 0) == (account.bytes == 0));
+  ATSFS_ASSERT(bytes_aside_ <= all_.bytes);
   if (account.requests == 0) accounts_.erase(entry.party);
 }
 
@@ -63,6 +67,7 @@ void Backlog::set_aside(const std::function<bool(uint64_t inode)>& is_held_up) {
     line.bytes_aside += more, bytes_aside_ += more;
     line.aside_before = next_number_;
   }
+  ATSFS_ASSERT(bytes_aside_ <= all_.bytes);
 }
 
 }  // namespace atsfs::fuse

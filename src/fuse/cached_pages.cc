@@ -11,6 +11,7 @@ CachedPages::Reading CachedPages::begin_read(uint64_t node, ByteRange range) {
   const auto entry = pages_.insert(pages_.end(), {State::being_read, node, range});
   is_empty_ = false;
   return {nullptr, [this, entry](void*) {
+            ATSFS_ASSERT(entry->state == State::being_read);
             pages_.erase(entry);
             is_empty_ = pages_.empty();
           }};
@@ -32,24 +33,29 @@ Task<> CachedPages::drop(Notices& notices, ByteRange range) {
   for (const Pages& pages : pages_) {
     if (pages.range.overlaps(range)) nodes.insert(pages.node);
   }
-  if (nodes.empty() || !guard("changes_and_locks_drop_pages")) co_return;
+  const bool must_drop = !nodes.empty() && guard("changes_and_locks_drop_pages");
+  if (!must_drop) co_return;
   auto turn = co_await dropping_.acquire();
   for (uint64_t node : nodes) co_await notices.drop_pages(node, range);
 }
 
 Task<> CachedPages::drop_old_end(Notices& notices, uint64_t node) {
   auto has_an_end = [&](const Pages& pages) { return pages.node == node && pages.is_past_the_end; };
-  if (std::ranges::none_of(pages_, has_an_end) || !guard("growth_drops_the_last_page")) co_return;
+  const bool would_show_zeros =
+      std::ranges::any_of(pages_, has_an_end) && guard("growth_drops_the_last_page");
+  if (!would_show_zeros) co_return;
   auto turn = co_await dropping_.acquire();
   co_await notices.drop_pages(node, every_byte);
 }
 
 // Pages that are being read are left for the next sweep, or a slow array would never deliver one.
 Task<> CachedPages::sweep(Notices& notices) {
-  if (is_dropping() || !guard("daemon_sweeps_pages")) co_return;
+  const bool must_sweep = !is_dropping() && guard("daemon_sweeps_pages");
+  if (!must_sweep) co_return;
   auto turn = co_await dropping_.acquire();
   std::vector<Pages> due;
   for (Pages& pages : pages_) {
+    ATSFS_ASSERT(pages.state != State::being_swept);
     if (pages.state != State::cached) continue;
     pages.state = State::being_swept;
     due.push_back(pages);

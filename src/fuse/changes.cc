@@ -54,7 +54,8 @@ Task<Status> refuse(Filesystem& filesystem, Opening& opening, uint64_t offset) {
   if (node.has_shrunk()) {
     co_return fail(Code::superseded, "this file has shrunk since it was opened; open it again");
   }
-  if (size > 0 && guard("interruption_raises_the_size")) {
+  const bool must_raise_the_size = size > 0 && guard("interruption_raises_the_size");
+  if (must_raise_the_size) {
     ++opening.file.awaited_notices;
     co_await filesystem.size_refresher.raise(opening.node(), size);
     --opening.file.awaited_notices;
@@ -67,7 +68,9 @@ Task<Status> refuse(Filesystem& filesystem, Opening& opening, uint64_t offset) {
 // For an old node. `true_end` counts the writes that are under way.
 bool is_surely_placed(Node& node, uint64_t offset, uint64_t size, uint64_t true_end) {
   // The pieces of an asynchronous write come all at once, and one may chance to start at the end.
-  if (node.next_piece == offset && guard("pieces_are_refused_together")) return false;
+  const bool follows_a_refused_piece =
+      node.next_piece == offset && guard("pieces_are_refused_together");
+  if (follows_a_refused_piece) return false;
   if (offset == true_end) return true;
   return !node.has_shrunk() && has_come_back(node, offset, size);
 }
@@ -129,6 +132,7 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
   const Nodes::Move move = grows ? filesystem.nodes.begin_move(opening.node()) : nullptr;
   if (grows) ++file.growing_writes, file.growing_to = std::max(file.growing_to, end);
   const Status written = co_await opening.handle->write(offset, from);
+  ATSFS_ASSERT(!grows || (file.growing_writes > 0 && file.growing_to >= end));
   if (grows && --file.growing_writes == 0) file.growing_to = 0;
   note_change(filesystem, opening);
   co_return written;
@@ -163,9 +167,9 @@ Task<> renew_node(Request request, const Attributes& found) {
   if (node.is_current() || node.has_shrunk()) co_return;
   // The kernel may drop our answer, but not a notice.
   if (size > 0) co_await filesystem.size_refresher.raise(request.inode, size);
-  if (!filesystem.stopping && !node.has_shrunk() && guard("seek_to_the_end_renews_a_node")) {
-    filesystem.nodes.renew(request.inode, size);
-  }
+  const bool kernel_has_the_size =
+      !filesystem.stopping && !node.has_shrunk() && guard("seek_to_the_end_renews_a_node");
+  if (kernel_has_the_size) filesystem.nodes.renew(request.inode, size);
 }
 
 }  // namespace atsfs::fuse

@@ -60,7 +60,8 @@ Status KeptMount::begin(int device) {
 Result<int> KeptMount::start_keeper(FdStore& fd_store) {
   Result<Keeper> next = Keeper::start(options_, mount_fds_, fd_store, keeper_);
   // Whatever becomes of the next, or the last would end the mount under a daemon that serves it.
-  if (keeper_ && guard("daemon_relieves_the_last_keeper")) keeper_->relieve();
+  const bool must_relieve_the_last = keeper_ && guard("daemon_relieves_the_last_keeper");
+  if (must_relieve_the_last) keeper_->relieve();
   ASSIGN(keeper_, std::move(next));
   return keeper_->connection();
 }

@@ -84,6 +84,7 @@ Buffer* KeptRequests::read(int device, ThreadId thread) {
 
 KeptRequests::Kept KeptRequests::keep(ThreadId thread, Party party) {
   Buffer*& landing = landings_.at(thread.value);
+  ATSFS_ASSERT(landing);
   const uint64_t used = needed_bytes(*landing), inode = file_of(*landing);
   std::unique_lock lock(mutex_);
   // A large write is served from the very buffer that the kernel filled, unless that would leave
@@ -156,6 +157,7 @@ void KeptRequests::give_back(Pages pages, const Backlog::Entry& entry) {
   std::scoped_lock lock(mutex_);
   backlog_.remove(entry);
   note_backlog();
+  ATSFS_ASSERT(most_requests_ >= backlog_.requests());
   // The allocator would keep what a flood's coroutines took, and the next flood may need it here.
   if (most_requests_ - backlog_.requests() >= std::max(requests_worth_a_trim, most_requests_ / 2)) {
     malloc_trim(0);
@@ -171,12 +173,14 @@ void KeptRequests::give_back(Pages pages, const Backlog::Entry& entry) {
 }
 
 KeptRequests::Pages KeptRequests::take_small(uint64_t needed) {
+  ATSFS_ASSERT(needed <= sizeof(Buffer));
   Pages pages = idle_small_.empty() ? Pages{take_blank(), 0} : take_idle(idle_small_);
   pages.present_bytes = std::max(pages.present_bytes, needed);
   return pages;
 }
 
 KeptRequests::Pages KeptRequests::take_idle(std::vector<Pages>& idle) {
+  ATSFS_ASSERT(!idle.empty() && idle_bytes_ >= idle.back().present_bytes);
   idle_bytes_ -= idle.back().present_bytes;
   return pop(idle);
 }

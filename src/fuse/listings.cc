@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/assert.h"
+
 namespace atsfs::fuse {
 namespace {
 
@@ -31,6 +33,7 @@ void Listings::keep(uint64_t handle, uint32_t user, off_t position, Listing list
   users_[user].bytes += part.bytes;
   users_[user].handles.insert(handle);
   parts_.emplace(handle, std::move(part));
+  ATSFS_ASSERT(bytes_ <= max_bytes);
 }
 
 const Listings::Listing* Listings::find(uint64_t handle, off_t position) const {
@@ -48,6 +51,7 @@ void Listings::drop(uint64_t handle) {
   bytes_ -= part.bytes;
   user.bytes -= part.bytes;
   user.handles.erase(handle);
+  ATSFS_ASSERT(user.handles.empty() == (user.bytes == 0));
   if (user.handles.empty()) users_.erase(part.user);
 }
 

@@ -152,7 +152,8 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
     // The holder of a mere lock file has no other way to learn of it.
     co_return fail(Code::fenced, "this host was fenced, and its locks ended then");
   }
-  if (stray && guard("stray_unlock_waits_for_release")) {
+  const bool must_wait_for_release = stray && guard("stray_unlock_waits_for_release");
+  if (must_wait_for_release) {
     co_await wait_for_closed_openings(request.filesystem.host.loop(), file);
   }
   if (lock.range == qemu_writes) opening.handle->hand_over();
@@ -177,9 +178,12 @@ Task<Status> take_lease(Host& host, Opening& opening, const ByteLock& lock) {
   const Access wanted = after.access_for(opening.id());
   // It may be an overlay, and no verdict counts this host's readers. On the mount, the locks of a
   // guest that waits keep it out.
-  if (wanted == Access::shared && wanted > before &&
-      after.holds_exactly(opening.id(), qemu_reads) &&
-      host.awaits_its_writer(opening.handle->id()) && guard("waiting_export_keeps_overlays_out")) {
+  const bool begins_to_read_as_qemu =
+      wanted == Access::shared && wanted > before && after.holds_exactly(opening.id(), qemu_reads);
+  const bool is_kept_out_by_an_export = begins_to_read_as_qemu &&
+                                        host.awaits_its_writer(opening.handle->id()) &&
+                                        guard("waiting_export_keeps_overlays_out");
+  if (is_kept_out_by_an_export) {
     co_return fail(Code::busy, "its exported guest waits for 'atsfs resume'; resume or end that");
   }
   CO_TRY(co_await set_access(opening, wanted));

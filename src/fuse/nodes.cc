@@ -65,7 +65,9 @@ uint64_t Nodes::check(uint64_t id, const SeenSize& seen) {
   const bool is_alone = node.is_current() && seen.under_lease == node.saved.checked_in;
   if (seen.under_lease && is_alone) return seen.bytes;
   if (!seen.under_lease && seen.asked_at < node.known_at) return node.saved.size;  // overtaken
-  if (seen.bytes != node.saved.size && guard("foreign_size_outdates_a_node")) outdate(id);
+  const bool has_a_foreign_size =
+      seen.bytes != node.saved.size && guard("foreign_size_outdates_a_node");
+  if (has_a_foreign_size) outdate(id);
   node.known_at = std::max(node.known_at, seen.asked_at);
   if (seen.bytes == node.saved.size && seen.under_lease == node.saved.checked_in) return seen.bytes;
   node.saved.checked_in = seen.under_lease;
@@ -76,7 +78,9 @@ uint64_t Nodes::check(uint64_t id, const SeenSize& seen) {
 void Nodes::renew(uint64_t id, uint64_t size) {
   Node& node = nodes_.at(id);
   if (node.saved.size != size || !node.unjudged.empty()) return;
-  if (moving_.contains(node.saved.file) && guard("moving_end_makes_no_node_current")) return;
+  const bool end_may_be_moving =
+      moving_.contains(node.saved.file) && guard("moving_end_makes_no_node_current");
+  if (end_may_be_moving) return;
   node.saved.is_current = true;
   current_.emplace(node.saved.file, id);
   node.interrupted.clear();
@@ -86,11 +90,10 @@ void Nodes::renew(uint64_t id, uint64_t size) {
 
 void Nodes::note_short_page(uint64_t id, uint64_t end, const std::optional<SeenSize>& leased) {
   Node& node = nodes_.at(id);
-  if (leased) {
-    check(id, *leased);
-  } else if (end < node.saved.size && guard("short_page_outdates_a_node")) {
-    outdate(id);
-  }
+  if (leased) check(id, *leased);
+  const bool kernels_size_may_fall =
+      !leased && end < node.saved.size && guard("short_page_outdates_a_node");
+  if (kernels_size_may_fall) outdate(id);
   if (end >= node.told) return;
   node.told = end;
   node.interrupted.clear();
@@ -132,6 +135,7 @@ void Nodes::set_size(uint64_t id, uint64_t size) {
 
 void Nodes::save(uint64_t id) {
   const Node& node = nodes_.at(id);
+  ATSFS_ASSERT(node.is_current() == current_.contains({node.saved.file, id}));
   *node.least_size = node.is_current() ? node.saved.size : 0;
   kept_.put(Shelf::nodes, id, node.saved);
 }

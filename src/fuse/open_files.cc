@@ -53,6 +53,7 @@ void OpenFiles::list_inherited_files(std::vector<InheritedFile>& inherited_files
 }
 
 Task<> OpenFiles::carry_on() {
+  ATSFS_ASSERT(files_.empty());
   const std::shared_ptr<Volume> volume = host_.volume();
   std::vector<Opening*> openings;
   for (const auto& [id, file] : std::exchange(inherited_, {})) {
@@ -139,6 +140,7 @@ void OpenFiles::share(Opening& opening, LeastSize least_size) {
 }
 
 void OpenFiles::update_shared(Opening& opening, SharedOpening shared) {
+  ATSFS_ASSERT(!opening.closing);
   shared.is_guests_disk = opening.access() == Access::exclusive;
   shared.disk = &opening.disk;
   shared.changes = &opening.changes;
@@ -170,6 +172,7 @@ Task<Status> OpenFiles::close(Opening& opening) {
 }
 
 Task<Status> OpenFiles::drop(Opening& opening) {
+  ATSFS_ASSERT(!opening.closing);
   OpenFile& file = opening.file;
   FileId id = opening.handle->id();
   opening.closing = true;
@@ -193,7 +196,10 @@ Task<Status> OpenFiles::drop(Opening& opening) {
   file.charges.remove(opening.marks.user, UserQuota::Kind::opening);
   file.openings.remove_if([&](const Opening& other) { return &other == &opening; });
   file.changed.notify_all();
-  if (file.openings.empty()) files_.erase(id);
+  if (file.openings.empty()) {
+    ATSFS_ASSERT(file.growing_writes == 0 && file.awaited_notices == 0);
+    files_.erase(id);
+  }
   co_return status;
 }
 
@@ -209,6 +215,7 @@ Task<> OpenFiles::close_all() {
     closes.spawn(drop(*opening));
   }
   (void)co_await closes.join();  // nobody is left to tell, and the unmount reports what matters
+  ATSFS_ASSERT(files_.empty() && openings_.empty());
 }
 
 std::vector<FileId> OpenFiles::ids() const {

@@ -113,7 +113,9 @@ Task<Result<bool>> Request::is_done(Volume& volume) const {
 Status Request::require_same_lineage(const Volume& volume) const {
   const uint64_t present = volume.lineage().breaks + 1;
   if (note.lineage == 0) store_in_order(note.lineage, present);
-  if (note.lineage == present || !guard("inherited_change_fails_after_a_takeover")) return ok();
+  const bool was_taken_over =
+      note.lineage != present && guard("inherited_change_fails_after_a_takeover");
+  if (!was_taken_over) return ok();
   return fail(Code::io, "this host was taken over in the middle of this call; make it again");
 }
 

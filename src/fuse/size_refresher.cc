@@ -36,6 +36,7 @@ SizeRefresher::SizeRefresher(Host& host, OpenFiles& files, Nodes& nodes, Notices
       task_(host.loop()) {}
 
 void SizeRefresher::start() {
+  ATSFS_ASSERT(!stopping_ && task_.running() == 0);
   task_.spawn(run());
   task_.spawn(keep_sweeping());
 }
@@ -71,7 +72,9 @@ Task<> SizeRefresher::sweep(std::shared_ptr<CachedPages> pages) { co_await pages
 Task<> SizeRefresher::refresh(FileId file) {
   if (!files_.find(file)) co_return;
   const std::optional<SeenSize> seen = co_await find_size(file);
-  if (!seen || !files_.find(file) || !guard("kernel_hears_of_a_peers_growth")) co_return;
+  const bool kernel_must_hear =
+      seen && files_.find(file) && guard("kernel_hears_of_a_peers_growth");
+  if (!kernel_must_hear) co_return;
   std::set<uint64_t> ids;
   for (const Opening& opening : files_.find(file)->openings) ids.insert(opening.node());
   for (uint64_t id : ids) {
@@ -103,6 +106,7 @@ Task<> SizeRefresher::raise(uint64_t node, uint64_t size) {
   auto turn = co_await raising_.acquire();
   if (stopping_ || !nodes_.find(node)) co_return;
   nodes_.at(node).told = size;
+  ATSFS_ASSERT(!being_raised_);
   being_raised_ = node;
   co_await notices_.raise_size(node, size);
   being_raised_.reset();

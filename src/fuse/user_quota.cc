@@ -74,7 +74,9 @@ bool UserQuota::is_used_up(uint32_t user, Kind kind) const {
 }
 
 Duration UserQuota::take_turn(uint32_t user, size_t entries, Instant now) {
-  if (user == root || entries <= entries_for_free || !guard("lock_calls_take_turns")) return {};
+  const bool takes_turns =
+      user != root && entries > entries_for_free && guard("lock_calls_take_turns");
+  if (!takes_turns) return {};
   std::erase_if(booked_until_, [&](const auto& booking) { return booking.second <= now; });
   Instant& end = booked_until_.try_emplace(user, now).first->second;
   end += int64_t(entries) * turn_per_entry;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/assert.h"
 #include "base/hooks.h"
 
 namespace atsfs::vhost {
@@ -38,6 +39,7 @@ bool consume(std::vector<iovec>& pieces, T& value) {
 uint8_t* consume_last_byte(std::vector<iovec>& pieces) {
   if (pieces.empty()) return nullptr;
   iovec& last = pieces.back();
+  ATSFS_ASSERT(last.iov_len > 0);
   uint8_t* byte = static_cast<uint8_t*>(last.iov_base) + --last.iov_len;
   if (last.iov_len == 0) pieces.pop_back();
   return byte;
@@ -47,7 +49,8 @@ bool place(BlockRequest& request, uint64_t sector, uint64_t bytes, uint64_t limi
            const DiskShape& disk) {
   uint64_t disk_sectors = disk.size / sector_bytes;
   bool inside = sector <= disk_sectors && bytes / sector_bytes <= disk_sectors - sector;
-  if (!inside && guard("request_is_within_disk")) return false;
+  const bool leaves_the_disk = !inside && guard("request_is_within_disk");
+  if (leaves_the_disk) return false;
   if (bytes % sector_bytes != 0 || bytes > limit) return false;
   request.offset = sector * sector_bytes;
   request.bytes = bytes;

@@ -44,6 +44,7 @@ Task<> Connection::run() {
   co_await claiming_.wait_until_fewer_than(1);
   // Its switchover may come before the next daemon does.
   if (device_.phase() == BlockDevice::Phase::leaving) co_await settle(/*migrating=*/false);
+  ATSFS_ASSERT(started_queues().empty());
   close_socket();
   // Or it could come straight back, and hold the event loop again.
   if (device_.jammed) co_await device_.loop.sleep(penalty_for_jamming);
@@ -88,7 +89,9 @@ Task<Status> Connection::carry_on() {
       unsettled_.insert(&ring);
     }
   }
-  if (kept_->state.is_settling && guard("cut_off_settling_is_finished")) device_.claimed = true;
+  const bool must_finish_settling =
+      kept_->state.is_settling && guard("cut_off_settling_is_finished");
+  if (must_finish_settling) device_.claimed = true;
   co_return ok();
 }
 
@@ -252,6 +255,7 @@ std::vector<Queue*> Connection::started_queues() {
 Task<Status> Connection::set_memory_table(Message& message) {
   std::vector<Queue*> started = started_queues();
   co_await stop(started);
+  ATSFS_ASSERT(started_queues().empty());
   CO_TRY(device_.memory.set_table(message.as<MemoryTable>(), message.descriptors));
   for (Queue* ring : started) CO_TRY(co_await start(*ring));
   co_return ok();
@@ -280,6 +284,7 @@ Task<Status> Connection::start(Queue& ring) {
 
 // In the background, because QEMU's main loop waits for our replies.
 Task<> Connection::claim_disk() {
+  ATSFS_ASSERT(!device_.claimed);
   Instant since = device_.loop.now();
   while (!started_queues().empty()) {
     RingMark rings;
@@ -325,8 +330,8 @@ Task<> Connection::take_repeats(Queue& ring, bool is_enabled) {
   ring.set_enabled(is_enabled);
 }
 
-// Every ring has stopped.
 Task<> Connection::settle(bool migrating) {
+  ATSFS_ASSERT(started_queues().empty());
   co_await claiming_.wait_until_fewer_than(1);
   const std::set<Queue*> rings = std::exchange(unsettled_, {});
   if (std::exchange(device_.claimed, false)) {

@@ -77,7 +77,8 @@ Status GuestMemory::set_log(const Descriptor& file, FileWindow window) {
 }
 
 void GuestMemory::mark(GuestRange range) const {
-  if (range.bytes == 0 || !guard("guest_writes_are_logged")) return;
+  const bool must_be_logged = range.bytes > 0 && guard("guest_writes_are_logged");
+  if (!must_be_logged) return;
   std::span log = log_->bytes();
   uint64_t last = (range.address + range.bytes - 1) / log_page_bytes;
   for (uint64_t page = range.address / log_page_bytes; page <= last && page / 8 < log.size();

@@ -16,13 +16,14 @@ InflightTable& InflightTable::within(const Mapping& area, uint32_t ring) {
 }
 
 Result<std::vector<uint16_t>> InflightTable::recover(uint16_t used_index, uint16_t ring_size) {
+  ATSFS_ASSERT(ring_size <= max_ring_size);
   if (version_ != 0 && version_ != saved_state_version) {
     return fail(Code::unsupported, "another version of atsfs has served this guest; restart it");
   }
   version_ = saved_state_version;
-  if (used_index_ != used_index && guard("half_answered_request_is_not_repeated")) {
-    answered(answering_ % max_ring_size, used_index);
-  }
+  const bool guest_has_the_last_answer =
+      used_index_ != used_index && guard("half_answered_request_is_not_repeated");
+  if (guest_has_the_last_answer) answered(answering_ % max_ring_size, used_index);
 
   std::vector<std::pair<uint64_t, uint16_t>> by_order;
   for (uint16_t head = 0; head < ring_size; ++head) {

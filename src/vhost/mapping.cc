@@ -10,6 +10,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/assert.h"
 #include "base/hooks.h"
 
 namespace atsfs::vhost {
@@ -62,6 +63,7 @@ Mapping::Mapping(Descriptor file, std::span<uint8_t> whole, size_t page_bytes, F
       whole_(whole),
       window_(window),
       stable_(stable) {
+  ATSFS_ASSERT(window.offset + window.bytes <= whole.size());
   static std::once_flag installed;
   std::call_once(installed, [] {
     struct sigaction action = {};
@@ -76,7 +78,7 @@ Mapping::Mapping(Descriptor file, std::span<uint8_t> whole, size_t page_bytes, F
 Mapping::~Mapping() {
   {
     std::scoped_lock lock(mappings_mutex);
-    std::erase(mappings, this);
+    ATSFS_ASSERT(std::erase(mappings, this) == 1);
   }
   if (file_.closer()) {
     file_.closer()->unmap(whole_.data(), whole_.size(), page_bytes_);

@@ -54,6 +54,8 @@ void Queue::let_go() {
 }
 
 Task<> Queue::travel_to(ThreadId thread) {
+  ATSFS_ASSERT(thread != thread_);
+  ATSFS_ASSERT(station_ == the_core || thread == the_core || thread == station_);
   reached("queue_moved");
   if (thread_ == the_core) {
     device_.learn_size();

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstring>
 
+#include "base/assert.h"
 #include "base/hooks.h"
 
 namespace atsfs::vhost {
@@ -48,7 +49,8 @@ Result<Ring> Ring::attach(const GuestMemory& memory, const RingSetup& setup) {
 
   ring.next_used_ = ring.used_at_last_interrupt_ = load(ring.used_->idx);
   ring.set_logged_address(setup.addresses);
-  if (setup.inflight && guard("inflight_requests_are_recovered")) {
+  const bool resumes_from_the_table = setup.inflight && guard("inflight_requests_are_recovered");
+  if (resumes_from_the_table) {
     ASSIGN(ring.repeats_, setup.inflight->recover(ring.next_used_, ring.size_));
     std::ranges::reverse(ring.repeats_);
     ring.next_available_ = ring.next_used_ + ring.repeats_.size();
@@ -128,6 +130,7 @@ void Ring::write_used(T& place, T value) {
 }
 
 void Ring::answer(const Chain& chain, uint32_t written_bytes) {
+  ATSFS_ASSERT(chain.head < size_);
   // Nothing writes past `written_bytes` but the status, which is the last byte of all.
   uint64_t unlogged = written_bytes;
   for (GuestRange range : chain.writable_ranges) {

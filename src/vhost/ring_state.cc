@@ -50,9 +50,8 @@ void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp s
   vring_used* used = find_used(memory, setup);
   if (!used) return;
   bool all_answered = std::atomic_ref(used->idx).load() == setup.next_available;
-  if (all_answered || !guard("unanswered_request_unsettles_ring")) {
-    write_mark(memory, setup, *used, {RingState::settled, stamp});
-  }
+  const bool is_unsettled = !all_answered && guard("unanswered_request_unsettles_ring");
+  if (!is_unsettled) write_mark(memory, setup, *used, {RingState::settled, stamp});
 }
 
 }  // namespace atsfs::vhost
