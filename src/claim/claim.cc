@@ -26,9 +26,9 @@ bool may_wait_for_a_flush(const HostSession& session, Sector address, Lane lane)
   return !is_own_slot || !guard("heartbeat_waits_for_no_flush");
 }
 
-Reply reply_of(const Result<bool>& won) {
-  if (won) return Reply::miscompare;
-  return failed_with(won, Code::no_space) ? Reply::no_space : Reply::failure;
+SwapReply reply_of(const Result<bool>& won) {
+  if (won) return SwapReply::miscompare;
+  return failed_with(won, Code::no_space) ? SwapReply::no_space : SwapReply::failure;
 }
 
 ReadBack compare(const Result<SectorBytes>& now, const SectorBytes& expected,

@@ -3,7 +3,7 @@
 
 namespace atsfs {
 
-enum class Reply { miscompare, failure, no_space };
+enum class SwapReply { miscompare, failure, no_space };
 enum class ReadBack {
   unreadable,
   desired,    // what we sent
@@ -20,7 +20,7 @@ enum class Settlement {
 };
 
 struct Evidence {
-  Reply reply;
+  SwapReply reply;
   ReadBack found;
   bool is_our_damage = false;  // what was found is no record, and its owner may write over that
   bool is_last_try = false;
@@ -31,8 +31,8 @@ constexpr Settlement settle(Evidence evidence) {
   if (found == ReadBack::desired) return Settlement::won;
   if (is_our_damage && !is_last_try) return Settlement::overwrite;
   if (found == ReadBack::changed) return Settlement::lost;
-  if (found == ReadBack::unchanged && reply == Reply::miscompare) return Settlement::lost;
-  return is_last_try || reply == Reply::no_space ? Settlement::unknown : Settlement::try_again;
+  if (found == ReadBack::unchanged && reply == SwapReply::miscompare) return Settlement::lost;
+  return is_last_try || reply == SwapReply::no_space ? Settlement::unknown : Settlement::try_again;
 }
 
 }  // namespace atsfs

@@ -5,13 +5,13 @@
 namespace atsfs {
 namespace {
 
-using enum Reply;
+using enum SwapReply;
 using enum ReadBack;
 using enum Settlement;
 
 TEST(Settlement, OfEveryReplyAndReadBack) {
   const struct {
-    Reply reply;
+    SwapReply reply;
     ReadBack found;
     Settlement at_first, at_last;
   } table[] = {
@@ -36,7 +36,7 @@ TEST(Settlement, OfEveryReplyAndReadBack) {
 }
 
 TEST(Settlement, AnOwnerWritesOverDamageButNotForEver) {
-  for (Reply reply : {miscompare, failure, no_space}) {
+  for (SwapReply reply : {miscompare, failure, no_space}) {
     for (ReadBack found : {changed, unchanged}) {
       Evidence evidence{.reply = reply, .found = found, .is_our_damage = true};
       EXPECT_EQ(settle(evidence), overwrite);

@@ -9,7 +9,7 @@ bool is_recoverer(const SlotRecord& slot, Incarnation victim, Incarnation self) 
   return is_fencing(slot, victim) && slot.recoverer == self;
 }
 
-Decision begin_takeover(SlotRecord& next, const Candidate& candidate) {
+Decision begin_takeover(SlotRecord& next, const WouldBeRecoverer& candidate) {
   ATSFS_ASSERT(next.state == SlotState::live);
   if (candidate.reason == TakeoverReason::stale && candidate.slot_has_changed) {
     reached("heartbeat_beat_takeover");
@@ -23,7 +23,7 @@ Decision begin_takeover(SlotRecord& next, const Candidate& candidate) {
   return Decision::write;
 }
 
-Decision replace_recoverer(SlotRecord& next, const Candidate& candidate) {
+Decision replace_recoverer(SlotRecord& next, const WouldBeRecoverer& candidate) {
   ATSFS_ASSERT(next.state == SlotState::fencing);
   if (next.recoverer == candidate.self) return Decision::leave;
   // A host with no slot cannot fence a dead recoverer, and need not: it takes over only rescue
@@ -46,7 +46,7 @@ bool may_join_in(const SlotRecord& slot, Key joiners_key) {
   return slot.is_reusable() && slot.number != UINT32_MAX && !was_fenced_here;
 }
 
-Decision become_recoverer(SlotRecord& next, Incarnation victim, const Candidate& candidate) {
+Decision become_recoverer(SlotRecord& next, Incarnation victim, const WouldBeRecoverer& candidate) {
   if (next.number != victim.number || next.is_reusable()) return Decision::leave;
   return next.state == SlotState::live ? begin_takeover(next, candidate)
                                        : replace_recoverer(next, candidate);

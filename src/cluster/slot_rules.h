@@ -14,7 +14,7 @@ inline bool is_fencing(const SlotRecord& slot, Incarnation victim) {
 }
 
 // A host that would become the recoverer, and what it knows.
-struct Candidate {
+struct WouldBeRecoverer {
   Incarnation self;  // none if it has no slot
   TakeoverReason reason = TakeoverReason::stale;
   bool slot_has_changed = false;  // since the silence that it counted
@@ -24,7 +24,7 @@ struct Candidate {
 };
 
 // Step 1 of a takeover, or the replacing of its recoverer.
-Decision become_recoverer(SlotRecord& next, Incarnation victim, const Candidate& candidate);
+Decision become_recoverer(SlotRecord& next, Incarnation victim, const WouldBeRecoverer& candidate);
 Decision yield_takeover(SlotRecord& next, Incarnation victim, Incarnation self);
 // Any host that knows it may record these two.
 Decision mark_mute(SlotRecord& next, Incarnation victim);

@@ -44,7 +44,7 @@ TEST(SlotRules, WhoMayBeTheRecoverer) {
   const struct {
     const char* story;
     SlotRecord slot;
-    Candidate candidate;
+    WouldBeRecoverer candidate;
     Decision decision;
   } table[] = {
       {"a silent host", slot_in(live), {us}, write},
@@ -77,7 +77,7 @@ TEST(SlotRules, WhoMayBeTheRecoverer) {
 TEST(SlotRules, ATakeoverIsARestartOnlyWhileNoPeerHasHadIt) {
   SlotRecord slot = slot_in(live);
   auto reason_after = [&](Incarnation self, bool is_next_life) {
-    const Candidate candidate{
+    const WouldBeRecoverer candidate{
         .self = self, .is_victims_next_life = is_next_life, .may_replace_recoverer = true};
     EXPECT_EQ(become_recoverer(slot, victim, candidate), write);
     return slot.reason;

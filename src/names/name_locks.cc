@@ -111,7 +111,7 @@ Task<Status> NameLocks::unlock_on_disk(Name name) {
   if (!locked || locked->holder != session_.self()) co_return ok();
   const auto settled = co_await index_.read_if_named(name, locked->file);
   CO_ASSIGN(const auto incoming, co_await index_.read_if_named(name, locked->incoming));
-  CO_ASSIGN(const Settlement settlement, settlement_of(*locked, settled, incoming));
+  CO_ASSIGN(const SettledEntry settlement, settlement_of(*locked, settled, incoming));
   if (settlement.outranked) CO_TRY(co_await unlink_outranked(*settlement.outranked));
   co_return co_await located.bucket->update([&](BucketRecord& next) {
     auto entry = std::ranges::find(next.entries, name.hash, &NameEntry::hash);

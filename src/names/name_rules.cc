@@ -31,17 +31,17 @@ std::optional<Named> owner_of_name(std::optional<Named> settled, std::optional<N
   return incoming ? std::move(incoming) : std::move(settled);
 }
 
-Result<Settlement> settlement_of(const NameEntry& entry,
-                                 const Result<std::optional<Named>>& settled,
-                                 const std::optional<Named>& incoming) {
+Result<SettledEntry> settlement_of(const NameEntry& entry,
+                                   const Result<std::optional<Named>>& settled,
+                                   const std::optional<Named>& incoming) {
   ATSFS_ASSERT(!incoming || incoming->id.index.value == entry.incoming);
   // A damaged inode keeps its entry, so that lookups report it and a repair can find it.
-  if (!incoming && failed_with(settled, Code::damaged)) return Settlement{entry.file};
+  if (!incoming && failed_with(settled, Code::damaged)) return SettledEntry{entry.file};
   TRY(settled);
-  if (!*settled) return incoming ? Settlement{entry.incoming} : Settlement{};
+  if (!*settled) return incoming ? SettledEntry{entry.incoming} : SettledEntry{};
   ATSFS_ASSERT((*settled)->id.index.value == entry.file);
-  if (!incoming || entry.incoming == entry.file) return Settlement{entry.file};
-  return Settlement{entry.incoming, (*settled)->id};
+  if (!incoming || entry.incoming == entry.file) return SettledEntry{entry.file};
+  return SettledEntry{entry.incoming, (*settled)->id};
 }
 
 std::vector<Name> in_lock_order(std::optional<Name> from, Name to) {

@@ -36,15 +36,15 @@ bool bears(const Geometry& geometry, const InodeRecord& inode, Name name);
 std::optional<Named> owner_of_name(std::optional<Named> settled, std::optional<Named> incoming);
 
 // What an unlock makes of an entry.
-struct Settlement {
+struct SettledEntry {
   uint16_t file = 0;                // 0 deletes the entry
   std::optional<FileId> outranked;  // must be unlinked first
 
-  bool operator==(const Settlement&) const = default;
+  bool operator==(const SettledEntry&) const = default;
 };
-Result<Settlement> settlement_of(const NameEntry& entry,
-                                 const Result<std::optional<Named>>& settled,
-                                 const std::optional<Named>& incoming);
+Result<SettledEntry> settlement_of(const NameEntry& entry,
+                                   const Result<std::optional<Named>>& settled,
+                                   const std::optional<Named>& incoming);
 
 // The names of one move, in the order in which every host locks them.
 std::vector<Name> in_lock_order(std::optional<Name> from, Name to);

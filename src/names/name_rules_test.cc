@@ -66,21 +66,29 @@ TEST(NameRules, AnUnlockBelievesOnlyTheInodes) {
     NameEntry entry;
     Result<std::optional<Named>> settled;
     std::optional<Named> incoming;
-    Answer<Settlement> expected;
+    Answer<SettledEntry> expected;
   } rows[] = {
-      {"a create that did not commit", {.incoming = 4}, nobody, nobody, Settlement{}},
-      {"a create that did", {.incoming = 4}, nobody, new_bearer, Settlement{4}},
-      {"an unlink that did not commit", {.file = 3}, old_bearer, nobody, Settlement{3}},
-      {"an unlink that did", {.file = 3}, nobody, nobody, Settlement{}},
-      {"a replacement that did not", {.file = 3, .incoming = 4}, old_bearer, nobody, Settlement{3}},
-      {"one that did", {.file = 3, .incoming = 4}, old_bearer, new_bearer, Settlement{4, old_file}},
-      {"one half settled", {.file = 3, .incoming = 4}, nobody, new_bearer, Settlement{4}},
+      {"a create that did not commit", {.incoming = 4}, nobody, nobody, SettledEntry{}},
+      {"a create that did", {.incoming = 4}, nobody, new_bearer, SettledEntry{4}},
+      {"an unlink that did not commit", {.file = 3}, old_bearer, nobody, SettledEntry{3}},
+      {"an unlink that did", {.file = 3}, nobody, nobody, SettledEntry{}},
+      {"a replacement that did not",
+       {.file = 3, .incoming = 4},
+       old_bearer,
+       nobody,
+       SettledEntry{3}},
+      {"one that did",
+       {.file = 3, .incoming = 4},
+       old_bearer,
+       new_bearer,
+       SettledEntry{4, old_file}},
+      {"one half settled", {.file = 3, .incoming = 4}, nobody, new_bearer, SettledEntry{4}},
       {"no file outranks itself",
        {.file = 4, .incoming = 4},
        new_bearer,
        new_bearer,
-       Settlement{4}},
-      {"damage keeps its entry", {.file = 3}, damaged, nobody, Settlement{3}},
+       SettledEntry{4}},
+      {"damage keeps its entry", {.file = 3}, damaged, nobody, SettledEntry{3}},
       {"damage cannot be unlinked", {.file = 3, .incoming = 4}, damaged, new_bearer, Code::damaged},
       {"a failed read decides nothing", {.file = 3}, unread, nobody, Code::io},
   };

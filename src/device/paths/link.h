@@ -78,7 +78,7 @@ struct OwnReset {
 };
 
 // Empty unless a worker uses the link too.
-struct Sharing {
+struct WorkersUse {
   void recall_loan() {
     if (loan) loan->recall();
   }
@@ -137,7 +137,7 @@ class Link {
   PathKey key;
   Traffic traffic;
   OwnReset own_reset;
-  Sharing sharing;
+  WorkersUse sharing;
 
  private:
   std::unique_ptr<Path> path_;
