@@ -4,13 +4,22 @@
 
 #include <cstdlib>
 
+#include "layout/newer_version.h"
+
 namespace atsfs {
+namespace {
+
+bool plays_newer = false;
+
+}  // namespace
+
+void play_a_newer_version() { plays_newer = true; }
 
 Features Features::of_this_program() {
 #ifdef ATSFS_TEST_HOOKS
   if (std::getenv("ATSFS_PLAYS_NEWER")) return released() | of(Feature::for_tests);
 #endif
-  return released();
+  return plays_newer ? released() | of(Feature::for_tests) : released();
 }
 
 std::vector<std::string> Features::names() const {

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/hooks.h"
+#include "layout/newer_version.h"
 #include "tests/simulation/crashes/crash_points.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/seeded_run.h"
@@ -124,6 +125,6 @@ int run(int argc, char** argv) {
 }  // namespace atsfs::sim
 
 int main(int argc, char** argv) {
-  setenv("ATSFS_PLAYS_NEWER", "1", 1);  // so that there is a feature for some hosts to lack
+  atsfs::play_a_newer_version();
   return atsfs::sim::run(argc, argv);
 }
