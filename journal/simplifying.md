@@ -88,3 +88,26 @@ its apt sources and a warm compiler cache, so a first build takes longer.
 | `vhost::Descriptor` beside `FileDescriptor` | A guest's descriptor may be a file on our own mount, which cannot be closed on the event loop. |
 | Two parsers of ADDRESS:PORT | The SAN's also takes `localhost` and no address. Sharing would change one of them. |
 | `src/image`, 38 files side by side | The split made its files short and its directory long. |
+
+## The second time: fewer ideas, and more lines
+
+After 029c4ce we merged what had been built twice ([a guest's request](guest-disk.md), [the lookup of a block](one-lookup.md), the placing of guests on workers,
+the saved state, timed fencing), and split `src/serve` and `src/image`. We expected 45,000 lines of product, from 48,714. That was wrong.
+The fixes before it added about 2,000, and dropping format 1 took 1,200 away. Every merge then *added* lines, as did each table of states, the assertions,
+and the named predicates. Very little was dead. What would shrink it now is dropping a feature.
+
+Speed did not move beyond the noise. Five alternating runs at 200 us, as median (range):
+
+| | 029c4ce | a13c9d8 |
+|---|---|---|
+| The number, vhost-user-blk, ms | 1.16 (1.09-1.43) | 1.15 (1.12-1.35) |
+| The number, on the mount, ms | 1.60 (1.54-1.66) | 1.60 (1.58-1.84) |
+| 16 guests' reads, vhost-user-blk, thousands a second | 646 (515-670) | 639 (588-660) |
+| Their overwrites | 635 (472-685) | 670 (657-713) |
+| Their first writes | 305 (142-325) | 293 (171-328) |
+| On the mount: reads; overwrites; first writes | 176; 119; 159 | 176; 124; 162 |
+
+Both had eight workers, which now takes `--sessions 9`. Two of our five runs on the mount had a p99 of 1.84 ms; thick was slower in those runs too.
+
+A reader who had only the tree traced a first write and the fence rightly, and named the files that snapshots would change: a dozen, not a few. What misled them most was
+the route in CONTRIBUTING.md, which lacked `GuestDisk`, and four classes with "disk" or "device" in their names.

@@ -2,9 +2,9 @@
 // this file has every question on which they differ.
 //
 // By reservations, the default: the array refuses it. The LUN is reserved for all registrants, and
-// each incarnation registers a key of its own. A recoverer sends PREEMPT AND ABORT for the victim's
-// key, which ends the commands that the array holds and makes it refuse all later ones, however
-// late they come. No clock is trusted.
+// each incarnation registers a key on each session. A recoverer sends PREEMPT AND ABORT for them,
+// which makes the array refuse all later commands, however late, and ends those that it holds.
+// Where that was never shown, it also resets the LUN. No clock is trusted.
 //
 // By waiting (`--fencing timed`): it is never sent, or has landed by then. A host sends no change
 // once its last heartbeat is half a grace old, and its heartbeat fails once its slot says

@@ -251,8 +251,8 @@ void BlockMap::apply_to_root(const JournalRecord& record) {
   }
 }
 
-Task<> BlockMap::snapshot(Tenure tenure, std::function<Sequence()> end,
-                          std::vector<PageWrite>& into) {
+Task<> BlockMap::begin_checkpoint(Tenure tenure, std::function<Sequence()> end,
+                                  std::vector<PageWrite>& into) {
   ATSFS_ASSERT(!writing_ && being_written_.empty());
   writing_ = true;
   being_written_ = changed_;

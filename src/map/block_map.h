@@ -4,7 +4,7 @@
 // - It changes only by apply(), so a running host and a replay do the same thing.
 // - A leaf that is changed, or being written, stays in memory. Any other can go at the next wait.
 // - A root reaches the disk only after every group of leaves that it names.
-// - One checkpoint at a time, from snapshot() to finish_checkpoint().
+// - One checkpoint at a time, from begin_checkpoint() to finish_checkpoint().
 // - Workers read only entry() and the size. The core holds the lock while it changes those.
 #pragma once
 
@@ -70,9 +70,10 @@ class BlockMap {
 
   bool needs_checkpoint() const { return root_changed_ || !changed_.empty() || writing_; }
   // The root reflects `tenure`'s records before `end()`, which is called last.
-  Task<> snapshot(Tenure tenure, std::function<Sequence()> end, std::vector<PageWrite>& into);
-  // Writes the groups that the snapshot's root is the first to name, as empty leaves. The journal
-  // must be durable, and the snapshot's pages must wait for this.
+  Task<> begin_checkpoint(Tenure tenure, std::function<Sequence()> end,
+                          std::vector<PageWrite>& into);
+  // Writes the groups that the checkpoint's root is the first to name, as empty leaves. The journal
+  // must be durable, and the checkpoint's pages must wait for this.
   Task<Status> write_new_groups(Lane lane);
   void finish_checkpoint(PagesWritten progress);
 
@@ -110,7 +111,8 @@ class BlockMap {
   // By stretch: leaves that are as their group began. They take no memory.
   std::map<uint32_t, std::bitset<leaves_per_stretch>> blank_;
   std::set<LeafIndex> changed_, being_written_, runs_loading_;
-  // By their first leaves: groups that are not yet on the disk, and those of them in the snapshot.
+  // By their first leaves: groups that are not yet on the disk, and those of them in the
+  // checkpoint.
   std::set<LeafIndex> new_groups_, groups_due_;
   Signal loaded_;
 };

@@ -2,7 +2,7 @@
 // LeaseHolder to decide; each lease, and each view without one, has its own Content.
 //
 // Invariants:
-// - Data goes only where JournalledMap::locate() says, or to a block from commit_new_block().
+// - Data goes where JournalledMap::locate() says, or to a new block, which commit_new_block() maps.
 // - A change is acknowledged only when the records that it depends on are on the device. So a
 //   second write into a new block cannot be acknowledged before the first one's mapping.
 // - Every command holds the range lock, so no I/O to a block is in flight once it is discarded.

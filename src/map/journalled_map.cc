@@ -123,7 +123,7 @@ Task<Status> JournalledMap::checkpoint(std::vector<std::shared_ptr<JournalledMap
   std::vector<PageWrite> pages;
   for (JournalledMap* map : changed) {
     std::function<Sequence()> end = [&] { return context.journal.mark().sequence; };
-    co_await map->snapshot(map->tenure_, std::move(end), pages);
+    co_await map->begin_checkpoint(map->tenure_, std::move(end), pages);
   }
   PagesWritten progress = PagesWritten::neither_copy;
   Status status;

@@ -16,7 +16,7 @@ struct Location {
     hole,        // it reads as zeros, and a write needs a new block
     discarded,   // it reads as zeros, and a write must first revive `block`
     unsettled,   // for a worker's write: only the core knows which record it must wait for
-    needs_core,  // and a wait there: the page has to be loaded, or the file is too short
+    needs_core,  // its page has to be loaded, or the file is too short
   };
 
   Kind kind;

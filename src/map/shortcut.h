@@ -5,7 +5,7 @@
 // needs either of those to end recalls it, and then waits as it would for any other request.
 //
 // Invariants:
-// - A call does the whole request or declines it. So every error, wait and decision is the core's.
+// - Every error, wait and decision is the core's. A write fails only if the core failed to end it.
 // - A write is declined only if none of it was sent, because the Handle may refuse it.
 // - It changes no metadata, but asks the core to map a hole. The file's size stays as it is.
 // - A write that it has done is durable, and so are the records that lead to its block.

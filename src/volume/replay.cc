@@ -85,7 +85,7 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, FileIndex inde
   if (root.page.applied_tenure == tenure) end = std::max(end, root.page.applied_sequence);
   std::function<Sequence()> applied = [end] { return end; };
   std::vector<PageWrite> pages;
-  co_await map.snapshot(tenure, std::move(applied), pages);
+  co_await map.begin_checkpoint(tenure, std::move(applied), pages);
   CO_TRY(co_await map.write_new_groups(Lane::recovery));
   PagesWritten progress;
   co_return co_await write_pages(session, pages, Lane::recovery, progress);
