@@ -10,7 +10,7 @@ journal and the answer. Eight guests made 85,000 a second, against 263,000 on a 
 ## The design
 
 1. The worker finds a hole, and goes to the core. `Content::try_place` takes a ready block and queues the record, without waiting.
-2. The core sends the record, and the worker sends the data on its own session. They still travel side by side.
+2. The core sends the record, and the worker sends the data on its session. They still travel side by side.
 3. The worker waits for the journal's written mark (`redo/shared_mark.h`), and answers.
 
 A second write into a block whose record is still on its way goes the same way. Whatever would have to wait goes to the core as a whole,

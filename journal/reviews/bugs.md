@@ -280,3 +280,4 @@
 | With no verdict on draining, a port that failed for all hosts was given up by one host at a time, over minutes, since each one's reset voided the others' evidence (P9) | review, then a scenario | News of a reset counts as a session that works ([reset-storm.md](../reset-storm.md)) |
 | Seed 500001157 had a guest refused for nothing. The fault was the simulation's: after a guest's first waking, a checker's callback replaced the one that saves its token | simulation | One callback does both (`a_guest_that_was_resumed_twice_outlives_a_restart`) |
 | Four pairs of types had one name each. Without optimisation the two `Sharing`s emitted one constructor, for objects of 8 and 32 bytes | review | Other names, and `test_type_names.py` |
+| A recoverer that a history had stalled was never fenced. The fault was the test's: the host dropped a session with an overdue command, and its new one escaped the stall, so it finished its takeover | histories | The stall holds new sessions too, until the recoverer has been fenced |

@@ -220,29 +220,34 @@ class ArrayNemesis(Nemesis):
         """Kills a host and catches whoever recovers it: from some step on, its commands stay
         in the fabric until a third has finished the job. Half of the time it dies there as well."""
         choices = random.Random(fault.at)
-        fences = []
-        self.array.follower.on_fence = lambda victim, actor: victim == fault.host and fences.append(
-            actor
-        )
+        fenced_by = {}
+        self.array.follower.on_fence = fenced_by.setdefault
         gate = self._order("stall", EVERYONE, where="reply", op="reserve_out")
         with self.recorded("kill", fault.host, fault.seconds), self.daemons[
             fault.host
         ].down() as host:
             host.kill()
-            recoverer = wait_until(lambda: fences, "a takeover", self.settings.reclaim_deadline)[0]
+            recoverer = wait_until(
+                lambda: fenced_by.get(fault.host), "a takeover", self.settings.reclaim_deadline
+            )
+            fenced_by.pop(recoverer, None)
             with self.recorded("stall_recoverer", recoverer, fault.seconds):
                 changes = {"where": "fabric", "op": ",".join(CHANGING_COMMANDS)}
-                # A recoverer that resets the LUN goes on in a new session. Only later ones get past.
+                # A recoverer may log in anew, after its reset or to get round an overdue command.
+                # Only the sessions that it opens once it has been fenced get past.
                 first_trap = self._order("stall", recoverer, skip=choices.randrange(12), **changes)
                 self.san.clear(gate)
                 time.sleep(1)
                 trap = self._order("stall", recoverer, existing=True, **changes)
-                self.san.clear(first_trap)
                 with contextlib.ExitStack() as death:
                     if choices.random() < 0.5:
                         death.enter_context(self.recorded("kill", recoverer, fault.seconds))
                         death.enter_context(self.daemons[recoverer].down()).kill()
-                    time.sleep(fault.seconds)
+                    end = time.monotonic() + fault.seconds
+                    while recoverer not in fenced_by and time.monotonic() < end:
+                        time.sleep(0.01)
+                    self.san.clear(first_trap)
+                    time.sleep(max(0, end - time.monotonic()))
                 self.san.clear(trap)
 
     def enlarge(self, size):
