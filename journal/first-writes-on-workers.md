@@ -14,7 +14,7 @@ journal and the answer. Eight guests made 85,000 a second, against 263,000 on a 
 3. The worker waits for the journal's written mark (`redo/shared_mark.h`), and answers.
 
 A second write into a block whose record is still on its way goes the same way. Whatever would have to wait goes to the core as a whole,
-as before: a dry pool, a full journal, a leaf that is not loaded, a discarded block, a file that grows. Any trouble after step 1 ends in
+as before: a dry pool, a full journal, a leaf that is not loaded, a discarded block, a file that grows. Any trouble once sending has begun ends in
 `Content::rewrite`, which writes again, waits for the record and flushes.
 Each wait and flush has a mutation, and a scenario in `tests/simulation/scenarios/workers_first_writes.cc`.
 

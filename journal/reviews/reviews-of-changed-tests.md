@@ -249,3 +249,8 @@ Judged from the diffs by a reader who wrote none of them, and did not run them.
 | The simulation's guest saves its token after a waking (71ae3b6) | The test was wrong, and is now stricter. A handle has one callback for its token, and the guest and the checker each replaced the other's. A daemon saves every change, so the refusal for a stale token was no fault of the system. No excuse is added, and a guest that lets go is now checked from its first attachment. |
 | `CheckedFile::append_into` (5810486) | As strict. The offset is checked against the same bounds, over the same span of time, and the write still cannot excuse itself. A write that fails is now known by its place, so it excuses less. The core's ordering of appends has gone with its mechanism, which only the simulation used. |
 | The dark port's restored limit (43f3499) | Stricter than its parent: even seeds keep 48 s, and odd ones have 25 s again. It is **still looser than in 2055eae**, where all had 25 s. With silent aborts the system misses that limit, and the limit was raised instead of the system mended. |
+
+## The stall of a recoverer
+
+`stall_takeover` let a recoverer's new sessions escape after a second, so one that dropped a session with an overdue command finished its job and was never fenced.
+The stall now lasts until the fence. A second reader found the system right and the fault stricter: old sessions stay held as before, and the draws and assertions are unchanged.

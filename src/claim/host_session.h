@@ -1,4 +1,4 @@
-// One incarnation's use of the LUN. Every command and every long wait of the core goes through it.
+// One incarnation's use of the LUN. Every read, change and long wait of the core goes through it.
 //
 // Invariants:
 // - Fencing is final. It fails every command and ends every wait, so all tasks unwind.

@@ -5,7 +5,7 @@
 // needs either of those to end recalls it, and then waits as it would for any other request.
 //
 // Invariants:
-// - Every error, wait and decision is the core's. A write fails only if the core failed to end it.
+// - Errors, and waits for space, a page or a lease, are the core's. So is a write's failure.
 // - A write is declined only if none of it was sent, because the Handle may refuse it.
 // - It changes no metadata, but asks the core to map a hole. The file's size stays as it is.
 // - A write that it has done is durable, and so are the records that lead to its block.

@@ -218,7 +218,7 @@ class ArrayNemesis(Nemesis):
 
     def stall_takeover(self, fault):
         """Kills a host and catches whoever recovers it: from some step on, its commands stay
-        in the fabric until a third has finished the job. Half of the time it dies there as well."""
+        in the fabric until a third has fenced it. Half of the time it dies there as well."""
         choices = random.Random(fault.at)
         fenced_by = {}
         self.array.follower.on_fence = fenced_by.setdefault
