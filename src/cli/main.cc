@@ -52,7 +52,7 @@ int run(int argument_count, char** arguments) {
 
   std::string name = app.get_subcommands().front()->get_name();
   // These have no settings, and must start even if their file has been spoilt meanwhile.
-  Status configured = name == "keep" || name == "fd_proxy" ? ok() : apply_config(app, config_file);
+  Status configured = name == "keep" || name == "fd-proxy" ? ok() : apply_config(app, config_file);
   Result<int> code = configured ? actions[name]() : fail(configured.error());
   if (Status printed = finish_output(); code && !printed) code = fail(printed.error());
   if (!code) say(stderr, "atsfs {}: {}\n", name, code.error().message);

@@ -138,8 +138,6 @@ void print_host_summary(std::vector<check::HostView> hosts) {
   print_hosts(hosts);
 }
 
-// A refusal costs only speed, and on some arrays it is the rule, so it does not count as ill
-// health.
 void print_sessions(const Json& counters) {
   if (counters.value("workers", 0.0) == 0) return;
   say("workers: {} on this host, which has {}\n", counters.value("workers", 0.0),
