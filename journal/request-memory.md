@@ -72,6 +72,14 @@ A capped write is no longer held at all. It is made at once, its data is dropped
 a GiB. The price is that the array sees one queue's worth ahead of the cap. Appends had always been treated so, and their special case went.
 Our first version still took a capped file for held up as a whole, and so took in and refused writes that waited only for the array. Now each request that waits for its cap says so itself.
 
+### A small write took 12.5 KiB
+
+We had counted 11, and a test with 16,000 writes of 4 KiB that wait for space came within 0.1% of its bound, and then failed. By `smaps`, 8 KiB were its buffer, whose header had
+a page to itself so that the data began on one. The other 4.4 were a dozen coroutine frames, where we had counted 3. What varied was how many came by a worker, which adds four frames.
+
+No frame has over 560 bytes, so halving them meant flattening the write path. Instead a request of up to 4 KiB now goes to a packed buffer of 4.5 KiB, and
+the backlog counts 4.5 KiB of heap. That load peaks at 174 MiB, where it took 230. The price is a new version of the saved state.
+
 ## The kernel's limit
 
 It must be above what the daemon holds. But whatever it allows beyond that can stand in the kernel's queue before a neighbour's

@@ -37,11 +37,13 @@ void FailureLog::report(const Error& error, FileId file, std::string_view name) 
   if (!needs_explaining(error.code)) return;
   // Quoted and escaped, because any user can choose a name.
   std::string subject = name.empty() ? last_known_path(file) : std::string(name);
-  Line line{fmt::format("{:?}: {}", subject, error.message), runtime_.now()};
+  const std::string text = fmt::format("{:?}: {}", subject, error.message);
+  // A lack of space is the same news, whichever file meets it.
+  Line line{error.code == Code::no_space ? error.message : text, runtime_.now()};
   Line& last = last_lines_[error.code];
   Duration gap = line.text == last.text ? gap_before_repeat : gap_between_lines;
   if (!last.text.empty() && line.time - last.time < gap) return;
-  spdlog::warn("{}", line.text);
+  spdlog::warn("{}", text);
   last = std::move(line);
 }
 

@@ -14,13 +14,17 @@ namespace atsfs::fuse {
 namespace {
 
 using Buffer = KeptRequests::Buffer;
-static_assert(sizeof(Buffer) == max_request_bytes + 8 * KiB);
+
+// The memory has a page for EverUsed, then the buffers that can take any request, then the packed.
+constexpr uint64_t whole_bytes = KeptRequests::whole_bytes, lead_bytes = 4 * KiB - sector_bytes;
+constexpr uint64_t first_packed = 4 * KiB + KeptRequests::max_buffers * whole_bytes;
+static_assert(lead_bytes + sizeof(Buffer) == whole_bytes);
 
 constexpr uint64_t max_small_bytes = 4 * KiB + 32 * KiB;
 constexpr uint64_t requests_worth_a_trim = 2048;
 
-uint64_t needed_bytes(const Buffer& request) {
-  return round_up(offsetof(Buffer, header) + request.header.len, 4 * KiB);
+uint64_t needed_bytes(uint32_t length) {
+  return round_up(lead_bytes + offsetof(Buffer, header) + length, 4 * KiB);
 }
 
 uint64_t file_of(const Buffer& request) {
@@ -60,16 +64,19 @@ std::vector<KeptRequests::Kept> KeptRequests::inherit(int device, FindParty find
   ATSFS_ASSERT(std::ranges::count(landings_, nullptr) == max_threads);
   std::scoped_lock lock(mutex_);
   std::map<uint64_t, Buffer*> awaited;  // a request that was being copied is there twice
-  for (uint64_t index = buffers_ever_used(); index-- > 0;) {
-    Buffer& buffer = buffer_at(index);
+  auto keep_or_erase = [&](Buffer& buffer) {
     const bool is_kept = buffer.header.len != 0 && is_awaited(device, buffer.header.unique) &&
                          awaited.emplace(buffer.header.unique, &buffer).second;
     if (!is_kept) erase(buffer);
-  }
+  };
+  for (uint64_t index = ever_used().buffers; index-- > 0;) keep_or_erase(buffer_at(index));
+  std::fill_n(is_packed_taken_.begin(), ever_used().packed, true);
+  for (uint64_t index = ever_used().packed; index-- > 0;) keep_or_erase(packed_at(index));
   std::vector<Kept> requests;
   for (auto [unique, buffer] : awaited) {
-    const uint64_t used = needed_bytes(*buffer);
-    if (used < sizeof(Buffer)) memory_of(*buffer).part(used, sizeof(Buffer) - used).erase();
+    const uint64_t used = is_packed(*buffer) ? packed_bytes : needed_bytes(buffer->header.len);
+    if (!is_packed(*buffer) && used < whole_bytes)
+      memory_of(*buffer).part(used, whole_bytes - used).erase();
     requests.push_back(hold({buffer, used}, find_party(*buffer), file_of(*buffer)));
   }
   return requests;
@@ -85,7 +92,7 @@ Buffer* KeptRequests::read(int device, ThreadId thread) {
 KeptRequests::Kept KeptRequests::keep(ThreadId thread, Party party) {
   Buffer*& landing = landings_.at(thread.value);
   ATSFS_ASSERT(landing);
-  const uint64_t used = needed_bytes(*landing), inode = file_of(*landing);
+  const uint64_t used = needed_bytes(landing->header.len), inode = file_of(*landing);
   std::unique_lock lock(mutex_);
   // A large write is served from the very buffer that the kernel filled, unless that would leave
   // much of it unused while memory is short.
@@ -93,9 +100,9 @@ KeptRequests::Kept KeptRequests::keep(ThreadId thread, Party party) {
       used > max_request_bytes / 2 || backlog_.bytes() < Backlog::bytes_for_the_array / 2;
   if (used > max_small_bytes && is_worth_it) {
     Buffer* const next = idle_whole_.empty() ? nullptr : take_idle(idle_whole_).buffer;
-    return hold({std::exchange(landing, next), sizeof(Buffer)}, party, inode);
+    return hold({std::exchange(landing, next), whole_bytes}, party, inode);
   }
-  Kept copy = hold(take_small(used), party, inode);
+  Kept copy = hold(take_small(landing->header.len), party, inode);
   lock.unlock();
   move_request(*landing, *copy, landing->header.len);
   return copy;
@@ -114,8 +121,7 @@ KeptRequests::Kept KeptRequests::drop_data(Kept write) {
   if (write.get_deleter().present_bytes <= max_small_bytes) return write;
   const Backlog::Entry& entry = write.get_deleter().entry;
   std::unique_lock lock(mutex_);
-  Kept copy = hold(take_small(offsetof(Buffer, header) + Buffer::write_header_bytes), entry.party,
-                   entry.inode);
+  Kept copy = hold(take_small(Buffer::write_header_bytes), entry.party, entry.inode);
   lock.unlock();
   move_request(*write, *copy, Buffer::write_header_bytes);
   return copy;
@@ -163,17 +169,22 @@ void KeptRequests::give_back(Pages pages, const Backlog::Entry& entry) {
     malloc_trim(0);
     most_requests_ = backlog_.requests();
   }
-  const bool is_whole = pages.present_bytes == sizeof(Buffer);
-  const bool stays =
-      is_whole ? idle_whole_.size() < max_idle_whole
-               : idle_small_.size() < max_idle_small && pages.present_bytes <= max_small_bytes;
+  const bool is_whole = pages.present_bytes == whole_bytes;
+  auto& idle = is_whole ? idle_whole_ : is_packed(*pages.buffer) ? idle_packed_ : idle_small_;
+  const bool stays = is_whole
+                         ? idle.size() < max_idle_whole
+                         : idle.size() < max_idle_small && pages.present_bytes <= max_small_bytes;
   if (!stays) return erase(*pages.buffer);
-  (is_whole ? idle_whole_ : idle_small_).push_back(pages);
+  idle.push_back(pages);
   idle_bytes_ += pages.present_bytes;
 }
 
-KeptRequests::Pages KeptRequests::take_small(uint64_t needed) {
-  ATSFS_ASSERT(needed <= sizeof(Buffer));
+KeptRequests::Pages KeptRequests::take_small(uint32_t length) {
+  if (offsetof(Buffer, header) + length <= packed_bytes)
+    return idle_packed_.empty() ? Pages{take_blank_packed(), packed_bytes}
+                                : take_idle(idle_packed_);
+  const uint64_t needed = needed_bytes(length);
+  ATSFS_ASSERT(needed <= whole_bytes);
   Pages pages = idle_small_.empty() ? Pages{take_blank(), 0} : take_idle(idle_small_);
   pages.present_bytes = std::max(pages.present_bytes, needed);
   return pages;
@@ -187,9 +198,10 @@ KeptRequests::Pages KeptRequests::take_idle(std::vector<Pages>& idle) {
 
 // The last request may pass the limit, and its buffer should be warm for the next one too.
 void KeptRequests::shed_idle() {
-  while (idle_bytes_ > 0 &&
-         backlog_.bytes() + idle_bytes_ > Backlog::bytes_for_the_array + 2 * sizeof(Buffer)) {
-    erase(*take_idle(idle_whole_.empty() ? idle_small_ : idle_whole_).buffer);
+  constexpr uint64_t most_bytes = Backlog::bytes_for_the_array + 2 * whole_bytes;
+  for (std::vector<Pages>* idle : {&idle_whole_, &idle_small_, &idle_packed_}) {
+    while (!idle->empty() && backlog_.bytes() + idle_bytes_ > most_bytes)
+      erase(*take_idle(*idle).buffer);
   }
 }
 
@@ -204,22 +216,56 @@ Buffer* KeptRequests::take_whole() {
 
 Buffer* KeptRequests::take_blank() {
   if (!blank_.empty()) return pop(blank_);
-  store_in_order(buffers_ever_used(), buffers_ever_used() + 1);
-  return &buffer_at(buffers_ever_used() - 1);
+  store_in_order(ever_used().buffers, ever_used().buffers + 1);
+  return &buffer_at(ever_used().buffers - 1);
+}
+
+// The first, so that those in use lie together.
+Buffer* KeptRequests::take_blank_packed() {
+  const auto found = static_cast<bool*>(std::memchr(is_packed_taken_.data(), false, max_buffers));
+  ATSFS_ASSERT(found);
+  *found = true;
+  const uint64_t index = found - is_packed_taken_.data();
+  store_in_order(ever_used().packed, std::max(ever_used().packed, index + 1));
+  return &packed_at(index);
 }
 
 void KeptRequests::erase(Buffer& buffer) {
+  if (is_packed(buffer)) return erase_packed((offset_of(buffer) - first_packed) / packed_bytes);
   memory_of(buffer).erase();
   blank_.push_back(&buffer);
 }
 
+// A page that two share goes with the second of them.
+void KeptRequests::erase_packed(uint64_t index) {
+  static_assert(packed_bytes >= 4 * KiB);
+  is_packed_taken_.at(index) = false;
+  uint64_t begin = offset_of(packed_at(index)), end = begin + packed_bytes;
+  if (index > 0 && !is_packed_taken_[index - 1]) begin = round_down(begin, 4 * KiB);
+  if (index + 1 < max_buffers && !is_packed_taken_[index + 1]) end = round_up(end, 4 * KiB);
+  memory_.part(begin, end - begin).erase();
+}
+
 Buffer& KeptRequests::buffer_at(uint64_t index) const {
-  return memory_.part(4 * KiB + index * sizeof(Buffer), sizeof(Buffer)).as<Buffer>();
+  ATSFS_ASSERT(index < max_buffers);
+  return memory_.part(4 * KiB + index * whole_bytes + lead_bytes, sizeof(Buffer)).as<Buffer>();
+}
+
+Buffer& KeptRequests::packed_at(uint64_t index) const {
+  return memory_.part(first_packed + index * packed_bytes, packed_bytes).as<Buffer>();
+}
+
+uint64_t KeptRequests::offset_of(const Buffer& buffer) const {
+  return reinterpret_cast<const uint8_t*>(&buffer) - memory_.bytes().data();
+}
+
+bool KeptRequests::is_packed(const Buffer& buffer) const {
+  return offset_of(buffer) >= first_packed;
 }
 
 SharedMemory KeptRequests::memory_of(const Buffer& buffer) const {
-  const auto offset = reinterpret_cast<const uint8_t*>(&buffer) - memory_.bytes().data();
-  return memory_.part(offset, sizeof buffer);
+  ATSFS_ASSERT(!is_packed(buffer));
+  return memory_.part(offset_of(buffer) - lead_bytes, whole_bytes);
 }
 
 }  // namespace atsfs::fuse

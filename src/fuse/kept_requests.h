@@ -2,7 +2,8 @@
 // hands each one over only once, so it is read straight into that memory and stays until answered.
 //
 // Each request has a buffer to itself, and all that is known about it is in that buffer. Any
-// thread may read requests and give them back.
+// thread may read requests and give them back. One of up to 4 KiB is moved to a *packed* buffer,
+// which is only that long and shares its pages with its neighbours.
 //
 // Invariants:
 // - A buffer holds a request while its header has a length. A free one has a blank note.
@@ -39,18 +40,18 @@ struct RequestNote {
 
 class KeptRequests {
  public:
-  // A write's data starts on a page.
+  // A write's data starts on a page, or in a packed buffer on a sector.
   struct Buffer {
     static constexpr size_t write_header_bytes = sizeof(fuse_in_header) + sizeof(fuse_write_in);
 
     RequestNote note;
-    uint8_t unused[4 * KiB - sizeof(RequestNote) - write_header_bytes];
+    uint8_t unused[sector_bytes - sizeof(RequestNote) - write_header_bytes];
     fuse_in_header header;
     uint8_t body[sizeof(fuse_write_in) + max_request_bytes + 4 * KiB];
   };
   struct Return {
     KeptRequests* owner;
-    uint64_t present_bytes;  // from the start of the buffer
+    uint64_t present_bytes;  // of the buffer's memory
     Backlog::Entry entry;
     bool is_over_its_share;  // its party was, as it came
     void operator()(Buffer* buffer) const { owner->give_back({buffer, present_bytes}, entry); }
@@ -59,7 +60,9 @@ class KeptRequests {
   using FindParty = std::function<Party(Buffer&)>;
 
   static constexpr uint64_t max_buffers = 65536;
-  static constexpr uint64_t bytes = 4 * KiB + max_buffers * sizeof(Buffer);
+  static constexpr uint64_t whole_bytes = max_request_bytes + 8 * KiB;
+  static constexpr uint64_t packed_bytes = sector_bytes + 4 * KiB;
+  static constexpr uint64_t bytes = 4 * KiB + max_buffers * (whole_bytes + packed_bytes);
 
   explicit KeptRequests(SharedMemory memory) : memory_(memory) {}
   KeptRequests(const KeptRequests&) = delete;
@@ -90,22 +93,31 @@ class KeptRequests {
     uint64_t present_bytes;
   };
 
+  struct EverUsed {
+    uint64_t buffers, packed;
+  };
+
   static constexpr size_t max_idle_whole = 128, max_idle_small = 512;
   static constexpr size_t spare_buffers = max_idle_whole + max_idle_small + 2 * max_threads;
 
-  uint64_t& buffers_ever_used() const { return memory_.as<uint64_t>(); }
+  EverUsed& ever_used() const { return memory_.as<EverUsed>(); }
+  uint64_t offset_of(const Buffer& buffer) const;
+  bool is_packed(const Buffer& buffer) const;
   SharedMemory memory_of(const Buffer& buffer) const;
   Buffer& buffer_at(uint64_t index) const;
+  Buffer& packed_at(uint64_t index) const;
   Buffer* take_whole();
   // The rest are called under the lock, but for give_back().
   Kept hold(Pages pages, Party party, uint64_t inode);
   void note_backlog();
   Buffer* take_blank();
+  Buffer* take_blank_packed();
   void give_back(Pages pages, const Backlog::Entry& entry);
-  Pages take_small(uint64_t needed);
+  Pages take_small(uint32_t length);
   Pages take_idle(std::vector<Pages>& idle);
   void shed_idle();
   void erase(Buffer& buffer);
+  void erase_packed(uint64_t index);
 
   SharedMemory memory_;
   std::array<Buffer*, max_threads> landings_{};  // where the kernel puts a thread's next request
@@ -115,7 +127,8 @@ class KeptRequests {
   std::mutex mutex_;
   Backlog backlog_;
   std::vector<Buffer*> blank_;
-  std::vector<Pages> idle_small_, idle_whole_;
+  std::array<bool, max_buffers> is_packed_taken_{};  // or idle
+  std::vector<Pages> idle_packed_, idle_small_, idle_whole_;
   uint64_t idle_bytes_ = 0, most_requests_ = 0;  // the most since the heap was last trimmed
 };
 

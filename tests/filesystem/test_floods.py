@@ -208,6 +208,19 @@ def test_guests_that_wait_for_space_together_stop_no_other_image(
     assert memory(host) < MOST_MEMORY - 136 * MiB + most_waiting + workers_memory(host)
 
 
+def test_a_full_volume_is_reported_once_for_all_files(make_lab):
+    host = make_lab(hosts=1, size="1G", cache="protected").hosts[0]
+    paths = make_images(host.mount, 20)
+    began = time.monotonic()
+    with Caller(fill(host.mount / "filler")) as filler:
+        filler.step()
+    for path in paths:
+        with opened(path) as image, contextlib.suppress(OSError):
+            time.sleep(0.02)  # or any line would be left out
+            os.pwrite(image, bytes(8 * MiB), MiB)
+    assert 1 <= host.log.read_text().count("the volume is full") <= 1 + (time.monotonic() - began) / 5
+
+
 def test_writes_that_wait_for_a_peers_lease_stop_no_other_image(make_lab):
     lab = make_lab(hosts=2, cache="protected", **LONG_WINDOW)
     host, peer = lab.hosts

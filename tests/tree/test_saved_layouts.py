@@ -24,7 +24,7 @@ TYPES = {
     "device/saved_writes.cc": ["SavedWrites::Header", "SavedWrites::Ends", "ResendPolicy"],
     "export/disk_state.cc": ["vhost::DiskState"],
     "restart/kept_records.cc": ["(anonymous namespace)::Entry"],
-    "fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer"],
+    "fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer", "fuse::KeptRequests::EverUsed"],
     "fuse/nodes.cc": ["fuse::Node::Saved"],
     "fuse/open_files.cc": ["fuse::(anonymous namespace)::SavedOpening", "Token", "ByteLock"],
     "vhost/inflight.cc": ["vhost::InflightTable"],
@@ -39,7 +39,7 @@ TEXTS = {
     "export/export_record.cc": r'(?<=\{)"\w+"(?=,)|(?<=json\[)"\w+"(?=\] =)',
     "fuse/kept_mount.cc": r"\b\w+_bytes = [^;]+",
     "restart/kept_records.cc": r"\bheader_bytes = [^;]+",
-    "fuse/kept_requests.h": r"constexpr uint64_t (?:max_buffers|bytes) = [^;]+",
+    "fuse/kept_requests.h": r"constexpr uint64_t (?:max_buffers|\w*bytes) = [^;]+",
     "fuse/*.cc": r"\ball<[\w:]+>\(Shelf::\w+\)",
 }
 
