@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +14,7 @@ import pytest
 from lab import Host
 from lab_host import device_number
 from mounted import MiB, as_nobody, doomed, fails_with, opened, pattern, run
-from processes import wait_until
+from processes import program, wait_until
 
 
 @pytest.mark.parametrize("how", ["umount", "SIGTERM with a file open"])
@@ -164,3 +165,17 @@ def test_a_configuration_file(pair, tmp_path):
     config.write_text(f'url = "{pair.url}"\nmountpoint = "/nowhere"\nhost = "from-the-file"\n'
                       'map-cache = "16M"\npool-blocks = 8\nverbose = true\n')
     assert pair.add_host(options=["--config", config]).state()["host"] == "h2"
+
+
+def test_the_fd_proxy_and_the_keeper_read_no_configuration_file(tmp_path):
+    """They may be started long after the mount, when somebody has spoilt it."""
+    (tmp_path / "spoilt.toml").write_text("host =\n")
+    atsfs = [program("atsfs"), "--config", tmp_path / "spoilt.toml"]
+    assert "spoilt.toml, line 1" in run(*atsfs, "status", tmp_path, check=False).stderr
+
+    daemons_end, proxys_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    daemons_end.close()  # so its whole life is to start, and find that its daemon has gone
+    with proxys_end:
+        run(*atsfs, "fd-proxy", stdin=proxys_end)
+    keeper = run(*atsfs, "keep", tmp_path, check=False, stdin=subprocess.DEVNULL)
+    assert "only `atsfs mount` can start a keeper" in keeper.stderr
