@@ -1,19 +1,18 @@
 #include "daemon/control_server.h"
 
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <asio/local/stream_protocol.hpp>
 
+#include "machine/process.h"
+
 namespace atsfs {
 namespace {
 
 bool is_root_or_owner(int socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         (peer.uid == 0 || peer.uid == geteuid());
+  const uid_t user = peer_credentials(socket).uid;
+  return user == 0 || user == geteuid();
 }
 
 }  // namespace

@@ -57,10 +57,7 @@ Task<std::optional<Process>> Export::peer_of(const Descriptor& socket) {
     return peer_.valid() && peer_.wait_for(0s) != std::future_status::ready;
   };
   if (is_owed()) co_return std::nullopt;
-  ucred peer{};
-  socklen_t bytes = sizeof peer;
-  getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &bytes);
-  peer_ = ask_about(peer.pid);
+  peer_ = ask_about(peer_credentials(socket.number()).pid);
   const Instant deadline = loop_.now() + longest_wait_for_a_peer;
   while (is_owed() && loop_.now() < deadline) co_await loop_.sleep(200us);
   co_return is_owed() ? std::nullopt : std::optional(peer_.get());

@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -15,6 +14,7 @@
 #include <thread>
 
 #include "base/file_descriptor.h"
+#include "machine/child_call.h"
 
 namespace atsfs {
 namespace {
@@ -48,21 +48,12 @@ uint64_t start_time(pid_t id) {
   return start_time_in(line);
 }
 
-// For a thread of its own. A child reads, since no signal might end that wait, and a process ends
-// only with its last thread. The child inherits none of our descriptors.
+// For a thread of its own.
 uint64_t start_time_by_a_child(pid_t id) {
-  sigset_t every_signal;
-  sigfillset(&every_signal);
-  pthread_sigmask(SIG_BLOCK, &every_signal, nullptr);
-  if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return start_time(id);
+  if (!isolate_this_thread()) return start_time(id);
   const FileDescriptor file(open(fmt::format("/proc/{}/stat", id).c_str(), O_RDONLY));
   std::string line(1024, '\0');
-  // NOLINTBEGIN(*vfork*,*Vfork*): fork would copy the daemon's page tables
-  const pid_t child = vfork();
-  if (child <= 0) std::ignore = read(file.number(), line.data(), line.size());
-  if (child == 0) _exit(0);
-  // NOLINTEND(*vfork*,*Vfork*)
-  if (child > 0) waitpid(child, nullptr, 0);
+  call_in_a_child([&] { std::ignore = read(file.number(), line.data(), line.size()); });
   return start_time_in(line);
 }
 
@@ -74,6 +65,13 @@ pid_t first_thread_beside(pid_t thread) {
 }
 
 }  // namespace
+
+ucred peer_credentials(int socket) {
+  ucred peer{.uid = uid_t(-1), .gid = gid_t(-1)};
+  socklen_t size = sizeof peer;
+  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer;
+}
 
 Process process_of(pid_t thread) {
   pid_t id = thread;

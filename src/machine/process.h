@@ -5,6 +5,7 @@
 // of its own, before Linux 6.9, is the start time read from one of those.
 #pragma once
 
+#include <sys/socket.h>
 #include <sys/types.h>
 
 #include <future>
@@ -14,6 +15,8 @@
 
 namespace atsfs {
 
+// Who connected to a Unix socket. If the kernel does not say, process 0 of a user that nobody is.
+ucred peer_credentials(int socket);
 // Of any of its threads. All that are hidden from us, in another PID namespace, count as one.
 // The daemon may ask only about a thread that waits for its answer, and so cannot exec or end.
 Process process_of(pid_t thread);

@@ -18,6 +18,7 @@
 #include "base/assert.h"
 #include "machine/fd_message.h"
 #include "machine/mount_table.h"
+#include "machine/process.h"
 
 namespace atsfs {
 namespace {
@@ -26,8 +27,8 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 // A keeper greets with one byte and its descriptors, and any byte that it is sent dismisses it.
-// That never changes: see saved_state.h. A note follows for each stored descriptor, and one with no
-// descriptor.
+// That never changes: see saved_state.h. A note follows for each stored descriptor, and an empty
+// one ends them.
 constexpr int patience_for_a_join = 6;
 constexpr int longest_answer_ms = 5000, tick_ms = 100;
 constexpr Duration gap_between_restarts = 500ms;
@@ -63,13 +64,6 @@ int call_with_address(auto call, const FileDescriptor& socket, const fs::path& p
   sockaddr_un address{.sun_family = AF_UNIX};
   path.native().copy(address.sun_path, sizeof address.sun_path - 1);
   return call(socket.number(), reinterpret_cast<sockaddr*>(&address), sizeof address);
-}
-
-ucred peer_of(const FileDescriptor& connection) {
-  ucred peer{.uid = uid_t(-1)};
-  socklen_t size = sizeof peer;
-  getsockopt(connection.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
-  return peer;
 }
 
 bool becomes_readable(int descriptor) {
@@ -161,7 +155,7 @@ StoredFds read_ledger() {
 FileDescriptor greet_caller(const StoredFds& held) {
   FileDescriptor caller(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   char byte = 1;
-  const bool is_greeted = caller && peer_of(caller).uid == geteuid() &&
+  const bool is_greeted = caller && peer_credentials(caller.number()).uid == geteuid() &&
                           send_fd_message(caller.number(), {&byte, 1}, {device, table, listener});
   if (!is_greeted) return {};
   limit_waiting(caller, SO_SNDTIMEO);
@@ -212,7 +206,7 @@ Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>
   }
   if (mount) fail_every_request(*mount);
   // So that it is started again, and mounts anew.
-  if (const pid_t late = peer_of(successor).pid; late > 0) kill(late, SIGKILL);
+  if (const pid_t late = peer_credentials(successor.number()).pid; late > 0) kill(late, SIGKILL);
   return fail(Code::not_ready,
               "no daemon has come back to serve {}, so its open files now fail. Mount it again",
               options.mountpoint.string());

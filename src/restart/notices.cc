@@ -2,14 +2,13 @@
 
 #include <linux/fuse.h>
 #include <sys/uio.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <asio/post.hpp>
 #include <atomic>
-#include <csignal>
 
 #include "base/hooks.h"
+#include "machine/child_call.h"
 
 namespace atsfs {
 namespace {
@@ -17,17 +16,9 @@ namespace {
 // A parent cannot wake the event loop, whose descriptors it lacks.
 constexpr Duration first_poll = 50us, last_poll = 10ms;
 
-// Gives this thread descriptors of its own, so that its children inherit no lock, socket or pipe. A
-// signal's handler would miss its pipe here.
 void keep_only(int device) {
   thread_local bool is_done = false;
-  if (std::exchange(is_done, true)) return;
-  sigset_t every_signal;
-  sigfillset(&every_signal);
-  pthread_sigmask(SIG_BLOCK, &every_signal, nullptr);
-  if (close_range(device + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0 && device > 0) {
-    close_range(0, device - 1, 0);
-  }
+  if (!std::exchange(is_done, true)) isolate_this_thread(device);
 }
 
 // FUSE has no notice of a new size. But the kernel raises the size when we store a file's last byte
@@ -45,13 +36,8 @@ void store_no_last_byte(int device, uint64_t inode, uint64_t size) {
 
 void send_from_a_child(int device, const std::function<void(int)>& notice) {
   keep_only(device);
-  // NOLINTBEGIN(*vfork*,*Vfork*): fork would copy the daemon's page tables, and this wait can be
-  // killed
-  const pid_t child = guard("size_notice_lets_the_daemon_end") ? vfork() : -1;
-  if (child <= 0) notice(device);
-  if (child == 0) _exit(0);
-  // NOLINTEND(*vfork*,*Vfork*)
-  if (child > 0) waitpid(child, nullptr, 0);
+  if (!guard("size_notice_lets_the_daemon_end")) return notice(device);
+  call_in_a_child([&] { notice(device); });
 }
 
 }  // namespace
