@@ -45,6 +45,11 @@ bool Registry::is_answering(Incarnation host) const {
   return known.incarnation() == host && known.is_live() && !is_past_its_grace(known);
 }
 
+bool Registry::has_missed_a_beat(Incarnation host) const {
+  const Duration silence = session_.runtime().now() - peer(host.slot).changed_at;
+  return is_being_fenced(host) || silence > session_.beat_interval() * 3 / 2;
+}
+
 bool Registry::is_stale(const Peer& peer) const {
   return peer.incarnation() != session_.self() &&
          peer.is_stale(deadlines(), session_.runtime().now());

@@ -32,6 +32,8 @@ class Registry {
   bool is_being_fenced(Incarnation host) const { return peer(host.slot).shows_being_fenced(host); }
   bool is_past_its_grace(const Peer& peer) const;  // never this host itself, and nor is it stale
   bool is_answering(Incarnation host) const;       // live, and within its grace
+  // Long before its grace is over, or it is being fenced. Only of a slot that has just been read.
+  bool has_missed_a_beat(Incarnation host) const;
   bool is_stale(const Peer& peer) const;
   bool has_free_slot() const;
   // One host does the chores that need no more than one. Two may believe it at once.

@@ -5,14 +5,13 @@
 namespace atsfs::vhost {
 
 Status ImageDisk::admit() const {
-  if (!record_.refusal.empty()) return fail(Code::io, "{}", record_.refusal);
+  if (record_.fails_requests()) return fail(Code::io, "{}", record_.refusal);
   ATSFS_ASSERT(hold_ && record_.is_holding());
   return ok();
 }
 
 Handle* ImageDisk::handle() {
-  const bool is_serving = hold_ && record_.is_holding() && record_.refusal.empty();
-  return is_serving ? &hold_->handle() : nullptr;
+  return hold_ && record_.state == DiskState::serving ? &hold_->handle() : nullptr;
 }
 
 // It is made once, unless the export holds requests across a fence.

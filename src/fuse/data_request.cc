@@ -63,7 +63,8 @@ Task<Result<uint64_t>> read_into_cache(Filesystem& filesystem, const DataRequest
 // One request, as a GuestDisk takes it, and what the mount does round it on the core.
 class MountRequest final : public FrontEnd {
  public:
-  MountRequest(Filesystem& filesystem, const DataRequest& request, Party party, ThreadId reader)
+  MountRequest(Filesystem& filesystem, const DataRequest& request, Party party, ThreadId reader,
+               Opening* opening = nullptr)
       : guest_request{.operation = request.operation,
                       .offset = request.offset,
                       .bytes = request.bytes,
@@ -71,7 +72,8 @@ class MountRequest final : public FrontEnd {
         filesystem_(filesystem),
         request_(request),
         written_(request.data()),
-        memory_(filesystem.read_buffers, party.key(), is_read() ? request.bytes : 0) {
+        memory_(filesystem.read_buffers, party.key(), is_read() ? request.bytes : 0),
+        opening_(opening) {
     if (is_read()) guest_request.cores_memory = &memory_;
     if (is_write()) guest_request.data = {&written_, 1};
   }
@@ -153,8 +155,8 @@ class MountRequest final : public FrontEnd {
   Filesystem& filesystem_;
   const DataRequest& request_;
   const iovec written_;
-  BufferPool::Buffer memory_;   // the core's, and empty outside serve() and conclude()
-  Opening* opening_ = nullptr;  // only the core can look it up
+  BufferPool::Buffer memory_;  // the core's, and empty outside serve() and conclude()
+  Opening* opening_;           // only the core can look it up
 };
 
 // The kernel gives us a write's data whether we want it or not. So the write is made at once, and
@@ -221,7 +223,7 @@ void DataRequest::answer_error(int device, Code code) const {
 Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
                      ThreadId reader) {
   Opening& opening = filesystem.files.at(request.opening);
-  MountRequest ours(filesystem, request, kept.get_deleter().entry.party, reader);
+  MountRequest ours(filesystem, request, kept.get_deleter().entry.party, reader, &opening);
   if (ours.is_read() && opening.file.queue.is_capped()) {
     kept.get_deleter().owner->hold_back(kept);
     co_await filesystem.wait_for_cap(opening, request.bytes);

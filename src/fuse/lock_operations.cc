@@ -97,8 +97,9 @@ Task<Status> give_up_unlocked_leases(OpenFile& file) {
   }
   for (Opening* opening : openings) {
     if (opening->closing) continue;
-    if (!file.locks->has_recorded_lock(opening->id())) opening->handle->note_unlocked();
-    Status status = co_await set_access(*opening, file.locks->access_for(opening->id()));
+    const ByteLocks::Needs needs = file.locks->needs_of(opening->id());
+    if (!needs.has_recorded_lock) opening->handle->note_unlocked();
+    Status status = co_await set_access(*opening, needs.access);
     if (!failed_with(status, Code::fenced)) CO_TRY(status);  // a fence has ended every lease
   }
   co_return ok();
@@ -175,7 +176,7 @@ Task<Status> take_lease(Host& host, Opening& opening, const ByteLock& lock) {
   ByteLocks after = *opening.file.locks;
   after.lock(lock);
   const Access before = opening.access();
-  const Access wanted = after.access_for(opening.id());
+  const Access wanted = after.needs_of(opening.id()).access;
   // It may be an overlay, and no verdict counts this host's readers. On the mount, the locks of a
   // guest that waits keep it out.
   const bool begins_to_read_as_qemu =

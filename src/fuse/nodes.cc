@@ -37,8 +37,9 @@ std::vector<uint64_t> Nodes::current_of(FileId file) const {
 }
 
 uint64_t Nodes::look_up(uint64_t request, FileId file, const SeenSize& seen) {
-  for (uint64_t id : current_of(file)) check(id, seen);
-  const std::vector<uint64_t> usable = current_of(file);
+  std::vector<uint64_t> usable = current_of(file);
+  for (uint64_t id : usable) check(id, seen);
+  std::erase_if(usable, [&](uint64_t id) { return !nodes_.at(id).is_current(); });
   const uint64_t id = usable.empty() ? regular_file | request : usable.front();
   if (usable.empty()) {
     nodes_[id] = {.saved = {.file = file, .size = seen.bytes, .most = seen.bytes},

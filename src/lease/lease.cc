@@ -18,13 +18,6 @@ void forget_successor(LeaseRecord& lease) {
   lease.is_name_only = lease.awaits_source = lease.is_asked_for = false;
 }
 
-// Its slot has just been read.
-bool is_silent(const LeaseContext& context, Incarnation host) {
-  const Instant last_beat = context.registry.peer(host.slot).changed_at;
-  return context.registry.is_being_fenced(host) ||
-         context.session.runtime().now() - last_beat > context.session.beat_interval() * 3 / 2;
-}
-
 }  // namespace
 
 Lease::Lease(LeaseContext& context, FileId file)
@@ -331,7 +324,7 @@ bool Contest::waits_beyond_deadline(const Lease::Attempt& lost) const {
   const bool awaits_source = lost.is_asked_to_go && guard("successor_waits_for_its_source");
   // No lock has kept its guest from booting, and to that a refusal would be a failed disk.
   const bool awaits_takeover = claimant_.may_be_a_new_guest() &&
-                               is_silent(context_, lost.obstacle->host) &&
+                               context_.registry.has_missed_a_beat(lost.obstacle->host) &&
                                guard("new_guest_outwaits_a_silent_host");
   return awaits_tidier || awaits_source || awaits_takeover;
 }

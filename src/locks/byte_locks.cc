@@ -80,11 +80,6 @@ bool ByteLocks::would_split(const ByteLock& unlocked) const {
   });
 }
 
-bool ByteLocks::has_recorded_lock(OpeningId opening) const {
-  return std::ranges::any_of(
-      locks_, [&](const ByteLock& held) { return held.opening == opening && !held.is_qemus(); });
-}
-
 bool ByteLocks::holds_any(LockOwner owner) const {
   return std::ranges::any_of(locks_, [&](const ByteLock& held) { return held.owner == owner; });
 }
@@ -94,20 +89,23 @@ bool ByteLocks::holds_exactly(OpeningId opening, ByteRange range) const {
       locks_, [&](const ByteLock& held) { return held.opening == opening && held.range == range; });
 }
 
-Access ByteLocks::access_for(OpeningId opening) const {
-  if (holds_exactly(opening, qemu_writes)) return Access::exclusive;
-  return holds_exactly(opening, qemu_forbids_writers) ? Access::shared : Access::none;
+void ByteLocks::Needs::add(const ByteLock& held) {
+  if (!held.is_qemus()) has_recorded_lock = true;
+  if (held.range == qemu_writes) access = Access::exclusive;
+  if (held.range == qemu_forbids_writers) access = std::max(access, Access::shared);
+}
+
+ByteLocks::Needs ByteLocks::needs_of(OpeningId opening) const {
+  Needs needs;
+  for (const ByteLock& held : locks_) {
+    if (held.opening == opening) needs.add(held);
+  }
+  return needs;
 }
 
 std::map<OpeningId, ByteLocks::Needs> ByteLocks::needs() const {
   std::map<OpeningId, Needs> all;
-  for (const ByteLock& held : locks_) {
-    if (!held.is_qemus()) all[held.opening].has_recorded_lock = true;
-    if (held.range == qemu_writes) all[held.opening].access = Access::exclusive;
-    if (held.range == qemu_forbids_writers) {
-      all[held.opening].access = std::max(all[held.opening].access, Access::shared);
-    }
-  }
+  for (const ByteLock& held : locks_) all[held.opening].add(held);
   return all;
 }
 

@@ -75,17 +75,18 @@ class ByteLocks {
   bool stands_in_the_way(LockOwner owner, LockedRange lock) const;
   // Whether unlocking that would leave one lock more.
   bool would_split(const ByteLock& unlocked) const;
-  bool has_recorded_lock(OpeningId opening) const;  // one that is not QEMU's
   bool holds_any(LockOwner owner) const;
   bool holds_exactly(OpeningId opening, ByteRange range) const;
-  // The lease that QEMU's locks through this opening ask for.
-  Access access_for(OpeningId opening) const;
-  // access_for() and has_recorded_lock() in one pass, for each opening that needs anything.
+
+  // What the locks through one opening add up to.
   struct Needs {
-    Access access = Access::none;
-    bool has_recorded_lock = false;
+    void add(const ByteLock& held);
+
+    Access access = Access::none;    // the lease that QEMU's locks ask for
+    bool has_recorded_lock = false;  // one that is not QEMU's
   };
-  std::map<OpeningId, Needs> needs() const;
+  Needs needs_of(OpeningId opening) const;
+  std::map<OpeningId, Needs> needs() const;  // of each opening that has a lock, in one pass
 
  private:
   void cut_out(LockOwner owner, ByteRange range);

@@ -42,20 +42,20 @@ TEST(ByteLocks, AgreesWithAModelOfSingleBytes) {
 TEST(ByteLocks, QemusBytesAskForLeases) {
   ByteLocks locks;
   locks.lock(lock_by(1, {100, 100}));
-  EXPECT_EQ(locks.access_for({1}), Access::none);
+  EXPECT_EQ(locks.needs_of({1}).access, Access::none);
   locks.lock(lock_by(1, qemu_forbids_writers));
-  EXPECT_EQ(locks.access_for({1}), Access::shared);
+  EXPECT_EQ(locks.needs_of({1}).access, Access::shared);
   locks.lock(lock_by(1, qemu_writes));
-  EXPECT_EQ(locks.access_for({1}), Access::exclusive);
-  EXPECT_EQ(locks.access_for({2}), Access::none);
+  EXPECT_EQ(locks.needs_of({1}).access, Access::exclusive);
+  EXPECT_EQ(locks.needs_of({2}).access, Access::none);
   locks.drop_opening({1});
-  EXPECT_EQ(locks.access_for({1}), Access::none);
+  EXPECT_EQ(locks.needs_of({1}).access, Access::none);
 }
 
 TEST(ByteLocks, AWiderLockAsksForNoLease) {
   ByteLocks locks;
   locks.lock(lock_by(1, every_byte));
-  EXPECT_EQ(locks.access_for({1}), Access::none);
+  EXPECT_EQ(locks.needs_of({1}).access, Access::none);
 }
 
 }  // namespace

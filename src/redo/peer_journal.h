@@ -44,7 +44,8 @@ class PeerJournal {
   std::optional<Sequence> lap_end_;  // a journal's length beyond the first tail that was seen
 };
 
-// Reads its slot, on a lane that heartbeats do not use: any user can cause this.
+// Reads its slot, on a lane that heartbeats do not use: any user can cause this. Its answer may
+// be late there, so unlike Registry::refresh() it has no say in whether the slot is intact.
 Task<Result<bool>> has_ended_by_now(HostSession& session, Registry& registry, Incarnation writer);
 
 }  // namespace atsfs

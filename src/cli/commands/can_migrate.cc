@@ -22,11 +22,10 @@ Status ask_daemon(const Options& options) {
 Result<int> run(const Options& options) {
   const bool is_ours = find_mount(options.image).has_value();
   Json state = Json::object();
-  Status verdict;
-  if (is_ours) {
+  if (is_ours && options.json) {
     ASSIGN(state, call_through_restarts(options.image, {{"command", "state"}}));
-    verdict = ask_daemon(options);
   }
+  const Status verdict = is_ours ? ask_daemon(options) : ok();
   if (options.json) {
     print_json({{"can_migrate", verdict.has_value()},
                 {"problem", text_or_null(verdict ? "" : verdict.error().message)},
