@@ -120,7 +120,7 @@ We timed an export, a connection and a first write, for 60 to 100 images in turn
 
 The middle column depends on the load: two earlier runs, which also wrote the note of no cache, had 12 ms and 9 to 10 ms of CPU time.
 
-- **Each errand of the fd proxy, and nearly each close, started a thread.** A new thread waits its turn for a core, and the guest waited for it.
+- **Each job of the fd proxy, and nearly each close, started a thread.** A new thread waits its turn for a core, and the guest waited for it.
   The fd proxy now keeps up to four free threads, and always one. A `BackgroundCloser`'s thread stays for 10 ms, and is woken only if things pile up.
 - **The daemon looked for the fd proxy's answer every 200 us**, so the slower the fd proxy, the busier the daemon. It now waits on the descriptor.
 - **Linux shows a message the descriptors of a later one**, and each such message had them inspected again. A verdict now stands until the

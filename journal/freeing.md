@@ -28,7 +28,7 @@ We chose 3. It adds one bit to a map entry and no new kind of object, and it nee
 - A write to an entry that is discarded and not yet freed has nowhere to put the old block. It
   zeroes the block, flushes, and reuses it: three commands in series instead of one.
 - A lease is sometimes needed only for tidying. A handoff must not wait for that, so the lease is
-  released and later borrowed in short spells. If the borrower stalls in one, that image waits for
+  released and later borrowed in short turns. If the borrower stalls in one, that image waits for
   the takeover.
 - A map block is freed only with its file: 1 MiB for each 125 GiB of address space ever touched.
 

@@ -21,7 +21,7 @@ make it pass. The cure is that QEMU never sees a disconnection, and the campaign
 | The keeper speaks vhost-user, and relays | It would parse strangers' messages, and could never be replaced without the same problem. |
 | They wait as `SCM_RIGHTS` in a socket that the keeper merely holds | The least code. But descriptors in flight are counted for the whole *user*: 125 guests would have some 1,500, and then no process of root's with the usual limit of 1,024 and without capabilities could pass one. |
 | The keeper shares the daemon's table (`CLONE_FILES`) | It would keep the array's sessions and the host's lock too, and could not be a new program. |
-| **The daemon stored descriptors a copy of each with the keeper** | A second channel, and twice the descriptors in the daemon. |
+| **The daemon stores a copy of each with the keeper** | A second channel, and twice the descriptors in the daemon. |
 
 Only the last was built. The keeper knows ids and nothing else. A stored descriptor is safe once it has been *sent*, so a message
 costs no round trip. A new keeper inherits all stored descriptors when it is spawned, so none is ever half filled.

@@ -46,7 +46,7 @@ such a file blocks too, if the mount caches writes, and that may be a message th
 | A thread with a table of descriptors of its own | It frees the lock, but the process still never exits. |
 | A `vfork()` for each close | The daemon must close its own copy too. And a stuck child keeps every guest's memory mapped. |
 | A process that relays each connection | It works, but its death would disconnect every guest. |
-| **A fd proxy, which looks first** | Chosen. It holds nothing between errands, so it may die at any time. |
+| **An fd proxy, which looks first** | Chosen. It holds nothing between jobs, so it may die at any time. |
 
 Only the last was built. The daemon peeks at each piece with no room for descriptors, which says whether there are any. If so, the fd proxy
 peeks with room, and the daemon reads them only if all are eventfds, memory, or a back channel that can no longer receive. So a list

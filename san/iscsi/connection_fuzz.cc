@@ -15,7 +15,7 @@ void send(Connection& connection, Header header, Bytes data) {
   connection.input.append(data);
 }
 
-// Mutation alone would rarely turn a key, or hit a live tag or the window of command numbers.
+// Mutation alone would rarely spell a key, or hit a live tag or the window of command numbers.
 void send_login(Connection& connection, const TargetConfig& config, uint8_t flags,
                 FuzzedDataProvider& input) {
   Bytes text;

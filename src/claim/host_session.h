@@ -58,10 +58,6 @@ class HostSession {
   Duration memory_span() const { return beat_interval() * 3 / 2; }
   // How long to wait for something that may take a takeover: see Registry::need().
   Duration patience() const { return superblock().grace() + superblock().max_io_delay + 60s; }
-  // Likewise for a wait that is no need, and so may last until the stale window has passed.
-  Duration patience_without_need() const {
-    return patience() + superblock().stale_window - superblock().grace();
-  }
 
   bool is_fenced() const { return fenced_.has_value(); }
   Status alive() const { return fenced_ ? Status(fail(*fenced_)) : ok(); }

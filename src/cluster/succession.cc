@@ -14,7 +14,7 @@ constexpr std::string_view flush_has_failed = "the array failed a flush of them"
 uint64_t place_of(const HostSession& session, const HostIdentity& identity) {
   std::string text =
       fmt::format("{} {} {} ", identity.machine_id, identity.name, session.geometry().volume_id);
-  if (guard("will_names_its_lun")) {
+  if (guard("restart_record_names_its_lun")) {
     const DeviceInfo& lun = session.device().info();
     text.append(lun.description).append(lun.designators.begin(), lun.designators.end());
   }

@@ -20,7 +20,7 @@ namespace atsfs {
 
 class BackgroundCloser : public std::enable_shared_from_this<BackgroundCloser> {
  public:
-  // With no `fd proxy`, the stranger must be trusted not to send files.
+  // With no `fd_proxy`, the stranger must be trusted not to send files.
   explicit BackgroundCloser(FdProxy* fd_proxy = nullptr) : fd_proxy_(fd_proxy) {}
 
   // Null if there is none.

@@ -104,7 +104,7 @@ class Runners {
     ++free_;
   }
 
-  void run() noexcept {  // a fd proxy that is out of threads dies, and is replaced
+  void run() noexcept {  // an fd proxy that is out of threads dies, and is replaced
     while (true) {
       char kind = 0;
       FdMessage fd_message = receive_fd_message(STDIN_FILENO, {&kind, 1});
@@ -215,7 +215,7 @@ Result<ProxyJob> FdProxy::begin_job(char kind, int socket) {
 
 Status run_fd_proxy() {
   if (!is_unix_socket(STDIN_FILENO))
-    return fail(Code::invalid, "only `atsfs mount` can start a fd proxy");
+    return fail(Code::invalid, "only `atsfs mount` can start an fd proxy");
   Runners().work_until_dismissed();
   return ok();
 }

@@ -41,7 +41,6 @@ struct Served {
   Error error{};  // if it has failed
 
   bool is_done() const { return kind == Kind::done; }
-  bool is_declined() const { return kind == Kind::declined; }
   bool has_failed() const { return kind == Kind::failed; }
 };
 

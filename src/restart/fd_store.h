@@ -4,7 +4,7 @@
 // - What has been sent is safe: a keeper reads its daemon's last notes before it greets the next.
 // - The daemon has its own copy until the keeper has closed one. So the last close, which takes as
 //   long as a stranger likes, falls to that stranger's BackgroundCloser.
-// - Nothing here blocks. Whoever stores one waits for catch_up() before storing more.
+// - Nothing here blocks. Whoever stores a descriptor waits for catch_up() before storing more.
 #pragma once
 
 #include <sys/types.h>
@@ -48,8 +48,7 @@ class FdStore {
   // In place of whatever had that id.
   void put(StoredFdId id, FileDescriptor descriptor, std::shared_ptr<BackgroundCloser> closer);
   void withdraw(StoredFdId id);
-  // A copy of it, or nothing. An inherited stored descriptor is from now on let go through
-  // `closer`.
+  // A copy of it, or nothing. One that was inherited is from now on let go through `closer`.
   FileDescriptor claim(StoredFdId id, std::shared_ptr<BackgroundCloser> closer);
   void withdraw_unclaimed(FdProxy& fd_proxy);
   // Until every note has been sent to a keeper, or there is none to be had for now.

@@ -94,7 +94,7 @@ class Volume {
 
   Incarnation incarnation() const;
   Lineage lineage() const;
-  // Of a file in the inherited files, until end_adoption(), which gives back what no handle needs.
+  // Of an inherited file, until end_adoption(), which gives back what no handle needs.
   Adopted adopted(FileId file) const;
   Task<> end_adoption();
   uint64_t volume_id() const;

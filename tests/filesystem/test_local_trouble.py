@@ -212,7 +212,7 @@ def test_a_file_of_a_hung_mount_does_not_hold_up_a_restart(make_lab, without_gua
         finally:
             hung.resume()
     connect(neighbours).close()
-    wait_until(lambda: not any(map(is_running, fd_proxies)), "the old fd_proxy to end")
+    wait_until(lambda: not any(map(is_running, fd_proxies)), "the old fd proxy to end")
 
 
 @pytest.mark.parametrize("deliver", [
@@ -264,7 +264,7 @@ def test_nor_does_one_on_a_connection_that_has_just_been_accepted(make_lab, with
     host = add_host(lab, without_guard)
     hostile = export(lab, host.mount)
     connect(export(lab, host.mount, "neighbour")).close()
-    processes = [host.pid, *wait_until(host.fd_proxies, "a fd_proxy")]
+    processes = [host.pid, *wait_until(host.fd_proxies, "an fd proxy")]
     with hung_mount(lab.directory / "hung") as (path, hang):
         pause(host)
         with open(path, "r+b") as bomb:
@@ -314,7 +314,7 @@ def test_nothing_can_be_sent_to_the_daemon_when_it_asks_whether_a_socket_is_in_u
         assert "Address already in use" in exporting.result().stderr
 
 
-def test_a_fd_proxy_that_dies_is_replaced(make_lab):
+def test_an_fd_proxy_that_dies_is_replaced(make_lab):
     lab = make_lab(hosts=0)
     host = add_host(lab)
     with connect(export(lab, host.mount)) as connection, open(os.eventfd(0)) as event:

@@ -48,7 +48,7 @@ GUEST_TESTS = {
     "unanswered_change_is_made_again": "test_a_lost_write_that_was_never_answered and False",
     "unsynced_answer_is_recorded": "test_a_guest_that_has_stopped_writing_through",
     "waiting_export_keeps_overlays_out": "test_no_overlay_starts_on_the_fenced_host and vhost",
-    "will_names_its_lun": "test_a_clone_with_another_serial",
+    "restart_record_names_its_lun": "test_a_clone_with_another_serial",
     "export_respects_local_locks": "test_second_guest_is_refused and vhost-raw-vhost",
 }
 

@@ -73,9 +73,10 @@ class Life {
   void resume_all_threads();
 
   Fate fate;
-  std::set<FileId> opened;        // at any time
-  const Features known_features;  // its machine may be given another version while it runs
-  const std::vector<InheritedFile> inherited_files;  // or another inherited files
+  std::set<FileId> opened;  // at any time
+  // Copies, since its machine may be given another version or other files while it runs.
+  const Features known_features;
+  const std::vector<InheritedFile> inherited_files;
 
  private:
   Task<> run(san::Array& array);

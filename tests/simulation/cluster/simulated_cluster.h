@@ -79,10 +79,6 @@ class SimulatedCluster {
   std::function<san::Treatment(Life&, const san::CommandView&)> intercept;
   std::function<void(Life&, const san::AuditEvent&)> audit;
 
- protected:
-  // For a test that puts another volume on the array.
-  void expect_geometry(const Geometry& geometry) { geometry_ = geometry; }
-
  private:
   void format();
   Status wait_for_mount(Life& life);

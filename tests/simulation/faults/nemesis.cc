@@ -240,7 +240,7 @@ void Nemesis::restart(Life& life) {
                 [this] { faults_.power_cut({dice_.pick({random, everything}), dice_.one_in(4)}); });
 }
 
-// In the will, in the ends of the saved writes, or among the first of those.
+// In the restart record, in the ends of the saved writes, or among the first of those.
 void Nemesis::damage_memory(Machine& machine) {
   machine.has_damaged_memory = true;
   const uint64_t start = dice_.pick<uint64_t>(
