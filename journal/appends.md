@@ -1,7 +1,7 @@
 # Where an append goes
 
-**Result.** When another host changes a file's size, the kernel's inode for it becomes old, and a write through it anywhere but at
-the true end is asked for again with `EINTR`. Nobody reads a caller's system call or memory, and no write is moved. This holds;
+**Result.** When another host changes a file's size, the kernel's inode for it becomes old, and a write through it that could be a misplaced
+append is asked for again with `EINTR`, whoever makes it. Nobody reads a caller's system call or memory, and no write is moved. This holds;
 [the first rule](#the-first-rule-ask-the-caller) did not.
 
 **The problem.** The kernel turns an append into a write at the size that it last heard of. It does not ask
@@ -22,11 +22,12 @@ cut off what a peer had written and closed. The request is the same as that of `
 
 - The next open of the file gets a new inode, whose size is true. So a host that is alone with a file is never refused.
 - Through an old inode we [raise the kernel's size](page-cache.md), and answer `EINTR`. An append then comes back at the true end, so
-  whatever comes back at the same offset is no append.
+  whatever comes back with the same offset and bytes is no append.
+- A write that starts below every size that the kernel may have is no append either. That covers a raw image.
 - No notice lowers a size. While the file is shorter than some size that the kernel may have, the answer is `EBUSY`.
 - An inode is current again once the kernel has taken the true size under the inode's lock, which an append holds from when it is placed until it
   has been sent. We know of two such moments: an `ftruncate`, and `lseek(SEEK_END)`, the only `GETATTR` that names a descriptor.
-- QEMU does not use `RWF_APPEND`, so its writes without `O_APPEND` are not asked for again. We know it by its lock on byte 101, or by its process's name.
+- Neither moment counts if a thousand requests may have been out, nor a seek after a shrink, unless it is QEMU's. We know QEMU by its locks, or by its process's name.
 
 A guest's overwrite pays for a hash lookup and two comparisons.
 
@@ -52,7 +53,11 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 - **Refuse every old descriptor.** It broke `atsfs handoff`, SQLite, and data that follows a lock.
 - **Old for good**, as our first prototype had it. A QEMU that takes no locks opens a qcow2 image, which then grows on the source. Every later write would get `EINTR`
   once, which `aio=native` hands to the guest. Hence the `lseek`, which QEMU makes when it opens an image and again when it activates it.
-  That does not help after a shrink, which a history then met, so the name counts too. The `lseek` still serves a QEMU under another name, and its `ftruncate`.
+  A history then met a shrink, so QEMU's seek counts after one too.
+- **Trust QEMU's writes**, since it never uses `RWF_APPEND`. But any program can take its name or its lock, and one that did overwrote a peer's data at the first try.
+  Now the guests' path does not ask who writes.
+- **`EBUSY` after a shrink for QEMU too**, until it seeks. A history's guest, which only locks, was refused under its own lock. So it is asked again: we raise the kernel's size to
+  the most that it may have, and a byte beyond if the write starts just there. An append then comes back where no sector starts, and gets the `EBUSY`.
 - **Believe an answer to `stat`.** The kernel may drop it, and may have placed an append just before it. A test holds such an append in a page fault
   for as long as it likes.
 - Not built: **take the lease at open.** A migration's target opens its console log while the source still writes it.
@@ -70,15 +75,18 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
   that one, and the peer is turned away after 2 s.
 - Two answers with a growing file's size can cross. Taking the later, smaller one for a shrink would have given a migrated guest `EBUSY`. So a shrink is no event,
   but a comparison with the greatest size seen.
+- The kernel reads its size twice, to place an asynchronous append and to decide whether to wait for it. If the size rises in between, the append lets go of the lock before we have it.
+  If the kernel has also just reached `max_background`, it holds the append back, and a seek or a plain write at that offset can overtake it and vouch for it. We could not provoke
+  two races of nanoseconds at once, so the tests hold the two rules that answer it: the bytes must match, and a seek in a crowd does not count. The limit cannot be put out of reach, for it is 65,535 at most.
+  Not built: waiting until the crowd has gone, which capped guests can put off for ever.
 - Two inodes of one file have two locks. While a change through one may move the end, the other is not current.
 
 ## What remains
 
-- A guest that we do not know for one, by lock or name, gets `EBUSY` if its image *shrinks* between the target's start and the switchover.
-- From reading the kernel: it reads its size twice, to place an asynchronous append and to decide whether to wait for it. If the size rises in between, the append
-  lets go of the lock before we have it. We still judge it first, unless the kernel also holds it back, having just reached `max_background`. Only then could a plain write
-  at the same offset, or an `lseek`, overtake it and vouch for it. We cannot provoke that.
-- A program that passes for QEMU, and does use `RWF_APPEND` after a peer has changed the size, appends at the old end.
+- A guest that we do not know for one, by lock or name, can get `EBUSY` past the end of an image that *shrank* between the target's start and the switchover.
+- [QEMU's seek is believed](../docs/guarantees.md#what-the-kernel-remembers). The kernel drops our answer to it if, say, an asynchronous read ends meanwhile, and does not tell us.
+  To go on doubting the old size would refuse a qcow2 image that shrank during its migration and grows again. To doubt a seek in a crowd would refuse a guest that arrives on a busy host.
+- An append that was overtaken by a plain write of the very same bytes, at the offset where it was placed, is taken for that write's repetition.
 
 ## Durability
 

@@ -48,7 +48,9 @@ Random writes of 4 KiB at depth 32 cost the daemon 8.0 us each (7.1-10.2, six ru
 
 ## Traps on the way
 
-- **A drop waits for a page that is being read**, so one of the whole file would stop at the first page that a paused daemon owes. The keeper drops only what was answered, on 16 threads.
+- **A drop waits for a page that is being read**, so one of the whole file would stop at the first page that a paused daemon owes. The keeper drops only what was answered.
+  But such a page can have been dropped and asked for again. With one drop for each read, on 16 threads, that kept the rest of the read, and sixteen such kept everything: a test leaves 200 stale pages so.
+  Now each drop is of one page, and when none has ended for 2 ms the threads are doubled. Not built: `posix_fadvise`, which skips a locked page, but a mapped one too.
   And the daemon sweeps only what it has answered, or on a slow array each page would go as it arrived.
 - **A short answer is the end of the file** to the kernel, which fills the page with zeros. If the size then rises, a mapping shows zeros that the file never had.
   So the last page is dropped before a notice of growth, and an answer that ends before the kernel's size is read again from a new view.
@@ -80,6 +82,5 @@ process now sends each notice. Not built: a child that calls `stat` instead. It 
   the mount waits until `umount -f`.
 - A guest's write reaches a mapping of its disk a moment late, where the kernel does not drop the page itself.
 - Since Linux 6.6 the kernel itself makes a write wait for a page of the same inode that is being read. Only somebody who maps or sends a running guest's disk can cause that.
-- While the daemon is paused, a drop can stop at a page that was dropped and asked for again. The rest of that one read's pages then stay.
-  Sixteen such drops stop all later ones. The kernel has no drop that skips a locked page, so any bounded number of threads leaves this. An open or a lock still shows nothing older.
+- The keeper's threads are [bounded](../docs/guarantees.md#what-the-kernel-remembers). An open or a lock still shows nothing older.
 - A paused daemon tells the kernel nothing, so an asynchronous read at the end returns 0 until it runs again.

@@ -15,7 +15,7 @@ Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info in
   auto volume = co_await request.volume();
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));
   // Only lseek names its descriptor here.
-  if (info.fh) co_await renew_node(request, attributes);
+  if (info.fh) co_await renew_node(request, request.opening(info.fh), attributes);
   co_return request.reply_attributes(attributes);
 }
 
@@ -39,7 +39,7 @@ AttributeChanges to_changes(const struct stat& values, int which, WallTime now) 
 
 Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
   if (file_handle) {
-    co_return co_await ftruncate_checked(request.filesystem, request.opening(file_handle), size);
+    co_return co_await ftruncate_checked(request, request.opening(file_handle), size);
   }
   CO_ASSIGN(Opening* const opening, co_await request.open({}));
   // Once the lease has been given up, another host may write.

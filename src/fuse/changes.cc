@@ -9,6 +9,7 @@ namespace atsfs::fuse {
 namespace {
 
 constexpr size_t max_interrupted = 256;
+constexpr uint64_t guests_sector_bytes = 512;
 // The kernel cuts a write into pieces of so many pages, and a vector may use one byte of each.
 const uint64_t least_piece_bytes = max_request_bytes / getpagesize();
 
@@ -23,11 +24,12 @@ Task<Result<bool>> is_current(Filesystem& filesystem, Opening& opening) {
 // Whether a write needs no judging. Those that do are judged in the kernel's order, although the
 // pieces of one may have overtaken each other in the wait for the lease.
 Task<Result<bool>> is_trusted_in_turn(Filesystem& filesystem, Opening& opening, uint64_t request,
-                                      bool may_append) {
-  std::set<uint64_t>& unjudged = filesystem.nodes.at(opening.node()).unjudged;
+                                      uint64_t offset) {
+  Node& node = filesystem.nodes.at(opening.node());
+  std::set<uint64_t>& unjudged = node.unjudged;
   unjudged.insert(request);
   Result<bool> is_trusted = co_await is_current(filesystem, opening);
-  if (is_trusted && !may_append) is_trusted = true;
+  if (is_trusted && offset < node.saved.least) is_trusted = true;
   while (is_trusted == false && *unjudged.begin() != request) {
     co_await opening.file.judged.wait();
     is_trusted = co_await is_current(filesystem, opening);
@@ -42,17 +44,38 @@ void note_change(Filesystem& filesystem, Opening& opening) {
   filesystem.nodes.note_change(opening.node(), *opening.handle, filesystem.host.loop().now());
 }
 
-// Whether a change at `offset` is the repetition of one that was interrupted there.
-bool has_come_back(Node& node, uint64_t offset, uint64_t size) {
-  const auto earlier = node.interrupted.extract(offset);
-  return earlier && (offset < earlier.mapped() || offset > size);
+Change write_of(uint64_t offset, Buffers from) {
+  Change change{offset};
+  for (const iovec& part : from) {
+    const std::string_view bytes(static_cast<const char*>(part.iov_base), part.iov_len);
+    change.digest = change.digest * 31 + std::hash<std::string_view>()(bytes);
+  }
+  return change;
 }
 
-Task<Status> refuse(Filesystem& filesystem, Opening& opening, uint64_t offset) {
+// Whether this is the repetition of a change that was interrupted. The offset alone would not show
+// that, for a plain write can overtake an append at the same place (kernel_window.h).
+bool has_come_back(Node& node, Change change) {
+  const auto earlier = node.interrupted.extract(change);
+  return earlier && (change.offset < earlier.mapped() || change.offset > node.saved.most);
+}
+
+// The request holds the inode's lock. But an append lets go of that before it has reached us, if
+// the size rises as it is placed, and so may still be on its way.
+bool follows_every_append(Request request, const Opening& opening) {
+  return request.filesystem.files.is_qemus(opening) ||
+         request.filesystem.window.came_in_turn(request.id);
+}
+
+Task<Status> refuse(Filesystem& filesystem, Opening& opening, Change change) {
   Node& node = filesystem.nodes.at(opening.node());
-  const uint64_t size = opening.handle->size();
+  uint64_t size = opening.handle->size();
   if (node.has_shrunk()) {
-    co_return fail(Code::superseded, "this file has shrunk since it was opened; open it again");
+    if (!filesystem.files.is_qemus(opening) || change.offset % guests_sector_bytes != 0) {
+      co_return fail(Code::superseded, "this file has shrunk since it was opened; open it again");
+    }
+    // An append will come back further on, and in the end where no guest's sector starts.
+    size = filesystem.nodes.pass(opening.node(), change.offset);
   }
   const bool must_raise_the_size = size > 0 && guard("interruption_raises_the_size");
   if (must_raise_the_size) {
@@ -61,18 +84,18 @@ Task<Status> refuse(Filesystem& filesystem, Opening& opening, uint64_t offset) {
     --opening.file.awaited_notices;
   }
   if (node.interrupted.size() == max_interrupted) node.interrupted.clear();
-  node.interrupted[offset] = size;
+  node.interrupted[change] = size;
   co_return fail(Code::interrupted, "the end of this file has moved; make the call again");
 }
 
 // For an old node. `true_end` counts the writes that are under way.
-bool is_surely_placed(Node& node, uint64_t offset, uint64_t size, uint64_t true_end) {
+bool is_surely_placed(Node& node, Change change, uint64_t true_end) {
   // The pieces of an asynchronous write come all at once, and one may chance to start at the end.
   const bool follows_a_refused_piece =
-      node.next_piece == offset && guard("pieces_are_refused_together");
+      node.next_piece == change.offset && guard("pieces_are_refused_together");
   if (follows_a_refused_piece) return false;
-  if (offset == true_end) return true;
-  return !node.has_shrunk() && has_come_back(node, offset, size);
+  if (change.offset == true_end) return true;
+  return has_come_back(node, change);
 }
 
 // A peer's lookup goes by the last checkpoint. If that had the old size, the peer would take the
@@ -103,29 +126,28 @@ Task<Status> end_change(Filesystem& filesystem, Opening& opening, Status outcome
   co_return co_await opening.handle->sync();
 }
 
-bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end,
-                  bool may_append) {
+bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end) {
   return opening.handle->can_change_at_once() && end <= opening.handle->size() &&
-         (!may_append || end <= *filesystem.nodes.find(opening.node())->least_size);
+         end <= filesystem.nodes.find(opening.node())->saved.least;
 }
 
-Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
-                           bool may_append) {
+Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from) {
   CO_TRY(check_range(offset, total_bytes(from)));
   Filesystem& filesystem = request.filesystem;
   OpenFile& file = opening.file;
   CO_ASSIGN(const bool is_trusted,
-            co_await is_trusted_in_turn(filesystem, opening, request.id, may_append));
+            co_await is_trusted_in_turn(filesystem, opening, request.id, offset));
   const uint64_t end = offset + total_bytes(from);
   const uint64_t true_end = std::max(opening.handle->size(), file.growing_to);
   // If an earlier daemon has admitted it, it may have moved the end itself.
   const bool was_admitted = request.note.is_admitted && guard("admitted_write_is_not_judged_again");
   if (!is_trusted && !was_admitted) {
     Node& node = filesystem.nodes.at(opening.node());
-    const bool is_placed = is_surely_placed(node, offset, opening.handle->size(), true_end);
+    const Change change = write_of(offset, from);
+    const bool is_placed = is_surely_placed(node, change, true_end);
     node.next_piece.reset();
     if (!is_placed && end - offset >= least_piece_bytes) node.next_piece = end;
-    if (!is_placed) co_return co_await refuse(filesystem, opening, offset);
+    if (!is_placed) co_return co_await refuse(filesystem, opening, change);
   }
   store_in_order(request.note.is_admitted, true);
   const bool grows = end > opening.handle->size();
@@ -138,20 +160,22 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
   co_return written;
 }
 
-Task<Status> ftruncate_checked(Filesystem& filesystem, Opening& opening, uint64_t size) {
+Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size) {
+  Filesystem& filesystem = request.filesystem;
   CO_ASSIGN(const bool is_trusted, co_await is_current(filesystem, opening));
   const uint64_t true_size = opening.handle->size();
-  if (!is_trusted && size != true_size &&
-      !(filesystem.files.is_qemus(opening) && size > true_size)) {
-    Node& node = filesystem.nodes.at(opening.node());
-    if (node.has_shrunk() || !has_come_back(node, size, true_size)) {
-      co_return co_await refuse(filesystem, opening, size);
+  Node& node = filesystem.nodes.at(opening.node());
+  const bool may_be_the_kernels = size <= node.saved.most && size != true_size;
+  if (!is_trusted && may_be_the_kernels) {
+    if (!has_come_back(node, {size})) {
+      co_return co_await refuse(filesystem, opening, {size});
     }
   }
   Nodes::Move move = filesystem.nodes.begin_move(opening.node());
   CO_TRY(co_await end_change(filesystem, opening, co_await truncate(*opening.handle, size)));
   move.reset();
-  filesystem.nodes.renew(opening.node(), size);  // the kernel holds the lock, and takes our answer
+  // The kernel never drops this answer.
+  if (follows_every_append(request, opening)) filesystem.nodes.renew(opening.node(), size);
   co_return ok();
 }
 
@@ -160,16 +184,19 @@ Task<Status> truncate_as_told(Filesystem& filesystem, Opening& opening, uint64_t
   co_return co_await end_change(filesystem, opening, co_await truncate(*opening.handle, size));
 }
 
-Task<> renew_node(Request request, const Attributes& found) {
+Task<> renew_node(Request request, const Opening& opening, const Attributes& found) {
   Filesystem& filesystem = request.filesystem;
   const uint64_t size = filesystem.nodes.check(request.inode, request.seen_size(found));
   const Node& node = filesystem.nodes.at(request.inode);
-  if (node.is_current() || node.has_shrunk()) co_return;
-  // The kernel may drop our answer, but not a notice.
+  // The kernel may drop our answer, but not a notice. After a shrink only the answer can tell it,
+  // which must do for QEMU: it goes by what this call returns, and leaves the file alone meanwhile.
+  auto can_be_told = [&] { return !node.has_shrunk() || filesystem.files.is_qemus(opening); };
+  if (node.is_current() || !can_be_told()) co_return;
   if (size > 0) co_await filesystem.size_refresher.raise(request.inode, size);
   const bool kernel_has_the_size =
-      !filesystem.stopping && !node.has_shrunk() && guard("seek_to_the_end_renews_a_node");
-  if (kernel_has_the_size) filesystem.nodes.renew(request.inode, size);
+      !filesystem.stopping && can_be_told() && guard("seek_to_the_end_renews_a_node");
+  if (kernel_has_the_size && follows_every_append(request, opening))
+    filesystem.nodes.renew(request.inode, size);
 }
 
 }  // namespace atsfs::fuse

@@ -4,10 +4,11 @@
 // that was placed by the wrong size, and an ftruncate may be the kernel's own, back to that size.
 // At the true end both readings agree. Anywhere else we do not guess but ask again: we raise the
 // kernel's size and answer EINTR. An append then comes back at the true end, so whatever comes back
-// at the same offset was meant so. No size can be lowered, so after a shrink the answer is EBUSY.
+// with the same offset and bytes was meant so. No size can be lowered, so after a shrink the answer
+// is EBUSY. A write below every size that the kernel may have is no append, and needs none of this.
 //
-// No guest meets this. QEMU does not use RWF_APPEND, so its writes go as they are unless they have
-// O_APPEND. And a seek to the end, which it makes when it takes an image, makes the node current.
+// No guest meets this: QEMU seeks to the end when it takes an image, and that makes the node
+// current. Until it has, it is asked again even after a shrink, and never trusted.
 #pragma once
 
 #include "fuse/request.h"
@@ -25,16 +26,14 @@ Task<Status> end_change(Filesystem& filesystem, Opening& opening, Status outcome
 
 // The guests' path. Such a write is no append and moves no end, so it may go straight to its
 // Handle.
-bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end,
-                  bool may_append);
-Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
-                           bool may_append);
-Task<Status> ftruncate_checked(Filesystem& filesystem, Opening& opening, uint64_t size);
+bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end);
+Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from);
+Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size);
 // For truncate(2) and O_TRUNC, which the kernel never makes of its own accord.
 Task<Status> truncate_as_told(Filesystem& filesystem, Opening& opening, uint64_t size);
 
 // Before the answer to lseek(SEEK_END), which holds the inode's lock. So does an append, from when
 // it is placed until it has been sent. So every later one is placed by the size that this gives.
-Task<> renew_node(Request request, const Attributes& found);
+Task<> renew_node(Request request, const Opening& opening, const Attributes& found);
 
 }  // namespace atsfs::fuse

@@ -95,7 +95,7 @@ class MountRequest final : public FrontEnd {
     } else {
       filesystem_.host.workers().note_mount_request(the_core, guest_request.bytes,
                                                     guest_request.took);
-      if (guest_request.origin != the_core)
+      if (!opening().shared.least_size)
         filesystem_.files.share(opening(), filesystem_.nodes.find(opening().node())->least_size);
     }
     if (is_read()) co_await answer_read(status);
@@ -134,17 +134,14 @@ class MountRequest final : public FrontEnd {
 
   Task<Status> write() {
     Opening& opening = this->opening();
-    const bool may_append = request_.may_append(filesystem_.files.is_qemus(opening));
     ByteRange changed = request_.range();
     Status status;
-    if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes,
-                     may_append)) {
+    if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes)) {
       status = co_await guest_request.apply_to(*opening.handle);
       ++opening.changes;
     } else {
       const Request checked(filesystem_, request_.buffer);
-      status = co_await write_checked(checked, opening, guest_request.offset, guest_request.data,
-                                      may_append);
+      status = co_await write_checked(checked, opening, guest_request.offset, guest_request.data);
       changed.first = 0;  // the page with the kernel's old end may be anywhere
     }
     if (!opening.file.pages->is_empty()) co_await drop_changed_pages(filesystem_, opening, changed);
@@ -196,13 +193,10 @@ std::optional<DataRequest> DataRequest::parse(KeptRequests::Buffer& buffer) {
 }
 
 bool DataRequest::needs_no_order(const SharedOpening& shared) const {
-  if (operation != Operation::write || !may_append(shared.is_qemus)) return true;
+  if (operation != Operation::write) return true;
   return shared.least_size && (offset + bytes <= shared.least_size->load() ||
                                !guard("worker_leaves_appends_to_the_core"));
 }
-
-// RWF_APPEND leaves no trace in a request, but QEMU never uses it.
-bool DataRequest::may_append(bool is_qemus) const { return !is_qemus || (flags & O_APPEND); }
 
 // With direct_io, the kernel leaves O_DSYNC to us. It sets it for O_SYNC and RWF_DSYNC too.
 bool DataRequest::is_synchronous() const { return flags & O_DSYNC; }

@@ -10,7 +10,6 @@
 
 #include "base/completion.h"
 #include "fuse/held_up.h"
-#include "fuse/kernel_window.h"
 #include "fuse/reader_rotation.h"
 #include "fuse/request.h"
 
@@ -90,14 +89,14 @@ class FuseService final : public Service {
     inherit_cached_pages();
     filesystem_->notices.start(mount_.device());
     filesystem_->size_refresher.start();
-    if (const Status controlled = window_.take_control(mount_.device_number()); !controlled) {
+    if (const Status controlled = filesystem_->window.take_control(mount_.device_number());
+        !controlled) {
       spdlog::warn("a flood of requests can delay other files for longer: {}; mount as root",
                    controlled.error().message);
     }
     mount_.requests().set_bound(options_.waiting_bytes);
     serve_inherited_requests();
-    intake_.emplace(*filesystem_, mount_.requests(), window_,
-                    std::bind_front(&FuseService::take, this));
+    intake_.emplace(*filesystem_, mount_.requests(), std::bind_front(&FuseService::take, this));
     readers_.emplace(host_, *intake_, std::bind_front(&FuseService::note_end, this));
     co_await readers_->start();
     // Only now, or the keeper's patience would never run out with daemons that die before this.
@@ -274,7 +273,6 @@ class FuseService final : public Service {
   KeptMount& mount_;
   FuseOptions options_;
   std::optional<Filesystem> filesystem_;
-  KernelWindow window_;
   fuse_session* session_ = nullptr;
   std::optional<Intake> intake_;
   std::optional<ReaderRotation> readers_;

@@ -12,9 +12,8 @@ constexpr uint64_t regular_file = uint64_t(1) << 63;
 Nodes::Nodes(KeptRecords& kept) : kept_(kept) {
   for (const auto& [id, saved] : kept.all<Node::Saved>(Shelf::nodes)) {
     nodes_[id].saved = saved;
-    if (!saved.is_current) continue;
-    current_.emplace(saved.file, id);
-    *nodes_[id].least_size = saved.size;
+    *nodes_[id].least_size = saved.least;
+    if (saved.is_current) current_.emplace(saved.file, id);
   }
 }
 
@@ -42,8 +41,9 @@ uint64_t Nodes::look_up(uint64_t request, FileId file, const SeenSize& seen) {
   std::erase_if(usable, [&](uint64_t id) { return !nodes_.at(id).is_current(); });
   const uint64_t id = usable.empty() ? regular_file | request : usable.front();
   if (usable.empty()) {
-    nodes_[id] = {.saved = {.file = file, .size = seen.bytes, .most = seen.bytes},
-                  .known_at = seen.asked_at};
+    nodes_[id] = {
+        .saved = {.file = file, .size = seen.bytes, .least = seen.bytes, .most = seen.bytes},
+        .known_at = seen.asked_at};
     renew(id, seen.bytes);
   }
   ++nodes_.at(id).saved.lookups;
@@ -89,12 +89,21 @@ void Nodes::renew(uint64_t id, uint64_t size) {
   set_size(id, size);
 }
 
+uint64_t Nodes::pass(uint64_t id, uint64_t offset) {
+  Node::Saved& node = nodes_.at(id).saved;
+  if (offset == node.most) ++node.most, save(id);
+  return node.most;
+}
+
 void Nodes::note_short_page(uint64_t id, uint64_t end, const std::optional<SeenSize>& leased) {
   Node& node = nodes_.at(id);
   if (leased) check(id, *leased);
   const bool kernels_size_may_fall =
       !leased && end < node.saved.size && guard("short_page_outdates_a_node");
-  if (kernels_size_may_fall) outdate(id);
+  if (kernels_size_may_fall) {
+    node.saved.least = std::min(node.saved.least, end);
+    outdate(id);
+  }
   if (end >= node.told) return;
   node.told = end;
   node.interrupted.clear();
@@ -121,8 +130,7 @@ void Nodes::note_change(uint64_t id, const Handle& handle, Instant now) {
 
 void Nodes::outdate(uint64_t id) {
   Node::Saved& node = nodes_.at(id).saved;
-  if (!std::exchange(node.is_current, false)) return;
-  ATSFS_ASSERT(current_.erase({node.file, id}) == 1);
+  if (std::exchange(node.is_current, false)) ATSFS_ASSERT(current_.erase({node.file, id}) == 1);
   save(id);
 }
 
@@ -130,6 +138,7 @@ void Nodes::set_size(uint64_t id, uint64_t size) {
   Node& node = nodes_.at(id);
   if (size < node.saved.size) node.interrupted.clear();  // the kernel's size may fall with it
   node.saved.size = size;
+  node.saved.least = node.is_current() ? size : std::min(node.saved.least, size);
   node.saved.most = node.is_current() ? size : std::max(node.saved.most, size);
   save(id);
 }
@@ -137,7 +146,7 @@ void Nodes::set_size(uint64_t id, uint64_t size) {
 void Nodes::save(uint64_t id) {
   const Node& node = nodes_.at(id);
   ATSFS_ASSERT(node.is_current() == current_.contains({node.saved.file, id}));
-  *node.least_size = node.is_current() ? node.saved.size : 0;
+  *node.least_size = node.saved.least;
   kept_.put(Shelf::nodes, id, node.saved);
 }
 

@@ -7,7 +7,7 @@
 //
 // Invariants:
 // - The kernel's size for a current node is the one that we saw last.
-// - Its size for an old node is at most the greatest that we have seen since it was current.
+// - Its size for an old node lies among those that we have seen since it was current.
 // - While a change through one node may move the end, no other node of that file is current.
 #pragma once
 
@@ -28,12 +28,20 @@ struct SeenSize {
   std::optional<WriteMark> under_lease;  // then it is the present size
 };
 
+// A write, or with no bytes a truncate.
+struct Change {
+  uint64_t offset;
+  uint64_t digest = 0;  // of its bytes
+
+  auto operator<=>(const Change&) const = default;
+};
+
 struct Node {
   struct Saved {
     FileId file;
     uint64_t lookups = 0;
     uint64_t size = 0;                    // the last that was seen
-    uint64_t most = 0;                    // that the kernel may have
+    uint64_t least = 0, most = 0;         // that the kernel may have
     std::optional<WriteMark> checked_in;  // while the file has this mark, no peer has changed it
     bool is_current = false;
     bool was_cached = false;  // some time: the next daemon must sweep it
@@ -41,10 +49,10 @@ struct Node {
   Instant known_at{};
   uint64_t told = 0;  // the last size that the kernel was given, so that none is sent twice
   // These three are for changes.h.
-  std::set<uint64_t> unjudged;               // requests to write
-  std::map<uint64_t, uint64_t> interrupted;  // offsets, each with the file's size at the time
-  std::optional<uint64_t> next_piece;        // where the write that was last refused would go on
-  // What is written below this is no append, so a worker may write it unchecked.
+  std::set<uint64_t> unjudged;             // requests to write
+  std::map<Change, uint64_t> interrupted;  // each with the file's size at the time
+  std::optional<uint64_t> next_piece;      // where the write that was last refused would go on
+  // `saved.least`, for the workers. What is written below it is no append.
   std::shared_ptr<std::atomic<uint64_t>> least_size = std::make_shared<std::atomic<uint64_t>>();
 
   bool is_current() const { return saved.is_current; }
@@ -74,6 +82,10 @@ class Nodes {
   // The kernel has `size`, and has sent all that it placed by an earlier one. This does nothing
   // while such a write has yet to be judged.
   void renew(uint64_t id, uint64_t size);
+
+  // Before the kernel's size is raised to what this returns: the most that it may have, but not
+  // `offset`.
+  uint64_t pass(uint64_t id, uint64_t offset);
 
   // The kernel may lower its size to `end`, where a read into its cache has ended.
   void note_short_page(uint64_t id, uint64_t end, const std::optional<SeenSize>& leased);

@@ -97,7 +97,7 @@ class OpenFiles {
     return guest_files_.has(opening.handle->token().process, opening.handle->id());
   }
   void forget_ended_guests() { guest_files_.forget_ended_guests(); }
-  // By its process, or by its lock on byte 101. Then it never uses RWF_APPEND, nor waits for pages.
+  // By its process, or by its lock on byte 101. Then it waits for no pages, and see changes.cc.
   bool is_qemus(const Opening& opening) const {
     return opening.access() == Access::exclusive || is_guests(opening);
   }

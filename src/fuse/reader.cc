@@ -74,7 +74,7 @@ Task<> Reader::finish_serving() { (void)co_await serving_.join(); }
 Task<int> Reader::take_turn() {
   for (uint64_t taken = 0; is_enabled_ && taken < most_batch;) {
     if (!intake_.requests.has_room()) {
-      intake_.window.follow(intake_.requests.count());
+      intake_.filesystem.window.follow(intake_.requests.count());
       co_await run_on(core_, loop_, [&] { return wait_for_room(intake_); });
       break;
     }
@@ -84,11 +84,11 @@ Task<int> Reader::take_turn() {
     if (weight || weight.error() == EINTR || weight.error() == ENOENT) continue;
     if (weight.error() != EAGAIN) co_return weight.error();
     if (taken >= least_batch) break;
-    intake_.window.follow(intake_.requests.count());
+    intake_.filesystem.window.follow(intake_.requests.count());
     if (!descriptor_.is_open()) descriptor_.assign(device_);
     co_await completion([&](auto done) { descriptor_.async_wait(descriptor_.wait_read, done); });
   }
-  intake_.window.follow(intake_.requests.count());
+  intake_.filesystem.window.follow(intake_.requests.count());
   co_return 0;
 }
 
@@ -97,12 +97,16 @@ std::expected<uint64_t, int> Reader::read_one() {
     if (intake_.arrivals.end_read(thread_)) delivering_.spawn(deliver());
   };
   intake_.arrivals.begin_read(thread_);
+  KernelWindow& window = intake_.filesystem.window;
+  const KernelWindow::Look look = window.begin_read([&] { return intake_.requests.count(); });
   KeptRequests::Buffer* const landed = intake_.requests.read(device_, thread_);
   if (!landed) {
     const int error = errno;
+    if (error == EAGAIN) window.note_empty(look);
     end_read();
     return std::unexpected(error);
   }
+  window.note_request(look, landed->header.unique);
   const std::optional<DataRequest> data = DataRequest::parse(*landed);
   SharedOpening opening;
   if (data) opening = intake_.filesystem.files.shared().find(data->opening);

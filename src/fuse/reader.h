@@ -15,7 +15,6 @@
 #include "fuse/arrivals.h"
 #include "fuse/buffer_pool.h"
 #include "fuse/data_request.h"
-#include "fuse/kernel_window.h"
 
 namespace atsfs::fuse {
 
@@ -28,7 +27,6 @@ struct Arrival {
 struct Intake {
   Filesystem& filesystem;
   KeptRequests& requests;
-  KernelWindow& window;
   std::function<void(Arrival)> dispatch;
   Arrivals<Arrival> arrivals{};
 };

@@ -17,6 +17,7 @@
 #include "fuse/buffer_pool.h"
 #include "fuse/failure_log.h"
 #include "fuse/kept_requests.h"
+#include "fuse/kernel_window.h"
 #include "fuse/listings.h"
 #include "fuse/nodes.h"
 #include "fuse/open_files.h"
@@ -49,6 +50,7 @@ struct Filesystem {
   BufferPool read_buffers;
   BufferPool copy_buffers;  // apart, because a copy may hold one while it waits for space or a peer
   KeptRequests::Kept incoming;  // is being dispatched; an operation that waits takes it along
+  KernelWindow window;          // for any thread
   OpenFiles files;
   Nodes nodes;
   Notices notices{host.loop()};

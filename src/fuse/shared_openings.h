@@ -25,7 +25,7 @@ struct SharedOpening {
   GuestDisk* disk = nullptr;
   std::atomic<uint64_t>* changes = nullptr;
   const CachedPages* pages = nullptr;
-  LeastSize least_size;  // null until a worker has brought a request to the core
+  LeastSize least_size;  // null until the core has served a request
 
   bool operator==(const SharedOpening&) const = default;
 };

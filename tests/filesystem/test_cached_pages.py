@@ -85,6 +85,38 @@ def test_no_page_outlasts_the_daemons_absence(make_scene, absence, without_guard
         assert not shows_a_page()
 
 
+def test_pages_that_a_paused_daemon_owes_keep_no_others_in_the_cache(make_scene):
+    """Each of many reads brings two pages, and the first is asked for again during the pause."""
+    reads = 200
+    scene = make_scene(size=2 * reads * PAGE)
+    program, firsts = scene.program, f"range(0, {2 * reads * PAGE}, {2 * PAGE})"
+    program.do("import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p")
+    program.do("size = ctypes.c_size_t(len(view)); found = (ctypes.c_ubyte * (len(view) // 4096))()")
+    program.do("start = ctypes.c_void_p(libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE, file, 0))")
+
+    def cached():
+        answer, pages = program.ask("libc.mincore(start, size, found), list(found)")
+        assert answer == 0
+        return sum(page & 1 for page in pages)
+
+    def advise(pages, advice):
+        program.do(f"for at in {firsts}: os.posix_fadvise(file, at, {pages * PAGE}, os.POSIX_FADV_{advice})")
+
+    def pauses_with_all_cached():
+        scene.host.resume()
+        advise(2, "WILLNEED")
+        time.sleep(0.1)
+        scene.host.pause()
+        return cached() == 2 * reads
+
+    with contextlib.ExitStack() as cleanup:
+        stop_keeper(scene.host, cleanup)
+        wait_until(pauses_with_all_cached, "a pause that comes before the daemon's own sweep")
+        advise(1, "DONTNEED")
+        advise(1, "WILLNEED")
+    wait_until(lambda: cached() == 0, "the keeper to drop the second pages", 30)
+
+
 @pytest.mark.parametrize("without_guard", [None, "daemon_sweeps_pages"])
 def test_a_mapping_follows_a_peer_while_the_keeper_is_stopped(make_scene, without_guard):
     scene = make_scene(without_guard)

@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from floods import WRITE, Requests
+from floods import READ, WRITE, Requests
 from kernels import OldestKernel, ThisKernel
 
 from mounted import MiB, fails_with, opened, run, set_lock, succeeds
@@ -320,10 +320,57 @@ def test_a_guest_is_never_refused_at_an_old_size(lab, file, change, result, asks
     with opened(lab.hosts[0].mount / file.name) as descriptor:
         change(file)
         set_lock(descriptor, fcntl.F_RDLCK, 101)
+        os.lseek(descriptor, 0, os.SEEK_END)  # as QEMU does when it takes an image
         if asks:
             os.fstat(descriptor)
-        call = run(program("file-call"), descriptor, "write", "uring", 8, "CC", pass_fds=[descriptor])
+        call = run(program("file-call"), descriptor, "write", "uring", 8, "CC", "once", pass_fds=[descriptor])
     assert (call.stdout, file.read_bytes()[8:]) == ("2\n", result)
+
+
+@pytest.mark.parametrize("route", ["sync", "aio", "uring"])
+@pytest.mark.parametrize("offset, flags, answer", [
+    (MiB, (), "2"), (2 * MiB, (), "2"), (3 * MiB, (), "2"), (0, ("append",), "EBUSY")])
+def test_a_guest_that_has_not_sought_is_asked_again_after_a_shrink(lab, file, route, offset, flags, answer):
+    os.truncate(file, 2 * MiB)
+    with opened(lab.hosts[0].mount / file.name) as descriptor:
+        shrink(file)
+        set_lock(descriptor, fcntl.F_RDLCK, 101)
+        call = run(program("file-call"), descriptor, "write", route, offset, "CC", *flags, pass_fds=[descriptor])
+    assert call.stdout.strip() == answer
+    assert file.read_bytes() == (b"AAAA" if flags else b"AAAA".ljust(offset, b"\0") + b"CC")
+
+
+@pytest.mark.parametrize("seeks", [False, True], ids=["unaware", "after_a_seek"])
+@pytest.mark.parametrize("change", [grow, shrink])
+@pytest.mark.parametrize("disguise", ["lock", "name"])
+def test_no_append_is_misplaced_for_passing_for_qemu(lab, file, disguise, change, seeks):
+    with contextlib.ExitStack() as cleanup:
+        if disguise == "name":
+            name = Path("/proc/self/comm")
+            cleanup.callback(name.write_text, name.read_text().strip())
+            name.write_text("qemu-impostor")
+        descriptor = cleanup.enter_context(opened(lab.hosts[0].mount / file.name))
+        change(file)
+        before = file.read_bytes()
+        if disguise == "lock":
+            set_lock(descriptor, fcntl.F_RDLCK, 101)
+        if seeks:
+            os.lseek(descriptor, 0, os.SEEK_END)
+        if change is shrink and not seeks:
+            with fails_with(errno.EBUSY):
+                os.pwritev(descriptor, [b"CC"], 0, os.RWF_APPEND)
+        else:
+            os.pwritev(descriptor, [b"CC"], 0, os.RWF_APPEND)
+            before += b"CC"
+    assert file.read_bytes() == before
+
+
+@pytest.mark.parametrize("change, result", [(grow, b"AAACCAAABBBBBBBB"), (shrink, b"AAACC")], ids=["grow", "shrink"])
+def test_a_write_that_starts_below_every_size_is_never_refused(kernel, file, change, result):
+    with kernel.open(file.name, "<>") as call:
+        change(file)
+        assert call("write", "aio", 3, "CC", "once") == "2"
+    assert file.read_bytes() == result
 
 
 @pytest.mark.parametrize("aio", ["native", "io_uring"])
@@ -435,6 +482,40 @@ def test_a_seek_does_not_vouch_for_a_write_that_came_before_it(lab, file):
             lab.san.clear(lease)
         assert requests.outcomes() == {-errno.EINTR: 1}
     assert file.read_bytes() == b"AAAAAAAABBBBBBBB"
+
+
+def test_an_interrupted_write_vouches_for_no_other_at_its_offset(kernel, file):
+    """That may be an append which it has overtaken, and looks just like this plain write."""
+    with kernel.open(file.name, "<>") as call:
+        grow(file)
+        wait_for_growth(call)
+        answers = [call("write", "aio", 8, text, "once") for text in ("CC", "DD", "CC")]
+    assert (answers, file.read_bytes()) == (["EINTR", "EINTR", "2"], b"AAAAAAAACCBBBBBB")
+
+
+@pytest.mark.parametrize("is_guest, outcome", [(False, -errno.EINTR), (True, 2)], ids=["program", "guest"])
+def test_a_seek_in_a_crowd_vouches_only_for_a_guest(make_lab, is_guest, outcome):
+    """With so many requests out, the kernel may be holding back an append that was placed earlier."""
+    lab = make_lab(hosts=2, size="4G", grace="60s", stale_window="60s")
+    (host, peer), crowd = lab.hosts, 1010  # just short of the window, so that nobody sleeps
+    (peer.mount / "file").write_bytes(b"AAAAAAAA")
+    with opened(host.mount / "file", os.O_RDWR | os.O_DIRECT) as descriptor, ThreadPoolExecutor(1) as thread:
+        grow(peer.mount / "file")
+        if is_guest:
+            set_lock(descriptor, fcntl.F_RDLCK, 101)
+        reads, write = Requests(crowd, 2), Requests(1, 2)
+        seeker = Path(f"/proc/self/task/{thread.submit(threading.get_native_id).result()}/stack")
+        host.pause()
+        try:
+            for _ in range(crowd):
+                reads.submit(READ, descriptor, 0)
+            seek = thread.submit(os.lseek, descriptor, 0, os.SEEK_END)
+            wait_until(lambda: "fuse_do_getattr" in seeker.read_text(), "the seek")
+        finally:
+            host.resume()
+        assert (seek.result(), reads.outcomes()) == (16, {2: crowd})
+        write.submit(WRITE, descriptor, 8)
+        assert write.outcomes() == {outcome: 1}
 
 
 @pytest.mark.parametrize("route", ["aio", "uring"])
