@@ -24,7 +24,7 @@ cut off what a peer had written and closed. The request is the same as that of `
 - Through an old inode we [raise the kernel's size](page-cache.md), and answer `EINTR`. An append then comes back at the true end, so
   whatever comes back with the same offset and bytes is no append.
 - A write that starts below every size that the kernel may have is no append either. That covers a raw image.
-- No notice lowers a size. While the file is shorter than some size that the kernel may have, the answer is `EBUSY`.
+- No notice lowers a size. While the file is shorter than some size that the kernel may have, the answer is `EBUSY`. QEMU's whole sectors are [asked for again](#what-else-we-tried) even then.
 - An inode is current again once the kernel has taken the true size under the inode's lock, which an append holds from when it is placed until it
   has been sent. We know of two such moments: an `ftruncate`, and `lseek(SEEK_END)`, the only `GETATTR` that names a descriptor.
 - Neither moment counts if a thousand requests may have been out, nor a seek after a shrink, unless it is QEMU's. We know QEMU by its locks, or by its process's name.
