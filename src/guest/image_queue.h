@@ -27,6 +27,9 @@ class ImageQueue {
   // much started in one turn of the loop. A read of a hole ends at once, so only the second stops
   // it. It belongs to that thread.
   //
+  // The lanes of a thread share its memory: each may hold as much as is left, and a little in any
+  // case. So a lane that holds nothing never waits, whatever the others wait for.
+  //
   //   while (!lane.may_start(debt)) co_await lane.wait(debt);
   //   auto turn = co_await lane.take_turn();
   //   while (!lane.is_turn_over() && lane.may_start(debt)) lane.note_start(start_a_request());
@@ -48,13 +51,19 @@ class ImageQueue {
     // The caller keeps its turn meanwhile, so the guest's other rings wait too.
     Task<> renew_turn();
 
-    void note_start(uint64_t weight);  // in bytes, or as if
-    void note_end(uint64_t weight);
+    struct Running {
+      uint64_t weight;        // in bytes, or as if
+      uint64_t buffer_bytes;  // that it may have for a copy: if too few, it goes in pieces
+    };
+    Running note_start(uint64_t weight, uint64_t bytes_to_copy = 0);
+    void note_end(Running request);
     // For a request that counts against the caps.
     void charge(Debt& debt, uint64_t bytes);
 
    private:
     bool has_room() const;
+    bool has_memory() const;
+    uint64_t spare_memory() const;
     Duration time_to_pay(Debt debt) const;
 
     Runtime& runtime_;
@@ -63,6 +72,7 @@ class ImageQueue {
     Signal room_{runtime_}, woken_{runtime_};
     Load running_;
     uint64_t spent_in_turn_ = 0;
+    uint64_t memory_ = 0, last_wanted_buffer_ = 0;
   };
 
   // It is made and destroyed on the core.

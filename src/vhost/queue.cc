@@ -10,11 +10,25 @@ namespace {
 
 constexpr uint64_t bytes_copied_in_a_turn = MiB;
 
-Task<> copy_in_turns(Runtime& runtime, bool from_guest, Buffers guests, std::span<uint8_t> ours) {
+// The thread's, or a thousand queues would each keep what their deepest moment took.
+constexpr size_t max_spare_chains = 512;
+thread_local std::vector<std::unique_ptr<Chain>> spare_chains;
+
+Chain& next_spare_chain() {
+  if (spare_chains.empty()) spare_chains.push_back(std::make_unique<Chain>());
+  return *spare_chains.back();
+}
+
+void give_back(std::unique_ptr<Chain> chain) {
+  if (spare_chains.size() < max_spare_chains) spare_chains.push_back(std::move(chain));
+}
+
+Task<> copy_in_turns(Runtime& runtime, bool from_guest, Buffers guests, uint64_t start,
+                     std::span<uint8_t> ours) {
   for (uint64_t done = 0; done < ours.size(); done += bytes_copied_in_a_turn) {
     if (done > 0) co_await runtime.yield();
     const auto part = ours.subspan(done, std::min(bytes_copied_in_a_turn, ours.size() - done));
-    const auto pieces = slice(guests, done, part.size());
+    const auto pieces = slice(guests, start + done, part.size());
     from_guest ? gather(pieces, part) : scatter(part, pieces);
   }
 }
@@ -223,31 +237,32 @@ Result<bool> Queue::take_batch() {
   ImageQueue::Lane& lane = lane_on(here);
   for (uint32_t left = pace_.next_batch();
        left > 0 && !lane.is_turn_over() && lane.may_start(debt()); --left) {
-    if (spare_chains_.empty()) spare_chains_.push_back(std::make_unique<Chain>());
-    ASSIGN(bool taken, ring_->take(*spare_chains_.back()));
+    ASSIGN(bool taken, ring_->take(next_spare_chain()));
     if (!taken) return true;
-    std::unique_ptr<Chain> chain = std::move(spare_chains_.back());
-    spare_chains_.pop_back();
+    std::unique_ptr<Chain> chain = std::move(spare_chains.back());
+    spare_chains.pop_back();
     BlockRequest request = parse_request(*chain, device_.shape_on(here));
-    lane.note_start(request.weight());
+    const bool needs_copy =
+        (request.fills_data() || request.moves_data()) && !device_.may_lend_memory();
+    const auto running = lane.note_start(request.weight(), needs_copy ? request.bytes : 0);
     if (device_.workers) device_.workers->note_request(*this, here, request.weight());
     if (request.moves_data()) lane.charge(debt_, request.bytes);
     if (request.kind == BlockRequest::Kind::zero) lane.charge(debt_, 0);
-    tasks_.spawn(serve(std::move(chain), request));
+    tasks_.spawn(serve(std::move(chain), request, running));
   }
   return ring_->is_empty();
 }
 
-Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
+Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request,
+                    ImageQueue::Lane::Running running) {
   ThreadId here = thread_;
   EventLoop& origin = loop();
   origin.lookout().note_request(origin.now());
-  const bool needs_copy =
-      (request.fills_data() || request.moves_data()) && !device_.may_lend_memory();
   const BlockDevice::Answer status =
-      co_await (needs_copy ? execute_on_a_copy(request, here) : device_.execute(request, here));
+      co_await (running.buffer_bytes > 0 ? execute_on_a_copy(request, running.buffer_bytes, here)
+                                         : device_.execute(request, here));
   origin.lookout().note_answer(origin.now());
-  lane_on(here).note_end(request.weight());
+  lane_on(here).note_end(running);
   for (;;) {
     while (here != thread_) co_await device_.loop_of(here = thread_).enter();
     if (here != the_core || station_ == the_core) break;
@@ -259,7 +274,7 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
     uint64_t data_bytes = request.fills_data() ? request.bytes : 0;
     ring_->answer(*chain, data_bytes + (request.status ? 1 : 0));
   }
-  spare_chains_.push_back(std::move(chain));
+  give_back(std::move(chain));
 
   // The guest wakes while we answer the rest, and asks for no other interrupt until it has looked.
   if (!taking_) interrupt_if_wanted();
@@ -268,20 +283,25 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request) {
   if (stopping_) lane_on(here).wake();
 }
 
-Task<BlockDevice::Answer> Queue::execute_on_a_copy(BlockRequest request, ThreadId here) {
-  BounceBuffer buffer(request.bytes);
-  const std::span copy = buffer.bytes();
-  const iovec piece = as_iovec(copy);
-  const Buffers guests = std::exchange(request.data, {&piece, 1});
-  if (!request.fills_data()) {
-    co_await copy_in_turns(device_.loop_of(here), true, guests, copy);
-    if (device_.memory.is_lost()) co_return VIRTIO_BLK_S_IOERR;
+// In several pieces only if it is huge, or memory is short. No disk promises to do it all at once.
+Task<BlockDevice::Answer> Queue::execute_on_a_copy(const BlockRequest& request,
+                                                   uint64_t piece_bytes, ThreadId here) {
+  BounceBuffer buffer(piece_bytes);
+  for (uint64_t done = 0; done < request.bytes; done += piece_bytes) {
+    const std::span copy = buffer.bytes().first(std::min(piece_bytes, request.bytes - done));
+    const iovec ours = as_iovec(copy);
+    BlockRequest piece = request;
+    piece.offset += done, piece.bytes = copy.size(), piece.data = {&ours, 1};
+    if (!request.fills_data()) {
+      co_await copy_in_turns(device_.loop_of(here), true, request.data, done, copy);
+      if (device_.memory.is_lost()) co_return VIRTIO_BLK_S_IOERR;
+    }
+    const BlockDevice::Answer answer = co_await device_.execute(piece, here);
+    if (answer != VIRTIO_BLK_S_OK) co_return answer;
+    if (request.fills_data())
+      co_await copy_in_turns(device_.loop_of(here), false, request.data, done, copy);
   }
-  const BlockDevice::Answer answer = co_await device_.execute(request, here);
-  if (request.fills_data() && answer == VIRTIO_BLK_S_OK) {
-    co_await copy_in_turns(device_.loop_of(here), false, guests, copy);
-  }
-  co_return answer;
+  co_return VIRTIO_BLK_S_OK;
 }
 
 void Queue::wake() {

@@ -65,8 +65,10 @@ class Queue final : public WorkerPool::Queue {
   Task<> travel_to(ThreadId thread);
   Task<> call_away(ThreadId thread);
   Result<bool> take_batch();
-  Task<> serve(std::unique_ptr<Chain> chain, BlockRequest request);
-  Task<BlockDevice::Answer> execute_on_a_copy(BlockRequest request, ThreadId here);
+  Task<> serve(std::unique_ptr<Chain> chain, BlockRequest request,
+               ImageQueue::Lane::Running running);
+  Task<BlockDevice::Answer> execute_on_a_copy(const BlockRequest& request, uint64_t piece_bytes,
+                                              ThreadId here);
   void wake();
   void interrupt_if_wanted();
   void interrupt();
@@ -92,7 +94,6 @@ class Queue final : public WorkerPool::Queue {
   bool asleep_ = false;
   Pace pace_;
   ImageQueue::Debt debt_;
-  std::vector<std::unique_ptr<Chain>> spare_chains_;
   TaskGroup tasks_{device_.loop};  // it is waited for only at home
 };
 
