@@ -111,6 +111,12 @@ def watch_memory(subject, seconds, figures, prefix=""):
 
 def footprint(contest):
     """A host with 125 old images, all busy at once: its peak memory, and then its idle CPU time."""
+    measure_footprint(contest, "", {})
+    if contest.front_end == "vhost":
+        measure_footprint(contest, "copied_", {"sealed_memory": False})
+
+
+def measure_footprint(contest, prefix, plan):
     guests, images, large_guests, seconds = contest.scaled((25, 5, 5, 2), (2, 2, 1, 0.2))
     small = {"reads": 25, "overwrites": 74, "first_writes": 1, "flushed": 0.1, "depth": 32}
     large = {"reads": 1, "overwrites": 1, "depth": 32}
@@ -126,7 +132,7 @@ def footprint(contest):
         hosts=guests,
         images=images,
         daemons=1,
-        peculiar=dict.fromkeys(range(large_guests), WHOLE_BLOCKS),
+        peculiar={guest: plan | (WHOLE_BLOCKS if guest < large_guests else {}) for guest in range(guests)},
         working_blocks=contest.scaled(WORKING_BLOCKS, 4),
         pages_per_working_block=8,
         fresh_blocks=contest.scaled(2000, 500) * contest.options.rounds,
@@ -134,6 +140,8 @@ def footprint(contest):
     ) as subjects:
         for subject in contest.turns(subjects):
             figures = {}
-            contest.measure(subject, streams, seconds, partial(watch_memory, subject, seconds, figures))
+            watch = partial(watch_memory, subject, seconds, figures, prefix)
+            contest.measure(subject, streams, seconds, watch)
             time.sleep(seconds / 2)  # for the work that the load leaves behind
-            contest.record(subject, **figures, idle_percent=subject.idle_percent(0, seconds))
+            figures[f"{prefix}idle_percent"] = subject.idle_percent(0, seconds)
+            contest.record(subject, **figures)

@@ -143,6 +143,7 @@ TARGETS = [
         for name, noise in NOISES.items()
     ),
     cost("footprint", "125 busy images, peak memory, MiB", "memory_mib", budget, 1),
+    cost("footprint", "The same with copied guest memory, MiB", "copied_memory_mib", budget, 1),
     cost("footprint", "125 idle images, % of a core", "idle_percent", bound=1),
     cost("slow-fsync", "Beside an fsync that takes 1 s, p99 ms", "p99_ms", "alone_p99_ms"),
     cost("heartbeat", "The latest heartbeat in a flood, ms late", "delay_ms"),

@@ -92,6 +92,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A flood and its neighbours](floods.md)
 - [One window for each path](window.md)
 - [The memory of requests on the mount](request-memory.md)
+- [The memory of exports](export-memory.md)
 - [Capping an image](limits.md)
 - [Corking libiscsi's socket](iscsi-batching.md). **No longer holds.**
 - [How large a discard an export takes](discard-limit.md)

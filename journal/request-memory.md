@@ -80,6 +80,8 @@ a page to itself so that the data began on one. The other 4.4 were a dozen corou
 No frame has over 560 bytes, so halving them meant flattening the write path. Instead a request of up to 4 KiB now goes to a packed buffer of 4.5 KiB, and
 the backlog counts 4.5 KiB of heap. That load peaks at 174 MiB, where it took 230. The price is a new version of the saved state.
 
+The program's libraries are locked whole. OpenSSL, for CHAP's MD5, and libsystemd, for one datagram, took 8 of its 20 MiB. It now has Nettle, and sends the datagram itself.
+
 ## The kernel's limit
 
 It must be above what the daemon holds. But whatever it allows beyond that can stand in the kernel's queue before a neighbour's
@@ -107,4 +109,4 @@ The deepest flood needs more than half of the machine's `fs.aio-max-nr`. Beside 
 
 - A neighbour waits behind up to 1,024 writes of a deep flood, which may be a GiB.
 - The two listings that are being made are not in the sum. One of 65,000 long names takes about 25 MiB for that moment.
-- Nor are open files, which only their users' limits bound, or the copies that exports make of memory that is not sealed.
+- Nor are open files, which only their users' limits bound. Exports have [a bound of their own](export-memory.md).

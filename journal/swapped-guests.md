@@ -24,7 +24,7 @@ Unsealed memory was already copied, in two places, and now shares the one copy i
 
 ## The price, with swap
 
-A first write, and on an array with a cache every write and flush, goes to the core and back. All data is copied once more, and a guest can hold 32 MiB of copies for each worker.
+A first write, and on an array with a cache every write and flush, goes to the core and back. All data is copied once more, and the copies share [each thread's memory](export-memory.md).
 
 Three hosts at 200 us, with and without pretended swap. The machine had four times as much to run as it has cores, which makes a wake-up dear,
 and the p99 was noise. The median of three runs, and their range:

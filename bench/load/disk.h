@@ -20,6 +20,7 @@ struct DiskPlan {
   uint16_t queues = 1;
   uint16_t queue_depth = 128;
   bool switch_cache_on = false;  // whatever the export reports
+  bool sealed_memory = true;     // or the export must copy its data
 };
 
 class Disk {

@@ -23,7 +23,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ImagePlan, address, start, id, w
                                                 pages_per_working_block, working_page_bytes,
                                                 fresh_blocks, holes_of, fresh_at, sequential)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskPlan, address, queues, queue_depth,
-                                                switch_cache_on)
+                                                switch_cache_on, sealed_memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StreamPlan, images, rate, burst, depth, limit,
                                                 reads, overwrites, first_writes, blind_reads,
                                                 discards, flushed, first_write_bytes, blind_offset,

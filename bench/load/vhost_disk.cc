@@ -103,8 +103,10 @@ class Sockets final : public FrontEnd {
   explicit Sockets(EventLoop& loop) : loop_(loop) {}
 
   Task<Result<std::unique_ptr<Disk>>> open(DiskPlan plan) override {
-    VhostClientOptions options{
-        .queues = plan.queues, .depth = plan.queue_depth, .common_bytes = max_blind_bytes};
+    VhostClientOptions options{.queues = plan.queues,
+                               .depth = plan.queue_depth,
+                               .common_bytes = max_blind_bytes,
+                               .sealed_memory = plan.sealed_memory};
     CO_ASSIGN(auto client, VhostClient::connect(plan.address, options));
     if (plan.switch_cache_on) CO_TRY(client->set_write_cache(true));
     CO_ASSIGN(bool write_cache, client->sees_write_cache());

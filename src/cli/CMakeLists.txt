@@ -1,11 +1,10 @@
-pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 
 # Commands register themselves from static objects, which a linker would drop from a library.
 file(GLOB sources CONFIGURE_DEPENDS *.cc commands/*.cc)
 add_executable(atsfs ${sources})
 target_link_libraries(atsfs PRIVATE atsfs_check atsfs_daemon atsfs_export atsfs_fuse atsfs_qualify atsfs_repair
-                                    CLI11::CLI11 PkgConfig::systemd PkgConfig::toml)
+                                    CLI11::CLI11 PkgConfig::toml)
 
 add_custom_target(atsfs_commit BYPRODUCTS commit.h
                   COMMAND ${CMAKE_COMMAND} -DSOURCE=${CMAKE_SOURCE_DIR}

@@ -2,13 +2,34 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/wait.h>
-#include <systemd/sd-daemon.h>
 #include <unistd.h>
 
 #include <cstring>
 
+#include "base/file_descriptor.h"
+
 namespace atsfs::cli {
+namespace {
+
+// The protocol of sd_notify(3). Its library, with what that links, would be 3 MiB of locked memory.
+void notify_systemd(std::string_view news) {
+  const char* const variable = getenv("NOTIFY_SOCKET");
+  const std::string_view path = variable ? variable : "";
+  if (path.empty()) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t length = path.copy(address.sun_path, sizeof address.sun_path);
+  if (path.front() == '@') address.sun_path[0] = 0;  // an abstract name
+  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (sendto(sender.number(), news.data(), news.size(), 0, reinterpret_cast<sockaddr*>(&address),
+             offsetof(sockaddr_un, sun_path) + length) < 0) {
+    spdlog::warn("cannot notify systemd at {}: {}", path, std::strerror(errno));
+  }
+}
+
+}  // namespace
 
 Result<std::optional<int>> Startup::go_into_background() {
   int ends[2];
@@ -30,7 +51,7 @@ Result<std::optional<int>> Startup::go_into_background() {
 }
 
 void Startup::announce_ready(DaemonLog& log) {
-  sd_notify(0, "READY=1");
+  notify_systemd("READY=1");
   if (pipe_to_parent_ < 0) return;
   log.switch_to_syslog();
   spdlog::set_level(spdlog::level::info);

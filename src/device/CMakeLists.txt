@@ -1,5 +1,5 @@
-find_package(OpenSSL REQUIRED COMPONENTS Crypto)
+pkg_check_modules(nettle REQUIRED IMPORTED_TARGET nettle)
 pkg_check_modules(libisal REQUIRED IMPORTED_TARGET libisal)
 atsfs_library(atsfs_device PARTS scsi paths iscsi kernel
-              LINK atsfs_base OpenSSL::Crypto PkgConfig::libisal
+              LINK atsfs_base PkgConfig::nettle PkgConfig::libisal
               TEST_LINK atsfs_san_in_process atsfs_san_iscsi SHARDS 3)

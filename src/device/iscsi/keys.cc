@@ -1,8 +1,9 @@
 #include "device/iscsi/keys.h"
 
 #include <fmt/ranges.h>
-#include <openssl/crypto.h>
-#include <openssl/evp.h>
+#include <nettle/base16.h>
+#include <nettle/base64.h>
+#include <nettle/md5.h>
 
 #include <algorithm>
 
@@ -20,17 +21,21 @@ bool has_prefix(std::string_view value, char letter) {
 // Empty unless `value` is in hexadecimal or base 64.
 Bytes parse_binary(std::string_view value) {
   Bytes bytes(value.size());
+  size_t length = bytes.size();
+  bool is_good = false;
   if (has_prefix(value, 'x')) {
     const std::string digits = std::string(value.size() % 2, '0') + std::string(value.substr(2));
-    size_t length = 0;
-    const bool good = OPENSSL_hexstr2buf_ex(bytes.data(), bytes.size(), &length, digits.c_str(), 0);
-    bytes.resize(good ? length : 0);
-    return bytes;
+    base16_decode_ctx decoder;
+    base16_decode_init(&decoder);
+    is_good = base16_decode_update(&decoder, &length, bytes.data(), digits.size(), digits.data()) &&
+              base16_decode_final(&decoder);
+  } else if (has_prefix(value, 'b')) {
+    base64_decode_ctx decoder;
+    base64_decode_init(&decoder);
+    is_good = base64_decode_update(&decoder, &length, bytes.data(), value.size() - 2, &value[2]) &&
+              base64_decode_final(&decoder);
   }
-  if (!has_prefix(value, 'b')) return {};
-  const int length = EVP_DecodeBlock(
-      bytes.data(), reinterpret_cast<const uint8_t*>(value.data()) + 2, int(value.size() - 2));
-  bytes.resize(std::max<ptrdiff_t>(length - std::ranges::count(value, '='), 0));
+  bytes.resize(is_good ? length : 0);
   return bytes;
 }
 
@@ -148,10 +153,11 @@ Result<Keys> answer_challenge(const Keys& challenge, std::string_view user,
   }
   std::string input = char(*identifier) + std::string(secret);
   input.append(value.begin(), value.end());
-  Bytes proof(16);
-  if (!EVP_Digest(input.data(), input.size(), proof.data(), nullptr, EVP_md5(), nullptr)) {
-    return fail(Code::unsupported, "this machine's OpenSSL forbids MD5, which CHAP needs");
-  }
+  Bytes proof(MD5_DIGEST_SIZE);
+  md5_ctx hash;
+  md5_init(&hash);
+  md5_update(&hash, input.size(), reinterpret_cast<const uint8_t*>(input.data()));
+  md5_digest(&hash, proof.size(), proof.data());
   return Keys{{"CHAP_N", std::string(user)},
               {"CHAP_R", fmt::format("0x{:02x}", fmt::join(proof, ""))}};
 }
