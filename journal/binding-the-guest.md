@@ -53,8 +53,10 @@ The price is that `qemu-img info` or a backup on another host, between the takeo
 On the fenced host itself a waiting guest's locks keep an overlay's QEMU out. An export gives its locks up at the fence, and a review started an overlay there and
 resumed the guest beneath it. Such a reader is now refused too. Counting it would have been less code, but then a look at the image would cost the guest its resume.
 
-An overlay whose QEMU takes no locks stays unnoticed. All that we see of it is a read-only open and reads, as of a migration's target or a backup, and it can start
-while the guest still runs or its host is merely stalled. Counting such opens would close only part of that, for a compare-and-write at every start of a guest.
+All that we see of an overlay whose QEMU takes no locks is a read-only open and reads, as of a migration's target or a backup. At first we left it, since counting
+such opens seemed to need a compare-and-write at every start of a guest. It does not: the open has read the lease record, and counts only if that shows a writer past its grace, or
+one that the sweep has cleared (`is_abandoned`). A backing file under 48 hosts has neither, and pays nothing. `qemu-img` does not count, because Proxmox lists a storage with it,
+and nor does a named successor. An overlay that starts while the guest runs, or within the grace, or on the guest's own host, stays unnoticed.
 
 ## The hook does not know the source
 

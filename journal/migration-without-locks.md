@@ -48,7 +48,31 @@ The bit only says when to look. A source that was stalled misses it, so a succes
 - **With `-drive`, QEMU closes its descriptor at the switchover**, and opens a new one by itself if the migration then fails. No plug-in can
   cancel the name in time. So after `--name-only` the guest that had the image may take it back by a write, as it may by a lock.
 
+## A source that never wrote
+
+Its host has never had the lease, so its descriptor was like that of any program that waits its turn, and could write once the target had closed.
+
+| Option | Why not |
+|---|---|
+| Refuse any descriptor under which another host has written | Two hosts that keep a log open and write in turn |
+| The same, if a name has been given since it was opened | A target that has yet to write may have seen its source's first write, and then be migrated on |
+| The name makes the source take the lease | The source's host is not known, and does not hear of a name for a file that it does not hold |
+| **The record keeps the number of the last handoff whose target has written** | Chosen. A descriptor that is older than that handoff is refused. It rides in the target's compare-and-write, and a file with no name never has one |
+
+The record keeps two numbers, as it keeps two holds. With one, a target that was opened before its name would be refused for its own
+arrival; and if a host's own arrivals were ignored, the old source could write once its guest had come back.
+
+## A name that nobody cancels
+
+| Option | Why not |
+|---|---|
+| The name lapses after a fixed time | A migration can last hours, and its guest would then get errors on the target |
+| The named host cancels it when it has had the image closed for a minute | It does not know of a name from another host, so needs a notice and a timer that survive a restart |
+| **Only a descriptor that was opened within ten minutes of the name may ask** | Chosen. The record has the time already, and the open reads the record. A guest's next descriptor inherits the answer |
+
+A minute would do for a plug-in, but not for an operator who types the target's command.
+
 ## What remains
 
-While a name stands, any new writer on that host ends the source's guest's writing. And nothing stops an operator from running both sides:
+For ten minutes, any new writer on the named host ends the source's guest's writing. And nothing stops an operator from running both sides:
 whichever writes second gets errors only if it is the source.

@@ -126,6 +126,17 @@ void Handle::open_for_writing() {
   user_->amend([](Token& next) { next.is_open_for_writing = true; });
 }
 
+Task<Status> Handle::open_as_backing_file() {
+  ImageContext& context = image_->context();
+  const LeaseRecord& lease = image_->lease_holder().basis();
+  // A named host's QEMU is a migration's target.
+  const bool is_a_rival =
+      lease.last_holder != context.host && lease.successor != context.session.self();
+  const bool must_tell = is_a_rival && context.session.has(Feature::handoffs) &&
+                         may_await_a_resume(lease, context.registry);
+  co_return must_tell ? co_await image_->lease_holder().note_sharing() : ok();
+}
+
 bool Handle::is_suspended() const {
   return (user_ && user_->is_suspended) || image_->context().session.is_fenced();
 }
@@ -138,7 +149,11 @@ void Handle::note_fence() {
 
 void Handle::note_opened() {
   user_->token.opened_during = image_->writers_tenure();
-  user_->token.handoffs_at_open = image_->lease_holder().basis().handoffs;
+  const LeaseRecord& lease = image_->lease_holder().basis();
+  HostSession& session = image_->context().session;
+  user_->token.handoffs_at_open = lease.handoffs;
+  user_->token.is_too_late = is_too_late_to_arrive(lease, image_->context().registry,
+                                                   session.self(), session.beat_interval());
   note_lease();
 }
 

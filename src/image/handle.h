@@ -109,6 +109,9 @@ class Handle {
   // Its reads then see every write that was fsynced before they began, on any host, as those of a
   // guest that has just migrated must. They cost more only while another host has the writer lease.
   void open_for_writing();
+  // A guest has opened it only to read, perhaps beneath an overlay that takes no lock. No guest of
+  // a silent or ended host is then resumed on it. While its writer is well, this sends no command.
+  Task<Status> open_as_backing_file();
   bool is_suspended() const;
   // For a daemon that has seen the fence, so that no mere restart wakes this handle.
   void note_fence();

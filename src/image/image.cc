@@ -24,7 +24,8 @@ Claimant claimant_of(const User& user) {
   const bool is_fresh = token.stage == Stage::fresh || !guard("only_a_new_handle_asks");
   return {.age = is_fresh ? Claimant::Age::fresh : Claimant::Age::old,
           .handoffs_at_open =
-              token.is_open_for_writing ? std::optional(token.handoffs_at_open) : std::nullopt};
+              token.is_open_for_writing ? std::optional(token.handoffs_at_open) : std::nullopt,
+          .is_too_late = token.is_too_late};
 }
 
 // Holds for the workers what each of their requests would hold on the core.

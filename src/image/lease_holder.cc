@@ -80,7 +80,8 @@ Finding LeaseHolder::finding() const {
           .last_written_in = content_->root().last_writers_tenure,
           .last_writer = content_->root().last_writer,
           .rival = basis().last_hold_by_other_than(context_.host),
-          .sharing = basis().last_sharing};
+          .sharing = basis().last_sharing,
+          .arrival = basis().last_arrival_on_other_than(context_.host)};
 }
 
 // Only what was read or written under this tenure is known to be durable.
@@ -364,6 +365,11 @@ Task<Status> LeaseHolder::name_successor(Incarnation successor, bool with_releas
 Task<Status> LeaseHolder::cancel_successor(Incarnation successor) {
   auto step = co_await steps_.acquire();
   co_return co_await lease_.cancel_successor(successor);
+}
+
+Task<Status> LeaseHolder::note_sharing() {
+  auto step = co_await steps_.acquire();
+  co_return co_await lease_.note_sharing();
 }
 
 Task<Status> LeaseHolder::reload_lease() {

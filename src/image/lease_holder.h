@@ -62,6 +62,7 @@ class LeaseHolder {
   void set_linked(bool linked);
   Task<Status> name_successor(Incarnation successor, bool with_release);
   Task<Status> cancel_successor(Incarnation successor);
+  Task<Status> note_sharing();
   // For a writer, to learn what other hosts have put into its record.
   Task<Status> reload_lease();
   // The journal's tail must not pass this file's records until its lease says that it has a root.

@@ -79,11 +79,19 @@ struct LeaseRecord {
   bool awaits_source = false;  // the name was given while nobody wrote, and nobody has since
   bool is_asked_for = false;   // by the successor's first change
 
-  Sharing last_sharing;  // with Feature::handoffs
+  // The rest are with Feature::handoffs too.
+  Sharing last_sharing;
+  // The latest handoff whose target has written with no lock, and the same as `last_holder` found
+  // it. A descriptor that is older than that handoff may be its source.
+  uint32_t last_arrival = 0, earlier_arrival = 0;
+  bool is_abandoned = false;  // a tidier has replaced a writer whose guest may yet be resumed
 
   // No host's own use of the lease changes what this says to it.
   Hold last_hold_by_other_than(HostTag host) const {
     return last_holder == host ? earlier_hold : Hold{last_holder, last_held_in};
+  }
+  uint32_t last_arrival_on_other_than(HostTag host) const {
+    return last_holder == host ? earlier_arrival : last_arrival;
   }
 
   static void fields(auto& codec, auto& self) {
@@ -92,7 +100,7 @@ struct LeaseRecord {
           self.awaits_release, self.taken_back, self.readers, self.has_root);
     codec(self.last_held_in, self.earlier_hold, self.is_locked);
     codec(self.handoffs, self.is_name_only, self.awaits_source, self.is_asked_for);
-    codec(self.last_sharing);
+    codec(self.last_sharing, self.last_arrival, self.earlier_arrival, self.is_abandoned);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

@@ -32,6 +32,7 @@ bool Lease::is_ours(const LeaseRecord& lease) const {
 
 void Lease::note_hold(LeaseRecord& lease) const {
   lease.earlier_hold = lease.last_hold_by_other_than(host_tag());
+  lease.earlier_arrival = lease.last_arrival_on_other_than(host_tag());
   lease.last_held_in = lease.tenure;
   lease.last_holder = host_tag();
 }
@@ -122,11 +123,14 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
     return;
   }
   if (!standing_.writer) ++next.tenure;
+  next.is_abandoned = purpose == Purpose::tidy && session_.has(Feature::handoffs) &&
+                      (next.is_abandoned || (next.writer && !next.background));
   next.writer = self;
   next.background = purpose == Purpose::tidy;
   next.is_locked = purpose == Purpose::lock;
   if (next.background) return;
   note_hold(next);
+  next.last_arrival = std::max(next.last_arrival, arrival_of(next, self, claimant));
   next.awaits_release |= is_late_source(next, context_.registry, self, claimant);
   next.awaits_source = next.is_asked_for = false;
   // A source that takes its image back may only have been restarted, and still be migrating.
@@ -286,6 +290,17 @@ Task<Status> Lease::cancel_successor(Incarnation successor) {
   co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
     if (!is_generation(next, file_) || next.successor != successor) return Decision::leave;
     forget_successor(next);
+    return Decision::write;
+  });
+}
+
+Task<Status> Lease::note_sharing() {
+  CO_TRY(co_await load_with_its_hosts(Purpose::read));
+  co_return co_await claim_.update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_) || !may_await_a_resume(next, context_.registry))
+      return Decision::leave;
+    next.last_sharing = {host_tag(), next.last_sharing.count + 1};
+    next.is_abandoned = false;  // once is enough
     return Decision::write;
   });
 }

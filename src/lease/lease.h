@@ -55,6 +55,8 @@ class Lease {
   // Needs no lease. But only the host that held it last can vouch for its release.
   Task<Status> name_successor(Incarnation successor, bool with_release);
   Task<Status> cancel_successor(Incarnation successor);  // if it is the one that is named
+  // Needs no lease. A guest that waits for a resume is refused, as after a reader lease.
+  Task<Status> note_sharing();
   Task<Status> reload() { return claim_.load(); }
   Task<Result<bool>> has_other_readers();
 

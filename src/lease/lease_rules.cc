@@ -6,6 +6,18 @@
 namespace atsfs {
 namespace {
 
+// Beyond the name's minute. A target opens its disks as it starts, however long the copying takes.
+constexpr Duration wait_for_target = 9min;
+
+bool may_be_the_target(const LeaseRecord& lease, Claimant claimant) {
+  if (!claimant.may_be_a_new_guest()) return false;
+  const bool is_left_behind = *claimant.handoffs_at_open < lease.last_arrival &&
+                              guard("source_that_was_left_behind_does_not_ask");
+  const bool is_too_late = claimant.is_too_late && *claimant.handoffs_at_open == lease.handoffs &&
+                           guard("forgotten_name_lapses");
+  return !is_left_behind && !is_too_late;
+}
+
 bool is_kept_by_its_writer(const LeaseRecord& lease, Purpose purpose, const Registry& registry,
                            Incarnation self) {
   const bool has_other_writer = lease.writer != self && !registry.has_ended(lease.writer);
@@ -42,6 +54,24 @@ bool has_successor(const LeaseRecord& lease, const Registry& registry) {
          registry.peer(lease.successor.slot).record.beats < lease.successor_deadline;
 }
 
+bool is_too_late_to_arrive(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                           Duration beat_interval) {
+  return lease.successor == self && registry.peer(self.slot).record.beats >=
+                                        lease.successor_deadline + wait_for_target / beat_interval;
+}
+
+// An earlier handoff's target may first write when it is the source of this one.
+uint32_t arrival_of(const LeaseRecord& lease, Incarnation self, Claimant claimant) {
+  if (!lease.is_name_only || !may_be_the_target(lease, claimant)) return 0;
+  return lease.successor == self ? lease.handoffs
+                                 : std::min(lease.handoffs, *claimant.handoffs_at_open);
+}
+
+bool may_await_a_resume(const LeaseRecord& lease, const Registry& registry) {
+  return lease.is_abandoned ||
+         (lease.writer && !lease.background && !registry.is_answering(lease.writer));
+}
+
 bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnation self,
                     Claimant claimant) {
   if (!lease.awaits_source || lease.successor == self || registry.has_ended(lease.successor))
@@ -53,7 +83,7 @@ bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnat
 bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,
                  Claimant claimant) {
   const bool is_named = lease.successor == self && has_successor(lease, registry);
-  return claimant.may_be_a_new_guest() && is_named && lease.writer != self &&
+  return is_named && may_be_the_target(lease, claimant) && lease.writer != self &&
          !registry.has_ended(lease.writer) && !lease.background && !lease.is_locked;
 }
 

@@ -24,6 +24,7 @@ struct Claimant {
   // and a source that goes on after a failed migration is old.
   enum class Age { unknown, fresh, old } age = Age::unknown;
   std::optional<uint32_t> handoffs_at_open;  // if it is open for writing
+  bool is_too_late = false;                  // for the last of those
 
   // An open is not yet open for writing as it truncates, and no guest's does that.
   bool may_be_a_new_guest() const { return age == Age::fresh && handoffs_at_open; }
@@ -38,6 +39,13 @@ HostTag tag_of_host(const Geometry& geometry, std::string_view name);
 
 // A handoff has named one, and the name has not lapsed.
 bool has_successor(const LeaseRecord& lease, const Registry& registry);
+// A descriptor that is opened now is not the target that the name was given for.
+bool is_too_late_to_arrive(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                           Duration beat_interval);
+// The handoff that the claimant's change shows to be over, or 0.
+uint32_t arrival_of(const LeaseRecord& lease, Incarnation self, Claimant claimant);
+// Its writer's host is silent or has been taken over, so a guest may wait for a resume there.
+bool may_await_a_resume(const LeaseRecord& lease, const Registry& registry);
 // The guest that is being migrated, which has not written to this disk before.
 bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnation self,
                     Claimant claimant);

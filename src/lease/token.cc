@@ -51,7 +51,14 @@ Verdict judge_run(const Token& token, const Finding& disk) {
   return Verdict::go_on;
 }
 
+// With no lock, a migration's source holds no lease on a disk that it has only read.
+bool is_left_behind(const Token& token, const Finding& disk) {
+  return token.stage == Stage::fresh && token.handoffs_at_open < disk.arrival &&
+         guard("source_that_never_wrote_is_superseded");
+}
+
 Verdict judge_lease(const Token& token, const Finding& disk) {
+  if (is_left_behind(token, disk)) return Verdict::written;
   const bool is_superseded =
       token.stage != Stage::fresh && is_written(token, disk) && guard("old_handle_is_superseded");
   return is_superseded ? Verdict::written : Verdict::go_on;
@@ -176,6 +183,7 @@ Token having_reopened(Token token, const Token& earlier) {
   if (!guard("reopened_disk_remembers")) return token;
   token.opened_during = earlier.opened_during;
   token.handoffs_at_open = earlier.handoffs_at_open;
+  token.is_too_late = earlier.is_too_late;
   token.has_let_go = earlier.has_let_go;
   token.has_run = earlier.has_run;
   token.has_handed_over = earlier.has_handed_over;

@@ -71,8 +71,9 @@ struct Token {
 
   // For a migration with no locks.
   bool is_open_for_writing = false;
-  uint32_t handoffs_at_open = 0;  // as the lease record counts them
-  bool has_let_go = false;        // because the successor asked. It never writes again.
+  uint32_t handoffs_at_open = UINT32_MAX;  // as the lease record counts them, once it is open
+  bool has_let_go = false;                 // because the successor asked. It never writes again.
+  bool is_too_late = false;  // it was opened too long after the last of those to be its target
 
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
@@ -87,7 +88,7 @@ struct Token {
           self.stage, self.life, self.seen, self.rival, self.sharing, self.access, self.has_changed,
           self.takes_turns, self.has_lock, self.was_fenced, self.has_run, self.has_handed_over,
           self.seen_at_hand_over, self.answers_are_flushed);
-    codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go);
+    codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
   }
 };
 
@@ -114,6 +115,8 @@ struct Finding {
   Incarnation last_writer;
   Hold rival;
   Sharing sharing;
+  uint32_t arrival =
+      0;  // the latest handoff whose target, on another host, has written with no lock
   bool may_have_lost_writes = false;     // to this file, in a takeover since the token's lineage
   bool is_loss_of_saved_writes = false;  // and only of those, which no flush had covered
   Migration migration;

@@ -108,11 +108,18 @@ bool is_alive(Process process) {
   return (number == 0 || number == process.birth) && poll(&has_ended, 1, 0) <= 0;
 }
 
-bool is_qemu(Process process) {
+static std::string name_of(Process process) {
   std::string name;
   std::getline(std::ifstream(fmt::format("/proc/{}/comm", process.id)), name);
+  return name;
+}
+
+bool is_qemu(Process process) {
+  const std::string name = name_of(process);
   return name.starts_with("qemu") || name == "kvm";
 }
+
+bool is_qemu_img(Process process) { return name_of(process) == "qemu-img"; }
 
 Status end_process(Process process) {
   // First, so that the signal cannot reach a later process with the same id.

@@ -49,6 +49,11 @@ def try_to_run_on(machine):
         machine.attempt(f"{WRITE.format('stale')} && {FLUSH}")
 
 
+def lease_of(lab, name):
+    shown = lab.atsfs("inspect", lab.hosts[1].mount, "lease", name, "--json").stdout
+    return json.loads(shown)["records"][0]["fields"]
+
+
 def stopped_processes(lab):
     done = lab.atsfs("status", lab.hosts[0].mount, "--json", check=False)
     status = json.loads(done.stdout)
@@ -153,6 +158,26 @@ def test_a_guest_is_not_resumed_under_an_overlay(make_fleet, disk):
     guest = resume(lab, host.mount)[1][machine.process.pid]
     assert guest["state"] == "refused" and guest["taken"], guest
     assert f"{peer.name} has held the file since, perhaps under an overlay" in guest["problem"]
+
+
+@pytest.mark.parametrize("starts_an_overlay", [False, True])
+def test_an_overlay_that_takes_no_locks_is_noticed_but_a_look_is_not(make_fleet, starts_an_overlay):
+    fleet = make_fleet()
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    machine = wake_and_write(fleet, WITHOUT_LOCKS)
+    evict_and_rejoin(lab)
+    beneath, top = peer.mount / "disk", peer.mount / "top"
+    wait_until(lambda: lease_of(lab, "disk")["is_abandoned"], "the sweep to clear the writer")
+    subprocess.run(["qemu-img", "create", "-qu", "-fqcow2", "-Fraw", "-bdisk", top, "1M"], check=True)
+    subprocess.run(["qemu-img", "info", "-U", beneath], check=True, capture_output=True)
+    if starts_an_overlay:
+        subprocess.run(
+            ["qemu-system-x86_64", "-S", "-nodefaults", "-display", "none", "-monitor", "stdio", "-drive",
+             f"if=virtio,file={top},file.locking=off,backing.file.locking=off"],
+            input=b"quit\n", check=True, capture_output=True)
+    guest = resume(lab, host.mount)[1][machine.process.pid]
+    assert guest["state"] == ("refused" if starts_an_overlay else "resumed"), guest
+    assert not starts_an_overlay or "perhaps under an overlay" in guest["problem"]
 
 
 @pytest.mark.parametrize("disk", [MOUNT, VHOST], ids=str)

@@ -113,18 +113,19 @@ struct Render {
   static Json of(const Hold& record) { return {FIELD(host), FIELD(tenure)}; }
   static Json of(const Sharing& record) { return {FIELD(host), FIELD(count)}; }
   static Json of(const LeaseRecord& record) {
-    return {FIELD(generation),    FIELD(in_use),
-            FIELD(writer),        FIELD(tenure),
-            FIELD(background),    FIELD(reuse_count),
-            FIELD(tidy_due),      FIELD(damaged),
-            FIELD(successor),     FIELD(successor_deadline),
-            FIELD(last_holder),   FIELD(awaits_release),
-            FIELD(taken_back),    FIELD(readers),
-            FIELD(has_root),      FIELD(last_held_in),
-            FIELD(earlier_hold),  FIELD(is_locked),
-            FIELD(handoffs),      FIELD(is_name_only),
-            FIELD(awaits_source), FIELD(is_asked_for),
-            FIELD(last_sharing)};
+    return {FIELD(generation),      FIELD(in_use),
+            FIELD(writer),          FIELD(tenure),
+            FIELD(background),      FIELD(reuse_count),
+            FIELD(tidy_due),        FIELD(damaged),
+            FIELD(successor),       FIELD(successor_deadline),
+            FIELD(last_holder),     FIELD(awaits_release),
+            FIELD(taken_back),      FIELD(readers),
+            FIELD(has_root),        FIELD(last_held_in),
+            FIELD(earlier_hold),    FIELD(is_locked),
+            FIELD(handoffs),        FIELD(is_name_only),
+            FIELD(awaits_source),   FIELD(is_asked_for),
+            FIELD(last_sharing),    FIELD(last_arrival),
+            FIELD(earlier_arrival), FIELD(is_abandoned)};
   }
   static Json of(const InodeRecord& record) {
     return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),

@@ -217,6 +217,60 @@ SCENARIO(a_guest_may_first_write_to_a_disk_while_it_migrates) {
   }
 }
 
+// Its memory is older than the disk, though its host has never had the lease.
+SCENARIO(a_source_that_never_wrote_stays_out_once_its_target_has) {
+  for (bool comes_back : {false, true}) {
+    Silence stage(seed, 3);
+    stage.close(stage.create(2, "image"));
+    CheckedFile &source = start_qemu(stage, 0), &target = start_qemu(stage, 1);
+    name(stage, 1, source, "h1");
+    stage.cluster.run_for(90s);
+    stage.populate(target, 0, 1);
+    if (comes_back) {
+      name(stage, 1, source, "h0");
+      require_refused(stage, source, "on a named host, an old source's");
+      stage.must(target.write(0, KiB), "P4");
+      stage.populate(start_qemu(stage, 0), 0, 1);
+    }
+    stage.close(target);
+    require_refused(stage, source, "a source's");
+    stage.populate(start_qemu(stage, 0), 0, 1);
+    stage.finish();
+  }
+}
+
+// The second host's first write tells nothing against the third, which is its target.
+SCENARIO(a_disk_is_first_written_in_its_second_migration) {
+  Silence stage(seed, 3);
+  stage.close(stage.create(2, "image"));
+  CheckedFile& first = start_qemu(stage, 0);
+  name(stage, 1, first, "h1");
+  CheckedFile& second = start_qemu(stage, 1);
+  name(stage, 1, first, "h2");
+  CheckedFile& third = start_qemu(stage, 2);
+  stage.populate(second, 0, 1);
+  stage.cluster.run_for(3s);
+  stage.must(third.write(0, KiB), "migration");
+  stage.close(third);
+  require_refused(stage, first, "the first source's");
+  stage.finish();
+}
+
+SCENARIO(a_forgotten_name_lapses_but_a_long_migration_ends_well) {
+  Silence stage(seed, 2);
+  CheckedFile& source = start_guest(stage);
+  name(stage, 1, source, "h1");
+  stage.cluster.run_for(9min);
+  CheckedFile& target = start_qemu(stage, 1);
+  stage.cluster.run_for(2min);
+  CheckedFile& stranger = start_qemu(stage, 1);
+  require_refused(stage, stranger, "long after the name, a stranger's");
+  stage.must(source.write(0, KiB), "P4");
+  stage.close(stranger);
+  stage.must(target.write(0, KiB), "migration");
+  stage.finish();
+}
+
 // It does so in the same tenure.
 SCENARIO(a_writable_handle_notices_that_a_tidier_now_writes) {
   Silence stage(seed, 2);
