@@ -87,6 +87,28 @@ to QEMU's path, and an exclusive lock of just one byte that takes no lease is re
 lock their first records, and whole files. Nor did we record the locks of every program but QEMU: FUSE does not say which kind of lock
 it passes on, so only the program's name could tell, and a QEMU under another name would have paid in its downtime and lost its resumes.
 
+## The bytes that take no lease
+
+A descriptor that shares only such bytes is invisible to other hosts, so it and a wider exclusive lock are both granted. No guest that reads or writes under
+QEMU's locks is exposed, since it has a lease. We looked for a cure again, and did not ship one. The first option was measured on real daemons, by taking
+QEMU's locks with ordinary bytes in place of those; the others were only reasoned.
+
+| | As it is | Recorded as ordinary locks |
+|---|---:|---:|
+| Commands to take a writer's five bytes and let go, on two hosts in turn (median of 21) | 9 | 22 |
+| 48 hosts take a backing file's three bytes at once: the slowest, in ms (median and worst of 5, on a very busy machine) | 28 (68) | 23 (45) |
+| A resume after an eviction | resumed | **refused** |
+
+We had guessed that 48 hosts would be the obstacle, and they are not.
+
+| Option | Why not |
+|---|---|
+| Record them as ordinary locks | A recorded lock ends at a fence, so no guest could be resumed. And only 64 hosts could share a backing file |
+| Record them as a kind of their own, which a resume enters again | It would work, and is the one to build if anybody needs it. But it is a second kind of entry in the fence, the resume and the restart, with up to 13 more commands in a migration, and the same 64 hosts |
+| Record or refuse them unless the program is named as QEMU | A QEMU under another name would lose its resumes, or not start |
+| Mark the file for good at its first such lock, and refuse wider exclusive locks from then on | No tool could lock an image that had ever been run |
+| Such a lock only reads the record | It closes one order of the two, and the promise would be no stronger |
+
 ## Waiting in turn
 
 A waiter polls, and a host that has just unlocked is always first to lock again. So waiters enter
@@ -116,6 +138,6 @@ again before a refusal, but not that of a host in line, and not for a waiter's f
 
 - The kernel ends a `flock` or an open-file-description lock after `close()` has returned. `LOCK_NB` looks again for
   a quarter of a second. An `fcntl` call does not, because FUSE does not say which kind it is, and SQLite must be refused quickly.
-- A shared lock of just one of the bytes 100, 102 to 104, 200 and 202 to 204 is taken for QEMU's. Other hosts see it only if its descriptor has a lease.
+- A shared lock of just one of the bytes 100, 102 to 104, 200 and 202 to 204 is taken for QEMU's. Other hosts see it only if its descriptor [has a lease](#the-bytes-that-take-no-lease).
 - A lock on a directory can be neither seen nor refused: FUSE's directories have no lock operations, so the kernel grants it by itself.
 - Two hosts that hold different ranges cannot write at the same time (P4). The second waits 2 s, and gets `EBUSY`.

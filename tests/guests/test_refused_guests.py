@@ -160,14 +160,17 @@ def test_a_guest_is_not_resumed_under_an_overlay(make_fleet, disk):
     assert f"{peer.name} has held the file since, perhaps under an overlay" in guest["problem"]
 
 
-@pytest.mark.parametrize("starts_an_overlay", [False, True])
-def test_an_overlay_that_takes_no_locks_is_noticed_but_a_look_is_not(make_fleet, starts_an_overlay):
+@pytest.mark.parametrize("starts_an_overlay, is_swept", [(False, False), (True, False), (True, True)])
+def test_an_overlay_that_takes_no_locks_is_noticed_but_a_look_is_not(make_fleet, starts_an_overlay, is_swept):
     fleet = make_fleet()
     lab, (host, peer) = fleet.lab, fleet.lab.hosts
     machine = wake_and_write(fleet, WITHOUT_LOCKS)
-    evict_and_rejoin(lab)
     beneath, top = peer.mount / "disk", peer.mount / "top"
-    wait_until(lambda: lease_of(lab, "disk")["is_abandoned"], "the sweep to clear the writer")
+    if is_swept:  # a name gives the sweep work there, as discarded blocks would
+        lab.atsfs("handoff", host.mount / "disk", "--here", "--name-only")
+    evict_and_rejoin(lab)
+    if is_swept:
+        wait_until(lambda: not lease_of(lab, "disk")["writer"]["number"], "the sweep to clear the writer")
     subprocess.run(["qemu-img", "create", "-qu", "-fqcow2", "-Fraw", "-bdisk", top, "1M"], check=True)
     subprocess.run(["qemu-img", "info", "-U", beneath], check=True, capture_output=True)
     if starts_an_overlay:
