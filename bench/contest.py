@@ -1,10 +1,12 @@
 """Runs one scenario's subjects in turn, round after round, and keeps their figures."""
 
+import operator
 import shutil
 import sys
 import time
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 
 from subjects import SUBJECTS, Setting, in_parallel
 
@@ -17,13 +19,33 @@ class WrongAnswer(Exception):
     pass
 
 
+class Disturbance:
+    """What the machine and the array add to a subject's times, from its making until end()."""
+
+    def __init__(self, subject):
+        self.subject = subject
+        self.before = self._totals()
+
+    def _totals(self):
+        ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+        return sum(ticks), ticks[7], self.subject.array.status()["late_steps"], self.subject.commands()
+
+    def end(self):
+        ticks, stolen, late, self.commands = map(operator.sub, self._totals(), self.before)
+        return {
+            "stolen_percent": 100 * stolen / max(1, ticks),  # of all cores' time, by the hypervisor
+            "array_late_percent": 100 * late / max(1, self.commands.total()),
+        }
+
+
 @dataclass
 class Measured:
     traffic: dict  # by the stream's name
     counters: dict  # how much each rose
+    commands: dict  # that the array was sent, by the host's name
 
-    def percentiles(self, stream):
-        latencies = self.traffic[stream].latencies()
+    def percentiles(self, stream, from_second=0):
+        latencies = self.traffic[stream].latencies(from_second)
         return {
             "p50_ms": latencies.percentile(50),
             "p99_ms": latencies.percentile(99),
@@ -81,10 +103,11 @@ class Contest:
     def measure(self, subject, streams_by_host, seconds, meanwhile=None, doomed=(), quitting=()):
         """Sends the traffic and then reads back what it wrote, on the hosts that are still there."""
         hosts = streams_by_host.keys() - doomed
-        before = subject.counters(hosts)
+        before, disturbance = subject.counters(hosts), Disturbance(subject)
         traffic = subject.crowd.run(
             streams_by_host, seconds, self.round, meanwhile, doomed, quitting
         )
+        self.note_worst(subject, disturbance.end())
         counters = {name: value - before[name] for name, value in subject.counters(hosts).items()}
         complaints = subject.crowd.verify(hosts - set(quitting))
         complaints += [stream.first_error() for stream in traffic.values() if stream.wrong()]
@@ -97,7 +120,14 @@ class Contest:
                 f"{subject.name} missed {missed}: {[s.first_error() for s in traffic.values()]}"
             )
             self.record(subject, missed=missed)
-        return Measured(traffic, counters)
+        return Measured(traffic, counters, disturbance.commands)
+
+    def note_worst(self, subject, figures):
+        """One value for each round, though a round may measure a subject many times."""
+        for name, value in figures.items():
+            values = self.figures.setdefault(subject.name, {}).setdefault(name, [])
+            values += [0] * (self.round + 1 - len(values))
+            values[self.round] = max(values[self.round], round(value, 2))
 
     def record(self, subject, **figures):
         for name, value in figures.items():

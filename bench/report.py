@@ -17,6 +17,8 @@ COLOURS = {
     "previous": "#4db896",
     "atsfs": "#009e73",
 }
+# A round beyond one of these is pointed out, and counts like any other.
+DISTURBED = {"stolen_percent": 0.5, "array_late_percent": 0.5}
 PERCENTILES = {"p50_ms": "median, ms", "p99_ms": "p99, ms", "p999_ms": "p99.9, ms"}
 PLOTS = {  # by scenario: each panel's figure and title
     "storm": PERCENTILES,
@@ -106,7 +108,13 @@ def table(figures):
     rows.insert(1, ["-" * width for width in widths])
     lines = ["| " + " | ".join(map(str.ljust, cells, widths)) + " |" for cells in rows]
     return "\n".join(
-        [*lines, "", "Each cell is the median of the rounds (and the worst).", *flaws(figures)]
+        [
+            *lines,
+            "",
+            "Each cell is the median of all rounds (and the worst).",
+            *flaws(figures),
+            *disturbances(figures),
+        ]
     )
 
 
@@ -151,6 +159,15 @@ def flaws(figures):
                 yield f"{title}: {subject} missed {number(sum(values['missed']))} requests."
             if "wrong_answers" in values:
                 yield f"{title}: {subject} gave WRONG ANSWERS."
+
+
+def disturbances(figures):
+    for title, by_subject in figures.items():
+        for subject, values in by_subject.items():
+            for name, bound in DISTURBED.items():
+                rounds = enumerate(values.get(name, []), start=1)
+                if listed := [f"{index} ({value})" for index, value in rounds if value > bound]:
+                    yield f"{title}: {subject}: {name} is over {bound} in round {', '.join(listed)}."
 
 
 def plot(figures, directory):

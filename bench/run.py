@@ -3,6 +3,8 @@
 import argparse
 import json
 import os
+import platform
+import re
 import resource
 import signal
 import subprocess
@@ -26,7 +28,8 @@ from contest import Contest
 from older_programs import built_from
 from subjects import SUBJECTS
 
-FRONT_ENDS, LATENCIES = ["fuse", "vhost"], ["200us", "1ms"]
+FRONT_ENDS, LATENCIES = ["fuse", "file", "vhost"], ["200us", "1ms"]
+DEFAULT_FRONT_ENDS = ["fuse", "vhost"]
 WORKS = [*scenarios_host.HOST_WORKS, *scenarios_neighbours.NOISES]
 OLDER = ["baseline", "previous"]
 
@@ -37,6 +40,8 @@ SCENARIOS = {
     "storm-busy": (scenarios_growth.storm_busy, FRONT_ENDS, LATENCIES),
     "storm-cold": (scenarios_growth.storm_cold, FRONT_ENDS, LATENCIES),
     "storm-volatile": (scenarios_growth.storm_volatile, FRONT_ENDS, LATENCIES),
+    "storm-failing": (scenarios_growth.storm_failing, FRONT_ENDS, LATENCIES),
+    "storm-short": (scenarios_growth.storm_short, FRONT_ENDS, LATENCIES),
     "round-trips": (scenarios_image.round_trips, FRONT_ENDS, ["20ms"]),
     "growth": (scenarios_growth.growth, FRONT_ENDS, LATENCIES),
     "one-image": (scenarios_image.one_image, FRONT_ENDS, LATENCIES),
@@ -87,13 +92,15 @@ def parse_options():
     )
     add("--all", dest="every_scenario", action="store_true", help="every scenario; about three hours")
     add("--quick", action="store_true", help="three hosts and one round: shows only that it works")
-    add("--front-ends", type=some_of(FRONT_ENDS), default=FRONT_ENDS)
+    add("--front-ends", type=some_of(FRONT_ENDS), default=DEFAULT_FRONT_ENDS)
     add("--latencies", type=some_of(LATENCIES), default=LATENCIES)
     add("--subjects", type=some_of(SUBJECTS), default=list(SUBJECTS))
     add("--works", type=some_of(WORKS), help=f"a part of a scenario: {', '.join(WORKS)}")
     add("--guests", type=some_of(list(map(str, scenarios_host.GUEST_COUNTS))), help="of `host`")
     add("--rounds", type=int)
     add("--brief", action="store_true", help="end with a short table of medians, and draw no plots")
+    add("--raw", metavar="PATTERN", help="end with every round of the figures whose names match")
+    add("--sessions", type=int, help="of each atsfs host")
     add("--write-cache", action="store_true", help="every guest switches its write cache on")
     add(
         "--baseline", metavar="COMMIT|DIRECTORY", help="also measure this commit, or these programs"
@@ -110,7 +117,7 @@ def parse_options():
         type=Path,
         nargs="+",
         metavar="JSON",
-        help="only merge and report earlier results",
+        help="only report earlier results, with the rounds of all of them",
     )
     options = parser.parse_args()
     if options.every_scenario:
@@ -155,28 +162,67 @@ def measure(options):
     return figures
 
 
-def save(figures, directory):
+def as_json(figures):
+    """A line for each setting, which suits the repository."""
     lines = [
         f"{json.dumps(title)}:{json.dumps(values, separators=',:')}"
         for title, values in figures.items()
     ]
-    (directory / "figures.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
+    return "{\n" + ",\n".join(lines) + "\n}\n"
+
+
+def save(figures, directory):
+    (directory / "figures.json").write_text(as_json(figures))
+
+
+def describe_run(options):
+    """What whoever keeps the figures must keep beside them."""
+    git = ["git", "describe", "--always", "--dirty"]
+    commit = subprocess.run(git, cwd=ROOT, capture_output=True, text=True).stdout.strip()
+    about = {
+        "command": " ".join(["./dev bench", *sys.argv[1:]]),
+        "commit": commit or "unknown",
+        "date": time.strftime("%F"),
+        "machine": f"{len(os.sched_getaffinity(0))} cores, Linux {platform.release()}",
+        "load_before": os.getloadavg()[0],
+    }
+    (options.output / "about.json").write_text(json.dumps(about, indent=1) + "\n")
+
+
+def selected(figures, pattern):
+    return {
+        title: {
+            subject: {name: rounds for name, rounds in values.items() if re.search(pattern, name)}
+            for subject, values in by_subject.items()
+        }
+        for title, by_subject in figures.items()
+    }
+
+
+def joined(paths):
+    figures = {}
+    for path in paths:
+        for title, by_subject in json.loads(path.read_text()).items():
+            for subject, values in by_subject.items():
+                known = figures.setdefault(title, {}).setdefault(subject, {})
+                for name, rounds in values.items():
+                    known[name] = rounds if name == "wrong_answers" else known.get(name, []) + rounds
+    return figures
 
 
 def main():
     options = parse_options()
     options.output.mkdir(parents=True, exist_ok=True)
     if options.redraw:
-        figures = {
-            title: values
-            for path in options.redraw
-            for title, values in json.loads(path.read_text()).items()
-        }
+        figures = joined(options.redraw)
         save(figures, options.output)
     else:
+        describe_run(options)
         figures = measure(options)
     table = report.table(figures)
     (options.output / "table.md").write_text(table + "\n")
+    if options.raw:
+        return print(as_json(selected(figures, options.raw)), end="")
     if options.brief:
         return print(report.brief_table(figures))
     report.plot(figures, options.output)

@@ -133,6 +133,7 @@ class Outage:
     def mend(self):
         in_parallel(lambda host: host.kill(), self.stalled)
         in_parallel(self.subject.crowd.dismiss, self.victims)
+        in_parallel(self.subject.unmount_files, self.victims)
         in_parallel(lambda host: host.start(), self.stalled + self.killed)
         self.subject.start_guests(self.victims)
 

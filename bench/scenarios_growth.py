@@ -1,13 +1,20 @@
 """First writes: many hosts at once, on a volume that is aged and nearly full."""
 
 import time
+from functools import partial
 
 from contest import EVERYONE, OURS, SETTLING_SECONDS
+from guests import Convoy
+from scenarios_fleet import STARTERS_PER_VICTIM, Outage
+from subjects import MIB, image_name
 
 STORM_RATE = 250  # on each growing host: a quarter of a region a second, or 2.4 at 90% full
 BUSY_HOST_RATE = 1000
 BYSTANDER_RATE = 1000
 GROWING_IMAGES = 4
+# The array has all its memory ready, or it stalls for more: the data, two journal pages, and maps.
+ARRAY_BYTES_PER_FIRST_WRITE, AGED_VOLUME_MIB = 16384, 2048
+SHORT_ARRAY_COMMANDS = 60_000  # a second, of which a storm on thick LUNs takes 18,000
 
 
 def growing(**pace):
@@ -27,8 +34,9 @@ def claim_figures(counters):
 
 
 class Storm:
-    def __init__(self, contest):
-        self.hosts, growers, self.seconds = contest.scaled((48, 40, 4), (3, 2, 1))
+    def __init__(self, contest, seconds=None):
+        self.hosts, self.growers, self.seconds = contest.scaled((48, 40, 4), (3, 2, 1))
+        self.seconds, growers = seconds or self.seconds, self.growers
         bystanding = {
             **growing(rate=BYSTANDER_RATE),
             "first_writes": 0,
@@ -46,11 +54,23 @@ class Storm:
             "fresh_blocks": STORM_RATE * self.seconds * contest.options.rounds,
             "percent_full": 90,
         }
+        written = growers * self.setting["fresh_blocks"] * ARRAY_BYTES_PER_FIRST_WRITE
+        ready_mib = contest.scaled(AGED_VOLUME_MIB + written // MIB, 1)
+        self.setting["array_options"] = {"in_memory": f"{ready_mib}M"}
+
+    def images_of(self, host):
+        return [image_name(host * GROWING_IMAGES + index) for index in range(GROWING_IMAGES)]
+
+    def commands_per_write(self, measured):
+        """All that the growing hosts send counts: heartbeats, claims and checkpoints too."""
+        commands = sum(measured.commands[f"h{host}"] for host in range(self.growers))
+        return commands / measured.traffic["grow"].latencies().answered
 
 
-def storm(contest, names=EVERYONE, **changes):
+def storm(contest, names=EVERYONE, array_options={}, **changes):
     """40 of 48 hosts write and fsync new MiBs, while 8 only read and overwrite."""
     plan = Storm(contest)
+    plan.setting["array_options"] |= array_options
     with contest.subjects(names, **plan.setting | changes) as subjects:
         for subject in contest.turns(subjects):
             if subject.setting.cold_maps and subject.name in OURS and contest.round > 0:
@@ -61,6 +81,7 @@ def storm(contest, names=EVERYONE, **changes):
                 subject,
                 **measured.percentiles("grow"),
                 bystander_p99_ms=measured.p99("stand by"),
+                commands_per_write=plan.commands_per_write(measured),
                 sends_flushes=subject.crowd.sees_write_cache,
                 **claim_figures(measured.counters),
             )
@@ -79,6 +100,30 @@ def storm_cold(contest):
 def storm_volatile(contest):
     """The storm on an array with a volatile cache, where every fsync is a flush."""
     storm(contest, ("direct", "thick", *OURS), cache="volatile")
+
+
+def storm_short(contest):
+    """The storm on an array that serves 60,000 commands a second, for all hosts together."""
+    storm(contest, ("thick", *OURS), {"command_rate": SHORT_ARRAY_COMMANDS})
+
+
+def storm_failing(contest):
+    """The storm, in the seconds when a growing host that has failed is taken over."""
+    grace = contest.scaled(3, 2)
+    plan = Storm(contest, seconds=grace + 2)
+    with contest.subjects(("thick", *OURS), **plan.setting, grace=f"{grace}s") as subjects:
+        for subject in contest.turns(subjects):
+            if subject.name in OURS:
+                outage = Outage(plan, subject, [0], stalls_first=contest.round % 2)
+                with Convoy(subject, STARTERS_PER_VICTIM) as convoy:
+                    failure = partial(outage.run, convoy)
+                    measured = contest.measure(subject, plan.streams, plan.seconds, failure, [0])
+                outage.mend()
+                time.sleep(SETTLING_SECONDS)
+                figures = {"writable_s": outage.seconds - grace}
+            else:  # thick LUNs have nothing to take over
+                measured, figures = contest.measure(subject, plan.streams, plan.seconds), {}
+            contest.record(subject, **measured.percentiles("grow", from_second=grace), **figures)
 
 
 def storm_busy(contest):

@@ -21,7 +21,9 @@ LARGE_WORKS = {
     "large_reads": {"reads": 1},
     "growth": {"first_writes": 1, "first_write_bytes": MIB},
 }
-HOST_WORKS = [*SMALL_WORKS, *LARGE_WORKS, "queues"]
+# Of a file, by threads that call pread and pwrite: QEMU's default, aio=threads.
+THREADED_WORKS = {f"threaded_{work}": SMALL_WORKS[work] for work in ("reads", "overwrites", "mix")}
+HOST_WORKS = [*SMALL_WORKS, *THREADED_WORKS, *LARGE_WORKS, "queues"]
 
 
 @dataclass
@@ -37,15 +39,20 @@ def skewed_depths(guests):
     return [min(DEEPEST, round(first / rank)) for rank in range(1, guests + 1)]
 
 
-def small_trials(contest):
+def small_trials(contest, works=SMALL_WORKS, **plan):
     most_first_writes = contest.scaled(200_000, 2000)  # each takes a page of the array's memory
-    for work in contest.chosen(SMALL_WORKS):
+    for work in contest.chosen(works):
         for guests in contest.options.guests or contest.scaled(GUEST_COUNTS, (1, 4)):
-            stream = SMALL_WORKS[work]
+            stream = works[work]
             if work == "first_writes":
                 stream = stream | {"limit": most_first_writes // guests}
-            depths = skewed_depths(guests) if work == "mix" else [DEPTH] * guests
-            yield Trial(f"{work}_{guests}", [stream | {"depth": depth} for depth in depths])
+            depths = skewed_depths(guests) if work.endswith("mix") else [DEPTH] * guests
+            yield Trial(f"{work}_{guests}", [stream | {"depth": depth} for depth in depths], plan)
+
+
+def threaded_trials(contest):
+    if contest.front_end != "vhost":
+        yield from small_trials(contest, THREADED_WORKS, threads=True)
 
 
 def large_trials(contest):
@@ -65,7 +72,7 @@ def queue_trials(contest):
 
 def host(contest):
     """1 to 16 busy guests on one host: small and large requests, and one image with four queues."""
-    for trials in (small_trials, large_trials, queue_trials):
+    for trials in (small_trials, threaded_trials, large_trials, queue_trials):
         if trials := list(trials(contest)):
             run_trials(contest, trials)
 

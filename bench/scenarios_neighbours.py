@@ -20,7 +20,10 @@ class Noise:
     title: str
     stream: dict
     plan: dict = field(default_factory=dict)  # of the neighbour's image
-    only_with: str = ""  # one front end
+    only_with: str = ""  # one front end; "fuse" is a file of either kind
+
+    def applies_to(self, front_end):
+        return self.only_with in ("", "vhost" if front_end == "vhost" else "fuse")
 
 
 def hole_reader(queues):
@@ -59,7 +62,7 @@ NOISES = {
 
 def neighbours(contest):
     """A quiet guest's p99 in a new server's first second: alone, and beside the worst neighbours."""
-    names = [name for name in contest.chosen(NOISES) if NOISES[name].only_with in contest.front_end]
+    names = [name for name in contest.chosen(NOISES) if NOISES[name].applies_to(contest.front_end)]
     for _ in contest.rounds():
         for name in ["alone", *names]:
             # One at a time, since a server can be busy long after its neighbour has gone.
@@ -102,7 +105,7 @@ def watch_memory(subject, seconds, figures, prefix=""):
     while time.monotonic() < end:
         status = Path(f"/proc/{host.pid}/status").read_text()
         kib = {name: int(value) for name, value in re.findall(r"(\w+):\s*(\d+) kB", status)}
-        own = kib["VmHWM"] if subject.front_end == "fuse" else kib["VmRSS"] - kib["RssShmem"]
+        own = kib["VmHWM"] if subject.front_end != "vhost" else kib["VmRSS"] - kib["RssShmem"]
         peak_kib = max(peak_kib, own)
         time.sleep(0.01)
     figures[f"{prefix}memory_mib"] = peak_kib / 1024

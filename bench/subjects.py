@@ -6,6 +6,7 @@ the same program with the same settings. Only one is under load at a time.
 
 import math
 import os
+import re
 import subprocess
 import time
 from collections import Counter
@@ -13,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from pathlib import Path
 
 from crowd import Crowd
 from lab import Lab
@@ -23,7 +25,7 @@ MIB = 1 << 20
 LARGEST_IMAGE = "image-0000.raw"  # fully mapped by atsfs-age
 SPARE_IMAGES = 126
 FRESH_MARGIN = 30
-IMAGES_PER_DAEMON = {"fuse": 32, "vhost": 63}  # of QEMU's, in the fleet
+IMAGES_PER_DAEMON = {"fuse": 32, "file": 32, "vhost": 63}  # of QEMU's, in the fleet
 WHOLE_BLOCKS = {"pages_per_working_block": 1, "working_page_bytes": MIB}  # for Setting.peculiar
 
 
@@ -31,7 +33,7 @@ WHOLE_BLOCKS = {"pages_per_working_block": 1, "working_page_bytes": MIB}  # for 
 class Setting:
     """What a scenario asks of every subject."""
 
-    front_end: str  # fuse or vhost
+    front_end: str  # fuse (the mount), file (an export as a file) or vhost
     latency: str
     hosts: int = 1
     images: int = 1  # on each host
@@ -101,6 +103,15 @@ class Subject(ExitStack):
         for host in set(map(self.server_of, hosts)):
             total.update(self.counters_of(host))
         return total
+
+    def commands(self):
+        """How many the array has been sent, by host."""
+        return Counter(
+            {
+                host: sum(each["commands"] for each in operations.values())
+                for host, operations in self.array.counters().items()
+            }
+        )
 
     def idle_percent(self, host, seconds):
         """Of a core, that its server takes over the next seconds."""
@@ -192,7 +203,7 @@ class Thick(Direct):
             size = sharing * self.setting.image_bytes
             self.add_node(daemons[turn], (host * count + turn) * size, size)
         # FUSE exports cannot share a session, so those images share a file.
-        path = self.directory / f"{host}-{turn if self.front_end == 'fuse' else index}"
+        path = self.directory / f"{host}-{index if self.front_end == 'vhost' else turn}"
         if not path.exists():
             queues = self.setting.peculiar.get(host, {}).get("queues", 1)
             daemons[turn].export(self.front_end, path, queues)
@@ -220,7 +231,11 @@ class Atsfs(Subject):
         setting, options = self.setting, self.options
         self.programs = options.older_programs.get(self.name, options.programs)
         usage = subprocess.check_output([self.programs / "atsfs", "format", "--help"], text=True)
+        if self.front_end == "file" and self.name in options.older_programs:
+            self.front_end = "fuse"  # which was their way to a file
+        self.callback(self.unmount_files)
         deadline = "grace" if "--grace" in usage else "stale_window"  # atsfs 0.1 had only one
+        sessions = setting.sessions or options.sessions
         self.lab = self.enter_context(
             Lab(
                 self.directory,
@@ -232,11 +247,18 @@ class Atsfs(Subject):
                 mount_options=options.mount_option,
                 san_options={"audit": "off", **setting.array_options},
                 bin_directory=self.programs,
-                sessions=setting.sessions if self.name not in options.older_programs else None,
+                sessions=None if self.name in options.older_programs else sessions,
                 before_mount=self.age if setting.percent_full else None,
                 **{deadline: setting.grace},
             )
         )
+        self.array = self.lab.san
+
+    def unmount_files(self, host=r"\d+"):
+        """The exports of a host that was killed, or of all."""
+        mounts = Path("/proc/self/mounts").read_text()
+        if files := re.findall(rf" ({re.escape(str(self.directory))}/{host}-\S+) ", mounts):
+            subprocess.run(["umount", "--lazy", "--no-canonicalize", *files], check=True)
 
     def age(self, lab):
         images = (50 if self.options.quick else 6000) + SPARE_IMAGES
@@ -276,16 +298,20 @@ class Atsfs(Subject):
         path = self.path(image, host)
         if self.front_end == "fuse":
             return str(path)
-        socket = str(self.directory / f"{host}-{image}")
+        address = str(self.directory / f"{host}-{image}")
+        if self.front_end == "file":
+            if not os.path.ismount(address):
+                self.lab.atsfs("export", path, "--file", address)
+            return address
         self.host(host).call(  # as `atsfs export` does, without 6,000 processes
             "export",
             inode=path.stat().st_ino,
             image=str(path),
-            socket=socket,
+            socket=address,
             read_only=False,
             wait_nanoseconds=60 * 10**9,
         )
-        return socket
+        return address
 
     def provide_image(self, host, number):
         if self.setting.cold_maps:

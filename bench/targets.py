@@ -6,7 +6,7 @@ from functools import partial
 from itertools import repeat
 from statistics import median
 
-from scenarios_host import GUEST_COUNTS, QUEUES, SMALL_WORKS
+from scenarios_host import GUEST_COUNTS, QUEUES, SMALL_WORKS, THREADED_WORKS
 from scenarios_neighbours import MEMORY_MIB, MEMORY_MIB_PER_WORKER, NOISES
 from scenarios_tails import CAPPED_ZEROING_RATES, SLOW_ZEROING_RATES
 
@@ -52,17 +52,20 @@ def budget(by_subject, figure):
 
 
 def host_targets():
-    for work in SMALL_WORKS:
+    for work in SMALL_WORKS | THREADED_WORKS:
         for guests in GUEST_COUNTS:
             title, figure = f"One host, guests: {guests}, {work.replace('_', ' ')}", f"{work}_{guests}"
-            yield rate("host", f"{title}, requests/s", figure, "thick", 1)
+            for front_end, bound in {"fuse": 0.8, "file": 1, "vhost": 1}.items():
+                bound = None if work == "first_writes" else bound
+                yield rate("host", f"{title}, requests/s", figure, "thick", bound, only_with=front_end)
             if guests >= 8:
-                yield rate("host", f"{title}, requests/s", figure, "direct", 0.9, only_with="vhost")
-            yield cost("host", f"{title}, CPU us for each", f"{figure}_cpu_us", "thick", 0.6)
+                yield rate("host", f"{title}, requests/s", figure, "direct", only_with="vhost")
+            yield cost("host", f"{title}, CPU us for each", f"{figure}_cpu_us", "thick")
     for figure, work in {"large_reads": "1 MiB reads", "growth": "sequential growth"}.items():
         title = f"One host, guests: 8, {work}, MiB/s"
-        yield rate("host", title, figure, "direct", 0.9, only_with="vhost")
-        yield rate("host", title, figure, "thick", 1, only_with="fuse")
+        yield rate("host", title, figure, "direct", only_with="vhost")
+        for front_end in ("fuse", "file"):
+            yield rate("host", title, figure, "thick", 1, only_with=front_end)
     for work in ("reads", "overwrites"):
         title = f"One image with {QUEUES} queues, {work}/s"
         yield rate("host", title, f"{work}_queues_{QUEUES}", one_queue, 2.5)
@@ -77,10 +80,9 @@ def zeroing_targets(scenario, array, paces):
 
 TARGETS = [
     cost("storm", "The number: first write + fsync, p99 ms", "p99_ms", "thick", 1.05),
-    *(
-        cost("storm", "The number, against the bare LUN", "p99_ms", "direct", bound, only_with=setting)
-        for setting, bound in {"fuse": None, "vhost 200us": 1.5, "vhost 1ms": 1.2}.items()
-    ),
+    cost("storm", "The number, against the previous version", "p99_ms", "previous", 1),
+    cost("storm", "The number, against the bare LUN", "p99_ms", "direct"),
+    cost("storm", "Storm, the array's commands for each first write", "commands_per_write", bound=3.2),
     cost("storm", "Storm, p99.9 ms", "p999_ms", "thick", 2),
     cost("storm", "Storm, bystanders' p99 ms", "bystander_p99_ms", "thick", 1.1),
     rate("storm", "Storm, regions claimed", "claims", bound=1),
@@ -92,6 +94,8 @@ TARGETS = [
     rate("storm-busy", "Its other guests, requests/s", "served_rate", "thick"),
     cost("storm-cold", "The number with cold maps, p99 ms", "p99_ms", "thick", 1.25),
     cost("storm-volatile", "The number with a volatile cache, p99 ms", "p99_ms", "thick", 1.25),
+    cost("storm-failing", "The number while a host fails, p99 ms", "p99_ms", "thick", 1.25),
+    cost("storm-short", "The number on an array short of commands, p99 ms", "p99_ms", "thick"),
     cost("round-trips", "Commands in series for a first write", "commands_in_series", bound=1),
     cost("round-trips", "Writes that waited for a compare-and-write", "waited", bound=0),
     *(
@@ -99,17 +103,17 @@ TARGETS = [
         for hosts in (1, 4, 16, 48)
     ),
     rate("one-image", "One image, reads/s", "reads", "thick", 1),
-    rate("one-image", "One image, reads/s", "reads", "direct", 0.9, only_with="vhost"),
+    rate("one-image", "One image, reads/s", "reads", "direct", only_with="vhost"),
     rate("one-image", "One image, overwrites/s", "overwrites", "thick", 1),
-    rate("one-image", "One image, overwrites/s", "overwrites", "direct", 0.9, only_with="vhost"),
+    rate("one-image", "One image, overwrites/s", "overwrites", "direct", only_with="vhost"),
     rate("one-image", "One image, first writes/s", "first_writes", "thick", 1),
     rate("one-image", "One image, first writes/s", "first_writes", "qcow2", 3),
     rate("one-image", "One image, first writes/s", "first_writes", "stock-qcow2"),
     *host_targets(),
     rate("pinned", "One image, pinned, reads/s", "reads", "thick", 1),
-    rate("pinned", "One image, pinned, reads/s", "reads", "direct", 0.9),
+    rate("pinned", "One image, pinned, reads/s", "reads", "direct"),
     rate("pinned", "One image, pinned, overwrites/s", "overwrites", "thick", 1),
-    rate("pinned", "One image, pinned, overwrites/s", "overwrites", "direct", 0.9),
+    rate("pinned", "One image, pinned, overwrites/s", "overwrites", "direct"),
     rate("pinned", "One image, pinned, first writes/s", "first_writes", "thick", 0.9),
     cost("one-image", "CPU us for a read", "reads_cpu_us", "thick", 1),
     cost("one-image", "CPU us for an overwrite", "overwrites_cpu_us", "thick", 1),

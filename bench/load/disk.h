@@ -16,6 +16,7 @@ inline constexpr uint64_t max_blind_bytes = 32 * MiB;
 
 struct DiskPlan {
   std::string address;
+  bool threads = false;  // of a file: as QEMU's aio=threads, and not its aio=io_uring
   // The rest is for vhost-user-blk.
   uint16_t queues = 1;
   uint16_t queue_depth = 128;
@@ -47,7 +48,7 @@ class FrontEnd {
   virtual Task<> close() { co_return; }
 };
 
-// Addresses are files, opened with O_DIRECT, locked and driven as QEMU's aio=io_uring does.
+// Addresses are files, opened with O_DIRECT, locked and driven as QEMU does.
 std::unique_ptr<FrontEnd> file_front_end(EventLoop& loop);
 // Addresses are vhost-user-blk sockets.
 std::unique_ptr<FrontEnd> vhost_front_end(EventLoop& loop);

@@ -4,6 +4,7 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <cstring>
 
 #include "bench/load/disk.h"
@@ -14,6 +15,14 @@ namespace {
 constexpr unsigned ring_entries = 4096;
 constexpr unsigned kernel_workers = 512;  // each fsync in flight occupies one
 constexpr off_t qemu_write_lock_byte = 101;
+constexpr size_t qemu_threads = 64;
+
+// Of a system call's result, or its errno negated.
+Status status_of(ssize_t result, size_t expected) {
+  if (result < 0) return fail(Code::io, "{}", std::strerror(int(-result)));
+  if (size_t(result) != expected) return fail(Code::io, "{} of {} bytes", result, expected);
+  return ok();
+}
 
 class Ring final : public FrontEnd {
  public:
@@ -129,10 +138,7 @@ class FileDisk final : public Disk {
 
  private:
   Task<Status> complete(io_uring_sqe* entry, size_t expected) {
-    int result = co_await Ring::Completion{{}, ring_, entry};
-    if (result < 0) co_return fail(Code::io, "{}", std::strerror(-result));
-    if (size_t(result) != expected) co_return fail(Code::io, "{} of {} bytes", result, expected);
-    co_return ok();
+    co_return status_of(co_await Ring::Completion{{}, ring_, entry}, expected);
   }
 
   Ring& ring_;
@@ -140,11 +146,65 @@ class FileDisk final : public Disk {
   unsigned& flushing_;
 };
 
+// Each request is a blocking call on a thread of a pool, which hands the result back to the loop.
+class ThreadedDisk final : public Disk {
+ public:
+  ThreadedDisk(EventLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor) {}
+  ~ThreadedDisk() override { ::close(descriptor_); }
+
+  Task<Status> read(uint64_t offset, std::span<uint8_t> into) override {
+    return call(into.size(),
+                [=, this] { return pread(descriptor_, into.data(), into.size(), off_t(offset)); });
+  }
+  Task<Status> write(uint64_t offset, std::span<const uint8_t> from) override {
+    return call(from.size(),
+                [=, this] { return pwrite(descriptor_, from.data(), from.size(), off_t(offset)); });
+  }
+  Task<Status> flush() override {
+    return call(0, [this] { return fdatasync(descriptor_); });
+  }
+  Task<Status> discard(uint64_t offset, uint64_t bytes) override {
+    return call(0, [=, this] {
+      return fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, off_t(offset),
+                       off_t(bytes));
+    });
+  }
+  bool has_write_cache() const override { return true; }
+
+ private:
+  struct OnThread : std::suspend_always {
+    ThreadedDisk& disk;
+    std::function<ssize_t()> work;
+    ssize_t result = 0;
+
+    void await_suspend(std::coroutine_handle<> self) {
+      asio::post(disk.pool_, [this, self] {
+        if ((result = work()) < 0) result = -errno;
+        disk.loop_.send(self);
+      });
+    }
+    ssize_t await_resume() const { return result; }
+  };
+
+  Task<Status> call(size_t expected, std::function<ssize_t()> work) {
+    co_return status_of(co_await OnThread{{}, *this, std::move(work)}, expected);
+  }
+
+  EventLoop& loop_;
+  int descriptor_;
+  asio::thread_pool pool_{qemu_threads};
+};
+
 Task<Result<std::unique_ptr<Disk>>> Ring::open(DiskPlan plan) {
   const std::string& address = plan.address;
   int descriptor = ::open(address.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC);
   if (descriptor < 0) co_return fail(Code::io, "open {}: {}", address, std::strerror(errno));
-  auto disk = std::make_unique<FileDisk>(*this, descriptor, flushes_by_file_[address]);
+  std::unique_ptr<Disk> disk;
+  if (plan.threads) {
+    disk = std::make_unique<ThreadedDisk>(loop_, descriptor);
+  } else {
+    disk = std::make_unique<FileDisk>(*this, descriptor, flushes_by_file_[address]);
+  }
   struct flock lock = {
       .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = qemu_write_lock_byte, .l_len = 1};
   if (fcntl(descriptor, F_OFD_SETLK, &lock) < 0) {

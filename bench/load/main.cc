@@ -22,7 +22,7 @@ using nlohmann::json;
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ImagePlan, address, start, id, working_blocks,
                                                 pages_per_working_block, working_page_bytes,
                                                 fresh_blocks, holes_of, fresh_at, sequential)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskPlan, address, queues, queue_depth,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskPlan, address, threads, queues, queue_depth,
                                                 switch_cache_on, sealed_memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StreamPlan, images, rate, burst, depth, limit,
                                                 reads, overwrites, first_writes, blind_reads,
@@ -49,7 +49,7 @@ class Guests {
   explicit Guests(EventLoop& loop) : loop_(loop) {}
 
   Task<Status> open(json plan) {
-    if (plan["front_end"] == "fuse") {
+    if (plan["front_end"] == "fuse" || plan["front_end"] == "file") {
       front_end_ = file_front_end(loop_);
     } else if (plan["front_end"] == "vhost") {
       front_end_ = vhost_front_end(loop_);

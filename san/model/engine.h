@@ -78,8 +78,7 @@ class Engine {
   };
   // Something of a limited rate, which serves all sessions in order of arrival.
   struct Bottleneck {
-    Duration join(Instant now, uint64_t bytes,
-                  uint64_t bytes_per_second);  // until they are through
+    Duration join(Instant now, uint64_t units, uint64_t per_second);  // until they are through
 
     std::mutex mutex;
     Instant free_at{};
@@ -142,7 +141,7 @@ class Engine {
 
   std::array<std::atomic<uint64_t>, 1021> swaps_{};  // COMPARE AND WRITEs that won, by sector
   Instant powered_at_{}, logins_end_at_{};
-  Bottleneck zeroing_, inbound_, outbound_;
+  Bottleneck controller_, zeroing_, inbound_, outbound_;
   std::atomic<uint32_t> places_taken_ = 0;  // in the task set
 };
 

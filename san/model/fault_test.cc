@@ -48,6 +48,14 @@ TEST(Faults, HostsShareOneLinkAndOneTaskSet) {
   EXPECT_TRUE(small.b.run(write(2, 1)).good());
 }
 
+TEST(Faults, HostsQueueForAnArrayThatIsShortOfCommands) {
+  Bench bench({.commands_per_second = 10});
+  const Instant start = bench.time.now();
+  for (uint64_t sector = 0; sector < 9; ++sector) bench.a.send(write(sector, 1));
+  EXPECT_TRUE(bench.b.run(write(9, 1)).good());
+  EXPECT_NEAR((bench.time.now() - start) / 1ms, 1000, 1);
+}
+
 TEST(Faults, ALooseCompareAndWriteMissesAPlainWriteButNoOtherOfItsKind) {
   for (bool loose : {false, true}) {
     for (bool rival_is_plain : {false, true}) {

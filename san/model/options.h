@@ -46,7 +46,8 @@ struct Options {
   Delay fabric_delay, service_delay, reply_delay;
   // All sessions share one link, with one queue each way. 0 is no limit.
   uint64_t link_bytes_per_second = 0;
-  uint32_t task_set_size = 0;  // for all sessions together; 0 is no limit
+  uint32_t task_set_size = 0;        // for all sessions together; 0 is no limit
+  uint64_t commands_per_second = 0;  // likewise
 
   Reservations reservations = Reservations::by_nexus;
   uint32_t max_registrations = 4096;

@@ -128,6 +128,9 @@ void Engine::accept(const JobHandle& job) {
   if (operation == Operation::compare_and_write && options.loose_compare_and_write)
     compare_early(*job);
   Duration service = draw(options.service_delay);
+  if (options.commands_per_second > 0) {
+    service += controller_.join(runtime.now(), 1, options.commands_per_second);
+  }
   if (operation == Operation::unmap || operation == Operation::write_same) {
     uint64_t sectors = std::min(sectors_of(job->decoded), options.bytes / sector_bytes);
     service += time_to_zero(sectors * sector_bytes);
@@ -148,8 +151,8 @@ Duration Engine::time_on_link(Bottleneck& direction, uint64_t data_bytes) {
   return direction.join(runtime.now(), header_bytes + data_bytes, options.link_bytes_per_second);
 }
 
-Duration Engine::Bottleneck::join(Instant now, uint64_t bytes, uint64_t bytes_per_second) {
-  const double seconds = std::min(double(bytes) / double(bytes_per_second), 3600.0);
+Duration Engine::Bottleneck::join(Instant now, uint64_t units, uint64_t per_second) {
+  const double seconds = std::min(double(units) / double(per_second), 3600.0);
   std::lock_guard exclusive(mutex);
   free_at = std::max(free_at, now) + std::chrono::duration_cast<Duration>(seconds * 1s);
   return free_at - now;

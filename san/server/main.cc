@@ -79,6 +79,8 @@ void add_personality(CLI::App& serve, Options& array) {
   serve.add_option("--max-sessions", array.max_sessions, "Refuse a login beyond so many");
   serve.add_option("--task-set", array.task_set_size,
                    "Answer TASK SET FULL beyond so many commands, of all hosts together");
+  serve.add_option("--command-rate", array.commands_per_second,
+                   "The most commands that it begins in a second, for all hosts together");
   add_parsed(serve, "--link-rate", array.link_bytes_per_second, parse_size,
              "The most that moves each way in a second, for all hosts together");
   add_parsed(serve, "--zeroing-time", array.zeroing_per_mib, parse_duration,

@@ -3,6 +3,7 @@
 #include "san/iscsi/keys.h"
 #include "san/server/state_files.h"
 #include "san/server/system_failure.h"
+#include "san/server/threaded_runtime.h"
 
 namespace atsfs::san {
 namespace {
@@ -168,6 +169,7 @@ json status(RunningSan& san) {
           {"registrations", registrations},
           {"faults", list_faults(san.array)},
           {"held", held},
+          {"late_steps", late_steps()},
           {"audit_lines_lost", san.audit ? san.audit->lost_lines() : 0}};
 }
 

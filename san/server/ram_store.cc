@@ -14,6 +14,8 @@ namespace {
 
 constexpr uint64_t deal_bytes = 256 * KiB;
 constexpr uint64_t bytes_per_filler = 512 * MiB;
+constexpr uint64_t mapped_bytes =
+    RamStore::max_bytes + 4 * GiB;  // the index outgrows the last page
 
 }  // namespace
 
@@ -21,7 +23,7 @@ Result<std::unique_ptr<RamStore>> RamStore::open(uint64_t ready_bytes) {
   if (ready_bytes > max_bytes) {
     return fail(Code::invalid, "a LUN in memory holds at most {} GiB", max_bytes / GiB);
   }
-  void* mapped = mmap(nullptr, max_bytes, PROT_READ | PROT_WRITE,
+  void* mapped = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE,
                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapped == MAP_FAILED) return system_failure("map memory for the LUN");
   auto* memory = static_cast<uint8_t*>(mapped);
@@ -31,10 +33,24 @@ Result<std::unique_ptr<RamStore>> RamStore::open(uint64_t ready_bytes) {
     uint64_t bytes = std::min(bytes_per_filler, ready_bytes - first);
     fillers.emplace_back([=] { std::memset(memory + first, 0, bytes); });
   }
+  fillers.clear();  // the store uses the memory at once
   return std::unique_ptr<RamStore>(new RamStore(memory));
 }
 
-RamStore::~RamStore() { munmap(memory_, max_bytes); }
+RamStore::RamStore(uint8_t* memory) : memory_(memory) {
+  while (shards_.size() < shard_count) shards_.emplace_back(static_cast<memory_resource*>(this));
+}
+
+RamStore::~RamStore() {
+  shards_.clear();
+  munmap(memory_, mapped_bytes);
+}
+
+void* RamStore::do_allocate(size_t bytes, size_t alignment) {
+  const uint64_t first = round_up(bytes_dealt_.fetch_add(bytes + alignment), alignment);
+  ATSFS_ASSERT(first + bytes <= mapped_bytes);
+  return memory_ + first;
+}
 
 // Calls action(shard, page, part) for what has been written, a shard at a time. It may erase
 // `page`.
@@ -88,10 +104,10 @@ Status RamStore::write(uint64_t first, std::span<const uint8_t> from) {
 }
 
 Status RamStore::add_spare_pages(Shard& shard) {
-  const uint64_t first = bytes_dealt_.fetch_add(deal_bytes);
-  if (first >= max_bytes) return fail(Code::no_space, "the LUN's memory is full");
-  for (uint64_t end = first + deal_bytes; end > first; end -= page_bytes) {
-    shard.spare_pages.push_back(memory_ + end - page_bytes);
+  if (bytes_dealt_ >= max_bytes) return fail(Code::no_space, "the LUN's memory is full");
+  auto* first = static_cast<uint8_t*>(allocate(deal_bytes, page_bytes));
+  for (uint8_t* end = first + deal_bytes; end > first; end -= page_bytes) {
+    shard.spare_pages.push_back(end - page_bytes);
   }
   return ok();
 }

@@ -8,15 +8,17 @@
 
 #include <array>
 #include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
+#include <memory_resource>
 #include <mutex>
 
 #include "san/model/store.h"
 
 namespace atsfs::san {
 
-class RamStore final : public Store {
+class RamStore final : public Store, private std::pmr::memory_resource {
  public:
   static constexpr uint64_t max_bytes = 64 * GiB;
 
@@ -36,12 +38,20 @@ class RamStore final : public Store {
   static constexpr uint64_t area_sectors = 64 * stripe_sectors, area_count = 1 << 22;
 
   struct alignas(64) Shard {
+    explicit Shard(memory_resource* memory) : nodes(memory) {}
+
     std::mutex mutex;
-    std::map<uint64_t, uint8_t*> pages;  // by first sector
-    std::vector<uint8_t*> spare_pages;   // all zeros
+    std::pmr::unsynchronized_pool_resource nodes;
+    std::pmr::map<uint64_t, uint8_t*> pages{&nodes};  // by first sector
+    std::vector<uint8_t*> spare_pages;                // all zeros
   };
 
-  explicit RamStore(uint8_t* memory) : memory_(memory) {}
+  explicit RamStore(uint8_t* memory);
+
+  // The index is in the ready memory too, or one new page in a hundred would wait for the heap.
+  void* do_allocate(size_t bytes, size_t alignment) override;
+  void do_deallocate(void*, size_t, size_t) override {}
+  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
   template <typename Action>
   void for_each_page(SectorRange range, Action action);
@@ -50,7 +60,7 @@ class RamStore final : public Store {
   }
   Status add_spare_pages(Shard& shard);
 
-  std::array<Shard, shard_count> shards_;
+  std::deque<Shard> shards_;
   // Or zeroing a GiB that was never used would search every shard, while its session waits.
   std::array<std::atomic<bool>, area_count> written_areas_{};
   uint8_t* const memory_;

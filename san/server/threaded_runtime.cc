@@ -10,10 +10,13 @@ namespace {
 
 thread_local ThreadTimers* own_timers = nullptr;
 std::atomic<int> threads_with_timers = 0;
+std::atomic<uint64_t> steps_done_late = 0;
 
 Instant clock_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
+
+uint64_t late_steps() { return steps_done_late; }
 
 ThreadTimers::ThreadTimers() {
   own_timers = this;
@@ -34,7 +37,7 @@ void ThreadTimers::add(Duration delay, std::function<void()> action) {
 // only a thread that is nearly alone in having timers does it. Any other asks to wake early by its
 // usual lateness, and takes a timer as due within that margin.
 void ThreadTimers::wait(std::span<pollfd> descriptors, Duration limit) {
-  constexpr Duration step = 1us, most_lateness = 100us, longest_poll = 300us;
+  constexpr Duration step = 1us, most_lateness = 100us, longest_poll = 300us, late = 500us;
   constexpr int most_polling_threads = 2;
   Instant start = clock_now(), due = queue_.next_due();
   bool polls = due - start < longest_poll && threads_with_timers <= most_polling_threads;
@@ -47,7 +50,10 @@ void ThreadTimers::wait(std::span<pollfd> descriptors, Duration limit) {
   if (timed_out && alarm == due - lateness_) {
     lateness_ = std::clamp(lateness_ + (woke > due ? step : -step), 0ns, most_lateness);
   }
-  while (queue_.next_due() <= woke + margin) queue_.run_next();
+  while ((due = queue_.next_due()) <= woke + margin) {
+    queue_.run_next();
+    if (clock_now() > due + late) ++steps_done_late;
+  }
   if (empty() && std::exchange(counted_, false)) --threads_with_timers;
 }
 

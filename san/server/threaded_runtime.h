@@ -13,6 +13,10 @@ struct pollfd;
 
 namespace atsfs::san {
 
+// The array's own stalls: how often a thread of it did a command's next step more than half a
+// millisecond after that was due, because the store was slow or the thread had no core.
+uint64_t late_steps();
+
 // While it exists, it gets the timers that its thread sets.
 class ThreadTimers {
  public:

@@ -19,7 +19,7 @@ def run_benchmark(*arguments):
 @pytest.mark.parametrize(
     "scenarios",
     [
-        "storm,storm-99,round-trips,growth",
+        "storm,storm-99,storm-short,storm-failing,round-trips,growth",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         pytest.param("host,storm-busy,storm-cold,storm-volatile,checkpoints", marks=SECOND_LANE),
         pytest.param("neighbours,footprint,slow-fsync,heartbeat --subjects atsfs", marks=SECOND_LANE),
@@ -35,6 +35,16 @@ def test_quick_run_fills_in_the_table(scenarios, tmp_path):
         assert "missed" not in by_subject["atsfs"], title
         assert f" {title.split(' ', 1)[1]} " in (tmp_path / "table.md").read_text()
     assert list(tmp_path.glob("*.png"))
+
+
+def test_a_disturbed_round_is_pointed_out_and_still_counts(tmp_path):
+    for name, p99, stolen in (("calm", 1, 0), ("robbed", 9, 4.5)):
+        ours = {"p99_ms": [p99], "stolen_percent": [stolen]}
+        figures = {"storm vhost 1ms": {"atsfs": ours, "thick": {"p99_ms": [1]}}}
+        (tmp_path / name).write_text(json.dumps(figures))
+    table = run_benchmark("--redraw", tmp_path / "calm", tmp_path / "robbed", "--output", tmp_path)
+    assert "5 (9) of thick" in table
+    assert "stolen_percent is over 0.5 in round 2 (4.5)" in table
 
 
 @pytest.mark.parametrize(
