@@ -53,6 +53,7 @@ struct InProcessPath::Connection final : SharedSession, std::enable_shared_from_
   bool is_open() const { return session && !closed; }
 
   Task<atsfs::Reply> execute_on_worker(const Command& command) override {
+    ATSFS_ASSERT(worker && is_running(*worker));
     return execute(shared_from_this(), *worker, &command);
   }
 
@@ -97,6 +98,7 @@ struct InProcessPath::Connection final : SharedSession, std::enable_shared_from_
 
   Array& array;
   Runtime* worker = nullptr;
+  IsRunning is_running;
   SessionHandle session;
   bool closed = false;
   Signal login_ended;
@@ -140,17 +142,26 @@ Task<Status> InProcessPath::connect() {
 }
 
 void InProcessPath::disconnect() {
+  assert_own_thread();
   if (auto connection = std::exchange(connection_, nullptr)) connection->hang_up();
 }
 
-bool InProcessPath::is_connected() const { return connection_ && connection_->is_open(); }
+bool InProcessPath::is_connected() const {
+  assert_own_thread();
+  return connection_ && connection_->is_open();
+}
 
 Task<atsfs::Reply> InProcessPath::execute(const Command& command) {
+  assert_own_thread();
   return Connection::execute(connection_, runtime_, &command);
 }
 
 std::shared_ptr<SharedSession> InProcessPath::share_with(Runtime& worker) {
-  if (connection_) connection_->worker = &worker;
+  assert_own_thread();
+  if (!connection_) return nullptr;
+  ATSFS_ASSERT(!connection_->worker || connection_->worker == &worker);
+  connection_->worker = &worker;
+  connection_->is_running = is_running_;
   return connection_;
 }
 

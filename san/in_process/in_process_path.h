@@ -1,8 +1,10 @@
 // A Path straight into the simulated array, so that the Device that ships runs in virtual time.
 #pragma once
 
+#include <functional>
 #include <memory>
 
+#include "base/assert.h"
 #include "device/open_paths.h"
 #include "san/model/array.h"
 
@@ -18,6 +20,11 @@ class InProcessPath final : public Path {
   // Device waits for the path to return until it is abandoned.
   void crash();
 
+  // Aborts from now on at any use by the wrong thread: all is the host's own but for a shared
+  // session, which is that one worker's.
+  using IsRunning = std::function<bool(const Runtime& thread)>;
+  void check_threads(IsRunning is_running) { is_running_ = std::move(is_running); }
+
   std::string name() const override;
   Task<Status> connect() override;
   void disconnect() override;
@@ -31,10 +38,13 @@ class InProcessPath final : public Path {
   struct Connection;
   struct Call;
 
+  void assert_own_thread() const { ATSFS_ASSERT(crashed_ || is_running_(runtime_)); }
+
   Runtime& runtime_;
   Array& array_;
   const Nexus nexus_;
   std::shared_ptr<Connection> connection_;
+  IsRunning is_running_ = [](const Runtime&) { return true; };
   bool crashed_ = false;
 };
 

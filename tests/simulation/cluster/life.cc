@@ -41,6 +41,12 @@ Runtime& Life::thread(ThreadId thread) {
   return worker(thread);
 }
 
+const Runtime& Life::running_thread() const {
+  const auto worker = std::ranges::find_if(workers_, &VirtualWorker::is_running);
+  if (worker == workers_.end()) return machine_.runtime;
+  return *worker;
+}
+
 std::optional<ThreadId> Life::worker_at(uint16_t portal) const {
   for (ThreadId worker{1}; worker.value <= workers(); ++worker) {
     if (portal_of(worker) == portal) return worker;
@@ -76,6 +82,7 @@ Task<Status> Life::mount(san::Array& array) {
   Sessions sessions;
   for (uint16_t portal = 1; portal <= sessions_; ++portal) {
     auto path = make_path(runtime(), array, machine_.name, portal);
+    path->check_threads([this](const Runtime& thread) { return &thread == &running_thread(); });
     paths_.push_back(path.get());
     (portal <= machine_.paths ? sessions.paths : sessions.extra).push_back(std::move(path));
   }

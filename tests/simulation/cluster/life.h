@@ -81,6 +81,7 @@ class Life {
  private:
   Task<> run(san::Array& array);
   Task<Status> mount(san::Array& array);
+  const Runtime& running_thread() const;
   void vouch_for_earlier_lives();
   void stop(std::string reason);
 

@@ -37,7 +37,9 @@ void VirtualWorker::take_turn() {
   alarm_due_ = Instant::max();
   if (!is_paused_ && timers_.next_due() <= now()) {
     if (dice_.one_in(2)) awake_at_ = now() + some_doze();
+    is_running_ = true;
     timers_.run_next();
+    is_running_ = false;
   }
   arm_alarm();
 }

@@ -18,6 +18,7 @@ class VirtualWorker final : public Runtime {
   void pause() { is_paused_ = true; }
   void resume();
   bool is_paused() const { return is_paused_; }
+  bool is_running() const { return is_running_; }
 
   Instant now() override { return host_.now(); }
   WallTime wall_time() override { return host_.wall_time(); }
@@ -38,7 +39,7 @@ class VirtualWorker final : public Runtime {
   TimerQueue timers_;
   TimerId alarm_;
   Instant alarm_due_ = Instant::max(), awake_at_, last_arrival_;
-  bool is_paused_ = false;
+  bool is_paused_ = false, is_running_ = false;
 };
 
 }  // namespace atsfs::sim
