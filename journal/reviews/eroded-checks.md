@@ -53,8 +53,9 @@ did as documented. Each excuse has stories that show where it ends.
   We met this in the run with all kinds, where three hosts return within a second. The guest must have an unflushed change and a recent discard,
   and a failed peer must have logged in since the takeover.
 
-The second has a cure of five lines: a joiner leaves another host's recovered slot for last. We did not take it, since one host would then hardly ever
-follow another in a slot, in any test. A path that matters to P2 and P3 would have gone untried, to spare a rare guest a reboot.
+The second excuse has since been taken back, and the system mended: a joiner leaves for last a slot whose host a peer took over. We had feared that one host would then hardly
+ever follow another in a slot, in any test. It still does after an unmount or a restart, and after a takeover in the simulation's seeds, which have 0, 1 or 3 slots to spare.
+The histories no longer meet that last case.
 
 The new rule for appends ([appends.md](../appends.md)) gives `EBUSY` to a descriptor whose file a peer has shrunk, and three runs in 17 went red on it.
 It is accepted if the record shows that shrink, after the open. For a while a shrink just before the open counted too, which hid a defect

@@ -34,7 +34,9 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity, Incarnation kep
   ATSFS_ASSERT(!session_.self() && !beating_ && !has_name_);
   Runtime& runtime = session_.runtime();
   CO_TRY(co_await registry_.refresh());
-  for (const Peer& peer : registry_.peers()) {
+  const uint32_t host_slots = session_.geometry().host_slots;
+  for (SlotIndex index : joining_order(registry_.peers(), host_slots, identity.name)) {
+    const Peer& peer = registry_.peer(index);
     if (kept ? peer.slot != kept.slot : !peer.intact || !peer.record.is_reusable()) continue;
     slot_ = std::make_unique<Claim<SlotRecord>>(session_, session_.geometry().slot(peer.slot),
                                                 Lane::control);

@@ -1,5 +1,7 @@
 #include "cluster/slot_rules.h"
 
+#include <algorithm>
+
 #include "base/hooks.h"
 
 namespace atsfs {
@@ -44,6 +46,24 @@ bool may_join_in(const SlotRecord& slot, Key joiners_key) {
   // It won unseen, and has been taken over. With timed fencing only the slot can tell it.
   const bool was_fenced_here = slot.key == joiners_key.value && slot.state == SlotState::recovered;
   return slot.is_reusable() && slot.number != UINT32_MAX && !was_fenced_here;
+}
+
+std::vector<SlotIndex> joining_order(std::span<const Peer> peers, uint32_t host_slots,
+                                     std::string_view joiners_name) {
+  enum class Choice { own_journal, unneeded, peers_journal, rescue_slot };
+  auto choice = [&](SlotIndex index) {
+    const SlotRecord& slot = peers[index.value].record;
+    if (index.value >= host_slots) return Choice::rescue_slot;
+    const bool may_be_needed = slot.state == SlotState::recovered &&
+                               slot.reason != TakeoverReason::restarted &&
+                               guard("joiner_spares_a_peers_journal");
+    if (!may_be_needed) return Choice::unneeded;
+    return slot.name == joiners_name ? Choice::own_journal : Choice::peers_journal;
+  };
+  std::vector<SlotIndex> order;
+  for (const Peer& peer : peers) order.push_back(peer.slot);
+  std::ranges::sort(order, {}, [&](SlotIndex index) { return std::pair(choice(index), index); });
+  return order;
 }
 
 Decision become_recoverer(SlotRecord& next, Incarnation victim, const WouldBeRecoverer& candidate) {

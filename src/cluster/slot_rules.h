@@ -3,11 +3,17 @@
 #pragma once
 
 #include "claim/claim.h"
+#include "cluster/peer.h"
 #include "layout/slot.h"
 
 namespace atsfs {
 
 bool may_join_in(const SlotRecord& slot, Key joiners_key);
+// The order in which a joiner tries the slots. A host that a peer took over may need its journal to
+// prove that its guests lost nothing (volume/losses.h), so that slot is its own first choice and
+// everybody else's last.
+std::vector<SlotIndex> joining_order(std::span<const Peer> peers, uint32_t host_slots,
+                                     std::string_view joiners_name);
 
 inline bool is_fencing(const SlotRecord& slot, Incarnation victim) {
   return slot.number == victim.number && slot.state == SlotState::fencing;

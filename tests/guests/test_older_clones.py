@@ -20,7 +20,9 @@ class Story:
     """A guest on h0 writes "early", the LUN is cloned, and the guest writes on."""
 
     def __init__(self, make_fleet):
-        self.fleet = make_fleet(hosts=1, san_options={"no_login_attention": True})
+        self.fleet = make_fleet(
+            hosts=1, san_options={"no_login_attention": True}, format_options=["--max-hosts", "2"]
+        )
         self.lab, self.host = self.fleet.lab, self.fleet.lab.hosts[0]
         self.clone = self.lab.directory / "clone"
         self.fleet.create_image(VHOST)
@@ -50,8 +52,8 @@ class Story:
         stranger = self.lab.add_host()
         self.lab.atsfs("evict", stranger.mount, self.host.name)
         if use == "reused":
+            assert self.lab.add_host().state()["slot"] == 0  # for want of any other
             stranger.stop()
-            assert stranger.start().state()["slot"] == 0
             time.sleep(6 * HEARTBEAT)  # until that slot's version has overtaken the real one's
 
     def assert_guest_is_refused_and_clone_untouched(self):

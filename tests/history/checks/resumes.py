@@ -4,13 +4,12 @@ until then. What it reads afterwards is judged by `contents`."""
 import re
 
 from history.checks.history import AUDIT_LAG, CHANGES, LOCKS, NO_SILENCE, Violation
-from history.checks.progress import outages, saves, setbacks
+from history.checks.progress import setbacks
 from history.checks.spans import Spans
 from history.clients.resumed_guests import REFUSED, RESUMED, SUSPENDED, UNANSWERED
 from history.record import NEVER
 
 TRANSFERS = CHANGES | {"read", "fsync"}
-FREEING = {"discard", "zero", "truncate"}
 HEARTBEATS_TO_SPARE = 2.0  # seconds
 NAMED_HOST = re.compile(r": (\S+) has held")
 
@@ -92,20 +91,6 @@ class Guest:
             if change.start < refusal.end
         )
 
-    def may_lack_proof(self, refusal):
-        """Nothing is lost, but an unflushed change has left no trace: the image's blocks were freed
-        after the takeover, and a host that joined meanwhile wrote over the journal."""
-        history = self.history
-        fences = (each.start for each in history.fences if each.target == self.host)
-        fenced = max((time for time in fences if time < refusal.end), default=NEVER)
-        for handle in self.handles:
-            done = [e for e in handle.requests if e.kind in CHANGES and e.ok and e.start < fenced]
-            unflushed = [change for change in done if handle.durable_at(change) > refusal.end]
-            since = unflushed[0].start - history.settings.window if unflushed else NEVER
-            if any(change.kind in FREEING and since < change.end for change in done):
-                return has_a_peer_joined(history, self.host, fenced - AUDIT_LAG, refusal.end)
-        return False
-
     def has_new_cause(self, resume, failure):
         """A kill is none by itself, where a guest outlives its daemon."""
         settings = self.history.settings
@@ -120,15 +105,6 @@ class Guest:
             and not (event.path == "kill" and is_harmless)
             for event in setbacks(self.history, self.host)
         )
-
-
-def has_a_peer_joined(history, host, start, end):
-    saved = saves(history)
-    return any(
-        outages(history, login.target, saved[login.target]).touching(login.end, login.end)
-        for login in history.by_kind["login"]
-        if login.target != host and start < login.end < end
-    )
 
 
 def is_overwritten(change, changes, kill):
@@ -177,8 +153,6 @@ def check_refused(history):
             history.tally["guests refused for a write that may be lost"] += 1
         elif guest.may_have_lost_a_failed_write(refusal):
             history.tally["guests refused for a write that was never answered"] += 1
-        elif not rivals and guest.may_lack_proof(refusal):
-            history.tally["guests refused for lack of proof"] += 1
         else:
             text = "a refusal does not name the rival" if rivals else "a refusal has no cause"
             yield Violation("resume", text, (guest.boot, refusal, problem))

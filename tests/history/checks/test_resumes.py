@@ -184,36 +184,16 @@ def refused_for_an_unanswered_write_from_before_its_last_resume(story, falsified
     guest.resume("refused")
 
 
-def refuse_for_lack_of_proof(story, steps=("discard",), peers_fault="kill", joins_early=False):
+@STORIES.of("resume", resumes.check_refused)
+def refused_because_a_peer_joined_after_its_discard(story, falsified):
     guest = Guest(story)
-    for step in steps:
-        guest.disk.do(step)
-    story.fault(peers_fault, "h2")
-    events = [guest.fail, lambda: story.add("array", "login", target="h2")]
-    for event in events[:: -1 if joins_early else 1]:
-        event()
-        story.wait(3)
-    guest.resume("refused")
-
-
-@STORIES.of("resume", resumes.check_refused)
-def refused_though_its_discard_was_flushed(story, falsified):
-    refuse_for_lack_of_proof(story, steps=["discard", "fsync" if falsified else "discard"])
-
-
-@STORIES.of("resume", resumes.check_refused)
-def refused_though_it_had_freed_nothing(story, falsified):
-    refuse_for_lack_of_proof(story, steps=["write" if falsified else "discard"])
-
-
-@STORIES.of("resume", resumes.check_refused)
-def refused_though_the_peer_had_only_reconnected(story, falsified):
-    refuse_for_lack_of_proof(story, peers_fault="drop" if falsified else "kill")
-
-
-@STORIES.of("resume", resumes.check_refused)
-def refused_though_the_peer_joined_before_the_takeover(story, falsified):
-    refuse_for_lack_of_proof(story, joins_early=falsified)
+    guest.disk.do("discard")
+    story.fault("kill", "h2")
+    guest.fail()
+    story.wait(3)
+    story.add("array", "login", target="h2")
+    story.wait(3)
+    guest.resume("refused" if falsified else "resumed")
 
 
 @STORIES.of("resume", resumes.check_refused)

@@ -121,11 +121,12 @@ SCENARIO(no_guest_is_resumed_before_the_volume_is_upgraded) {
 }
 
 SCENARIO(a_rival_that_has_only_just_joined_is_named) {
-  Story story(seed, 3);
-  // Host 0 will rejoin in the lowest free slot, and so wipe out that name if it is the rival's.
-  const auto slot_of = [&](size_t host) { return story.life(host).volume().incarnation().slot; };
-  const size_t rival = slot_of(1) < slot_of(2) ? 1 : 2;
-  story.must(story.life(rival).unmount());
+  ClusterOptions options = small_cluster(seed, 3);
+  options.mount_all = false;  // so that no slot has the rival's name when host 0 rejoins
+  Story story(options);
+  story.mount(0);
+  story.mount(1);
+  constexpr size_t rival = 2;
   Guest& guest = story.start_guest("image");
   story.take_over_and_rejoin();
   story.mount(rival);
@@ -373,8 +374,12 @@ SCENARIO(a_map_that_is_not_yet_replayed_excuses_nothing) {
 // The tidier's lease, the freed block's next owner and the slot's next host all change what the
 // guest wrote, and none of it is a loss.
 SCENARIO(a_guest_resumes_after_tidying_and_the_reuse_of_its_slot) {
-  Story story(seed, 3);
-  story.must(story.life(2).unmount());
+  ClusterOptions options = small_cluster(seed, 3);
+  options.format.max_hosts = 2;  // or a joiner would take another slot
+  options.mount_all = false;
+  Story story(options);
+  story.mount(0);
+  story.mount(1);
   Guest &trimming = story.start_guest("trimming"), &growing = story.start_guest("growing");
   story.must(trimming.disk(0).write(block_bytes, 2 * KiB));
   story.must(trimming.disk(0).zero(block_bytes, block_bytes, ZeroMode::punch, true));
@@ -396,8 +401,33 @@ SCENARIO(a_guest_resumes_after_tidying_and_the_reuse_of_its_slot) {
   for (uint64_t size = 1; size <= 2 * story.cluster.geometry().journal_capacity; ++size) {
     story.must(other.write(size, 1));
   }
+  story.close(other);
+  story.must(story.life(2).unmount());
   story.rejoin();
   story.require_resumed(growing);
+  story.end();
+}
+
+// Once the tidier has freed the discarded block, only the journal shows that nothing was lost.
+SCENARIO(a_joiner_leaves_a_suspended_guest_its_proof) {
+  ClusterOptions options = small_cluster(seed, 3);
+  options.mount_all = false;
+  Story story(options);
+  story.mount(0);
+  story.mount(1);
+  Guest& guest = story.start_guest("image");
+  story.must(guest.disk(0).zero(block_bytes, block_bytes, ZeroMode::punch, true));
+  story.must(guest.disk(0).write(4 * block_bytes, 2 * KiB));
+  story.cut_off();
+  story.await_takeover();
+  story.cluster.run_for(5s);
+  story.mount(2);
+  CheckedFile& other = story.create(2, "other");
+  for (uint64_t size = 1; size <= 2 * story.cluster.geometry().journal_capacity; ++size) {
+    story.must(other.write(size, 1));
+  }
+  story.rejoin();
+  story.require_resumed(guest);
   story.end();
 }
 
