@@ -1,6 +1,6 @@
 # A recoverer that is stuck
 
-**Result.** A stuck recoverer ends its own command and gives the job up, and a flush is sent again instead of being ended. This
+**Result.** A stuck recoverer ends its own command and gives the job up, and a flush is sent again and then [left behind](#yielding-with-a-flush-still-out) instead of being ended. This
 holds; option 1 below, in which peers fence it, [was overturned and removed](#slow-flushes-overturned-option-1).
 
 ## The problem
@@ -73,7 +73,29 @@ and a loss of the cache voids both. The takeover may have ended by then, which r
 A write must still be ended, and a slow abort can silence its sender. So a takeover no longer counts as a need for a recoverer that has said it is
 overdue: preempting it would wait for the same abort. With aborts of 25 s, a grace of 8 s and a window of 60 s that took the losses from one host to none.
 
-The price is in P5's conditions: a recoverer that cannot flush keeps the job until it can, or is evicted, and one that dies while overdue costs a stale window.
+The price is in P5's conditions: a recoverer that dies while overdue costs a stale window.
+
+## Yielding with a flush still out
+
+For a while a recoverer that could not flush kept the job until it was evicted. We had held that a replay must flush even to give up. But the flush was
+never the point: a write that is not flushed is sent again after any login, perhaps over a newer map. So after 30 s the recoverer takes those writes out
+of its log, waits for any resend that is under way, and yields. No session ends, so no abort can silence it. The successor flushes first, as ever, and finds what a
+recoverer's death would have left. All of that host's replays fail together, because the log does not say whose a write is.
+
+On an array that is slow for everybody, somebody must wait. Only the second of these was built:
+
+| How long a recoverer waits for a flush | |
+|---|---|
+| Its own patience, which doubles | Every host must have a turn before any waits longer: 47 turns of 30 s. This is the guard `successor_waits_longer_for_a_flush` removed. |
+| **Twice as long as any peer was seen to be overdue, and 30 s more** | 30, 60, 120 s, whoever has the job. Flushes of 90 s take three turns among 12 hosts. The slots already carry the number. |
+| By a count of turns in the victim's slot | A new field and a feature flag. Turns that failed for another reason would count too. |
+| For ever, but only a host that has just flushed may take a yielded job | Two hosts that cannot flush would cost no more than one. But it needs a probe on every host, and one quick flush says little of the next. |
+
+A slow array pays for the turns that were given up: 30 s if its flushes take 45 s, and 90 s if they take 90 s, on top of a replay of three flushes or more.
+
+- **A replay's write no longer waits for room in the log.** A host that cannot flush soon has a full one, and that wait could not be given up.
+- **A restart does not yield** while it has writes or open files to inherit. A peer could finish the job, but slow flushes would then cost healthy guests their leases.
+  I hoped that the second flush could now go, as yielding gets past a lost one in time. A restart still needs it (`a_restart_gets_past_a_lost_flush`).
 
 ## What is left
 

@@ -172,7 +172,7 @@ The restart test on the oldest kernel picks the daemon by its threads as well as
 | 2f4e86c, c2a6d27, f22d09a, 946505f | Stricter. |
 | The runs, `is_in_doubt` and power cuts (0071eda) | Stricter. The named kinds imply the ten that were demanded. |
 | A resume refused for an unanswered write (0071eda) | Looser, rightly: the guide already said so, and it needs a cache that was lost while that write waited. |
-| A resume refused for lack of proof (a0706e5) | **Looser**, and the guide was widened to match. It excuses only a refusal, never a resume, and we accept refusing what cannot be proved. But the record does not show slots, so any failed peer's return counts, and not only one into this host's slot. |
+| A resume refused for lack of proof (a0706e5) | **Looser**, and the guide was widened to match. It excuses only a refusal, never a resume, and we accept refusing what cannot be proved. But the record does not show slots, so any failed peer's return counts, and not only one into this host's slot. (Since taken back.) |
 | The errands' kills (5d3afb3) | As strict. Only commits are held now, which is what the test is about. |
 | `EBUSY` after a shrink (dac2c99) | **It was too loose, and is tightened.** It excused a shrink up to 2 s before the open, which was a defect (abdedd0); that now needs a fault. And a write under QEMU's lock could always be refused, since its own lease explained that. Now that needs a handoff or a fault. |
 Migration without locks, read by somebody who did not write it:
@@ -193,7 +193,7 @@ Migration without locks, read by somebody who did not write it:
 | `a_worker_changes_nothing_until...`, `die_while_burying_a_write` (bb784af) | As strict: each reaches the same state by another way, and its mutation is still red. |
 | `TheLastKeyStaysBehind` (af06aca) | As strict, for a changed rule: a leaver keeps one key until the next leaves. |
 | Seeds and histories ask only for sessions that fit (af06aca) | **Looser**, as the promise is. No seed now meets a refused session; only directed tests do. `check_workers` is stricter. |
-| The assertion that only a worker touches its path (af06aca) | It went, since both now do. Nothing in the simulation replaces it. ThreadSanitizer is silent on the real connection, also with one session and with swap. |
+| The assertion that only a worker touches its path (af06aca) | It went, since both now do. Nothing in the simulation replaces it. ThreadSanitizer is silent on the real connection, also with one session and with swap. (Since restored, for shared sessions: `InProcessPath::check_threads`.) |
 | Logins that are counted (457d621, bf1d929) | As strict, for four sessions. |
 | The audit and a leaver's key (f69a1ba) | As strict: its removal excuses nothing now, and a write under it is still late. |
 | The fixture's service delay (5dc9235) | Unchanged for every older test. |
@@ -214,7 +214,7 @@ Judged by a reader who wrote none of them.
 |---|---|
 | `check_carried` (816190b) | The checker was wrong, since an heir may hand off what it adopted. Only holders after that request are excused, and only for a writer's lease. `check_granted` still judges them. |
 | `require_a_need` (c23f9a8) | Stricter: an overdue recoverer's job no longer excuses its early takeover. |
-| `a_recoverer_that_cannot_yield_is_fenced`, and the guard `stuck_recoverer_is_fenced` | Went with the mechanism. The replacement is stricter for P8, and **weaker for P5**: it wants the takeover within a second of the flush, and no longer within P5's deadline. P5's conditions say so. One lost flush still has the deadline. |
+| `a_recoverer_that_cannot_yield_is_fenced`, and the guard `stuck_recoverer_is_fenced` | Went with the mechanism. The replacement is stricter for P8, and **weaker for P5**: it wants the takeover within a second of the flush, and no longer within P5's deadline. P5's conditions say so. One lost flush still has the deadline. (Since restored, as `a_recoverer_that_cannot_flush_yields_and_lives`.) |
 | The guard `half_an_inheritance_is_flushed` | The flush is still sent, under `inherited_writes_are_flushed`. The scenario no longer tells whether it is, since the replay's first flush follows and can no longer be recalled. Nothing can yield in between. |
 | `KeyList.AStaleOneFencesNobody` (492ace1) | As strict. With sessions compared again instead of registrations, it is red. |
 | `Referee::check_reset` (7dd1566, 20ea4f9, e48c31a) | New, and loosened twice. With both of its rules removed, the storm is back (1,365 resets in 140 s), and the referee alone stops that run; of the random seeds, 201 is the first red one. It does not count the resets of a host that a fault is aimed at, nor ask how soon a host fails over. Only scenarios do. |

@@ -134,7 +134,7 @@ Task<Result<T>> HostSession::send(Task<Result<T>> command, Lane lane, bool meets
   if (lane == Lane::control) co_return watch(co_await command);
   if (!is_confirmed()) CO_TRY(co_await confirmed());
   if (quiescent_) co_return fail(being_unmounted());
-  if (lane == Lane::recovery && is_recalled_) co_return fail(recalled());
+  if (lane == Lane::recovery && recall_ != Recall::none) co_return fail(recalled());
   auto entry = in_flight_.enter();
   const Instant sent = runtime_.now();
   Task<Result<T>> tracked =
@@ -200,8 +200,26 @@ Task<Status> HostSession::unmap(std::span<const Extent> extents, Lane lane) {
 }
 
 void HostSession::recall_recovery(Duration age) {
-  is_recalled_ = replays_ > 0;
+  if (replays_ > 0) recall_ = std::max(recall_, Recall::all_but_flushes);
   device_.recall(age);
+}
+
+void HostSession::give_up_flushes() {
+  if (replays_ == 0) return;
+  reached("replays_flush_given_up");
+  recall_ = Recall::all;
+  flushed_.notify_all();
+}
+
+// We are about to yield, and a write that is not flushed may be sent again at any time. If they are
+// forgotten, the successor finds what a dead recoverer would have left, and it flushes first.
+Task<> HostSession::settle_recovery_writes() {
+  if (!guard("yield_is_flushed")) co_return;
+  const Status flushed = co_await barrier(Lane::recovery);
+  if (!was_recalled(flushed)) co_return;  // any other failure has fenced this host
+  ATSFS_ASSERT(recall_ == Recall::all);   // so no replay that has lost its writes can succeed
+  if (!guard("unflushed_replay_is_forgotten")) co_return;
+  (void)co_await recovery_steps_.track(device_.forget_recovery_writes());
 }
 
 Task<Status> HostSession::flush(Lane lane) {
@@ -214,22 +232,24 @@ Task<Status> HostSession::flush(Lane lane) {
                   flushed.error().message);
 }
 
-// A replay that has written must flush even to give up. But a flush does no harm by landing late,
-// so one that is overdue is left alone, and another is sent beside it. The first answer counts.
+// A flush does no harm by landing late, so one that is overdue is left alone, and another is sent
+// beside it. The first answer counts, unless the wait has been given up.
 Task<Status> HostSession::flush_a_replay() {
   const auto outcome = std::make_shared<std::optional<Status>>();
+  auto is_awaited = [&] { return !*outcome && !fenced_ && recall_ != Recall::all; };
   ++replay_flushes_;
-  for (Duration patience = first_flush_patience; !*outcome && !fenced_; patience *= 2) {
+  for (Duration patience = first_flush_patience; is_awaited(); patience *= 2) {
     const bool sends_one = patience == first_flush_patience || guard("overdue_flush_is_sent_again");
     if (sends_one) background_.spawn(flush_into(outcome));
     const Instant deadline = runtime_.now() + patience;
-    while (!*outcome && !fenced_ && runtime_.now() < deadline) {
+    while (is_awaited() && runtime_.now() < deadline) {
       (void)co_await wait(flushed_, deadline - runtime_.now());
     }
   }
   ATSFS_ASSERT(replay_flushes_ > 0);
   --replay_flushes_;
-  co_return outcome->value_or(alive());
+  CO_TRY(alive());
+  co_return recall_ == Recall::all ? fail(recalled()) : **outcome;
 }
 
 Task<> HostSession::flush_into(std::shared_ptr<std::optional<Status>> outcome) {

@@ -100,18 +100,22 @@ class HostSession {
   // Every command in the recovery lane is one of these.
   Unanswered& recovery_steps() { return recovery_steps_; }
   // Runs `replay`, which uses that lane. A recall fails all replays that are running, and any that
-  // begin before those have ended.
+  // begin before those have ended. Nothing that a failed one has written can be sent again.
   template <typename T>
-  Task<T> recallable(Task<T> replay) {
+  Task<Result<T>> recallable(Task<Result<T>> replay) {
     ++replays_;
-    T outcome = co_await replay;
+    const uint64_t writes = recovery_writes_;
+    Result<T> outcome = co_await replay;
+    if (!outcome && recovery_writes_ != writes) co_await settle_recovery_writes();
     ATSFS_ASSERT(replays_ > 0);
-    if (--replays_ == 0) is_recalled_ = false;
+    if (--replays_ == 0) recall_ = Recall::none;
     co_return outcome;
   }
   void recall_recovery(Duration age);
+  // A recall that ends no session, and also ends the replays' waits for flushes. Only while every
+  // unflushed write of that lane is a replay's.
+  void give_up_flushes();
   bool is_flushing_a_replay() const { return replay_flushes_ > 0 && !device_.is_resending(); }
-  uint64_t recovery_writes() const { return recovery_writes_; }
 
   // Passes on the outcome of a Device call, fencing the session if the device is.
   template <typename T>
@@ -125,9 +129,12 @@ class HostSession {
   TaskGroup& background() { return background_; }
 
  private:
+  enum class Recall : uint8_t { none, all_but_flushes, all };
+
   template <typename T>
   Task<Result<T>> send(Task<Result<T>> command, Lane lane, bool meets_array = true);
   void confirm_until(Instant time);
+  Task<> settle_recovery_writes();
   Task<Status> flush_a_replay();
   Task<> flush_into(std::shared_ptr<std::optional<Status>> outcome);
   Task<Status> hear_once_durable(Features seen);
@@ -149,7 +156,7 @@ class HostSession {
   Unanswered recovery_steps_;
   uint64_t recovery_writes_ = 0;
   uint32_t replays_ = 0, replay_flushes_ = 0;
-  bool is_recalled_ = false;
+  Recall recall_ = Recall::none;
   bool quiescent_ = false;
   Gate in_flight_{runtime_};  // outside the control lane
   std::list<Signal*> waits_;

@@ -11,17 +11,22 @@ constexpr Duration most_patience = 1h;
 
 }  // namespace
 
-void Progress::review(bool may_recall) {
+void Progress::review(bool may_recall, bool may_give_up_flushes) {
   ATSFS_ASSERT(session_.self());
   const uint64_t beats = registry_.peer(session_.self().slot).record.beats;
   const std::optional<uint64_t> oldest = session_.recovery_steps().oldest();
+  note_overdue_peers();
   if (std::exchange(oldest_step_, oldest) != oldest || !oldest) {
     oldest_since_beat_ = beats;
     has_recalled_ = false;
     if (is_overdue()) lose_patience();
+    beats_for_a_flush_ = 2 * (patience_ / session_.beat_interval() + peers_overdue_beats_);
   }
   auto is_fencing = [](const Peer& peer) { return peer.record.state == SlotState::fencing; };
-  if (!oldest && std::ranges::none_of(registry_.peers(), is_fencing)) patience_ = first_patience;
+  if (!oldest && std::ranges::none_of(registry_.peers(), is_fencing)) {
+    patience_ = first_patience;
+    peers_overdue_beats_ = 0;
+  }
 
   const uint64_t waited = beats - oldest_since_beat_,
                  allowed = patience_ / session_.beat_interval();
@@ -33,7 +38,12 @@ void Progress::review(bool may_recall) {
   heartbeat_.bulletin().overdue_beats = overdue;
   // A flush is the command most likely to be slow, and the end of its session would wait for it.
   const bool spares_a_flush = session_.is_flushing_a_replay() && guard("flush_is_not_recalled");
-  if (spares_a_flush) return;
+  if (spares_a_flush) {
+    const bool gives_up =
+        waited > beats_for_a_flush_ && may_give_up_flushes && guard("overdue_flush_is_yielded");
+    if (gives_up) session_.give_up_flushes();
+    return;
+  }
   // Once for each step, or a slow one would be sent again for ever.
   const bool is_announced = overdue > 0 && heartbeat_.announced().overdue_beats > 0;
   const bool recalls =
@@ -42,6 +52,15 @@ void Progress::review(bool may_recall) {
     has_recalled_ = true;
     reached("takeover_recalled");
     session_.recall_recovery(patience_ / 2);
+  }
+}
+
+void Progress::note_overdue_peers() {
+  if (!guard("successor_waits_longer_for_a_flush")) return;
+  for (const Peer& peer : registry_.peers()) {
+    if (!peer.is_live() || peer.slot == session_.self().slot) continue;
+    peers_overdue_beats_ =
+        std::max<uint64_t>(peers_overdue_beats_, peer.record.bulletin.overdue_beats);
   }
 }
 

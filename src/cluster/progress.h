@@ -2,12 +2,16 @@
 //
 // A step of a takeover that the array has not answered within this host's patience is overdue. The
 // host says so in its slot, and then recalls its commands, so that it can finish the job or yield
-// it.
+// it. A flush is not recalled: the host waits twice as long, and then yields with the flush still
+// out.
 //
 // Invariants:
 // - Time is counted in this host's own good heartbeats, so a stall uses none of it (P8).
 // - A recall can cost this host its heartbeat, if the array cannot abort the command. So it comes
 //   only after the slot says "overdue", and peers can tell that the takeover was the cause.
+// - Each recoverer waits twice as long for a flush as any peer was seen to be overdue, so a job
+// does
+//   not go round all the hosts of an array that is only slow.
 #pragma once
 
 #include "cluster/heartbeat.h"
@@ -20,7 +24,7 @@ class Progress {
       : session_(session), registry_(registry), heartbeat_(heartbeat) {}
 
   // After each tick.
-  void review(bool may_recall);
+  void review(bool may_recall, bool may_give_up_flushes);
   bool is_overdue() const { return heartbeat_.bulletin().overdue_beats > 0; }
 
   // Doubles each time that it runs out, so that an array which is only slow gets there in the end.
@@ -30,12 +34,17 @@ class Progress {
  private:
   static constexpr Duration first_patience = 15s;
 
+  void note_overdue_peers();
+
   HostSession& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Duration patience_ = first_patience;
   std::optional<uint64_t> oldest_step_;
   uint64_t oldest_since_beat_ = 0;
+  uint64_t peers_overdue_beats_ = 0;  // the most, since no takeover was last under way
+  uint64_t beats_for_a_flush_ =
+      0;  // fixed for each step, or two recoverers would outbid each other
   bool has_recalled_ = false;
 };
 

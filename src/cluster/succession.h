@@ -42,6 +42,7 @@ class Succession {
   // Every write is flushed, and the slot is about to be left.
   Task<> note_clean_exit();
 
+  bool owes_writes() const { return owes_writes_; }
   Lineage lineage() const { return record_.lineage; }
   const Losses& losses() const { return record_.losses; }
 

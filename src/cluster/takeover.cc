@@ -52,7 +52,7 @@ Task<> Takeovers::watch() {
   const Incarnation self = session_.self();
   while (co_await heartbeat_.next_tick()) {
     if (session_.self() != self) break;
-    progress_.review(may_recall());
+    progress_.review(may_recall(), may_give_up_flushes());
     for (const Peer& victim : registry_.peers()) {
       if (victim.record.state != SlotState::fencing) continue;
       const Incarnation recoverer = victim.record.recoverer;
@@ -105,6 +105,15 @@ bool Takeovers::is_kept_for_its_successor(const SlotRecord& record) const {
 bool Takeovers::may_recall() const {
   auto has_cost_a_host = [&](SlotIndex slot) { return registry_.peer(slot).record.cost_a_host; };
   return std::ranges::none_of(active_, has_cost_a_host) || !guard("stuck_takeover_costs_one_host");
+}
+
+// What a restart inherits, no other host could save. Its guests wait for the flush as any do (P8).
+bool Takeovers::may_give_up_flushes() const {
+  auto passes_files = [&](SlotIndex slot) {
+    return is_earlier_life(registry_.peer(slot).record) && !inherited_files_.is_empty;
+  };
+  const bool inherits = succession_.owes_writes() || std::ranges::any_of(active_, passes_files);
+  return !inherits || !guard("restart_outwaits_its_flushes");
 }
 
 bool Takeovers::needs_us(const Peer& peer) const {
@@ -291,14 +300,8 @@ Task<Status> Takeovers::recover(Slot& slot, Incarnation victim, Instant began) {
   if (inherits) CO_TRY(co_await succession_.inherit(victim));
   Replayed replayed;
   if (has_journal(victim)) {
-    const uint64_t writes = session_.recovery_writes();
-    Result<Replayed> outcome =
-        co_await session_.recallable(replay(victim, slot->bulletin.journal_tail, is_restart));
-    // We are about to yield, and a write that is not flushed may be sent again at any time.
-    const bool must_flush =
-        !outcome && session_.recovery_writes() != writes && guard("yield_is_flushed");
-    if (must_flush) CO_TRY(co_await session_.barrier(Lane::recovery));
-    CO_ASSIGN(replayed, std::move(outcome));
+    const Sequence tail = slot->bulletin.journal_tail;
+    CO_ASSIGN(replayed, co_await session_.recallable(replay(victim, tail, is_restart)));
     CO_TRY(co_await wait_until_mute(slot, victim));
   } else if (is_restart) {
     if (guard("rescue_slot_passes_its_claims_on")) co_await inherited_files_.pass(victim, heir());

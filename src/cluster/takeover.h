@@ -6,7 +6,7 @@
 // - A journal is replayed only by the recoverer that the slot names, and only once the victim is
 //   drained.
 // - A recoverer is replaced only when it is drained itself, or has yielded with nothing of its
-//   replay in flight.
+//   replay in flight but flushes, and nothing that it could send again.
 // - A host whose heartbeat goes on is never fenced, unless it is evicted.
 // - A takeover ends only once the victim can answer nothing from memory. That alone rests on
 //   clocks.
@@ -69,6 +69,7 @@ class Takeovers {
   bool is_kept_for_its_successor(const SlotRecord& record) const;
   bool needs_us(const Peer& peer) const;
   bool may_recall() const;
+  bool may_give_up_flushes() const;
   Task<> attempt(Incarnation victim, TakeoverReason reason);
   Task<Status> tracked(Task<Status> step) {
     return session_.recovery_steps().track(std::move(step));

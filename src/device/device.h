@@ -184,6 +184,9 @@ class Device {
   virtual void recall(Duration age) = 0;
   // Unflushed writes are being sent again, and flushes wait here for them.
   virtual bool is_resending() const { return false; }
+  // Once this returns, no write that the recovery lane has made is sent again, or is on its way. No
+  // flush vouches for them any more.
+  virtual Task<Status> forget_recovery_writes() { co_return ok(); }
 
   // For timed fencing. After `time`, and until a call names a later one, nothing that changes the
   // LUN is sent outside the control lane, for the first time or again.

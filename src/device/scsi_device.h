@@ -62,6 +62,7 @@ class ScsiDevice final : public Device {
   }
   void recall(Duration age) override { paths_.recall(age); }
   bool is_resending() const override { return resending_; }
+  Task<Status> forget_recovery_writes() override;
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   size_t workers() const override { return worker_budgets_.size(); }
   Channel& channel(ThreadId worker) override { return paths_.channel(worker); }

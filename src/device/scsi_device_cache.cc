@@ -79,6 +79,12 @@ Status ScsiDevice::judge_flush(const Reply& reply) {
   return status;
 }
 
+Task<Status> ScsiDevice::forget_recovery_writes() {
+  unflushed_.forget_recovery_writes();
+  while (resending_ && guard("yield_outwaits_a_resend")) co_await caught_up_.wait();
+  co_return paths_.check_not_ended();
+}
+
 void ScsiDevice::note_disturbance() {
   if (!guard("lost_writes_are_resent")) return;
   disturbances_ += info().volatile_cache;
@@ -188,7 +194,9 @@ Task<> ScsiDevice::flush_early() {
 }
 
 Task<Status> ScsiDevice::make_room_in_log(Lane lane) {
-  if (lane == Lane::control) co_return ok();
+  // A replay flushes what it writes, in a wait that it can give up.
+  const bool is_exempt = lane == Lane::recovery && guard("replay_waits_for_no_room");
+  if (lane == Lane::control || is_exempt) co_return ok();
   reached("unflushed_log_full");
   while (log_is_full()) {
     if (flushing_early_) {

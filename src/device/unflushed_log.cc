@@ -16,6 +16,7 @@ bool UnflushedLog::add(Extent extent, Buffers data, bool for_next_process, Label
   const bool to_be_saved = for_next_process && is_saving();
   const std::optional<Piece> saved = to_be_saved ? saved_->add(extent, data, label) : std::nullopt;
   Entry& entry = entries_.emplace_back(saved.value_or(Piece{extent}));
+  if (!for_next_process) entry.kind = Kind::recovery;
   if (saved) {
     entry.saved_until = saved_->end();
   } else if (const uint64_t bytes = total_bytes(data)) {
@@ -30,6 +31,12 @@ bool UnflushedLog::add(Extent extent, Buffers data, bool for_next_process, Label
 void UnflushedLog::note_doubt(Extent extent, Buffers data, Label label) {
   if (!is_saving() || label == Label{} || !touches(extent)) return;
   (void)saved_->add(extent, data, label, /*is_in_doubt=*/true);
+}
+
+void UnflushedLog::forget_recovery_writes() {
+  for (Entry& entry : entries_) {
+    if (entry.kind == Kind::recovery) entry.kind = Kind::forgotten;
+  }
 }
 
 // The array's cache is shared, so this also counts against the predecessor's writes.
@@ -68,7 +75,9 @@ bool UnflushedLog::touches(Extent extent) const {
 std::vector<Piece> UnflushedLog::newest_content() const {
   std::vector<Piece> pieces;
   pieces.reserve(entries_.size());
-  for (const Entry& entry : entries_) pieces.push_back(entry.piece);
+  for (const Entry& entry : entries_) {
+    if (entry.kind != Kind::forgotten) pieces.push_back(entry.piece);
+  }
   return atsfs::newest_content(pieces);
 }
 

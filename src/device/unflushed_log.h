@@ -22,6 +22,10 @@ class UnflushedLog {
   // For a write that may or may not have landed. It is never sent again.
   void note_doubt(Extent extent, Buffers data, Label label);
 
+  // Those that were not `for_next_process` leave newest_content(). Their memory stays until a
+  // flush.
+  void forget_recovery_writes();
+
   // `is_complete` if the log has every write that this flush should have covered.
   void note_failed_flush(bool is_complete);
   // One that began after the log was last sent again.
@@ -35,8 +39,10 @@ class UnflushedLog {
   std::vector<Piece> newest_content() const;  // valid until the log next changes
 
  private:
+  enum class Kind : uint8_t { own, recovery, forgotten };
   struct Entry {
     Piece piece;
+    Kind kind = Kind::own;
     std::optional<SavedWrites::Position> saved_until;
     std::unique_ptr<uint8_t[]> heap;
   };

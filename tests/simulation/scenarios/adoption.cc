@@ -177,6 +177,34 @@ SCENARIO(a_restart_keeps_its_leases_and_locks) {
   stage.end();
 }
 
+// The flush of its inherited writes is prompt, and that of its replay is not.
+SCENARIO(a_restart_keeps_its_leases_however_slow_its_flush) {
+  HostWithFiles stage(seed);
+  stage.kill();
+  Life& next = stage.cluster.start(home);
+  stage.faults.hinder(next, {hold_inside, {.operations = {Operation::flush}}, 50s, {}, 1});
+  stage.cluster.run_for(49s);
+  const bool has_waited = next.is_mounting();
+  stage.wait_until([&] { return !next.is_mounting(); }, "the restart has ended");
+  stage.carry_on();
+  require(has_waited, "progress", "the fault missed the restart");
+  stage.end();
+}
+
+SCENARIO(a_restart_gets_past_a_lost_flush) {
+  for (uint64_t skip : {0, 1, 2}) {
+    HostWithFiles stage(seed);
+    stage.kill();
+    Life& next = stage.cluster.start(home);
+    stage.faults.hinder(next, {hold_in_fabric, {.operations = {Operation::flush}}, 1h, 1, skip});
+    stage.cluster.run_for(20s);
+    require(!next.is_mounting(), "P5", "a restart waited for a flush that was lost");
+    stage.faults.heal();
+    stage.carry_on();
+    stage.end();
+  }
+}
+
 // The successor is killed at each of its steps, and its own successor at every ninth.
 void kill_an_adoption_at_every_step(uint64_t seed, uint32_t slots) {
   bool was_mounting = true;

@@ -14,7 +14,7 @@ using enum san::Operation;
 struct Outage {
   Outage(uint64_t seed, size_t hosts, uint16_t paths = 1)
       : Outage(options_for(seed, hosts, paths)) {}
-  explicit Outage(ClusterOptions options) : stage(options) {
+  explicit Outage(ClusterOptions options, bool has_second_image = false) : stage(options) {
     for (size_t host = 1; host < options.hosts; ++host) {
       guests.push_back(&stage.create(host, fmt::format("guest{}", host)));
       stage.populate(*guests.back(), 0, 1);
@@ -22,6 +22,7 @@ struct Outage {
     stage.cluster.run_for(stage.window());
     CheckedFile& image = stage.create(0, "image");
     root = root_address(stage.cluster.geometry(), image.id().index).copies[0];
+    if (has_second_image) stage.populate(stage.create(0, "second"), 0, 1);
     stage.populate(image, 0, 2);
     stage.faults.crash(victim);
   }
@@ -34,18 +35,28 @@ struct Outage {
     return options;
   }
 
-  // Calls `action` just after step 1.
-  void on_first_step(std::function<void(Life& recoverer)> action) {
-    stage.wait_until([&] { return victim.fate.deposed.has_come(); }, "the takeover begins");
+  Incarnation named_recoverer() {
     SectorBytes bytes;
     const Geometry& geometry = stage.cluster.geometry();
     const Sector slot = geometry.slot(victim.volume().incarnation().slot);
     stage.cluster.array().peek(slot, bytes);
-    const Incarnation named = decode<SlotRecord>(bytes, geometry, slot).value().record.recoverer;
+    return decode<SlotRecord>(bytes, geometry, slot).value().record.recoverer;
+  }
+
+  // Calls `action` just after step 1.
+  void on_first_step(std::function<void(Life& recoverer)> action) {
+    stage.wait_until([&] { return victim.fate.deposed.has_come(); }, "the takeover begins");
     for (Life& life : stage.cluster.lives()) {
-      if (life.volume().incarnation() == named) first_recoverer = &life;
+      if (life.volume().incarnation() == named_recoverer()) first_recoverer = &life;
     }
     action(*first_recoverer);
+  }
+
+  // From the first step on, only so many of the recoverer's flushes ever end.
+  void stick_flushes_after(uint64_t good_ones) {
+    on_first_step([&](Life& recoverer) {
+      stage.faults.hinder(recoverer, {hold_in_fabric, {.operations = {flush}}, 1h, {}, good_ones});
+    });
   }
 
   void require_recovery_in_time() {
@@ -153,17 +164,79 @@ SCENARIO(a_recoverer_whose_writes_all_stick_yields_and_lives) {
   outage.go_on_and_finish();
 }
 
-// Having written, it may not yield before it has flushed, and only its first flush ends.
-SCENARIO(a_recoverer_that_cannot_flush_keeps_its_guests_and_the_job) {
-  Outage outage(seed, 3);
-  outage.on_first_step([&](Life& recoverer) {
-    outage.stage.faults.hinder(recoverer, {hold_in_fabric, {.operations = {flush}}, 100s, {}, 1});
-  });
-  outage.stage.cluster.run_for(99s);
-  require(!outage.victim.fate.recovered.has_come(), "P2", "a replay was left unflushed");
-  outage.stage.cluster.run_for(2s);
-  require(outage.victim.fate.recovered.has_come(), "P5", "the takeover outlasted its flush");
+// Before it has written, with one copy of the page written, and with both.
+SCENARIO(a_recoverer_that_cannot_flush_yields_and_lives) {
+  for (uint64_t good_flushes : {1, 0, 2}) {
+    for (bool loses_the_cache : {false, true}) {
+      Outage outage(seed, 3);
+      Stage& stage = outage.stage;
+      outage.stick_flushes_after(good_flushes);
+      if (loses_the_cache) {
+        stage.wait_until([&] { return !outage.named_recoverer(); }, "the job is given up");
+        stage.faults.power_cut({san::PowerCut::Loss::everything});
+      }
+      outage.require_recovery_in_time();
+      outage.require_losses_of_at_most(0);
+
+      stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+        require(&life != outage.first_recoverer || command.operation != write, "P2",
+                "a recoverer wrote to a map after it had yielded");
+        return san::Treatment{};
+      };
+      stage.faults.drop_connections(*outage.first_recoverer, std::nullopt);
+      stage.cluster.run_for(1s);
+      stage.cluster.intercept = nullptr;
+      outage.go_on_and_finish();
+    }
+  }
+}
+
+// Ending the session of the stuck write has the other image's page sent again, and that is slow.
+// P5 grants each of these three faults its own time.
+SCENARIO(a_recoverer_that_cannot_flush_yields_only_after_its_resend) {
+  Outage outage(Outage::options_for(seed, 3, 1), /*has_second_image=*/true);
+  Stage& stage = outage.stage;
+  outage.stick_flushes_after(1);
+  uint64_t writes = 0;
+  Duration resend_lands{};
+  stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    if (&life != outage.first_recoverer || command.operation != write || ++writes == 1) {
+      return san::Treatment{};
+    }
+    if (writes == 3) resend_lands = stage.cluster.world().elapsed() + 10s;
+    return stage.faults.hold(life, command.id, hold_in_fabric, writes == 2 ? Duration(1h) : 10s);
+  };
+  stage.cluster.run_for(30s + 10s);
+  stage.wait_for_recovery(outage.victim);
+  stage.cluster.intercept = nullptr;
+  require(writes == 3, "progress", "the recoverer sent {} writes", writes);
+  require(outage.victim.fate.recovered.time > resend_lands, "P2",
+          "a recoverer yielded with a write on its way");
   outage.require_losses_of_at_most(0);
+  outage.go_on_and_finish();
+}
+
+// Its own guest fills the log of unflushed writes, which only a flush can empty.
+SCENARIO(a_recoverer_that_cannot_flush_yields_although_its_log_is_full) {
+  ClusterOptions options = Outage::options_for(seed, 3, 1);
+  options.device.unflushed_limit_bytes = 16 * KiB;
+  Outage outage(options);
+  Stage& stage = outage.stage;
+  uint64_t flushes = 0;
+  outage.on_first_step([&](Life& recoverer) {
+    stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+      if (&life != &recoverer || command.operation != flush) return san::Treatment{};
+      return stage.faults.hold(life, command.id, hold_reply, ++flushes == 1 ? 1s : Duration(1h));
+    };
+  });
+  stage.wait_until([&] { return flushes > 0; }, "the replay begins");
+  CheckedFile& guest = *outage.guests[outage.first_recoverer == &stage.life(1) ? 0 : 1];
+  const std::optional<Status>& written = stage.begin(guest.write(0, 16 * KiB));
+  outage.require_recovery_in_time();
+  stage.cluster.intercept = nullptr;
+  outage.require_losses_of_at_most(0);
+  stage.faults.heal();
+  stage.wait_until([&] { return written.has_value(); }, "the guest's write has ended");
   outage.go_on_and_finish();
 }
 
@@ -263,6 +336,30 @@ SCENARIO(flushes_that_turn_slow_in_a_replay_cost_no_host) {
   for (san::Effect place : {hold_inside, hold_in_fabric}) {
     for (Duration delay : {14s, 20s, 45s, 90s}) flush_slowly(seed, delay, place);
   }
+}
+
+// The first recoverer waits 30 s for a flush, the second 60 s and the third 120 s.
+SCENARIO(a_job_does_not_go_round_the_hosts_of_a_slow_array) {
+  Outage outage(seed, 12);
+  Stage& stage = outage.stage;
+  outage.on_first_step([&](Life&) {
+    stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+      if (command.operation != flush) return san::Treatment{};
+      return stage.faults.hold(life, command.id, hold_inside, 90s);
+    };
+  });
+  Incarnation last;
+  for (int turns = 0; !outage.victim.fate.recovered.has_come(); stage.cluster.run_for(1s)) {
+    const Incarnation named = outage.named_recoverer();
+    turns += named != std::exchange(last, named) && named;
+    require(turns <= 3, "progress", "the job goes round");
+    require(stage.cluster.world().elapsed() < outage.victim.fate.deposed.time + 10min, "progress",
+            "the replay does not end");
+  }
+  stage.cluster.intercept = nullptr;
+  stage.faults.heal();
+  outage.require_losses_of_at_most(0);
+  outage.go_on_and_finish();
 }
 
 SCENARIO(a_stuck_preemption_holds_up_no_takeover) {
