@@ -26,10 +26,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The array does not answer this host. See: An array outage"}
       - alert: AtsfsPathDown
-        expr: atsfs_usable_paths < atsfs_paths
+        expr: atsfs_usable_paths + atsfs_standby_paths < atsfs_paths
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "A path to the LUN does not work. See: An array outage"}
+      - alert: AtsfsPathAvoided
+        expr: atsfs_path_in_use{trouble!=""} >= 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A path to the LUN is slow or unsteady. See: An array outage"}
       - alert: AtsfsHostIsSilent
         expr: atsfs_silent_hosts > 0
         labels: {severity: warning}

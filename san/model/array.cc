@@ -83,18 +83,23 @@ FaultId Array::inject(Fault fault) {
   std::lock_guard lock(engine_->lock);
   FaultId id = engine_->faults.add(fault);
   if (fault.effect == Effect::cut_off) drop(*engine_, fault.scope);
+  engine_->announce_change(fault);
   if (fault.duration) engine_->runtime.schedule(*fault.duration, [this, id] { clear(id); });
   return id;
 }
 
 void Array::clear(FaultId fault) {
   std::lock_guard lock(engine_->lock);
+  for (const auto& [id, each] : engine_->faults.list()) {
+    if (id == fault) engine_->announce_change(each);
+  }
   engine_->faults.remove(fault);
   engine_->release_all(fault);
 }
 
 void Array::clear_faults() {
   std::lock_guard lock(engine_->lock);
+  for (const auto& [id, each] : engine_->faults.list()) engine_->announce_change(each);
   engine_->faults.clear();
   engine_->release_all(std::nullopt);
 }

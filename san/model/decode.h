@@ -39,10 +39,14 @@ enum class Opcode : uint8_t {
 };
 
 inline constexpr uint8_t read_capacity16_action = 0x10, get_lba_status_action = 0x12,
-                         report_opcodes_action = 0x0C;
+                         report_opcodes_action = 0x0C, report_port_groups_action = 0x0A;
 
 inline Opcode opcode_of(const Cdb& cdb) { return Opcode(cdb[0]); }
 inline uint8_t service_action_of(const Cdb& cdb) { return cdb[1] & 0x1F; }
+inline bool asks_for_port_groups(const Cdb& cdb) {
+  return opcode_of(cdb) == Opcode::maintenance_in &&
+         service_action_of(cdb) == report_port_groups_action;
+}
 size_t cdb_length(Opcode opcode);
 
 // Which reservations keep a stranger's command out.

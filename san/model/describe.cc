@@ -115,6 +115,7 @@ std::vector<Supported> supported_commands(const Options& options) {
                         write12}) {
     commands.push_back({opcode});
   }
+  if (options.alua != Alua::none) commands.push_back({maintenance_in, report_port_groups_action});
   if (options.reservations == Reservations::none) return commands;
   for (uint8_t action = 0; action <= 3; ++action) commands.push_back({reserve_in, action});
   for (uint8_t action = 0; action <= 6; ++action) commands.push_back({reserve_out, action});

@@ -42,6 +42,9 @@ class Engine {
   // odd_answers.cc
   void reconfigure(Configuration next);
 
+  // ports.cc
+  void announce_change(const Fault& fault);  // that has just begun or ended
+
   // aborts.cc
   struct Login {
     Nexus nexus;
@@ -120,12 +123,17 @@ class Engine {
   bool unmap(Job& job);
   bool write_same(Job& job);
   bool tear(Job& job, const Treatment& how);
+  Reply answer_question(Job& job);
   bool refused_by_medium(Job& job, bool allocates);
   void flip_one_bit(std::span<uint8_t> bytes);
 
   // odd_answers.cc
   std::optional<Reply> odd_refusal(Job& job);
   void bend_reply(Job& job);
+
+  // ports.cc
+  std::optional<Reply> refusal_by_port(Job& job);
+  Reply report_port_groups(const Job& job) const;
 
   // aborts.cc
   void reserve_out(const JobHandle& job);

@@ -51,11 +51,23 @@ void Engine::run(Job& job) {
       }
       break;
     default:
-      job.reply = opcode_of(job.request.cdb) == Opcode::request_sense
-                      ? request_sense(job)
-                      : describe(job.request, options, job.session->nexus.portal, medium.store());
+      job.reply = answer_question(job);
   }
   record(EventKind::executed, job, changed);
+}
+
+Reply Engine::answer_question(Job& job) {
+  constexpr uint8_t out_of_reach = 0x20;
+  const Session& session = *job.session;
+  const Opcode opcode = opcode_of(job.request.cdb);
+  if (opcode == Opcode::request_sense) return request_sense(job);
+  if (asks_for_port_groups(job.request.cdb)) return report_port_groups(job);
+  Reply reply = describe(job.request, options, session.nexus.portal, medium.store());
+  if (opcode == Opcode::inquiry && !reply.data.empty() &&
+      faults.is_in_force(Effect::unavailable, session.nexus, session.id)) {
+    reply.data[0] |= out_of_reach;
+  }
+  return reply;
 }
 
 bool Engine::refused_by_medium(Job& job, bool allocates) {

@@ -39,8 +39,13 @@ enum class Effect : uint8_t {
   busy,        // status BUSY
   aca_active,  // status ACA ACTIVE, as when another initiator has frozen the task set
   notice,      // a unit attention out of the blue, with any code
-  standby,     // the port is on standby: it takes logins, INQUIRY and reservation commands only
   short_keys,  // PERSISTENT RESERVE IN announces more than it sends
+
+  // The states of a port. Each takes logins, INQUIRY and REPORT TARGET PORT GROUPS.
+  non_optimised,  // and everything else
+  standby,        // and MODE SENSE and the reservation commands
+  unavailable,
+  transitioning,
 
   // The transport reports a Target Failure, beside status GOOD. The command may run all the same.
   target_failure,
@@ -48,11 +53,15 @@ enum class Effect : uint8_t {
   // commands that bring data do nothing.
   short_transfer,
 
+  slow,        // each command takes `delay` longer to reach the array
   slow_abort,  // aborting these hosts' commands takes `delay`, and they land at the end of it
   cut_off,     // connections drop and logins are refused; commands already sent live on
 };
 
 constexpr bool is_hold(Effect effect) { return effect <= Effect::hold_connection; }
+constexpr bool is_port_state(Effect effect) {
+  return effect >= Effect::non_optimised && effect <= Effect::transitioning;
+}
 
 // Empty fields match everything.
 struct Scope {
@@ -72,7 +81,7 @@ struct Fault {
   std::optional<uint64_t> count;     // only the next so many commands
   uint64_t skip = 0;                 // let so many commands pass first
   bool garbage = false;              // tear, tear_aborted: see choose_ruins()
-  Duration delay{};                  // slow_abort
+  Duration delay{};                  // slow, slow_abort
 };
 
 // What an interceptor wants done to one command. A hold lasts until Array::release().

@@ -58,6 +58,14 @@ std::vector<std::pair<FaultId, Fault>> FaultTable::list() const {
   return faults;
 }
 
+bool FaultTable::is_in_force(Effect effect, const Nexus& nexus, SessionId session) const {
+  return std::ranges::any_of(entries_, [&](const auto& each) {
+    const Entry& entry = each.second;
+    return entry.fault.effect == effect && entry.remaining > 0 &&
+           covers(entry.fault.scope, nexus, session);
+  });
+}
+
 const FaultTable::Entry* FaultTable::take(Effect effect, const Nexus& nexus, SessionId session,
                                           const Decoded* command) {
   for (auto& [id, entry] : entries_) {

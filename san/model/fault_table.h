@@ -23,6 +23,8 @@ class FaultTable {
   void remove(FaultId id) { entries_.erase(id); }
   void clear() { entries_.clear(); }
   std::vector<std::pair<FaultId, Fault>> list() const;  // each with the count that it has left
+  // On that path, for whichever commands. It uses up nothing.
+  bool is_in_force(Effect effect, const Nexus& nexus, SessionId session) const;
 
   // The oldest fault that applies, which uses up one of its count. Without a command, only the
   // path is matched. Unlike the calls above, this may run on several threads at once.

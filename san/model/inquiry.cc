@@ -15,15 +15,16 @@ enum Page : uint8_t {
   provisioning = 0xB2,
 };
 
-Bytes standard_data() {
+Bytes standard_data(const Options& options) {
   std::string_view names = "ATSFS   SIMULATED SAN   0001";
   constexpr uint16_t sam5 = 0x00A0, iscsi = 0x0960, spc4 = 0x0460, sbc3 = 0x04C0;
   Bytes bytes(96);
   bytes[2] = 0x06;  // SPC-4
   bytes[3] = 0x12;  // HISUP, response format 2
   bytes[4] = uint8_t(bytes.size() - 5);
-  bytes[6] = 0x10;  // MULTIP
-  bytes[7] = 0x02;  // CMDQUE
+  bytes[5] = options.alua == Alua::none ? 0 : 0x10;  // TPGS: implicit
+  bytes[6] = 0x10;                                   // MULTIP
+  bytes[7] = 0x02;                                   // CMDQUE
   std::ranges::copy(names, bytes.begin() + 8);
   size_t at = 58;
   for (uint16_t standard : {sam5, iscsi, spc4, sbc3}) {
@@ -39,6 +40,11 @@ Bytes identification_page(const Options& options, uint16_t portal) {
   put(bytes, 16, 8, options.serial);
   put(bytes, 24, 4, 0x51'94'00'04);  // iSCSI, the relative target port, 4 bytes
   put(bytes, 30, 2, portal);
+  if (options.alua != Alua::none) {
+    bytes.resize(40);
+    put(bytes, 32, 4, 0x51'95'00'04);  // iSCSI, the target port group, 4 bytes
+    put(bytes, 38, 2, portal);
+  }
   if (options.long_pages) {
     // iSCSI, the port's name as text. Its length differs from portal to portal.
     Bytes name{0x53, 0x98, 0, uint8_t(244 - 8 * (portal % 3))};
@@ -110,7 +116,7 @@ Bytes vital_product_page(uint8_t page, const Options& options, uint16_t portal) 
 Reply inquiry(const Request& request, const Options& options, uint16_t portal) {
   bool vital = request.cdb[1] & 0x01;
   uint8_t page = request.cdb[2];
-  Bytes bytes = vital ? vital_product_page(page, options, portal) : standard_data();
+  Bytes bytes = vital ? vital_product_page(page, options, portal) : standard_data(options);
   if (bytes.empty() || (!vital && page != 0)) return refusal(sense::invalid_field_in_cdb);
   if (vital) {
     bytes[1] = page;

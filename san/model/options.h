@@ -34,6 +34,13 @@ enum class LoginWait {
   medium_access  // likewise, but only commands that have passed the check to read or write
 };
 
+// Whether each portal is a target port group, whose state can be asked for.
+enum class Alua {
+  none,
+  announced,  // with a unit attention at each change
+  quiet,      // with none, as when multipathd has taken it; and it is ready on standby
+};
+
 enum class WriteSame { unmapping, no_unmap_bit, none };  // what is not offered is rejected
 
 struct Options {
@@ -72,6 +79,8 @@ struct Options {
   bool lio_preemption = false;
   bool silent_aborts = false;   // TAS=0: a command that another session aborted gets no status
   bool login_attention = true;  // a new session hears of the power-on or of its lost nexus
+
+  Alua alua = Alua::none;
 
   Duration login_time{};  // logins are served one at a time, and each takes this long
   LoginWait login_wait = LoginWait::login;

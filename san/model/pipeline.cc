@@ -18,12 +18,6 @@ bool ignores_attentions(Opcode opcode) {
          opcode == Opcode::request_sense;
 }
 
-bool works_on_standby(const Job& job) {
-  return ignores_attentions(opcode_of(job.request.cdb)) ||
-         job.decoded.operation == Operation::reserve_in ||
-         job.decoded.operation == Operation::reserve_out;
-}
-
 // Resets, changes of parameters, and some that mean nothing to atsfs.
 Sense any_attention(Runtime& runtime) {
   constexpr uint16_t codes[] = {0x2800, 0x2900, 0x2901, 0x2902, 0x2903, 0x2904, 0x2905, 0x2906,
@@ -65,8 +59,11 @@ void Engine::arrive(const JobHandle& job) {
   job->sent_at = runtime.now();
   job->key_when_sent = session.access.key;
   if (interceptor) job->treatment = interceptor(job->view());
-  after(draw(options.fabric_delay) + time_on_link(inbound_, job->request.data.size()), job,
-        &Engine::leave_fabric);
+  Duration delay = draw(options.fabric_delay) + time_on_link(inbound_, job->request.data.size());
+  if (const auto* slow = faults.take(Effect::slow, session.nexus, session.id, &job->decoded)) {
+    delay += slow->fault.delay;
+  }
+  after(delay, job, &Engine::leave_fabric);
 }
 
 void Engine::leave_fabric(const JobHandle& job) {
@@ -95,9 +92,7 @@ std::optional<Reply> Engine::reason_to_refuse(Job& job) {
     if (auto attention = job.session->take_attention()) return refusal(*attention);
     if (suffers(job, Effect::notice)) return refusal(any_attention(runtime));
   }
-  if (!works_on_standby(job) && suffers(job, Effect::standby)) {
-    return refusal(sense::port_on_standby);
-  }
+  if (auto refused = refusal_by_port(job)) return refused;
   if (conflicts) return conflict();
   if (job.decoded.error) return refusal(*job.decoded.error);
   if (auto refused = always_answered ? std::nullopt : odd_refusal(job)) return refused;

@@ -8,7 +8,9 @@
 namespace atsfs::san {
 namespace sense {
 
+inline constexpr Sense port_in_transition{0x02, 0x040A};
 inline constexpr Sense port_on_standby{0x02, 0x040B};
+inline constexpr Sense port_unavailable{0x02, 0x040C};
 inline constexpr Sense failure_predicted_with_no_sense{0x00, 0x5D00};
 inline constexpr Sense recovered_with_retries{0x01, 0x1701};
 inline constexpr Sense failure_predicted{0x01, 0x5D00};
@@ -39,6 +41,7 @@ inline constexpr Sense mode_parameters_changed{unit_attention, 0x2A01};
 inline constexpr Sense reservations_preempted{unit_attention, 0x2A03};
 inline constexpr Sense reservations_released{unit_attention, 0x2A04};
 inline constexpr Sense registrations_preempted{unit_attention, 0x2A05};
+inline constexpr Sense access_state_changed{unit_attention, 0x2A06};
 inline constexpr Sense capacity_changed{unit_attention, 0x2A09};
 inline constexpr Sense commands_cleared{unit_attention, 0x2F00};
 inline constexpr Sense inquiry_data_changed{unit_attention, 0x3F03};

@@ -32,10 +32,12 @@ constexpr auto fault_kinds = R"(Kinds:
   busy          answer BUSY
   aca-active    answer ACA ACTIVE
   notice        answer with a unit attention of any kind
-  standby       be a port on standby
+  non-optimised, standby, unavailable, transitioning
+                put a port into that state; give --portal, and serve with --alua
   short-keys    send less of the list of keys than is announced
   target-failure  fail a command in the transport, beside status GOOD; it may run all the same
   short-transfer  move only part of a command's data, and answer GOOD with a residual
+  slow          delay each command by --delay
   slow-abort    make aborting these hosts' commands take --delay; the commands land meanwhile
   cut-off       drop connections and refuse logins
   drop          drop connections once
@@ -124,6 +126,9 @@ void add_personality(CLI::App& serve, Options& array) {
              "Serve logins one at a time, each in this long");
   add_parsed(serve, "--key-handover", array.key_handover, parse_duration,
              "How long a new session cannot use its path's key, as on SCST");
+  add_choice(serve, "--alua", array.alua,
+             {{"none", Alua::none}, {"announced", Alua::announced}, {"quiet", Alua::quiet}},
+             "Report the state of each port, with or without notice of a change (default none)");
   serve.add_flag("--vague-resets", array.vague_resets, "Announce a reset like a power loss");
   serve.add_flag("--one-notice", array.one_notice, "Keep only the most urgent unit attention");
   serve.add_flag("--eager-conflicts", array.eager_conflicts,
@@ -186,7 +191,8 @@ void add_fault_options(CLI::App& fault, Order& order) {
   fault.add_option("--for", order.duration, "How long it lasts (default: until cleared)");
   fault.add_option("--where", order.where, "stall: fabric, inside, reply or connection")
       ->capture_default_str();
-  fault.add_option("--delay", order.delay, "slow-abort: how long an abort takes");
+  fault.add_option("--delay", order.delay,
+                   "slow, slow-abort: how long a command or an abort takes");
   fault.add_option("--lose", order.loss, "power-cut: random, everything or nothing")
       ->capture_default_str();
   fault.add_option("--cache", order.cache, "reconfigure: volatile or protected")

@@ -17,7 +17,8 @@ constexpr auto effect_names = std::to_array<std::string_view>({
     "lose-reply", "tear", "tear-aborted", "medium-error", "flip-bit", "no-space",
     "reject-halfway", "recovered-error", "deferred-error", "cut-sense", "abort-late",
     "fail-late", "not-ready", "allocating", "write-protected", "busy", "aca-active", "notice",
-    "standby", "short-keys", "target-failure", "short-transfer", "slow-abort", "cut-off",
+    "short-keys", "non-optimised", "standby", "unavailable", "transitioning",
+    "target-failure", "short-transfer", "slow", "slow-abort", "cut-off",
 });
 // clang-format on
 constexpr std::array<std::string_view, 3> loss_names{"random", "everything", "nothing"};
@@ -70,8 +71,8 @@ Result<json> inject(const Order& order, Array& array) {
   if (!order.duration.empty()) {
     ASSIGN(fault.duration, parse_duration(order.duration));
   }
-  if ((fault.effect == Effect::slow_abort) == order.delay.empty()) {
-    return fail(Code::invalid, "slow-abort needs --delay, and no other fault takes it");
+  if ((fault.effect == Effect::slow || fault.effect == Effect::slow_abort) == order.delay.empty()) {
+    return fail(Code::invalid, "slow and slow-abort need --delay, and no other fault takes it");
   }
   if (!order.delay.empty()) {
     ASSIGN(fault.delay, parse_duration(order.delay));

@@ -16,7 +16,7 @@ struct Target {
   std::string url;
   // For a mountpoint whose daemon answered: {"host", "url", "mountpoint", "pid", "state" (mounted
   // or rejoining), "slot", "incarnation", "version", "rejoins", "last_fence", "paths": [{"name",
-  // "usable"}], "counters": {...}}.
+  // "usable", "state", "trouble", "in_use"}], "counters": {...}}.
   std::optional<Json> daemon;
   // For a mountpoint whose daemon did not: why.
   std::optional<std::string> daemon_problem;

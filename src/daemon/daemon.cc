@@ -206,6 +206,9 @@ Json Daemon::state() {
   for (const PathState& path : rejoiner_.device().paths()) {
     paths.push_back({{"name", path.name},
                      {"usable", path.usable},
+                     {"state", path.state},
+                     {"trouble", path.trouble},
+                     {"in_use", path.is_in_use},
                      {"sessions", path.sessions},
                      {"refused_sessions", path.refusals}});
   }

@@ -61,8 +61,23 @@ Families request_families(const Activity& activity) {
   return {times, bytes, failures};
 }
 
+MetricFamily path_family(const std::vector<PathState>& paths) {
+  MetricFamily family{"atsfs_path_in_use",
+                      "1 for each path that carries commands, and 0 for others", MetricType::Gauge};
+  for (size_t index = 0; const PathState& path : paths) {
+    // Two paths may have one name.
+    family.metric.push_back({.label = {{"number", std::to_string(++index)},
+                                       {"path", path.name},
+                                       {"state", path.state},
+                                       {"trouble", path.trouble}},
+                             .gauge = {double(path.is_in_use)}});
+  }
+  return family;
+}
+
 Families snapshot(Daemon& daemon) {
   Families families = request_families(daemon.activity());
+  families.push_back(path_family(daemon.rejoiner().device().paths()));
   for (const Reading& reading : take_readings(daemon.rejoiner())) {
     families.push_back(to_family(reading));
   }

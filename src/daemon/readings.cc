@@ -58,6 +58,8 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner) {
       level("paths", paths.size(), "Paths to the LUN"),
       level("usable_paths", std::ranges::count(paths, true, &PathState::usable),
             "Paths to the LUN that work"),
+      level("standby_paths", std::ranges::count(paths, "standby", &PathState::state),
+            "Paths to a port that the array keeps on standby"),
   };
 }
 

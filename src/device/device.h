@@ -89,6 +89,9 @@ struct PathState {
   bool usable = false;
   size_t sessions = 0;                // that are up
   std::vector<std::string> refusals;  // why extra ones are done without
+  std::string state = "down";         // or its port's: see PortState
+  std::string trouble;                // why it is avoided, if it is: see Trouble
+  bool is_in_use = false;             // it is among those of the best rank
 };
 
 using PathBits = uint16_t;  // a set of one host's paths, by their index

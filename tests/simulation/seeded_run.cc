@@ -111,6 +111,11 @@ void draw_login_time(ClusterOptions& options) {
   options.array.login_time = Duration(900ms) / sessions;
 }
 
+void draw_ports(ClusterOptions& options) {
+  using enum san::Alua;
+  options.array.alua = Dice(options.seed * 11 + 5).pick({none, none, announced, quiet});
+}
+
 WorkloadOptions draw_workload(Dice& dice, size_t hosts, Duration duration) {
   WorkloadOptions options;
   options.users_per_host = dice.between(1, 3);
@@ -157,6 +162,7 @@ RunSummary run_seed(uint64_t seed, RunOptions options) {
   ClusterOptions drawn = draw_cluster(seed, dice, is_tight);
   if (!options.without_workers) draw_workers(drawn);
   draw_login_time(drawn);
+  draw_ports(drawn);
   SimulatedCluster cluster(std::move(drawn));
   Referee referee(cluster);
   if (is_tight) referee.note_scarcity();

@@ -53,9 +53,16 @@ void warn_of_daemon(const Target& target, std::vector<Warning>& warnings) {
                        refusals[0].get<std::string>()),
            "lower --sessions on every host until all fit, or let the array admit more"});
     }
-    if (path.value("usable", true)) continue;
+    const std::string name = path.value("name", ""), state = path.value("state", "down");
+    if (const std::string trouble = path.value("trouble", ""); !trouble.empty()) {
+      warnings.push_back(
+          {Health::warning, "path_avoided",
+           fmt::format("this host's path {} has been {}, and is avoided", name, trouble),
+           "check its cables, its switch and the array's port"});
+    }
+    if (path.value("usable", true) || state == "standby") continue;
     warnings.push_back({Health::warning, "path_down",
-                        fmt::format("this host's path {} is down", path.value("name", "")),
+                        fmt::format("this host's path {} is {}", name, state),
                         "check the network and the array's port"});
   }
 }
@@ -144,6 +151,15 @@ void print_sessions(const Json& counters) {
       counted(uint64_t(counters.value("sessions", 0.0)), "session", "sessions"));
 }
 
+void print_paths(const Json& paths) {
+  for (const char* heading = "paths:"; const Json& path : paths) {
+    const std::string trouble = path.value("trouble", "");
+    say("{:9}{}: {}{}{}{}\n", std::exchange(heading, ""), printable(path.value("name", "")),
+        path.value("state", path.value("usable", true) ? "up" : "down"),
+        trouble.empty() ? "" : ", ", trouble, path.value("in_use", false) ? ", in use" : "");
+  }
+}
+
 void print(const VolumeStatus& status, const check::Reader& reader, const Target& target) {
   const Superblock& superblock = reader.superblock();
   const uint64_t total = reader.geometry().data_blocks(), used = status.hosts.used_blocks;
@@ -166,6 +182,7 @@ void print(const VolumeStatus& status, const check::Reader& reader, const Target
       format_blocks(status.blocks_being_freed));
   say("files:   {}, and {}\n", status.files,
       counted(status.directories, "directory", "directories"));
+  if (target.daemon) print_paths(target.daemon->value("paths", Json::array()));
   if (target.daemon) print_sessions(target.daemon->value("counters", Json::object()));
   print_host_summary(status.hosts.hosts);
 }

@@ -30,8 +30,12 @@ Link::Link(std::unique_ptr<Path> path, size_t index, State state)
   ATSFS_ASSERT(state == State::down || state == State::unwanted);
 }
 
+bool Link::is_parked() const {
+  return state_ == State::down && !is_active(port.state) && path_->is_connected() && !last_attempt_;
+}
+
 bool Link::is_fit_for(Standing needed) const {
-  return is_usable() && own_reset.stage != OwnReset::Stage::awaiting_quiet &&
+  return rank() != Rank::closed && own_reset.stage != OwnReset::Stage::awaiting_quiet &&
          key.suffices_for(needed);
 }
 

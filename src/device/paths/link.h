@@ -12,7 +12,8 @@
 //   down, coming_up: give_up()     unwanted    the array refuses it, or the host is leaving
 //
 // Invariants:
-// - Only a usable or leaving link is given a command of the Device's callers.
+// - Only a usable or leaving link is given a command of the Device's callers, and only while its
+//   port is active. It keeps its session and its key while that is not.
 // - Only a session that has logged in is ever called dead, and it stays dead.
 // - A login alone proves nothing about the commands of earlier sessions.
 #pragma once
@@ -20,6 +21,7 @@
 #include <map>
 #include <memory>
 
+#include "device/paths/ranking.h"
 #include "device/paths/session_loan.h"
 
 namespace atsfs {
@@ -61,10 +63,20 @@ struct Traffic {
   void note_answer(uint64_t tick) { answered_at_tick = tick, silent_ticks = 0; }
 
   uint32_t outstanding = 0;
+  uint64_t outstanding_bytes = 0;
   uint32_t waiting = 0;  // for the path's window
   std::map<uint64_t, uint32_t> outstanding_by_tick;
   uint64_t logged_in_at_tick = 0, answered_at_tick = 0, noticed_at_tick = 0;
   uint32_t silent_ticks = 0;  // in a row, in which it held commands and answered none
+};
+
+// The array's end of the path. See port_watch.h.
+struct Port {
+  std::optional<PortGroup> group;
+  PortState state = PortState::optimised;
+  bool has_news = false;  // `state` may be out of date
+  Instant asked;
+  uint32_t questions = 0;  // since it was last at rest
 };
 
 // The Resetter's. It has one reset under way at a time.
@@ -102,7 +114,10 @@ class Link {
   bool is_usable() const { return state_ == State::usable || state_ == State::leaving; }
   bool is_wanted() const { return state_ != State::unwanted && state_ != State::leaving; }
   bool is_missing() const { return is_wanted() && !is_usable(); }
-  bool is_answering() const { return is_usable() && traffic.silent_ticks == 0; }
+  // It has logged in, and waits for its port to become active before it tries again.
+  bool is_parked() const;
+  Rank rank() const { return is_usable() ? rank_of(port.state, conduct.trouble()) : Rank::closed; }
+  bool is_answering() const { return rank() != Rank::closed && traffic.silent_ticks == 0; }
   bool is_fit_for(Standing needed) const;  // to take a new command
 
   void want();
@@ -135,6 +150,8 @@ class Link {
   void note_reset_in(LoginNumber session);
 
   PathKey key;
+  Port port;
+  Conduct conduct;
   Traffic traffic;
   OwnReset own_reset;
   WorkersUse sharing;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "device/paths/port_watch.h"
 #include "device/scsi/sessions.h"
 
 namespace atsfs {
@@ -31,6 +32,11 @@ bool is_refused_for_good(const Link& link, bool is_new_extra) {
   return is_new_extra && link.was_refused() && guard("refused_session_is_done_without");
 }
 
+Status check_active(const Link& link) {
+  if (is_active(link.port.state)) return ok();
+  return fail(Code::not_ready, "the array's port is {}", name_of(link.port.state));
+}
+
 Error path_error(const Link& link) {
   Error error = link.last_attempt()
                     ? Error{Code::not_ready, "the array does not answer; try again when it does"}
@@ -50,7 +56,8 @@ Task<Status> LinkKeeper::wait_until_open() {
   co_await links_.wait_for_stragglers(std::vector<uint64_t>(links_.count()));
   for (const Link& link : links_.all().first(links_.paths())) {
     if (is_unfit(link)) co_return fail(path_error(link));
-    if (!link.is_usable()) spdlog::warn("going on without {}", path_error(link).message);
+    if (link.is_usable() || link.is_parked()) continue;
+    spdlog::warn("going on without {}", path_error(link).message);
   }
   opened_ = true;
   co_return ok();
@@ -60,7 +67,7 @@ Task<> LinkKeeper::keep_usable(Link& link) {
   Duration pause = first_retry;
   while (!links_.have_ended()) {
     if (link.state() != Link::State::down) {
-      co_await links_.changed().wait();
+      co_await follow_port(runtime_, links_, link);
       continue;
     }
     LoginNumber before = link.session();
@@ -89,12 +96,19 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     link.fail_attempt(status.error());
     if (is_to_blame(outset)) link.blame();
     links_.changed().notify_all();
+    const bool was_parked = link.is_parked();
+    while (link.is_parked() && !links_.have_ended()) {
+      co_await follow_port(runtime_, links_, link);
+      pause = first_retry;
+    }
     link.path().disconnect();
+    if (!link.is_wanted()) continue;
     if (is_refused_for_good(link, is_new_extra)) {
       do_without(link);
       continue;
     }
-    if (opened_ && is_news && (registration_.is_complete() || !registration_.key())) {
+    if (opened_ && is_news && !was_parked &&
+        (registration_.is_complete() || !registration_.key())) {
       spdlog::warn("path {} stays down: {}", link.path().name(), status.error().message);
     }
     co_await links_.pause(pause);
@@ -151,12 +165,23 @@ Task<Status> LinkKeeper::log_in(Link& link) {
   links_.changed().notify_all();
 
   const Reply reply = co_await hear_notices(link);
+  if (const auto state = scsi::refusing_state(reply)) {
+    links_.set_port_state(link, *state);
+    co_return check_active(link);
+  }
   if (scsi::remedy_for(reply) != scsi::Remedy::none) {
     co_return scsi::to_status(reply, "use the LUN");
   }
 
   CO_ASSIGN(LunIdentity identity, co_await read_identity(runtime_, link.path()));
-  co_return lun_.check_identity(identity);
+  CO_TRY(lun_.check_identity(identity));
+  link.port.group = identity.port_group;
+  if (link.port.group) {
+    co_await ask_port(links_, link);
+  } else {
+    links_.set_port_state(link, PortState::optimised);
+  }
+  co_return check_active(link);
 }
 
 Task<Status> LinkKeeper::check_rollback_mark(Link& link) {

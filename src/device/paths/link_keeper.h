@@ -3,6 +3,7 @@
 //
 // Invariants:
 // - Once there is a key, a path is put to use only when it is established.
+// - A session whose port is not active is kept, and no login is tried there until it is.
 // - An extra session that is refused before it ever had a key is not asked for again, so a host
 //   never takes a place that another has lost for a moment.
 #pragma once

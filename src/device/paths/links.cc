@@ -34,8 +34,11 @@ std::vector<PathState> Links::states() const {
     PathState& state = states[path_of(link)];
     if (!is_extra(link)) state.name = link.path().name();
     const bool is_up = link.is_usable() && link.path().is_connected();
-    state.usable |= is_up;
+    state.usable |= is_up && is_active(link.port.state);
     state.sessions += is_up;
+    state.is_in_use |= is_up && is_among_best(link);
+    if (is_up || link.is_parked()) state.state = name_of(link.port.state);
+    if (state.trouble.empty()) state.trouble = name_of(link.conduct.trouble());
     if (is_extra(link) && state.usable && link.key.registrations() == 0 && !link.last_attempt()) {
       state.refusals.push_back(link.last_attempt().error().message);
     }
@@ -43,11 +46,16 @@ std::vector<PathState> Links::states() const {
   return states;
 }
 
-// The least loaded of the sessions that answer; equals take turns. One for each path is enough for
-// the core, and lets it send many commands in one system call.
+bool Links::is_among_best(const Link& link) const {
+  return link.rank() != Rank::closed &&
+         link.rank() == std::ranges::min_element(links_, {}, &Link::rank)->rank();
+}
+
+// The least loaded of the best sessions that answer; equals take turns. One for each path is enough
+// for the core, and lets it send many commands in one system call.
 Link* Links::choose(Standing needed) {
   auto load = [&](const Link& link) {
-    return std::tuple(link.traffic.silent_ticks,
+    return std::tuple(link.traffic.silent_ticks, link.rank(),
                       link.sharing.loan && link.sharing.loan->is_in_use(), is_extra(link),
                       link.traffic.outstanding + link.traffic.waiting);
   };
@@ -71,7 +79,8 @@ Task<Result<Link*>> Links::wait_for_usable() {
 Task<> Links::wait_for_stragglers(std::vector<uint64_t> attempts_before) {
   Instant deadline = runtime_.now() + straggler_limit;
   auto straggles = [&](const Link& link) {
-    return link.is_wanted() && link.attempts() == attempts_before[link.index()];
+    return link.is_wanted() && !link.is_parked() &&
+           link.attempts() == attempts_before[link.index()];
   };
   while (!ended_ && std::ranges::any_of(links_, straggles) && runtime_.now() < deadline) {
     co_await changed_.wait_for(deadline - runtime_.now());
@@ -82,6 +91,8 @@ Task<Reply> Links::execute(Link& link, const Command& command, ThreadId sender) 
   LoginNumber session = link.session();
   uint32_t& outstanding_in_tick = link.traffic.outstanding_by_tick[tick_];
   ++outstanding_in_tick, ++link.traffic.outstanding;
+  const uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
+  link.traffic.outstanding_bytes += bytes;
   Reply reply;
   if (sender == the_core) {
     reply = co_await link.path().execute(command);
@@ -93,6 +104,7 @@ Task<Reply> Links::execute(Link& link, const Command& command, ThreadId sender) 
   }
   ATSFS_ASSERT(outstanding_in_tick > 0 && link.traffic.outstanding >= outstanding_in_tick);
   --outstanding_in_tick, --link.traffic.outstanding;
+  link.traffic.outstanding_bytes -= bytes;
   note_reply(link, session, reply);
   co_return reply;
 }
@@ -119,6 +131,10 @@ void Links::heed(Link& link, LoginNumber session, const Reply& reply) {
     spdlog::warn("the array's thin pool is running low; add space");
   if (scsi::is_unit_attention(reply)) link.traffic.noticed_at_tick = tick_;
   if (scsi::is_reset_notice(reply)) note_reset(link, session);
+  if (scsi::is_port_notice(reply)) note_news_of_ports();
+  if (const auto state = scsi::refusing_state(reply); state && session == link.session()) {
+    set_port_state(link, *state);
+  }
   if (link.own_reset.is_under_way() && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
     link.own_reset.is_notice_deferred = true;
@@ -128,6 +144,24 @@ void Links::heed(Link& link, LoginNumber session, const Reply& reply) {
     drop(link, session, scsi::to_status(reply, "use it").error().message);
   }
   if (lun_.info().volatile_cache && link.path().may_have_missed_a_notice()) suspect_lost_cache();
+}
+
+void Links::note_news_of_ports() {
+  for (Link& link : links_) link.port.has_news = true;
+  changed_.notify_all();
+}
+
+void Links::set_port_state(Link& link, PortState state) {
+  const PortState before = std::exchange(link.port.state, state);
+  if (before == state) return;
+  if (!is_extra(link) && link.attempts() > 0) {
+    spdlog::info("the port of path {} is now {}", link.path().name(), name_of(state));
+  }
+  // One port seldom changes alone.
+  if (link.is_usable()) note_news_of_ports();
+  // The LUN may have gone to another controller, and left a cache behind.
+  if (link.is_usable() && is_active(before) != is_active(state)) suspect_lost_cache();
+  changed_.notify_all();
 }
 
 void Links::advance_tick() {

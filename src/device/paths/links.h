@@ -33,6 +33,7 @@ class Links {
   Link& of(ThreadId worker) { return links_[(paths_ + worker.value - 1) % links_.size()]; }
   std::vector<PathState> states() const;
 
+  bool is_among_best(const Link& link) const;  // by rank, and of some use
   Link* choose(Standing needed = Standing::established);
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
@@ -47,6 +48,7 @@ class Links {
 
   void suspect_lost_cache();
   void note_reset(Link& link, LoginNumber session);  // by anyone, and heard of there
+  void set_port_state(Link& link, PortState state);
   void put_to_use(Link& link);
   void put_away(Link& link);  // for good, by a host that has nothing more to write
   // Does nothing if the path has gone on to a later session.
@@ -68,6 +70,7 @@ class Links {
  private:
   void heed(Link& link, LoginNumber session, const Reply& reply);
   void heed_workers_notice(Link& link);
+  void note_news_of_ports();
   bool is_outage(bool was_reset) const;
 
   Runtime& runtime_;

@@ -71,7 +71,7 @@ Task<> PathSet::join() { (void)co_await tasks_.join(); }
 bool PathSet::may_carry_changes(const Link& link) const {
   const bool is_named = link.key.suffices_for(announcement_.needed_for_changes()) ||
                         !guard("workers_path_is_announced_first");
-  return link.is_usable() && link.sharing.session && is_named;
+  return links_.is_among_best(link) && link.sharing.session && is_named;
 }
 
 bool PathSet::lend(uint64_t max_bytes, bool with_writes) {

@@ -23,7 +23,8 @@ void SessionLoan::recall() {
 SessionLoan::Report SessionLoan::report() {
   std::scoped_lock lock(mutex_);
   std::erase_if(outstanding_by_tick_, [](const auto& entry) { return entry.second == 0; });
-  Report report{.has_answered = std::exchange(has_answered_, false)};
+  Report report{.has_answered = std::exchange(has_answered_, false),
+                .outstanding_bytes = outstanding_bytes_};
   if (!outstanding_by_tick_.empty()) report.oldest_tick = outstanding_by_tick_.begin()->first;
   return report;
 }
@@ -64,7 +65,8 @@ std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command) {
   if (data.size() > IOV_MAX || !allows(bytes, is_write)) return std::nullopt;
   ++outstanding_by_tick_[tick_];
   ++outstanding_;
-  return Sending{loan_, tick_, terms_->session, terms_->shared};
+  outstanding_bytes_ += bytes;
+  return Sending{loan_, tick_, bytes, terms_->session, terms_->shared};
 }
 
 bool SessionLoan::end(const Sending& sending, const Reply& reply) {
@@ -73,6 +75,7 @@ bool SessionLoan::end(const Sending& sending, const Reply& reply) {
   ATSFS_ASSERT(outstanding_in_tick > 0);
   --outstanding_in_tick;
   --outstanding_;
+  outstanding_bytes_ -= sending.bytes;
   has_answered_ |= reply.outcome != Outcome::lost;
   const bool is_same_loan = sending.loan == loan_ && stands();
   return is_same_loan || !guard("reply_needs_the_same_loan");

@@ -37,6 +37,7 @@ class SessionLoan final : public Channel {
   struct Report {
     bool has_answered = false;  // since the last report
     std::optional<uint64_t> oldest_tick;
+    uint64_t outstanding_bytes = 0;
   };
 
   SessionLoan(Runtime& core, Runtime& worker, Window& window, Settle settle)
@@ -57,7 +58,7 @@ class SessionLoan final : public Channel {
 
  private:
   struct Sending {
-    uint64_t loan, tick;
+    uint64_t loan, tick, bytes;
     LoginNumber session;
     std::shared_ptr<SharedSession> shared;
   };
@@ -80,6 +81,7 @@ class SessionLoan final : public Channel {
   uint64_t tick_ = 1;
   std::map<uint64_t, uint32_t> outstanding_by_tick_;
   std::atomic<uint32_t> outstanding_ = 0;
+  uint64_t outstanding_bytes_ = 0;
   bool has_answered_ = false;
 };
 

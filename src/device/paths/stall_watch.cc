@@ -1,5 +1,7 @@
 #include "device/paths/stall_watch.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/hooks.h"
@@ -20,6 +22,9 @@ Task<> StallWatch::run() {
     co_await links_.pause(1s);
     for (Link& link : links_.all()) {
       if (guard("workers_commands_are_watched")) hear_from_worker(link);
+    }
+    compare_sessions();
+    for (Link& link : links_.all()) {
       if (link.is_usable()) inspect(link);
       watch_coming_up(link);
     }
@@ -31,7 +36,8 @@ Task<> StallWatch::run() {
 // The commands that bring a path up can be dropped in silence too.
 void StallWatch::watch_coming_up(Link& link) {
   Watched& watched = watched_[link.index()];
-  if (link.is_usable() || watched.session != link.session() || !link.path().is_connected()) {
+  const bool is_at_rest = link.is_usable() || (link.is_parked() && link.traffic.outstanding == 0);
+  if (is_at_rest || watched.session != link.session() || !link.path().is_connected()) {
     watched.session = link.session();
     watched.coming_up_since_tick = links_.tick();
   } else if (links_.tick() - watched.coming_up_since_tick >
@@ -48,7 +54,68 @@ void StallWatch::hear_from_worker(Link& link) {
   if (!link.sharing.loan) return;
   const SessionLoan::Report report = link.sharing.loan->report();
   watched_[link.index()].workers_oldest_tick = report.oldest_tick;
+  watched_[link.index()].workers_bytes = report.outstanding_bytes;
   if (report.has_answered) link.traffic.note_answer(links_.tick());
+}
+
+void StallWatch::compare_sessions() {
+  ++rounds_of_probes_;
+  std::optional<Duration> best_lag;
+  for (const Watched& watched : watched_) {
+    if (!watched.probe || !watched.probe->lag) continue;
+    best_lag = std::min(best_lag.value_or(Duration::max()), *watched.probe->lag);
+  }
+  for (Link& link : links_.all()) {
+    link.conduct.note_tick();
+    std::optional<Probe> probe = std::exchange(watched_[link.index()].probe, std::nullopt);
+    if (probe && best_lag && link.is_usable()) {
+      probe->was_silent = link.traffic.answered_at_tick != links_.tick();
+      link.conduct.note_probe(*probe, *best_lag);
+    }
+    watch_for_loss(link);
+  }
+  for (Link& link : links_.all()) report_trouble(link);
+}
+
+// A reset or an outage ends every session, and some are slow to find that out. So a loss counts
+// only once another session has outlived it.
+void StallWatch::watch_for_loss(Link& link) {
+  constexpr uint64_t margin = 2;
+  Watched& watched = watched_[link.index()];
+  const auto present = link.is_usable() ? std::optional(link.session()) : std::nullopt;
+  if (const auto before = std::exchange(watched.usable_in, present); before != present) {
+    watched.usable_since_tick = links_.tick();
+    if (before && !watched.lost_at_tick) watched.lost_at_tick = links_.tick();
+  }
+  if (!watched.lost_at_tick || links_.tick() < *watched.lost_at_tick + margin) return;
+  const uint64_t lost_at = *std::exchange(watched.lost_at_tick, std::nullopt);
+  auto has_outlived_it = [&](const Link& other) {
+    const Watched& its = watched_[other.index()];
+    return other.is_answering() && its.usable_in == other.session() &&
+           its.usable_since_tick + margin < lost_at;
+  };
+  if (std::ranges::any_of(links_.all(), has_outlived_it)) link.conduct.note_loss();
+}
+
+void StallWatch::report_trouble(Link& link) {
+  const Trouble trouble = link.conduct.trouble();
+  if (std::exchange(watched_[link.index()].reported, trouble) == trouble) return;
+  links_.changed().notify_all();
+  if (trouble == Trouble::none) {
+    spdlog::info("path {} is no longer avoided", link.path().name());
+  } else {
+    spdlog::warn("path {} is {}, and is avoided while others work; check its cables and its port",
+                 link.path().name(), name_of(trouble));
+  }
+}
+
+uint64_t StallWatch::bytes_on_path_of(const Link& link) {
+  uint64_t bytes = 0;
+  for (const Link& each : links_.all()) {
+    if (links_.path_of(each) != links_.path_of(link)) continue;
+    bytes += each.traffic.outstanding_bytes + watched_[each.index()].workers_bytes;
+  }
+  return bytes;
 }
 
 uint64_t StallWatch::age_of_oldest_command(Link& link) const {
@@ -128,14 +195,27 @@ void StallWatch::inspect(Link& link) {
   }
   // An array may end commands in silence, and say so only in reply to the next one.
   bool overdue = oldest > 0 && guard("overdue_commands_prompt_a_probe");
-  if (overdue || (quiet && links_.count() > 1)) tasks_.spawn(probe(link));
+  const bool is_compared = links_.paths() > 1 && is_active(link.port.state);
+  if (is_compared) watched_[link.index()].probe = {.bytes_ahead = bytes_on_path_of(link)};
+  if (overdue || is_compared || (quiet && links_.count() > 1)) tasks_.spawn(probe(link));
 }
 
 Task<> StallWatch::probe(Link& link) {
   const LoginNumber session = link.session();
   const bool had_key = link.is_usable() && link.key.is_established();
   const Instant sent = runtime_.now();
+  const uint64_t round = rounds_of_probes_;
   const Reply reply = co_await links_.execute(link, scsi::test_unit_ready());
+  // Only an answer within its tick is to the probe that is being compared.
+  if (std::optional<Probe>& compared = watched_[link.index()].probe;
+      compared && rounds_of_probes_ == round) {
+    // A refusal can be quicker than any answer, and says nothing of the path.
+    if (reply.outcome == Outcome::good) {
+      compared->lag = runtime_.now() - sent;
+    } else {
+      compared.reset();
+    }
+  }
   // Heartbeats avoid a path that has slow commands. A probe speaks for it, but not for the disks.
   if (const Instant now = runtime_.now();
       reply.outcome == Outcome::good &&

@@ -1,6 +1,7 @@
 // Notices paths that have stopped answering, and commands that the array has forgotten, and ends
 // their sessions. Time decides only when to try again, and never that a command is dead.
-// It also tells each path's Window whether what is in flight there delays a heartbeat.
+// Its probes also tell each session's Conduct how it compares with the others, and each path's
+// Window whether what is in flight there delays a heartbeat.
 #pragma once
 
 #include "base/task_group.h"
@@ -33,7 +34,13 @@ class StallWatch {
   struct Watched {
     Pings pings;
     std::optional<uint64_t> workers_oldest_tick;  // of the commands sent under the loan
-    LoginNumber session;                          // which has been coming up
+    uint64_t workers_bytes = 0;
+    std::optional<Probe> probe;            // of the last tick
+    std::optional<LoginNumber> usable_in;  // at the last tick
+    uint64_t usable_since_tick = 0;
+    std::optional<uint64_t> lost_at_tick;  // until that has been judged
+    Trouble reported = Trouble::none;
+    LoginNumber session;  // which has been coming up
     uint64_t coming_up_since_tick = 0;
   };
 
@@ -42,6 +49,10 @@ class StallWatch {
   uint64_t age_of_oldest_command(Link& link) const;  // in ticks
   bool may_have_missed_an_abort(const Link& link, uint64_t oldest) const;
   void hear_from_worker(Link& link);
+  void compare_sessions();
+  void watch_for_loss(Link& link);
+  void report_trouble(Link& link);
+  uint64_t bytes_on_path_of(const Link& link);
   void inspect(Link& link);
   Task<> probe(Link& link);
 
@@ -49,6 +60,7 @@ class StallWatch {
   Links& links_;
   TaskGroup& tasks_;
   const uint32_t failover_ticks_;
+  uint64_t rounds_of_probes_ = 0;
   uint64_t patience_ticks_ = 120;
   uint64_t keyless_patience_ticks_ = 15;  // while conflicts may be hiding the news of an abort
   uint32_t ping_patience_ticks_ = 5;

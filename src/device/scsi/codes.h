@@ -30,6 +30,9 @@ enum SenseKey : uint8_t {
 
 enum SenseCode : uint16_t {
   not_given = 0x0000,  // or cut off
+  port_in_transition = 0x040A,
+  port_on_standby = 0x040B,
+  port_unavailable = 0x040C,
   space_allocation_in_progress = 0x0414,
   invalid_operation = 0x2000,
   sector_out_of_range = 0x2100,
@@ -41,6 +44,7 @@ enum SenseCode : uint16_t {
   internal_reset = 0x2904,
   nexus_lost = 0x2907,
   access_state_changed = 0x2A06,
+  access_state_change_failed = 0x2A07,
   capacity_changed = 0x2A09,
   space_running_low = 0x3807,
   list_of_units_changed = 0x3F0E,

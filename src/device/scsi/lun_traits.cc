@@ -147,7 +147,8 @@ Task<Result<LunIdentity>> read_identity(Runtime& runtime, Path& path) {
                                     text_at(serial, 4, get_number(serial, 2, 2))),
                         unit_designators(designators),
                         fmt::format("{} {} {}", text_at(standard, 8, 8), text_at(standard, 16, 16),
-                                    text_at(standard, 32, 4))};
+                                    text_at(standard, 32, 4)),
+                        scsi::parse_port_group(standard, designators)};
 }
 
 uint64_t LunIdentity::fingerprint() const {

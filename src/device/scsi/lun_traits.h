@@ -6,7 +6,7 @@
 
 #include "base/runtime.h"
 #include "device/device.h"
-#include "device/scsi/path.h"
+#include "device/scsi/ports.h"
 
 namespace atsfs {
 
@@ -17,6 +17,7 @@ struct LunIdentity {
   std::string description;  // vendor, product and serial number
   Bytes designators;        // the same on every path to one LUN
   std::string model;        // vendor, product and firmware revision, in which paths may differ
+  std::optional<PortGroup> port_group;  // of the path that was asked
 
   bool is_same_lun(const LunIdentity& other) const {
     return description == other.description && designators == other.designators;

@@ -22,11 +22,12 @@ enum Opcode : uint8_t {
   write_16 = 0x8A,
   write_same_16 = 0x93,
   service_action_in_16 = 0x9E,
+  maintenance_in_12 = 0xA3,
 };
 
 Command start(Opcode opcode, uint8_t flags = 0) {
   // The top three bits of an opcode give the length of its command.
-  uint8_t length = opcode < 0x20 ? 6 : opcode < 0x80 ? 10 : 16;
+  uint8_t length = opcode < 0x20 ? 6 : opcode < 0x80 ? 10 : opcode < 0xA0 ? 16 : 12;
   return {.cdb = {opcode, flags}, .cdb_bytes = length};
 }
 
@@ -45,6 +46,9 @@ OwnedCommand with_data(Command command, Direction direction, Bytes data) {
       break;
     case 10:
       put_number(command.cdb, 7, 2, data.size());
+      break;
+    case 12:
+      put_number(command.cdb, 6, 4, data.size());
       break;
     default:
       put_number(command.cdb, 10, 4, data.size());
@@ -138,6 +142,8 @@ OwnedCommand read_caching_mode() {
   command.cdb[2] = 0x08;
   return asking_for(command, 64);
 }
+
+OwnedCommand report_port_groups() { return asking_for(start(maintenance_in_12, 0x0A), 4 * KiB); }
 
 OwnedCommand read_control_mode() {
   Command command = start(mode_sense_10, 0x08);

@@ -56,6 +56,7 @@ OwnedCommand inquiry_page(uint8_t page, uint16_t bytes = 252);
 OwnedCommand read_capacity();
 OwnedCommand read_caching_mode();
 OwnedCommand read_control_mode();
+OwnedCommand report_port_groups();
 OwnedCommand read_keys();
 OwnedCommand read_reservation();
 OwnedCommand report_reservation_capabilities();
@@ -82,6 +83,7 @@ Result<bool> parse_is_reserved(std::span<const uint8_t> data);
 enum class Remedy {
   none,       // the reply is the command's result
   retry,      // the array is busy, or had news that changes nothing
+  reroute,    // this port takes no such command at present, and the session is as good as ever
   reconnect,  // our commands, key, reservation or cached writes may be gone
 };
 Remedy remedy_for(const Reply& reply);

@@ -1,5 +1,6 @@
 #include "base/hooks.h"
 #include "device/scsi/codes.h"
+#include "device/scsi/ports.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs::scsi {
@@ -23,7 +24,7 @@ Remedy remedy_for(Sense sense) {
     case not_ready:
       if (sense.code == space_allocation_in_progress) return Remedy::retry;
       if (gives_no_reason(sense)) return Remedy::reconnect;
-      // 04h is a port that is starting or on standby. LIO reports failed I/O as not ready too.
+      // 04h is a port that is starting. LIO reports failed I/O as not ready too.
       return sense.code >> 8 == 0x04 ? Remedy::reconnect : Remedy::none;
     case illegal_request:
       return sense.code == no_such_unit ? Remedy::reconnect : Remedy::none;
@@ -104,7 +105,7 @@ Remedy remedy_for(const Reply& reply) {
     case Outcome::lost:
       return Remedy::reconnect;
     case Outcome::check_condition:
-      return remedy_for(reply.sense);
+      return refusing_state(reply) ? Remedy::reroute : remedy_for(reply.sense);
   }
 }
 

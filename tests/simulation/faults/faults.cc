@@ -81,7 +81,7 @@ void Faults::hinder(Life& life, san::Fault fault) {
   trace("{} meets fault {} for {} on portal {}", life.fate.name, int(fault.effect),
         format_duration(fault.duration.value()), fault.scope.portal.value_or(0));
   bool drops =
-      fault.count || fault.effect == san::Effect::cut_off || fault.effect == san::Effect::standby;
+      fault.count || fault.effect == san::Effect::cut_off || san::is_port_state(fault.effect);
   const Duration lasts = *fault.duration + fault.delay + (drops ? reconnection : 0s);
   if (fault.scope.portal > life.machine().paths) {
     referee_.note_delayed(life, lasts);  // a worker's session

@@ -329,7 +329,18 @@ void Nemesis::give_odd_news(Life& life) {
 }
 
 void Nemesis::put_on_standby(Life& life) {
-  faults_.hinder(life, {standby, {.portal = some_portal()}, some_delay()});
+  const std::optional<uint16_t> portal = some_portal();
+  const Duration duration = some_delay();
+  if (cluster_.options().array.alua == san::Alua::none) {
+    return faults_.hinder(life, {standby, {.portal = portal}, duration});
+  }
+  // As an array does it: for all hosts, by way of a transition, and back again.
+  const san::Effect state = dice_.pick({non_optimised, standby, unavailable});
+  const Duration transition = dice_.spread(100us, std::max<Duration>(duration / 4, 1ms));
+  for (size_t host = 0; host < cluster_.hosts(); ++host) {
+    faults_.hinder(cluster_.life(host), {transitioning, {}, std::min(transition, duration)});
+    faults_.hinder(cluster_.life(host), {state, {.portal = portal}, duration});
+  }
 }
 
 // The foreign_reset and the foreign_clear, perhaps with some other news waiting before them.
