@@ -57,6 +57,7 @@ SCENARIOS = {
     "footprint": (scenarios_neighbours.footprint, FRONT_ENDS, LATENCIES),
     "slow-fsync": (scenarios_tails.slow_fsync, FRONT_ENDS, LATENCIES),
     "heartbeat": (scenarios_tails.heartbeat, FRONT_ENDS, LATENCIES),
+    "silent-path": (scenarios_tails.silent_path, FRONT_ENDS, ["200us"]),
     "checkpoints": (scenarios_tails.checkpoints, FRONT_ENDS, LATENCIES),
     "trim": (scenarios_tails.trim, FRONT_ENDS, LATENCIES),
     "slow-zeroing": (scenarios_tails.slow_zeroing, FRONT_ENDS, ["200us"]),

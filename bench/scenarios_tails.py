@@ -64,6 +64,27 @@ def heartbeat(contest):
             contest.measure(subject, streams, seconds, partial(watch, subject))
 
 
+def silent_path(contest):
+    """A guest, while one path of four is silent for 3 s in every 6. The first 10 s do not count."""
+    calm_seconds, seconds, settling, silence = contest.scaled((5, 18, 10, 3), (0.3, 1, 0, 0.3))
+
+    def flap(subject):
+        for _ in range(round((settling + seconds) / silence / 2)):
+            subject.lab.san.fault("stall", portal=2, seconds=silence)
+            time.sleep(2 * silence)
+
+    for _ in contest.rounds():  # anew each time, since a host remembers
+        with contest.subjects(OURS, array_options={"portals": 4}) as subjects:
+            for subject in contest.in_order(subjects):
+                stream = {0: {"guest": {**TRICKLE, "rate": 10_000}}}
+                calm = contest.measure(subject, stream, calm_seconds).p99("guest")
+                measured = contest.measure(
+                    subject, stream, settling + seconds, partial(flap, subject)
+                )
+                p99 = measured.traffic["guest"].latencies(from_second=settling).percentile(99)
+                contest.record(subject, calm_p99_ms=calm, p99_ms=p99, times_calm=p99 / calm)
+
+
 def checkpoints(contest):
     """First writes on one host, so many that its journal wraps in every round."""
     seconds, rate, images = contest.scaled(4, 0.3), 4000, 16

@@ -22,7 +22,9 @@ def run_benchmark(*arguments):
         "storm,storm-99,storm-short,storm-failing,round-trips,growth",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         pytest.param("host,storm-busy,storm-cold,storm-volatile,checkpoints", marks=SECOND_LANE),
-        pytest.param("neighbours,footprint,slow-fsync,heartbeat --subjects atsfs", marks=SECOND_LANE),
+        pytest.param(
+            "neighbours,footprint,slow-fsync,heartbeat,silent-path --subjects atsfs", marks=SECOND_LANE
+        ),
         "fleet,failures,handoff,restart,mount",
     ],
 )

@@ -15,6 +15,7 @@ from history.checks.exports import check_exports
 from history.checks.small_files import DEAD, NAMING, check_open_files
 from history.clients.resumed_guests import WAYS
 from history.clients.users import BURST_WRITES, burst_times
+from history.faults import array_profiles
 from history.faults.schedule import EVERYONE, Fault, restart_in_power_cut
 from history.settings import Settings
 
@@ -144,6 +145,14 @@ def test_migrations_and_growth_under_compound_faults(run, mix, kinds):
     assert history.tally["guests migrated without locks"] > 0
     assert {read.target for read in history.by_kind["read"]} >= {"pread", "seek", "copy"}
     assert sum(grow.ok for grow in history.by_kind["grow"]) == settings.growth_gib
+
+
+@second_lane
+def test_random_faults_on_an_array_whose_ports_change(run):
+    kinds = "change_ports,slow_path,cut,drop,stall_fabric,kill"
+    settings = Settings(hosts=6, seed=7, seconds=30, fault_gap=1, paths=2, kinds=kinds, **NO_CACHE)
+    assert "alua" in array_profiles.draw(settings)
+    assert_suffered(passed(run(settings)), kinds)
 
 
 def test_guests_outlive_restarts_in_which_a_silent_array_loses_its_cache(run):

@@ -120,6 +120,49 @@ def test_load_is_spread_and_outlives_the_failure_of_each_path(make_lab):
             wait_for_paths(lab.hosts[0], [True, True])
 
 
+def portals_written_through(lab, load):
+    """By h0 from now on. What it had sent already has ended once every writer has gone on."""
+    load.wait_for_progress()
+    earlier = len(list(lab.san.audit()))
+    load.wait_for_progress()
+    return {event["portal"] for event in list(lab.san.audit())[earlier:]
+            if event.get("host") == "h0" and event.get("op") == "write"}
+
+
+def wait_for_states(host, *states):
+    wait_until(lambda: [path["state"] for path in host.state()["paths"]] == list(states),
+               f"the paths to be {states}")
+
+
+def test_ports_are_followed_through_failover_and_failback(make_lab):
+    lab = make_lab(hosts=2, san_options={"portals": 2, "alua": "announced"})
+    host = lab.hosts[0]
+    with loaded(lab) as load:
+        for portal, state in [(1, "standby"), (2, "unavailable"), (1, "non-optimised")]:
+            lab.san.clear()
+            lab.san.fault("transitioning", seconds=0.3)
+            lab.san.fault(state, portal=portal)
+            wait_for_states(host, *[state if each == portal else "optimised" for each in (1, 2)])
+            assert portals_written_through(lab, load) == {3 - portal}
+            status = lab.atsfs("status", host.mount, check=False).stdout
+            assert f"{lab.san.urls[portal - 1]}: {state}" in status
+            assert ("this host's path" in status) == (state == "unavailable")
+        assert "is down" not in host.log.read_text()
+
+
+def test_a_slow_path_is_avoided_and_reported(make_lab):
+    lab = make_lab(hosts=2, san_options={"portals": 2})
+    host = lab.hosts[0]
+    with loaded(lab) as load:
+        lab.san.fault("slow", host="h0", portal=1, delay="500ms")
+        wait_until(lambda: [path["in_use"] for path in host.state()["paths"]] == [False, True],
+                   "the slow path to be avoided")
+        assert portals_written_through(lab, load) == {2}
+        assert "path_avoided" in [each["code"] for each in lab.json("status", host.mount)["warnings"]]
+        assert f"path {lab.san.urls[0]} is slow, and is avoided" in host.log.read_text()
+        lab.san.clear()
+
+
 def test_a_write_stranded_on_a_dead_path_never_lands(make_lab):
     lab = make_lab(hosts=2, san_options={"portals": 2})
     with loaded(lab) as load:

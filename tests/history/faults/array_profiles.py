@@ -27,6 +27,7 @@ QUIRKS = {
     "eager_conflicts": (1 / 3, [True]),
     "repeated_keys": (1 / 4, [True]),
     "shifting_designators": (1 / 2, [True]),
+    "alua": (1 / 2, ["announced", "quiet"]),
 }
 
 

@@ -190,6 +190,20 @@ class ArrayNemesis(Nemesis):
     def standby(self, fault):
         self._hold(fault, "standby")
 
+    def change_ports(self, fault):
+        """As an array does it: by way of a transition, and back again."""
+        choices = random.Random(fault.at)
+        state = choices.choice(["non-optimised", "standby", "unavailable"])
+        portal = choices.randint(1, self.settings.paths)
+        self._order("transitioning", EVERYONE, seconds=fault.seconds / 8)
+        self._order(state, EVERYONE, seconds=fault.seconds, portal=portal)
+        time.sleep(fault.seconds)
+
+    def slow_path(self, fault):
+        portal = random.Random(fault.at).randint(1, self.settings.paths)
+        self._order("slow", fault.host, seconds=fault.seconds, portal=portal, delay="50ms")
+        time.sleep(fault.seconds)
+
     def meddle(self, fault):
         self._order(random.Random(fault.at).choice(["foreign-reset", "foreign-clear"]), EVERYONE)
 

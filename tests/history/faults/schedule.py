@@ -36,6 +36,8 @@ ARRAY_FAULTS = {
     "meddle": 1,
 }
 MIXED_FAULTS = {"restart_in_power_cut": 3}
+# Only with several paths. The first is for all hosts.
+PATH_FAULTS = {"change_ports": 6, "slow_path": 2}
 BRIEF = {"odd_answers", "odd_news", "fail_commands", "run_out_of_space"}  # too short to excuse a takeover
 DONE_ON_THE_HOST = {"kill", "pause", "restart", "abandon"}
 
@@ -86,6 +88,8 @@ def draw(settings):
     per_array_fault = max(1, settings.hosts // 8)
     weights = {kind: weight * per_array_fault for kind, weight in HOST_FAULTS.items()}
     weights |= ARRAY_FAULTS | MIXED_FAULTS
+    if settings.paths > 1:
+        weights |= PATH_FAULTS
     if settings.kinds:
         weights = {kind: weights[kind] for kind in settings.kinds.split(",")}
     kinds = deck(weights, choices)
@@ -102,7 +106,7 @@ def draw(settings):
                 faults.append(fault)
                 free_at[fault.host] = max(free_at[fault.host], fault.at + fault.seconds + 1)
             continue
-        host = EVERYONE if kind in ARRAY_FAULTS else choices.choice(free)
+        host = EVERYONE if kind in (*ARRAY_FAULTS, "change_ports") else choices.choice(free)
         seconds = min(duration(kind, settings.window, choices), last - at)
         faults.append(Fault(at, kind, host, seconds))
         free_at[host] = at + seconds + 1
