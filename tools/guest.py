@@ -6,6 +6,7 @@
         print(guest.run("cat /sys/block/vda/size"), guest.qmp("query-status"))
 """
 
+import functools
 import itertools
 import json
 import re
@@ -15,12 +16,19 @@ import threading
 
 from guest_image import READY, build_initramfs, kernel
 
-__all__ = ["Guest", "GuestError", "KERNEL_ARGUMENTS", "QmpError", "build_initramfs", "kernel"]
+__all__ = ["Guest", "GuestError", "KERNEL_ARGUMENTS", "QmpError", "build_initramfs", "kernel",
+           "qemu_version"]
 
 PATIENCE_SECONDS = 120
 # no_timer_check: on a busy machine the emulated timer can fail the kernel's test of it.
 KERNEL_ARGUMENTS = ("console=ttyS0 quiet loglevel=2 panic=-1 no_timer_check mitigations=off "
                     "cryptomgr.notests tsc=reliable")
+
+
+@functools.cache
+def qemu_version():
+    banner = subprocess.check_output(["qemu-system-x86_64", "--version"], text=True)
+    return tuple(map(int, re.search(r"version (\d+)\.(\d+)", banner).groups()))
 
 
 class GuestError(Exception):

@@ -9,7 +9,7 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
-from guest import Guest, GuestError, build_initramfs
+from guest import Guest, GuestError, build_initramfs, qemu_version
 from processes import ROOT, wait_until
 
 LOAD = ROOT / "build/bin/numbered-blocks"
@@ -18,6 +18,10 @@ PROGRESS = r"synced (\d+) (\d+) (\d+) (\d+), longest wait (\d+) ms\."
 IO_ERROR, WRONG_DATA, ALL_RIGHT = "I/O error: ", "WRONG DATA", "every block is right"
 MODULES = ["virtio_pci", "virtio_blk", "crc32c_generic", "ext4"]
 MEMORY_MIB = 160
+
+
+def reconnect_option():
+    return "reconnect-ms=1000" if qemu_version() >= (9, 2) else "reconnect=1"
 
 
 @dataclass(frozen=True)
@@ -34,7 +38,7 @@ class Disk:
 
     def arguments(self, image, socket):
         if self.way == "vhost":
-            return ["-chardev", f"socket,id=export,path={socket},reconnect=1",
+            return ["-chardev", f"socket,id=export,path={socket},{reconnect_option()}",
                     "-device", "vhost-user-blk-pci,id=disk,chardev=export,num-queues=2"]
         file = "".join(f",file.{option}" for option in filter(None, self.options.split(",")))
         device = ["-device", "virtio-blk-pci,id=disk,drive=top" + ",werror=stop,rerror=stop" * self.stops]

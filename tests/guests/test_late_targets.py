@@ -5,7 +5,7 @@ import itertools
 import os
 
 import pytest
-from guest import QmpError
+from guest import QmpError, qemu_version
 from machines import BOTH_PATHS, IO_ERROR, MOUNT, VHOST, Disk
 from processes import wait_until
 
@@ -176,6 +176,14 @@ def test_migration_goes_on_after_a_restart_of_the_sources_daemon(make_fleet, end
     target.wait_for_progress().finish_load()
 
 
+def assert_source_goes_on(source):
+    """QEMU 11 does not switch over unless the export has stopped its rings."""
+    report = source.wait_for_migration("failed")
+    assert "Failed to stop the VM" in report["error-desc"]
+    source.host.start()
+    source.wait_for_progress().finish_load()
+
+
 def test_switchover_while_the_daemon_is_down_after_an_orderly_stop(make_fleet):
     fleet = make_fleet()
     source, target = source_and_target(fleet, VHOST)
@@ -183,6 +191,8 @@ def test_switchover_while_the_daemon_is_down_after_an_orderly_stop(make_fleet):
     source.wait_for_migration("active")
     source.host.stop()
     source.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
+    if qemu_version() >= (11, 0):
+        return assert_source_goes_on(source)
     target.wait_for_migration("completed")
     target.qmp("cont")
     target.wait_for_progress().finish_load()
@@ -200,6 +210,9 @@ def test_switchover_while_the_daemon_is_down_after_a_kill(make_fleet, source_end
     source.wait_for("synced")
     source.host.kill()
     source.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
+    if qemu_version() >= (11, 0):
+        fleet.lab.san.clear(stall)
+        return assert_source_goes_on(source)
     source.wait_for_migration("completed")
     target.wait_for_migration("completed")
     if source_ends:

@@ -2,6 +2,7 @@
 // The seed varies only their timing. Each returns only if every promise was kept.
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <string>
 
