@@ -31,6 +31,11 @@ void notify_systemd(std::string_view news) {
 
 }  // namespace
 
+void announce_wait(const std::string& why) {
+  spdlog::warn("{}", why);
+  notify_systemd("STATUS=" + why);
+}
+
 Result<std::optional<int>> Startup::go_into_background() {
   int ends[2];
   pid_t child = pipe2(ends, O_CLOEXEC) == 0 ? fork() : -1;
@@ -51,7 +56,7 @@ Result<std::optional<int>> Startup::go_into_background() {
 }
 
 void Startup::announce_ready(DaemonLog& log) {
-  notify_systemd("READY=1");
+  notify_systemd("READY=1\nSTATUS=");
   if (pipe_to_parent_ < 0) return;
   log.switch_to_syslog();
   spdlog::set_level(spdlog::level::info);

@@ -8,6 +8,9 @@
 
 namespace atsfs::cli {
 
+// In the log, and in `systemctl status` until the daemon is ready.
+void announce_wait(const std::string& why);
+
 class Startup {
  public:
   // Forks. The child gets nothing. The parent waits until the child is ready or has ended, and gets

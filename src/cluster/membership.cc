@@ -150,6 +150,15 @@ Task<Status> Membership::wait_until_ended(Incarnation victim) {
   co_return ok();
 }
 
+Task<Status> Membership::outwait_earlier_lives() {
+  for (const Peer& peer : registry_.peers()) {
+    const Incarnation life = peer.incarnation();
+    if (peer.record.name != identity_.name || !registry_.is_being_fenced(life)) continue;
+    CO_TRY(co_await wait_until_ended(life));
+  }
+  co_return ok();
+}
+
 Task<Status> Membership::wait_for_host_slot() {
   ATSFS_ASSERT(session_.self().slot.value >= session_.geometry().host_slots);
   const std::vector<Peer> at_first = registry_.peers();

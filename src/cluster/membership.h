@@ -24,6 +24,7 @@ class Membership {
   Lineage lineage() const { return succession_.lineage(); }
   const Losses& losses() const { return succession_.losses(); }
   Task<Status> wait_until_ended(Incarnation victim);
+  Task<Status> outwait_earlier_lives();
 
  private:
   bool is_predecessor(const Peer& peer) const;

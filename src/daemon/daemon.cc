@@ -67,6 +67,11 @@ Task<Status> Daemon::run() {
   std::shared_ptr<Volume> heir = volume();
   TaskGroup rejoining(loop_);
   rejoining.spawn(stay_joined());
+  // libvirt starts guests as soon as we are ready, and tries each only once.
+  if (!is_successor) {
+    const Status ended = co_await heir->outwait_earlier_lives();
+    if (!ended) spdlog::warn("some images are not free yet: {}", ended.error().message);
+  }
 
   Status started = co_await start();
   const bool must_leave_all_to_the_next =

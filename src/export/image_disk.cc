@@ -230,6 +230,12 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
     const Stop stopped = co_await hand_over();
     if (!stopped) co_return true;
   }
+  // Asked before the claim, since the takeover may end just after that has failed.
+  Duration for_a_takeover{};
+  if (waited >= record_.options.wait) {
+    const std::shared_ptr<Volume> volume = host_.volume();
+    for_a_takeover = (co_await volume->time_to_outwait_writer(record_.options.file)).value_or(0s);
+  }
   Instant started = host_.loop().now();
   Status status = co_await claim(rings);
   if (status) {
@@ -240,7 +246,7 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
     co_return true;
   }
   Code code = status.error().code;
-  if (leaving_ || waited < patience_for(code, record_.options)) co_return false;
+  if (leaving_ || waited < patience_for(code, record_.options) + for_a_takeover) co_return false;
   if (code == Code::fenced) {
     die(status.error());
   } else {

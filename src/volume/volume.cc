@@ -376,6 +376,18 @@ Task<Result<std::string>> Volume::writer_of(FileId file) {
   co_return host.incarnation() == writer&& host.is_live() ? host.record.name : "";
 }
 
+Task<Result<Duration>> Volume::time_to_outwait_writer(FileId file) {
+  CO_ASSIGN(const FileRecords records, co_await read_file(parts_->session, file));
+  const Incarnation writer = records.lease.writer;
+  Registry& registry = parts_->registry;
+  if (writer == incarnation()) co_return 0s;
+  CO_TRY(co_await registry.refresh(writer));
+  const bool is_silent = !registry.has_ended(writer) && registry.has_missed_a_beat(writer);
+  co_return is_silent ? parts_->session.patience() : 0s;
+}
+
+Task<Status> Volume::outwait_earlier_lives() { return parts_->membership.outwait_earlier_lives(); }
+
 Task<Status> Volume::evict(std::string host) { return parts_->membership.evict(std::move(host)); }
 
 Task<Result<uint64_t>> Volume::grow() { return grow_volume(parts_->session); }

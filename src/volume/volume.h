@@ -153,6 +153,11 @@ class Volume {
   Task<Status> cancel_handoff(FileId file, std::string host);
   // The name of the live host that is writing the file, or nothing.
   Task<Result<std::string>> writer_of(FileId file);
+  // How long the takeover of the file's writer may take. Zero unless that is another host, and
+  // silent.
+  Task<Result<Duration>> time_to_outwait_writer(FileId file);
+  // A mount may return while this host's life before a reboot is being recovered, images and all.
+  Task<Status> outwait_earlier_lives();
   // Takes `host` over now, stale or not, and returns once it has been recovered.
   Task<Status> evict(std::string host);
   // Takes in an enlarged LUN, and returns the bytes gained.

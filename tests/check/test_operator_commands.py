@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from mounted import MiB
+from mounted import MiB, run
 from processes import program, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
@@ -193,6 +193,21 @@ def test_status_does_not_wait_for_a_stalled_array(make_lab):
     lab.san.clear(stall)
     assert result.returncode == 2
     assert json.loads(result.stdout)["warnings"][0]["code"] == "unreachable"
+
+
+def test_status_on_a_host_that_is_cut_off_sends_nobody_to_mount_it(make_lab):
+    lab = make_lab(hosts=1)
+    fault = lab.san.fault("cut-off")
+    result = lab.atsfs("status", lab.hosts[0].mount, "--json", check=False)
+    lab.san.clear(fault)
+    assert result.returncode == 2
+    assert "check this host's paths" in json.loads(result.stdout)["warnings"][0]["next_step"]
+
+
+def test_a_mount_gives_up_on_a_missing_device_with_advice(tmp_path):
+    result = run(program("atsfs"), "mount", "/dev/mapper/no-such-map", tmp_path, "--wait-for-lun", "1s",
+                 check=False)
+    assert result.returncode == 1 and result.stderr.count("`multipath -ll`") == 2
 
 
 @pytest.mark.parametrize("fencing", ["reservations", "timed"])

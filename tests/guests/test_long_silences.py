@@ -95,6 +95,20 @@ def test_neighbours_resume_after_90_seconds_in_which_a_guest_was_started_elsewhe
     lab.check()
 
 
+def test_an_export_that_is_started_just_after_its_holder_died_outwaits_the_grace(make_fleet):
+    fleet = make_fleet(grace="20s", stale_window="100s")
+    dying, survivor = fleet.lab.hosts
+    fleet.create_image(VHOST)
+    old = fleet.wake(dying, VHOST)
+    old.run(WRITE.format(100))
+    written = old.run(READ.format(100))
+    dying.kill()
+    old.process.kill()
+    new = fleet.launch(survivor, VHOST, export_options=["--wait", "3s"]).wait_until_ready()
+    assert new.export()["state"] == "serving" and not new.said(IO_ERROR)
+    assert new.run(READ.format(100)) == written
+
+
 @pytest.mark.parametrize("disk", [*BOTH_PATHS, Disk("drive", "qcow2"), Disk("blockdev")], ids=str)
 def test_a_guest_that_is_started_elsewhere_needs_its_dead_host(make_fleet, disk):
     """QEMU reads before it locks, and the dead host's journal has what no peer can see yet."""

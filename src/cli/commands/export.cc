@@ -41,7 +41,9 @@ Result<int> run(Options options) {
   request["command"] = "export";
   TRY(call_through_restarts(served.image, request));
   say("{} is exported. Give QEMU shared memory, and:\n"
-      "  -chardev socket,id=disk0,path={},reconnect=1 -device vhost-user-blk-pci,chardev=disk0\n",
+      "  -chardev socket,id=disk0,path={},reconnect-ms=1000 -device "
+      "vhost-user-blk-pci,chardev=disk0\n"
+      "Before QEMU 9.2, write reconnect=1.\n",
       served.image, served.socket);
   return 0;
 }
@@ -59,8 +61,9 @@ Action define(CLI::App& app) {
   app.add_flag(
       "--hold", options->served.holds,
       "If this host is fenced, keep requests waiting for 'atsfs resume' and do not fail them");
-  add_duration_option(app, "--wait", options->served.wait,
-                      "How long a starting guest waits for another to let go of the image (10s)");
+  add_duration_option(
+      app, "--wait", options->served.wait,
+      "How long a starting guest waits for a live host to let go of the image (10s)");
   add_examples(app, {"atsfs export /srv/vms/web.raw --socket /run/web.sock --owner libvirt-qemu"});
   return [options] { return run(*options); };
 }

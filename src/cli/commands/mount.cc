@@ -7,6 +7,7 @@
 #include <asio/ip/host_name.hpp>
 #include <fstream>
 #include <ranges>
+#include <thread>
 
 #include "base/file_descriptor.h"
 #include "base/hooks.h"
@@ -41,6 +42,7 @@ struct Options {
   size_t sessions = 4;
   std::optional<size_t> workers;
   bool eager_workers = false;
+  Duration wait_for_lun{};
   KeeperOptions keeper;
 };
 
@@ -58,14 +60,28 @@ Result<std::string> choose_host_name(std::string name) {
   return name;
 }
 
+// An array may take longer to start than its hosts, and a multipath device appears only after it.
+Result<std::string> await_lun(const OpenOptions& device, Duration patience) {
+  EventLoop loop;
+  const Instant deadline = loop.now() + patience;
+  for (std::string told;; std::this_thread::sleep_for(1s)) {
+    Result<std::string> lun = loop.run(identify_lun(loop, device));
+    if (lun || failed_with(lun, Code::invalid) || patience == 0s) return lun;
+    const std::string problem = fmt::format(
+        "{}. Check the URL, the array, and {}", lun.error().message,
+        is_kernel_device(device.url) ? "this host's paths, with `multipath -ll`" : "the network");
+    if (loop.now() >= deadline) return fail(lun.error().code, "{}", problem);
+    if (std::exchange(told, problem) != problem) announce_wait("waiting for the LUN: " + problem);
+  }
+}
+
 // By what the LUN is, and not by how it is reached. The volume's own id cannot serve: reading that
 // takes a key, and a second daemon's key is what fences the first.
 Result<fs::path> choose_run_directory(const Options& options, OpenOptions device) {
   if (!options.run_directory.empty()) return full_path(options.run_directory);
   TRY(make_own_directory(runtime_root(geteuid())));
   device.host_name = options.mount.host_name;
-  EventLoop loop;
-  ASSIGN(std::string lun, loop.run(identify_lun(loop, device)));
+  ASSIGN(std::string lun, await_lun(device, options.wait_for_lun));
   if (!guard("run_directory_follows_the_lun")) lun = options.url;
   return runtime_root(geteuid()) /
          fmt::format("{}-{:016x}", options.mount.host_name, XXH3_64bits(lun.data(), lun.size()));
@@ -165,7 +181,10 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   // Before the array is asked anything, so that a keeper knows that somebody is trying.
   options.keeper.mountpoint = full_path(options.mountpoint);
   const std::unique_ptr<fuse::KeptMount> mount = fuse::KeptMount::inherit(options.keeper);
-  if (mount->is_mounted()) TRY(read_table_or_step_aside(*mount, options, log));
+  if (mount->is_mounted()) {
+    TRY(read_table_or_step_aside(*mount, options, log));
+    options.wait_for_lun = 0s;  // the keeper decides how long open files wait
+  }
   ASSIGN(const fs::path run_directory, choose_run_directory(options, daemon.device));
   // Before any login, which would end the sessions of a daemon that is still running.
   ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(run_directory));
@@ -251,6 +270,8 @@ Action define(CLI::App& app) {
   add_duration_option(
       app, "--restart-wait", options->keeper.patience,
       "How long open files wait for a daemon that has died to be started again (20s)");
+  add_duration_option(app, "--wait-for-lun", options->wait_for_lun,
+                      "How long to keep looking for a LUN that is not there yet (0s)");
   app.add_flag("--restore-reservation", options->mount.restore_reservation,
                "The array lost its reservation, and you have made sure that no host is running");
   add_examples(app, {"atsfs mount iscsi://san/iqn.2027-01.com.example:vms/0 /srv/vms",

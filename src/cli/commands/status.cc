@@ -16,6 +16,12 @@ using check::Warning;
 // With more, one screen has room only for those that are not well.
 constexpr size_t max_hosts_listed = 12, max_guests_listed = 8;
 
+constexpr const char* advice_when_cut_off =
+    "check this host's paths and the array, and see 'atsfs status' on another host. Leave the "
+    "daemon running: it goes on by itself";
+
+using Deadline = std::chrono::steady_clock::time_point;
+
 struct Options : ReportOptions {
   Duration timeout = 30s;
 };
@@ -198,13 +204,10 @@ Task<Result<int>> show(const Options& options, const Target& target, const check
   co_return int(check::health_of(status.warnings));
 }
 
-Result<int> resolve_and_show(const Options& options) {
-  ASSIGN(const Target target, resolve_target(options.target));
-  return report_on(target, std::bind_front(show, options, target));
-}
-
-int show_failure(const Options& options, std::string message, std::string next_step) {
-  const std::vector<Warning> warnings{{Health::critical, "unreachable", message, next_step}};
+int show_failure(const Options& options, const Target& target, std::string message,
+                 std::string next_step) {
+  std::vector<Warning> warnings{{Health::critical, "unreachable", message, next_step}};
+  warn_of_daemon(target, warnings);
   if (options.json) {
     print_json(health_json(warnings));
   } else {
@@ -214,21 +217,33 @@ int show_failure(const Options& options, std::string message, std::string next_s
 }
 
 // A Device waits out any outage, and a monitor must not.
+template <typename Work>
+auto in_time(const Options& options, const Target& target, Deadline deadline, Work work) {
+  auto done = std::async(std::launch::async, work);
+  if (done.wait_until(deadline) != std::future_status::timeout) return done.get();
+  const int code = show_failure(
+      options, target,
+      fmt::format("the LUN has not answered in {}", format_duration(options.timeout)),
+      target.daemon ? advice_when_cut_off
+                    : "check the array and the network; hosts wait, and go on when it answers");
+  std::fflush(stdout);
+  _exit(code);
+}
+
 Result<int> run(const Options& options) {
-  auto shown = std::async(std::launch::async, resolve_and_show, options);
-  if (shown.wait_for(options.timeout) == std::future_status::timeout) {
-    int code = show_failure(
-        options, fmt::format("the LUN has not answered in {}", format_duration(options.timeout)),
-        "check the array and the network; hosts wait, and go on when it answers");
-    std::fflush(stdout);
-    _exit(code);
+  const Deadline deadline = std::chrono::steady_clock::now() + options.timeout;
+  const Result<Target> target =
+      in_time(options, {}, deadline, [&] { return resolve_target(options.target); });
+  if (!target) {
+    return show_failure(options, {}, target.error().message,
+                        "check that the volume is mounted there, or give the LUN's URL");
   }
-  Result<int> code = shown.get();
+  const Result<int> code = in_time(options, *target, deadline, [&] {
+    return report_on(*target, std::bind_front(show, options, *target));
+  });
   if (code) return *code;
-  return show_failure(options, code.error().message,
-                      is_device_url(options.target)
-                          ? "check the URL and the array"
-                          : "check that the volume is mounted there, or give the LUN's URL");
+  return show_failure(options, *target, code.error().message,
+                      target->daemon ? advice_when_cut_off : "check the URL and the array");
 }
 
 Action define(CLI::App& app) {
