@@ -11,7 +11,7 @@ from pathlib import Path
 
 HEADINGS = {"Positionals": "ARGUMENTS", "Subcommands": "COMMANDS"}
 HELP_COLUMN = 30  # where CLI11 starts a description
-GUIDES = "The guides are in /usr/share/doc/atsfs. Start with operations.md."
+GUIDES = "The guides are in /usr/share/doc/atsfs. Start with guide.md."
 
 
 def escape(text):

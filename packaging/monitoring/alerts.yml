@@ -1,4 +1,4 @@
-# Prometheus alert rules for a scrape job named atsfs. The sections named are in docs/runbook.md.
+# Prometheus alert rules for a scrape job named atsfs. The sections named are in docs/guide.md and docs/runbook.md.
 groups:
   - name: atsfs
     rules:
@@ -29,12 +29,12 @@ groups:
         expr: atsfs_usable_paths + atsfs_standby_paths < atsfs_paths
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "A path to the LUN does not work. See: An array outage"}
+        annotations: {summary: "A path to the LUN does not work. See: A path is down"}
       - alert: AtsfsPathAvoided
         expr: atsfs_path_in_use{trouble!=""} >= 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "A path to the LUN is slow or unsteady. See: An array outage"}
+        annotations: {summary: "A path to the LUN is slow or unsteady. See: A path is down"}
       - alert: AtsfsHostIsSilent
         expr: atsfs_silent_hosts > 0
         labels: {severity: warning}

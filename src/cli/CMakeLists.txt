@@ -5,6 +5,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc commands/*.cc)
 add_executable(atsfs ${sources})
 target_link_libraries(atsfs PRIVATE atsfs_check atsfs_daemon atsfs_export atsfs_fuse atsfs_qualify atsfs_repair
                                     CLI11::CLI11 PkgConfig::toml)
+# Where the package keeps the libraries that Debian's releases do not have in common.
+target_link_options(atsfs PRIVATE LINKER:-rpath,/usr/lib/atsfs)
 
 add_custom_target(atsfs_commit BYPRODUCTS commit.h
                   COMMAND ${CMAKE_COMMAND} -DSOURCE=${CMAKE_SOURCE_DIR}

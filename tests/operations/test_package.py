@@ -1,4 +1,7 @@
-"""The Debian package installs and mounts in a root that has nothing else of ours."""
+"""The Debian package installs and mounts in a root of Debian 12 that has nothing else of ours.
+
+test_guide.py installs it on Debian 13.
+"""
 
 import gzip
 import os
@@ -7,14 +10,10 @@ from pathlib import Path
 
 import pytest
 
+from debian_root import UNSHARE, make_root
 from mounted import run
 from processes import ROOT
 
-# Namespaces make sure that mounts and processes end with the test. A new one starts with copies of
-# other tests' mounts, which would keep their daemons from seeing an unmount.
-UNSHARE = ["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec",
-           'umount --all --lazy --no-canonicalize --types fuse.atsfs,fuse.glusterfs || true; "$@"',
-           "-"]
 ENTER = """
 mount -t proc proc "$0/proc"; mount -t tmpfs tmpfs "$0/run"; mount --rbind /dev "$0/dev"
 exec chroot "$0" bash -euxc "$1"
@@ -25,20 +24,11 @@ exec chroot "$0" bash -euxc "$1"
 def clean_root(tmp_path):
     package = Path(run(ROOT / "packaging/build-package", tmp_path).stdout.strip())
     root = tmp_path / "root"
-    run(*UNSHARE, "mmdebstrap", "--mode=root", "--variant=apt", "--include=systemd",
-        "--dpkgopt=force-unsafe-io", f"--customize-hook=copy-in {package} /tmp",
-        f"--customize-hook=chroot $1 apt-get install -y /tmp/{package.name}",
-        "bookworm", root, *debian_sources())
+    make_root(root, "bookworm", ["systemd"], f"--customize-hook=copy-in {package} /tmp",
+              f"--customize-hook=chroot $1 apt-get install -y /tmp/{package.name}")
     shutil.copy(package, root / "root")
     yield root
     shutil.rmtree(root)
-
-
-def debian_sources():
-    """Wherever this machine gets Debian from."""
-    listed = run("apt-get", "indextargets", "--format", "deb $(REPO_URI) $(RELEASE) main",
-                 "Origin: Debian", "Component: main", "Identifier: Packages").stdout
-    return sorted(set(listed.splitlines()))
 
 
 def inside(root, script):
@@ -81,7 +71,7 @@ def check_unit(clean_root, make_lab):
         f'url = "{lab.url}"\nmountpoint = "/srv"\nhost = "unit"\nmetrics = "off"\n'
     )
     inside(clean_root, """
-        test -z "$(systemd-analyze verify --man=no atsfs@vms.service 2>&1 | tee /dev/stderr)"
+        test -z "$(systemd-analyze verify --man=no atsfs@vms.service atsfs-autostart@vms.service 2>&1 | tee /dev/stderr)"
         $(sed -n 's/%i/vms/; s/^ExecStart=//p' /lib/systemd/system/atsfs@.service) --background
         touch /srv/from-the-unit
     """)
