@@ -107,6 +107,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## The code
 
+- [Whole hosts: one package, a late array, and a guide that is run](whole-hosts.md)
 - [Simplifying the first version](simplifying.md)
 - [An open file as a state machine](image-states.md)
 

@@ -145,6 +145,7 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
   serve.add_option("--listen", options.listen, "ADDRESS:PORT; repeat it for more paths")
       ->allow_extra_args(false)
       ->capture_default_str();
+  serve.add_option("--target-name", options.target.name, "Its IQN")->capture_default_str();
   add_parsed(serve, "--latency", options.array.service_delay, parse_delay,
              "Service time of every command: 200us, or a range such as 100us-5ms");
   add_choice(serve, "--cache", options.array.volatile_cache,

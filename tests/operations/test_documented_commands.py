@@ -1,7 +1,7 @@
 """The commands that the documents show work.
 
 The `sh` blocks of RUNNABLE are run in order against a lab, which stands in for the names that the
-guides use. In every document, each atsfs command and option must exist.
+guides use. (test_guide.py runs those of docs/guide.md.) In every document, each atsfs command and option must exist.
 """
 
 import functools
@@ -63,21 +63,14 @@ def scratch():
     yield directory
     if (directory / "lab/lab.json").exists():
         run(ROOT / "dev", "lab", "down", directory / "lab")
-    if device_number(directory / "vms"):
-        run("umount", "--lazy", directory / "vms")
     shutil.rmtree(directory)
 
 
-def stand_ins(lab, script, scratch):
-    """A guide that formats and mounts gets a blank LUN; any other gets a volume in use."""
-    if "atsfs format" in script:
-        lab.san.start()
-        (scratch / "vms").mkdir()
-        return {URL: lab.san.url, "/srv/vms": scratch / "vms"}
+def stand_ins(lab):
     lab.start()
     for number in (1, 2, 3):
         lab.add_host(name=f"host{number}")
-    (lab.hosts[0].mount / "web.raw").write_bytes(pattern("web", 4 * MiB))
+    (lab.hosts[0].mount / "db.raw").write_bytes(pattern("db", 4 * MiB))
     return {URL: lab.url, "/srv/vms": lab.hosts[0].mount}
 
 
@@ -88,7 +81,7 @@ def test_the_commands_of_a_guide_run(document, scratch):
     script = HAVE_THEIR_OWN_TESTS.sub("", script).replace("/tmp/", f"{scratch}/")
     lab = Lab(scratch / "guide", hosts=0)
     try:
-        for name, stand_in in stand_ins(lab, script, scratch).items():
+        for name, stand_in in stand_ins(lab).items():
             script = script.replace(name, str(stand_in))
         path = f"{Path(program('atsfs')).parent}:{os.environ['PATH']}"
         run("bash", "-euxc", script, cwd=ROOT, env=os.environ | {"PATH": path}, timeout=600)
