@@ -3,6 +3,7 @@
 #include <iscsi/iscsi.h>
 #include <iscsi/scsi-lowlevel.h>
 #include <poll.h>
+#undef static_assert  // libiscsi 1.20 defines its own
 
 #include <CLI/CLI.hpp>
 #include <barrier>
