@@ -27,7 +27,8 @@ removal, and run under libvirtd's own profile. So the hook is in /usr/sbin, and 
 Three things each tried once, and gave up.
 
 - open-iscsi gives a portal up after two minutes, and holds the boot until then. The guide has it log in in the background, with no practical limit.
-- The unit failed at once, which let libvirt start. Waiting for ever would keep the VMs of every other volume down for one dead LUN. So it waits a minute, and says for what.
+- The unit failed at once, which let libvirt start. Waiting for ever would keep the VMs of every other volume down for one dead LUN. So libvirt waits a minute.
+  At first that was the unit's first attempt, but the attempts of two missing volumes overlap, and the test found libvirt waiting for good. `atsfs-wait@` now keeps the time.
 - libvirt autostarts once in a boot. `atsfs-autostart@` does it again when a volume first mounts. Waiting in the hook would have blocked libvirt as a whole.
 
 A mount also returned as soon as its last life was being fenced, and not when that was recovered. It now waits for the recovery. And an export waited ten seconds for its
