@@ -13,7 +13,7 @@ BUSY_HOST_RATE = 1000
 BYSTANDER_RATE = 1000
 GROWING_IMAGES = 4
 # The array has all its memory ready, or it stalls for more: the data, two journal pages, and maps.
-ARRAY_BYTES_PER_FIRST_WRITE, AGED_VOLUME_MIB = 16384, 2048
+ARRAY_BYTES_PER_FIRST_WRITE, AGED_VOLUME_MIB = 16384, 4096
 SHORT_ARRAY_COMMANDS = 60_000  # a second, of which a storm on thick LUNs takes 18,000
 
 
