@@ -29,7 +29,10 @@ The peak in MiB, with four workers, in `tests/guests/test_many_guests.py`. The t
 | Unsealed memory, or swap | 3,412 and 3,632 | 184 and 199 |
 | 20 guests whose copies wait for space, on one thread | 682 | 60 |
 
-An idle host with 125 guests needed no change. It takes 0.3% of a core with the mount, and under 0.5% with exports, with swap or without.
+## An idle host
+
+With 125 guests that had never been busy, it took 0.3% of a core with the mount, and under 0.5% with exports, with swap or without. After a load, `./dev bench footprint` showed 1.2 to 2.4% with exports.
+We suspected the pool's timer, and slowing that changed little. Each thread that had ever interrupted a guest had a watchdog, which woke 20 times a second for good. It now sleeps after a quiet second: IDLE.
 
 ## The price
 

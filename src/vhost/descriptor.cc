@@ -18,7 +18,8 @@ namespace atsfs::vhost {
 namespace {
 
 // A write to a full eventfd blocks, and no flag of the call prevents that. So a second thread
-// interrupts a write that it finds still running at two looks in a row.
+// interrupts a write that it finds still running at two looks in a row. After a second with no
+// write it sleeps until the next.
 class WriteWatchdog {
  public:
   WriteWatchdog() {
@@ -29,7 +30,11 @@ class WriteWatchdog {
   }
 
   ssize_t write(int descriptor, uint64_t value) {
-    step_.store(step_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    ++step_;  // before the look at `is_asleep_`, so that one of us sees the other
+    if (is_asleep_) {
+      std::scoped_lock lock(mutex_);
+      woken_.notify_one();
+    }
     ssize_t written = ::write(descriptor, &value, sizeof value);
     step_.store(step_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
     return written;
@@ -37,19 +42,29 @@ class WriteWatchdog {
 
  private:
   void watch(std::stop_token stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any never;
-    for (uint64_t last = 0; !stop.stop_requested();) {
-      never.wait_for(lock, stop, 50ms, [] { return false; });
-      uint64_t step = step_.load(std::memory_order_relaxed);
-      if (step % 2 == 1 && step == last) pthread_kill(writer_, SIGURG);
-      last = step;
+    constexpr int looks_before_sleep = 20;
+    std::unique_lock lock(mutex_);
+    for (int quiet_looks = 0; !stop.stop_requested();) {
+      const uint64_t last = step_;
+      woken_.wait_for(lock, stop, 50ms, [] { return false; });
+      if (step_ != last) {
+        quiet_looks = 0;
+      } else if (last % 2 == 1) {
+        pthread_kill(writer_, SIGURG);
+      } else if (++quiet_looks == looks_before_sleep) {
+        is_asleep_ = true;
+        woken_.wait(lock, stop, [&] { return step_ != last; });
+        is_asleep_ = false;
+        quiet_looks = 0;
+      }
     }
   }
 
   pthread_t writer_ = pthread_self();
   std::atomic<uint64_t> step_ = 0;  // odd during a write
+  std::atomic<bool> is_asleep_ = false;
+  std::mutex mutex_;
+  std::condition_variable_any woken_;
   std::jthread thread_;
 };
 
