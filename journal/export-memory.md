@@ -32,7 +32,8 @@ The peak in MiB, with four workers, in `tests/guests/test_many_guests.py`. The t
 ## An idle host
 
 With 125 guests that had never been busy, it took 0.3% of a core with the mount, and under 0.5% with exports, with swap or without. After a load, `./dev bench footprint` showed 1.2 to 2.4% with exports.
-We suspected the pool's timer, and slowing that changed little. Each thread that had ever interrupted a guest had a watchdog, which woke 20 times a second for good. It now sleeps after a quiet second: IDLE.
+There were two causes, and mending either alone left over 1.2%. Each thread that had ever interrupted a guest had a watchdog, which woke 20 times a second for good: it now sleeps after a quiet second.
+And the pool measured all queues every 20 ms while their peaks faded: it now does so every 200 ms while none has a request. The seconds after a load then take 0.8 to 1.0%, on an overloaded machine.
 
 ## The price
 

@@ -6,6 +6,8 @@
 
 namespace atsfs {
 
+constexpr int intervals_at_rest = 10;  // between measurements, while no queue has a request
+
 size_t WorkerPool::default_count(size_t sessions) {
   constexpr size_t cores_for_each = 4;
   cpu_set_t cores;
@@ -56,7 +58,8 @@ void WorkerPool::note_request(Queue& queue, ThreadId here, uint64_t bytes) {
   const Duration cpu_time = queue.meter_.add_cpu_time(bytes);
   if (here != the_core || count_ == 0) return;
   if (queues_.empty()) queues_measured_ = core_.now();
-  if (queues_.try_emplace(&queue).second) measure_queues_after(QueueLoad::interval);
+  queues_.try_emplace(&queue);
+  measure_queues_after(QueueLoad::interval);
   // A flood is not left among the quiet guests until then.
   if (cpu_time >= flood) measure_queues_after(urgent_interval);
 }
@@ -109,7 +112,11 @@ void WorkerPool::rebalance() {
 
   const ChosenThreads chosen = choose_threads();
   if (are_queues_due) move_queues(chosen.queues);
-  if (!queues_.empty()) measure_queues_after(QueueLoad::interval);
+  // Peaks take seconds to fade, and a timer at full pace would cost an idle host 1% of a core.
+  const bool are_at_rest =
+      std::ranges::all_of(queues_, [](const auto& entry) { return entry.second.now == 0; });
+  if (!queues_.empty())
+    measure_queues_after(QueueLoad::interval * (are_at_rest ? intervals_at_rest : 1));
   if (!mount_) return;
   if (std::exchange(mount_load_.readers, chosen.mount) != chosen.mount) {
     mount_->read_on(chosen.mount);

@@ -31,7 +31,7 @@ class WorkerPoolTest : public testing::Test, public WorkerPool::Queue, public Wo
   // Each time that its timer fires, it asks which workers it can use.
   bool is_asleep() {
     const int before = questions_;
-    pass(3 * QueueLoad::interval);
+    pass(30 * QueueLoad::interval);
     return questions_ == before;
   }
 
