@@ -23,6 +23,13 @@ def device_number(mountpoint):
     return next((row[2] for row in reversed(list(rows)) if row[4] == escaped), None)
 
 
+def exported_files(mountpoint):
+    """Where images of that mount are mounted as files, dead or alive. It touches none."""
+    source = f"export:{mountpoint}/".replace(" ", "\\040")
+    rows = (line.split() for line in Path("/proc/self/mountinfo").read_text().splitlines())
+    return [Path(row[4].replace("\\040", " ")) for row in rows if row[-2].startswith(source)]
+
+
 class Host:
     """Keeps its mountpoint, log and run directory in `directory`, as a machine of its own would."""
 
@@ -185,5 +192,7 @@ class Host:
     def remove(self):
         """Leaves neither a process nor a mount."""
         self.kill()
+        for path in exported_files(self.mount):
+            subprocess.run(["umount", "--lazy", "--no-canonicalize", path], check=True)
         if device_number(self.mount):
             subprocess.run(["fusermount3", "-uz", self.mount], check=True)

@@ -1,1 +1,1 @@
-atsfs_library(atsfs_export LINK atsfs_vhost)
+atsfs_library(atsfs_export LINK atsfs_fuse atsfs_vhost)

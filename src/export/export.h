@@ -1,48 +1,30 @@
-// One image on one socket, served to one QEMU at a time.
+// One image, served at one path: on a socket or as a file.
 #pragma once
 
-#include "export/image_disk.h"
-#include "vhost/connection.h"
+#include "export/export_record.h"
+#include "guest/host.h"
 
 namespace atsfs::vhost {
+
+class ImageDisk;
 
 class Export {
  public:
   enum class Origin { command, earlier_daemon };
 
-  Export(Host& host, ExportRecord record);
+  virtual ~Export() = default;
 
-  ImageDisk& disk() { return disk_; }
-  bool has_guest();
-
-  Task<Status> start(Origin origin);
+  virtual const ExportOptions& options() const = 0;
+  virtual Task<Status> start(Origin origin) = 0;
   // Leaves the record for the next daemon.
-  Task<> stop();
+  virtual Task<> stop() = 0;
 
- private:
-  Status listen();
-  Task<std::optional<Process>> peer_of(const Descriptor& socket);
-  Task<> inherit_session();
-  Task<> accept_guests();
-  Task<> admit(Descriptor socket, Process guest);
-  Task<> serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest);
-  Task<> watch();
-  void pin_mount_for_guest();
-  bool is_awaiting_guest() const;
-
-  MountPins& pins_;
-  MountPins::Pin pin_;
-  EventLoop& loop_;
-  WorkerPool& workers_;
-  FdStore& fd_store_;
-  const uint64_t owner_;  // of its stored descriptors
-  ImageDisk disk_;
-  Listener listener_{loop_, &FdProxy::of_this_process()};
-  std::optional<Connection> session_;
-  std::future<Process> peer_;  // at most one is asked about at a time
-  Signal stop_requested_{loop_};
-  TaskGroup visit_{loop_};  // at most one task, which alone connects and disconnects the disk
-  TaskGroup tasks_{loop_};
+  virtual Task<std::optional<Process>> find_guest() = 0;
+  virtual bool fails_requests() const = 0;
+  virtual bool was_unmounted() const { return false; }  // by someone else
+  virtual Json describe() const = 0;
+  // Null for a file, whose guest is the mount's to look after.
+  virtual ImageDisk* disk() { return nullptr; }
 };
 
 }  // namespace atsfs::vhost

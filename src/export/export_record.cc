@@ -6,14 +6,15 @@
 namespace atsfs::vhost {
 namespace {
 
-std::string name_of_record(const std::string& socket) {
-  return fmt::format("{:016x}.json", hash_of_socket(socket));
+std::string name_of_record(const std::string& path) {
+  return fmt::format("{:016x}.json", hash_of_path(path));
 }
 
 Result<ExportRecord> parse_record(const std::string& text) try {
   const Json json = Json::parse(text);
   ExportRecord record{
       .history = json.at("history"),
+      .connection = {json.value("connection", uint16_t(0))},
       .size = json.at("size"),
       .state = json.at("state"),
       .guest = {json.at("guest").at(0), json.at("guest").at(1)},
@@ -23,6 +24,10 @@ Result<ExportRecord> parse_record(const std::string& text) try {
       .writes_through = json.at("writes_through"),
       .answers_are_flushed = json.at("answers_are_flushed")};
   ASSIGN(record.options, parse_options(json));
+  const uint16_t connection = record.connection.value;
+  if (record.options.is_file && (connection == 0 || connection >= fuse::max_connections)) {
+    return fail(Code::damaged, "its record is damaged");
+  }
   if (json.contains("token")) record.token = load_token(json["token"]);
   if (record.token.has_value() != json.contains("token") || !record.is_consistent()) {
     record.state = record.is_connected() ? DiskState::dead : DiskState::dead_and_idle;
@@ -63,14 +68,13 @@ void ExportRecord::enter(DiskState next) {
   ATSFS_ASSERT(is_consistent());
 }
 
-uint64_t hash_of_socket(const std::string& socket) {
-  return XXH3_64bits(socket.data(), socket.size());
-}
+uint64_t hash_of_path(const std::string& path) { return XXH3_64bits(path.data(), path.size()); }
 
 Json to_json(const ExportOptions& options) {
   Json json = {{"inode", options.file.inode_number()},
                {"image", options.image},
-               {"socket", options.socket},
+               {"socket", options.is_file ? Json() : Json(options.path)},
+               {"file", options.is_file ? Json(options.path) : Json()},
                {"read_only", options.read_only},
                {"hold", options.holds},
                {"wait_nanoseconds", options.wait.count()}};
@@ -79,9 +83,11 @@ Json to_json(const ExportOptions& options) {
 }
 
 Result<ExportOptions> parse_options(const Json& json) try {
+  const bool is_file = json.value("file", Json()).is_string();
   ExportOptions options{.file = FileId::from_inode_number(json.at("inode")),
                         .image = json.at("image"),
-                        .socket = json.at("socket"),
+                        .path = json.at(is_file ? "file" : "socket"),
+                        .is_file = is_file,
                         .read_only = json.at("read_only"),
                         .holds = json.value("hold", false),
                         .wait = Duration(json.at("wait_nanoseconds").get<int64_t>())};
@@ -108,6 +114,7 @@ std::vector<ExportRecord> load_records(SavedState& saved) {
 Status save_record(SavedState& saved, const ExportRecord& record) {
   Json json = to_json(record.options);
   json.update({{"history", record.history},
+               {"connection", record.connection.value},
                {"size", record.size},
                {"guest", {record.guest.id, record.guest.birth}},
                {"state", record.state},
@@ -119,11 +126,11 @@ Status save_record(SavedState& saved, const ExportRecord& record) {
                {"answers_are_flushed", record.answers_are_flushed}});
   if (record.token) json["token"] = atsfs::save(*record.token);
   const std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace);
-  return saved.records(RecordKind::exports).save(name_of_record(record.options.socket), text);
+  return saved.records(RecordKind::exports).save(name_of_record(record.options.path), text);
 }
 
-void erase_record(SavedState& saved, const std::string& socket) {
-  saved.records(RecordKind::exports).erase(name_of_record(socket));
+void erase_record(SavedState& saved, const std::string& path) {
+  saved.records(RecordKind::exports).erase(name_of_record(path));
 }
 
 }  // namespace atsfs::vhost

@@ -3,6 +3,7 @@
 
 #include "export/disk_state.h"
 #include "export/image_notes.h"
+#include "fuse/connection_number.h"
 #include "machine/control.h"
 #include "machine/process.h"
 #include "restart/saved_state.h"
@@ -14,18 +15,20 @@ namespace atsfs::vhost {
 struct ExportOptions {
   FileId file;
   std::string image;  // its path when it was exported, for people
-  std::string socket;
+  std::string path;   // of its socket, or of its file
+  bool is_file = false;
   bool read_only = false;
   bool holds = false;  // its guest's requests wait for a resume, in place of failing at a fence
   Duration wait{};     // for another holder to let go
-  std::optional<SocketOwner> owner;
+  std::optional<Owner> owner;
 
   bool operator==(const ExportOptions&) const = default;
 };
 
 struct ExportRecord {
   ExportOptions options;
-  uint64_t history = 0;  // in which its file id means this image; see Lineage
+  uint64_t history = 0;               // in which its file id means this image; see Lineage
+  fuse::ConnectionNumber connection;  // of a file, to which none of the rest applies
   uint64_t size = 0;
   DiskState state = DiskState::idle;
   Process guest;  // the present one, or else the last; and the rest is about it
@@ -53,13 +56,13 @@ struct ExportRecord {
   void enter(DiskState next);
 };
 
-uint64_t hash_of_socket(const std::string& socket);
+uint64_t hash_of_path(const std::string& path);
 Json to_json(const ExportOptions& options);
 Result<ExportOptions> parse_options(const Json& json);
 
 // Any that cannot be read is reported and erased.
 std::vector<ExportRecord> load_records(SavedState& saved);
 Status save_record(SavedState& saved, const ExportRecord& record);
-void erase_record(SavedState& saved, const std::string& socket);
+void erase_record(SavedState& saved, const std::string& path);
 
 }  // namespace atsfs::vhost

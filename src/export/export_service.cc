@@ -6,7 +6,8 @@
 
 #include "base/hooks.h"
 #include "base/semaphore.h"
-#include "export/export.h"
+#include "export/file_export.h"
+#include "export/socket_export.h"
 
 namespace atsfs::vhost {
 namespace {
@@ -21,7 +22,8 @@ bool is_to_be_adopted(const ExportRecord& record) {
 
 class ExportService final : public Service {
  public:
-  explicit ExportService(Host& host) : host_(host), inherited_(load_records(host.saved_state())) {}
+  ExportService(Host& host, fuse::ExportedFiles& files)
+      : host_(host), files_(files), inherited_(load_records(host.saved_state())) {}
 
   void list_inherited_files(std::vector<InheritedFile>& inherited_files) override {
     for (const ExportRecord& record : inherited_) {
@@ -44,42 +46,67 @@ class ExportService final : public Service {
   }
 
   Task<> stop() override {
+    (void)co_await erasing_.join();
     auto permit = co_await changing_.acquire();
     TaskGroup stopping(host_.loop());
-    for (auto& [socket, served] : exports_) stopping.spawn(served->stop());
+    for (auto& [path, served] : exports_) stopping.spawn(served->stop());
     co_await stopping.wait_until_fewer_than(1);
     exports_.clear();
   }
 
   void note_fence() override {
-    for (auto& [socket, served] : exports_) served->disk().look_around();
+    for (ImageDisk* disk : disks()) disk->look_around();
   }
   bool is_exported_to(Process process) override {
-    return std::ranges::any_of(exports_, [&](const auto& entry) {
-      const ExportRecord& record = entry.second->disk().record();
-      return record.is_connected() && record.guest == process;
+    return std::ranges::any_of(disks(), [&](const ImageDisk* disk) {
+      return disk->record().is_connected() && disk->record().guest == process;
     });
   }
   bool awaits_its_writer(FileId file) override {
-    return std::ranges::any_of(exports_, [&](const auto& entry) {
-      const ImageDisk& disk = entry.second->disk();
-      return disk.record().options.file == file && disk.may_resume_writing();
+    return std::ranges::any_of(disks(), [&](const ImageDisk* disk) {
+      return disk->record().options.file == file && disk->may_resume_writing();
     });
   }
-  void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
-    for (auto& [socket, served] : exports_) served->disk().list_if_stopped(disks);
+  void list_stopped_disks(std::vector<StoppedDisk>& stopped) override {
+    for (ImageDisk* disk : disks()) disk->list_if_stopped(stopped);
   }
 
  private:
+  std::vector<ImageDisk*> disks() const {
+    std::vector<ImageDisk*> disks;
+    for (const auto& [path, served] : exports_) {
+      if (served->disk()) disks.push_back(served->disk());
+    }
+    return disks;
+  }
+
+  std::unique_ptr<Export> make(ExportRecord record) {
+    if (!record.options.is_file) return std::make_unique<SocketExport>(host_, std::move(record));
+    return std::make_unique<FileExport>(host_, files_, std::move(record),
+                                        [this] { erasing_.spawn(erase_unmounted()); });
+  }
+
+  Task<> erase_unmounted() {
+    auto permit = co_await changing_.acquire();
+    std::vector<std::string> unmounted;
+    for (const auto& [path, served] : exports_) {
+      if (served->was_unmounted()) unmounted.push_back(path);
+    }
+    for (const std::string& path : unmounted) {
+      spdlog::info("{} was unmounted, so its export ends", path);
+      co_await erase(path);
+    }
+  }
+
   // A failure erases its record: one that sat out an incarnation could never be trusted again.
   Task<Status> launch(ExportRecord record, Export::Origin origin) {
-    const std::string socket = record.options.socket;
-    auto served = std::make_unique<Export>(host_, std::move(record));
+    const std::string path = record.options.path;
+    std::unique_ptr<Export> served = make(std::move(record));
     const Status started = co_await served->start(origin);
     if (started) {
-      exports_[socket] = std::move(served);
+      exports_[path] = std::move(served);
     } else {
-      erase_record(host_.saved_state(), socket);
+      erase_record(host_.saved_state(), path);
     }
     co_return started;
   }
@@ -89,27 +116,29 @@ class ExportService final : public Service {
     if (!status) spdlog::error("an export could not be restored: {}", status.error().message);
   }
 
-  Task<> erase(std::string socket) {
-    co_await exports_.at(socket)->stop();
-    exports_.erase(socket);
-    erase_record(host_.saved_state(), socket);
+  Task<> erase(std::string path) {
+    co_await exports_.at(path)->stop();
+    exports_.erase(path);
+    erase_record(host_.saved_state(), path);
   }
 
   Task<Result<Json>> add(Json request) {
     CO_ASSIGN(ExportOptions options, parse_options(request));
     auto permit = co_await changing_.acquire();
-    if (auto found = exports_.find(options.socket); found != exports_.end()) {
-      const ExportRecord& record = found->second->disk().record();
-      if (record.options.file != options.file) {
-        co_return fail(Code::exists,
-                       "{} already serves {}. Unexport that, or choose another socket",
-                       options.socket, record.options.image);
+    if (auto found = exports_.find(options.path); found != exports_.end()) {
+      Export& earlier = *found->second;
+      if (earlier.options().file != options.file || earlier.options().is_file != options.is_file) {
+        co_return fail(Code::exists, "{} already serves {}. Unexport that, or choose another {}",
+                       options.path, earlier.options().image, options.is_file ? "path" : "socket");
       }
-      if (found->second->has_guest()) {
-        if (record.options == options && !record.fails_requests()) co_return Json::object();
-        co_return still_in_use(record);
+      const bool is_as_wanted =
+          earlier.options() == options && !earlier.fails_requests() && !earlier.was_unmounted();
+      if (is_as_wanted && options.is_file) co_return Json::object();
+      if (const std::optional<Process> guest = co_await earlier.find_guest()) {
+        if (is_as_wanted) co_return Json::object();
+        co_return still_in_use(*guest, options.path);
       }
-      co_await erase(options.socket);
+      co_await erase(options.path);
     }
     if (exports_.size() >= max_exports) {
       co_return fail(Code::no_space, "a host can have {} exports; unexport some", max_exports);
@@ -118,18 +147,19 @@ class ExportService final : public Service {
     co_return Json::object();
   }
 
-  // By socket, by inode, or by both.
+  // By path, by inode, or by both.
   Task<Result<Json>> remove(Json request) {
     Result<uint64_t> inode = field<uint64_t>(request, "inode");
-    Result<std::string> socket = field<std::string>(request, "socket");
+    Result<std::string> wanted =
+        field<std::string>(request, request.contains("file") ? "file" : "socket");
     CO_ASSIGN(bool force, field<bool>(request, "force"));
     auto permit = co_await changing_.acquire();
     std::vector<std::string> chosen;
     for (auto& [path, served] : exports_) {
-      const ExportRecord& record = served->disk().record();
-      if (socket && *socket != path) continue;
-      if (inode ? *inode != record.options.file.inode_number() : !socket) continue;
-      if (served->has_guest() && !force) co_return still_in_use(record);
+      if (wanted && *wanted != path) continue;
+      if (inode ? *inode != served->options().file.inode_number() : !wanted) continue;
+      const std::optional<Process> guest = force ? std::nullopt : co_await served->find_guest();
+      if (guest) co_return still_in_use(*guest, path);
       chosen.push_back(path);
     }
     if (chosen.empty()) {
@@ -141,25 +171,26 @@ class ExportService final : public Service {
 
   Task<Result<Json>> list(Json) {
     Json all = Json::array();
-    for (const auto& [socket, served] : exports_) all.push_back(served->disk().describe());
+    for (const auto& [path, served] : exports_) all.push_back(served->describe());
     co_return all;
   }
 
-  static std::unexpected<Error> still_in_use(const ExportRecord& record) {
-    return fail(Code::busy, "the guest in process {} is using {}. Stop it first", record.guest.id,
-                record.options.socket);
+  static std::unexpected<Error> still_in_use(Process guest, const std::string& path) {
+    return fail(Code::busy, "the guest in process {} is using {}. Stop it first", guest.id, path);
   }
 
   Host& host_;
+  fuse::ExportedFiles& files_;
   std::vector<ExportRecord> inherited_;  // until start()
   Semaphore changing_{host_.loop()};
-  std::map<std::string, std::unique_ptr<Export>> exports_;  // by socket
+  std::map<std::string, std::unique_ptr<Export>> exports_;  // by path
+  TaskGroup erasing_{host_.loop()};
 };
 
 }  // namespace
 
-std::unique_ptr<Service> make_export_service(Host& host) {
-  return std::make_unique<ExportService>(host);
+std::unique_ptr<Service> make_export_service(Host& host, fuse::ExportedFiles& files) {
+  return std::make_unique<ExportService>(host, files);
 }
 
 }  // namespace atsfs::vhost

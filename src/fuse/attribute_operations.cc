@@ -54,6 +54,11 @@ Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
 
 Task<Status> set_attributes(Request request, fuse_ino_t inode, struct stat values, int which,
                             fuse_file_info info) {
+  // The kernel would let the export's owner do this, and the image may be another's.
+  if (request.connection.terms.owner &&
+      which & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) {
+    co_return request.reply_errno(EPERM);
+  }
   if (which & FUSE_SET_ATTR_SIZE) CO_TRY(co_await truncate(request, values.st_size, info.fh));
   AttributeChanges changes = to_changes(values, which, request.filesystem.host.loop().wall_time());
   if (!changes.mode && !changes.user && !changes.group && !changes.accessed && !changes.modified) {

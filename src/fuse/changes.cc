@@ -64,7 +64,7 @@ bool has_come_back(Node& node, Change change) {
 // the size rises as it is placed, and so may still be on its way.
 bool follows_every_append(Request request, const Opening& opening) {
   return request.filesystem.files.is_qemus(opening) ||
-         request.filesystem.window.came_in_turn(request.id);
+         request.connection.window.came_in_turn(request.header.unique);
 }
 
 Task<Status> refuse(Filesystem& filesystem, Opening& opening, Change change) {
@@ -184,6 +184,24 @@ Task<Status> truncate_as_told(Filesystem& filesystem, Opening& opening, uint64_t
   co_return co_await end_change(filesystem, opening, co_await truncate(*opening.handle, size));
 }
 
+// Only the answer to a GETATTR lowers the kernel's size, and one comes just before each open.
+Task<Status> renew_unused_root(Request request) {
+  Filesystem& filesystem = request.filesystem;
+  auto is_due = [&] {
+    return !filesystem.nodes.at(request.inode).is_current() &&
+           filesystem.files.openings_on(request.inode, request.file()).empty();
+  };
+  if (request.connection.is_the_mount() || !is_due()) co_return ok();
+  const std::shared_ptr<Volume> volume = co_await request.volume();
+  CO_ASSIGN(const Attributes found, co_await volume->attributes(request.file()));
+  const uint64_t size = filesystem.nodes.check(request.inode, request.seen_size(found));
+  if (filesystem.nodes.at(request.inode).told > size || !is_due()) co_return ok();
+  if (size > 0) co_await filesystem.size_refresher.raise(request.inode, size);
+  if (is_due() && !request.connection.stopping && guard("first_open_renews_a_root"))
+    filesystem.nodes.renew(request.inode, size);
+  co_return ok();
+}
+
 Task<> renew_node(Request request, const Opening& opening, const Attributes& found) {
   Filesystem& filesystem = request.filesystem;
   const uint64_t size = filesystem.nodes.check(request.inode, request.seen_size(found));
@@ -194,7 +212,7 @@ Task<> renew_node(Request request, const Opening& opening, const Attributes& fou
   if (node.is_current() || !can_be_told()) co_return;
   if (size > 0) co_await filesystem.size_refresher.raise(request.inode, size);
   const bool kernel_has_the_size =
-      !filesystem.stopping && can_be_told() && guard("seek_to_the_end_renews_a_node");
+      !request.connection.stopping && can_be_told() && guard("seek_to_the_end_renews_a_node");
   if (kernel_has_the_size && follows_every_append(request, opening))
     filesystem.nodes.renew(request.inode, size);
 }

@@ -32,6 +32,9 @@ Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size)
 // For truncate(2) and O_TRUNC, which the kernel never makes of its own accord.
 Task<Status> truncate_as_told(Filesystem& filesystem, Opening& opening, uint64_t size);
 
+// Before an open. No lookup can replace an export's root, but while nobody has it open no append
+// can be on its way, so it is as good as new once the kernel has the size.
+Task<Status> renew_unused_root(Request request);
 // Before the answer to lseek(SEEK_END), which holds the inode's lock. So does an append, from when
 // it is placed until it has been sent. So every later one is placed by the size that this gives.
 Task<> renew_node(Request request, const Opening& opening, const Attributes& found);

@@ -12,10 +12,10 @@ constexpr Duration longest_call = 2s;
 // The answer counts in 32 bits, and not every kernel keeps its requests within that.
 constexpr uint64_t most_bytes_per_call = 2 * GiB;
 
-Task<Status> copy_piece(Filesystem& filesystem, RangeCopy copy, uint64_t skip, uint64_t length) {
-  co_await filesystem.wait_for_cap(copy.from, length);
-  co_await filesystem.wait_for_cap(copy.to, length);
-  BufferPool::Buffer buffer(filesystem.copy_buffers, copy.party, length);
+Task<Status> copy_piece(Connection& connection, RangeCopy copy, uint64_t skip, uint64_t length) {
+  co_await connection.wait_for_cap(copy.from, length);
+  co_await connection.wait_for_cap(copy.to, length);
+  BufferPool::Buffer buffer(connection.filesystem.copy_buffers, copy.party, length);
   CO_ASSIGN(const uint64_t found, co_await copy.from.handle->read(copy.from_offset + skip, buffer));
   if (found < length) co_return fail(Code::not_ready, "the source shrank during a copy");
   const iovec memory{buffer.data(), length};
@@ -23,7 +23,7 @@ Task<Status> copy_piece(Filesystem& filesystem, RangeCopy copy, uint64_t skip, u
 }
 
 // Copies one hole, or some data in parallel pieces. Returns 0 at the end of the source.
-Task<Result<uint64_t>> copy_step(Filesystem& filesystem, RangeCopy copy, uint64_t limit) {
+Task<Result<uint64_t>> copy_step(Connection& connection, RangeCopy copy, uint64_t limit) {
   Result<uint64_t> hole = co_await copy.from.handle->seek_hole(copy.from_offset);
   if (failed_with(hole, Code::no_more_data)) co_return 0;
   if (!hole) co_return hole;
@@ -34,16 +34,16 @@ Task<Result<uint64_t>> copy_step(Filesystem& filesystem, RangeCopy copy, uint64_
       data = std::max(copy.from.handle->size(), copy.from_offset);
     if (!data) co_return data;
     uint64_t length = std::min(*data - copy.from_offset, limit);
-    co_await filesystem.wait_for_cap(copy.to, 0);
+    co_await connection.wait_for_cap(copy.to, 0);
     if (length > 0)
       CO_TRY(co_await copy.to.handle->zero(copy.to_offset, length, ZeroMode::punch, false));
     co_return length;
   }
 
   uint64_t length = std::min({*hole - copy.from_offset, limit, bytes_per_step});
-  TaskGroup pieces(filesystem.host.loop());
+  TaskGroup pieces(connection.filesystem.host.loop());
   for (uint64_t skip = 0; skip < length; skip += max_request_bytes) {
-    pieces.spawn(copy_piece(filesystem, copy, skip, std::min(max_request_bytes, length - skip)));
+    pieces.spawn(copy_piece(connection, copy, skip, std::min(max_request_bytes, length - skip)));
   }
   CO_TRY(co_await pieces.join());
   co_return length;
@@ -51,13 +51,13 @@ Task<Result<uint64_t>> copy_step(Filesystem& filesystem, RangeCopy copy, uint64_
 
 }  // namespace
 
-Task<Result<uint64_t>> copy_range(Filesystem& filesystem, RangeCopy copy, uint64_t length) {
-  Runtime& runtime = filesystem.host.loop();
+Task<Result<uint64_t>> copy_range(Connection& connection, RangeCopy copy, uint64_t length) {
+  Runtime& runtime = connection.filesystem.host.loop();
   Instant deadline = runtime.now() + longest_call;
   length = std::min(length, most_bytes_per_call);
   uint64_t copied = 0;
   while (copied < length) {
-    Result<uint64_t> step = co_await copy_step(filesystem, copy, length - copied);
+    Result<uint64_t> step = co_await copy_step(connection, copy, length - copied);
     if (!step && copied == 0) co_return step;
     if (step.value_or(0) == 0) break;
     copied += *step;

@@ -16,6 +16,6 @@ struct RangeCopy {
 // Returns how much it copied. That is less than `length` at the end of the source, after a failure
 // part of the way, after 2 GiB, and when a call has gone on for long: the kernel holds the file's
 // lock meanwhile.
-Task<Result<uint64_t>> copy_range(Filesystem& filesystem, RangeCopy copy, uint64_t length);
+Task<Result<uint64_t>> copy_range(Connection& connection, RangeCopy copy, uint64_t length);
 
 }  // namespace atsfs::fuse

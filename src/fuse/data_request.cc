@@ -63,16 +63,16 @@ Task<Result<uint64_t>> read_into_cache(Filesystem& filesystem, const DataRequest
 // One request, as a GuestDisk takes it, and what the mount does round it on the core.
 class MountRequest final : public FrontEnd {
  public:
-  MountRequest(Filesystem& filesystem, const DataRequest& request, Party party, ThreadId reader,
+  MountRequest(Connection& connection, const DataRequest& request, Party party, ThreadId reader,
                Opening* opening = nullptr)
       : guest_request{.operation = request.operation,
                       .offset = request.offset,
                       .bytes = request.bytes,
                       .origin = reader},
-        filesystem_(filesystem),
+        connection_(connection),
         request_(request),
         written_(request.data()),
-        memory_(filesystem.read_buffers, party.key(), is_read() ? request.bytes : 0),
+        memory_(filesystem_.read_buffers, party.key(), is_read() ? request.bytes : 0),
         opening_(opening) {
     if (is_read()) guest_request.cores_memory = &memory_;
     if (is_write()) guest_request.data = {&written_, 1};
@@ -84,8 +84,7 @@ class MountRequest final : public FrontEnd {
   Handle* handle() override { return opening().handle.get(); }
 
   Task<Status> serve(GuestRequest&) override {
-    if (is_write()) return write();
-    return request_.fills_cache ? fill_cache() : guest_request.apply_to(*handle());
+    return connection_.terms.holds ? serve_through_fences() : serve_once();
   }
 
   // A read is answered from here, because its memory is the core's.
@@ -93,8 +92,9 @@ class MountRequest final : public FrontEnd {
     if (!status) {
       report(status.error());
     } else {
-      filesystem_.host.workers().note_mount_request(the_core, guest_request.bytes,
-                                                    guest_request.took);
+      if (connection_.is_the_mount())
+        filesystem_.host.workers().note_mount_request(the_core, guest_request.bytes,
+                                                      guest_request.took);
       if (!opening().shared.least_size)
         filesystem_.files.share(opening(), filesystem_.nodes.find(opening().node())->least_size);
     }
@@ -103,9 +103,12 @@ class MountRequest final : public FrontEnd {
   }
 
   // On the core. A write that has failed may have landed.
-  Task<> conclude_workers_write(const Status& status) {
+  // Returns whether it has been held until a resume, and is to be made again.
+  Task<bool> conclude_workers_write(const Status& status) {
     co_await drop_changed_pages(filesystem_, opening(), request_.range());
-    if (!status) report(status.error());
+    if (status) co_return false;
+    report(status.error());
+    co_return co_await connection_.hold(opening(), request_.buffer.note);
   }
 
   GuestRequest guest_request;
@@ -117,6 +120,21 @@ class MountRequest final : public FrontEnd {
   }
   void report(const Error& error) { filesystem_.failures.report(error, handle()->id()); }
 
+  Task<Status> serve_once() {
+    if (is_write()) return write();
+    return request_.fills_cache ? fill_cache() : guest_request.apply_to(*handle());
+  }
+
+  Task<Status> serve_through_fences() {
+    for (;;) {
+      const Status status = co_await serve_once();
+      if (status) co_return status;
+      memory_.drop();
+      const bool is_resumed = co_await connection_.hold(opening(), request_.buffer.note);
+      if (!is_resumed) co_return status;
+    }
+  }
+
   Task<Status> fill_cache() {
     CO_ASSIGN(guest_request.bytes,
               co_await read_into_cache(filesystem_, request_, opening(), memory_));
@@ -124,7 +142,7 @@ class MountRequest final : public FrontEnd {
   }
 
   Task<> answer_read(const Status& status) {
-    const int device = filesystem_.device;
+    const int device = connection_.device();
     if (!status) co_return request_.answer_error(device, status.error().code);
     const std::span<const uint8_t> bytes(memory_.data(), guest_request.bytes);
     if (bytes.size() < least_bytes_for_a_worker) co_return request_.answer(device, bytes);
@@ -140,7 +158,7 @@ class MountRequest final : public FrontEnd {
       status = co_await guest_request.apply_to(*opening.handle);
       ++opening.changes;
     } else {
-      const Request checked(filesystem_, request_.buffer);
+      const Request checked(connection_, request_.buffer);
       status = co_await write_checked(checked, opening, guest_request.offset, guest_request.data);
       changed.first = 0;  // the page with the kernel's old end may be anywhere
     }
@@ -149,25 +167,31 @@ class MountRequest final : public FrontEnd {
     co_return status;
   }
 
-  Filesystem& filesystem_;
+  Connection& connection_;
+  Filesystem& filesystem_ = connection_.filesystem;
   const DataRequest& request_;
   const iovec written_;
   BufferPool::Buffer memory_;  // the core's, and empty outside serve() and conclude()
   Opening* opening_;           // only the core can look it up
 };
 
+// An export's requests have waited in the kernel.
+bool waits_for_caps(const Connection& connection, const GuestDisk& disk) {
+  return connection.is_the_mount() && disk.queue().is_capped();
+}
+
 // The kernel gives us a write's data whether we want it or not. So the write is made at once, and
 // only its answer waits.
-Task<> answer_under_a_cap(Filesystem& filesystem, KeptRequests::Kept kept) {
+Task<> answer_under_a_cap(Connection& connection, KeptRequests::Kept kept) {
   KeptRequests& requests = *kept.get_deleter().owner;
   kept = requests.drop_data(std::move(kept));
   requests.hold_back(kept);
   const DataRequest request = *DataRequest::parse(*kept);
-  Opening& opening = filesystem.files.at(request.opening);
-  co_await filesystem.wait_for_cap(opening, request.bytes);
+  Opening& opening = connection.filesystem.files.at(request.opening);
+  co_await connection.wait_for_cap(opening, request.bytes);
   if (opening.handle->is_suspended())
-    co_return request.answer_error(filesystem.device, Code::fenced);
-  request.answer(filesystem.device);
+    co_return request.answer_error(connection.device(), Code::fenced);
+  request.answer(connection.device());
 }
 
 }  // namespace
@@ -214,35 +238,36 @@ void DataRequest::answer_error(int device, Code code) const {
 }
 
 // Under a cap a read waits before it has a buffer, and the Backlog sets it aside.
-Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
+Task<> serve_on_core(Connection& connection, KeptRequests::Kept kept, DataRequest request,
                      ThreadId reader) {
-  Opening& opening = filesystem.files.at(request.opening);
-  MountRequest ours(filesystem, request, kept.get_deleter().entry.party, reader, &opening);
-  if (ours.is_read() && opening.file.queue.is_capped()) {
+  Opening& opening = connection.filesystem.files.at(request.opening);
+  MountRequest ours(connection, request, kept.get_deleter().entry.party, reader, &opening);
+  if (ours.is_read() && waits_for_caps(connection, opening.disk)) {
     kept.get_deleter().owner->hold_back(kept);
-    co_await filesystem.wait_for_cap(opening, request.bytes);
+    co_await connection.wait_for_cap(opening, request.bytes);
   }
   if (!ours.is_read() && KeptRequests::has_dropped_data(*kept)) {  // under an earlier daemon
-    co_return co_await answer_under_a_cap(filesystem, std::move(kept));
+    co_return co_await answer_under_a_cap(connection, std::move(kept));
   }
   const Status status = co_await opening.disk.submit(the_core, ours.guest_request, ours);
   if (ours.is_read()) co_return;  // it has been answered
-  if (!status) co_return request.answer_error(filesystem.device, status.error().code);
-  if (ours.is_write() && opening.file.queue.is_capped()) {
-    co_return co_await answer_under_a_cap(filesystem, std::move(kept));
+  if (!status) co_return request.answer_error(connection.device(), status.error().code);
+  if (ours.is_write() && waits_for_caps(connection, opening.disk)) {
+    co_return co_await answer_under_a_cap(connection, std::move(kept));
   }
-  request.answer(filesystem.device);
+  request.answer(connection.device());
 }
 
-Task<> serve_on_worker(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
+Task<> serve_on_worker(Connection& connection, KeptRequests::Kept kept, DataRequest request,
                        ThreadId worker, const SharedOpening& opening, BufferPool& read_buffers) {
-  EventLoop &core = filesystem.host.loop(), &here = filesystem.host.workers().loop(worker);
-  if (!opening.disk || opening.disk->queue().is_capped() || request.fills_cache) {
-    co_return co_await run_on(
-        core, here, [&] { return serve_on_core(filesystem, std::move(kept), request, worker); });
+  WorkerPool& workers = connection.filesystem.host.workers();
+  EventLoop &core = workers.loop(the_core), &here = workers.loop(worker);
+  auto on_the_core = [&] { return serve_on_core(connection, std::move(kept), request, worker); };
+  if (!opening.disk || waits_for_caps(connection, *opening.disk) || request.fills_cache) {
+    co_return co_await run_on(core, here, on_the_core);
   }
   const Party party = kept.get_deleter().entry.party;
-  MountRequest ours(filesystem, request, party, worker);
+  MountRequest ours(connection, request, party, worker);
   BufferPool::Buffer memory(read_buffers, party.key(), ours.is_read() ? request.bytes : 0);
   if (ours.is_read()) ours.guest_request.workers_memory = &memory;
   const Status status = co_await opening.disk->submit(worker, ours.guest_request, ours);
@@ -251,13 +276,16 @@ Task<> serve_on_worker(Filesystem& filesystem, KeptRequests::Kept kept, DataRequ
   if (stayed_here && ours.is_write()) {           // it is durable, as O_DSYNC asks
     if (guard("workers_write_is_published")) ++*opening.changes;
     const bool has_pages_to_drop = !opening.is_qemus && !opening.pages->is_empty();
-    if (has_pages_to_drop || !status)
-      co_await run_on(core, here, [&] { return ours.conclude_workers_write(status); });
+    if (has_pages_to_drop || !status) {
+      const bool is_resumed =
+          co_await run_on(core, here, [&] { return ours.conclude_workers_write(status); });
+      if (is_resumed) co_return co_await run_on(core, here, on_the_core);
+    }
   }
-  if (!status) co_return request.answer_error(filesystem.device, status.error().code);
-  if (stayed_here)
-    filesystem.host.workers().note_mount_request(worker, request.bytes, ours.guest_request.took);
-  request.answer(filesystem.device, {memory.data(), memory.size()});
+  if (!status) co_return request.answer_error(connection.device(), status.error().code);
+  if (stayed_here && connection.is_the_mount())
+    workers.note_mount_request(worker, request.bytes, ours.guest_request.took);
+  request.answer(connection.device(), {memory.data(), memory.size()});
 }
 
 }  // namespace atsfs::fuse

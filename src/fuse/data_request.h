@@ -12,7 +12,7 @@
 
 namespace atsfs::fuse {
 
-struct Filesystem;
+class Connection;
 
 struct DataRequest {
   // Nothing if it is of another kind.
@@ -39,10 +39,10 @@ struct DataRequest {
 
 // Each of these gives a request to its GuestDisk, and answers it.
 // For one that the thread `reader` has read. A write that needs its order must be started in that.
-Task<> serve_on_core(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
+Task<> serve_on_core(Connection& connection, KeptRequests::Kept kept, DataRequest request,
                      ThreadId reader);
 // For one that needs no order. The pool and the opening outlast it.
-Task<> serve_on_worker(Filesystem& filesystem, KeptRequests::Kept kept, DataRequest request,
+Task<> serve_on_worker(Connection& connection, KeptRequests::Kept kept, DataRequest request,
                        ThreadId worker, const SharedOpening& opening, BufferPool& read_buffers);
 
 }  // namespace atsfs::fuse

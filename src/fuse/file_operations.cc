@@ -9,6 +9,7 @@ namespace atsfs::fuse {
 namespace {
 
 Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
+  CO_TRY(co_await renew_unused_root(request));
   CO_ASSIGN(Opening* const opening,
             co_await request.open({.is_synchronous = bool(info.flags & O_DSYNC)}));
   CO_TRY(co_await request.assign_to_caller(*opening, info.flags));
@@ -50,15 +51,8 @@ Task<Status> release(Request request, fuse_ino_t, fuse_file_info info) {
   co_return request.reply_done();
 }
 
-Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t length,
-                      fuse_file_info info) {
-  Opening& opening = request.opening(info.fh);
-  co_await request.filesystem.wait_for_cap(opening, 0);
-  bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
-  int action = mode & ~FALLOC_FL_KEEP_SIZE;
-  if (action != 0 && action != FALLOC_FL_PUNCH_HOLE && action != FALLOC_FL_ZERO_RANGE) {
-    co_return request.reply_errno(EOPNOTSUPP);
-  }
+Task<Status> change_allocation(Request request, Opening& opening, int action, bool keep_size,
+                               off_t offset, off_t length) {
   CO_ASSIGN(const Nodes::Move move,
             co_await begin_change(request.filesystem, opening, keep_size ? 0 : offset + length));
   Status status;
@@ -73,8 +67,25 @@ Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t
         .keeps_size = keep_size};
     status = co_await opening.disk.submit(the_core, zeroing, *opening.handle);
   }
-  CO_TRY(co_await end_change(request.filesystem, opening, status));
-  co_return request.reply_done();
+  co_return co_await end_change(request.filesystem, opening, status);
+}
+
+Task<Status> allocate(Request request, fuse_ino_t, int mode, off_t offset, off_t length,
+                      fuse_file_info info) {
+  Opening& opening = request.opening(info.fh);
+  co_await request.connection.wait_for_cap(opening, 0);
+  const bool keep_size = mode & FALLOC_FL_KEEP_SIZE;
+  const int action = mode & ~FALLOC_FL_KEEP_SIZE;
+  if (action != 0 && action != FALLOC_FL_PUNCH_HOLE && action != FALLOC_FL_ZERO_RANGE) {
+    co_return request.reply_errno(EOPNOTSUPP);
+  }
+  for (;;) {
+    const Status status =
+        co_await change_allocation(request, opening, action, keep_size, offset, length);
+    if (status) co_return request.reply_done();
+    const bool is_resumed = co_await request.connection.hold(opening, request.note);
+    if (!is_resumed) co_return status;
+  }
 }
 
 // The kernel handles every other kind of seek.
@@ -95,7 +106,7 @@ Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info
                   uint64_t(to_offset), request.party.key()};
   CO_ASSIGN(const Nodes::Move move,
             co_await begin_change(filesystem, range.to, to_offset + length));
-  auto copied = co_await copy_range(filesystem, range, length);
+  auto copied = co_await copy_range(request.connection, range, length);
   const Status outcome = copied ? ok() : fail(copied.error());
   CO_TRY(co_await end_change(filesystem, range.to, outcome));
   fuse_reply_write(request.raw, *copied);

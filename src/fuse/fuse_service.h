@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "fuse/exported_files.h"
 #include "fuse/kept_mount.h"
 #include "guest/host.h"
 
@@ -20,6 +21,7 @@ struct FuseOptions {
 // It mounts the directory, or goes on where the last daemon of an inherited `mount` left off.
 // The directory stays mounted until the service is destroyed, so that its disappearance can mean
 // that the volume has been given back.
-std::unique_ptr<Service> make_fuse_service(Host& host, KeptMount& mount, FuseOptions options);
+std::unique_ptr<Service> make_fuse_service(Host& host, KeptMount& mount, ExportedFiles& exported,
+                                           FuseOptions options);
 
 }  // namespace atsfs::fuse

@@ -8,14 +8,22 @@ namespace {
 
 // The version is the file's first word, in every version.
 constexpr uint64_t version_bytes = 4 * KiB, records_bytes = 8 * GiB;
-constexpr uint64_t table_bytes = version_bytes + records_bytes + KeptRequests::bytes;
+constexpr uint64_t requests_bytes = KeptRequests::of_the_mount.bytes();
+constexpr uint64_t threads_bytes = KeptRequests::of_a_thread.bytes();
+constexpr uint64_t leading_bytes = version_bytes + records_bytes + requests_bytes;
+constexpr uint64_t table_bytes = leading_bytes + max_threads * threads_bytes;
 
 }  // namespace
 
 KeptMount::Table::Table(std::unique_ptr<MemoryFile> mapped)
     : file(std::move(mapped)),
       records(file->memory().part(version_bytes, records_bytes)),
-      requests(file->memory().part(version_bytes + records_bytes, KeptRequests::bytes)) {}
+      requests(file->memory().part(version_bytes + records_bytes, requests_bytes)) {
+  for (uint64_t start = leading_bytes; start < table_bytes; start += threads_bytes) {
+    exports_requests.emplace_back(file->memory().part(start, threads_bytes),
+                                  KeptRequests::of_a_thread);
+  }
+}
 
 std::unique_ptr<KeptMount> KeptMount::inherit(KeeperOptions options) {
   std::unique_ptr<KeptMount> mount(new KeptMount(std::move(options)));

@@ -8,6 +8,7 @@
 //   or dies leaves it to the next.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "fuse/kept_requests.h"
@@ -32,6 +33,9 @@ class KeptMount {
   KeptRecords& records() { return table_->records; }
   PageExpiry& page_expiry() { return mount_fds_.page_expiry; }
   KeptRequests& requests() { return table_->requests; }
+  KeptRequests& exports_requests(ThreadId thread) {
+    return table_->exports_requests.at(thread.value);
+  }
 
   // Of an inherited mount. Code::unsupported if only the keeper's program can read it.
   Status read_table();
@@ -56,6 +60,7 @@ class KeptMount {
     std::unique_ptr<MemoryFile> file;
     KeptRecords records;
     KeptRequests requests;
+    std::deque<KeptRequests> exports_requests;  // by thread
   };
 
   explicit KeptMount(KeeperOptions options) : options_(std::move(options)) {}

@@ -17,7 +17,6 @@ using Buffer = KeptRequests::Buffer;
 
 // The memory has a page for EverUsed, then the buffers that can take any request, then the packed.
 constexpr uint64_t whole_bytes = KeptRequests::whole_bytes, lead_bytes = 4 * KiB - sector_bytes;
-constexpr uint64_t first_packed = 4 * KiB + KeptRequests::max_buffers * whole_bytes;
 static_assert(lead_bytes + sizeof(Buffer) == whole_bytes);
 
 constexpr uint64_t max_small_bytes = 4 * KiB + 32 * KiB;
@@ -36,6 +35,7 @@ uint64_t file_of(const Buffer& request) {
 // the request up first, and does nothing more unless its caller has been interrupted. Then we want
 // to hear of it, since the dead daemon may have been the one to be told.
 bool is_awaited(int device, uint64_t request) {
+  if (device < 0) return false;
   constexpr uint64_t its_interrupt = 1;
   const fuse_out_header probe{sizeof probe, -EAGAIN, request | its_interrupt};
   return write(device, &probe, sizeof probe) >= 0 || errno != ENOENT ||
@@ -45,6 +45,7 @@ bool is_awaited(int device, uint64_t request) {
 void move_request(Buffer& request, Buffer& copy, uint32_t length) {
   fuse_in_header header = request.header;
   header.len = 0;
+  copy.note.connection = request.note.connection;
   copy.header = header;
   std::memcpy(copy.body, request.body, length - sizeof header);
   store_in_order(copy.header.len, length);
@@ -60,13 +61,16 @@ T pop(std::vector<T>& stack) {
 
 }  // namespace
 
-std::vector<KeptRequests::Kept> KeptRequests::inherit(int device, FindParty find_party) {
+std::vector<KeptRequests::Kept> KeptRequests::inherit(FindDevice find_device,
+                                                      FindParty find_party) {
   ATSFS_ASSERT(std::ranges::count(landings_, nullptr) == max_threads);
   std::scoped_lock lock(mutex_);
   std::map<uint64_t, Buffer*> awaited;  // a request that was being copied is there twice
   auto keep_or_erase = [&](Buffer& buffer) {
-    const bool is_kept = buffer.header.len != 0 && is_awaited(device, buffer.header.unique) &&
-                         awaited.emplace(buffer.header.unique, &buffer).second;
+    const ConnectionNumber connection = buffer.note.connection;
+    const bool is_kept = buffer.header.len != 0 &&
+                         is_awaited(find_device(connection), buffer.header.unique) &&
+                         awaited.emplace(id_on(connection, buffer.header.unique), &buffer).second;
     if (!is_kept) erase(buffer);
   };
   for (uint64_t index = ever_used().buffers; index-- > 0;) keep_or_erase(buffer_at(index));
@@ -82,9 +86,10 @@ std::vector<KeptRequests::Kept> KeptRequests::inherit(int device, FindParty find
   return requests;
 }
 
-Buffer* KeptRequests::read(int device, ThreadId thread) {
+Buffer* KeptRequests::read(int device, ThreadId thread, ConnectionNumber connection) {
   Buffer*& landing = landings_.at(thread.value);
   if (!landing) landing = take_whole();
+  store_in_order(landing->note.connection.value, connection.value);
   const size_t room = sizeof landing->header + sizeof landing->body;
   return ::read(device, &landing->header, room) < 0 ? nullptr : landing;
 }
@@ -96,8 +101,7 @@ KeptRequests::Kept KeptRequests::keep(ThreadId thread, Party party) {
   std::unique_lock lock(mutex_);
   // A large write is served from the very buffer that the kernel filled, unless that would leave
   // much of it unused while memory is short.
-  const bool is_worth_it =
-      used > max_request_bytes / 2 || backlog_.bytes() < Backlog::bytes_for_the_array / 2;
+  const bool is_worth_it = used > max_request_bytes / 2 || backlog_.bytes() < shape_.warm_bytes / 2;
   if (used > max_small_bytes && is_worth_it) {
     Buffer* const next = idle_whole_.empty() ? nullptr : take_idle(idle_whole_).buffer;
     return hold({std::exchange(landing, next), whole_bytes}, party, inode);
@@ -136,6 +140,11 @@ void KeptRequests::drop_landing(ThreadId thread) {
   if (Buffer* landing = std::exchange(landings_.at(thread.value), nullptr)) erase(*landing);
 }
 
+void KeptRequests::drop_idle() {
+  std::scoped_lock lock(mutex_);
+  shed_idle(0);
+}
+
 void KeptRequests::set_aside(const std::function<bool(uint64_t inode)>& is_held_up) {
   std::scoped_lock lock(mutex_);
   backlog_.set_aside(is_held_up);
@@ -147,12 +156,13 @@ KeptRequests::Kept KeptRequests::hold(Pages pages, Party party, uint64_t inode) 
       backlog_.add(party, inode, pages.present_bytes + Backlog::heap_bytes_per_request);
   note_backlog();
   most_requests_ = std::max(most_requests_, backlog_.requests());
-  shed_idle();
+  // The last request may pass the limit, and its buffer should be warm for the next one too.
+  shed_idle(shape_.warm_bytes + 2 * whole_bytes);
   return Kept(pages.buffer, {this, pages.present_bytes, entry, backlog_.is_over_its_share(party)});
 }
 
 void KeptRequests::note_backlog() {
-  const bool has_room = backlog_.has_room() && backlog_.requests() + spare_buffers < max_buffers;
+  const bool has_room = backlog_.has_room() && backlog_.requests() + spare_buffers < shape_.buffers;
   has_room_.store(has_room, std::memory_order_relaxed);
   count_.store(backlog_.requests(), std::memory_order_relaxed);
 }
@@ -171,9 +181,9 @@ void KeptRequests::give_back(Pages pages, const Backlog::Entry& entry) {
   }
   const bool is_whole = pages.present_bytes == whole_bytes;
   auto& idle = is_whole ? idle_whole_ : is_packed(*pages.buffer) ? idle_packed_ : idle_small_;
-  const bool stays = is_whole
-                         ? idle.size() < max_idle_whole
-                         : idle.size() < max_idle_small && pages.present_bytes <= max_small_bytes;
+  const bool stays =
+      is_whole ? idle.size() < max_idle_whole
+               : idle.size() < max_idle_small && pages.present_bytes <= shape_.largest_warm_copy;
   if (!stays) return erase(*pages.buffer);
   idle.push_back(pages);
   idle_bytes_ += pages.present_bytes;
@@ -196,9 +206,7 @@ KeptRequests::Pages KeptRequests::take_idle(std::vector<Pages>& idle) {
   return pop(idle);
 }
 
-// The last request may pass the limit, and its buffer should be warm for the next one too.
-void KeptRequests::shed_idle() {
-  constexpr uint64_t most_bytes = Backlog::bytes_for_the_array + 2 * whole_bytes;
+void KeptRequests::shed_idle(uint64_t most_bytes) {
   for (std::vector<Pages>* idle : {&idle_whole_, &idle_small_, &idle_packed_}) {
     while (!idle->empty() && backlog_.bytes() + idle_bytes_ > most_bytes)
       erase(*take_idle(*idle).buffer);
@@ -222,7 +230,8 @@ Buffer* KeptRequests::take_blank() {
 
 // The first, so that those in use lie together.
 Buffer* KeptRequests::take_blank_packed() {
-  const auto found = static_cast<bool*>(std::memchr(is_packed_taken_.data(), false, max_buffers));
+  const auto found =
+      static_cast<uint8_t*>(std::memchr(is_packed_taken_.data(), false, shape_.buffers));
   ATSFS_ASSERT(found);
   *found = true;
   const uint64_t index = found - is_packed_taken_.data();
@@ -231,7 +240,7 @@ Buffer* KeptRequests::take_blank_packed() {
 }
 
 void KeptRequests::erase(Buffer& buffer) {
-  if (is_packed(buffer)) return erase_packed((offset_of(buffer) - first_packed) / packed_bytes);
+  if (is_packed(buffer)) return erase_packed((offset_of(buffer) - first_packed()) / packed_bytes);
   memory_of(buffer).erase();
   blank_.push_back(&buffer);
 }
@@ -242,17 +251,17 @@ void KeptRequests::erase_packed(uint64_t index) {
   is_packed_taken_.at(index) = false;
   uint64_t begin = offset_of(packed_at(index)), end = begin + packed_bytes;
   if (index > 0 && !is_packed_taken_[index - 1]) begin = round_down(begin, 4 * KiB);
-  if (index + 1 < max_buffers && !is_packed_taken_[index + 1]) end = round_up(end, 4 * KiB);
+  if (index + 1 < shape_.buffers && !is_packed_taken_[index + 1]) end = round_up(end, 4 * KiB);
   memory_.part(begin, end - begin).erase();
 }
 
 Buffer& KeptRequests::buffer_at(uint64_t index) const {
-  ATSFS_ASSERT(index < max_buffers);
+  ATSFS_ASSERT(index < shape_.buffers);
   return memory_.part(4 * KiB + index * whole_bytes + lead_bytes, sizeof(Buffer)).as<Buffer>();
 }
 
 Buffer& KeptRequests::packed_at(uint64_t index) const {
-  return memory_.part(first_packed + index * packed_bytes, packed_bytes).as<Buffer>();
+  return memory_.part(first_packed() + index * packed_bytes, packed_bytes).as<Buffer>();
 }
 
 uint64_t KeptRequests::offset_of(const Buffer& buffer) const {
@@ -260,7 +269,7 @@ uint64_t KeptRequests::offset_of(const Buffer& buffer) const {
 }
 
 bool KeptRequests::is_packed(const Buffer& buffer) const {
-  return offset_of(buffer) >= first_packed;
+  return offset_of(buffer) >= first_packed();
 }
 
 SharedMemory KeptRequests::memory_of(const Buffer& buffer) const {

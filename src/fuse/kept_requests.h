@@ -25,17 +25,19 @@
 #include "claim/commit_note.h"
 #include "fuse/backlog.h"
 #include "fuse/buffer_pool.h"
+#include "fuse/connection_number.h"
 #include "restart/shared_memory.h"
 
 namespace atsfs::fuse {
 
 // How far the daemons that have had a request came with it.
 struct RequestNote {
-  uint64_t inheritances;  // how often it has passed to another daemon without progress
-  uint64_t lineage;       // one more than the breaks that it had when the request began, or 0
-  bool is_admitted;       // of a write: see changes.h
-  bool has_truncated;     // which a change of attributes does before its commit
-  CommitNote commit;      // of a change that must not be made twice
+  uint64_t inheritances;        // how often it has passed to another daemon without progress
+  uint64_t lineage;             // one more than the breaks that it had when the request began, or 0
+  bool is_admitted;             // of a write: see changes.h
+  bool has_truncated;           // which a change of attributes does before its commit
+  ConnectionNumber connection;  // on which it came
+  CommitNote commit;            // of a change that must not be made twice
 };
 
 class KeptRequests {
@@ -57,25 +59,37 @@ class KeptRequests {
     void operator()(Buffer* buffer) const { owner->give_back({buffer, present_bytes}, entry); }
   };
   using Kept = std::unique_ptr<Buffer, Return>;
+  using FindDevice = std::function<int(ConnectionNumber)>;  // -1 if it has ended
   using FindParty = std::function<Party(Buffer&)>;
 
   static constexpr uint64_t max_buffers = 65536;
   static constexpr uint64_t whole_bytes = max_request_bytes + 8 * KiB;
   static constexpr uint64_t packed_bytes = sector_bytes + 4 * KiB;
-  static constexpr uint64_t bytes = 4 * KiB + max_buffers * (whole_bytes + packed_bytes);
 
-  explicit KeptRequests(SharedMemory memory) : memory_(memory) {}
+  struct Shape {
+    uint64_t buffers;
+    uint64_t warm_bytes;         // idle buffers keep their pages in what requests leave of this
+    uint64_t largest_warm_copy;  // of the buffers into which a request is moved
+
+    constexpr uint64_t bytes() const { return 4 * KiB + buffers * (whole_bytes + packed_bytes); }
+  };
+  // The mount has one for all threads. For file exports each thread has its own.
+  static constexpr Shape of_the_mount{max_buffers, Backlog::bytes_for_the_array, 36 * KiB};
+  static constexpr Shape of_a_thread{8192, 12 * MiB, whole_bytes};
+
+  explicit KeptRequests(SharedMemory memory, Shape shape = of_the_mount)
+      : memory_(memory), shape_(shape), is_packed_taken_(shape.buffers) {}
   KeptRequests(const KeptRequests&) = delete;
 
   void set_bound(uint64_t waiting_bytes) { backlog_.set_bound(waiting_bytes); }  // before any read
 
   // Once, before the first read: what earlier daemons left unanswered, in the order of its coming.
-  std::vector<Kept> inherit(int device, FindParty find_party);
+  std::vector<Kept> inherit(FindDevice find_device, FindParty find_party);
   // Each thread that finds room may add one request.
   bool has_room() const { return has_room_.load(std::memory_order_relaxed); }
   uint64_t count() const { return count_.load(std::memory_order_relaxed); }
   // Null, with errno set, if the kernel gave none. Else keep() must follow, and may move it.
-  Buffer* read(int device, ThreadId thread);
+  Buffer* read(int device, ThreadId thread, ConnectionNumber connection = the_mount);
   Kept keep(ThreadId thread, Party party);
   // For a request that is to wait for a cap, whatever the rest of its file waits for.
   void hold_back(Kept& request);
@@ -84,6 +98,7 @@ class KeptRequests {
   static bool has_dropped_data(const Buffer& request);
   // For a thread that will not read for a while.
   void drop_landing(ThreadId thread);
+  void drop_idle();
   // See Backlog::set_aside.
   void set_aside(const std::function<bool(uint64_t inode)>& is_held_up);
 
@@ -115,11 +130,13 @@ class KeptRequests {
   void give_back(Pages pages, const Backlog::Entry& entry);
   Pages take_small(uint32_t length);
   Pages take_idle(std::vector<Pages>& idle);
-  void shed_idle();
+  void shed_idle(uint64_t most_bytes);
+  uint64_t first_packed() const { return 4 * KiB + shape_.buffers * whole_bytes; }
   void erase(Buffer& buffer);
   void erase_packed(uint64_t index);
 
   SharedMemory memory_;
+  const Shape shape_;
   std::array<Buffer*, max_threads> landings_{};  // where the kernel puts a thread's next request
   std::atomic<bool> has_room_ = true;
   std::atomic<uint64_t> count_ = 0;
@@ -127,7 +144,7 @@ class KeptRequests {
   std::mutex mutex_;
   Backlog backlog_;
   std::vector<Buffer*> blank_;
-  std::array<bool, max_buffers> is_packed_taken_{};  // or idle
+  std::vector<uint8_t> is_packed_taken_;  // or idle
   std::vector<Pages> idle_packed_, idle_small_, idle_whole_;
   uint64_t idle_bytes_ = 0, most_requests_ = 0;  // the most since the heap was last trimmed
 };

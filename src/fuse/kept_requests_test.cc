@@ -19,16 +19,18 @@ constexpr Party party{Party::Kind::user, 0};
 class KeptRequestsTest : public testing::Test {
  protected:
   KeptRequestsTest() {
-    ATSFS_ASSERT(ftruncate(file_.number(), KeptRequests::bytes) == 0);
-    start_ = static_cast<uint8_t*>(
-        mmap(nullptr, KeptRequests::bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.number(), 0));
+    ATSFS_ASSERT(ftruncate(file_.number(), KeptRequests::of_the_mount.bytes()) == 0);
+    start_ = static_cast<uint8_t*>(mmap(nullptr, KeptRequests::of_the_mount.bytes(),
+                                        PROT_READ | PROT_WRITE, MAP_SHARED, file_.number(), 0));
     int ends[2];
     ATSFS_ASSERT(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends) == 0);
     kernel_ = FileDescriptor(ends[0]), device_ = FileDescriptor(ends[1]);
   }
-  ~KeptRequestsTest() { munmap(start_, KeptRequests::bytes); }
+  ~KeptRequestsTest() { munmap(start_, KeptRequests::of_the_mount.bytes()); }
 
-  SharedMemory memory() const { return {file_.number(), 0, {start_, KeptRequests::bytes}}; }
+  SharedMemory memory() const {
+    return {file_.number(), 0, {start_, KeptRequests::of_the_mount.bytes()}};
+  }
   uint64_t present_bytes() const {
     struct stat status{};
     fstat(file_.number(), &status);
@@ -80,7 +82,8 @@ TEST_F(KeptRequestsTest, ASuccessorInheritsRequestsOfEverySizeAndOverwritesNone)
     for (uint64_t id = 0; id < 2 * count; id += 2) std::ignore = kept[id].release();
   }
   KeptRequests successor(memory());
-  std::vector<Kept> kept = successor.inherit(device_.number(), [](auto&) { return party; });
+  std::vector<Kept> kept =
+      successor.inherit([&](auto) { return device_.number(); }, [](auto&) { return party; });
   ASSERT_EQ(kept.size(), count);
   for (uint64_t id = 1000; id < 1200; ++id) kept.push_back(receive(successor, id, size_of(id)));
   for (const Kept& request : kept) EXPECT_TRUE(is_intact(request, size_of(request->header.unique)));

@@ -236,12 +236,17 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
 
 // These two return an errno, or 0.
 Task<Result<int>> lock_now(Request request, Opening& opening, ByteLock lock) {
-  for (Duration rest = first_wait_for_close;; rest *= 2) {
+  EventLoop& loop = request.filesystem.host.loop();
+  for (Duration rest = first_wait_for_close;; rest = 2 * std::min(rest, last_wait_for_close)) {
     CO_ASSIGN(bool granted, co_await try_lock(request.filesystem, opening, lock));
     if (granted) co_return 0;
-    const bool may_be_closed = lock.range == flock_byte && !opening.file.locks->conflict_with(lock);
-    if (!may_be_closed || rest > last_wait_for_close) co_return EAGAIN;
-    co_await request.filesystem.host.loop().sleep(rest);
+    const bool may_be_closed = lock.range == flock_byte &&
+                               !opening.file.locks->conflict_with(lock) &&
+                               rest <= last_wait_for_close;
+    const bool is_patient = lock.is_qemus() && !request.connection.stopping &&
+                            loop.now() < request.arrived + request.connection.terms.wait;
+    if (!may_be_closed && !is_patient) co_return EAGAIN;
+    co_await loop.sleep(rest);
   }
 }
 
@@ -255,7 +260,7 @@ Task<Result<int>> wait_for_lock(Request request, Opening& opening, ByteLock lock
     CO_ASSIGN(bool granted, co_await try_lock(request.filesystem, opening, lock, &waiter));
     if (granted) co_return 0;
     if (fuse_req_interrupted(request.raw)) co_return EINTR;
-    if (request.filesystem.stopping) co_return ENOTCONN;
+    if (request.connection.stopping) co_return ENOTCONN;
     request.note.inheritances = 0;  // it may wait through any number of restarts
     const bool is_held_here = bool(file.locks->conflict_with(lock));
     const bool polls = !is_qemus_byte(lock.range) && !is_held_here;

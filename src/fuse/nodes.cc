@@ -35,10 +35,21 @@ std::vector<uint64_t> Nodes::current_of(FileId file) const {
   return ids;
 }
 
+uint64_t Nodes::root_of(ConnectionNumber connection) { return regular_file | id_on(connection, 1); }
+
+void Nodes::add_root(ConnectionNumber connection, FileId file) {
+  const uint64_t id = root_of(connection);
+  if (!find(id)) nodes_[id].saved = {.file = file, .lookups = 1};
+  ATSFS_ASSERT(nodes_.at(id).saved.file == file);
+  save(id);
+}
+
 uint64_t Nodes::look_up(uint64_t request, FileId file, const SeenSize& seen) {
   std::vector<uint64_t> usable = current_of(file);
   for (uint64_t id : usable) check(id, seen);
-  std::erase_if(usable, [&](uint64_t id) { return !nodes_.at(id).is_current(); });
+  std::erase_if(usable, [&](uint64_t id) {
+    return !nodes_.at(id).is_current() || connection_of(id) != the_mount;
+  });
   const uint64_t id = usable.empty() ? regular_file | request : usable.front();
   if (usable.empty()) {
     nodes_[id] = {

@@ -71,7 +71,11 @@ class Nodes {
   const Node* find(uint64_t id) const;
   Node& at(uint64_t id) { return nodes_.at(id); }
 
-  // A current node of the file, or a new one that is named after `request`.
+  // A file export's root. It is old to begin with, and stays until it is forgotten once.
+  static uint64_t root_of(ConnectionNumber connection);
+  void add_root(ConnectionNumber connection, FileId file);
+
+  // On the mount: a current node of the file, or a new one that is named after `request`.
   uint64_t look_up(uint64_t request, FileId file, const SeenSize& seen);
   void forget(uint64_t id, uint64_t lookups);
 

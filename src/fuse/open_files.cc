@@ -26,6 +26,10 @@ std::shared_ptr<FileLocks> Opening::cluster_locks() const {
   return volume->locks(*handle, file.locks);
 }
 
+bool Opening::may_be_resumed() const {
+  return handle->is_suspended() && !handle->user().has_lost_its_file && !marks.is_given_up;
+}
+
 OpenFiles::OpenFiles(Host& host, KeptRecords& kept) : host_(host), kept_(kept) {
   for (const auto& [id, saved] : kept.all<SavedOpening>(Shelf::openings)) {
     const std::optional<Token> token = load_token(saved.token);
@@ -100,6 +104,7 @@ Opening& OpenFiles::add(OpeningId id, std::shared_ptr<Volume> volume,
   Opening& opening =
       file.openings.emplace_back(id, file, std::move(volume), std::move(handle), marks, file.queue);
   ATSFS_ASSERT(openings_.emplace(id.value, &opening).second);
+  if (connection_of(id.value) != the_mount) opening.pin = host_.mount_pins().take();
   file.charges.add(marks.user, UserQuota::Kind::opening);
   opening.handle->keep_token([this, &opening](const Token&) { keep(opening); });
   return opening;
@@ -249,6 +254,22 @@ Opening* OpenFiles::find_unnamed(FileId id) {
   return nullptr;
 }
 
+std::vector<Opening*> OpenFiles::openings_on(uint64_t node, FileId file) {
+  const auto found = files_.find(file);
+  if (found == files_.end()) return {};
+  std::vector<Opening*> openings;
+  for (Opening& opening : found->second.openings) {
+    if (opening.node() == node && !opening.closing) openings.push_back(&opening);
+  }
+  return openings;
+}
+
+void OpenFiles::give_up_on(Opening& opening) {
+  opening.marks.is_given_up = true;
+  keep(opening);
+  opening.file.changed.notify_all();
+}
+
 void OpenFiles::note_fence() {
   for (auto& [id, file] : files_) {
     for (Opening& opening : file.openings) {
@@ -265,10 +286,16 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks) {
         opening.volume = std::move(volume);
         return opening.handle.get();
       };
+      auto conclude = [this, number = opening.id()](const std::optional<Refusal>& refusal) {
+        Opening* const resumed = find_opening(number);
+        if (resumed && refusal && refusal->is_final()) give_up_on(*resumed);
+        if (resumed) resumed->file.changed.notify_all();
+      };
       disks.push_back({.process = opening.handle->token().process,
                        .file = id,
                        .is_guests = is_guests(opening),
-                       .attach = attach});
+                       .attach = attach,
+                       .conclude = conclude});
     }
   }
   auto refuse = [](const std::shared_ptr<Volume>&) -> Result<Handle*> {
@@ -282,7 +309,7 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks) {
   }
 }
 
-void OpenFiles::wake_lock_waiters() {
+void OpenFiles::wake_waiters() {
   for (auto& [id, file] : files_) file.changed.notify_all();
 }
 

@@ -34,6 +34,7 @@ struct Marks {
   bool is_synchronous = false;  // opened with O_SYNC or O_DSYNC, which fcntl cannot change
   bool unnamed = false;         // made by O_TMPFILE, and not linked yet
   bool flushed = false;         // a descriptor of it was closed, so its RELEASE may be on the way
+  bool is_given_up = false;     // no resume is to be waited for
   uint32_t user = 0;            // who opened it
 };
 
@@ -50,9 +51,11 @@ struct Opening {
   bool closing = false;
   bool closes_a_lease = false;
   SharedOpening shared{};  // as the other threads have it
+  MountPins::Pin pin{};    // if it is an export's, which umount cannot see
 
   Access access() const { return handle->token().access; }  // what its locks have obtained
   std::shared_ptr<FileLocks> cluster_locks() const;
+  bool may_be_resumed() const;
   OpeningId id() const { return number; }
   uint64_t node() const { return marks.node; }
 };
@@ -73,9 +76,9 @@ struct OpenFile {
   std::shared_ptr<ByteLocks> locks;
   std::shared_ptr<CachedPages> pages;
   UserQuota::Charges charges;
-  Semaphore lock_changes;                       // held while a change of locks waits for its lease
-  Signal changed;                               // a lock or an opening has gone
-  Signal judged;                                // a write has been: see changes.h
+  Semaphore lock_changes;  // held while a change of locks waits for its lease
+  Signal changed;          // a lock or an opening has gone, or a resume has ended
+  Signal judged;           // a write has been: see changes.h
   uint64_t growing_writes = 0, growing_to = 0;  // those under way, and the furthest end
   uint64_t awaited_notices = 0;                 // by changes that are about to be interrupted
 };
@@ -108,7 +111,9 @@ class OpenFiles {
   const SharedOpenings& shared() const { return shared_; }  // for any thread
   // Drops its locks at once, then its leases, then the Opening itself.
   Task<Status> close(Opening& opening);
-  // Only when no request is running. Guests lose their disks by this, and do not close them.
+  // Only when they have no request running. Guests lose their disks by these, and do not close
+  // them.
+  Task<Status> drop(Opening& opening);
   Task<> close_all();
 
   std::vector<FileId> ids() const;
@@ -116,7 +121,10 @@ class OpenFiles {
   Opening* find_opening(OpeningId id);
   Opening& at(OpeningId id);
   Opening* find_unnamed(FileId id);
-  void wake_lock_waiters();
+  std::vector<Opening*> openings_on(uint64_t node, FileId file);  // but those that are closing
+  void wake_waiters();
+  // Its requests are held no longer.
+  void give_up_on(Opening& opening);
   void note_fence();
   void list_stopped_disks(std::vector<StoppedDisk>& disks);
   UserQuota& quota() { return quota_; }
@@ -132,7 +140,6 @@ class OpenFiles {
 
   void update_shared(Opening& opening, SharedOpening shared);
   Opening* find_latest(Process process, FileId file, const Opening* except = nullptr);
-  Task<Status> drop(Opening& opening);
   void keep_locks(FileId file);
   Task<> wake(Opening& opening);
 

@@ -49,7 +49,7 @@ Party party_of(KeptRequests::Buffer& request, const SharedOpenings& openings) {
 Reader::Reader(Intake& intake, ThreadId thread)
     : intake_(intake),
       thread_(thread),
-      device_(intake.filesystem.device),
+      device_(intake.connection.device()),
       loop_(intake.filesystem.host.workers().loop(thread)),
       core_(intake.filesystem.host.loop()),
       read_buffers_(loop_, Filesystem::read_buffer_bytes),
@@ -74,7 +74,7 @@ Task<> Reader::finish_serving() { (void)co_await serving_.join(); }
 Task<int> Reader::take_turn() {
   for (uint64_t taken = 0; is_enabled_ && taken < most_batch;) {
     if (!intake_.requests.has_room()) {
-      intake_.filesystem.window.follow(intake_.requests.count());
+      intake_.connection.window.follow(intake_.requests.count());
       co_await run_on(core_, loop_, [&] { return wait_for_room(intake_); });
       break;
     }
@@ -84,11 +84,11 @@ Task<int> Reader::take_turn() {
     if (weight || weight.error() == EINTR || weight.error() == ENOENT) continue;
     if (weight.error() != EAGAIN) co_return weight.error();
     if (taken >= least_batch) break;
-    intake_.filesystem.window.follow(intake_.requests.count());
+    intake_.connection.window.follow(intake_.requests.count());
     if (!descriptor_.is_open()) descriptor_.assign(device_);
     co_await completion([&](auto done) { descriptor_.async_wait(descriptor_.wait_read, done); });
   }
-  intake_.filesystem.window.follow(intake_.requests.count());
+  intake_.connection.window.follow(intake_.requests.count());
   co_return 0;
 }
 
@@ -97,7 +97,7 @@ std::expected<uint64_t, int> Reader::read_one() {
     if (intake_.arrivals.end_read(thread_)) delivering_.spawn(deliver());
   };
   intake_.arrivals.begin_read(thread_);
-  KernelWindow& window = intake_.filesystem.window;
+  KernelWindow& window = intake_.connection.window;
   const KernelWindow::Look look = window.begin_read([&] { return intake_.requests.count(); });
   KeptRequests::Buffer* const landed = intake_.requests.read(device_, thread_);
   if (!landed) {
@@ -133,10 +133,10 @@ Task<> Reader::serve(KeptRequests::Kept kept, DataRequest request, SharedOpening
   const uint64_t weight = depth_of(request.bytes);
   load_.store(load() + weight, std::memory_order_relaxed);
   if (thread_ == the_core) {
-    co_await serve_on_core(intake_.filesystem, std::move(kept), request, the_core);
+    co_await serve_on_core(intake_.connection, std::move(kept), request, the_core);
   } else {
     co_await loop_.yield();  // so that the next thread can read meanwhile
-    co_await serve_on_worker(intake_.filesystem, std::move(kept), request, thread_, opening,
+    co_await serve_on_worker(intake_.connection, std::move(kept), request, thread_, opening,
                              read_buffers_);
   }
   load_.store(load() - weight, std::memory_order_relaxed);

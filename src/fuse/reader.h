@@ -14,6 +14,7 @@
 #include "base/event_loop.h"
 #include "fuse/arrivals.h"
 #include "fuse/buffer_pool.h"
+#include "fuse/connection.h"
 #include "fuse/data_request.h"
 
 namespace atsfs::fuse {
@@ -25,9 +26,10 @@ struct Arrival {
 
 // What the readers of one mount share. `dispatch` is called on the core.
 struct Intake {
-  Filesystem& filesystem;
+  Connection& connection;
   KeptRequests& requests;
   std::function<void(Arrival)> dispatch;
+  Filesystem& filesystem = connection.filesystem;
   Arrivals<Arrival> arrivals{};
 };
 

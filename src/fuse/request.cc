@@ -57,9 +57,9 @@ fuse_entry_out to_entry(const Request& request, Attributes attributes) {
 
 Task<> answer_failure(Request request, Task<Status> operation, std::string name,
                       [[maybe_unused]] KeptRequests::Kept kept) {
-  request.filesystem.interruptible.insert(request.id);
+  request.connection.interruptible.insert(request.header.unique);
   Status status = co_await operation;
-  request.filesystem.interruptible.erase(request.id);
+  request.connection.interruptible.erase(request.header.unique);
   if (!status) request.reply_error(status.error(), name);
 }
 
@@ -68,7 +68,7 @@ Task<> answer_failure(Request request, Task<Status> operation, std::string name,
 Task<std::shared_ptr<Volume>> Request::volume() const {
   Host& host = filesystem.host;
   Instant deadline = host.loop().now() + longest_wait_for_rejoin;
-  while (host.volume()->is_fenced() && !filesystem.stopping && host.loop().now() < deadline) {
+  while (host.volume()->is_fenced() && !connection.stopping && host.loop().now() < deadline) {
     co_await host.loop().sleep(20ms);
   }
   co_return host.volume();
@@ -147,6 +147,11 @@ Status Request::reply_attributes(const Attributes& found) const {
   if (filesystem.nodes.find(inode)) {
     attributes.size = filesystem.nodes.tell(inode, seen_size(found));
   }
+  if (const std::optional<Owner>& owner = connection.terms.owner) {
+    attributes.ownership.user = owner->user;
+    attributes.ownership.group = owner->group;
+    attributes.ownership.mode = S_IRUSR | S_IWUSR;
+  }
   send(raw, fuse_attr_out{.attr = to_kernel(attributes)});
   return ok();
 }
@@ -171,8 +176,8 @@ Task<Status> Request::reply_opened(Opening& opening, const Attributes* created) 
 }
 
 void Request::serve(Task<Status> operation, std::string name) const {
-  filesystem.requests.spawn(
-      answer_failure(*this, std::move(operation), std::move(name), std::move(filesystem.incoming)));
+  connection.routed.emplace(
+      answer_failure(*this, std::move(operation), std::move(name), std::move(connection.incoming)));
 }
 
 }  // namespace atsfs::fuse

@@ -12,12 +12,11 @@
 #include <fuse_lowlevel.h>
 
 #include <string>
-#include <unordered_set>
 
 #include "fuse/buffer_pool.h"
+#include "fuse/connection.h"
 #include "fuse/failure_log.h"
 #include "fuse/kept_requests.h"
-#include "fuse/kernel_window.h"
 #include "fuse/listings.h"
 #include "fuse/nodes.h"
 #include "fuse/open_files.h"
@@ -26,58 +25,50 @@
 
 namespace atsfs::fuse {
 
-// What all requests of one mount share. It is the core's, but for what says otherwise.
+// What all requests share, on whichever connection they come. It is the core's, but for what says
+// otherwise.
 struct Filesystem {
   static constexpr uint64_t read_buffer_bytes = 12 * MiB;  // for each thread
 
-  Filesystem(Host& daemon, KeptRecords& kept)
+  Filesystem(Host& daemon, KeptRecords& records)
       : host(daemon),
+        kept(records),
         read_buffers(daemon.loop(), read_buffer_bytes),
         copy_buffers(daemon.loop(), 4 * MiB),
-        files(daemon, kept),
-        nodes(kept),
+        files(daemon, records),
+        nodes(records),
         failures(daemon.loop()),
-        listings(daemon.loop()),
-        requests(daemon.loop()) {}
-
-  // Returns at once unless the file has caps.
-  Task<> wait_for_cap(Opening& opening, uint64_t bytes) {
-    return opening.file.queue.delay(bytes, *opening.handle, stopping);
-  }
+        listings(daemon.loop()) {}
 
   Host& host;
-  int device = -1;  // /dev/fuse, from before the first request
+  KeptRecords& kept;
+  Connections connections;
   BufferPool read_buffers;
   BufferPool copy_buffers;  // apart, because a copy may hold one while it waits for space or a peer
-  KeptRequests::Kept incoming;  // is being dispatched; an operation that waits takes it along
-  KernelWindow window;          // for any thread
   OpenFiles files;
   Nodes nodes;
   Notices notices{host.loop()};
   PageExpiry* page_expiry = nullptr;  // the KeptMount's
-  SizeRefresher size_refresher{host, files, nodes, notices};
+  SizeRefresher size_refresher{host, files, nodes, notices, connections};
   FailureLog failures;
   Listings listings;
-  TaskGroup requests;
-  std::unordered_set<uint64_t> interruptible;  // the requests that libfuse has routed, and that run
-  bool stopping = false;
 };
 
 class Request {
  public:
   explicit Request(fuse_req_t request)
-      : filesystem(*static_cast<Filesystem*>(fuse_req_userdata(request))),
+      : connection(*static_cast<Connection*>(fuse_req_userdata(request))),
         raw(request),
-        inode(filesystem.incoming->header.nodeid),
-        id(filesystem.incoming->header.unique),
-        party(filesystem.incoming.get_deleter().entry.party),
-        header(filesystem.incoming->header),
-        note(filesystem.incoming->note) {}
+        inode(connection.incoming->header.nodeid),
+        id(id_on(connection.number, connection.incoming->header.unique)),
+        party(connection.incoming.get_deleter().entry.party),
+        header(connection.incoming->header),
+        note(connection.incoming->note) {}
   // Of a DataRequest, which is not answered through this.
-  Request(Filesystem& mounted, KeptRequests::Buffer& kept)
-      : filesystem(mounted),
+  Request(Connection& its_connection, KeptRequests::Buffer& kept)
+      : connection(its_connection),
         inode(kept.header.nodeid),
-        id(kept.header.unique),
+        id(id_on(connection.number, kept.header.unique)),
         header(kept.header),
         note(kept.note) {}
 
@@ -109,7 +100,8 @@ class Request {
   // `name` is for the log, if the request is about one.
   void serve(Task<Status> operation, std::string name = "") const;
 
-  Filesystem& filesystem;
+  Connection& connection;
+  Filesystem& filesystem = connection.filesystem;
   fuse_req_t raw = nullptr;
   fuse_ino_t inode;
   uint64_t id;  // never used twice on one mount, so it serves as the handle of what it opens

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "fuse/connection_number.h"
 #include "guest/guest_disk.h"
 #include "locks/byte_locks.h"
 
@@ -34,22 +35,30 @@ class SharedOpenings {
  public:
   // An unknown one is blank, and its requests are the core's to judge.
   SharedOpening find(OpeningId id) const {
-    std::scoped_lock lock(mutex_);
-    const auto found = openings_.find(id.value);
-    return found == openings_.end() ? SharedOpening{} : found->second;
+    Part& part = part_of(id);
+    std::scoped_lock lock(part.mutex);
+    const auto found = part.openings.find(id.value);
+    return found == part.openings.end() ? SharedOpening{} : found->second;
   }
   void put(OpeningId id, const SharedOpening& opening) {
-    std::scoped_lock lock(mutex_);
-    openings_[id.value] = opening;
+    std::scoped_lock lock(part_of(id).mutex);
+    part_of(id).openings[id.value] = opening;
   }
   void erase(OpeningId id) {
-    std::scoped_lock lock(mutex_);
-    openings_.erase(id.value);
+    std::scoped_lock lock(part_of(id).mutex);
+    part_of(id).openings.erase(id.value);
   }
 
  private:
-  mutable std::mutex mutex_;
-  std::unordered_map<uint64_t, SharedOpening> openings_;
+  // One for each connection, so that the threads of two exports share no lock.
+  struct alignas(64) Part {
+    std::mutex mutex;
+    std::unordered_map<uint64_t, SharedOpening> openings;
+  };
+
+  Part& part_of(OpeningId id) const { return parts_.at(connection_of(id.value).value); }
+
+  mutable std::vector<Part> parts_{max_connections};
 };
 
 }  // namespace atsfs::fuse

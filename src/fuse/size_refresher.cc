@@ -26,11 +26,13 @@ std::optional<SeenSize> leased_size(const OpenFile* file) {
   return std::nullopt;
 }
 
-SizeRefresher::SizeRefresher(Host& host, OpenFiles& files, Nodes& nodes, Notices& notices)
+SizeRefresher::SizeRefresher(Host& host, OpenFiles& files, Nodes& nodes, Notices& notices,
+                             const Connections& connections)
     : host_(host),
       files_(files),
       nodes_(nodes),
       notices_(notices),
+      connections_(connections),
       raising_(host.loop()),
       stop_requested_(host.loop()),
       task_(host.loop()) {}
@@ -104,11 +106,12 @@ Task<> SizeRefresher::raise(uint64_t node, uint64_t size) {
     co_await pages->drop_old_end(notices_, node);
   }
   auto turn = co_await raising_.acquire();
-  if (stopping_ || !nodes_.find(node)) co_return;
+  const auto connection = connections_.find(connection_of(node));
+  if (stopping_ || !nodes_.find(node) || connection == connections_.end()) co_return;
   nodes_.at(node).told = size;
   ATSFS_ASSERT(!being_raised_);
   being_raised_ = node;
-  co_await notices_.raise_size(node, size);
+  co_await connection->second->raise_size(node, size);
   being_raised_.reset();
 }
 

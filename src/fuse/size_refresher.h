@@ -5,6 +5,7 @@
 // would also answer "end of file" after a fence or a delete, in place of an error.
 #pragma once
 
+#include "fuse/connection.h"
 #include "fuse/nodes.h"
 #include "fuse/open_files.h"
 #include "restart/notices.h"
@@ -16,7 +17,8 @@ std::optional<SeenSize> leased_size(const OpenFile* file);
 
 class SizeRefresher {
  public:
-  SizeRefresher(Host& host, OpenFiles& files, Nodes& nodes, Notices& notices);
+  SizeRefresher(Host& host, OpenFiles& files, Nodes& nodes, Notices& notices,
+                const Connections& connections);
 
   // Refreshes every open file in turn, twice a second, and sweeps its cached pages as often.
   void start();
@@ -41,6 +43,7 @@ class SizeRefresher {
   OpenFiles& files_;
   Nodes& nodes_;
   Notices& notices_;
+  const Connections& connections_;
   std::optional<uint64_t> being_raised_;
   bool stopping_ = false;
   Semaphore raising_;

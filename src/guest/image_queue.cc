@@ -65,15 +65,17 @@ Task<> ImageQueue::Lane::renew_turn() {
 }
 
 auto ImageQueue::Lane::note_start(uint64_t weight, uint64_t bytes_to_copy) -> Running {
+  last_wanted_buffer_ =
+      bytes_to_copy ? std::min(std::bit_ceil(bytes_to_copy), most_piece_bytes) : 0;
+  return note_taken(weight, std::min(last_wanted_buffer_,
+                                     std::max(std::bit_floor(spare_memory()), least_piece_bytes)));
+}
+
+auto ImageQueue::Lane::note_taken(uint64_t weight, uint64_t buffer_bytes) -> Running {
   ATSFS_ASSERT(!turn_.is_free());
   spent_in_turn_ += std::max(weight, least_request_bytes);
   ++running_.commands;
   running_.bytes += weight;
-
-  last_wanted_buffer_ =
-      bytes_to_copy ? std::min(std::bit_ceil(bytes_to_copy), most_piece_bytes) : 0;
-  const uint64_t buffer_bytes =
-      std::min(last_wanted_buffer_, std::max(std::bit_floor(spare_memory()), least_piece_bytes));
   memory_ += buffer_bytes + heap_bytes_per_request;
   memory_of_all_lanes += buffer_bytes + heap_bytes_per_request;
   return {weight, buffer_bytes};

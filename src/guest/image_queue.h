@@ -56,6 +56,8 @@ class ImageQueue {
       uint64_t buffer_bytes;  // that it may have for a copy: if too few, it goes in pieces
     };
     Running note_start(uint64_t weight, uint64_t bytes_to_copy = 0);
+    // For one that came with its memory, as a write to a file export does.
+    Running note_taken(uint64_t weight, uint64_t buffer_bytes);
     void note_end(Running request);
     // For a request that counts against the caps.
     void charge(Debt& debt, uint64_t bytes);

@@ -4,6 +4,10 @@
 
 #include <functional>
 
+#include "base/file_descriptor.h"
+#include "base/runtime.h"
+#include "base/task.h"
+
 namespace atsfs {
 
 // Gives this thread descriptors of its own, all closed but `kept`, so that its children inherit no
@@ -13,6 +17,12 @@ bool isolate_this_thread(int kept = -1);
 
 // The child shares our memory, so `call` must not allocate, lock or throw. If there can be no
 // child, this thread makes the call.
-void call_in_a_child(const std::function<void()>& call);
+// Returns what `call` does, which must be below 256.
+int call_in_a_child(const std::function<int()>& call);
+// The same from a thread of its own, for a caller that must not block. ETIMEDOUT if it takes too
+// long, and then the child goes on by itself.
+Task<int> ask_a_child(Runtime& runtime, Duration patience, std::function<int()> call);
+// On an isolated thread or in its child: a copy of one of the daemon's descriptors.
+FileDescriptor borrow_descriptor(int number);
 
 }  // namespace atsfs

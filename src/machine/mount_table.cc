@@ -20,10 +20,7 @@ namespace atsfs {
 namespace fs = std::filesystem;
 namespace {
 
-struct TableRow {
-  MountEntry entry;
-  bool is_atsfs = false;
-};
+using enum MountRow::Kind;
 
 // The kernel writes a space as \040.
 std::string unescape(std::string_view text) {
@@ -37,32 +34,20 @@ std::string unescape(std::string_view text) {
 }
 
 // See proc_pid_mountinfo(5).
-std::optional<TableRow> parse_row(const std::string& line) {
+std::optional<MountRow> parse_row(const std::string& line) {
   std::istringstream stream(line);
   std::vector<std::string> words(std::istream_iterator<std::string>(stream), {});
   auto dash = std::ranges::find(words, "-");
   if (dash - words.begin() < 6 || words.end() - dash < 3) return std::nullopt;
-  TableRow row{{unescape(words[4]), words[2], unescape(dash[2])}};
-  row.is_atsfs = dash[1] == "fuse.atsfs" || dash[1] == "fuse.glusterfs";
+  MountRow row{{unescape(words[4]), words[2], unescape(dash[2])}};
+  if (dash[1] == "fuse.atsfs" || dash[1] == "fuse.glusterfs") {
+    row.kind = row.entry.source.starts_with(file_mount_prefix) ? file : volume;
+  }
   std::string_view key = "user_id=";
   if (size_t at = words.back().find(key); at != std::string::npos) {
     row.entry.owner = std::stoul(words.back().substr(at + key.size()));
   }
   return row;
-}
-
-// The innermost and, among equals, the latest.
-TableRow row_holding(const fs::path& path) {
-  TableRow best;
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line; std::getline(table, line);) {
-    std::optional<TableRow> row = parse_row(line);
-    if (!row) continue;
-    const fs::path& mountpoint = row->entry.mountpoint;
-    bool holds = std::ranges::mismatch(mountpoint, path).in1 == mountpoint.end();
-    if (holds && mountpoint.native().size() >= best.entry.mountpoint.native().size()) best = *row;
-  }
-  return best;
 }
 
 // Unlike fs::canonical, realpath does not stat the last directory, so it asks no daemon anything.
@@ -77,6 +62,19 @@ Result<fs::path> resolve(const fs::path& path) {
 }
 
 }  // namespace
+
+MountRow mount_holding(const fs::path& path) {
+  MountRow best;
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    std::optional<MountRow> row = parse_row(line);
+    if (!row) continue;
+    const fs::path& mountpoint = row->entry.mountpoint;
+    bool holds = std::ranges::mismatch(mountpoint, path).in1 == mountpoint.end();
+    if (holds && mountpoint.native().size() >= best.entry.mountpoint.native().size()) best = *row;
+  }
+  return best;
+}
 
 bool detach(const fs::path& mountpoint) {
   if (geteuid() == 0) return umount2(mountpoint.c_str(), MNT_DETACH) == 0;
@@ -93,8 +91,8 @@ fs::path MountEntry::keeper_socket() const {
 }
 
 bool MountEntry::is_in_place() const {
-  const TableRow row = row_holding(mountpoint);
-  return row.is_atsfs && row.entry.mountpoint == mountpoint &&
+  const MountRow row = mount_holding(mountpoint);
+  return row.kind == volume && row.entry.mountpoint == mountpoint &&
          row.entry.device_number == device_number;
 }
 
@@ -104,8 +102,8 @@ fs::path MountEntry::control_socket() const {
 
 Result<MountEntry> find_mount(const fs::path& path) {
   ASSIGN(fs::path resolved, resolve(path));
-  TableRow row = row_holding(resolved);
-  if (!row.is_atsfs) {
+  MountRow row = mount_holding(resolved);
+  if (row.kind != volume) {
     return fail(Code::invalid, "{} is not on a mounted atsfs volume", path.string());
   }
   return row.entry;
@@ -114,8 +112,9 @@ Result<MountEntry> find_mount(const fs::path& path) {
 std::optional<MountEntry> mount_on(const fs::path& mountpoint) {
   const Result<fs::path> path = resolve(mountpoint);
   if (!path) return std::nullopt;
-  const TableRow row = row_holding(*path);
-  return row.is_atsfs && row.entry.mountpoint == *path ? std::optional(row.entry) : std::nullopt;
+  const MountRow row = mount_holding(*path);
+  return row.kind == volume && row.entry.mountpoint == *path ? std::optional(row.entry)
+                                                             : std::nullopt;
 }
 
 Result<fs::path> prepare_mountpoint(const fs::path& mountpoint) {

@@ -24,6 +24,18 @@ struct MountEntry {
   bool is_in_place() const;
 };
 
+// A file export has the type of its volume's mount, and a source that begins so.
+inline constexpr std::string_view file_mount_prefix = "export:";
+
+struct MountRow {
+  enum class Kind { other, volume, file };
+
+  MountEntry entry;
+  Kind kind = Kind::other;
+};
+
+// The innermost and, among equals, the latest. It does not touch `path`, so follows no link.
+MountRow mount_holding(const std::filesystem::path& path);
 // The atsfs mount that holds `path`.
 Result<MountEntry> find_mount(const std::filesystem::path& path);
 // The one that is mounted on `mountpoint` itself.

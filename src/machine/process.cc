@@ -7,10 +7,10 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
-#include <sstream>
 #include <thread>
 
 #include "base/file_descriptor.h"
@@ -32,15 +32,19 @@ uint64_t number_of(const FileDescriptor& pidfd) {
   return has_one ? status.st_ino : 0;
 }
 
-uint64_t start_time_in(const std::string& line) {
-  constexpr int start_time_field = 22, first_field_after_name = 3;
-  std::string skipped;
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  for (int field = first_field_after_name; field < start_time_field; ++field) fields >> skipped;
-  uint64_t ticks = 0;
-  fields >> ticks;
-  return ticks;
+// Of a line of /proc/PID/stat, whose second field may hold anything. 0 if there is none.
+uint64_t field_of(std::string_view line, int wanted) {
+  size_t before = line.rfind(')');
+  for (int field = 2; field < wanted && before != line.npos; ++field) {
+    before = line.find(' ', before + 1);
+  }
+  uint64_t value = 0;
+  if (before != line.npos)
+    std::from_chars(line.data() + before + 1, line.data() + line.size(), value);
+  return value;
 }
+
+uint64_t start_time_in(const std::string& line) { return field_of(line, 22); }
 
 uint64_t start_time(pid_t id) {
   std::string line;
@@ -53,7 +57,7 @@ uint64_t start_time_by_a_child(pid_t id) {
   if (!isolate_this_thread()) return start_time(id);
   const FileDescriptor file(open(fmt::format("/proc/{}/stat", id).c_str(), O_RDONLY));
   std::string line(1024, '\0');
-  call_in_a_child([&] { std::ignore = read(file.number(), line.data(), line.size()); });
+  call_in_a_child([&] { return read(file.number(), line.data(), line.size()) < 0; });
   return start_time_in(line);
 }
 
@@ -106,6 +110,21 @@ bool is_alive(Process process) {
   const uint64_t number = number_of(pidfd);
   pollfd has_ended{pidfd.number(), POLLIN};
   return (number == 0 || number == process.birth) && poll(&has_ended, 1, 0) <= 0;
+}
+
+Task<bool> is_ending(Runtime& runtime, Process process) {
+  if (process.id == 0) co_return false;
+  if (!is_alive(process)) co_return true;
+  const std::function<int()> look = [path = fmt::format("/proc/{}/stat", process.id)] {
+    constexpr int flags_field = 9, signals_field = 31;
+    constexpr uint64_t exiting = 4;
+    char line[1024] = {};
+    const FileDescriptor file(open(path.c_str(), O_RDONLY));
+    std::ignore = read(file.number(), line, sizeof line - 1);
+    return field_of(line, flags_field) & exiting ||
+           field_of(line, signals_field) >> (SIGKILL - 1) & 1;
+  };
+  co_return co_await ask_a_child(runtime, 1s, look) == 1;
 }
 
 static std::string name_of(Process process) {

@@ -11,9 +11,19 @@
 #include <future>
 
 #include "base/result.h"
+#include "base/runtime.h"
+#include "base/task.h"
 #include "lease/token.h"
 
 namespace atsfs {
+
+// Who alone may use an export.
+struct Owner {
+  uid_t user = 0;
+  gid_t group = 0;
+
+  bool operator==(const Owner&) const = default;
+};
 
 // Who connected to a Unix socket. If the kernel does not say, process 0 of a user that nobody is.
 ucred peer_credentials(int socket);
@@ -25,6 +35,8 @@ std::future<Process> ask_about(pid_t id);
 // One that is hidden may be. Before Linux 6.9, so is one whose id has been reused: so
 // whoever remembers a process asks every few seconds, and not only when the answer is wanted.
 bool is_alive(Process process);
+// It has ended, or would if it did not wait for some request. A child finds that out.
+Task<bool> is_ending(Runtime& runtime, Process process);
 // By its name, which is all that shows a QEMU that takes no locks. Proxmox calls it "kvm".
 bool is_qemu(Process process);
 bool is_qemu_img(Process process);  // which runs no guest

@@ -34,6 +34,12 @@ class KeptRecords {
   }
   void erase(Shelf shelf, uint64_t id) { store({shelf, id}, {}); }
 
+  std::vector<uint8_t> bytes_of(Shelf shelf, uint64_t id) const {
+    const auto found = index_.find({shelf, id});
+    if (found == index_.end()) return {};
+    return {found->second.begin(), found->second.end()};
+  }
+
   // Every value on a shelf, with its id.
   template <typename T>
   std::vector<std::pair<uint64_t, T>> all(Shelf shelf) const {

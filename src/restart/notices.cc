@@ -34,10 +34,13 @@ void store_no_last_byte(int device, uint64_t inode, uint64_t size) {
   std::ignore = writev(device, parts, std::size(parts));
 }
 
-void send_from_a_child(int device, const std::function<void(int)>& notice) {
-  keep_only(device);
+void send_from_a_child(int mounts_device, int device, const std::function<void(int)>& notice) {
+  keep_only(mounts_device);
+  const FileDescriptor borrowed =
+      device == mounts_device ? FileDescriptor() : borrow_descriptor(device);
+  if (device != mounts_device) device = borrowed.number();
   if (!guard("size_notice_lets_the_daemon_end")) return notice(device);
-  call_in_a_child([&] { notice(device); });
+  call_in_a_child([&] { return notice(device), 0; });
 }
 
 }  // namespace
@@ -63,19 +66,20 @@ Task<> Notices::stop() {
   while (unsent_ > 0) co_await all_sent_.wait();
 }
 
-Task<> Notices::raise_size(uint64_t node, uint64_t size) {
-  return send(size_parent_, [=](int device) { store_no_last_byte(device, node, size); });
+Task<> Notices::raise_size(int device, uint64_t node, uint64_t size) {
+  return send(size_parent_, device, [=](int copy) { store_no_last_byte(copy, node, size); });
 }
 
 Task<> Notices::drop_pages(uint64_t node, ByteRange range) {
-  return send(page_parents_, [=](int device) { tell_kernel_to_drop(device, node, range); });
+  return send(page_parents_, device_.value_or(-1),
+              [=](int device) { tell_kernel_to_drop(device, node, range); });
 }
 
-Task<> Notices::send(asio::thread_pool& parents, std::function<void(int)> notice) {
+Task<> Notices::send(asio::thread_pool& parents, int device, std::function<void(int)> notice) {
   if (!device_) co_return;
   auto is_sent = std::make_shared<std::atomic<bool>>();
-  asio::post(parents, [=, device = *device_] {
-    send_from_a_child(device, notice);
+  asio::post(parents, [=, mounts_device = *device_] {
+    send_from_a_child(mounts_device, device, notice);
     *is_sent = true;
   });
   ++unsent_;

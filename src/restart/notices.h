@@ -27,11 +27,12 @@ class Notices {
   Task<> stop();
 
   // Each returns once the kernel has taken it. A size never queues behind pages.
-  Task<> raise_size(uint64_t node, uint64_t size);
+  // A size may be for another connection, whose `device` is held open meanwhile.
+  Task<> raise_size(int device, uint64_t node, uint64_t size);
   Task<> drop_pages(uint64_t node, ByteRange range);
 
  private:
-  Task<> send(asio::thread_pool& parents, std::function<void(int device)> notice);
+  Task<> send(asio::thread_pool& parents, int device, std::function<void(int device)> notice);
 
   Runtime& runtime_;
   std::optional<int> device_;

@@ -34,7 +34,7 @@ bool is_abandoned(const sockaddr_un& address) {
 
 }  // namespace
 
-Status Listener::listen(const std::filesystem::path& path, std::optional<SocketOwner> owner) {
+Status Listener::listen(const std::filesystem::path& path, std::optional<Owner> owner) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.native().size() >= sizeof address.sun_path) {
     return fail(Code::name_too_long, "the path of a socket may have {} bytes; choose a shorter one",

@@ -5,16 +5,10 @@
 #include <optional>
 
 #include "base/event_loop.h"
+#include "machine/process.h"
 #include "vhost/descriptor.h"
 
 namespace atsfs::vhost {
-
-struct SocketOwner {
-  uid_t user = 0;
-  gid_t group = 0;
-
-  bool operator==(const SocketOwner&) const = default;
-};
 
 class Listener {
  public:
@@ -25,7 +19,7 @@ class Listener {
   ~Listener() { close(); }
 
   // Replaces a socket that nobody listens on, and nothing else.
-  Status listen(const std::filesystem::path& path, std::optional<SocketOwner> owner);
+  Status listen(const std::filesystem::path& path, std::optional<Owner> owner);
   // Goes on with an earlier daemon's socket. False if that can no longer be reached.
   bool inherit(const std::filesystem::path& path, Descriptor socket);
   Descriptor copy_of_socket();

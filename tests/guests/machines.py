@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from guest import Guest, GuestError, build_initramfs, qemu_version
+from lab_host import device_number
 from processes import ROOT, wait_until
 
 LOAD = ROOT / "build/bin/numbered-blocks"
@@ -26,15 +27,16 @@ def reconnect_option():
 
 @dataclass(frozen=True)
 class Disk:
-    """`way` is drive or blockdev, both through the mount, or vhost."""
+    """`way` is drive or blockdev, both of a file, or vhost."""
 
     way: str
     format: str = "raw"
     options: str = ""  # for the file driver
     stops: bool = False  # QEMU pauses the guest at an error, and retries at `cont`
+    exported: bool = False  # the file is an export, and not on the mount
 
     def __str__(self):
-        return "-".join(filter(None, [self.way, self.format, self.options]))
+        return "-".join(filter(None, ["exported" * self.exported, self.way, self.format, self.options]))
 
     def arguments(self, image, socket):
         if self.way == "vhost":
@@ -50,20 +52,27 @@ class Disk:
 
 
 MOUNT, VHOST = Disk("drive"), Disk("vhost")
+FILE = Disk("drive", exported=True)
 BOTH_PATHS = [MOUNT, VHOST]
+
+
+def exported_file(host, image):
+    return host.directory / f"{image}.file"
 
 
 class Machine(Guest):
     def __init__(self, initramfs, host, disk, image, socket, arguments, wrapper=()):
         self.host, self.disk, self.image, self.socket = host, disk, image, socket
-        super().__init__(initramfs, [*disk.arguments(host.mount / image, socket), *arguments],
+        self.file = exported_file(host, image) if disk.exported else host.mount / image
+        super().__init__(initramfs, [*disk.arguments(self.file, socket), *arguments],
                          memory_mib=MEMORY_MIB, wrapper=wrapper)
 
     def status(self):
         return self.qmp("query-status")["status"]
 
     def export(self):
-        return next(row for row in self.host.call("exports") if row["socket"] == str(self.socket))
+        kind, path = ("file", self.file) if self.disk.exported else ("socket", self.socket)
+        return next(row for row in self.host.call("exports") if row[kind] == str(path))
 
     def said(self, text):
         return any(text in line for line in self.console)
@@ -169,6 +178,10 @@ class Fleet(contextlib.ExitStack):
         socket = self.sockets / str(next(self._numbers))
         if disk.way == "vhost":
             self.lab.atsfs("export", host.mount / image, "--socket", socket, *export_options)
+        if disk.exported:
+            file = exported_file(host, image)
+            if not device_number(file):
+                self.lab.atsfs("export", host.mount / image, "--file", file, *export_options)
         machine = Machine(self.initramfs, host, disk, image, socket, arguments, wrapper)
         self.machines.append(machine)
         return self.enter_context(machine)

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from history.clients import relay
-from machines import BOTH_PATHS, VHOST, Disk
+from machines import BOTH_PATHS, FILE, VHOST, Disk
 from processes import wait_until
 
 MIB = 2**20
@@ -88,7 +88,7 @@ def test_snapshot_commit_and_mirror_under_load(make_fleet, disk):
     fleet.lab.check()
 
 
-@pytest.mark.parametrize("disk", [*BOTH_PATHS, QCOW2], ids=str)
+@pytest.mark.parametrize("disk", [*BOTH_PATHS, QCOW2, FILE], ids=str)
 def test_discard_gives_space_back_and_reads_as_zeros(make_fleet, disk):
     fleet = make_fleet(hosts=1)
     image = fleet.create_image(disk)
@@ -172,7 +172,7 @@ def test_a_migration_outlasts_an_array_that_is_full_at_its_switchover(make_fleet
     assert source.export()["state"] == "released"
 
 
-@both_paths
+@pytest.mark.parametrize("disk", [*BOTH_PATHS, FILE], ids=str)
 def test_resize_reaches_the_running_guest(make_fleet, disk):
     fleet = make_fleet(hosts=1)
     image = fleet.create_image(disk)

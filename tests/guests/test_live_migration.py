@@ -5,7 +5,7 @@ import itertools
 
 import pytest
 from guest import GuestError, QmpError
-from machines import BOTH_PATHS, IO_ERROR, MOUNT, VHOST, Disk
+from machines import BOTH_PATHS, FILE, IO_ERROR, MOUNT, VHOST, Disk
 from processes import wait_until
 
 SHORT_WAIT = ["--wait", "1s"]
@@ -61,6 +61,7 @@ def test_twenty_migrations_under_load(make_fleet, disk):
 @pytest.mark.parametrize("disk", [
     Disk("drive", "qcow2"), Disk("blockdev"), Disk("blockdev", "qcow2"),
     Disk("blockdev", "qcow2", "auto-read-only=on"), Disk("blockdev", options="aio=native"),
+    FILE, Disk("blockdev", "qcow2", "auto-read-only=on,aio=io_uring", exported=True),
 ], ids=str)
 def test_every_way_to_attach_an_image_migrates(make_fleet, disk):
     fleet = make_fleet()
@@ -71,6 +72,22 @@ def test_every_way_to_attach_an_image_migrates(make_fleet, disk):
 def test_migration_within_one_host(make_fleet, disk):
     fleet = make_fleet(hosts=1)
     migrate_back_and_forth(fleet, running_guest(fleet, disk), 2)
+
+
+@pytest.mark.parametrize("format", ["raw", "qcow2"])
+def test_migration_between_a_file_export_and_the_mount(make_fleet, format):
+    fleet = make_fleet()
+    here, there = fleet.lab.hosts
+    mounted, exported = (Disk("blockdev", format, exported=is_so) for is_so in (False, True))
+    machine = running_guest(fleet, exported)
+    for host, disk in [(there, mounted), (there, exported), (here, mounted), (here, exported)]:
+        target = fleet.target(host, disk)
+        machine.migrate_to(target)
+        target.wait_for_progress()
+        machine.kill()
+        machine = target
+    machine.finish_load()
+    assert not any("make the call again" in host.log_text() for host in (here, there))
 
 
 def test_postcopy(make_fleet):
@@ -154,7 +171,8 @@ def test_pause_in_the_middle_of_a_migration(make_fleet, disk):
     target.wait_for_progress().finish_load()
 
 
-@pytest.mark.parametrize("first, second", itertools.product(BOTH_PATHS, repeat=2), ids=str)
+@pytest.mark.parametrize("first, second", [
+    *itertools.product(BOTH_PATHS, repeat=2), (FILE, MOUNT), (FILE, VHOST), (VHOST, FILE)], ids=str)
 def test_second_guest_is_refused_on_any_host_even_while_the_first_is_paused(make_fleet, first,
                                                                             second):
     fleet = make_fleet()

@@ -10,6 +10,7 @@ RAW = Disk("blockdev", options="locking=off")
 QCOW2 = Disk("blockdev", "qcow2", "locking=off")
 # Under -drive, QEMU closes the descriptor that writes at the switchover, and opens a new one.
 REOPENS = Disk("drive", "qcow2", "locking=off")
+EXPORTED = [Disk("drive", format, "locking=off,aio=native", exported=True) for format in ("raw", "qcow2")]
 both_formats = pytest.mark.parametrize("disk", [RAW, QCOW2], ids=str)
 
 
@@ -27,7 +28,7 @@ def named_target(fleet, host, disk, arguments=()):
     return fleet.target(host, disk, arguments=arguments)
 
 
-@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS], ids=str)
+@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS, *EXPORTED], ids=str)
 def test_there_and_back_under_load(make_fleet, disk):
     fleet = make_fleet(latency="1ms")
     machine = running_guest(fleet, disk)
@@ -60,7 +61,7 @@ def test_an_image_may_grow_after_the_target_has_opened_it(make_fleet, aio):
     assert "make the call again" not in target.host.log_text()
 
 
-@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS], ids=str)
+@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS, *EXPORTED], ids=str)
 def test_source_runs_on_after_a_cancellation_and_after_a_failure(make_fleet, disk):
     fleet = make_fleet()
     source, other = running_guest(fleet, disk), fleet.lab.hosts[1]
@@ -93,7 +94,7 @@ def test_source_runs_on_if_the_targets_host_is_killed(make_fleet, disk):
     source.wait_for_progress().finish_load()
 
 
-@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS], ids=str)
+@pytest.mark.parametrize("disk", [RAW, QCOW2, REOPENS, *EXPORTED], ids=str)
 def test_source_never_writes_again_though_the_targets_host_is_killed(make_fleet, disk):
     fleet = make_fleet(stale_window="3s")
     source = running_guest(fleet, disk)

@@ -10,7 +10,7 @@ import subprocess
 
 import pytest
 from lab_host import RESTART
-from machines import IO_ERROR, MOUNT, VHOST, Disk
+from machines import FILE, IO_ERROR, MOUNT, VHOST, Disk
 from processes import wait_until
 
 STOPPING = Disk("drive", stops=True)
@@ -40,13 +40,13 @@ def lock_as_qemu(image):
 
 
 def wait_until_stopped(machine):
-    if machine.disk.way == "vhost":
+    if machine.disk in (VHOST, FILE):
         wait_until(lambda: machine.export()["state"] == "holding", "the export to hold")
     else:
         wait_until(lambda: machine.status() == "io-error", "QEMU to pause")
 
 
-@pytest.mark.parametrize("disk", [STOPPING, VHOST], ids=str)
+@pytest.mark.parametrize("disk", [STOPPING, VHOST, FILE], ids=str)
 @pytest.mark.parametrize("fault", ["stall", "pause"])
 def test_neighbours_resume_and_the_guest_that_was_started_elsewhere_does_not(make_fleet, disk, fault):
     fleet = make_fleet(stale_window=STALE_WINDOW, cache="volatile")
@@ -74,7 +74,7 @@ def test_neighbours_resume_and_the_guest_that_was_started_elsewhere_does_not(mak
     assert refused["state"] == "refused" and f"/moved: {peer.name} has held" in refused["problem"]
     for machine in (old, neighbour):
         machine.qmp("cont")
-    if disk.way == "vhost":
+    if disk in (VHOST, FILE):
         old.wait_for(IO_ERROR)
     else:
         wait_until_stopped(old)
@@ -251,9 +251,9 @@ def test_a_source_that_has_handed_over_needs_no_resume(make_fleet, peer_writes):
 def test_held_requests_outlast_a_restart_and_so_does_a_suspended_file(make_fleet):
     fleet = make_fleet()
     host, machines = fleet.lab.hosts[0], []
-    for disk in (STOPPING, VHOST):
-        fleet.create_image(disk, disk.way)
-        machines.append(fleet.wake(host, disk, disk.way, export_options=["--hold"]).start_load())
+    for disk in (STOPPING, VHOST, FILE):
+        fleet.create_image(disk, str(disk))
+        machines.append(fleet.wake(host, disk, str(disk), export_options=["--hold"]).start_load())
     evict_and_rejoin(fleet.lab)
     for machine in machines:
         wait_until_stopped(machine)
@@ -286,12 +286,14 @@ def test_a_guest_that_is_resumed_while_it_reconnects_keeps_its_image(make_fleet)
         lock_as_qemu(peer.mount / "disk")
 
 
-def test_held_requests_end_with_their_guest(make_fleet):
+@pytest.mark.parametrize("disk", [VHOST, FILE, Disk("drive", options="aio=native", exported=True)],
+                         ids=str)
+def test_held_requests_end_with_their_guest(make_fleet, disk):
     fleet = make_fleet()
-    fleet.create_image(VHOST)
-    machine = fleet.wake(fleet.lab.hosts[0], VHOST, export_options=["--hold"]).start_load()
+    fleet.create_image(disk)
+    machine = fleet.wake(fleet.lab.hosts[0], disk, export_options=["--hold"]).start_load()
     evict_and_rejoin(fleet.lab)
-    wait_until_stopped(machine)
+    wait_until(lambda: machine.export()["state"] == "holding", "the export to hold")
     machine.kill()
     wait_until(lambda: machine.export()["guest_process"] is None, "the session to end")
 

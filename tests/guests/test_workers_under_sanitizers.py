@@ -1,4 +1,4 @@
-"""Guests on both front ends keep the workers busy while the array misbehaves, in a daemon that is
+"""Guests on every front end keep the workers busy while the array misbehaves, in a daemon that is
 built with a sanitizer. Every read is checked, and the sanitizer must have nothing to say."""
 
 import collections
@@ -87,15 +87,17 @@ def test_workers_race_with_each_other_and_with_faults(make_lab, build):
                    san_options={"portals": 2}, bin_directory=ROOT / build / "bin",
                    mount_options=["--workers", "3", "--eager-workers"])
     (host,) = lab.hosts
-    images = [host.mount / name for name in ("sealed", "unsealed", "mounted")]
+    images = [host.mount / name for name in ("sealed", "unsealed", "mounted", "file")]
     for image in images:
         image.touch()
         os.truncate(image, THREADS_PER_DISK * BYTES_PER_THREAD)
     steps, done = collections.Counter(), threading.Event()
+    lab.atsfs("export", images[3], "--file", lab.directory / "file")
 
     with contextlib.ExitStack() as stack:
         disks = [Exported(stack, lab, images[0], sealed=True),
-                 Exported(stack, lab, images[1], sealed=False), Mounted(stack, images[2])]
+                 Exported(stack, lab, images[1], sealed=False), Mounted(stack, images[2]),
+                 Mounted(stack, lab.directory / "file")]
         threads = stack.enter_context(ThreadPoolExecutor(len(disks) * THREADS_PER_DISK))
         stack.callback(done.set)
         users = [threads.submit(use, disk, index * BYTES_PER_THREAD,

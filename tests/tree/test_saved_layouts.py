@@ -39,7 +39,7 @@ TEXTS = {
     "export/export_record.cc": r'(?<=\{)"\w+"(?=,)|(?<=json\[)"\w+"(?=\] =)',
     "fuse/kept_mount.cc": r"\b\w+_bytes = [^;]+",
     "restart/kept_records.cc": r"\bheader_bytes = [^;]+",
-    "fuse/kept_requests.h": r"constexpr uint64_t (?:max_buffers|\w*bytes) = [^;]+",
+    "fuse/kept_requests.h": r"constexpr uint64_t (?:max_buffers|\w*bytes) = [^;]+|constexpr Shape \w+\{\w+",
     "fuse/*.cc": r"\ball<[\w:]+>\(Shelf::\w+\)",
 }
 

@@ -3,6 +3,8 @@
 
 #include "cli/command.h"
 #include "export/export_record.h"
+#include "machine/file_mount.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {
@@ -10,8 +12,8 @@ namespace {
 namespace fs = std::filesystem;
 
 struct Options {
-  vhost::ExportOptions served{.wait = 10s};
-  std::string owner;
+  vhost::ExportOptions served{.wait = Duration::min()};
+  std::string socket, file, owner;
 };
 
 // The daemon would wait for itself.
@@ -24,13 +26,36 @@ Status check_outside_volume(const fs::path& socket, const fs::path& image) {
   return fail(Code::invalid, "the socket cannot be on the volume. Put it under /run");
 }
 
+Result<int> announce_file(const vhost::ExportOptions& served) {
+  if (mount_holding(served.path).entry.mountpoint != served.path) {
+    return fail(
+        Code::invalid,
+        "the daemon has mounted {}, but in a mount namespace that this one does not follow. "
+        "Unexport it, and start the daemon with no private mounts",
+        served.path);
+  }
+  say("{} is exported. Give QEMU:\n  -drive file={},if=virtio,cache=none,format=FORMAT\n",
+      served.image, served.path);
+  return 0;
+}
+
 Result<int> run(Options options) {
+  if (options.file.empty() && options.socket.empty()) {
+    return fail(Code::invalid, "give --file or --socket. See `atsfs export --help`");
+  }
   vhost::ExportOptions& served = options.served;
   ASSIGN(uint64_t inode, file_at(served.image));
   served.file = FileId::from_inode_number(inode);
   served.image = fs::absolute(served.image).lexically_normal();
-  served.socket = fs::absolute(served.socket).lexically_normal();
-  TRY(check_outside_volume(served.socket, served.image));
+  served.is_file = !options.file.empty();
+  // Through a file, qemu-img and the like would wait too.
+  if (served.wait == Duration::min()) served.wait = served.is_file ? 0s : 10s;
+  if (served.is_file) {
+    served.path = place_of_file(options.file);
+  } else {
+    served.path = fs::absolute(options.socket).lexically_normal();
+    TRY(check_outside_volume(served.path, served.image));
+  }
   if (!options.owner.empty()) {
     const passwd* user = getpwnam(options.owner.c_str());
     if (!user) return fail(Code::not_found, "there is no user named {}", options.owner);
@@ -40,21 +65,27 @@ Result<int> run(Options options) {
   Json request = to_json(served);
   request["command"] = "export";
   TRY(call_through_restarts(served.image, request));
+  if (served.is_file) return announce_file(served);
   say("{} is exported. Give QEMU shared memory, and:\n"
       "  -chardev socket,id=disk0,path={},reconnect-ms=1000 -device "
       "vhost-user-blk-pci,chardev=disk0\n"
       "Before QEMU 9.2, write reconnect=1.\n",
-      served.image, served.socket);
+      served.image, served.path);
   return 0;
 }
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("IMAGE", options->served.image, "A raw image on a mounted volume")->required();
-  app.add_option("--socket", options->served.socket, "Where QEMU is to connect")
+  app.add_option("IMAGE", options->served.image, "An image on a mounted volume")->required();
+  CLI::Option* file =
+      app.add_option("--file", options->file, "Serve it, in any format, as this new file")
+          ->type_name("PATH");
+  app.add_option("--socket", options->socket, "Serve it, if it is raw, over vhost-user-blk here")
       ->type_name("PATH")
-      ->required();
-  app.add_option("--owner", options->owner, "The one user who may connect (the daemon's)")
+      ->excludes(file);
+  app.add_option("--owner", options->owner,
+                 "The one user who may connect, or open the file (the daemon's; for a file, as the "
+                 "image allows)")
       ->type_name("USER");
   app.add_flag("--read-only", options->served.read_only,
                "Share the image with other readers, and keep writers off it");
@@ -63,12 +94,13 @@ Action define(CLI::App& app) {
       "If this host is fenced, keep requests waiting for 'atsfs resume' and do not fail them");
   add_duration_option(
       app, "--wait", options->served.wait,
-      "How long a starting guest waits for a live host to let go of the image (10s)");
-  add_examples(app, {"atsfs export /srv/vms/web.raw --socket /run/web.sock --owner libvirt-qemu"});
+      "How long a starting guest waits for a live host to let go (10s; for a file, 0s)");
+  add_examples(app, {"atsfs export /srv/vms/db.qcow2 --file /run/db.disk",
+                     "atsfs export /srv/vms/web.raw --socket /run/web.sock --owner libvirt-qemu"});
   return [options] { return run(*options); };
 }
 
-const Command command("export", "Serve an image to QEMU over vhost-user-blk, the fast path",
+const Command command("export", "Give an image a fast path of its own: a file, or vhost-user-blk",
                       define);
 
 }  // namespace

@@ -4,9 +4,12 @@ namespace atsfs::cli {
 namespace {
 
 OrderedJson for_scripts(const Json& row) {
-  auto seconds = [&](const char* name) { return in_seconds(Duration(row[name].get<int64_t>())); };
+  auto seconds = [&](const char* name) {
+    return row.contains(name) ? Json(in_seconds(Duration(row[name].get<int64_t>()))) : Json();
+  };
   return {{"image", row["image"]},
           {"socket", row["socket"]},
+          {"file", row.value("file", Json())},
           {"read_only", row["read_only"]},
           {"state", row["state"]},
           {"guest_process", row["guest_process"]},
@@ -16,9 +19,10 @@ OrderedJson for_scripts(const Json& row) {
 }
 
 void print_for_people(const Json& rows) {
-  Table table{{"IMAGE", "SOCKET", "MODE", "STATE", "QEMU", "PROBLEM"}};
+  Table table{{"IMAGE", "KIND", "PATH", "MODE", "STATE", "QEMU", "PROBLEM"}};
   for (const Json& row : rows) {
-    table.push_back({printable(row["image"]), printable(row["socket"]),
+    const char* kind = row["socket"].is_null() ? "file" : "socket";
+    table.push_back({printable(row["image"]), kind, printable(row[kind]),
                      row["read_only"] ? "ro" : "rw", row["state"],
                      row["guest_process"].is_null() ? "" : row["guest_process"].dump(),
                      printable(row["problem"])});
@@ -48,8 +52,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("exports", "List this host's vhost-user-blk exports and their guests",
-                      define);
+const Command command("exports", "List this host's exports and their guests", define);
 
 }  // namespace
 }  // namespace atsfs::cli

@@ -152,11 +152,12 @@ Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMou
          SavedState::open(loop, run_directory, lock, mount.take_stored_fds(),
                           daemon_options.device.device.unflushed_limit_bytes));
   daemon_options.mount.memory = &saved_state->unflushed_writes();
+  fuse::ExportedFiles exported_files(options.subtype);
   Daemon daemon(loop, daemon_options, *saved_state);
-  daemon.add_service(vhost::make_export_service(daemon));
+  daemon.add_service(vhost::make_export_service(daemon, exported_files));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(
-      daemon, mount,
+      daemon, mount, exported_files,
       {.source = options.url,
        .subtype = options.subtype,
        .waiting_bytes = options.waiting_bytes,

@@ -1,4 +1,4 @@
-#include "export/export.h"
+#include "export/socket_export.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -14,19 +14,20 @@ constexpr Duration longest_wait_for_a_peer = 2s;
 
 }  // namespace
 
-Export::Export(Host& host, ExportRecord record)
+SocketExport::SocketExport(Host& host, ExportRecord record)
     : pins_(host.mount_pins()),
       loop_(host.loop()),
       workers_(host.workers()),
       fd_store_(host.saved_state().descriptors()),
-      owner_(hash_of_socket(record.options.socket)),
+      owner_(hash_of_path(record.options.path)),
       disk_(host, std::move(record)) {}
 
-Task<Status> Export::start(Origin origin) {
+Task<Status> SocketExport::start(Origin origin) {
   if (const Status listening = listen(); !listening) {
     if (!disk_.record().is_connected()) co_return listening;
-    spdlog::warn("{}: only a guest that is still connected can use it: {}. Export it anew later",
-                 disk_.name(), listening.error().message);
+    spdlog::warn(
+        "{}: only a guest that is still connected can use it: {}. SocketExport it anew later",
+        disk_.name(), listening.error().message);
   }
   if (origin == Origin::earlier_daemon) {
     co_await disk_.restore();
@@ -41,18 +42,17 @@ Task<Status> Export::start(Origin origin) {
   co_return ok();
 }
 
-Status Export::listen() {
-  const ExportOptions& options = disk_.record().options;
+Status SocketExport::listen() {
   Descriptor inherited(
       fd_store_.claim({owner_, KeptConnection::listener}, listener_.closer()).release(),
       listener_.closer());
-  if (listener_.inherit(options.socket, std::move(inherited))) return ok();
+  if (listener_.inherit(options().path, std::move(inherited))) return ok();
   fd_store_.withdraw({owner_, KeptConnection::listener});
-  return listener_.listen(options.socket, options.owner);
+  return listener_.listen(options().path, options().owner);
 }
 
 // Nothing if this peer, or an earlier one that still does, keeps us waiting.
-Task<std::optional<Process>> Export::peer_of(const Descriptor& socket) {
+Task<std::optional<Process>> SocketExport::peer_of(const Descriptor& socket) {
   auto is_owed = [this] {
     return peer_.valid() && peer_.wait_for(0s) != std::future_status::ready;
   };
@@ -64,7 +64,7 @@ Task<std::optional<Process>> Export::peer_of(const Descriptor& socket) {
 }
 
 // If that fails, QEMU is disconnected and comes back by itself, as when the keeper has died too.
-Task<> Export::inherit_session() {
+Task<> SocketExport::inherit_session() {
   Descriptor socket;
   auto kept = KeptConnection::inherit(fd_store_, owner_, listener_.closer(), socket);
   if (kept) {
@@ -78,7 +78,7 @@ Task<> Export::inherit_session() {
   if (socket) hang_up(std::move(socket));
 }
 
-Task<> Export::stop() {
+Task<> SocketExport::stop() {
   disk_.begin_leaving();
   stop_requested_.notify_all();
   listener_.close();
@@ -90,16 +90,20 @@ Task<> Export::stop() {
 }
 
 // The last daemon's guest has yet to reconnect.
-bool Export::is_awaiting_guest() const {
+bool SocketExport::is_awaiting_guest() const {
   return visit_.running() == 0 && disk_.record().is_connected();
 }
 
-bool Export::has_guest() {
+bool SocketExport::has_guest() {
   return session_ ? session_->is_connected()
                   : is_awaiting_guest() && is_alive(disk_.record().guest);
 }
 
-Task<> Export::accept_guests() {
+Task<std::optional<Process>> SocketExport::find_guest() {
+  co_return has_guest() ? std::optional(disk_.record().guest) : std::nullopt;
+}
+
+Task<> SocketExport::accept_guests() {
   while (Descriptor socket = co_await listener_.accept()) {
     const std::optional<Process> guest = co_await peer_of(socket);
     bool returning = is_awaiting_guest() && guest == disk_.record().guest;
@@ -114,7 +118,7 @@ Task<> Export::accept_guests() {
   }
 }
 
-Task<> Export::admit(Descriptor socket, Process guest) {
+Task<> SocketExport::admit(Descriptor socket, Process guest) {
   // The fd proxy or the keeper has a copy at every moment. Otherwise a crash would make the last
   // close, of whatever the socket has been sent.
   const StoredFdId newcomer{owner_, KeptConnection::newcomer};
@@ -135,7 +139,7 @@ Task<> Export::admit(Descriptor socket, Process guest) {
   co_await loop_.sleep(pause_after_turning_away);
 }
 
-Task<> Export::serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest) {
+Task<> SocketExport::serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest) {
   ATSFS_ASSERT(!session_);
   session_.emplace(loop_, disk_, std::move(socket), std::move(kept), &workers_);
   pin_mount_for_guest();
@@ -146,12 +150,12 @@ Task<> Export::serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Pr
   pin_mount_for_guest();
 }
 
-void Export::pin_mount_for_guest() {
+void SocketExport::pin_mount_for_guest() {
   const bool is_needed = session_ || disk_.record().is_connected();
   if (guard("guest_pins_the_mount")) pin_ = is_needed ? pins_.take() : nullptr;
 }
 
-Task<> Export::watch() {
+Task<> SocketExport::watch() {
   while (!disk_.is_leaving()) {
     disk_.look_around();
     pin_mount_for_guest();
