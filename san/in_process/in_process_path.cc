@@ -118,7 +118,7 @@ void InProcessPath::crash() {
   disconnect();
 }
 
-Task<Status> InProcessPath::connect() {
+Task<Status> InProcessPath::connect_within(Duration limit) {
   disconnect();
   if (crashed_) co_return fail(Code::not_ready, "the host has crashed");
   auto connection = connection_ = std::make_shared<Connection>(runtime_, array_);
@@ -134,7 +134,7 @@ Task<Status> InProcessPath::connect() {
     if (auto self = weak.lock()) self->close();
   };
   array_.login(nexus_, logged_in, dropped);
-  if (!connection->session && !connection->closed) co_await connection->login_ended.wait_for(5s);
+  if (!connection->session && !connection->closed) co_await connection->login_ended.wait_for(limit);
   if (is_connected()) co_return ok();
   disconnect();
   if (array_.is_out_of_sessions()) co_return fail(Code::busy, "the target is out of resources");

@@ -26,7 +26,8 @@ class InProcessPath final : public Path {
   void check_threads(IsRunning is_running) { is_running_ = std::move(is_running); }
 
   std::string name() const override;
-  Task<Status> connect() override;
+  Task<Status> connect() override { return connect_within(login_limit); }
+  Task<Status> connect_in_a_queue() override { return connect_within(limit_of_a_queued_login); }
   void disconnect() override;
   bool is_connected() const override;
   Task<atsfs::Reply> execute(const Command& command) override;
@@ -39,6 +40,7 @@ class InProcessPath final : public Path {
   struct Call;
 
   void assert_own_thread() const { ATSFS_ASSERT(crashed_ || is_running_(runtime_)); }
+  Task<Status> connect_within(Duration limit);
 
   Runtime& runtime_;
   Array& array_;

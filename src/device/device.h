@@ -167,6 +167,8 @@ class Device {
   virtual void trust_preemption_on(uint64_t fingerprint) = 0;
   // LOGICAL UNIT RESET: when it returns, every command that the array had accepted has ended.
   virtual Task<Status> reset() = 0;
+  // A sector, the same for all hosts, through which those that lose a path together share a reset.
+  virtual void share_resets_at(Sector) {}
 
   // A host's slot names the paths that a recoverer must drain. Each write of the slot carries what
   // propose_paths() has just returned, and is reported once it has won. From the first report until

@@ -49,6 +49,7 @@ class ScsiDevice final : public Device {
   }
   void trust_preemption_on(uint64_t fingerprint) override { lun_.trust_preemption_on(fingerprint); }
   Task<Status> reset() override { return paths_.resetter().reset(); }
+  void share_resets_at(Sector sector) override { paths_.reset_board().place_at(sector); }
 
   PathBits propose_paths() override { return paths_.announcement().propose_paths(); }
   void note_announced(Sector slot, PathBits paths) override {

@@ -1,7 +1,7 @@
 // Where everything is on the LUN. All of it follows from a few numbers in the superblock.
 //
-//   superblock | slots | events | the superblock's copy | journals | regions | files | roots |
-//   directories | name buckets | xattrs | data blocks ...
+//   superblock | reset board | slots | events | the superblock's copy | journals | regions | files
+//   | roots | directories | name buckets | xattrs | data blocks ...
 #pragma once
 
 #include <algorithm>
@@ -33,6 +33,7 @@ inline constexpr uint32_t rescue_slots = 4;
 inline constexpr uint32_t events_per_slot = 4;
 inline constexpr uint32_t xattr_sectors_per_file = 4;
 inline constexpr Sector superblock_address{0};
+inline constexpr Sector reset_board_address{page_sectors};       // the Device's, and no record
 inline constexpr Sector superblock_copy_address{block_sectors};  // not in the first MiB
 
 // The numbers chosen at format time. Only `regions` ever changes, and only upwards.

@@ -62,6 +62,7 @@ Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_res
     co_return fail(Code::busy, "a repair has not finished; run 'atsfs check --repair'");
   }
   device.trust_preemption_on(volume.superblock.drains_on);
+  device.share_resets_at(reset_board_address);
   CO_TRY(
       co_await Fencing::of(volume.superblock).admit(device, key, registered, restore_reservation));
   co_return volume;

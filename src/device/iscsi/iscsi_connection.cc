@@ -12,7 +12,6 @@ namespace {
 
 using asio::ip::tcp;
 
-constexpr Duration login_limit = 5s;
 constexpr int max_calls_in_a_turn = 16;  // then other work gets the thread
 constexpr Duration between_looks = 1ms;
 
@@ -61,9 +60,9 @@ auto Connection::on(Side& side, Action action) {
 Connection::Connection(EventLoop& loop, const IscsiLogin& login)
     : login_(login), core_{&loop}, login_ended_(loop) {}
 
-Task<Result<LoginOutcome>> Connection::log_in(std::string portal) {
+Task<Result<LoginOutcome>> Connection::log_in(std::string portal, Duration limit) {
   on(core_, [&] { look_up(split_portal(portal)); })();
-  if (!login_outcome_) co_await login_ended_.wait_for(login_limit);
+  if (!login_outcome_) co_await login_ended_.wait_for(limit);
   if (!login_outcome_) close("no answer");
   co_return *std::move(login_outcome_);
 }

@@ -27,7 +27,7 @@ class Connection final : public SharedSession, public std::enable_shared_from_th
   Connection(EventLoop& loop, const IscsiLogin& login);
   ~Connection() override { close(); }
 
-  Task<Result<LoginOutcome>> log_in(std::string portal);
+  Task<Result<LoginOutcome>> log_in(std::string portal, Duration limit);
   bool is_logged_in() const { return state_ == State::working; }
   void close(std::string_view why = "the connection was closed");
 

@@ -9,19 +9,19 @@ std::string IscsiPath::name() const {
   return fmt::format("iscsi://{}/{}/{}", login_.portal, login_.target, login_.lun);
 }
 
-Task<Status> IscsiPath::connect() {
-  Status status = co_await log_in();
+Task<Status> IscsiPath::connect_within(Duration limit) {
+  Status status = co_await log_in(limit);
   if (!status) disconnect();
   co_return status;
 }
 
-Task<Status> IscsiPath::log_in() {
+Task<Status> IscsiPath::log_in(Duration limit) {
   constexpr int max_redirections = 4;
   std::string portal = login_.portal;
   for (int redirections = 0; redirections <= max_redirections; ++redirections) {
     disconnect();
     auto connection = connection_ = std::make_shared<iscsi::Connection>(loop_, login_);
-    CO_ASSIGN(const iscsi::LoginOutcome outcome, co_await connection->log_in(portal));
+    CO_ASSIGN(const iscsi::LoginOutcome outcome, co_await connection->log_in(portal, limit));
     if (connection != connection_) co_return fail(Code::not_ready, "the login was given up");
     if (const auto* admission = std::get_if<iscsi::Admission>(&outcome)) {
       co_return check_portal_group(admission->portal_group);

@@ -23,7 +23,8 @@ class IscsiPath final : public Path {
   const IscsiLogin& login() const { return login_; }
 
   std::string name() const override;
-  Task<Status> connect() override;
+  Task<Status> connect() override { return connect_within(login_limit); }
+  Task<Status> connect_in_a_queue() override { return connect_within(limit_of_a_queued_login); }
   void disconnect() override;
   bool is_connected() const override;
 
@@ -33,7 +34,8 @@ class IscsiPath final : public Path {
   std::shared_ptr<SharedSession> share_with(Runtime& worker) override;  // an EventLoop
 
  private:
-  Task<Status> log_in();
+  Task<Status> connect_within(Duration limit);
+  Task<Status> log_in(Duration limit);
   Status check_portal_group(const std::string& group);
 
   EventLoop& loop_;

@@ -160,7 +160,9 @@ Task<Status> LinkKeeper::end_old_sessions(Link& link) {
 }
 
 Task<Status> LinkKeeper::log_in(Link& link) {
-  CO_TRY(co_await link.path().connect());
+  const bool follows_a_reset = !link.is_dead(link.reset_in()) && guard("login_keeps_its_place");
+  Task<Status> login = follows_a_reset ? link.path().connect_in_a_queue() : link.path().connect();
+  CO_TRY(co_await std::move(login));
   link.note_login(links_.tick());
   links_.changed().notify_all();
 

@@ -257,6 +257,7 @@ Task<> PathSet::bury(Link& link, LoginNumber session) {
 Task<bool> PathSet::preempt_own_path(Link& link, LoginNumber session, Link& helper) {
   ATSFS_ASSERT(registration_.key() && helper.is_usable() && !link.is_dead(session));
   uint64_t key = registration_.key_of(link);
+  auto is_dead = [&] { return link.is_dead(session); };
   ++link.key.preemptions_in_doubt;
   Reply reply = co_await links_.execute(
       helper, scsi::reservation_out(scsi::ReservationAction::preempt_and_abort,
@@ -267,7 +268,8 @@ Task<bool> PathSet::preempt_own_path(Link& link, LoginNumber session, Link& help
       --link.key.preemptions_in_doubt;
       link.key.lose();
     }
-    Status status = co_await resetter_.finish_preemption();
+    if (!resetter_.is_needed_after_preemption()) co_return true;
+    Status status = co_await reset_board_.await_reset(is_dead);
     co_return status.has_value();
   }
   if (reply.outcome != Outcome::reservation_conflict) co_return false;
@@ -277,7 +279,7 @@ Task<bool> PathSet::preempt_own_path(Link& link, LoginNumber session, Link& help
   if (!present || link.is_dead(session) || std::ranges::count(*present, key) > 0) co_return false;
   // An earlier try removed the key and its reply was lost, so its abort may still be running.
   reached("own_path_reset");
-  Status status = co_await resetter_.reset();
+  Status status = co_await reset_board_.await_reset(is_dead);
   co_return status.has_value();
 }
 

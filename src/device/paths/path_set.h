@@ -9,7 +9,7 @@
 #include "device/open_paths.h"
 #include "device/paths/announcement.h"
 #include "device/paths/link_keeper.h"
-#include "device/paths/resetter.h"
+#include "device/paths/reset_board.h"
 #include "device/paths/stall_watch.h"
 
 namespace atsfs {
@@ -30,6 +30,7 @@ class PathSet {
   Registration& registration() { return registration_; }
   Announcement& announcement() { return announcement_; }
   Resetter& resetter() { return resetter_; }
+  ResetBoard& reset_board() { return reset_board_; }
 
   // The reply is the command's result: all that can be waited out or retried has been.
   Task<Result<Reply>> send(Command command, Route route = Lane::control);
@@ -67,6 +68,7 @@ class PathSet {
   Registration registration_;
   Announcement announcement_{links_};
   Resetter resetter_;
+  ResetBoard reset_board_{runtime_, links_, resetter_};
   LinkKeeper keeper_;
   StallWatch watch_;
   // By link: the last session that bury() was started for.

@@ -141,7 +141,9 @@ Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key vict
       const bool have_all_ended =
           guard("preempt_counts_paths") ? (used & ended) == used : ended != 0;
       if (used == 0 || !have_all_ended) co_return Preemption::key_missing;
-      if (used & preempted) CO_TRY(co_await paths.resetter().finish_preemption());
+      if (used & preempted && paths.resetter().is_needed_after_preemption()) {
+        CO_TRY(co_await paths.resetter().reset());
+      }
       co_return Preemption::drained;
     }
     TaskGroup preemptions(runtime);

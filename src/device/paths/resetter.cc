@@ -32,11 +32,8 @@ void Resetter::give_up_on_a_forgotten_reset() {
   }
 }
 
-Task<Status> Resetter::finish_preemption() {
-  const bool needs_reset =
-      !lun_.info().preemption_drains && guard("unproven_preemption_is_followed_by_reset");
-  if (!needs_reset) co_return ok();
-  co_return co_await reset();
+bool Resetter::is_needed_after_preemption() const {
+  return !lun_.info().preemption_drains && guard("unproven_preemption_is_followed_by_reset");
 }
 
 Task<Status> Resetter::send_reset() {

@@ -14,8 +14,8 @@ class Resetter {
       : links_(links), lun_(lun), resetting_(runtime) {}
 
   Task<Status> reset();
-  // After a PREEMPT AND ABORT: a reset, unless that alone was shown to end the victim's commands.
-  Task<Status> finish_preemption();
+  // Unless PREEMPT AND ABORT alone was shown to end the victim's commands.
+  bool is_needed_after_preemption() const;
 
  private:
   void give_up_on_a_forgotten_reset();

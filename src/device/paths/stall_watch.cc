@@ -40,8 +40,16 @@ void StallWatch::watch_coming_up(Link& link) {
   if (is_at_rest || watched.session != link.session() || !link.path().is_connected()) {
     watched.session = link.session();
     watched.coming_up_since_tick = links_.tick();
-  } else if (links_.tick() - watched.coming_up_since_tick >
-             2 * failover_ticks_ + extra_login_ticks_) {
+    return;
+  }
+  const uint64_t silent_since =
+      std::max(watched.coming_up_since_tick, link.traffic.answered_at_tick);
+  if (links_.tick() - silent_since >= failover_ticks_ && does_any_answer() && !link.has_failed() &&
+      guard("silence_after_a_login_is_a_failure")) {
+    link.blame();
+    links_.changed().notify_all();
+  }
+  if (links_.tick() - watched.coming_up_since_tick > 2 * failover_ticks_ + extra_login_ticks_) {
     ++extra_login_ticks_;
     link.path().disconnect();
   } else {
@@ -165,6 +173,12 @@ bool StallWatch::may_have_missed_an_abort(const Link& link, uint64_t oldest) con
          guard("notice_may_hide_another");
 }
 
+bool StallWatch::does_any_answer() {
+  return std::ranges::any_of(links_.all(), [&](const Link& link) {
+    return link.is_answering() && link.traffic.answered_at_tick + 1 >= links_.tick();
+  });
+}
+
 void StallWatch::inspect(Link& link) {
   ATSFS_ASSERT(link.is_usable());
   if (!link.path().is_connected())
@@ -174,10 +188,7 @@ void StallWatch::inspect(Link& link) {
   bool quiet = link.traffic.answered_at_tick != links_.tick();
   if (oldest > 0 && quiet) ++link.traffic.silent_ticks;
 
-  auto answers = [&](const Link& other) {
-    return other.is_answering() && other.traffic.answered_at_tick + 1 >= links_.tick();
-  };
-  if (link.traffic.silent_ticks >= failover_ticks_ && std::ranges::any_of(links_.all(), answers)) {
+  if (link.traffic.silent_ticks >= failover_ticks_ && does_any_answer()) {
     reached("silent_path_dropped");
     link.blame();
     return links_.drop(link, link.session(), "it does not answer, and another path does");

@@ -53,6 +53,7 @@ class StallWatch {
   void watch_for_loss(Link& link);
   void report_trouble(Link& link);
   uint64_t bytes_on_path_of(const Link& link);
+  bool does_any_answer();
   void inspect(Link& link);
   Task<> probe(Link& link);
 

@@ -50,6 +50,9 @@ struct Reply {
   uint32_t missing_bytes = 0;  // how much room an answer left unused; a READ leaves none
 };
 
+// A login that is given up may keep its place in the array's queue, and make that longer.
+inline constexpr Duration login_limit = 5s, limit_of_a_queued_login = 60s;
+
 class SharedSession;
 
 class Path {
@@ -61,6 +64,8 @@ class Path {
 
   // Drops any present session and logs in. It gives up within seconds if the array is silent.
   virtual Task<Status> connect() = 0;
+  // The same, when every host is logging in: it waits for a target that has taken the connection.
+  virtual Task<Status> connect_in_a_queue() { return connect(); }
   // Makes a waiting connect() fail, and every waiting and later command return Outcome::lost,
   // through the run queue. Once they have returned, the path may be destroyed.
   virtual void disconnect() = 0;

@@ -83,12 +83,31 @@ SCENARIO(one_death_among_48_busy_hosts_costs_one_reset) {
   stage.require_quiet(1, 5s);
 }
 
-// The queue is longer than a host waits for a login, so some of them fail.
+// The queue is longer than a host waits for an ordinary login.
 SCENARIO(a_reset_leads_to_no_other_although_logins_time_out) {
   BusyCluster stage(seed, 6, 9s);
   stage.faults.meddle(san::Management::reset);
   stage.referee.note_all_stalled(20s);
   stage.require_quiet(0, 20s);
+}
+
+// A login that is given up keeps its place, so this queue would never empty.
+SCENARIO(a_reset_leads_to_no_other_however_long_the_queue) {
+  for (Duration queue : {12s, 45s}) {
+    BusyCluster stage(seed, 12, queue);
+    stage.faults.meddle(san::Management::reset);
+    stage.referee.note_all_stalled(queue + 5s);
+    stage.require_quiet(0, queue + 5s);
+  }
+}
+
+SCENARIO(a_reset_leads_to_no_other_although_logins_are_refused) {
+  BusyCluster stage(seed, 6, 3s);
+  stage.faults.meddle(san::Management::reset);
+  stage.cluster.run_for(100ms);
+  stage.referee.note_all_stalled(15s);
+  stage.cluster.array().inject({cut_off, {.portal = 2}, 10s});
+  stage.require_quiet(0, 15s);
 }
 
 SCENARIO(a_slow_login_is_no_reason_for_a_reset) {
@@ -142,9 +161,31 @@ SCENARIO(a_port_that_goes_dark_for_all_hosts_is_soon_given_up) {
       stage.faults.hinder(stage.life(host), {effect, {.portal = 2}, 1h});
     }
     stage.cluster.array().drop_connections({.portal = 2});
-    // Where aborts are silent, each host may take as long as one queue of logins.
-    stage.require_quiet(2 * hosts, stage.cluster.options().array.silent_aborts ? 48s : 25s);
+    stage.require_quiet(2 * hosts, 25s);
   }
+}
+
+SCENARIO(a_port_that_fails_under_48_hosts_costs_ten_seconds_and_two_resets_at_most) {
+  constexpr size_t hosts = 48;
+  for (auto [effect, drops] :
+       {std::pair(cut_off, true), {hold_connection, false}, {hold_connection, true}}) {
+    BusyCluster stage(seed, hosts, 2s);
+    for (size_t host = 0; host < hosts; ++host) {
+      stage.faults.hinder(stage.life(host), {effect, {.portal = 2}, 1h});
+    }
+    if (drops) stage.cluster.array().drop_connections({.portal = 2});
+    stage.require_quiet(2, 10s);
+  }
+}
+
+SCENARIO(a_failover_of_the_array_is_no_reason_for_a_reset) {
+  BusyCluster stage(seed, 6, 1s);
+  for (uint16_t portal : {1, 2}) {
+    stage.faults.stall_all(transitioning, 2s);
+    stage.cluster.array().inject({standby, {.portal = portal}, 6s});
+    stage.cluster.run_for(6s);
+  }
+  stage.require_quiet(0, 1s);
 }
 
 SCENARIO(a_path_that_fails_just_after_a_reset_is_given_up_in_the_end) {

@@ -1,0 +1,109 @@
+#include "device/paths/reset_board.h"
+
+#include <xxhash.h>
+
+#include "base/hooks.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+namespace {
+
+constexpr Duration between_looks = 200ms;
+// Of an unchanged board: for more hosts to ask, and for a leader to finish.
+constexpr uint32_t looks_for_company = 2, looks_for_a_leader = 25;
+constexpr uint32_t max_looks = 150, max_tries_to_tell = 16;
+
+struct Entry {
+  uint64_t number = 0;  // of the last reset
+  bool is_under_way = false;
+};
+
+uint64_t checksum_of(const SectorBytes& bytes) {
+  return XXH3_64bits(bytes.data() + 8, bytes.size() - 8);
+}
+
+SectorBytes encode(Entry entry, uint64_t nonce) {
+  SectorBytes bytes{};
+  scsi::put_number(bytes, 8, 8, entry.number);
+  scsi::put_number(bytes, 16, 8, nonce);
+  bytes[24] = entry.is_under_way;
+  scsi::put_number(bytes, 0, 8, checksum_of(bytes));
+  return bytes;
+}
+
+std::optional<Entry> decode(const SectorBytes& bytes) {
+  if (bytes == SectorBytes{}) return Entry{};
+  if (scsi::get_number(bytes, 0, 8) != checksum_of(bytes)) return std::nullopt;
+  return Entry{scsi::get_number(bytes, 8, 8), bytes[24] != 0};
+}
+
+}  // namespace
+
+Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot) {
+  if (!sector_ || !guard("hosts_share_a_reset")) co_return co_await resetter_.reset();
+  std::optional<uint64_t> too_early;  // the number that was there first
+  SectorBytes last{}, mine{};
+  uint32_t unchanged = 0;
+  bool has_asked = false;
+  for (uint32_t looks = 0; looks < max_looks; ++looks) {
+    if (looks > 0) co_await links_.pause(between_looks);
+    const Result<SectorBytes> bytes = co_await read();
+    if (is_moot()) co_return links_.check_not_ended();
+    if (failed_with(bytes, Code::not_ready)) continue;
+    if (!bytes) break;
+    unchanged = std::exchange(last, *bytes) == *bytes ? unchanged + 1 : 0;
+    const std::optional<Entry> found = decode(*bytes);
+    const Entry entry = found.value_or(Entry{});
+    if (found && !too_early) too_early = entry.number;
+    const bool began_later = entry.number > too_early || !guard("shared_reset_begins_later");
+    const bool has_ended = !entry.is_under_way || !guard("shared_reset_is_waited_for");
+    if (found && began_later && has_ended) co_return ok();
+    // We won, and the reply was lost.
+    if (entry.is_under_way && *bytes == mine) co_return co_await lead(mine, entry.number);
+
+    if (unchanged >= (entry.is_under_way ? looks_for_a_leader : looks_for_company)) {
+      mine = encode({entry.number + 1, true}, runtime_.random());
+      const Status won = co_await swap(*bytes, mine);
+      if (won) co_return co_await lead(mine, entry.number + 1);
+    } else if (!entry.is_under_way && !std::exchange(has_asked, true)) {
+      // Any change makes the others wait a little longer, so one that loses has done as well.
+      const SectorBytes touched = encode(entry, runtime_.random());
+      if (const Status won = co_await swap(*bytes, touched)) last = touched;
+    }
+  }
+  co_return co_await resetter_.reset();
+}
+
+Task<Status> ResetBoard::lead(SectorBytes begun, uint64_t number) {
+  CO_TRY(co_await resetter_.reset());
+  const SectorBytes ended = encode({number, false}, runtime_.random());
+  for (uint32_t tries = 0; tries < max_tries_to_tell; ++tries) {
+    const Status told = co_await swap(begun, ended);
+    if (!failed_with(told, Code::not_ready)) break;
+  }
+  co_return links_.check_not_ended();
+}
+
+Task<Result<SectorBytes>> ResetBoard::read() {
+  SectorBytes bytes{};
+  const iovec into = as_iovec(bytes);
+  CO_TRY(co_await send(scsi::read(*sector_, {&into, 1})));
+  co_return bytes;
+}
+
+Task<Status> ResetBoard::swap(const SectorBytes& expected, const SectorBytes& desired) {
+  co_return co_await send(scsi::compare_and_write(*sector_, expected, desired, false));
+}
+
+// Not by PathSet::send(), which would wait for a lost copy to die, and so for this very reset.
+Task<Status> ResetBoard::send(const Command& command) {
+  CO_TRY(co_await links_.wait_for_usable());
+  Link* link = links_.choose(Standing::announced);
+  if (!link || !link->key.is_established()) co_return fail(Code::denied, "no path is named");
+  if (scsi::changes_state(command)) link->note_change();
+  const Reply reply = co_await links_.execute(*link, command);
+  if (scsi::remedy_for(reply) != scsi::Remedy::none) co_return fail(Code::not_ready, "no answer");
+  co_return scsi::to_status(reply, "share a reset");
+}
+
+}  // namespace atsfs

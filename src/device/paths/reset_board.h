@@ -1,0 +1,38 @@
+// Lets hosts share a reset. When a port fails under all of them, each preempts its own key there
+// and then needs a reset that begins afterwards. A notice of a reset says neither when that began
+// nor that it has ended, so whoever resets says both in one sector. See journal/shared-resets.md.
+//
+// Invariants:
+// - A number is on the board before its reset is sent, and is marked as ended only by the host that
+//   put it there, after the reply. So a higher number than one has read, if ended, is proof.
+// - Only compare-and-write changes it, and no two contents are equal: a late copy does no harm.
+// - Nobody depends on it. If it cannot be used, or its leader is gone, a host resets by itself.
+#pragma once
+
+#include "device/paths/resetter.h"
+
+namespace atsfs {
+
+class ResetBoard {
+ public:
+  ResetBoard(Runtime& runtime, Links& links, Resetter& resetter)
+      : runtime_(runtime), links_(links), resetter_(resetter) {}
+
+  void place_at(Sector sector) { sector_ = sector; }
+  // Succeeds once some host's reset has begun and ended since the call, or `is_moot` says so.
+  Task<Status> await_reset(std::function<bool()> is_moot);
+
+ private:
+  Task<Status> lead(SectorBytes begun, uint64_t number);
+  // Each is sent once, and fails with Code::not_ready if it is worth another try.
+  Task<Result<SectorBytes>> read();
+  Task<Status> swap(const SectorBytes& expected, const SectorBytes& desired);
+  Task<Status> send(const Command& command);
+
+  Runtime& runtime_;
+  Links& links_;
+  Resetter& resetter_;
+  std::optional<Sector> sector_;
+};
+
+}  // namespace atsfs

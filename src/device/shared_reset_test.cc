@@ -1,0 +1,114 @@
+// Hosts that lose a path together, on an array whose preemption ends nothing.
+#include "tests/support/device_fixture.h"
+
+namespace atsfs {
+namespace {
+
+using enum san::Effect;
+using san::Operation;
+
+constexpr Sector board{8};
+
+class Hosts : public DeviceRig {
+ public:
+  Hosts() : DeviceRig({.volatile_cache = false, .lio_preemption = true}) {
+    for (const std::string name : {"alpha", "beta"}) {
+      Device& device = join(name, key_of(devices.size() + 1), 2);
+      device.note_announced({1}, device.propose_paths());
+      device.share_resets_at(board);
+      devices[name] = &device;
+    }
+  }
+
+  // Leaves a write of 1 inside the array, and cuts its path.
+  Pending<Status> strand(const std::string& host, uint64_t sector) {
+    hold_next(Operation::write, hold_inside, host);
+    Pending<Status> write = start(fill(*devices[host], {{sector}, 1}, 1));
+    for (const san::HeldCommand& held : array.held()) {
+      if (held.operation == Operation::write && held.nexus.host() == host) {
+        cut_off(host, held.nexus.portal);
+      }
+    }
+    return write;
+  }
+
+  bool is_overwritten_for_good(const std::string& host, uint64_t sector) {
+    EXPECT_TRUE(write(*devices[host], sector, 2));
+    for (const san::HeldCommand& held : array.held()) array.release(held.id);
+    return on_medium(sector) == 2;
+  }
+
+  uint64_t resets() {
+    return count("alpha", Operation::management) + count("beta", Operation::management);
+  }
+
+  std::map<std::string, Device*> devices;
+};
+
+bool has_succeeded(const Pending<Status>& write) { return *write && **write; }
+
+TEST(SharedReset, OneServesAllThatAskedBeforeIt) {
+  expect_guarded("hosts_share_a_reset", [] {
+    Hosts hosts;
+    const auto first = hosts.strand("alpha", 100), second = hosts.strand("beta", 200);
+    hosts.world.run_for(3s);
+    EXPECT_TRUE(has_succeeded(first) && has_succeeded(second));
+    EXPECT_TRUE(hosts.is_overwritten_for_good("alpha", 100));
+    EXPECT_TRUE(hosts.is_overwritten_for_good("beta", 200));
+    return hosts.resets() == 1;
+  });
+}
+
+TEST(SharedReset, OneThatBeganEarlierServesNobody) {
+  expect_guarded("shared_reset_begins_later", [] {
+    Hosts hosts;
+    const san::FaultId slow_reply = hosts.hold_next(Operation::management, hold_reply, "alpha");
+    hosts.strand("alpha", 100);
+    hosts.world.run_for(2500ms);
+    const auto write = hosts.strand("beta", 200);
+    hosts.world.run_for(1s);
+    hosts.array.clear(slow_reply);
+    hosts.world.run_for(3s);
+    EXPECT_TRUE(has_succeeded(write));
+    return hosts.is_overwritten_for_good("beta", 200) && hosts.resets() == 2;
+  });
+}
+
+TEST(SharedReset, NobodyGoesOnBeforeItHasEnded) {
+  expect_guarded("shared_reset_is_waited_for", [] {
+    Hosts hosts;
+    hosts.array.inject({hold_in_fabric, {.operations = {Operation::management}}, 3s});
+    const auto first = hosts.strand("alpha", 100), second = hosts.strand("beta", 200);
+    hosts.world.run_for(2500ms);
+    const bool have_waited = !*first && !*second;
+    hosts.world.run_for(3s);
+    EXPECT_TRUE(has_succeeded(first) && has_succeeded(second));
+    return have_waited;
+  });
+}
+
+TEST(SharedReset, ALeaderThatIsStuckIsReplaced) {
+  Hosts hosts;
+  hosts.hold_next(Operation::management, hold_in_fabric, "alpha");
+  hosts.strand("alpha", 100);
+  hosts.world.run_for(2s);
+  const auto write = hosts.strand("beta", 200);
+  hosts.world.run_for(7s);
+  EXPECT_TRUE(has_succeeded(write));
+  EXPECT_TRUE(hosts.is_overwritten_for_good("beta", 200));
+}
+
+TEST(SharedReset, ABoardThatIsSpoiltOrUnreadableStopsNobody) {
+  for (const bool is_readable : {true, false}) {
+    Hosts hosts;
+    hosts.array.poke(board, Bytes(sector_bytes, 0x5A));
+    if (!is_readable) hosts.array.inject({medium_error, {.sectors = {{board.value, 1}}}});
+    const auto write = hosts.strand("alpha", 100);
+    hosts.world.run_for(2s);
+    EXPECT_TRUE(has_succeeded(write));
+    EXPECT_TRUE(hosts.is_overwritten_for_good("alpha", 100));
+  }
+}
+
+}  // namespace
+}  // namespace atsfs
