@@ -82,7 +82,7 @@ def silent_path(contest):
                     subject, stream, settling + seconds, partial(flap, subject)
                 )
                 p99 = measured.traffic["guest"].latencies(from_second=settling).percentile(99)
-                contest.record(subject, calm_p99_ms=calm, p99_ms=p99, times_calm=p99 / calm)
+                contest.record(subject, calm_p99_ms=calm, p99_ms=p99)
 
 
 def checkpoints(contest):

@@ -151,6 +151,7 @@ TARGETS = [
     cost("footprint", "125 idle images, % of a core", "idle_percent", bound=1),
     cost("slow-fsync", "Beside an fsync that takes 1 s, p99 ms", "p99_ms", "alone_p99_ms"),
     cost("heartbeat", "The latest heartbeat in a flood, ms late", "delay_ms"),
+    cost("silent-path", "With one path of four silent at times, p99 ms", "p99_ms", "calm_p99_ms", 2),
     cost("checkpoints", "With checkpoints and wraps, p99.9 ms", "p999_ms", "thick", 2),
     rate("checkpoints", "Wraps of the journal meanwhile", "wraps", bound=1),
     cost("trim", "Trim of 4 GiB with 100 blocks, ms", "ms_4g_100"),

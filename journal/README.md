@@ -25,6 +25,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Two deadlines](two-deadlines.md)
 - [A recoverer that is stuck](stuck-recoverer.md)
 - [A reset must not lead to another](reset-storm.md)
+- [Hosts share a reset](shared-resets.md)
 - [How a restarted daemon knows that its predecessor is dead](proof-of-a-dead-predecessor.md)
 - [A restarted daemon adopts its claims](adoption.md)
 - [The mount outlives its daemon](keeper.md)
@@ -41,6 +42,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [UNMAP is advice](unmap-is-advice.md)
 - [ENOSPC from an array that had room again](old-refusals.md)
 - [A key for each path](path-keys.md)
+- [One ranking of paths](path-ranking.md)
 - [A slot names the paths that a recoverer must drain](named-paths.md)
 - [What proves that an old session is dead](proof-of-a-dead-session.md)
 - [A preemption is trusted only where it was shown to drain](shown-to-drain.md)

@@ -55,10 +55,6 @@ had 93% of the writes of before, and the next 10 s had 104%. No heartbeat was ol
 
 That is the simulation, in steps of 10 s, with 2 s of logins after each reset. An array that aborts in silence now takes 40 to 50 s, and took 20 to 40 before these rules.
 
-## What is left
+## What was left
 
-Such a failure still costs a reset for each host, as it did before. One reset cannot serve them all: a host needs one that began after its own
-preemption and has ended, and a notice says neither. A verdict avoids all of them.
-
-If the array needs 12 s to log everybody in, and goes on serving logins that were given up, the queue never empties. After 30 s the second rule runs out, and
-resets follow. With 9 s there is none.
+Such a failure still cost a reset for each host, and a queue of 12 s still led to more. [shared-resets.md](shared-resets.md) mends both.

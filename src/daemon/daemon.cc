@@ -20,8 +20,10 @@ constexpr Duration gap_between_attempts = 1s;
 size_t count_workers(const DaemonOptions& options) {
   if (is_kernel_device(options.device.url)) return 0;
   const size_t sessions = std::max(options.device.sessions, count_paths(options.device.url));
-  return std::min(
-      {options.workers.value_or(WorkerPool::default_count(sessions)), sessions, max_threads - 1});
+  size_t by_default = WorkerPool::default_count(sessions);
+  // Any of the paths may become the best, and a session stays with its thread.
+  if (by_default > 0 && count_paths(options.device.url) > 1) by_default = sessions;
+  return std::min({options.workers.value_or(by_default), sessions, max_threads - 1});
 }
 
 OpenOptions with_workers(OpenOptions device, WorkerPool& workers) {
@@ -47,6 +49,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options, SavedState& saved_state)
       control_(loop),
       signals_(loop.context(), SIGTERM, SIGINT),
       stop_requested_(loop) {
+  if (!options_.workers) workers_.use_at_most(WorkerPool::default_count(workers_.count()));
   add_volume_commands(*this);
   add_command("restart", restart);
   add_command("resume", make_resume_command(*this, [this] { return stopped_disks(); }));

@@ -20,15 +20,22 @@ class Hosts : public DeviceRig {
     }
   }
 
-  // Leaves a write of 1 inside the array, and cuts its path.
-  Pending<Status> strand(const std::string& host, uint64_t sector) {
+  // Leaves a write of 1 inside the array.
+  Pending<Status> hold(const std::string& host, uint64_t sector) {
     hold_next(Operation::write, hold_inside, host);
-    Pending<Status> write = start(fill(*devices[host], {{sector}, 1}, 1));
+    return start(fill(*devices[host], {{sector}, 1}, 1));
+  }
+
+  void cut_paths_of_held_writes() {
     for (const san::HeldCommand& held : array.held()) {
-      if (held.operation == Operation::write && held.nexus.host() == host) {
-        cut_off(host, held.nexus.portal);
-      }
+      if (held.operation != Operation::write) continue;
+      cut_off(std::string(held.nexus.host()), held.nexus.portal);
     }
+  }
+
+  Pending<Status> strand(const std::string& host, uint64_t sector) {
+    Pending<Status> write = hold(host, sector);
+    cut_paths_of_held_writes();
     return write;
   }
 
@@ -50,7 +57,8 @@ bool has_succeeded(const Pending<Status>& write) { return *write && **write; }
 TEST(SharedReset, OneServesAllThatAskedBeforeIt) {
   expect_guarded("hosts_share_a_reset", [] {
     Hosts hosts;
-    const auto first = hosts.strand("alpha", 100), second = hosts.strand("beta", 200);
+    const auto first = hosts.hold("alpha", 100), second = hosts.hold("beta", 200);
+    hosts.cut_paths_of_held_writes();
     hosts.world.run_for(3s);
     EXPECT_TRUE(has_succeeded(first) && has_succeeded(second));
     EXPECT_TRUE(hosts.is_overwritten_for_good("alpha", 100));
@@ -78,7 +86,8 @@ TEST(SharedReset, NobodyGoesOnBeforeItHasEnded) {
   expect_guarded("shared_reset_is_waited_for", [] {
     Hosts hosts;
     hosts.array.inject({hold_in_fabric, {.operations = {Operation::management}}, 3s});
-    const auto first = hosts.strand("alpha", 100), second = hosts.strand("beta", 200);
+    const auto first = hosts.hold("alpha", 100), second = hosts.hold("beta", 200);
+    hosts.cut_paths_of_held_writes();
     hosts.world.run_for(2500ms);
     const bool have_waited = !*first && !*second;
     hosts.world.run_for(3s);

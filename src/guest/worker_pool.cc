@@ -150,7 +150,7 @@ ChosenThreads WorkerPool::choose_threads() {
   }
   Threads usable;
   for (ThreadId worker{1}; worker.value <= count_; ++worker) {
-    usable[worker.value] = can_use_(worker);
+    usable[worker.value] = usable.count() < most_in_use_ && can_use_(worker);
   }
   return use_ == Use::always ? place_at_random(loads, usable)
                              : place(loads, mount_load_, count_, usable);

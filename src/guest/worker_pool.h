@@ -57,6 +57,9 @@ class WorkerPool {
   // It may have no client left, and nothing may be running on its threads.
   ~WorkerPool();
 
+  // It then uses the first so many of those that have a session.
+  void use_at_most(size_t workers) { most_in_use_ = workers; }
+
   size_t count() const { return count_; }
   EventLoop& loop(ThreadId thread);  // the core's too, and from any thread
   std::vector<EventLoop*> loops();   // of the workers, in order
@@ -97,6 +100,7 @@ class WorkerPool {
   const size_t count_;
   const Use use_;
   const CanUse can_use_;
+  size_t most_in_use_ = count_;
   size_t turns_ = 0;
 
   std::map<Queue*, QueueLoad> queues_;

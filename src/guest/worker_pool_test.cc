@@ -37,8 +37,9 @@ class WorkerPoolTest : public testing::Test, public WorkerPool::Queue, public Wo
 
   EventLoop loop_;
   int questions_ = 0;
+  ThreadId without_session_;
   WorkerPool pool_{loop_, 3, WorkerPool::Use::when_busy,
-                   [this](ThreadId) { return ++questions_, true; }};
+                   [this](ThreadId worker) { return ++questions_, worker != without_session_; }};
   ThreadId thread_;
   MountReaders readers_;
 };
@@ -57,6 +58,18 @@ TEST_F(WorkerPoolTest, BothClientsGetWorkersAndGiveThemBackAndThenItSleeps) {
   EXPECT_TRUE(eventually([&] { return is_asleep(); }));
   EXPECT_EQ(thread_, the_core);
   EXPECT_EQ(readers_, MountReaders{});
+}
+
+TEST_F(WorkerPoolTest, TheOneWorkerThatThereAreCoresForFollowsTheSessions) {
+  pool_.use_at_most(1);
+  for (const ThreadId expected : {ThreadId{1}, ThreadId{2}}) {
+    ASSERT_TRUE(eventually([&] {
+      for (int request = 0; request < 10; ++request) pool_.note_mount_request(the_core, MiB, 20ms);
+      return readers_.threads[expected.value];
+    }));
+    EXPECT_EQ(readers_.threads, Threads().set(the_core.value).set(expected.value));
+    without_session_ = expected;
+  }
 }
 
 }  // namespace

@@ -101,12 +101,12 @@ SCENARIO(a_reset_leads_to_no_other_however_long_the_queue) {
   }
 }
 
-SCENARIO(a_reset_leads_to_no_other_although_logins_are_refused) {
+SCENARIO(a_reset_leads_to_no_other_although_a_path_is_slow_to_return) {
   BusyCluster stage(seed, 6, 3s);
   stage.faults.meddle(san::Management::reset);
-  stage.cluster.run_for(100ms);
   stage.referee.note_all_stalled(15s);
-  stage.cluster.array().inject({cut_off, {.portal = 2}, 10s});
+  stage.cluster.array().inject(
+      {busy, {.portal = 2, .operations = {san::Operation::reserve_in}}, 10s});
   stage.require_quiet(0, 15s);
 }
 
