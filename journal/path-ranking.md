@@ -28,7 +28,8 @@ term the busiest path would be the slow one. Five late probes in a row are *slow
 in a minute, each outlived by another session, are *flapping*. A trouble is held against a session for 15 s after it was last seen, and twice as long at each
 relapse, up to four minutes. Probes go on meanwhile, so a path that keeps misbehaving is never tried on a guest.
 
-BENCH
+With one path of four silent for 3 s in every 10, no write in virtual time takes over 1 ms after the first 10 s (`src/device/path_choice_test.cc`).
+`./dev bench silent-path` measures a real daemon.
 
 ## Ports
 

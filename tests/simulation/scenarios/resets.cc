@@ -178,6 +178,25 @@ SCENARIO(a_port_that_fails_under_48_hosts_costs_ten_seconds_and_two_resets_at_mo
   }
 }
 
+// As when older hosts, which share no reset, fail over one after another.
+SCENARIO(a_dead_port_is_given_up_between_the_resets_of_others) {
+  constexpr size_t hosts = 6;
+  BusyCluster stage(seed, hosts, 2s);
+  for (size_t host = 0; host < hosts; ++host) {
+    stage.faults.hinder(stage.life(host), {cut_off, {.portal = 2}, 1h});
+  }
+  stage.referee.note_all_stalled(30s);
+  for (int resets = 0; resets < 5; ++resets) {
+    stage.faults.meddle(san::Management::reset);
+    stage.cluster.run_for(3s);
+  }
+  const auto keys = stage.cluster.array().reservations().registrations;
+  const auto left = std::ranges::count_if(keys, [](auto& key) { return key.nexus.portal == 2; });
+  // The first host is idle, and may have lost nothing there.
+  require(left <= 1, "P9", "{} hosts are still waiting for the dead port", left);
+  stage.require_quiet(hosts, 15s);
+}
+
 SCENARIO(a_failover_of_the_array_is_no_reason_for_a_reset) {
   BusyCluster stage(seed, 6, 1s);
   for (uint16_t portal : {1, 2}) {
