@@ -30,11 +30,12 @@ FileConnection& ExportedFiles::connect(FileConnection::Setup setup) {
 
 Task<> ExportedFiles::remove(ConnectionNumber number) {
   waiting_.erase(number);
-  if (!served_.contains(number) || !ending_.insert(number).second) co_return;
+  if (!removing_) co_return;
+  auto permit = co_await removing_->acquire();
+  if (!served_.contains(number)) co_return;
   co_await served_.at(number).connection->stop();
   co_await forget(number);
   served_.erase(number);
-  ending_.erase(number);
 }
 
 // The node goes last, since it is how the next daemon would find the rest.
@@ -68,6 +69,7 @@ auto ExportedFiles::use_of(ConnectionNumber number) const -> Use {
 
 Task<> ExportedFiles::start(Filesystem& filesystem, KeptMount& mount) {
   filesystem_ = &filesystem;
+  removing_.emplace(filesystem.host.loop());
   WorkerPool& workers = filesystem.host.workers();
   for (ThreadId thread; thread.value <= workers.count(); ++thread) {
     desks_.emplace_back(workers.loop(thread), mount.exports_requests(thread));
@@ -102,14 +104,14 @@ Task<> ExportedFiles::start(Filesystem& filesystem, KeptMount& mount) {
   }
 }
 
+// Their openings are closed with the mount's, once no keeper could pass the connections on.
 Task<> ExportedFiles::stop() {
   EventLoop& core = filesystem_->host.loop();
-  std::vector<ConnectionNumber> numbers;
-  for (const auto& [number, served] : served_) numbers.push_back(number);
-  TaskGroup removing(core);
-  for (ConnectionNumber number : numbers) removing.spawn(remove(number));
-  (void)co_await removing.join();
-  while (!served_.empty()) co_await core.sleep(1ms);  // an export was removing its own
+  auto permit = co_await removing_->acquire();
+  TaskGroup stopping(core);
+  for (auto& [number, served] : served_) stopping.spawn(served.connection->stop());
+  (void)co_await stopping.join();
+  served_.clear();
   for (Desk& desk : desks_) {
     (void)co_await run_on(desk.loop, core, [&] { return desk.serving.join(); });
   }

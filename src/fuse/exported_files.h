@@ -5,7 +5,6 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <set>
 
 #include "fuse/file_connection.h"
 #include "fuse/kept_mount.h"
@@ -51,7 +50,7 @@ class ExportedFiles {
   Filesystem* filesystem_ = nullptr;                           // from then until stop()
   std::deque<Desk> desks_;                                     // by thread
   std::map<ConnectionNumber, Served> served_;
-  std::set<ConnectionNumber> ending_;
+  std::optional<Semaphore> removing_;
 };
 
 }  // namespace atsfs::fuse

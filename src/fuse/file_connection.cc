@@ -177,7 +177,7 @@ void FileConnection::begin(KeptRequests::Kept kept, Lane& lane) {
 
   std::optional<Lane::Running> room;
   const uint64_t bytes = data ? data->bytes : 0;
-  if (waits_for_a_lock(header) && guard("lock_wait_takes_no_room")) {
+  if (waits_for_a_lock(header)) {
     ++lock_waits_;
   } else {
     room = lane.note_taken(bytes, header.len);

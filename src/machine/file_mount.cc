@@ -39,7 +39,7 @@ bool is_empty_file(const struct stat& status) {
   return S_ISREG(status.st_mode) && status.st_size == 0;
 }
 
-// These three run in the child, and return an errno or 0.
+// These run in the child, and return an errno or 0.
 
 int detach_if_dead(const Place& place) {
   struct statfs unused;
@@ -49,19 +49,8 @@ int detach_if_dead(const Place& place) {
   return umount2(place.name.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0 ? 0 : errno;
 }
 
-int mount_at(const Place& place, int daemons_device, const char* source, const char* subtype,
-             bool is_read_only) {
-  if (!place.enter()) return errno;
-  if (mknod(place.name.c_str(), S_IFREG, 0) != 0 && errno != EEXIST) return errno;
-  const FileDescriptor file(open(place.name.c_str(), O_PATH | O_NOFOLLOW));
-  struct stat status;
-  if (!file || fstat(file.number(), &status) != 0) return errno;
-  if (!is_empty_file(status)) {
-    return S_ISLNK(status.st_mode) ? ELOOP : S_ISDIR(status.st_mode) ? EISDIR : EEXIST;
-  }
-
-  const FileDescriptor device = borrow_descriptor(daemons_device);
-  if (!device) return errno;
+int mount_on_file(const FileDescriptor& file, const FileDescriptor& device, const char* source,
+                  const char* subtype, bool is_read_only) {
   char number[16] = {};
   std::to_chars(number, std::end(number), device.number());
   const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
@@ -84,6 +73,23 @@ int mount_at(const Place& place, int daemons_device, const char* source, const c
   if (!mount || move_mount(mount.number(), "", file.number(), "", by_descriptors) != 0)
     return errno;
   return 0;
+}
+
+int mount_at(const Place& place, int daemons_device, const char* source, const char* subtype,
+             bool is_read_only) {
+  // First, for the daemon may give up on us, and use that number again.
+  const FileDescriptor device = borrow_descriptor(daemons_device);
+  if (!device || !place.enter()) return errno;
+  if (mknod(place.name.c_str(), S_IFREG, 0) != 0 && errno != EEXIST) return errno;
+  const FileDescriptor file(open(place.name.c_str(), O_PATH | O_NOFOLLOW));
+  struct stat status;
+  if (!file || fstat(file.number(), &status) != 0) return errno;
+  if (!is_empty_file(status)) {
+    return S_ISLNK(status.st_mode) ? ELOOP : S_ISDIR(status.st_mode) ? EISDIR : EEXIST;
+  }
+  const int error = mount_on_file(file, device, source, subtype, is_read_only);
+  if (error != 0) unlink(place.name.c_str());
+  return error;
 }
 
 // A file that stayed would pass for an empty disk.

@@ -13,7 +13,7 @@ container=test unshare --pid --fork --mount-proc sh -c 'mount --bind /dev/null /
     exec systemd --system --unit=atsfs@vms.service --log-target=null --show-status=no \\
     --default-standard-output=null' < /dev/null > /dev/null 2>&1 &
 """
-WRITE = "echo data >&7"
+WRITE = "echo data >&7 && echo data >&8"
 # Ordered as Debian's are. Their stop lasts until the test ends it.
 SLOW_TO_STOP = """[Unit]
 DefaultDependencies=no
@@ -46,6 +46,8 @@ def test_open_files_outlive_a_crash_a_restart_and_an_upgrade_but_not_a_stop(make
         wait_until(lambda: guest.attempt("sleep 0.3; pidof atsfs-keeper")[0] == 0, "the mount", 120)
         guest.run("inside() { nsenter -t $(pidof systemd) -m -p \"$@\"; }")
         guest.run("exec 7>>/proc/$(pidof systemd)/root/mnt/log")
+        guest.run("inside sh -c 'touch /mnt/image && atsfs export /mnt/image --file /run/image'")
+        guest.run("exec 8>>/proc/$(pidof systemd)/root/run/image")
         upgrade = "cp /usr/bin/atsfs /tmp/atsfs && mv /tmp/atsfs /usr/bin/atsfs"
         restart = "inside systemctl restart atsfs@vms"
         reload = "inside systemctl reload atsfs@vms"
@@ -59,6 +61,8 @@ def test_open_files_outlive_a_crash_a_restart_and_an_upgrade_but_not_a_stop(make
         guest.run("while [ -e /proc/$before ]; do sleep 0.1; done")
         guest.run(f"{WRITE} && inside systemctl list-jobs | grep multipathd && touch /tmp/stopped")
         assert guest.run("inside cat /mnt/log").split().count("data") == 9
+        assert guest.run("inside cat /mnt/image").split().count("data") == 9
         guest.run("inside systemctl stop atsfs@vms")
         assert guest.attempt("pidof atsfs atsfs-keeper")[0] != 0 and guest.attempt(WRITE)[0] != 0
+        assert guest.attempt("echo data >&8")[0] != 0 and guest.attempt("inside ls /run/image")[0] != 0
     assert lab.json("hosts")["hosts"][0]["state"] == "left"
