@@ -83,6 +83,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Threads on the data path](data-path-threads.md). **No longer holds.**
 - [One host, all of its cores](workers.md)
 - [Several readers of one mount](fuse-readers.md)
+- [A connection for each running disk](file-exports.md)
 - [One pool places guests on workers](worker-pool.md)
 - [One class for a guest's request](guest-disk.md)
 - [A fixed number of sessions, shared with the core](fixed-sessions.md)
