@@ -29,7 +29,8 @@ in a minute, each outlived by another session, are *flapping*. A trouble is held
 relapse, up to four minutes. Probes go on meanwhile, so a path that keeps misbehaving is never tried on a guest.
 
 With one path of four silent for 3 s in every 10, no write in virtual time takes over 1 ms after the first 10 s (`src/device/path_choice_test.cc`).
-`./dev bench silent-path` measures a real daemon.
+`./dev bench silent-path` measures a real daemon. In one round through vhost-user-blk, **on an overloaded machine**, a guest's p99 was 11.3 ms in calm
+and 9.4 ms with such a path; at 029c4ce, 18 and 56 ms. Its calm figure is some ten times that of a quiet machine, so this wants measuring again.
 
 ## Ports
 
