@@ -44,6 +44,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A key for each path](path-keys.md)
 - [One ranking of paths](path-ranking.md)
 - [A slot names the paths that a recoverer must drain](named-paths.md)
+- [Paths that come and go, and paths that share a key or a name](changing-paths.md)
 - [What proves that an old session is dead](proof-of-a-dead-session.md)
 - [A preemption is trusted only where it was shown to drain](shown-to-drain.md)
 - [When the array may have lost its cache, or is an older clone](lost-cache.md)

@@ -106,8 +106,8 @@ struct InProcessPath::Connection final : SharedSession, std::enable_shared_from_
   uint64_t last_call = 0;
 };
 
-InProcessPath::InProcessPath(Runtime& runtime, Array& array, Nexus nexus)
-    : runtime_(runtime), array_(array), nexus_(std::move(nexus)) {}
+InProcessPath::InProcessPath(Runtime& runtime, Array& array, Nexus nexus, Naming naming)
+    : runtime_(runtime), array_(array), nexus_(std::move(nexus)), naming_(naming) {}
 
 std::string InProcessPath::name() const {
   return fmt::format("{}/{}", nexus_.host(), nexus_.portal);
@@ -118,8 +118,16 @@ void InProcessPath::crash() {
   disconnect();
 }
 
+void InProcessPath::remove() {
+  is_removed_ = true;
+  disconnect();
+}
+
 Task<Status> InProcessPath::connect_within(Duration limit) {
   disconnect();
+  is_gone_ = is_removed_;
+  if (is_gone_) co_return fail(Code::not_ready, "the path has been removed");
+  if (is_banned_) co_return fail(Code::denied, "this initiator is not allowed in");
   if (crashed_) co_return fail(Code::not_ready, "the host has crashed");
   auto connection = connection_ = std::make_shared<Connection>(runtime_, array_);
   std::weak_ptr<Connection> weak = connection;

@@ -10,15 +10,18 @@
 
 namespace atsfs::san {
 
-class InProcessPath final : public Path {
+class InProcessPath : public Path {
  public:
   // `runtime` is the host's. It and the array outlive the path.
-  InProcessPath(Runtime& runtime, Array& array, Nexus nexus);
+  InProcessPath(Runtime& runtime, Array& array, Nexus nexus, Naming naming = Naming::own);
   ~InProcessPath() override { disconnect(); }
 
   // As when the host dies: nothing more is sent, and what was sent lives on in the array. The
   // Device waits for the path to return until it is abandoned.
   void crash();
+  // As when the kernel removes a disk: it never connects again, and what was sent lives on.
+  void remove();
+  void ban() { is_banned_ = true; }  // the array does not admit its name
 
   // Aborts from now on at any use by the wrong thread: all is the host's own but for a shared
   // session, which is that one worker's.
@@ -30,6 +33,8 @@ class InProcessPath final : public Path {
   Task<Status> connect_in_a_queue() override { return connect_within(limit_of_a_queued_login); }
   void disconnect() override;
   bool is_connected() const override;
+  bool is_gone() const override { return is_gone_; }
+  Naming naming() const override { return naming_; }
   Task<atsfs::Reply> execute(const Command& command) override;
   Task<atsfs::Reply> reset_unit() override;
   bool ping() override;
@@ -45,9 +50,10 @@ class InProcessPath final : public Path {
   Runtime& runtime_;
   Array& array_;
   const Nexus nexus_;
+  const Naming naming_;
   std::shared_ptr<Connection> connection_;
   IsRunning is_running_ = [](const Runtime&) { return true; };
-  bool crashed_ = false;
+  bool crashed_ = false, is_removed_ = false, is_gone_ = false, is_banned_ = false;
 };
 
 // The paths of `host`, through portals 1 to `count`. The same name gives the same identities.

@@ -59,7 +59,7 @@ void Connection::on_command(const Pdu& pdu) {
     return answer_command(tag, {.status = ScsiStatus::task_set_full});
   }
   command.request.tag = tag;
-  command.request.lun = header.lun();
+  command.request.lun = header.lun() | login_.negotiated().is_stranger;
   std::memcpy(command.request.cdb.data(), &header.bytes[32], command.request.cdb.size());
   command.request.data.assign(pdu.data.begin(), pdu.data.end());
   command.expected_bytes = expected;

@@ -184,6 +184,10 @@ void Connection::on_login(const Pdu& pdu) {
   login_request_ = pdu.header;
   login_answer_ = login_.receive(pdu);
   expected_command_number_ = pdu.header[Field::command_number];
+  if (login_.negotiated().is_stranger && config_.strangers == Strangers::hang_up) {
+    phase_ = Phase::finished;
+    return;
+  }
   if (!login_answer_.complete || login_.negotiated().discovery) return answer_login();
   phase_ = Phase::awaiting_array;
   array_.login(

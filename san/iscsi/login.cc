@@ -98,7 +98,8 @@ LoginStatus Login::identify(const Keys& keys, Bytes& text) {
   if (value_of(keys, "TargetName") != config_.name) return LoginStatus::target_not_found;
   if (!config_.admitted.empty() &&
       std::ranges::count(config_.admitted, negotiated_.initiator) == 0) {
-    return LoginStatus::not_admitted;
+    negotiated_.is_stranger = true;
+    if (config_.strangers != Strangers::no_lun) return LoginStatus::not_admitted;
   }
   append_key(text, "TargetPortalGroupTag", std::to_string(portal_));
   return LoginStatus::success;

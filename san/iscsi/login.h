@@ -12,10 +12,13 @@ namespace atsfs::san {
 
 inline constexpr uint32_t max_text_bytes = 64 * KiB;
 
+enum class Strangers { refuse, hang_up, no_lun };  // what a name that is not admitted meets
+
 struct TargetConfig {
   std::string name = "iqn.2027-01.dev.atsfs:san";
   std::vector<std::string> portals;   // ADDRESS:PORT; the first is portal 1
   std::vector<std::string> admitted;  // initiator names; if there are none, any is
+  Strangers strangers = Strangers::refuse;
   std::optional<Credentials> initiator_credentials, target_credentials;
   bool varied_manner = false;  // each connection draws a Manner of its own
 };
@@ -23,7 +26,7 @@ struct TargetConfig {
 // RFC 7143's defaults, until the initiator offers something else.
 struct Negotiated {
   std::string initiator;
-  bool discovery = false;
+  bool discovery = false, is_stranger = false;
   uint32_t send_segment_bytes = 8 * KiB;
   uint32_t burst_bytes = 256 * KiB;
   uint32_t first_burst_bytes = 64 * KiB;

@@ -24,7 +24,9 @@ enum class Reservations {
   // As on Linux LIO: keys belong to the nexus, but access ignores the ISID. So an old session
   // shares a new registration, and one session's unregistering shuts out the others of its name.
   by_name,
-  none,  // PERSISTENT RESERVE IN and OUT are unknown commands
+  by_port,       // as on VNX: one registration for an initiator port, whichever portal it reaches
+  by_initiator,  // and even whatever its ISID
+  none,          // PERSISTENT RESERVE IN and OUT are unknown commands
 };
 
 // What waits until the commands of a path's old session have ended.
@@ -58,8 +60,9 @@ struct Options {
 
   Reservations reservations = Reservations::by_nexus;
   uint32_t max_registrations = 4096;
-  uint32_t max_sessions = UINT32_MAX;  // that are connected; a login beyond them is refused
-  bool compare_and_write = true;       // if false it is still advertised, as on tgt
+  uint32_t max_room_for_keys = UINT16_MAX;  // READ KEYS that offers more is rejected
+  uint32_t max_sessions = UINT32_MAX;       // that are connected; a login beyond them is refused
+  bool compare_and_write = true;            // if false it is still advertised, as on tgt
   // If false LBPRZ is 0, and UNMAP leaves the old data in place. As on Linux LIO, and against SBC,
   // so does WRITE SAME with its unmap bit.
   bool unmap_zeroes = true;

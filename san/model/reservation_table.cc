@@ -40,9 +40,11 @@ Bytes transport_id(const Nexus& nexus) {
 }  // namespace
 
 ReservationTable::ReservationTable(const Options& options, const ReservationState& saved)
-    : by_name_(options.reservations == Reservations::by_name),
+    : kind_(options.reservations),
+      by_name_(options.reservations == Reservations::by_name),
       repeats_keys_(options.repeated_keys),
       max_registrations_(options.max_registrations),
+      max_room_for_keys_(options.max_room_for_keys),
       type_(saved.type),
       holder_(saved.holder),
       persistent_(saved.persistent) {
@@ -62,6 +64,12 @@ void ReservationTable::remove(const Nexus& who) {
 
 Nexus ReservationTable::registrant(Nexus path) const {
   if (by_name_) path.isid = 0;
+  return owner(std::move(path));
+}
+
+Nexus ReservationTable::owner(Nexus path) const {
+  if (kind_ == Reservations::by_initiator) path.isid = 0;
+  if (kind_ == Reservations::by_initiator || kind_ == Reservations::by_port) path.portal = 1;
   return path;
 }
 
@@ -85,7 +93,7 @@ Access ReservationTable::access(const Nexus& path) const {
   bool admitted =
       type_ == unreserved || (admits_registrants(type_) ? key != 0 : who == registrant(holder_));
   // LIO has one holder even for All Registrants, and admits no other ISID of the holder's name.
-  if (type_ != unreserved && path != holder_ && who == registrant(holder_) &&
+  if (type_ != unreserved && owner(path) != holder_ && who == registrant(holder_) &&
       keys_.contains(holder_)) {
     admitted = false;
   }
@@ -132,6 +140,7 @@ Reply ReservationTable::reserve_in(const Cdb& cdb) const {
   Bytes body;
   switch (service_action_of(cdb)) {
     case read_keys:
+      if (limit > max_room_for_keys_) return refusal(sense::invalid_field_in_cdb);
       for (const auto& [nexus, key] : keys_) {
         body.resize(body.size() + 8);
         put(body, body.size() - 8, 8, key);
@@ -170,7 +179,7 @@ ReservationTable::Outcome ReservationTable::reserve_out(const Nexus& path, const
   if (get(request.cdb, 5, 4) != parameter_bytes || request.data.size() < parameter_bytes) {
     return {refusal(sense::parameter_list_length_error)};
   }
-  Order order{path, get(request.data, 0, 8), get(request.data, 8, 8), request.cdb[2],
+  Order order{owner(path), get(request.data, 0, 8), get(request.data, 8, 8), request.cdb[2],
               bool(request.data[20] & persist_bit)};
   bool registers = action == register_key || action == register_and_ignore;
   if (registers && (request.data[20] & other_ports_bits)) {

@@ -58,6 +58,7 @@ class ReservationTable {
     bool persist;
   };
 
+  Nexus owner(Nexus path) const;  // whose registration one made on `path` is
   bool for_all_registrants() const;
   bool holds(const Nexus& who) const;
   uint64_t key_of(const Nexus& who) const;
@@ -73,8 +74,9 @@ class ReservationTable {
   Outcome clear(const Order& order);
   Outcome preempt(const Order& order);
 
+  const Reservations kind_;
   const bool by_name_, repeats_keys_;
-  const uint32_t max_registrations_;
+  const uint32_t max_registrations_, max_room_for_keys_;
   std::map<Nexus, uint64_t> keys_;
   // By registrant(). Where several paths share one, the last to register or unregister decides.
   std::map<Nexus, uint64_t> access_keys_;

@@ -75,9 +75,13 @@ void add_personality(CLI::App& serve, Options& array) {
   add_choice(serve, "--reservations", array.reservations,
              {{"nexus", Reservations::by_nexus},
               {"name", Reservations::by_name},
+              {"port", Reservations::by_port},
+              {"initiator", Reservations::by_initiator},
               {"none", Reservations::none}},
              "What a registration belongs to; name is as on Linux LIO (default nexus)");
   serve.add_option("--max-registrations", array.max_registrations)->capture_default_str();
+  serve.add_option("--max-room-for-keys", array.max_room_for_keys,
+                   "Reject a READ KEYS that offers more bytes");
   serve.add_option("--max-sessions", array.max_sessions, "Refuse a login beyond so many");
   serve.add_option("--task-set", array.task_set_size,
                    "Answer TASK SET FULL beyond so many commands, of all hosts together");
@@ -166,6 +170,11 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
   add_parsed(serve, "--mutual-chap", options.target.target_credentials, parse_credentials,
              "USER:SECRET that the target proves when asked")
       ->envname("ATSFS_SAN_MUTUAL_CHAP");
+  add_choice(serve, "--strangers", options.target.strangers,
+             {{"refuse", Strangers::refuse},
+              {"hang-up", Strangers::hang_up},
+              {"no-lun", Strangers::no_lun}},
+             "What a name that is not admitted meets (default refuse)");
   serve.add_option("--admit", options.target.admitted, "Admit only these initiator names");
   serve.add_flag("--varied-manner", options.target.varied_manner,
                  "Each connection draws its iSCSI terms and ways at random");

@@ -31,6 +31,8 @@ int run(int argument_count, char** arguments) {
   app.add_option("--chap-secret-file", login_options().chap_secret_file,
                  "A file whose first line is the CHAP secret")
       ->type_name("FILE");
+  app.add_flag("--shared-registrations", login_options().device.shared_registrations,
+               "The array gives several paths of a host one reservation key");
   app.add_option("--started-in", starting_directory())->group("");  // only a keeper gives it
 
   std::ranges::sort(all_commands(), {}, &Command::name);

@@ -76,6 +76,7 @@ Result<Target> resolve_target(const std::string& argument) {
   OpenOptions& login = login_options();
   if (login.initiator_name.empty()) login.initiator_name = state->value("initiator_name", "");
   if (login.chap_secret_file.empty()) login.chap_secret_file = state->value("chap_secret_file", "");
+  login.device.shared_registrations |= state->value("shared_registrations", false);
   return Target{.url = state->value("url", mount.source), .daemon = *state};
 }
 

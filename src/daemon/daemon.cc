@@ -217,6 +217,7 @@ Json Daemon::state() {
                      {"state", path.state},
                      {"trouble", path.trouble},
                      {"in_use", path.is_in_use},
+                     {"gone", path.is_gone},
                      {"sessions", path.sessions},
                      {"refused_sessions", path.refusals}});
   }
@@ -225,7 +226,8 @@ Json Daemon::state() {
   }
   return {{"host", options_.mount.host_name},
           {"volume", fmt::format("{:016x}", volume()->volume_id())},
-          {"url", options_.device.url},
+          {"url", rejoiner_.url()},
+          {"shared_registrations", options_.device.device.shared_registrations},
           {"initiator_name", options_.device.initiator_name},
           {"chap_secret_file", options_.device.chap_secret_file},
           {"mountpoint", options_.mountpoint},

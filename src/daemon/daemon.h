@@ -46,7 +46,7 @@ class Daemon final : public Host {
   void keep_trying(std::function<Status()> attempt);
 
   const std::string& host_name() const { return options_.mount.host_name; }
-  const Rejoiner& rejoiner() const { return rejoiner_; }
+  Rejoiner& rejoiner() { return rejoiner_; }
   // What the "state" command answers.
   Json state();
   // Valid until the next wait.

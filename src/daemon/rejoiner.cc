@@ -31,7 +31,8 @@ Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyK
 Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
   ATSFS_ASSERT(!joining_ && (!life_ || life_->ended));
   auto life = std::make_shared<Life>();
-  CO_ASSIGN(life->device, co_await open_device(loop_, device_options_));
+  life->opened_with = device_options_;
+  CO_ASSIGN(life->device, co_await open_device(loop_, life->opened_with));
   joining_ = life->device.get();
   if (stopping_) stop_rejoining();
   auto volume = co_await Volume::mount(loop_, *life->device, mount_options_);
@@ -110,6 +111,29 @@ Task<Status> Rejoiner::rejoin() {
                      "the LUN now holds another volume, or an older copy of this one. Mount anew");
     }
   }
+  co_return ok();
+}
+
+Task<Status> Rejoiner::add_path(std::string url) {
+  if (is_kernel_device(device_options_.url)) {
+    co_return fail(Code::invalid, "add the path to the multipath map, and it is used by itself");
+  }
+  if (is_kernel_device(url) || count_paths(url) != 1) {
+    co_return fail(Code::invalid, "give one iscsi:// URL");
+  }
+  OpenOptions probe = device_options_;
+  probe.url = url;
+  CO_ASSIGN(const std::string lun, co_await identify_lun(loop_, probe));
+  const DeviceInfo& ours = device().info();
+  if (lun != ours.description + std::string(ours.designators.begin(), ours.designators.end())) {
+    co_return fail(Code::invalid, "that is not a path to {}", ours.description);
+  }
+  if (fmt::format(",{},", device_options_.url).contains(fmt::format(",{},", url))) co_return ok();
+  if (life_->ended) co_return fail(Code::not_ready, "this host is rejoining; try again");
+  CO_ASSIGN(auto path, make_further_path(loop_, life_->opened_with, url, life_->added_paths));
+  CO_TRY(life_->device->add_path(std::move(path)));
+  ++life_->added_paths;
+  device_options_.url += "," + url;
   co_return ok();
 }
 

@@ -27,6 +27,10 @@ class Rejoiner {
   // Ends every request now, and leaves the recovery to a peer or the next mount.
   void abandon(const std::string& reason);
 
+  // An iSCSI portal, for this incarnation and the later ones. It must answer, and lead to the LUN.
+  Task<Status> add_path(std::string url);
+  const std::string& url() const { return device_options_.url; }
+
   // Of the latest incarnation that joined.
   std::shared_ptr<Volume> volume() const { return {life_, life_->volume.get()}; }
   const Device& device() const { return *life_->device; }
@@ -39,6 +43,8 @@ class Rejoiner {
   struct Life {
     std::unique_ptr<Device> device;
     std::unique_ptr<Volume> volume;
+    OpenOptions opened_with;
+    size_t added_paths = 0;
     bool ended = false;
   };
 

@@ -82,6 +82,12 @@ Task<Result<Json>> grow(Daemon* daemon, Json) {
   co_return Json{{"gained_bytes", gained}};
 }
 
+Task<Result<Json>> add_path(Daemon* daemon, Json request) {
+  CO_ASSIGN(std::string url, field<std::string>(request, "url"));
+  CO_TRY(co_await daemon->rejoiner().add_path(url));
+  co_return Json{{"url", daemon->rejoiner().url()}};
+}
+
 Task<Result<Json>> upgrade(Daemon* daemon, Json request) {
   CO_ASSIGN(uint64_t wanted, field<uint64_t>(request, "features"));
   std::shared_ptr<Volume> volume = daemon->volume();
@@ -107,6 +113,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
   daemon.add_command("evict", std::bind_front(evict, &daemon));
   daemon.add_command("grow", std::bind_front(grow, &daemon));
+  daemon.add_command("add-path", std::bind_front(add_path, &daemon));
   daemon.add_command("upgrade", std::bind_front(upgrade, &daemon));
   daemon.add_command("deadlines", std::bind_front(deadlines, &daemon));
 }

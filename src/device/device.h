@@ -92,9 +92,10 @@ struct PathState {
   std::string state = "down";         // or its port's: see PortState
   std::string trouble;                // why it is avoided, if it is: see Trouble
   bool is_in_use = false;             // it is among those of the best rank
+  bool is_gone = false;               // the kernel has removed it, and no other has come instead
 };
 
-using PathBits = uint16_t;  // a set of one host's paths, by their index
+using PathBits = uint16_t;  // a set of one host's paths, by the numbers of their keys
 constexpr PathBits path_bit(size_t index) { return PathBits(1 << index); }
 
 enum class Preemption {
@@ -114,6 +115,7 @@ inline Error recalled() { return {Code::recalled, "the array did not answer one 
 
 inline bool was_recalled(const Status& status) { return failed_with(status, Code::recalled); }
 
+class Path;
 class SavedWrites;
 
 class Device {
@@ -122,6 +124,8 @@ class Device {
 
   virtual const DeviceInfo& info() const = 0;
   virtual std::vector<PathState> paths() const = 0;
+  // It comes into use as one that had been down would. It need not be connected.
+  virtual Status add_path(std::unique_ptr<Path> path) = 0;
   virtual Task<Status> refresh_info() = 0;  // after the LUN was enlarged
 
   // Whole sectors, any number of them, at any alignment in memory.

@@ -8,7 +8,7 @@
 
 #include "base/hooks.h"
 #include "device/iscsi/iscsi_path.h"
-#include "device/kernel/kernel_path.h"
+#include "device/kernel/kernel_paths.h"
 #include "device/scsi/lun_traits.h"
 
 namespace atsfs {
@@ -60,7 +60,8 @@ Result<Identity> identity_of(EventLoop& loop, const OpenOptions& options) {
 
 std::string initiator_name(const OpenOptions& options, uint64_t identity, size_t path) {
   const bool must_differ_from_hosts =
-      options.role == KeyKind::observer && guard("observer_has_own_name");
+      (options.role == KeyKind::observer || options.has_observers_name) &&
+      guard("observer_has_own_name");
   std::string name = options.initiator_name;
   if (name.empty()) {
     std::string host = options.host_name.empty() ? "observer" : options.host_name;
@@ -85,50 +86,46 @@ Result<std::string> read_secret(const std::string& file) {
   return secret;
 }
 
-// Sets `options` to borrow a key if it only reads and another program has any of the paths.
-Result<std::vector<std::unique_ptr<Path>>> make_kernel_paths(EventLoop& loop,
-                                                             OpenOptions& options) {
-  ASSIGN(auto disks, find_kernel_disks(options.url));
-  bool& borrows = options.device.borrows_key;
-  std::vector<std::shared_ptr<PathLock>> locks;
-  for (const KernelDisk& disk : disks) {
-    locks.push_back(std::make_shared<PathLock>(disk.address));
-    ASSIGN(bool ours, locks.back()->try_to_take());
-    borrows |= options.read_only && !ours;
+using Paths = std::vector<std::unique_ptr<Path>>;
+
+Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const OpenOptions& options,
+                                        const Identity& identity, const std::string& url,
+                                        size_t index) {
+  ASSIGN(IscsiLogin login, parse_iscsi_url(url));
+  ASSIGN(login.chap_secret, read_secret(options.chap_secret_file));
+  login.initiator = initiator_name(options, identity.number, index);
+  // Daemons for two LUNs of one target must not end each other's sessions.
+  login.session_id = identity.number + uint64_t(login.lun) * max_paths + index;
+  login.seat = identity.seat;
+  if (login.chap_user.empty()) {
+    login.chap_user = options.initiator_name.empty() ? login.initiator : options.initiator_name;
   }
-  std::vector<std::unique_ptr<Path>> paths;
-  paths.reserve(disks.size());
-  for (size_t i = 0; i < disks.size(); ++i) {
-    paths.push_back(std::make_unique<KernelPath>(loop, disks[i], borrows ? nullptr : locks[i]));
+  if (options.initiator_name.empty()) return std::make_unique<IscsiPath>(loop, login);
+
+  IscsiLogin plain = login;
+  plain.initiator = options.initiator_name;
+  plain.naming = Naming::hosts;
+  if (login.initiator == plain.initiator) return std::make_unique<IscsiPath>(loop, plain);
+  if (options.role == KeyKind::observer) {
+    plain.naming = Naming::borrowed;
+    plain.session_id = loop.random();
   }
-  return paths;
+  return std::make_unique<IscsiPath>(loop, login, plain);
 }
 
 // One for each URL, and more until there are `count`, through the same portals in turn.
-Result<std::vector<IscsiLogin>> make_logins(EventLoop& loop, const OpenOptions& options,
-                                            size_t count) {
-  ASSIGN(std::string secret, read_secret(options.chap_secret_file));
-  ASSIGN(Identity identity, identity_of(loop, options));
+Result<Paths> make_sessions(EventLoop& loop, const OpenOptions& options, size_t count) {
+  ASSIGN(const Identity identity, identity_of(loop, options));
   std::vector<std::string> urls;
   std::istringstream text(options.url);
   for (std::string url; std::getline(text, url, ',');) urls.push_back(url);
-  std::vector<IscsiLogin> logins;
+  Paths paths;
   for (size_t index = 0; !urls.empty() && index < std::max(urls.size(), count); ++index) {
-    ASSIGN(IscsiLogin login, parse_iscsi_url(urls[index % urls.size()]));
-    login.initiator = initiator_name(options, identity.number, index);
-    // Daemons for two LUNs of one target must not end each other's sessions.
-    login.session_id = identity.number + uint64_t(login.lun) * max_paths + index;
-    login.seat = identity.seat;
-    login.chap_secret = secret;
-    if (login.chap_user.empty()) {
-      login.chap_user = options.initiator_name.empty() ? login.initiator : options.initiator_name;
-    }
-    logins.push_back(std::move(login));
+    ASSIGN(paths.emplace_back(),
+           make_path(loop, options, identity, urls[index % urls.size()], index));
   }
-  return logins;
+  return paths;
 }
-
-using Paths = std::vector<std::unique_ptr<Path>>;
 
 void disconnect_all(const Paths& paths) {
   for (const auto& path : paths) path->disconnect();
@@ -188,25 +185,29 @@ bool is_kernel_device(std::string_view text) {
 }
 
 Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options) {
-  ASSIGN(std::vector<IscsiLogin> logins, make_logins(loop, options, 0));
-  std::vector<std::unique_ptr<Path>> paths;
-  for (IscsiLogin& login : logins)
-    paths.push_back(std::make_unique<IscsiPath>(loop, std::move(login)));
-  return paths;
+  return make_sessions(loop, options, 0);
+}
+
+Result<std::unique_ptr<Path>> make_further_path(EventLoop& loop, const OpenOptions& options,
+                                                const std::string& url, size_t added) {
+  ASSIGN(const Identity identity, identity_of(loop, options));
+  return make_path(loop, options, identity, url,
+                   std::max(options.sessions, count_paths(options.url)) + added);
 }
 
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options) {
-  Sessions sessions{.workers = {options.workers.begin(), options.workers.end()}};
+  Sessions sessions;
   if (is_kernel_device(options.url)) {
-    CO_ASSIGN(sessions.paths, make_kernel_paths(loop, options));
+    CO_ASSIGN(sessions, kernel_sessions(loop, options.url, options.read_only, options.device));
   } else {
-    CO_ASSIGN(std::vector<IscsiLogin> logins, make_logins(loop, options, options.sessions));
-    for (IscsiLogin& login : logins) {
+    CO_ASSIGN(Paths all, make_sessions(loop, options, options.sessions));
+    for (std::unique_ptr<Path>& path : all) {
       Paths& kind =
           sessions.paths.size() < count_paths(options.url) ? sessions.paths : sessions.extra;
-      kind.push_back(std::make_unique<IscsiPath>(loop, std::move(login)));
+      kind.push_back(std::move(path));
     }
   }
+  sessions.workers = {options.workers.begin(), options.workers.end()};
   co_return co_await open_sessions(loop, std::move(sessions), options.device);
 }
 

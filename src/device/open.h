@@ -24,8 +24,10 @@ struct OpenOptions {
   uint64_t machine_id = 0;
   // For arrays that admit only known initiators. The default is iqn.2027-01.dev.atsfs:HOST:ID.
   // Some arrays bind a registration to the name alone, so an observer adds ":observer" to it, and
-  // each path after the first adds ":path2", ":path3" and so on.
+  // each session after the first adds ":path2", ":path3" and so on. Where the array does not admit
+  // such a name, the session takes the plain one.
   std::string initiator_name;
+  bool has_observers_name = false;  // whatever its role
   // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.
   std::string chap_secret_file;
   // It will not write. On a kernel device it can then share the key of a daemon on this machine.
@@ -44,6 +46,10 @@ size_t count_paths(std::string_view url);  // of iSCSI
 
 // Fails within seconds if no path can log in. Once open, a Device waits out any outage.
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options);
+
+// The session through `url` that comes after all those of `options`, and after `added` others.
+Result<std::unique_ptr<Path>> make_further_path(EventLoop& loop, const OpenOptions& options,
+                                                const std::string& url, size_t added);
 
 // A name for the LUN that is the same however it is reached. Asking disturbs no session or key of a
 // daemon with these options, and needs no reservation.

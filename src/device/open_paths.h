@@ -20,6 +20,17 @@ struct DeviceOptions {
   uint64_t unflushed_limit_bytes = 32 * MiB;
   // The paths carry the key of another program on this machine, so register_key() leaves them be.
   bool borrows_key = false;
+  // The array gives one registration to several of a host's paths. See paths/shared_keys.h.
+  bool shared_registrations = false;
+};
+
+// Where paths turn up after a Device has been opened. That asks once a second.
+class PathSource {
+ public:
+  virtual ~PathSource() = default;
+
+  virtual Task<std::unique_ptr<Path>> find_new() = 0;  // null if there is none
+  virtual void stop() = 0;                             // makes a waiting find_new() return
 };
 
 // None is connected yet, and all lead to one LUN.
@@ -29,6 +40,7 @@ struct Sessions {
   // along with the key, and one that the array refuses is done without.
   std::vector<std::unique_ptr<Path>> extra;
   std::vector<Runtime*> workers;  // each shares a session with the core, and outlives the Device
+  std::unique_ptr<PathSource> source;  // optional
 };
 
 // This fails at once if none of the paths connects; the others join when they can.

@@ -28,21 +28,30 @@ Task<Result<std::unique_ptr<Device>>> open_sessions(Runtime& runtime, Sessions s
   co_return fail(status.error());
 }
 
-// Together the later lanes stay below 128 commands on a path, the command window of most arrays.
 ScsiDevice::ScsiDevice(Runtime& runtime, Sessions sessions, DeviceOptions options)
     : runtime_(runtime),
       budgets_{{{runtime, {UINT64_MAX, UINT64_MAX}},
-                {runtime, {32 * sessions.paths.size(), 4 * MiB * sessions.paths.size()}},
-                {runtime, {72 * sessions.paths.size(), 16 * MiB * sessions.paths.size()}},
+                {runtime, {}},
+                {runtime, {}},
                 {runtime, {16, 4 * MiB}}}},
-      paths_(runtime, std::move(sessions), lun_, options.failover_after,
-             [this] { note_disturbance(); }),
+      paths_(runtime, std::move(sessions), lun_, options,
+             [this] {
+               size_budgets();  // a path that comes up disturbs, and it may be a new one
+               note_disturbance();
+             }),
       options_(options),
       caught_up_(runtime),
       tasks_(runtime) {
   while (worker_budgets_.size() < paths_.workers()) {
     worker_budgets_.emplace_back(runtime, Load{72, 16 * MiB});
   }
+}
+
+// Together the later lanes stay below 128 commands on a path, the command window of most arrays.
+void ScsiDevice::size_budgets() {
+  const size_t paths = paths_.links().most_paths();
+  budget_of(Lane::metadata).set_limit({32 * paths, 4 * MiB * paths});
+  budget_of(Lane::data).set_limit({72 * paths, 16 * MiB * paths});
 }
 
 Task<Status> ScsiDevice::open() {

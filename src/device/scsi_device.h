@@ -27,6 +27,7 @@ class ScsiDevice final : public Device {
 
   const DeviceInfo& info() const override { return lun_.info(); }
   std::vector<PathState> paths() const override { return paths_.states(); }
+  Status add_path(std::unique_ptr<Path> path) override { return paths_.add(std::move(path)); }
   Task<Status> refresh_info() override;
 
   Task<Status> read(Sector first, Buffers into, Route route) override;
@@ -89,6 +90,7 @@ class ScsiDevice final : public Device {
   Task<Status> zero_once(Extent extent, std::optional<Lane> lane, Label label);
   Task<Result<Reply>> run(const Command& command, std::optional<Route> route, Order order);
   Budget& budget_of(Route route);
+  void size_budgets();
 
   // scsi_device_cache.cc
   // False if only a flush can keep it.

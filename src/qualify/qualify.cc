@@ -142,8 +142,12 @@ Task<Finding> run_check(Trial& trial, const Check& check) {
     if (reserved != true) co_return {check.name, Verdict::not_tested, "it needs a reservation"};
   }
   Observation seen = co_await within_limit(trial, check.run(trial));
-  if (!seen) co_return {check.name, Verdict::failed, seen.error().message};
-  co_return {check.name, Verdict::passed, *seen};
+  if (seen) co_return {check.name, Verdict::passed, *seen};
+  std::string reason = seen.error().message;
+  if (check.fencing && trial.judge->path().naming() == Naming::hosts) {
+    reason += fmt::format(". It may be that {}", needs_a_name_each);
+  }
+  co_return {check.name, Verdict::failed, reason};
 }
 
 }  // namespace

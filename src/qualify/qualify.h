@@ -16,7 +16,8 @@
 
 namespace atsfs::qualify {
 
-// The same number gives the same path identity. Numbers 0 and 1 have different initiator names.
+// The same number gives the same path identity. Numbers 0 and 1 have different initiator names,
+// if the array admits two.
 using PathMaker = std::function<Result<std::unique_ptr<Path>>(uint32_t identity)>;
 
 struct Options {

@@ -8,6 +8,7 @@
 
 #include "base/runtime.h"
 #include "device/device.h"
+#include "device/scsi/path.h"
 
 namespace atsfs::fuzz {
 
@@ -51,6 +52,7 @@ class MemoryDevice final : public Device {
   Task<Status> release() override;
   Task<Result<Preemption>> preempt(Key victim, PathBits) override;
   void trust_preemption_on(uint64_t) override {}
+  Status add_path(std::unique_ptr<Path>) override { return fail(Code::unsupported, "no paths"); }
   PathBits propose_paths() override { return path_bit(0); }
   void note_announced(Sector, PathBits) override {}
   void forget_slot() override {}

@@ -104,6 +104,21 @@ void draw_workers(ClusterOptions& options) {
     options.array.max_registrations = options.hosts * options.paths + dice.between(2, 5);
 }
 
+void draw_paths(ClusterOptions& options) {
+  const PathKind kind = path_kind_of(options.seed);
+  if (kind == PathKind::own) return;
+  options.array.max_registrations = san::Options().max_registrations;
+  options.array.max_room_for_keys = 8 * KiB;
+  options.kernel_paths = kind != PathKind::refused_sessions;
+  options.workers = options.kernel_paths ? 0 : 3;
+  options.refuses_sessions = kind == PathKind::refused_sessions;
+  options.array.reservations = san::Reservations::by_nexus;
+  if (kind != PathKind::sharing_keys) return;
+  options.paths = Dice(options.seed * 11 + 4).pick({2, 3, 4, 4});
+  options.array.reservations = san::Reservations::by_port;
+  options.device.shared_registrations = true;
+}
+
 // After a reset, the last of the cluster's sessions is back in 0.9 s.
 void draw_login_time(ClusterOptions& options) {
   if (!Dice(options.seed * 7 + 3).one_in(4)) return;
@@ -161,6 +176,7 @@ RunSummary run_seed(uint64_t seed, RunOptions options) {
   bool is_tight = dice.one_in(3);
   ClusterOptions drawn = draw_cluster(seed, dice, is_tight);
   if (!options.without_workers) draw_workers(drawn);
+  draw_paths(drawn);
   draw_login_time(drawn);
   draw_ports(drawn);
   SimulatedCluster cluster(std::move(drawn));

@@ -21,6 +21,14 @@ constexpr bool outruns_zeroing(uint64_t seed) {
   return seed < first_timed_seed && seed % 1'000'000'000 >= 500'000'000;
 }
 
+// Three ranges of a hundred million in each billion have paths of other kinds.
+enum class PathKind { own, coming_and_going = 2, sharing_keys, refused_sessions };
+
+constexpr PathKind path_kind_of(uint64_t seed) {
+  const uint64_t range = seed % 1'000'000'000 / 100'000'000;
+  return seed < first_timed_seed && range >= 2 && range <= 4 ? PathKind(range) : PathKind::own;
+}
+
 struct RunSummary {
   size_t hosts = 0;
   Duration simulated{};

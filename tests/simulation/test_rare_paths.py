@@ -6,11 +6,11 @@ import sys
 
 import pytest
 from simulator import RARE_PATHS, ROOT, hook_names, program, rare_paths_of
-from test_simulation import THOUSANDS, TIMED_THOUSANDS
+from test_simulation import OTHER_PATHS, THOUSANDS, TIMED_THOUSANDS
 
 HOOKS = ROOT / "build-hooks"
 # test_simulation.py makes these anyway, and looks for their paths.
-CAMPAIGNS = {f"seeds {first}" for first in THOUSANDS + TIMED_THOUSANDS}
+CAMPAIGNS = {f"seeds {first}" for first in THOUSANDS + TIMED_THOUSANDS + OTHER_PATHS}
 DIRECTED = sorted(set(RARE_PATHS.values()) - CAMPAIGNS)
 
 

@@ -17,6 +17,7 @@ TIMED = 10_000_000_000
 # A seed has only so many faults. So a new kind of fault needs more seeds, or the others get rarer.
 THOUSANDS = [1, 1001, 2001, 3001, LONG_ERRORS + 1, LONG_ERRORS + 1001, LONG_ERRORS + 2001,
              500_000_001, 500_001_001]
+OTHER_PATHS = [200_000_001, 300_000_001, 400_000_001]
 TIMED_THOUSANDS = [TIMED + 1, TIMED + 1001, TIMED + LONG_ERRORS + 1]
 JOBS = max(2, CORES // 4)
 
@@ -38,6 +39,14 @@ def test_a_thousand_seeds(first):
 @pytest.mark.parametrize("first", TIMED_THOUSANDS)
 def test_a_thousand_seeds_with_timed_fencing(first):
     test_a_thousand_seeds(first)
+
+
+@pytest.mark.parametrize("first", OTHER_PATHS)
+def test_seeds_whose_paths_come_and_go_share_keys_or_are_refused(first):
+    summary = run_campaign(program(), first, 400, JOBS)
+    assert summary.failures == {}
+    assert summary.totals["seeds"] == 400 and summary.totals["takeovers"] > 200
+    assert rare_paths_of(f"seeds {first}") - summary.reached.keys() == set()
 
 
 def test_seeds_under_sanitizers():

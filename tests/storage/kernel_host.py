@@ -31,6 +31,11 @@ iscsid --foreground > /tmp/iscsid.log 2>&1 &
 """
 
 
+def node_of(url):
+    parts = urlsplit(url)
+    return f"iscsiadm -m node -T {parts.path.split('/')[1]} -p 10.0.2.2:{parts.port}"
+
+
 class KernelHost:
     def __init__(self, directory, bin_directory=None, programs=(), modules=()):
         initramfs = build_initramfs(
@@ -40,20 +45,37 @@ class KernelHost:
         self.run, self.attempt = self.guest.run, self.guest.attempt
         self.disks = []
 
-    def log_in(self, url):
-        """Adds a disk: sda, then sdb."""
-        parts, disk = urlsplit(url), "sd" + "abcd"[len(self.disks)]
-        node = f"iscsiadm -m node -T {parts.path.split('/')[1]} -p 10.0.2.2:{parts.port}"
-        self.run(f"{node} -o new; until {node} --login; do sleep 0.2; done")
+    def log_in(self, url, in_map=True):
+        """Adds a disk, and returns its name: sda, then sdb."""
+        before = self.kernels_disks()
+        self.run(f"{node_of(url)} -o new; until {node_of(url)} --login; do sleep 0.2; done")
+        wait_until(lambda: self.kernels_disks() - before, "the disk", 120)
+        (disk,) = self.kernels_disks() - before
         self.run(f"until [ -e /dev/{disk} ]; do sleep 0.1; done")
-        self.disks.append(disk)
+        if in_map:
+            self.disks.append(disk)
+        return disk
 
-    def make_map(self):
+    def log_out(self, url):
+        self.run(f"{node_of(url)} --logout")
+        self.disks = [disk for disk in self.disks if disk in self.kernels_disks()]
+
+    def kernels_disks(self):
+        return {name for name in self.run("ls -1 /sys/block").split() if name.startswith("sd")}
+
+    def table(self):
         """With queue_if_no_path, the setting that would hurt most if atsfs sent I/O through it."""
         paths = " ".join(f"/dev/{disk}" for disk in self.disks)
-        self.run(f'dmsetup create vms --noudevsync --uuid mpath-3600test --table "0 '
-                 f'$(cat /sys/block/sda/size) multipath 1 queue_if_no_path 0 1 1 service-time 0 '
-                 f'{len(self.disks)} 0 {paths}" && dmsetup mknodes')
+        groups = f"1 1 service-time 0 {len(self.disks)} 0 {paths}" if self.disks else "0 0"
+        size = f"$(cat /sys/block/{self.disks[0] if self.disks else 'dm-0'}/size)"
+        return f'--noudevsync --table "0 {size} multipath 1 queue_if_no_path 0 {groups}"'
+
+    def make_map(self):
+        self.run(f"dmsetup create vms --uuid mpath-3600test {self.table()} && dmsetup mknodes")
+
+    def update_map(self):
+        """As multipathd does when a path comes or goes."""
+        self.run(f"dmsetup reload vms {self.table()} && dmsetup resume --noudevsync --noflush vms")
 
     def start(self, device=MAP, mountpoint="/mnt", options="", without_guard=""):
         """Whether it mounted. The guest's shell has its process id in $daemon."""

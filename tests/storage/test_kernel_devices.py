@@ -210,8 +210,7 @@ def test_4_kib_sectors_are_refused(boot, tmp_path):
             assert status == 1 and "has 4096-byte sectors" in output, output
 
 
-def test_losing_one_path_under_load_costs_no_error(mounted):
-    lab, host = mounted()
+def start_load(host):
     host.run("dd if=/dev/urandom of=/tmp/data bs=64k count=8")
     # Each pass puts other bytes in each place, so a lost or late write shows.
     host.run("load() { n=0; until [ -e /tmp/stop ]; do n=$((n + 1)); "
@@ -221,11 +220,35 @@ def test_losing_one_path_under_load_costs_no_error(mounted):
              "echo >> /tmp/passes; done; }; "
              "touch /tmp/passes; load a & a=$!; load b & b=$!")
 
-    def wait_for_progress():
-        host.run("goal=$(($(wc -l < /tmp/passes) + 4))")
-        host.wait_until("[ $(wc -l < /tmp/passes) -ge $goal ] || ! kill -0 $a $b")
-        host.run("kill -0 $a $b")
 
+def wait_for_progress(host):
+    host.run("goal=$(($(wc -l < /tmp/passes) + 4))")
+    host.wait_until("[ $(wc -l < /tmp/passes) -ge $goal ] || ! kill -0 $a $b")
+    host.run("kill -0 $a $b")
+
+
+def finish_load(lab, host):
+    host.run("touch /tmp/stop; wait $a && wait $b")
+    digests = host.run("md5sum /tmp/a /tmp/b").split()[::2]
+    assert "fenced" not in host.log()
+    host.stop()
+    peer = lab.add_host()
+    assert [hashlib.md5((peer.mount / name).read_bytes()).hexdigest() for name in "ab"] == digests
+    lab.check()
+
+
+def warnings_of(host):
+    return {warning["code"] for warning in host.json("status", "/mnt")["warnings"]}
+
+
+def portals_with_keys(lab):
+    keys = lab.san.status()["registrations"]
+    return sorted(key["portal"] for key in keys if key["host"] == NAME)
+
+
+def test_losing_one_path_under_load_costs_no_error(mounted):
+    lab, host = mounted()
+    start_load(host)
     # One path breaks with a write inside the array. The other falls silent, with its link up.
     for portal, breaks in ((1, True), (2, False)):
         lab.san.fault("stall", host=NAME, portal=portal, where="inside" if breaks else "fabric",
@@ -234,20 +257,108 @@ def test_losing_one_path_under_load_costs_no_error(mounted):
         if breaks:
             lab.san.fault("cut-off", host=NAME, portal=portal)
         host.wait_for_log(f"{host.disks[portal - 1]} is down")
-        wait_for_progress()
+        wait_for_progress(host)
         if breaks:
             host.wait_for_paths([False, True])
         lab.san.clear()
         host.wait_for_paths([True, True])
-        wait_for_progress()
+        wait_for_progress(host)
+    finish_load(lab, host)
 
-    host.run("touch /tmp/stop; wait $a && wait $b")
-    digests = host.run("md5sum /tmp/a /tmp/b").split()[::2]
-    assert "fenced" not in host.log()
+
+def test_paths_are_followed_as_they_come_and_go(make_lab, boot, tmp_path):
+    lab = make_lab(hosts=0, size="16G", grace="60s", stale_window="60s", san_options={"portals": 2})
+    first, second = lab.san.urls
+    host = boot([first])
+    host.make_map()
+    assert host.start()
+    start_load(host)
+
+    # A late path. `status` works before the daemon has it, too.
+    host.run("kill -STOP $daemon")
+    host.log_in(second)
+    host.update_map()
+    assert host.json("hosts", MAP)["hosts"]
+    host.run("kill -CONT $daemon")
+    host.wait_for_paths([True, True])
+
+    # The early one goes. Its name and address pass to another LUN.
+    host.log_out(first)
+    wait_for_progress(host)
+    wait_until(lambda: "path_missing" in warnings_of(host), "status to miss the path", 120)
+    host.update_map()
+    with San(tmp_path / "other", size="16G") as other:
+        assert host.log_in(other.url) == "sda"
+        host.update_map()
+        host.wait_for_log("sda leads to another LUN")
+        assert other.status()["registrations"] == []
+        host.log_out(other.url)
+    host.log_in(first)
+    host.update_map()
+    host.wait_for_paths([True, True])
+    assert "path_missing" not in warnings_of(host)
+
+    # All go, with a write on its way, and the map with them.
+    lab.san.fault("stall", host=NAME, op="write", existing=True)
+    lab.san.wait_until_held()
+    outage = lab.san.fault("cut-off", host=NAME)
+    for url in (first, second):
+        host.log_out(url)
+    start = end_of_audit(lab)
+    lab.san.clear(outage)
+    host.run("dmsetup remove --noudevsync vms")
+    wait_until(lambda: "path_missing" in warnings_of(host), "status to miss the paths", 120)
+    for url in (second, first):
+        host.log_in(url)
+    host.make_map()
+    wait_for_progress(host)
+    host.wait_for_paths([True, True])
+    wait_until(lambda: portals_with_keys(lab) == [1, 2], "the old paths' keys to go")
+    lab.san.clear()
+    events = events_since(lab, start)
+    new_sessions = {event["session"] for event in events if event["event"] == "login"}
+    assert {event["session"] for event in events if event.get("changed")} <= new_sessions
+    finish_load(lab, host)
+
+
+def test_grow_tells_the_kernel_and_multipathd(mounted):
+    lab, host = mounted()
+    first, second = lab.san.urls
+    host.log_out(second)
+    host.update_map()
+    lab.san.grow("24G")
+    turned_away = host.log_in(second, in_map=False)
+    assert "old_size" in warnings_of(host)
+    status, output = host.attempt("atsfs grow /mnt")
+    assert status == 1 and "`multipathd resize map vms` has failed" in output, output
+
+    host.run(r"""printf '#!/bin/sh\necho "$*" >> /tmp/asked\n' > /bin/multipathd""")
+    host.run("chmod +x /bin/multipathd; atsfs grow /mnt")
+    assert host.run("cat /tmp/asked").splitlines() == ["resize map vms", f"add path {turned_away}"]
+    host.disks.append(turned_away)
+    assert {host.run(f"cat /sys/block/{disk}/size") for disk in host.disks} == {str(24 << 21)}
+    host.update_map()
+    host.wait_for_paths([True, True])
+    assert "old_size" not in warnings_of(host)
     host.stop()
-    peer = lab.add_host()
-    assert [hashlib.md5((peer.mount / name).read_bytes()).hexdigest() for name in "ab"] == digests
-    lab.check()
+
+
+def test_ports_that_share_a_registration(make_lab, boot):
+    lab = make_lab(hosts=0, size="16G", grace="60s", stale_window="60s",
+                   san_options={"portals": 2, "reservations": "initiator"})
+    host = boot(lab.san.urls)
+    has_mounted = host.start()  # only if the second path was slow to log in
+    host.wait_for_log("give --shared-registrations")
+    if has_mounted:
+        assert "path_down" in warnings_of(host)
+        host.stop()
+    assert host.start(options="--shared-registrations")
+    host.wait_for_paths([True, True])
+    assert len(portals_with_keys(lab)) == 1
+    start_load(host)
+    wait_for_progress(host)
+    assert {event["portal"] for event in events_since(lab, 0) if event.get("changed")} == {1, 2}
+    finish_load(lab, host)
 
 
 def test_an_observer_outlasts_a_path_that_loses_its_key(mounted):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import threading
 import time
@@ -9,7 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from lab import Host
 from processes import program, wait_until
+from san import San
+from storage_support import atsfs
 
 EAGER = ["--workers", "4", "--eager-workers"]
 NAME = "iqn.2027-01.com.example:busy"
@@ -100,14 +104,64 @@ def test_a_paths_own_session_carries_a_worker(make_lab, portals, sessions):
     assert host.counters()["fences"] == 0
 
 
+@pytest.mark.parametrize("strangers", ["refuse", "hang-up", "no-lun"])
+def test_one_initiator_name_does_for_everything(make_lab, strangers):
+    named = ["--initiator-name", NAME]
+    lab = make_lab(hosts=0, san_options={
+        "portals": 2, "arguments": [f"--admit={NAME}", f"--strangers={strangers}"]},
+        format_options=named, mount_options=[*EAGER, *named])
+    lab.atsfs("format", lab.url, "--force", *named)
+    host = lab.add_host()
+    wait_until(lambda: sessions_of(host) == [2, 2], "every session")
+    with busy_guests(lab, host):
+        wait_until(lambda: host.call("activity")["requests_on_workers"] > 100, "workers serve")
+        lab.atsfs("status", host.mount)
+        lab.atsfs("check", lab.url, *named)
+    assert sessions_of(host) == [2, 2] and host.counters()["fences"] == 0
+
+
+@pytest.mark.parametrize("reservations", ["name", "initiator"])
+def test_an_array_that_needs_a_name_each_says_so(tmp_path, reservations):
+    with San(tmp_path, size="16G", reservations=reservations, arguments=[f"--admit={NAME}"]) as san:
+        result = atsfs("format", san.url, "--initiator-name", NAME)
+        assert result.returncode == 1 and "NAME:observer" in result.stderr
+        assert san.status()["registrations"] == []
+
+
+def test_a_portal_is_added_while_mounted(make_lab, tmp_path):
+    lab = make_lab(hosts=0, san_options={"portals": 2})
+    first, second = lab.san.urls
+    with contextlib.ExitStack() as cleanup:
+        host = Host("h0", first, tmp_path / "h0", [])
+        cleanup.callback(host.remove)
+        host.start()
+        with San(tmp_path / "other", size="16G") as other:
+            assert "not a path to" in lab.atsfs("add-path", host.mount, other.url, check=False).stderr
+        for _ in range(2):
+            assert f'"{first},{second}"' in lab.atsfs("add-path", host.mount, second).stdout
+        wait_until(lambda: sessions_of(host) == [4, 1], "the new path")
+
+        lab.san.fault("cut-off", host="h0", portal=1)
+        with open(host.mount / "file", "wb", buffering=0) as file:
+            file.write(b"through the new path")
+            os.fsync(file.fileno())
+        assert host.counters()["fences"] == 0
+        lab.san.clear()
+        lab.atsfs("evict", lab.url, "h0")
+        wait_until(lambda: host.state()["rejoins"] == 1 and sessions_of(host) == [2, 2], "a rejoin")
+
+
 def test_a_name_that_is_not_admitted_costs_only_its_session(make_lab):
+    """On an array that admits by name, as Linux LIO does, the host's own name cannot stand in."""
     names = [NAME, f"{NAME}:observer", f"{NAME}:path2", f"{NAME}:path4"]
     named = ["--initiator-name", NAME]
-    lab = make_lab(hosts=1, format_options=named, mount_options=[*EAGER, *named],
-                   san_options={"arguments": [f"--admit={name}" for name in names]})
-    host = lab.hosts[0]
+    holder = "iqn.2027-01.com.example:another"  # of the reservation, whose name is special there
+    lab = make_lab(hosts=0, format_options=named, san_options={
+        "reservations": "name", "arguments": [f"--admit={name}" for name in [*names, holder]]})
+    lab.add_host(options=["--initiator-name", holder, "--sessions", "1"])
+    host = lab.add_host(options=[*EAGER, *named])
     with busy_guests(lab, host):
         wait_until(lambda: host.call("activity")["requests_on_workers"] > 100, "workers serve")
     (path,) = host.state()["paths"]
-    assert path["sessions"] == 3 and "not allowed in" in path["refused_sessions"][0]
+    assert path["sessions"] == 3 and "each needs its own" in path["refused_sessions"][0]
     assert host.counters()["fences"] == 0

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/target.h"
+#include "device/kernel/resize.h"
 
 namespace atsfs::cli {
 namespace {
@@ -18,11 +19,25 @@ Task<Result<int>> grow(Volume& volume) {
   co_return report(gained_bytes);
 }
 
-Result<int> run(const std::string& target) {
+Result<int> grow_volume(const std::string& target) {
   if (is_device_url(target)) return as_member(target, grow);
   ASSIGN(Json answer, call_daemon(target, {{"command", "grow"}}));
   ASSIGN(uint64_t gained_bytes, field<uint64_t>(answer, "gained_bytes"));
   return report(gained_bytes);
+}
+
+Result<int> run(const std::string& argument) {
+  TRY(grow_volume(argument));
+  ASSIGN(const Target target, resolve_target(argument));
+  if (!is_kernel_device(target.url)) return 0;
+  if (const Status told = tell_kernel_of_growth(target.url); !told) {
+    return fail(told.error().code,
+                "{} keeps its old size: {}. Run this again once every path and multipathd work",
+                target.url, told.error().message);
+  }
+  say("{} has the LUN's size. Run this on every other host that uses a kernel device.\n",
+      target.url);
+  return 0;
 }
 
 Action define(CLI::App& app) {

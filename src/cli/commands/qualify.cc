@@ -39,7 +39,7 @@ Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const std::string& url,
     // The array may admit only this machine's two names. The host's own is used only once the LUN
     // is known to be free.
     options.host_name += std::to_string(options.machine_id);
-    if (identity != 1) options.initiator_name += ":observer";
+    options.has_observers_name = identity != 1;
   }
   ASSIGN(auto paths, make_paths(loop, options));
   if (paths.empty()) return fail(Code::invalid, "the URL is empty");
@@ -57,6 +57,9 @@ Result<qualify::PathMaker> kernel_path_maker(EventLoop& loop, const std::string&
     ASSIGN(bool ours, locks.back()->try_to_take());
     if (!ours) return fail(Code::busy, "another atsfs on this machine is using {}", device_file);
   }
+  // The first two play two hosts, and the ports of one adapter may share a registration.
+  std::swap(disks[1 % disks.size()], disks.back());
+  std::swap(locks[1 % locks.size()], locks.back());
   options.kernel_paths = uint32_t(disks.size());
   return [&loop, disks, locks, patience](uint32_t identity) {
     size_t index = identity % disks.size();

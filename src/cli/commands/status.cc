@@ -5,6 +5,7 @@
 
 #include "check/views/health.h"
 #include "cli/commands/host_list.h"
+#include "device/kernel/resize.h"
 
 namespace atsfs::cli {
 namespace {
@@ -59,6 +60,13 @@ void warn_of_daemon(const Target& target, std::vector<Warning>& warnings) {
                        refusals[0].get<std::string>()),
            "lower --sessions on every host until all fit, or let the array admit more"});
     }
+    if (path.value("gone", false)) {
+      warnings.push_back(
+          {Health::warning, "path_missing",
+           fmt::format("the kernel has removed this host's path {}", path.value("name", "")),
+           "see `multipath -ll`, and log in or rescan; it is used as soon as the map has it"});
+      continue;
+    }
     const std::string name = path.value("name", ""), state = path.value("state", "down");
     if (const std::string trouble = path.value("trouble", ""); !trouble.empty()) {
       warnings.push_back(
@@ -71,6 +79,18 @@ void warn_of_daemon(const Target& target, std::vector<Warning>& warnings) {
                         fmt::format("this host's path {} is {}", name, state),
                         "check the network and the array's port"});
   }
+}
+
+void warn_of_old_size(const Target& target, const check::Reader& reader,
+                      std::vector<Warning>& warnings) {
+  if (!is_kernel_device(target.url)) return;
+  const uint64_t sectors = reader.device().info().sectors;
+  if (sectors_known_to_kernel(target.url).value_or(sectors) >= sectors) return;
+  warnings.push_back({Health::warning, "old_size",
+                      fmt::format("the LUN has grown and {} has not, so multipathd would turn away "
+                                  "a path that returns",
+                                  target.url),
+                      "run 'atsfs grow' on this host"});
 }
 
 OrderedJson health_json(const std::vector<Warning>& warnings) {
@@ -196,6 +216,7 @@ void print(const VolumeStatus& status, const check::Reader& reader, const Target
 Task<Result<int>> show(const Options& options, const Target& target, const check::Reader& reader) {
   CO_ASSIGN(VolumeStatus status, co_await check::survey_status(reader));
   warn_of_daemon(target, status.warnings);
+  warn_of_old_size(target, reader, status.warnings);
   if (options.json) {
     print_json(to_json(status, reader, target));
   } else {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "device/scsi/path.h"
 
 namespace atsfs {
 
@@ -13,6 +14,7 @@ struct IscsiLogin {
   std::string target;
   int lun = 0;
   std::string initiator;
+  Naming naming = Naming::own;
   uint64_t session_id = 0;     // the ISID is made of its low 40 bits
   std::shared_ptr<void> seat;  // keeps other programs on this machine from taking that ISID
   std::string chap_user, chap_secret;

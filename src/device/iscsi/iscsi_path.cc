@@ -2,25 +2,63 @@
 
 #include "base/hooks.h"
 #include "device/iscsi/iscsi_connection.h"
+#include "device/scsi/lun_traits.h"
 
 namespace atsfs {
 
 std::string IscsiPath::name() const {
-  return fmt::format("iscsi://{}/{}/{}", login_.portal, login_.target, login_.lun);
+  return fmt::format("iscsi://{}/{}/{}", login_->portal, login_->target, login_->lun);
 }
 
 Task<Status> IscsiPath::connect_within(Duration limit) {
-  Status status = co_await log_in(limit);
+  Status status;
+  if (has_chosen_name_) {
+    status = co_await log_in(limit);
+  } else {
+    status = co_await choose_name();
+    has_chosen_name_ = status.has_value();
+  }
   if (!status) disconnect();
   co_return status;
 }
 
+// An array turns a stranger away with a refusal, by showing it no LUN, or by hanging up.
+Task<Status> IscsiPath::choose_name() {
+  constexpr Duration silence = 2s;
+  const uint64_t disconnections = disconnections_;
+  const Instant start = loop_.now();
+  const Status preferred = co_await try_name(preferred_, disconnections);
+  if (preferred || failed_with(preferred, Code::busy)) co_return preferred;
+  const bool may_be_an_outage = failed_with(preferred, Code::not_ready);
+  if (may_be_an_outage && loop_.now() - start > silence) co_return preferred;
+  CO_TRY(co_await try_name(*fallback_, disconnections));
+  if (!may_be_an_outage) co_return ok();
+  const Status once_more = co_await try_name(preferred_, disconnections);
+  if (once_more) co_return ok();
+  co_return co_await try_name(*fallback_, disconnections);
+}
+
+Task<Status> IscsiPath::try_name(const IscsiLogin& login, uint64_t disconnections) {
+  constexpr Duration patience = 5s;
+  if (disconnections != disconnections_) co_return fail(Code::not_ready, "the login was given up");
+  login_ = &login;
+  CO_TRY(co_await log_in(login_limit));
+  const TimerId timer = loop_.schedule(patience, [this] { disconnect(); });
+  const Result<LunIdentity> lun = co_await read_identity(loop_, *this);
+  loop_.cancel(timer);
+  CO_TRY(lun);
+  // Others are tested for that as they register, but a test cannot find every case.
+  const bool is_known_to_mix_up = login.naming != Naming::own && lun->is_linux_lio();
+  if (is_known_to_mix_up) co_return fail(Code::denied, "{}", needs_a_name_each);
+  co_return ok();
+}
+
 Task<Status> IscsiPath::log_in(Duration limit) {
   constexpr int max_redirections = 4;
-  std::string portal = login_.portal;
+  std::string portal = login_->portal;
   for (int redirections = 0; redirections <= max_redirections; ++redirections) {
-    disconnect();
-    auto connection = connection_ = std::make_shared<iscsi::Connection>(loop_, login_);
+    hang_up();
+    auto connection = connection_ = std::make_shared<iscsi::Connection>(loop_, *login_);
     CO_ASSIGN(const iscsi::LoginOutcome outcome, co_await connection->log_in(portal, limit));
     if (connection != connection_) co_return fail(Code::not_ready, "the login was given up");
     if (const auto* admission = std::get_if<iscsi::Admission>(&outcome)) {
@@ -43,6 +81,11 @@ Status IscsiPath::check_portal_group(const std::string& group) {
 }
 
 void IscsiPath::disconnect() {
+  ++disconnections_;
+  hang_up();
+}
+
+void IscsiPath::hang_up() {
   if (auto connection = std::exchange(connection_, nullptr)) connection->close();
 }
 

@@ -1,5 +1,8 @@
 // A Path over iSCSI. Every login uses the same initiator name and ISID, and reaches the same portal
 // group, which obliges the target to end the previous session (session reinstatement, RFC 7143).
+//
+// A name of its own is safe on every array, so it is tried first. Where that is not admitted, the
+// first login settles on the host's name instead.
 #pragma once
 
 #include <memory>
@@ -17,16 +20,18 @@ class Connection;
 
 class IscsiPath final : public Path {
  public:
-  IscsiPath(EventLoop& loop, IscsiLogin login) : loop_(loop), login_(std::move(login)) {}
+  IscsiPath(EventLoop& loop, IscsiLogin login, std::optional<IscsiLogin> fallback = {})
+      : loop_(loop), preferred_(std::move(login)), fallback_(std::move(fallback)) {}
   ~IscsiPath() override { disconnect(); }
 
-  const IscsiLogin& login() const { return login_; }
+  const IscsiLogin& login() const { return *login_; }
 
   std::string name() const override;
   Task<Status> connect() override { return connect_within(login_limit); }
   Task<Status> connect_in_a_queue() override { return connect_within(limit_of_a_queued_login); }
   void disconnect() override;
   bool is_connected() const override;
+  Naming naming() const override { return login_->naming; }
 
   Task<Reply> execute(const Command& command) override;
   Task<Reply> reset_unit() override;
@@ -36,10 +41,17 @@ class IscsiPath final : public Path {
  private:
   Task<Status> connect_within(Duration limit);
   Task<Status> log_in(Duration limit);
+  Task<Status> choose_name();
+  Task<Status> try_name(const IscsiLogin& login, uint64_t disconnections);
+  void hang_up();
   Status check_portal_group(const std::string& group);
 
   EventLoop& loop_;
-  const IscsiLogin login_;
+  const IscsiLogin preferred_;
+  const std::optional<IscsiLogin> fallback_;
+  const IscsiLogin* login_ = &preferred_;
+  bool has_chosen_name_ = !fallback_;
+  uint64_t disconnections_ = 0;
   std::shared_ptr<iscsi::Connection> connection_;
   std::optional<std::string> portal_group_;  // of the first login
 };

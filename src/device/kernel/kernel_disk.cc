@@ -71,17 +71,19 @@ Result<KernelDisk> whole_disk(const fs::path& block, const fs::path& root) {
 }
 
 // LIO admits commands by the initiator's name, so one such path would write under another's key.
-Status check_told_apart(const std::vector<KernelDisk>& disks, const fs::path& root) {
+std::string lio_access_of(const KernelDisk& disk, const fs::path& root) {
+  const bool is_lio = first_line(disk.directory / "vendor").starts_with("LIO-ORG") ||
+                      disk.wwid.starts_with("naa.6001405");
+  const fs::path session = root / "sys/class/iscsi_session" / disk.nexus;
+  if (!is_lio || !is_there(session / "targetname")) return "";
+  return fmt::format("{} {} {}", first_line(session / "initiatorname"),
+                     first_line(session / "targetname"), first_line(session / "tpgt"));
+}
+
+Status check_told_apart(const std::vector<KernelDisk>& disks) {
   std::set<std::string> seen;
   for (const KernelDisk& disk : disks) {
-    bool is_lio = first_line(disk.directory / "vendor").starts_with("LIO-ORG") ||
-                  disk.wwid.starts_with("naa.6001405");
-    fs::path session = root / "sys/class/iscsi_session" / disk.nexus;
-    if (!is_lio || !is_there(session / "targetname")) continue;
-    std::string ends =
-        fmt::format("{} {} {}", first_line(session / "initiatorname"),
-                    first_line(session / "targetname"), first_line(session / "tpgt"));
-    if (seen.insert(ends).second) continue;
+    if (disk.lio_access.empty() || seen.insert(disk.lio_access).second) continue;
     return fail(Code::unsupported,
                 "Linux LIO cannot fence {} apart from another path with the same initiator name "
                 "and portal group; give each path its own (iface.initiatorname)",
@@ -95,14 +97,17 @@ Result<std::vector<KernelDisk>> members_of(const fs::path& map, const fs::path& 
   TRY(check_multipath_config(uuid.substr(uuid.find('-') + 1), root));
   std::vector<KernelDisk> disks;
   for (const std::string& name : names_in(map / "slaves")) {
-    ASSIGN(disks.emplace_back(), whole_disk(map / "slaves" / name, root));
+    Result<KernelDisk> disk = whole_disk(map / "slaves" / name, root);
+    // The map goes on naming a disk that the kernel has removed, until multipathd catches up.
+    if (!is_there(map / "slaves" / name) || failed_with(disk, Code::not_found)) continue;
+    ASSIGN(disks.emplace_back(), std::move(disk));
   }
   if (disks.empty()) {
     return fail(Code::not_ready, "{} has no paths; see `multipath -ll`",
                 first_line(map / "dm/name"));
   }
   std::ranges::sort(disks, {}, &KernelDisk::address);
-  TRY(check_told_apart(disks, root));
+  TRY(check_told_apart(disks));
   return disks;
 }
 
@@ -114,7 +119,7 @@ Result<KernelDisk> disk_at(const std::string& address, const fs::path& root) {
   disk.directory = resolved(root / "sys/class/scsi_device" / address / "device");
   auto names =
       disk.directory.empty() ? std::set<std::string>() : names_in(disk.directory / "block");
-  if (names.empty()) return fail(Code::not_ready, "the kernel has removed SCSI disk {}", address);
+  if (names.empty()) return fail(Code::not_found, "the kernel has removed SCSI disk {}", address);
   disk.name = *names.begin();
   disk.state = first_line(disk.directory / "state");
   disk.wwid = first_line(disk.directory / "wwid");
@@ -129,6 +134,8 @@ Result<KernelDisk> disk_at(const std::string& address, const fs::path& root) {
   } else {
     disk.nexus = first_line(root / "sys/class/fc_transport" / target.filename() / "port_name");
   }
+
+  disk.lio_access = lio_access_of(disk, root);
 
   fs::path queue = disk.directory / "block" / disk.name / "queue";
   disk.max_transfer_bytes = std::min(number_in(queue / "max_hw_sectors_kb", 128) * KiB,
@@ -153,14 +160,18 @@ Result<std::vector<KernelDisk>> disks_behind(const std::string& number, const fs
   return std::vector{disk};
 }
 
-Result<std::vector<KernelDisk>> find_kernel_disks(const std::string& device_file) {
+Result<std::string> device_number_of(const std::string& device_file) {
   struct stat status;
   if (stat(device_file.c_str(), &status) != 0) {
     return fail_with_errno(Code::not_found, "cannot find {}", device_file);
   }
   if (!S_ISBLK(status.st_mode)) return fail(Code::invalid, "{} is no block device", device_file);
-  ASSIGN(auto disks,
-         disks_behind(fmt::format("{}:{}", major(status.st_rdev), minor(status.st_rdev))));
+  return fmt::format("{}:{}", major(status.st_rdev), minor(status.st_rdev));
+}
+
+Result<std::vector<KernelDisk>> find_kernel_disks(const std::string& device_file) {
+  ASSIGN(const std::string number, device_number_of(device_file));
+  ASSIGN(auto disks, disks_behind(number));
   // Whatever this machine sends to the LUN is admitted under our key.
   FileDescriptor exclusive(open(device_file.c_str(), O_RDONLY | O_EXCL | O_NONBLOCK | O_CLOEXEC));
   if (!exclusive && errno == EBUSY) {

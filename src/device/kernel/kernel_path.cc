@@ -19,6 +19,12 @@ constexpr Reply rejected{Outcome::check_condition, {0x5, 0x2000}};
 
 std::unexpected<Error> no_answer() { return fail(Code::not_ready, "the array does not answer"); }
 
+// On another nexus, an answer would not prove that the old one's commands are dead.
+Status check_is_same(const KernelDisk& found, const KernelDisk& wanted) {
+  if (found.is_same_path(wanted)) return ok();
+  return fail(Code::not_found, "the kernel has given its address to another session or LUN");
+}
+
 }  // namespace
 
 KernelPath::KernelPath(EventLoop& loop, KernelDisk disk, std::shared_ptr<PathLock> lock,
@@ -65,6 +71,8 @@ Task<Status> KernelPath::open_and_probe(uint64_t attempt) {
   bool opened = co_await calls_.run(
       [opening, wanted = disk_] { opening->status = open_disk(wanted, *opening); });
   if (!opened || attempt != attempt_) co_return no_answer();
+  is_gone_ = failed_with(opening->status, Code::not_found);
+  if (is_gone_) co_return fail(Code::not_ready, "{}", opening->status.error().message);
   CO_TRY(opening->status);
   opening_ = opening;
   disk_.name = opening->found.name;
@@ -99,6 +107,7 @@ bool KernelPath::waits_for_lender(const Reply& reply) const {
 // Read-only, since udev reads a disk that a writer closes. SG_IO needs only CAP_SYS_RAWIO.
 Status KernelPath::open_disk(const KernelDisk& wanted, Opening& opening) {
   ASSIGN(KernelDisk named, disk_at(wanted.address));
+  TRY(check_is_same(named, wanted));
   // A command would wait in the kernel, and this process could not end until it came back.
   if (named.state != "running") return fail(Code::not_ready, "the kernel has it {}", named.state);
   std::string file = "/dev/" + named.name;
@@ -113,11 +122,8 @@ Status KernelPath::open_disk(const KernelDisk& wanted, Opening& opening) {
   auto opened = std::filesystem::canonical(
       fmt::format("/sys/dev/block/{}:{}/device", major(status.st_rdev), minor(status.st_rdev)),
       gone);
-  // On another nexus, an answer would not prove that the old one's commands are dead.
-  if (opened != opening.found.directory || opening.found.nexus != wanted.nexus) {
-    return fail(Code::not_ready, "it is now another session; the next mount will use it");
-  }
-  return ok();
+  if (opened != opening.found.directory) return fail(Code::not_ready, "its name has just changed");
+  return check_is_same(opening.found, wanted);
 }
 
 void KernelPath::disconnect() {

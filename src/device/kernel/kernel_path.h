@@ -28,6 +28,8 @@ class KernelPath final : public Path {
   void disconnect() override;
   void retire() override;
   bool is_connected() const override { return connected_; }
+  bool is_gone() const override { return is_gone_; }
+  Naming naming() const override { return Naming::machines; }
 
   Task<Reply> execute(const Command& command) override;
   Task<Reply> reset_unit() override;
@@ -47,6 +49,7 @@ class KernelPath final : public Path {
   Task<Status> open_and_probe(uint64_t attempt);
   Task<Result<Reply>> send(const Command& command);
   bool waits_for_lender(const Reply& reply) const;
+  // Code::not_found if `wanted` is no more.
   static Status open_disk(const KernelDisk& wanted, Opening& opening);
 
   EventLoop& loop_;
@@ -57,7 +60,7 @@ class KernelPath final : public Path {
   std::shared_ptr<Opening> opening_;
   std::optional<NoticeWatch> watch_;
   BlockingCalls calls_;
-  bool connected_ = false, retired_ = false;
+  bool connected_ = false, retired_ = false, is_gone_ = false;
   uint64_t attempt_ = 0;  // every disconnect() begins a new one
   uint32_t resets_ = 0, failed_resets_ = 0;
   Signal changed_;

@@ -16,7 +16,7 @@ PathBits Announcement::propose_paths() {
   PathBits paths = 0;
   for (Link& link : links_.all()) {
     if (link.key.standing() == Standing::established) link.key.propose();
-    if (link.key.is_established() || may_hold_changes(link)) paths |= path_bit(link.index());
+    if (link.key.is_established() || may_hold_changes(link)) paths |= path_bit(link.key.number);
   }
   return paths;
 }
@@ -24,7 +24,7 @@ PathBits Announcement::propose_paths() {
 void Announcement::note_announced(Sector slot, PathBits paths) {
   slot_ = slot;
   for (Link& link : links_.all()) {
-    if (link.key.standing() != Standing::proposed || !(paths & path_bit(link.index()))) continue;
+    if (link.key.standing() != Standing::proposed || !(paths & path_bit(link.key.number))) continue;
     link.key.announce();
     links_.changed().notify_all();
   }

@@ -28,6 +28,7 @@ void PathKey::forget_slot() { standing_ = std::min(standing_, Standing::establis
 Link::Link(std::unique_ptr<Path> path, size_t index, State state)
     : path_(std::move(path)), index_(index), state_(state) {
   ATSFS_ASSERT(state == State::down || state == State::unwanted);
+  key.number = index;
 }
 
 bool Link::is_parked() const {
@@ -77,6 +78,29 @@ void Link::take_out_of_use() {
 
 void Link::give_up() { state_ = is_usable() ? State::leaving : State::unwanted; }
 
+bool Link::can_be_vacated() const {
+  return state_ == State::down && path_->is_gone() && !key.is_established() &&
+         !has_live_changes() && traffic.outstanding == 0 && !own_reset.is_under_way();
+}
+
+void Link::vacate() {
+  ATSFS_ASSERT(can_be_vacated());
+  state_ = State::vacant;
+  path_->retire();
+}
+
+// Sessions go on being counted, so that nobody takes one of the new path's for one of the old.
+void Link::take_in(std::unique_ptr<Path> path) {
+  ATSFS_ASSERT(state_ == State::vacant);
+  state_ = State::down;
+  path_ = std::move(path);
+  last_attempt_ = ok();
+  has_failed_ = false;
+  key.replaced = 0;
+  port = {};
+  conduct = {};
+}
+
 bool Link::was_refused() const {
   return !last_attempt_ && !failed_with(last_attempt_, Code::not_ready) &&
          !failed_with(last_attempt_, Code::io);
@@ -97,6 +121,11 @@ void Link::note_dead_through(LoginNumber session) {
 void Link::note_change() {
   ATSFS_ASSERT(is_usable());
   changed_in_ = session_;
+}
+
+// One that has never logged in may have an earlier incarnation's.
+bool Link::may_have_strays() const {
+  return is_missing() && !is_gone() && (changed_in_ == session_ || key.lost_in == session_);
 }
 
 void Link::note_reset_in(LoginNumber session) {

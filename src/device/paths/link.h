@@ -10,6 +10,8 @@
 //   usable      give_up()          leaving     it may still remove its own key
 //   leaving     take_out_of_use()  unwanted
 //   down, coming_up: give_up()     unwanted    the array refuses it, or the host is leaving
+//   down        vacate()           vacant      its path is gone, with its key and its commands
+//   vacant      take_in()          down        a new path has turned up
 //
 // Invariants:
 // - Only a usable or leaving link is given a command of the Device's callers, and only while its
@@ -49,6 +51,8 @@ class PathKey {
   void forget_slot();
   void lose() { standing_ = Standing::keyless; }
 
+  size_t number = 0;       // see path_keys.h; links with one registration have one number
+  LoginNumber lost_in;     // the last session that may have left a REGISTER on its way
   LoginNumber checked_in;  // the last session that has looked after it
   uint64_t replaced = 0;   // an earlier Device's key, whose commands may not all be dead yet
   uint32_t preemptions_in_doubt = 0;  // by this host; each may explain the key's absence
@@ -102,7 +106,7 @@ struct WorkersUse {
 
 class Link {
  public:
-  enum class State : uint8_t { unwanted, down, coming_up, usable, leaving };
+  enum class State : uint8_t { unwanted, down, coming_up, usable, leaving, vacant };
 
   // It begins down or unwanted.
   Link(std::unique_ptr<Path> path, size_t index, State state);
@@ -112,12 +116,15 @@ class Link {
 
   State state() const { return state_; }
   bool is_usable() const { return state_ == State::usable || state_ == State::leaving; }
-  bool is_wanted() const { return state_ != State::unwanted && state_ != State::leaving; }
+  bool is_wanted() const {
+    return state_ == State::down || state_ == State::coming_up || state_ == State::usable;
+  }
   bool is_missing() const { return is_wanted() && !is_usable(); }
   // It has logged in, and waits for its port to become active before it tries again.
   bool is_parked() const;
   Rank rank() const { return is_usable() ? rank_of(port.state, conduct.trouble()) : Rank::closed; }
   bool is_answering() const { return rank() != Rank::closed && traffic.silent_ticks == 0; }
+  bool is_gone() const { return state_ == State::vacant || path_->is_gone(); }
   bool is_fit_for(Standing needed) const;  // to take a new command
 
   void want();
@@ -128,6 +135,9 @@ class Link {
   // These two leave a link as it is in a state that the table does not name.
   void take_out_of_use();
   void give_up();
+  bool can_be_vacated() const;
+  void vacate();
+  void take_in(std::unique_ptr<Path> path);
 
   uint64_t attempts() const { return attempts_; }  // that have succeeded or failed
   const Status& last_attempt() const { return last_attempt_; }
@@ -146,6 +156,8 @@ class Link {
   // The present session is given a change to carry.
   void note_change();
   bool has_live_changes() const { return !is_dead(changed_in_); }
+  // A change may still be on its way to the array, and only the lack of a key would stop it.
+  bool may_have_strays() const;
   LoginNumber reset_in() const { return reset_in_; }  // the last session that a reset has ended
   void note_reset_in(LoginNumber session);
 

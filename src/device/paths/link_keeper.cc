@@ -13,8 +13,9 @@ namespace {
 
 constexpr Duration open_limit = 10s;
 constexpr Duration first_retry = 20ms, slowest_retry = 500ms;
-// An array that does not admit its name, or refuses by hanging up, will hardly change its mind.
 constexpr Duration slowest_retry_of_new_extra = 1min;
+// An array may refuse a session by hanging up, or by silence, while its port serves another.
+constexpr uint32_t snubs_for_a_refusal = 10;
 
 // The path works, and the LUN behind it is the wrong one or of no use.
 bool is_unfit(const Link& link) {
@@ -28,8 +29,9 @@ bool may_yet_open(const Link& link) {
          (link.session() != LoginNumber{} && failed_with(link.last_attempt(), Code::not_ready));
 }
 
-bool is_refused_for_good(const Link& link, bool is_new_extra) {
-  return is_new_extra && link.was_refused() && guard("refused_session_is_done_without");
+bool is_refused_for_good(const Link& link, bool is_new_extra, uint32_t snubs) {
+  return is_new_extra && (link.was_refused() || snubs == snubs_for_a_refusal) &&
+         guard("refused_session_is_done_without");
 }
 
 Status check_active(const Link& link) {
@@ -65,6 +67,7 @@ Task<Status> LinkKeeper::wait_until_open() {
 
 Task<> LinkKeeper::keep_usable(Link& link) {
   Duration pause = first_retry;
+  uint32_t snubs = 0;  // attempts in a row that failed while its path's own session worked
   while (!links_.have_ended()) {
     if (link.state() != Link::State::down) {
       co_await follow_port(runtime_, links_, link);
@@ -103,11 +106,12 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     }
     link.path().disconnect();
     if (!link.is_wanted()) continue;
-    if (is_refused_for_good(link, is_new_extra)) {
+    snubs = links_.all()[links_.path_of(link)].is_answering() && !was_parked ? snubs + 1 : 0;
+    if (is_refused_for_good(link, is_new_extra, snubs)) {
       do_without(link);
       continue;
     }
-    if (opened_ && is_news && !was_parked &&
+    if (opened_ && is_news && !was_parked && !link.is_gone() && !is_new_extra &&
         (registration_.is_complete() || !registration_.key())) {
       spdlog::warn("path {} stays down: {}", link.path().name(), status.error().message);
     }
@@ -153,7 +157,9 @@ Task<Status> LinkKeeper::end_old_sessions(Link& link) {
   const Status outlasted = co_await outlast_old_sessions(runtime_, link.path());
   if (!failed_with(outlasted, Code::denied)) CO_TRY(outlasted);
   // A stranger to the reservation has sent no change that it could be waiting for.
-  if (!outlasted && link.key.is_established()) co_return registration_.note_key_useless(link);
+  if (!outlasted && link.key.is_established()) {
+    co_return co_await registration_.note_key_useless(link);
+  }
   link.note_dead_through({link.session().value - 1});
   registration_.note_old_sessions_dead(link);
   co_return ok();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/hooks.h"
 #include "device/scsi/scsi.h"
@@ -18,8 +19,10 @@ Links::Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<v
     : runtime_(runtime),
       lun_(lun),
       disturbed_(std::move(disturbed)),
-      paths_(sessions.paths.size()) {
-  ATSFS_ASSERT(paths_ > 0 && paths_ + sessions.extra.size() <= max_paths);
+      paths_(sessions.paths.size()),
+      extras_(sessions.extra.size()) {
+  ATSFS_ASSERT(paths_ > 0 && paths_ + extras_ <= max_paths);
+  links_.reserve(max_paths);
   for (auto& path : sessions.paths) {
     links_.emplace_back(std::move(path), links_.size(), Link::State::down);
   }
@@ -28,8 +31,40 @@ Links::Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<v
   }
 }
 
+bool Links::has_room() const {
+  return count() < max_paths || std::ranges::count(links_, Link::State::vacant, &Link::state) > 0;
+}
+
+Link& Links::add(std::unique_ptr<Path> path) {
+  ATSFS_ASSERT(has_room() && !ended_);
+  PathBits taken = 0;
+  for (const Link& link : links_) {
+    if (link.state() != Link::State::vacant) taken |= path_bit(link.key.number);
+  }
+  const size_t index =
+      std::ranges::find(links_, Link::State::vacant, &Link::state) - links_.begin();
+  if (index < count()) {
+    links_[index].take_in(std::move(path));
+  } else {
+    links_.emplace_back(std::move(path), index, Link::State::down);
+  }
+  if (size_t& number = links_[index].key.number; taken & path_bit(number)) {
+    number = std::countr_one(taken);
+  }
+  changed_.notify_all();
+  return links_[index];
+}
+
+size_t Links::present_paths() const {
+  return std::ranges::count_if(links_, [](const Link& link) { return !link.is_gone(); }) - extras_;
+}
+
+void Links::set_grace(Duration grace) {
+  for (Window& window : windows_) window.set_grace(grace);
+}
+
 std::vector<PathState> Links::states() const {
-  std::vector<PathState> states(paths_);
+  std::vector<PathState> states(count());
   for (const Link& link : links_) {
     PathState& state = states[path_of(link)];
     if (!is_extra(link)) state.name = link.path().name();
@@ -43,7 +78,16 @@ std::vector<PathState> Links::states() const {
       state.refusals.push_back(link.last_attempt().error().message);
     }
   }
-  return states;
+  // A new path does not say which one it replaces, so only the number of missing ones is certain.
+  size_t missing = most_paths_ - std::min(most_paths_, present_paths());
+  std::vector<PathState> shown;
+  for (const Link& link : links_) {
+    if (is_extra(link) || (link.is_gone() && missing == 0)) continue;
+    shown.push_back(std::move(states[link.index()]));
+    shown.back().is_gone = link.is_gone();
+    missing -= link.is_gone();
+  }
+  return shown;
 }
 
 bool Links::is_among_best(const Link& link) const {
@@ -174,6 +218,8 @@ void Links::advance_tick() {
 void Links::put_to_use(Link& link) {
   ATSFS_ASSERT(!ended_);
   link.put_to_use();
+  auto is_usable_path = [&](const Link& each) { return each.is_usable() && !is_extra(each); };
+  most_paths_ = std::max<size_t>(most_paths_, std::ranges::count_if(links_, is_usable_path));
   if (link.sharing.loan)
     link.sharing.session = link.path().share_with(link.sharing.loan->runtime());
   if (link.sharing.session) link.sharing.notices_heeded = link.sharing.session->notices();

@@ -1,6 +1,6 @@
 // A host's sessions, and which of them may carry a command now. Each command is sent once, and a
 // reply that leaves a session in doubt takes it out of use. The first sessions are each path's own,
-// and the extra ones take the paths in turn.
+// the extra ones take those paths in turn, and paths that turn up later come last.
 //
 // Invariant: `disturbed` is called, before any later command is sent, at each event in which the
 // array may have lost its cache.
@@ -24,14 +24,22 @@ class Links {
 
   std::span<Link> all() { return links_; }
   size_t count() const { return links_.size(); }
-  size_t paths() const { return paths_; }
-  std::span<Link> extra() { return all().subspan(paths_); }
-  bool is_extra(const Link& link) const { return link.index() >= paths_; }
-  size_t path_of(const Link& link) const { return link.index() % paths_; }
+  size_t paths() const { return paths_; }            // that it began with
+  size_t most_paths() const { return most_paths_; }  // that it has had at one time
+  std::span<Link> extra() { return all().subspan(paths_, extras_); }
+  bool is_extra(const Link& link) const { return link.index() - paths_ < extras_; }
+  // The index of that path's own link.
+  size_t path_of(const Link& link) const {
+    return is_extra(link) ? link.index() % paths_ : link.index();
+  }
+  void set_grace(Duration grace);
   Window& window_of(const Link& link) { return windows_[path_of(link)]; }
   // Workers take the extra sessions first, so that the core has the others to itself for longest.
-  Link& of(ThreadId worker) { return links_[(paths_ + worker.value - 1) % links_.size()]; }
+  Link& of(ThreadId worker) { return links_[(paths_ + worker.value - 1) % (paths_ + extras_)]; }
   std::vector<PathState> states() const;
+
+  bool has_room() const;
+  Link& add(std::unique_ptr<Path> path);  // in the first vacant link, or else in a new one
 
   bool is_among_best(const Link& link) const;  // by rank, and of some use
   Link* choose(Standing needed = Standing::established);
@@ -71,14 +79,16 @@ class Links {
   void heed(Link& link, LoginNumber session, const Reply& reply);
   void heed_workers_notice(Link& link);
   void note_news_of_ports();
+  size_t present_paths() const;
   bool is_outage(bool was_reset) const;
 
   Runtime& runtime_;
   KnownLun& lun_;
   const std::function<void()> disturbed_;
-  std::vector<Link> links_;  // never resized
-  const size_t paths_;
-  std::deque<Window> windows_{paths_};
+  std::vector<Link> links_;  // never moved
+  const size_t paths_, extras_;
+  size_t most_paths_ = paths_;
+  std::deque<Window> windows_{max_paths};
   size_t next_link_ = 0;
   uint64_t tick_ = 1, outages_ = 0;
   std::optional<Error> ended_;

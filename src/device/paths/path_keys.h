@@ -1,12 +1,12 @@
 // Each path of a host has a reservation key of its own, so that the host can preempt one of its
-// paths alone. The low byte holds the path's index.
+// paths alone. The low byte holds the number that the path has for it.
 #pragma once
 
 #include "device/device.h"
 
 namespace atsfs {
 
-constexpr uint64_t path_key(Key key, size_t index) { return key.value | index; }
+constexpr uint64_t path_key(Key key, size_t number) { return key.value | number; }
 
 // What a host or command makes of its last key as it leaves. It only holds the reservation, so the
 // next to leave may remove it. Nothing else tells it from the key of one that has yet to get a

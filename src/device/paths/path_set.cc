@@ -1,5 +1,7 @@
 #include "device/paths/path_set.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/hooks.h"
@@ -40,17 +42,19 @@ bool has_failed_in_array(const Reply& reply) {
 
 }  // namespace
 
-PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, Duration failover_after,
+PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, const DeviceOptions& options,
                  std::function<void()> disturbed)
     : runtime_(runtime),
       lun_(lun),
       workers_(sessions.workers),
+      source_(std::move(sessions.source)),
       links_(runtime, std::move(sessions), lun, std::move(disturbed)),
       tasks_(runtime),
-      registration_(runtime, links_),
+      shared_keys_(runtime, links_, options.shared_registrations),
+      registration_(runtime, links_, shared_keys_),
       resetter_(runtime, links_, lun),
       keeper_(runtime, links_, lun, registration_),
-      watch_(runtime, links_, tasks_, failover_after) {
+      watch_(runtime, links_, tasks_, options.failover_after) {
   for (ThreadId worker{1}; worker.value <= workers_.size(); ++worker) {
     Link& link = links_.of(worker);
     ATSFS_ASSERT(!link.sharing.loan);
@@ -63,10 +67,75 @@ PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, Duration fa
 Task<Status> PathSet::open() {
   for (Link& link : links_.all()) tasks_.spawn(keeper_.keep_usable(link));
   tasks_.spawn(watch_.run());
-  co_return co_await keeper_.wait_until_open();
+  CO_TRY(co_await keeper_.wait_until_open());
+  if (source_) tasks_.spawn(follow_source());
+  co_return ok();
 }
 
-Task<> PathSet::join() { (void)co_await tasks_.join(); }
+Task<> PathSet::join() {
+  if (source_) source_->stop();
+  (void)co_await tasks_.join();
+}
+
+Status PathSet::add(std::unique_ptr<Path> path) {
+  TRY(links_.check_not_ended());
+  if (is_leaving_) return fail(Code::not_ready, "this host is leaving the volume");
+  if (!links_.has_room()) {
+    return fail(Code::no_space, "a host can have only {} sessions; lower --sessions", max_paths);
+  }
+  spdlog::info("path {} is new", path->name());
+  const size_t count = links_.count();
+  Link& link = links_.add(std::move(path));
+  if (link.index() == count) tasks_.spawn(keeper_.keep_usable(link));
+  return ok();
+}
+
+Task<> PathSet::follow_source() {
+  while (!links_.have_ended() && !is_leaving_) {
+    for (Link& link : links_.all()) {
+      if (link.state() == Link::State::down && link.is_gone()) part_with(link);
+    }
+    std::unique_ptr<Path> path;
+    if (links_.has_room()) path = co_await source_->find_new();
+    const bool has_added = path && add(std::move(path));
+    if (!has_added && !links_.have_ended()) co_await links_.pause(1s);
+  }
+}
+
+// Its key would take a place on the array for good, and its link one of ours.
+void PathSet::part_with(Link& gone) {
+  // A worker may have yet to say what it has lost.
+  const bool may_have_lost_changes = !gone.is_dead(burying_[gone.index()]) ||
+                                     gone.traffic.outstanding > 0 ||
+                                     (gone.sharing.loan && gone.has_live_changes());
+  if (may_have_lost_changes && guard("removed_path_is_buried")) {
+    return start_burying(gone, gone.session());
+  }
+  gone.note_dead_through(gone.session());
+  if (gone.key.is_established()) {
+    // Until another path has a key, this one is the witness that the host is not fenced.
+    Link* const helper = choose_helper(gone);
+    if (!helper) return;
+    gone.key.lose();
+    auto has_key = [](const Link* link) { return link->key.is_established(); };
+    if (std::ranges::none_of(shared_keys_.sharers_of(gone), has_key)) {
+      tasks_.spawn(remove_idle_key(gone, registration_.key_of(gone), *helper));
+    }
+  }
+  if (!gone.can_be_vacated()) return;
+  reached("path_removed");
+  spdlog::warn("path {} is gone", gone.path().name());
+  gone.vacate();
+  links_.changed().notify_all();
+}
+
+// There is nothing to abort, and so no call for a reset. A key that stays does no harm.
+Task<> PathSet::remove_idle_key(Link& gone, uint64_t key, Link& helper) {
+  if (!helper.is_usable()) co_return;
+  ++gone.key.preemptions_in_doubt;  // which a new path on the same nexus inherits
+  co_await links_.execute(helper, scsi::reservation_out(scsi::ReservationAction::preempt,
+                                                        registration_.key_of(helper), key));
+}
 
 bool PathSet::may_carry_changes(const Link& link) const {
   const bool is_named = link.key.suffices_for(announcement_.needed_for_changes()) ||
@@ -106,7 +175,7 @@ Task<> PathSet::settle(Link& link, const Command& command, Reply reply, LoginNum
 }
 
 void PathSet::set_grace(Duration grace) {
-  for (Link& link : links_.all().first(links_.paths())) links_.window_of(link).set_grace(grace);
+  links_.set_grace(grace);
   watch_.set_grace(grace);
 }
 
@@ -187,14 +256,18 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
 }
 
 Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
-  std::vector<uint64_t> registrations;
-  registrations.reserve(links_.count());
+  std::vector<uint64_t> registrations(max_paths);
   for (const Link& link : links_.all()) {
-    registrations.push_back(link.key.is_established() ? link.key.registrations() : 0);
+    if (link.key.is_established()) registrations[link.index()] = link.key.registrations();
   }
-  auto command = scsi::read_keys();
+  uint16_t room = room_for_keys_;
+  auto command = scsi::read_keys(room);
   CO_ASSIGN(Reply reply, co_await send(command));
   CO_TRY(scsi::to_status(reply, "read the reservation keys"));
+  if (scsi::make_room_for_keys(command.received(reply), room)) {
+    room_for_keys_ = std::max(room_for_keys_, room);
+    co_return co_await read_keys();
+  }
   CO_ASSIGN(auto present, scsi::parse_keys(command.received(reply)));
   for (Link& link : links_.all()) {
     const bool expected =
@@ -209,15 +282,35 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
 
 Task<> PathSet::wait_until_dead(Link& link, LoginNumber session) {
   ATSFS_ASSERT(session <= link.session());
+  for (;;) {
+    start_burying(link, session);  // which takes a second path, and one may be added meanwhile
+    if (links_.have_ended() || link.is_dead(session)) co_return;
+    co_await links_.changed().wait();
+  }
+}
+
+void PathSet::start_burying(Link& link, LoginNumber session) {
   if (LoginNumber& burying = burying_[link.index()]; burying < session && links_.count() > 1) {
     burying = session;
     tasks_.spawn(bury(link, session));
   }
-  while (!links_.have_ended() && !link.is_dead(session)) co_await links_.changed().wait();
+}
+
+// Arrays disagree on what preempting one's own key does.
+Link* PathSet::choose_helper(const Link& link) {
+  Link* const best = links_.choose();
+  if (!best || best->key.number != link.key.number) return best;
+  for (Link& other : links_.all()) {
+    if (other.is_fit_for(Standing::established) && other.key.number != link.key.number) {
+      return &other;
+    }
+  }
+  return nullptr;
 }
 
 Duration PathSet::head_start_of_login(const Link& link, LoginNumber lost,
                                       uint64_t attempts_before) const {
+  if (link.is_gone()) return 0s;
   const bool takes_a_reset = !lun_.info().preemption_drains || link.key.preemptions_in_doubt > 0;
   const bool would_answer_reset_with_reset =
       takes_a_reset && link.reset_in() >= lost && guard("reset_leads_to_no_reset");
@@ -238,7 +331,7 @@ Task<> PathSet::bury(Link& link, LoginNumber session) {
   const uint64_t attempts = link.attempts();
   auto settled = [&] { return links_.have_ended() || link.is_dead(session); };
   while (!settled()) {
-    Link* helper = may_preempt(link) ? links_.choose() : nullptr;
+    Link* helper = may_preempt(link) ? choose_helper(link) : nullptr;
     const Duration left = lost_at + head_start_of_login(link, session, attempts) - runtime_.now();
     if (!helper) {
       co_await links_.changed().wait();
@@ -259,6 +352,7 @@ Task<bool> PathSet::preempt_own_path(Link& link, LoginNumber session, Link& help
   uint64_t key = registration_.key_of(link);
   auto is_dead = [&] { return link.is_dead(session); };
   ++link.key.preemptions_in_doubt;
+  for (Link* sharer : shared_keys_.sharers_of(link)) ++sharer->key.preemptions_in_doubt;
   Reply reply = co_await links_.execute(
       helper, scsi::reservation_out(scsi::ReservationAction::preempt_and_abort,
                                     registration_.key_of(helper), key));
@@ -267,6 +361,10 @@ Task<bool> PathSet::preempt_own_path(Link& link, LoginNumber session, Link& help
     if (link.key.checked_in <= session) {
       --link.key.preemptions_in_doubt;
       link.key.lose();
+    }
+    for (Link* sharer : shared_keys_.sharers_of(link)) {
+      sharer->key.lose();
+      links_.drop(*sharer, sharer->session(), "it shares its key with a path that has failed");
     }
     if (!resetter_.is_needed_after_preemption()) co_return true;
     Status status = co_await reset_board_.await_reset(is_dead);

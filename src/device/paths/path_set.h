@@ -11,19 +11,23 @@
 #include "device/paths/link_keeper.h"
 #include "device/paths/reset_board.h"
 #include "device/paths/stall_watch.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 
 class PathSet {
  public:
   // `disturbed` is as for Links.
-  PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, Duration failover_after,
+  PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, const DeviceOptions& options,
           std::function<void()> disturbed);
 
   Task<Status> open();
   void end(std::string reason) { links_.end(std::move(reason)); }
   Status check_not_ended() const { return links_.check_not_ended(); }
   Task<> join();
+
+  Status add(std::unique_ptr<Path> path);
+  void take_no_more_paths() { is_leaving_ = true; }
 
   std::vector<PathState> states() const { return links_.states(); }
   Links& links() { return links_; }
@@ -51,20 +55,27 @@ class PathSet {
   Signal& changed() { return links_.changed(); }
 
  private:
+  Task<> follow_source();
+  void part_with(Link& gone);
+  Task<> remove_idle_key(Link& gone, uint64_t key, Link& helper);
   bool may_carry_changes(const Link& link) const;
   Task<> settle(Link& link, const Command& command, Reply reply, LoginNumber session);
   bool must_hold(const Command& command, Lane lane) const;
   Duration head_start_of_login(const Link& link, LoginNumber lost, uint64_t attempts_before) const;
   bool may_preempt(const Link& link) const;
   Task<> wait_until_dead(Link& link, LoginNumber session);
+  void start_burying(Link& link, LoginNumber session);
+  Link* choose_helper(const Link& link);
   Task<> bury(Link& link, LoginNumber session);
   Task<bool> preempt_own_path(Link& link, LoginNumber session, Link& helper);
 
   Runtime& runtime_;
   const KnownLun& lun_;
   const std::vector<Runtime*> workers_;
+  const std::unique_ptr<PathSource> source_;
   Links links_;
   TaskGroup tasks_;
+  SharedKeys shared_keys_;
   Registration registration_;
   Announcement announcement_{links_};
   Resetter resetter_;
@@ -72,9 +83,11 @@ class PathSet {
   LinkKeeper keeper_;
   StallWatch watch_;
   // By link: the last session that bury() was started for.
-  std::vector<LoginNumber> burying_ = std::vector<LoginNumber>(links_.count());
+  std::vector<LoginNumber> burying_ = std::vector<LoginNumber>(max_paths);
   std::optional<Instant> changes_held_after_;
   uint64_t recalls_ = 0;
+  uint16_t room_for_keys_ = scsi::first_room_for_keys;
+  bool is_leaving_ = false;
 };
 
 }  // namespace atsfs

@@ -22,7 +22,7 @@ Task<Reply> change_key(Runtime& runtime, Path& path, Action action, uint64_t fro
 
 uint64_t Registration::key_of(const Link& link) const {
   if (!key_) return 0;
-  return has_left_ ? leavers_key(*key_) : path_key(*key_, link.index());
+  return has_left_ ? leavers_key(*key_) : path_key(*key_, link.key.number);
 }
 
 bool Registration::is_any_established() const {
@@ -33,10 +33,9 @@ Task<Status> Registration::register_key(Key key) {
   ATSFS_ASSERT(!key_ && !registered_ && key.value != 0 && key.value % 256 == 0);
   CO_TRY(links_.check_not_ended());
   key_ = key;
-  std::vector<uint64_t> attempts;
-  attempts.reserve(links_.count());
+  std::vector<uint64_t> attempts(max_paths);
   for (Link& link : links_.all()) {
-    attempts.push_back(link.attempts());
+    attempts[link.index()] = link.attempts();
     link.take_out_of_use();
   }
   links_.changed().notify_all();
@@ -48,11 +47,27 @@ Task<Status> Registration::register_key(Key key) {
     co_await links_.changed().wait();
   }
   co_await links_.wait_for_stragglers(attempts);
+  // The StallWatch ends an attempt that takes too long.
+  auto may_prove_shared = [&](const Link& link) {
+    return link.path().naming() != Naming::own && link.path().is_connected() &&
+           link.state() == Link::State::coming_up && link.attempts() == attempts[link.index()];
+  };
+  while (!links_.have_ended() && std::ranges::any_of(links_.all(), may_prove_shared)) {
+    co_await links_.changed().wait();
+  }
   CO_TRY(links_.check_not_ended());
   if (auto refuser = std::ranges::find_if(links_.all(), refused);
       refuser != links_.all().end() && !is_any_established()) {
     key_.reset();
     co_return refuser->last_attempt();
+  }
+  // To go on without it would not do: next time it might be the one that registers.
+  for (const Link& link : links_.all()) {
+    const bool is_mistaken_for_another =
+        link.path().naming() != Naming::own && failed_with(link.last_attempt(), Code::invalid);
+    if (!is_mistaken_for_another) continue;
+    co_return fail(Code::invalid, "{}: {}", link.path().name(),
+                   link.last_attempt().error().message);
   }
   CO_TRY(co_await links_.wait_for_usable());
   registered_ = true;
@@ -61,7 +76,7 @@ Task<Status> Registration::register_key(Key key) {
 
 Task<> Registration::open_extra_sessions() {
   ATSFS_ASSERT(registered_);
-  std::vector<uint64_t> attempts(links_.count(), UINT64_MAX);
+  std::vector<uint64_t> attempts(max_paths, UINT64_MAX);
   for (Link& link : links_.extra()) {
     link.want();
     if (links_.all()[links_.path_of(link)].is_usable()) attempts[link.index()] = link.attempts();
@@ -118,9 +133,7 @@ Task<Status> Registration::register_until_confirmed(Link& link) {
   // Until register_key() returns, no slot names the key and so nobody can have fenced it. Keys
   // that were asked for before then need no witness, and may show none.
   for (HandoverWait handover(runtime_);;) {
-    // A witness here spares the array a key of no use.
-    CO_ASSIGN(auto present, co_await read_keys_with_witness(link, registered_));
-    CO_TRY(co_await register_path(link, present));
+    CO_TRY(co_await give_key(link));
     const bool needs_confirming = key_ && guard("registration_is_confirmed");
     if (!needs_confirming) co_return ok();
     CO_ASSIGN(const bool confirmed, co_await has_key(runtime_, link.path(), key_of(link)));
@@ -134,7 +147,29 @@ Task<Status> Registration::register_until_confirmed(Link& link) {
 }
 
 void Registration::note_old_sessions_dead(Link& link) {
-  if (link.key.replaced != 0) replaced_keys_.insert(std::exchange(link.key.replaced, 0));
+  const uint64_t replaced = std::exchange(link.key.replaced, 0);
+  // Other paths may have had that key too, and have yet to show as much.
+  const bool is_drained = !shared_.are_expected() || !guard("shared_key_is_not_drained_by_one");
+  if (replaced != 0 && is_drained) replaced_keys_.insert(replaced);
+  shared_.end_predecessors(link);
+}
+
+Task<Status> Registration::give_key(Link& link) {
+  Semaphore::Permit turn;
+  if (link.path().naming() != Naming::own) turn = co_await turn_.acquire();
+  // A witness here spares the array a key of no use.
+  CO_ASSIGN(const auto present, co_await read_keys_with_witness(link, registered_));
+  const Key host = key_.value_or(Key{});
+  CO_TRY(co_await shared_.check_told_apart(link, host, present));
+  if (shared_.are_expected() && turn) {
+    // Or a REGISTER could be on its way while the others use the key, and outlast a takeover.
+    CO_ASSIGN(const bool has_one, co_await shared_.adopt(link, host, present));
+    if (has_one) co_return ok();
+    CO_TRY(shared_.check_may_register(link, host, present));
+  }
+  const Status status = co_await register_path(link, present);
+  if (!link.path().is_connected()) link.key.lost_in = link.session();
+  co_return status;
 }
 
 Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>& present) {
@@ -153,6 +188,8 @@ Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>
     if (reply.outcome == Outcome::good && old != 0 && old != key) link.key.replaced = old;
     co_return scsi::to_status(reply, "register a key that persists through power loss");
   }
+  CO_ASSIGN(const bool has_one, co_await shared_.adopt(link, owner_of(key), present));
+  if (has_one) co_return ok();
   Reply reply = co_await change_key(runtime_, link.path(), Action::register_over_any_key, 0, key);
   co_return scsi::to_status(reply, "register a key that persists through power loss");
 }
@@ -191,12 +228,19 @@ Status Registration::note_reservation(bool reserved) {
   return links_.check_not_ended();
 }
 
-Status Registration::note_key_useless(Link& link) {
+Task<Status> Registration::note_key_useless(Link& link) {
+  // Linux LIO shuts out all but one session of the name that holds the reservation. This key would
+  // hide that habit from the next to look, and to remove it may shut that one session out too.
+  if (key_ && shared_.may_have_a_namesake(link) && link.key.registrations() == 1) {
+    const Reply reply =
+        co_await change_key(runtime_, link.path(), Action::register_key, key_of(link), 0);
+    if (reply.outcome == Outcome::good) links_.end(std::string(needs_a_name_each));
+  }
   if (registered_) note_key_missing(link);
   link.key.lose();
-  return fail(Code::denied,
-              "the array keeps this initiator out of the LUN; if another atsfs command ran "
-              "under the same --initiator-name just now, try again in two stale windows");
+  co_return fail(Code::denied,
+                 "the array keeps this initiator out of the LUN; if another atsfs command ran "
+                 "under the same --initiator-name just now, try again in two stale windows");
 }
 
 void Registration::note_key_missing(Link& link) {

@@ -8,13 +8,15 @@
 
 #include <set>
 
-#include "device/paths/links.h"
+#include "base/semaphore.h"
+#include "device/paths/shared_keys.h"
 
 namespace atsfs {
 
 class Registration {
  public:
-  Registration(Runtime& runtime, Links& links) : runtime_(runtime), links_(links) {}
+  Registration(Runtime& runtime, Links& links, SharedKeys& shared)
+      : runtime_(runtime), links_(links), shared_(shared) {}
 
   const std::optional<Key>& key() const { return key_; }
   uint64_t key_of(const Link& link) const;  // 0 if there is no key
@@ -34,7 +36,7 @@ class Registration {
   void note_old_sessions_dead(Link& link);
   void note_key_missing(Link& link);
   // The array has just confirmed the key, and yet refuses the path. Always an error.
-  Status note_key_useless(Link& link);
+  Task<Status> note_key_useless(Link& link);
 
   bool has_seen_reservation() const { return reservation_seen_; }
   Status note_reservation(bool reserved);
@@ -44,11 +46,14 @@ class Registration {
   bool is_any_established() const;
   bool is_lapse(bool reserved) const;
   Task<Status> register_until_confirmed(Link& link);
+  Task<Status> give_key(Link& link);
   Task<Status> register_path(Link& link, const std::vector<uint64_t>& present);
   Task<Result<std::vector<uint64_t>>> read_keys_with_witness(Link& link, bool needs_witness);
 
   Runtime& runtime_;
   Links& links_;
+  SharedKeys& shared_;
+  Semaphore turn_{runtime_};  // of a path that may share its registration
   std::optional<Key> key_;
   bool registered_ = false;  // register_key() has returned
   bool has_left_ = false;

@@ -49,9 +49,9 @@ Task<Status> leave_one_key(PathSet& paths) {
   }
   // These first, since our last key may go as soon as it is marked.
   for (const Link& link : paths.links().all()) {
-    if (&link == last || link.key.registrations() == 0) continue;
+    if (link.key.number == last->key.number || link.key.registrations() == 0) continue;
     CO_TRY(co_await paths.send(
-        scsi::reservation_out(Action::preempt, 0, path_key(own, link.index()))));
+        scsi::reservation_out(Action::preempt, 0, path_key(own, link.key.number))));
   }
   CO_ASSIGN(const Reply reply,
             co_await paths.send(scsi::reservation_out(Action::register_key, 0, leavers_key(own))));
@@ -109,6 +109,7 @@ Task<Status> join_lun(PathSet& paths, Key key) {
 Task<Status> leave_lun(Runtime& runtime, PathSet& paths) {
   Registration& registration = paths.registration();
   if (!registration.key() || paths.announcement().has_slot()) co_return paths.check_not_ended();
+  paths.take_no_more_paths();
   const bool must_keep_the_reservation =
       registration.has_seen_reservation() && guard("last_key_stays");
   if (!must_keep_the_reservation) co_return co_await registration.unregister_key();

@@ -66,7 +66,7 @@ class StallWatch {
   uint64_t keyless_patience_ticks_ = 15;  // while conflicts may be hiding the news of an abort
   uint32_t ping_patience_ticks_ = 5;
   uint64_t extra_login_ticks_ = 0;  // one for each attempt cut short since all links were up
-  std::vector<Watched> watched_{links_.count()};  // by link
+  std::vector<Watched> watched_{max_paths};  // by link
   // Of the last heartbeat, on any path.
   Instant heartbeat_answered_{};
   Duration heartbeat_lag_{};

@@ -22,6 +22,7 @@ struct LunIdentity {
   bool is_same_lun(const LunIdentity& other) const {
     return description == other.description && designators == other.designators;
   }
+  bool is_linux_lio() const { return model.starts_with("LIO-ORG"); }
   uint64_t fingerprint() const;  // see DeviceInfo
 };
 

@@ -52,6 +52,17 @@ struct Reply {
 
 // A login that is given up may keep its place in the array's queue, and make that longer.
 inline constexpr Duration login_limit = 5s, limit_of_a_queued_login = 60s;
+// Who else may log in under a path's initiator name, and so may share its registration.
+enum class Naming : uint8_t {
+  own,       // nobody
+  machines,  // the kernel's other paths, one of which may even be this I_T nexus under an old name
+  hosts,     // this program's other sessions, each with an ISID of its own
+  borrowed,  // also a daemon on this machine; this ISID has never been used
+};
+inline constexpr std::string_view needs_a_name_each =
+    "this array does not tell sessions of one initiator name apart, so each needs its own: let it "
+    "admit NAME:path2, NAME:path3 and so on for a host (or give it one path and --sessions 1), "
+    "and NAME:observer for commands";
 
 class SharedSession;
 
@@ -72,6 +83,9 @@ class Path {
   // Disconnects for good, and lets another Path have this identity.
   virtual void retire() { disconnect(); }
   virtual bool is_connected() const = 0;
+  // The last connect() found that the kernel has removed it, and holds none of its commands.
+  virtual bool is_gone() const { return false; }
+  virtual Naming naming() const { return Naming::own; }
 
   // Waits for as long as the session lasts. `command` and its buffers outlive the call.
   virtual Task<Reply> execute(const Command& command) = 0;

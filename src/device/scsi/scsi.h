@@ -57,7 +57,9 @@ OwnedCommand read_capacity();
 OwnedCommand read_caching_mode();
 OwnedCommand read_control_mode();
 OwnedCommand report_port_groups();
-OwnedCommand read_keys();
+// Some targets hang if they are offered much more room than libmultipath offers.
+inline constexpr uint16_t first_room_for_keys = 8 * KiB;
+OwnedCommand read_keys(uint16_t room = first_room_for_keys);
 OwnedCommand read_reservation();
 OwnedCommand report_reservation_capabilities();
 // A reservation is always of our type.
@@ -77,6 +79,8 @@ bool is_urgent(const Command& command);
 
 // PERSISTENT RESERVE IN that sent less than it announced, though there was room: ask again.
 bool is_cut_short(const Command& command, const Reply& reply);
+// Enlarges `room` if the list did not fit into it, and can fit into more: ask again.
+bool make_room_for_keys(std::span<const uint8_t> data, uint16_t& room);
 Result<std::vector<uint64_t>> parse_keys(std::span<const uint8_t> data);
 Result<bool> parse_is_reserved(std::span<const uint8_t> data);
 

@@ -70,6 +70,14 @@ Status sense_to_status(Sense sense, std::string_view action) {
 
 }  // namespace
 
+bool make_room_for_keys(std::span<const uint8_t> data, uint16_t& room) {
+  constexpr uint64_t most = 65528;
+  const uint64_t needed = 8 + get_number(data, 4, 4);
+  if (needed <= room || room == most) return false;
+  room = uint16_t(std::min(round_up(needed, first_room_for_keys), most));
+  return true;
+}
+
 Result<std::vector<uint64_t>> parse_keys(std::span<const uint8_t> data) {
   uint64_t length = get_number(data, 4, 4);
   // A partial list could hide the key of a host that is being fenced.

@@ -15,10 +15,13 @@ Task<bool> HandoverWait::again() {
 }
 
 Task<Result<std::vector<uint64_t>>> read_keys_on(Runtime& runtime, Path& path) {
-  auto command = scsi::read_keys();
-  Reply reply = co_await execute_patiently(runtime, path, command);
-  CO_TRY(scsi::to_status(reply, "read the reservation keys"));
-  co_return scsi::parse_keys(command.received(reply));
+  for (uint16_t room = scsi::first_room_for_keys;;) {
+    auto command = scsi::read_keys(room);
+    Reply reply = co_await execute_patiently(runtime, path, command);
+    CO_TRY(scsi::to_status(reply, "read the reservation keys"));
+    if (scsi::make_room_for_keys(command.received(reply), room)) continue;
+    co_return scsi::parse_keys(command.received(reply));
+  }
 }
 
 Task<Result<bool>> has_key(Runtime& runtime, Path& path, uint64_t key,

@@ -79,10 +79,11 @@ Task<> Life::run(san::Array& array) {
 
 Task<Status> Life::mount(san::Array& array) {
   if (has_crashed_) co_return fail(Code::fenced, "crashed");
-  Sessions sessions;
-  for (uint16_t portal = 1; portal <= sessions_; ++portal) {
+  Sessions sessions = machine_.map ? machine_.map->open() : Sessions();
+  for (uint16_t portal = 1; portal <= sessions_ && !machine_.map; ++portal) {
     auto path = make_path(runtime(), array, machine_.name, portal);
     path->check_threads([this](const Runtime& thread) { return &thread == &running_thread(); });
+    if (machine_.has_names_refused && portal > machine_.paths && portal % 2 == 0) path->ban();
     paths_.push_back(path.get());
     (portal <= machine_.paths ? sessions.paths : sessions.extra).push_back(std::move(path));
   }
@@ -120,6 +121,7 @@ void Life::crash() {
   trace("{} crashes", fate.name);
   fate.ended = std::min(fate.ended, timeline_.now());
   for (san::InProcessPath* path : paths_) path->crash();
+  if (machine_.map) machine_.map->crash();
   if (device_) device_->abandon("crashed");
   stop("crashed");
   resume_all_threads();

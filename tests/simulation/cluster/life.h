@@ -9,6 +9,7 @@
 #include "device/open_paths.h"
 #include "san/in_process/in_process_path.h"
 #include "tests/simulation/checkers/verdict.h"
+#include "tests/simulation/cluster/kernel_map.h"
 #include "tests/simulation/cluster/virtual_worker.h"
 #include "tests/support/heap_memory.h"
 #include "volume/volume.h"
@@ -30,8 +31,10 @@ struct Machine {
   Duration longest_doze;
   std::string name;  // as the array knows it
   uint16_t paths = 1;
-  uint8_t workers = 0;          // of its next life
-  uint8_t shared_sessions = 0;  // so many of those workers have a path's own, and no extra one
+  uint8_t workers = 0;             // of its next life
+  uint8_t shared_sessions = 0;     // so many of those workers have a path's own, and no extra one
+  bool has_names_refused = false;  // those of its extra sessions through every second portal
+  std::optional<KernelMap> map;    // else the paths are the daemon's own
   DeviceOptions device;
   MountOptions mount;
   std::unique_ptr<HeapMemory> memory;  // its run directory

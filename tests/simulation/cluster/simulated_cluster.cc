@@ -25,6 +25,12 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     machine.paths = options_.paths;
     machine.workers = options_.workers;
     machine.shared_sessions = options_.shared_sessions;
+    if (options_.kernel_paths) {
+      machine.map.emplace(machine.runtime, array_,
+                          fmt::format("iqn.2027-01.dev.atsfs:{}:sim", machine.name), options_.paths,
+                          options_.device.shared_registrations);
+    }
+    machine.has_names_refused = options_.refuses_sessions;
     machine.device = options_.device;
     machine.mount = options_.mount;
     machine.mount.host_name = machine.name;

@@ -24,7 +24,9 @@ struct ClusterOptions {
   size_t hosts = 2;
   uint16_t paths = 1;
   uint8_t workers = 0;
-  uint8_t shared_sessions = 0;  // see Machine
+  uint8_t shared_sessions = 0;    // see Machine
+  bool kernel_paths = false;      // then there are no workers
+  bool refuses_sessions = false;  // the array admits the names of only some extra ones
   bool mount_all = true;
   bool qualified = true;  // if the array's preemption drains, the volume says so
   san::Options array{.bytes = 4 * GiB,

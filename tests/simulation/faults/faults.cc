@@ -155,6 +155,17 @@ void Faults::release(san::CommandId command, san::Effect place, Duration retry) 
   later(retry, [=, this] { release(command, place, std::min<Duration>(2 * retry, 100ms)); });
 }
 
+void Faults::remove_path(Machine& machine, uint16_t portal, Duration absence,
+                         bool as_another_nexus) {
+  constexpr Duration between_looks = 1s;
+  trace("{} is without portal {} for {}", machine.name, portal, format_duration(absence));
+  for (size_t host = 0; host < cluster_.hosts(); ++host) {
+    if (&cluster_.machine(host) != &machine) continue;
+    referee_.note_impaired(cluster_.life(host), absence + between_looks + reconnection);
+  }
+  machine.map->remove(portal, absence, as_another_nexus);
+}
+
 void Faults::drop_connections(Life& life, std::optional<uint16_t> portal) {
   trace("{} loses portal {}", life.fate.name, portal.value_or(0));
   referee_.note_impaired(life, reconnection);
@@ -213,7 +224,10 @@ void Faults::heal() {
   trace("all faults end");
   cancel_timers();
   clear_array();
-  for (size_t host = 0; host < cluster_.hosts(); ++host) cluster_.machine(host).runtime.resume();
+  for (size_t host = 0; host < cluster_.hosts(); ++host) {
+    cluster_.machine(host).runtime.resume();
+    if (auto& map = cluster_.machine(host).map) map->end_absences();
+  }
   for (Life& life : cluster_.lives()) life.resume_all_threads();
   // A command that was let go, or whose abort has ended, may yet reach the place where it is held.
   Duration end = std::max({outage_ends_, aborts_end_, cluster_.world().elapsed()});

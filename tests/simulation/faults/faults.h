@@ -22,6 +22,7 @@ class Faults {
   // Likewise, but until no takeover is pending, even beyond heal(). So it extends no deadline of
   // P5.
   san::Treatment stick(Life& life, san::CommandId command, san::Effect place);
+  void remove_path(Machine& machine, uint16_t portal, Duration absence, bool as_another_nexus);
   void drop_connections(Life& life, std::optional<uint16_t> portal);
   void fail_commands(san::Fault fault);
   void reconfigure(san::Configuration next);

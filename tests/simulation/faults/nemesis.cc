@@ -77,6 +77,9 @@ void Nemesis::start_some_version(size_t host) {
         machine.scheduler.between(0, std::min<uint16_t>(machine.workers, machine.paths));
   }
   Life& life = cluster_.start(host);
+  if (has_paths_that_go() && machine.paths > 1 && dice_.one_in(2)) {
+    faults_.remove_path(machine, dice_.between(1, machine.paths), some_duration(), true);
+  }
   if (adopts) {
     last->fate.heirs.push_back(&life.fate);
     workload_.carry_on(*last, life);
@@ -156,7 +159,21 @@ void Nemesis::strike_worker(Life& life, ThreadId worker) {
   }
 }
 
+// One or all of them, perhaps with commands on their way.
+void Nemesis::remove_paths(Life& life) {
+  const std::optional<uint16_t> only = some_portal();
+  const Duration lead = dice_.spread(1us, 2s);
+  if (dice_.one_in(2)) faults_.hinder(life, {some_place(), {.portal = only}, lead + some_delay()});
+  for (uint16_t portal = 1; portal <= life.machine().paths; ++portal) {
+    if (only.value_or(portal) != portal) continue;
+    faults_.later(lead, [this, &machine = life.machine(), portal] {
+      faults_.remove_path(machine, portal, some_delay(), dice_.one_in(2));
+    });
+  }
+}
+
 void Nemesis::plan_fault() {
+  if (has_paths_that_go() && dice_.one_in(2)) remove_paths(some_life());
   // Beside the other fault and not in its place, since no worker may ever send a command.
   if (cluster_.options().workers > 0 && dice_.one_in(3)) aim_at_a_worker();
   if (dice_.one_in(3)) return strike(some_life());

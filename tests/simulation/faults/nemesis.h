@@ -35,6 +35,10 @@ class Nemesis {
   void plan_fault();
   san::Treatment strike_at(Life& life, const san::CommandView& command);
   void strike(Life& life);
+  bool has_paths_that_go() const {
+    return cluster_.options().kernel_paths && !cluster_.options().device.shared_registrations;
+  }
+  void remove_paths(Life& life);
   void aim_at_a_worker();
   void strike_worker(Life& life, ThreadId worker);
 

@@ -1,0 +1,320 @@
+// Paths that come and go, and paths that share a registration or an initiator name.
+#include <deque>
+
+#include "tests/support/device_fixture.h"
+
+namespace atsfs {
+namespace {
+
+using san::Effect;
+using san::Operation;
+using san::Reservations;
+
+struct Port {
+  uint16_t portal;
+  uint64_t isid = 1;
+};
+
+// Every session of the host "alpha" has one initiator name.
+class OneName : public DeviceRig {
+ public:
+  explicit OneName(san::Options options = {}) : DeviceRig(options) {}
+  ~OneName() {
+    for (auto& device : hosts_) world.run(device->close());
+  }
+
+  std::unique_ptr<Path> make(Port port, Naming naming = Naming::machines) {
+    auto path = std::make_unique<san::InProcessPath>(
+        world, array, san::Nexus{"iqn.2027-01.dev.atsfs:alpha", port.isid, port.portal}, naming);
+    at[port.portal] = path.get();
+    return path;
+  }
+
+  Result<Device*> mount(Sessions sessions, DeviceOptions options = {}) {
+    ASSIGN(auto opened, world.run(open_sessions(world, std::move(sessions), options)));
+    Device& device = *hosts_.emplace_back(std::move(opened));
+    TRY(world.run(device.register_key(key_of(10 + hosts_.size()))));
+    TRY(world.run(device.reserve()));
+    device.trust_preemption_on(device.info().fingerprint);
+    return &device;
+  }
+
+  Result<Device*> mount(std::initializer_list<Port> ports, DeviceOptions options = {}) {
+    Sessions sessions{.source = std::make_unique<Source>(waiting_)};
+    for (Port port : ports) sessions.paths.push_back(make(port));
+    return mount(std::move(sessions), options);
+  }
+
+  void plug_in(Port port) {
+    waiting_.push_back(make(port));
+    world.run_for(4s);
+  }
+
+  void pull_out(uint16_t portal) {
+    at[portal]->remove();
+    world.run_for(4s);
+  }
+
+  // Writes of 1 to sector 5 stay in the fabric, on that portal. The first to arrive after a
+  // preemption is only told the news, so there are two.
+  Pending<Status> strand_a_write(Device& device, uint16_t portal,
+                                 Effect place = Effect::hold_in_fabric) {
+    array.inject({.effect = place, .scope = {"alpha", portal, {Operation::write}}, .count = 2});
+    Pending<Status> writes = start(many_writes(device));
+    EXPECT_EQ(array.held().size(), 2);
+    return writes;
+  }
+
+  Task<Status> many_writes(Device& device) {
+    TaskGroup writes(world);
+    for (int write = 0; write < 16; ++write) writes.spawn(fill(device, {{5}, 1}, 1));
+    co_return co_await writes.join();
+  }
+
+  void release_commands() {
+    for (const san::HeldCommand& held : array.held()) array.release(held.id);
+    world.run_for(1s);
+  }
+
+  size_t keys() const { return array.reservations().registrations.size(); }
+
+  std::map<uint16_t, san::InProcessPath*> at;
+
+ private:
+  struct Source final : PathSource {
+    explicit Source(std::deque<std::unique_ptr<Path>>& paths) : waiting(paths) {}
+    Task<std::unique_ptr<Path>> find_new() override {
+      if (waiting.empty()) co_return nullptr;
+      std::unique_ptr<Path> path = std::move(waiting.front());
+      waiting.pop_front();
+      co_return path;
+    }
+    void stop() override {}
+
+    std::deque<std::unique_ptr<Path>>& waiting;
+  };
+
+  std::deque<std::unique_ptr<Path>> waiting_;
+  std::deque<std::unique_ptr<Device>> hosts_;
+};
+
+TEST(LatePath, CarriesNoChangeUntilTheSlotNamesIt) {
+  OneName rig;
+  Device& host = **rig.mount({{1}});
+  host.note_announced({1}, host.propose_paths());
+  rig.plug_in({2});
+  rig.pull_out(1);
+  const auto write = rig.start(rig.fill(host, {{5}, 1}, 1));
+  rig.world.run_for(5s);
+  EXPECT_FALSE(*write);
+  EXPECT_EQ(host.propose_paths(), 0b10);
+  host.note_announced({1}, 0b10);
+  rig.world.run_for(1s);
+  EXPECT_TRUE(*write && **write);
+}
+
+TEST(LatePath, GetsNoKeyOnceItsHostHasBeenTakenOver) {
+  OneName rig;
+  Device &peer = rig.join("beta", DeviceRig::key_of(2)), &host = **rig.mount({{1}});
+  rig.pull_out(1);
+  ASSERT_TRUE(rig.world.run(peer.preempt(DeviceRig::key_of(11))));
+  rig.plug_in({2});
+  EXPECT_EQ(rig.keys(), 1);
+  EXPECT_TRUE(failed_with(rig.write(host, 5, 1), Code::fenced));
+}
+
+TEST(LatePath, FreesAWriteThatWaitsForTheOnlyOtherOne) {
+  DeviceRig rig;
+  Device& host = rig.join("alpha", DeviceRig::key_of(1));
+  rig.hold_next(Operation::write, Effect::hold_in_fabric, "alpha");
+  const auto write = rig.start(rig.fill(host, {{5}, 1}, 1));
+  rig.cut_off("alpha", 1);
+  rig.world.run_for(5s);
+  ASSERT_TRUE(host.add_path(std::move(san::in_process_paths(rig.world, rig.array, "alpha", 2)[1])));
+  rig.world.run_for(5s);
+  EXPECT_TRUE(*write && **write);
+}
+
+TEST(RemovedPath, IsShownUntilAnotherComesAndKeepsNoKeyOrPlace) {
+  OneName rig;
+  Device& host = **rig.mount({{1}, {2}});
+  for (uint64_t isid = 2; isid < 3 * max_paths; ++isid) {
+    const uint16_t portal = 1 + isid % 2;
+    rig.pull_out(portal);
+    ASSERT_EQ(std::ranges::count_if(host.paths(), &PathState::is_gone), 1);
+    ASSERT_EQ(rig.keys(), 1);
+    rig.plug_in({portal, isid});
+    ASSERT_EQ(host.paths().size(), 2);
+    ASSERT_EQ(rig.usable_paths(host), 2);
+    ASSERT_TRUE(rig.write(host, 5, 1));
+  }
+}
+
+TEST(RemovedPath, CostsNoResetIfItHasLostNothing) {
+  OneName rig;
+  Device& host = **rig.mount({{1}, {2}});
+  host.trust_preemption_on(0);
+  ASSERT_TRUE(rig.world.run(rig.many_writes(host)));
+  rig.pull_out(1);
+  EXPECT_EQ(rig.keys(), 1);
+  EXPECT_EQ(host.info().resets_noticed, 0);
+}
+
+bool outlasts_the_loss_of_all_paths(uint64_t next_isid, Effect place = Effect::hold_in_fabric) {
+  OneName rig;
+  Device& host = **rig.mount({{1}, {2}});
+  const auto write = rig.strand_a_write(host, 1, place);
+  rig.at[2]->remove();
+  rig.pull_out(1);
+  rig.plug_in({1, next_isid});
+  const bool has_gone_on = *write && **write && rig.write(host, 5, 2);
+  rig.release_commands();
+  return has_gone_on && rig.on_medium(5) == 2 && rig.keys() == 1;
+}
+
+TEST(RemovedPath, ItsWriteIsEndedFromANewNexus) {
+  EXPECT_TRUE(outlasts_the_loss_of_all_paths(2));
+  expect_guarded("removed_path_is_buried",
+                 [] { return outlasts_the_loss_of_all_paths(2, Effect::hold_inside); });
+}
+
+TEST(RemovedPath, TheSameNexusInheritsItsKey) {
+  expect_guarded("path_keeps_a_key_of_its_host", [] { return outlasts_the_loss_of_all_paths(1); });
+}
+
+const san::Options by_port{.reservations = Reservations::by_port};
+const DeviceOptions shared{.shared_registrations = true};
+
+TEST(SharedRegistration, TheOperatorIsToldToSaySo) {
+  OneName rig(by_port);
+  const Result<Device*> host = rig.mount({{1}, {2}});
+  ASSERT_FALSE(host);
+  EXPECT_THAT(host.error().message, testing::HasSubstr("--shared-registrations"));
+}
+
+TEST(SharedRegistration, AllPathsWorkAndATakeoverNeedsNoReset) {
+  OneName rig(by_port);
+  Device& peer = rig.join("beta", DeviceRig::key_of(2));
+  Device& host = **rig.mount({{1}, {2}, {3, 2}, {4, 2}}, shared);
+  EXPECT_EQ(rig.usable_paths(host), 4);
+  EXPECT_EQ(rig.keys(), 3);
+  EXPECT_EQ(rig.world.run(peer.preempt(DeviceRig::key_of(11), host.propose_paths())),
+            Preemption::drained);
+  EXPECT_FALSE(rig.write(host, 5, 1));
+}
+
+TEST(SharedRegistration, AHealthyPathDoesNotLetItsSiblingsLostWriteIn) {
+  expect_guarded("shared_key_waits_for_every_path", [] {
+    OneName rig(by_port);
+    Device& host = **rig.mount({{1}, {2}, {3, 2}, {4, 2}}, shared);
+    const auto write = rig.strand_a_write(host, 1);
+    rig.cut_off("alpha", 1);
+    rig.world.run_for(5s);
+    EXPECT_TRUE(*write && **write && rig.write(host, 5, 2));
+    rig.release_commands();
+    const bool held = rig.on_medium(5) == 2;
+    rig.release_everything();
+    EXPECT_EQ(rig.usable_paths(host), 4);
+    return held;
+  });
+}
+
+TEST(SharedRegistration, NorDoesTheNextIncarnation) {
+  expect_guarded("shared_key_waits_for_every_path", [] {
+    OneName rig(by_port);
+    Device &peer = rig.join("beta", DeviceRig::key_of(2)), &host = **rig.mount({{1}, {2}}, shared);
+    rig.strand_a_write(host, 1);
+    host.abandon("it is fenced");
+    rig.cut_off("alpha", 1);
+    EXPECT_TRUE(rig.world.run(peer.preempt(DeviceRig::key_of(11))) && rig.write(peer, 5, 2));
+    (void)rig.mount({{1}, {2}}, shared);
+    rig.release_commands();
+    return rig.on_medium(5) == 2;
+  });
+}
+
+TEST(SharedRegistration, AKeyThatOnePathReplacedIsNotCalledDrained) {
+  expect_guarded("shared_key_is_not_drained_by_one", [] {
+    OneName rig(by_port);
+    Device& first = **rig.mount({{1}, {2}}, shared);
+    const PathBits used = first.propose_paths();
+    first.abandon("it was killed");
+    Device& second = **rig.mount({{1}, {2}}, shared);
+    return rig.world.run(second.preempt(DeviceRig::key_of(11), used)) == Preemption::key_missing;
+  });
+}
+
+Result<Device*> mount_with_extra_sessions(OneName& rig) {
+  Sessions sessions;
+  sessions.paths.push_back(rig.make({1, 1}, Naming::hosts));
+  for (uint64_t isid : {2, 3}) sessions.extra.push_back(rig.make({1, isid}, Naming::hosts));
+  return rig.mount(std::move(sessions));
+}
+
+Result<Device*> observe(OneName& rig) {
+  Sessions sessions;
+  sessions.paths.push_back(rig.make({1, 99}, Naming::borrowed));
+  return rig.mount(std::move(sessions));
+}
+
+TEST(OneInitiatorName, DoesWhereSessionsAreToldApart) {
+  OneName rig;
+  Device& host = **mount_with_extra_sessions(rig);
+  EXPECT_TRUE(rig.world.run(observe(rig).value()->unregister_key()));
+  EXPECT_EQ(host.paths().at(0).sessions, 3);
+  EXPECT_TRUE(rig.write(host, 5, 1));
+}
+
+TEST(OneInitiatorName, ElsewhereOnlyOneSessionRegisters) {
+  for (Reservations kind : {Reservations::by_name, Reservations::by_initiator}) {
+    expect_guarded("sessions_of_one_name_are_told_apart", [kind] {
+      OneName rig({.reservations = kind});
+      rig.join("beta", DeviceRig::key_of(2));
+      Device& host = **mount_with_extra_sessions(rig);
+      const Result<Device*> observer = observe(rig);
+      return !observer && observer.error().message.contains("NAME:observer") && rig.keys() == 2 &&
+             host.paths().at(0).refusals.size() == 2 && rig.write(host, 5, 1);
+    });
+  }
+}
+
+TEST(OneInitiatorName, TheHolderOfTheReservationOnLioIsToldWhyItCannotMount) {
+  OneName rig({.reservations = Reservations::by_name});
+  Sessions alone;
+  alone.paths.push_back(rig.make({1, 1}, Naming::hosts));
+  rig.mount(std::move(alone)).value()->abandon("it was killed");
+  const Result<Device*> host = mount_with_extra_sessions(rig);
+  ASSERT_FALSE(host);
+  EXPECT_THAT(host.error().message, testing::HasSubstr("NAME:path2"));
+}
+
+TEST(ExtraSessions, OneThatIsOnlyEverHungUpOnIsGivenUp) {
+  expect_guarded("refused_session_is_done_without", [] {
+    OneName rig;
+    Sessions sessions;
+    sessions.paths.push_back(rig.make({1}, Naming::own));
+    sessions.extra.push_back(rig.make({2}, Naming::own));
+    rig.cut_off("alpha", 2);
+    Device& host = **rig.mount(std::move(sessions));
+    rig.world.run_for(1min);
+    rig.array.clear_faults();
+    rig.world.run_for(2min);
+    return host.paths().at(0).sessions == 1;
+  });
+}
+
+TEST(KeyList, IsAskedForWithLittleRoomAndThenWithEnough) {
+  DeviceRig small({.max_room_for_keys = 8 * KiB});
+  EXPECT_TRUE(small.world.run(small.join("alpha", DeviceRig::key_of(1)).registered_keys()));
+
+  constexpr uint64_t hosts = 80;
+  DeviceRig rig({.max_room_for_keys = 16 * KiB});
+  for (uint64_t host = 1; host < hosts; ++host) {
+    rig.join(fmt::format("h{}", host), DeviceRig::key_of(host), max_paths);
+  }
+  Device& last = rig.join("last", DeviceRig::key_of(hosts));
+  EXPECT_EQ(rig.world.run(last.registered_keys()).value().size(), hosts);
+}
+
+}  // namespace
+}  // namespace atsfs

@@ -1,0 +1,115 @@
+#include "device/paths/shared_keys.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/hooks.h"
+#include "device/paths/path_keys.h"
+#include "device/scsi/sessions.h"
+
+namespace atsfs {
+
+std::vector<Link*> SharedKeys::sharers_of(const Link& link) {
+  std::vector<Link*> sharers;
+  for (Link& other : links_.all()) {
+    if (&other != &link && other.key.number == link.key.number && other.is_wanted()) {
+      sharers.push_back(&other);
+    }
+  }
+  return sharers;
+}
+
+bool SharedKeys::may_have_a_namesake(const Link& link) {
+  auto is_namesake = [&](const Link& other) {
+    return &other != &link && other.path().naming() == Naming::hosts &&
+           other.key.checked_in != LoginNumber{};
+  };
+  return link.path().naming() == Naming::borrowed ||
+         (link.path().naming() == Naming::hosts && std::ranges::any_of(links_.all(), is_namesake));
+}
+
+Task<Result<bool>> SharedKeys::adopt(Link& link, Key host, const std::vector<uint64_t>& present) {
+  if (link.path().naming() == Naming::own || !guard("path_keeps_a_key_of_its_host"))
+    co_return false;
+  for (const uint64_t key : std::set(present.begin(), present.end())) {
+    if (owner_of(key) != host || is_leavers_key(key)) continue;
+    auto probe = scsi::reservation_out(scsi::ReservationAction::register_key, key, key);
+    const Reply reply = co_await execute_patiently(runtime_, link.path(), probe);
+    if (reply.outcome == Outcome::reservation_conflict) continue;
+    CO_TRY(scsi::to_status(reply, "confirm a key"));
+    CO_TRY(take_number(link, uint8_t(key)));
+    co_return true;
+  }
+  co_return false;
+}
+
+Task<Status> SharedKeys::check_told_apart(Link& link, Key host,
+                                          const std::vector<uint64_t>& present) {
+  const bool has_its_key = std::ranges::count(present, path_key(host, link.key.number)) > 0;
+  if (has_its_key || !may_have_a_namesake(link) || !guard("sessions_of_one_name_are_told_apart")) {
+    co_return ok();
+  }
+  const Status read = co_await outlast_old_sessions(runtime_, link.path());
+  if (failed_with(read, Code::denied)) co_return ok();
+  CO_TRY(read);
+  auto question = scsi::read_reservation();
+  Reply reply = co_await execute_patiently(runtime_, link.path(), question);
+  CO_TRY(scsi::to_status(reply, "read the reservation"));
+  CO_ASSIGN(const bool is_reserved, scsi::parse_is_reserved(question.received(reply)));
+  if (!is_reserved) co_return ok();
+  if (link.path().naming() == Naming::hosts) {
+    // Its ISID is an old one, and may have a key of its own. Only then is this a conflict.
+    auto probe = scsi::reservation_out(scsi::ReservationAction::register_key, 0, 0);
+    reply = co_await execute_patiently(runtime_, link.path(), probe);
+    if (reply.outcome == Outcome::reservation_conflict) co_return ok();
+    CO_TRY(scsi::to_status(reply, "ask for a key"));
+  }
+  co_return fail(Code::invalid, "{}", needs_a_name_each);
+}
+
+Status SharedKeys::take_number(Link& link, size_t number) {
+  for (const Link& other : links_.all()) {
+    if (&other == &link || other.key.number != number) continue;
+    link.key.preemptions_in_doubt =
+        std::max(link.key.preemptions_in_doubt, other.key.preemptions_in_doubt);
+    if (!other.is_wanted()) continue;
+    if (links_.is_extra(link)) return fail(Code::invalid, "{}", needs_a_name_each);
+    if (!are_expected_ && !other.is_gone()) {
+      return fail(other.path().is_connected() ? Code::invalid : Code::not_ready,
+                  "the array gives it one registration with {}; set shared-registrations = true "
+                  "in /etc/atsfs/atsfs.toml, or give --shared-registrations",
+                  other.path().name());
+    }
+    reached("key_is_shared");
+  }
+  link.key.number = number;
+  return ok();
+}
+
+Status SharedKeys::check_may_register(const Link& link, Key host,
+                                      const std::vector<uint64_t>& present) {
+  if (!are_expected_ || !guard("shared_key_waits_for_every_path")) return ok();
+  for (const Link& other : links_.all()) {
+    const bool is_known_apart = link.key.registrations() > 0 && other.key.registrations() > 0 &&
+                                link.key.number != other.key.number;
+    if (&other == &link || is_known_apart || other.is_gone() || links_.is_extra(other)) continue;
+    const bool is_unaware = other.key.is_established() &&
+                            std::ranges::count(present, path_key(host, other.key.number)) == 0;
+    if (!other.may_have_strays() && !is_unaware) continue;
+    return fail(Code::busy,
+                "it may share its key with {}, which must log in first; mend that path, or remove "
+                "it from this host",
+                other.path().name());
+  }
+  return ok();
+}
+
+void SharedKeys::end_predecessors(const Link& link) {
+  if (are_expected_) return;
+  for (Link* predecessor : sharers_of(link)) {
+    predecessor->note_dead_through(predecessor->session());
+    predecessor->key.lose();
+  }
+}
+
+}  // namespace atsfs
