@@ -21,6 +21,7 @@ class Noise:
     stream: dict
     plan: dict = field(default_factory=dict)  # of the neighbour's image
     only_with: str = ""  # one front end; "fuse" is a file of either kind
+    meanwhile: dict = field(default_factory=dict)  # a second stream to the same image
 
     def applies_to(self, front_end):
         return self.only_with in ("", "vhost" if front_end == "vhost" else "fuse")
@@ -35,6 +36,18 @@ def hole_reader(queues):
     )
 
 
+def trimmer(title, stream, **plan):
+    """Each discard recalls the image's shortcut, so every worker brings `stream` to the core."""
+    return Noise(
+        f"{title} on 8 queues, amid discards",
+        stream,
+        {"queues": 8, "queue_depth": 256, **plan},
+        meanwhile={"discards": 1, "depth": 16},
+    )
+
+
+LARGE_HOLES = HOLES | {"blind_bytes": MIB, "depth": 256}
+SMALL_HOLES = HOLES | {"depth": 2000}
 NOISES = {
     "flood": Noise("4 KiB writes at depth 128", {"overwrites": 1, "depth": 128, "flushed": 0.01}),
     "deep": Noise(
@@ -57,6 +70,11 @@ NOISES = {
     ),
     "holes_8": hole_reader(8),
     "holes_255": hole_reader(255),
+    "trims_holes": trimmer("1 MiB reads of holes", LARGE_HOLES),
+    "trims_same": trimmer("1 MiB reads of the discarded block", LARGE_HOLES, fresh_blocks=1),
+    "trims_small": trimmer("4 KiB reads of holes", SMALL_HOLES),
+    "trims_queued": trimmer("4 KiB reads of the discarded block", SMALL_HOLES, fresh_blocks=1),
+    "trims_writes": trimmer("4 KiB writes", {"overwrites": 1, "depth": 1000, "flushed": 0.5}),
 }
 
 
@@ -75,6 +93,8 @@ def beside(contest, subject_name, name, noise):
     seconds, streams = contest.scaled(1, 0.2), {0: {"quiet": QUIET}}
     if noise:
         streams[1] = {"noise": noise.stream | {"images": [0]}}
+        if noise.meanwhile:
+            streams[1]["meanwhile"] = noise.meanwhile | {"images": [0]}
     with contest.subjects(
         [subject_name],
         settling_seconds=0,

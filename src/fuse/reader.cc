@@ -10,6 +10,14 @@ namespace {
 // A turn ends when the kernel has no more and it has the first weight, and at the second anyway.
 // Then the device and the heartbeat get theirs.
 constexpr uint64_t least_batch = 8, most_batch = 32;
+// Those that wait in line weigh nothing, so their number ends it.
+constexpr uint64_t most_requests_in_a_turn = 64;
+
+// A read of a hole is served at once, and whoever is behind it in the kernel's queue would wait
+// for that. It costs nothing to hold, so large ones are taken out first.
+bool waits_in_line(const DataRequest& request) {
+  return request.operation == Operation::read && depth_of(request.bytes) > 1;
+}
 
 // One user may run every guest, so a guest's disk counts by itself. So do root's files.
 Party party_of(const fuse_in_header& header, const std::optional<DataRequest>& data,
@@ -72,7 +80,9 @@ Task<> Reader::finish_delivering() { (void)co_await delivering_.join(); }
 Task<> Reader::finish_serving() { (void)co_await serving_.join(); }
 
 Task<int> Reader::take_turn() {
-  for (uint64_t taken = 0; is_enabled_ && taken < most_batch;) {
+  bool has_lined_up = false;  // a large read, and the next is better off on another thread
+  for (uint64_t taken = 0, reads = 0;
+       is_enabled_ && taken < most_batch && reads < most_requests_in_a_turn; ++reads) {
     if (!intake_.requests.has_room()) {
       intake_.connection.window.follow(intake_.requests.count());
       co_await run_on(core_, loop_, [&] { return wait_for_room(intake_); });
@@ -80,10 +90,11 @@ Task<int> Reader::take_turn() {
     }
     const std::expected<uint64_t, int> weight = read_one();
     taken += weight.value_or(0);
+    has_lined_up |= weight == 0;
     // ENOENT is a request that was interrupted before we had it.
     if (weight || weight.error() == EINTR || weight.error() == ENOENT) continue;
     if (weight.error() != EAGAIN) co_return weight.error();
-    if (taken >= least_batch) break;
+    if (taken >= least_batch || has_lined_up) break;
     intake_.connection.window.follow(intake_.requests.count());
     if (!descriptor_.is_open()) descriptor_.assign(device_);
     co_await completion([&](auto done) { descriptor_.async_wait(descriptor_.wait_read, done); });
@@ -122,6 +133,7 @@ std::expected<uint64_t, int> Reader::read_one() {
     const DataRequest request = *DataRequest::parse(*kept);
     serving_.spawn(serve(std::move(kept), request, std::move(opening)));
   }
+  if (data && waits_in_line(*data)) return 0;
   return depth_of(data ? data->bytes : 0);
 }
 
@@ -132,6 +144,11 @@ Task<> Reader::deliver() {
 Task<> Reader::serve(KeptRequests::Kept kept, DataRequest request, SharedOpening opening) {
   const uint64_t weight = depth_of(request.bytes);
   load_.store(load() + weight, std::memory_order_relaxed);
+  if (waits_in_line(request)) {
+    const uint64_t party = kept.get_deleter().entry.party.key();
+    const FairRoom::Place place = co_await large_reads_.enter(party, request.bytes);
+    co_await loop_.yield();
+  }
   if (thread_ == the_core) {
     co_await serve_on_core(intake_.connection, std::move(kept), request, the_core);
   } else {

@@ -64,7 +64,8 @@ class Reader {
   const int device_;
   EventLoop &loop_, &core_;
   BufferPool read_buffers_;
-  asio::posix::stream_descriptor descriptor_;  // open from a wait until leave()
+  FairRoom large_reads_{loop_, max_request_bytes, 0};  // those that start in one turn of the loop
+  asio::posix::stream_descriptor descriptor_;          // open from a wait until leave()
   bool is_enabled_ = false;
   std::atomic<uint64_t> load_ = 0;
   TaskGroup delivering_{loop_}, serving_{loop_};

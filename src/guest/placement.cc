@@ -24,8 +24,8 @@ constexpr Duration mounts_time_to_fade = 95ms;
 constexpr int busy_intervals_before_workers = 5;
 // One worker would only take the core's place, and be a step further from it.
 constexpr size_t workers_that_relieve_the_core = 2;
-// More that wait for the kernel answer a little more, and at a much higher cost for each.
-constexpr size_t readers_for_each_that_waits = 4;
+// With fewer, requests wait in the kernel, where no meter sees them. More only fight for its locks.
+constexpr size_t readers_for_each_that_waits = 2;
 
 using CpuByThread = std::array<double, max_threads>;
 

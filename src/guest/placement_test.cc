@@ -53,8 +53,8 @@ MountReaders readers_for(ThreadLoad load, Threads usable = every_worker) {
 TEST(Placement, TheCoreReadsAQuietMountAndAWorkerEachFortyRequestsOfABusyOne) {
   EXPECT_EQ(readers_for({.cpu = 0.9, .depth = 40}), (MountReaders{0b1, 1}));
   EXPECT_EQ(readers_for({.depth = 41}), (MountReaders{0b110, 1}));
-  EXPECT_EQ(readers_for({.depth = 161}), (MountReaders{0b11'1110, 2}));
-  EXPECT_EQ(readers_for({.depth = 9000}), (MountReaders{every_worker, 2}));
+  EXPECT_EQ(readers_for({.depth = 161}), (MountReaders{0b11'1110, 3}));
+  EXPECT_EQ(readers_for({.depth = 9000}), (MountReaders{every_worker, 4}));
 }
 
 TEST(Placement, MoreThreadsWaitForLargeRequests) {

@@ -35,9 +35,9 @@ class Requests:
         assert ctypes.get_errno() == errno.EAGAIN, os.strerror(ctypes.get_errno())
         return False
 
-    def submit(self, kind, descriptor, offset):
+    def submit(self, kind, descriptor, offset, size=None):
         address = ctypes.addressof(ctypes.c_char.from_buffer(self._buffer))
-        self._submit(kind, descriptor, address, self._size, offset)
+        self._submit(kind, descriptor, address, size or self._size, offset)
 
     def submit_parts(self, descriptor, count):
         """One write of the buffer, `count` times over."""
@@ -54,14 +54,17 @@ class Requests:
 
     def outcomes(self):
         """Waits for all, and counts them by their length, or their negative errno."""
-        counts = collections.Counter()
+        return collections.Counter(self.outcomes_in_order())
+
+    def outcomes_in_order(self):
+        outcomes = []
         events = ctypes.create_string_buffer(32 * self._pending)
         while self._pending:
             count = _libc.syscall(
                 IO_GETEVENTS, self._context, _long(1), _long(self._pending), events, None)
-            counts.update(result for result, in struct.iter_unpack("<16xq8x", events[: 32 * count]))
+            outcomes.extend(result for result, in struct.iter_unpack("<16xq8x", events[: 32 * count]))
             self._pending -= count
-        return counts
+        return outcomes
 
 
 def read_first_entries(descriptor):

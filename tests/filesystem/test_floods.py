@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from floods import READ, WRITE, Caller, flood, read_first_entries
+from floods import READ, WRITE, Caller, Requests, flood, read_first_entries
 from mounted import NOBODY, GiB, KiB, MiB, allocated, fallocate, opened, pattern
 from processes import wait_until
 
@@ -66,6 +66,35 @@ def test_a_user_who_can_only_read_takes_little_memory(make_lab, files):
         reader.step()
         assert reader.step() == {MiB: 500}
     assert memory(host) < 64 * MiB
+
+
+def test_a_small_read_overtakes_large_reads_of_holes(make_lab):
+    """One thread serves them all, so the order of the answers owes nothing to the scheduler."""
+    host = make_lab(hosts=1, cache="protected", mount_options=["--workers", 0], **LONG_WINDOW).hosts[0]
+    paths, depth = make_images(host.mount, 2), 600
+
+    def queue_up_behind_a_flood():
+        noisy, quiet = (os.open(path, os.O_RDWR | os.O_DIRECT) for path in paths)
+        requests = Requests(depth + 1, MiB)
+        for descriptor in noisy, quiet:  # with the lease, no read of a hole waits for the array
+            requests.submit(WRITE, descriptor, 0, 4 * KiB)
+        assert requests.outcomes() == {4 * KiB: 2}
+        yield
+        for _ in range(depth):
+            requests.submit(READ, noisy, MiB)
+        requests.submit(READ, quiet, MiB, 4 * KiB)
+        yield
+        yield requests.outcomes_in_order()
+
+    with Caller(queue_up_behind_a_flood()) as caller:
+        host.pause()
+        try:
+            caller.step()
+        finally:
+            host.resume()
+        outcomes = caller.step()
+    assert outcomes.count(MiB) == depth
+    assert outcomes.index(4 * KiB) < depth // 4
 
 
 def test_a_deep_flood_of_writes_waits_in_its_caller(make_lab):
