@@ -2,7 +2,7 @@
 
 **Result.** When the mount is busy, workers take turns at reading `/dev/fuse`, and each serves what it has read. Eight guests went
 from 66,000 to 207,000 reads a second, but sixteen get only two thirds of a thick LUN's rate. It holds, but for the rule on
-appends, which [has been replaced](appends.md).
+appends, which [has been replaced](appends.md), and the number of read loops, which [has doubled](crowded-threads.md).
 
 **The problem.** The core alone read `/dev/fuse`, and answered 66,000 reads a second for eight guests where thick images got 190,000.
 [Workers](workers.md) can serve a read or an overwrite, but the kernel has one queue for the whole mount, and gives any request to whoever reads it.
