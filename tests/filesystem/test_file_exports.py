@@ -2,6 +2,7 @@
 beside the others, in tests/guests."""
 
 import errno
+import fcntl
 import json
 import os
 import random
@@ -16,7 +17,7 @@ from floods import READ, WRITE, Caller, flood
 from program import Program
 
 from lab_host import RESTART, exported_files
-from mounted import NOBODY, KiB, MiB, as_nobody, fails_with, opened, pattern, run
+from mounted import NOBODY, KiB, MiB, as_nobody, fails_with, opened, pattern, run, set_lock
 from processes import ROOT, program, wait_until
 from storage.kernel_host import KernelHost
 
@@ -245,6 +246,45 @@ def test_without_the_keeper_open_files_fail_and_the_file_is_mounted_anew(new_lab
     assert guest.ask("os.pread(f, 4, 0)") in LOST
 
 
+CHURN = """
+until [ -e stop ]; do
+  {atsfs} export mnt/other --file other.file && echo x >> other.file
+  {atsfs} unexport mnt/other
+done
+"""
+
+
+def test_kills_in_the_middle_of_exporting_and_unexporting_leave_nothing_behind(new_lab, start_program):
+    lab = new_lab()
+    (host,) = lab.hosts
+    file, image = export(lab, host), host.mount / "other"
+    image.touch()
+    guest = start_program(host).do(QEMU)
+    churn = subprocess.Popen(["sh", "-c", CHURN.format(atsfs=program("atsfs"))], cwd=host.directory)
+    try:
+        wait_until(lambda: image.stat().st_size > 0, "the first export")
+        for _ in range(20):
+            time.sleep(random.uniform(0, 0.1))
+            host.kill_daemon().start()
+            guest.do("os.pwrite(f, b'x', 0)")
+    finally:
+        (host.directory / "stop").touch()
+        churn.wait(60)
+    assert set(export(lab, host, name="other").read_bytes().split()) == {b"x"}
+    lab.atsfs("unexport", image)
+    assert exported_files(host.mount) == [file] and len(host.call("exports")) == 1
+    for process in (host.pid, *host.keepers()):
+        wait_until(lambda: devices_of(process) <= 4, "every other connection to be closed")
+    with opened(image) as descriptor:
+        set_lock(descriptor, fcntl.F_WRLCK, 0, 0)
+
+
+def devices_of(process):
+    """The daemon has each /dev/fuse twice."""
+    listing = run("ls", "-l", f"/proc/{process}/fd", check=False).stdout
+    return listing.count("/dev/fuse")
+
+
 @pytest.mark.parametrize("has_daemon", [True, False])
 def test_umount_ends_an_export(new_lab, has_daemon):
     lab = new_lab()
@@ -318,6 +358,17 @@ def test_an_unlock_gets_past_any_number_of_waiters(new_lab, start_program):
     assert waiters.ask("set(refused)") == {errno.ENOLCK}
 
 
+def test_a_signal_ends_the_wait_for_a_lock(new_lab, start_program):
+    lab = new_lab()
+    export(lab, lab.hosts[0])
+    start_program(lab.hosts[0]).do(f"{OPEN}; set_lock(f, fcntl.F_WRLCK, 0)")
+    waiter = start_program(lab.hosts[0]).do(OPEN)
+    waiter.do("def give_up(*_): raise OSError(errno.ETIME, '')")
+    waiter.do("signal.signal(signal.SIGALRM, give_up)")
+    waiter.begin("signal.alarm(1); set_lock(f, fcntl.F_WRLCK, 0, command=fcntl.F_OFD_SETLKW)")
+    assert waiter.answer() in ("ETIME", "EINTR")
+
+
 @pytest.mark.parametrize("holds", [False, True])
 def test_after_a_takeover_requests_fail_or_wait_until_a_resume(new_lab, start_program, holds):
     lab = new_lab(hosts=2)
@@ -346,8 +397,8 @@ def request_memory(host):
 
 @pytest.mark.parametrize("options", [[], EAGER], ids=["core", "workers"])
 def test_a_flood_waits_in_the_kernel_and_is_never_refused(new_lab, options):
-    lab = new_lab(cache="protected", stale_window="60s", grace="60s", mount_options=options)
-    (host,) = lab.hosts
+    lab = new_lab(hosts=2, cache="protected", mount_options=options)
+    host, peer = lab.hosts
     flooded, quiet = (export(lab, host, name=name) for name in ("flooded", "quiet"))
     for file in (flooded, quiet):
         with opened(file) as descriptor:
@@ -359,7 +410,7 @@ def test_a_flood_waits_in_the_kernel_and_is_never_refused(new_lab, options):
         assert quiet.read_bytes()[:2 * MiB] == b"x" * MiB + bytes(MiB)
         writer.begin()
         assert not writer.has_answered()
-        lab.atsfs("limit", host.mount / "flooded", "--bandwidth", "off")
+        lab.atsfs("limit", peer.mount / "flooded", "--bandwidth", "off")
         most = before
         while not writer.has_answered(0.01):
             most = max(most, request_memory(host))

@@ -1,4 +1,4 @@
-"""`atsfs limit`, on both front ends. A rate is only ever checked from above. That something is not
+"""`atsfs limit`, on every front end. A rate is only ever checked from above. That something is not
 capped shows in its ending at all, under a cap that would keep it for longer than the test may run."""
 
 import contextlib
@@ -48,7 +48,14 @@ class Exported(contextlib.ExitStack):
         self.perform = guest.perform
 
 
-front_ends = pytest.mark.parametrize("front_end", [Mounted, Exported])
+class ExportedAsFile(Mounted):
+    def __init__(self, lab, image):
+        file = image.parent.with_name(f"{image.name}.file")
+        lab.atsfs("export", image, "--file", file)
+        super().__init__(lab, file)
+
+
+front_ends = pytest.mark.parametrize("front_end", [Mounted, Exported, ExportedAsFile])
 threads = pytest.mark.parametrize("options", [[], ["--workers", "3", "--eager-workers"]])
 
 
@@ -93,7 +100,8 @@ def test_each_cap_holds_over_all_queues_and_handles(make_lab, front_end, options
 
 
 @threads
-@front_ends
+# Whoever has a crawling file export open cannot start a program, whose close would wait for the cap.
+@pytest.mark.parametrize("front_end", [Mounted, Exported])
 def test_another_host_sets_and_lifts_it_under_a_guest(make_lab, front_end, options):
     lab = make_lab(size="4G", cache="protected", mount_options=options)
     host, peer = lab.hosts
