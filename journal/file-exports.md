@@ -2,7 +2,7 @@
 
 **Result.** `atsfs export IMAGE --file PATH` mounts one more FUSE connection, whose root is that image. Behind it is the mount's own
 `Filesystem`, so locks, migration, resume and the kept records were not written again. One thread reads it, and a guest that must wait is not read.
-Its speed is in [performance.md](../docs/performance.md).
+A prototype made 1.18 of a thick LUN's reads and 1.35 of its overwrites with 16 guests. `./dev bench host --front-ends file` measures the product.
 
 **The problem.** The kernel has one queue for all files of a mount. At 029c4ce 16 guests made 0.57 of a thick LUN's reads and 0.52 of its overwrites,
 and a quiet guest's p99 beside reads of holes was 1,440 ms against 3. vhost-user-blk has neither fault, but Proxmox and plain libvirt open a file.
@@ -41,7 +41,9 @@ Whatever takes room in a lane must end without any later request's being read. T
 - **A request under `--hold`** waits for a resume, which comes by the control socket. But a killed QEMU does not end while we hold a request of its, and the kernel sends no
   interrupt for asynchronous ones. So a child looks twice a second at `/proc/PID/stat` of a held guest.
 
-A cap stops the reading too, so a `stat` or an unlock waits until the last request has been paid for.
+A cap stops the reading too, so a `stat`, a `close` or an unlock waits until the requests before it have been paid for. Under a test's cap of 4 KiB a second,
+the program that would have lifted it never started: it had inherited the descriptor. Not built: reading on, and parking capped writes in the daemon, which spends on capped guests
+the memory that the others share. At 10 MiB a second the wait is a tenth of a second for each MiB.
 
 ## Two departures from the plan
 

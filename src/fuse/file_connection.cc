@@ -86,7 +86,6 @@ Task<> FileConnection::wake_reader() {
 }
 
 Task<> FileConnection::travel_to(ThreadId thread) {
-  reached("connection_moved");
   if (readable_) readable_->release();
   readable_.reset();
   if (Desk& last = desk(); --last.connections == 0 && thread_ != the_core) {
