@@ -9,6 +9,7 @@ import pytest
 
 # Whatever takes more than two minutes in one piece, the longest first.
 FIRST = [
+    "tests/operations/test_guide.py",
     "tests/history/test_history_runs.py",
     "tests/storage/",
     "tests/guests/test_libvirt.py",

@@ -64,14 +64,14 @@ Result<std::string> choose_host_name(std::string name) {
 Result<std::string> await_lun(const OpenOptions& device, Duration patience) {
   EventLoop loop;
   const Instant deadline = loop.now() + patience;
-  for (std::string told;; std::this_thread::sleep_for(1s)) {
+  for (bool is_first = true;; std::this_thread::sleep_for(1s)) {
     Result<std::string> lun = loop.run(identify_lun(loop, device));
     if (lun || failed_with(lun, Code::invalid) || patience == 0s) return lun;
     const std::string problem = fmt::format(
         "{}. Check the URL, the array, and {}", lun.error().message,
         is_kernel_device(device.url) ? "this host's paths, with `multipath -ll`" : "the network");
     if (loop.now() >= deadline) return fail(lun.error().code, "{}", problem);
-    if (std::exchange(told, problem) != problem) announce_wait("waiting for the LUN: " + problem);
+    if (std::exchange(is_first, false)) announce_wait("waiting for the LUN: " + problem);
   }
 }
 
