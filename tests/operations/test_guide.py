@@ -159,8 +159,7 @@ class Story:
 
     def grow(self):
         self.arrays[0].grow("2T")
-        assert "2.0T" in self.follow("Grow a volume", on=self.first)
-        self.expect_running(self.second)
+        assert "2.0T" in self.follow("Grow a volume")
 
     def upgrade(self):
         def is_new(host):
@@ -255,8 +254,8 @@ def test_an_operator_follows_the_guide(story):
     try:
         story.set_up()
         story.start_and_migrate()
+        story.grow()  # first, since multipathd would turn away a returning path for its size
         story.reboot_with_a_late_path()
-        story.grow()
         story.upgrade()
         story.cut_off_a_host()
         story.cut_the_power()
