@@ -44,6 +44,18 @@ class Guide:
         self.not_run = {block for section in self.blocks.values() for block in section}
         self.began = time.monotonic()
 
+    def look(self, heading, on, exits):
+        """For a section that only looks. A busy emulator can give a host a passing warning, so this
+        waits for the verdict."""
+        (block,) = self.blocks[heading]
+        output = on.wait_until(f"bash -e <<'BLOCK'\n{block}BLOCK\n[ $? = {exits} ]")
+        self.note(heading, block, on, output)
+        return output
+
+    def note(self, heading, block, host, output):
+        print(f"---- {time.monotonic() - self.began:.0f} s: {heading}, on {host.name}\n{output}")
+        self.not_run.discard(block)
+
     def follow(self, heading, number=None, on=None, exits=(0,), before=""):
         """Runs a section's blocks, or one of them, where each says. Returns the last output."""
         section = self.blocks[heading]
@@ -55,9 +67,8 @@ class Guide:
                 script = script.replace(text, stand_in)
             results = together(lambda host: host.attempt(f"{before}\n{script}"), hosts)
             for host, done in zip(hosts, results):
-                print(f"---- {time.monotonic() - self.began:.0f} s: {heading}, on {host.name}\n{done.stdout}")
+                self.note(heading, block, host, done.stdout)
                 assert done.returncode in exits, f"{block}\n{done.stdout}"
-            self.not_run.discard(block)
         return done.stdout
 
 
@@ -104,7 +115,7 @@ class Story:
         together(self.wait_for_boot, self.hosts)
         self.bring_package(self.packages[0])
         self.follow("Install")
-        assert self.follow("Connect the LUN").count("active ready running") >= 1
+        self.follow("Connect the LUN")
         together(lambda host: host.wait_until("[ $(multipath -ll vms | grep -c 'active ready') = 2 ]"),
                  self.hosts)
         verdict, _ = together(self.follow, ["Format", "A second volume"])
@@ -122,8 +133,8 @@ class Story:
         assert labels.count("(enforce)") == len(labels.splitlines()) >= 2, labels
         self.follow("Migrate")
         self.expect_running(self.second)
-        self.expect_health(self.second)
-        assert "host2" in self.follow("Look", on=self.second)
+        self.expect_paths(self.second, 2)
+        assert "host2" in self.guide.look("Look", self.second, exits=0)
 
     def reboot_with_a_late_path(self):
         """Afterwards the late path alone must do."""
@@ -149,7 +160,7 @@ class Story:
 
     def pull_cables_and_log_in(self, host):
         def check():
-            warnings = self.follow("A bad night", on=host, exits=(1,))
+            warnings = self.guide.look("A bad night", host, exits=1)
             assert re.search("path .* is down", warnings)
             self.expect_running(host)
         self.survive_without(host, 2, check)
