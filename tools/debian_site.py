@@ -6,7 +6,6 @@ brings the test's ssh. Nothing leads to a mirror, so whatever is to be installed
 """
 
 import json
-import shutil
 import socket
 import subprocess
 from pathlib import Path
@@ -60,7 +59,7 @@ def _network_files(host):
 
 
 def make_image(directory):
-    """Writes a host's disk, its kernel and root's key into `directory`."""
+    """Writes a host's files, its disk and root's key into `directory`."""
     root = directory / "root"
     make_root(root, "trixie", PACKAGES, *NO_INITRAMFS)
     subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", directory / "key"], check=True)
@@ -88,10 +87,16 @@ def make_image(directory):
     for timer in (root / "etc/systemd/system/timers.target.wants").iterdir():
         timer.unlink()  # apt's would take its lock at a random moment
     subprocess.run(["systemctl", "--quiet", "--root", root, "enable", "systemd-networkd"], check=True)
-    shutil.copy(next(root.glob("boot/vmlinuz-*")), directory / "kernel")
     subprocess.run(["mke2fs", "-q", "-t", "ext4", "-d", root, directory / "disk", "3G"], check=True)
-    shutil.rmtree(root)
     return directory
+
+
+def emulator_of(root):
+    """Debian 13's own QEMU. With several processors, 7.2 crashes a kernel that patches its code."""
+    libraries = root / "usr/lib/x86_64-linux-gnu"
+    return ["env", f"QEMU_MODULE_DIR={libraries}/qemu", libraries / "ld-linux-x86-64.so.2", "--library-path",
+            libraries, root / "usr/bin/qemu-system-x86_64", "-L", root / "usr/share/seabios",
+            "-L", root / "usr/share/qemu"]
 
 
 class DebianHost:
@@ -104,7 +109,7 @@ class DebianHost:
                         self.directory / "disk"], check=True)
 
     def switch_on(self):
-        number, here = self.number, self.directory
+        number, here, root = self.number, self.directory, self.site.image / "root"
         backends = {cable: f"user,net=172.16.{cable}.0/24" for cable in (1, 2, 4)}
         backends[3] = f"socket,udp=127.0.0.1:{4003 - number},localaddr=127.0.0.1:{4000 + number}"
         backends[4] += f",hostfwd=tcp:127.0.0.1:{2200 + number}-172.16.4.1{number}:22"
@@ -113,13 +118,13 @@ class DebianHost:
             "-device", f"virtio-net-pci,netdev=cable{cable},mac={mac(number, cable)},romfile=")]
         with open(here / "console", "ab") as console:
             self.process = subprocess.Popen(
-                [*self.site.inside, "qemu-system-x86_64", "-nodefaults", "-no-user-config",
+                [*self.site.inside, *emulator_of(root), "-nodefaults", "-no-user-config",
                  "-display", "none", "-accel", "tcg,thread=multi", "-smp", "3", "-m", "3G",
                  "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt,-svm", "-serial", "stdio",
                  "-uuid", f"a75f5000-0000-4000-8000-00000000000{number}",
                  "-qmp", f"unix:{here}/monitor,server=on,wait=off", "-device", "virtio-rng-pci",
                  "-drive", f"file={here}/disk,format=qcow2,if=none,id=root,cache=unsafe",
-                 "-device", "nvme,drive=root,serial=root", "-kernel", self.site.image / "kernel",
+                 "-device", "nvme,drive=root,serial=root", "-kernel", next(root.glob("boot/vmlinuz-*")),
                  "-append", f"{BOOT} systemd.hostname={self.name}",
                  *cables], stdin=subprocess.DEVNULL, stdout=console, stderr=console,
                 start_new_session=True)

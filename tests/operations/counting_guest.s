@@ -27,8 +27,9 @@ next:   inc %ebp
         mov %eax, sector
         call write
         sti
-        hlt                     # until the timer's next tick
-        hlt
+        .rept 9
+        hlt                     # until the timer's next tick, of which a second has 18
+        .endr
         movl $0, record+4
         call read_record
         cmp record+4, %ebp
