@@ -44,3 +44,5 @@ expect that of it. The other 124 tests of migrations and restarts that were run 
 
 Linux as the inner guest would run under two emulators, so the guest is a boot sector that counts on its disk. On a machine with six times as much work as cores, a host
 took 117 s to boot, and 30 s after three changes made together: `norandmaps`, so that the emulator can reuse translated libraries; no gettys and the like; and a session of its own for each QEMU.
+
+The hosts run on the QEMU of their own Debian 13 root. With 7.2 and three processors, two of five runs lost a host to an oops at an instruction that its kernel was patching.
