@@ -46,3 +46,4 @@ Linux as the inner guest would run under two emulators, so the guest is a boot s
 took 117 s to boot, and 30 s after three changes made together: `norandmaps`, so that the emulator can reuse translated libraries; no gettys and the like; and a session of its own for each QEMU.
 
 The hosts run on the QEMU of their own Debian 13 root. With 7.2 and three processors, two of five runs lost a host to an oops at an instruction that its kernel was patching.
+The whole test, with the making of its root, took 18 minutes on 32 cores at a load of 150 to 220. It has not been timed on a machine that runs only the tests.
