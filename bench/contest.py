@@ -85,13 +85,17 @@ class Contest:
             stack.callback(in_parallel, lambda subject: subject.close(), subjects)
             self.say(f"starting {', '.join(names)}")
             in_parallel(lambda subject: subject.start(), subjects)
+            in_parallel(lambda subject: subject.rest(), subjects)
             time.sleep(self.scaled(settling_seconds, 0))
             yield subjects
 
     def turns(self, subjects):
         """The order is reversed in every other round, so that a drift favours nobody."""
         for _ in self.rounds():
-            yield from self.in_order(subjects)
+            for subject in self.in_order(subjects):
+                for each in subjects:  # one's background work would take cores from the other
+                    each.rest()
+                yield subject
 
     def rounds(self):
         for self.round in range(self.options.rounds):

@@ -23,6 +23,7 @@ import scenarios_growth
 import scenarios_host
 import scenarios_image
 import scenarios_neighbours
+import scenarios_reserve
 import scenarios_tails
 from contest import Contest
 from older_programs import built_from
@@ -61,6 +62,9 @@ SCENARIOS = {
     "checkpoints": (scenarios_tails.checkpoints, FRONT_ENDS, LATENCIES),
     "trim": (scenarios_tails.trim, FRONT_ENDS, LATENCIES),
     "slow-zeroing": (scenarios_tails.slow_zeroing, FRONT_ENDS, ["200us"]),
+    "first-use": (scenarios_reserve.first_use, ["fuse"], LATENCIES),
+    "while-filling": (scenarios_reserve.while_filling, ["fuse"], LATENCIES),
+    "storm-refill": (scenarios_reserve.storm_refill, ["vhost"], ["200us"]),
     "capped-zeroing": (scenarios_tails.capped_zeroing, FRONT_ENDS, ["200us"]),
 }
 

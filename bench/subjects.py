@@ -71,6 +71,13 @@ def in_parallel(work, items):
         return list(pool.map(work, items))
 
 
+def wait_for_reserve(hosts, seconds=600):
+    """Until none of them is filling it, for so long at most."""
+    end = time.monotonic() + seconds
+    while time.monotonic() < end and any(host.counters().get("filling_reserve") for host in hosts):
+        time.sleep(0.25)
+
+
 class Subject(ExitStack):
     def __init__(self, name, directory, setting, options):
         super().__init__()
@@ -118,6 +125,9 @@ class Subject(ExitStack):
         started, before = time.monotonic(), self.counters([host])["cpu_seconds"]
         time.sleep(seconds)
         return 100 * (self.counters([host])["cpu_seconds"] - before) / (time.monotonic() - started)
+
+    def rest(self):
+        """Until it has nothing left to do in the background."""
 
     def server_of(self, host):
         return host
@@ -285,6 +295,9 @@ class Atsfs(Subject):
     def counters_of(self, host):
         host = self.host(host)
         return {**host.counters(), "cpu_seconds": cpu_seconds(host.pid)}
+
+    def rest(self):
+        wait_for_reserve([host for host in self.lab.hosts if host.is_running()])
 
     def path(self, image, host):
         return self.host(host).mount / image

@@ -8,6 +8,7 @@ from statistics import median
 
 from scenarios_host import GUEST_COUNTS, QUEUES, SMALL_WORKS, THREADED_WORKS
 from scenarios_neighbours import MEMORY_MIB, MEMORY_MIB_PER_WORKER, NOISES
+from scenarios_reserve import Works
 from scenarios_tails import CAPPED_ZEROING_RATES, SLOW_ZEROING_RATES
 
 
@@ -159,6 +160,18 @@ TARGETS = [
         cost("trim", f"Trim of 4 TiB with {blocks} blocks, ms", f"ms_4t_{blocks}")
         for blocks in (0, 100, 1000)
     ),
+    *(
+        cost("first-use", f"Zeroing at 1 GiB/s: {title}, s", f"{work}_s", "thick", 1.1)
+        for work, title in Works.TITLES.items()
+    ),
+    rate("first-use", "The reserve by then, GiB", "reserve_gib"),
+    rate("first-use", "Random writes that it lasts for, GiB of new blocks", "lasted_gib"),
+    cost("first-use", f"Past it: {Works.TITLES['scatter']}, s", "run_out_s"),
+    rate("while-filling", "Beside the filler, overwrites/s", "filling_rate", "without_rate", 0.95),
+    cost("while-filling", "Beside the filler, p99 ms", "filling_p99_ms", "without_p99_ms", 1.1),
+    rate("while-filling", "It zeroes meanwhile, MiB/s", "filling_zeroed_mib_per_s"),
+    cost("storm-refill", "Commands for each first write, during the storm", "during", bound=3.2),
+    cost("storm-refill", "Commands for each first write, to refill the reserve", "refill"),
     *zeroing_targets("slow-zeroing", "Zeroing takes 1 ms", SLOW_ZEROING_RATES),
     *zeroing_targets("capped-zeroing", "Zeroing at 2 GiB/s", CAPPED_ZEROING_RATES),
 ]

@@ -6,6 +6,7 @@ program then, as most methods of San and Lab do, hangs beyond the reach of any t
 """
 
 import contextlib
+import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -14,6 +15,10 @@ import pytest
 
 import lanes
 from lab import Lab, scratch_parent
+
+# Many tests count the array's commands, or aim a fault at the next one, so hosts do not zero ahead
+# unless a test empties this. The histories do.
+os.environ["ATSFS_ZERO_AHEAD"] = "0"
 
 LOGS_SHOWN = 6  # with 48 hosts, all of them would bury the failure
 

@@ -75,6 +75,7 @@ struct DeviceInfo {
   bool volatile_cache = true;  // true unless the LUN says that it has no write cache to lose
   Zeroing zeroing = Zeroing::write_same;
   bool takes_unmap = false;
+  bool is_thin = false;
   std::string description;  // vendor, product and serial number, for messages
   Bytes designators;        // with the description, they tell this LUN from any other
   std::string model;        // vendor, product and firmware revision

@@ -8,16 +8,18 @@ namespace {
 constexpr uint32_t max_claims = 8;
 constexpr Duration candidate_life = 1s;
 constexpr Duration crowded_rest = 60s;
+constexpr uint32_t max_beats_without_reserve = 30;
 
 }  // namespace
 
 Claimer::Claimer(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-                 Waiters& waiters)
+                 Waiters& waiters, const Filler& filler)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),
       regions_(regions),
-      waiters_(waiters) {}
+      waiters_(waiters),
+      filler_(filler) {}
 
 void Claimer::note_crowded() { crowded_until_ = heartbeat_.healthy_time() + crowded_rest; }
 
@@ -81,7 +83,7 @@ Task<Status> Claimer::search_and_judge() {
     more_to_come = (is_tidying || may_space_return(registry_, session_.self())) &&
                    guard("no_space_waits_for_frees");
   }
-  CO_ASSIGN(Findings findings, co_await search_regions(session_, registry_, regions_));
+  CO_ASSIGN(Findings findings, co_await find_candidates());
   candidates_ = std::move(findings.candidates);
   candidates_found_at_ = session_.runtime().now();
   if (!candidates_.empty()) co_return ok();
@@ -100,6 +102,23 @@ Task<Status> Claimer::search_and_judge() {
                             "the volume is full; delete or trim images, or enlarge the LUN and "
                             "run 'atsfs grow'"});
   co_return ok();
+}
+
+// Looking for a reserve that is not there costs a MiB of reads, so each miss puts it off longer.
+Task<Result<Findings>> Claimer::find_candidates() {
+  const bool seeks_reserve = filler_.reserve().target_blocks() > 0 &&
+                             heartbeat_.healthy_time() >= reserve_empty_until_ &&
+                             guard("reserve_is_preferred");
+  CO_ASSIGN(Findings findings,
+            co_await search_regions(session_, registry_, regions_, seeks_reserve));
+  if (!seeks_reserve) co_return findings;
+  if (!findings.candidates.empty() && findings.candidates.back().is_zeroed) {
+    reserve_misses_ = 0;
+  } else {
+    reserve_empty_until_ = heartbeat_.healthy_time() + reserve_misses_ * session_.beat_interval();
+    reserve_misses_ = std::min(reserve_misses_ + 1, max_beats_without_reserve);
+  }
+  co_return findings;
 }
 
 void Claimer::set_hungry(bool hungry) {

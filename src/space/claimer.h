@@ -4,6 +4,7 @@
 // slots that promise no more space and a region table with no free block (P7).
 #pragma once
 
+#include "space/filler.h"
 #include "space/search.h"
 #include "space/waiters.h"
 
@@ -12,7 +13,7 @@ namespace atsfs {
 class Claimer {
  public:
   Claimer(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-          Waiters& waiters);
+          Waiters& waiters, const Filler& filler);
 
   // Begins the claims, or the search, that would bring `held` free blocks up to `wanted`.
   void top_up(uint64_t held, uint64_t wanted);
@@ -31,6 +32,7 @@ class Claimer {
   Task<> claim(Candidate candidate);
   Task<> search();
   Task<Status> search_and_judge();
+  Task<Result<Findings>> find_candidates();
   void set_hungry(bool hungry);
 
   HostSession& session_;
@@ -38,9 +40,11 @@ class Claimer {
   Heartbeat& heartbeat_;
   Regions& regions_;
   Waiters& waiters_;
+  const Filler& filler_;
   std::vector<Candidate> candidates_;
   Instant candidates_found_at_;
-  Duration crowded_until_{};
+  Duration crowded_until_{}, reserve_empty_until_{};
+  uint32_t reserve_misses_ = 0;  // in a row
   bool searching_ = false;
   uint32_t running_ = 0;
   uint64_t blocks_coming_ = 0, won_ = 0, lost_ = 0;

@@ -38,6 +38,16 @@ void Depth::raise_to(uint64_t blocks, Duration now) {
   raised_at_ = now;
 }
 
+void ZeroingPace::note(uint32_t blocks, Duration took) {
+  constexpr double kept = 0.9;
+  blocks_ = kept * blocks_ + blocks;
+  seconds_ = kept * seconds_ + in_seconds(took);
+}
+
+uint64_t ZeroingPace::bytes_per_second() const {
+  return seconds_ > 0 ? uint64_t(blocks_ * block_bytes / seconds_) : 0;
+}
+
 Throttle::Throttle(bool unmaps)
     : resting_zeroings_(unmaps ? 4 : 1),
       max_batch_(unmaps ? max_region_blocks : min_batch),

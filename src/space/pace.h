@@ -25,6 +25,16 @@ class Depth {
   Duration raised_at_{}, doubled_at_{}, second_began_{};
 };
 
+// How fast the array has lately zeroed, by batches that had no other of this host's beside them.
+class ZeroingPace {
+ public:
+  void note(uint32_t blocks, Duration took);
+  uint64_t bytes_per_second() const;  // 0 before the first
+
+ private:
+  double blocks_ = 0, seconds_ = 0;  // sums that fade
+};
+
 // Zeroing runs at up to twice the rate at which blocks are taken, and backs off while the array
 // is slow to answer, since a longer queue there would only delay guests and heartbeats.
 class Throttle {

@@ -14,7 +14,7 @@ bool is_in_pool(const HeldRegion& region) { return region.is_owned() && region.p
 }  // namespace
 
 Pool::Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-           uint32_t resting_blocks)
+           uint32_t resting_blocks, std::optional<uint64_t> reserve_bytes)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),
@@ -22,19 +22,24 @@ Pool::Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regio
       depth_(resting_blocks ? resting_blocks : default_resting_blocks(session.geometry())),
       waiters_(session.runtime()),
       first_in_line_(session.runtime()),
-      claimer_(session, registry, heartbeat, regions, waiters_),
+      filler_(session, registry, heartbeat, regions, reserve_bytes),
+      claimer_(session, registry, heartbeat, regions, waiters_, filler_),
       zeroer_(session, regions, waiters_) {}
 
-void Pool::start() { session_.background().spawn(run()); }
+void Pool::start() {
+  session_.background().spawn(run());
+  filler_.start();
+}
 
 void Pool::stop() {
   closed_ = true;
+  filler_.stop();
   waiters_.news.notify_all();
 }
 
 Task<Status> Pool::close() {
   stop();
-  while (claimer_.is_running() || zeroer_.is_running()) {
+  while (claimer_.is_running() || zeroer_.is_running() || filler_.holds_a_region()) {
     CO_TRY(co_await session_.wait(regions_.changed()));
   }
   for (const auto& [index, region] : regions_.all()) region->pooled = false;
@@ -43,6 +48,10 @@ Task<Status> Pool::close() {
 
 PoolCounters Pool::counters() const {
   return {waits_, zeroer_.blocks_zeroed(), claimer_.claims_won(), claimer_.claims_lost()};
+}
+
+uint64_t Pool::zeroing_bytes_per_second() const {
+  return (filler_.blocks_zeroed() > 0 ? filler_.pace() : zeroer_.pace()).bytes_per_second();
 }
 
 uint64_t Pool::ready_blocks() const {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "space/claimer.h"
+#include "space/filler.h"
 #include "space/loan.h"
 #include "space/zeroer.h"
 
@@ -17,7 +18,7 @@ class Pool {
  public:
   // `resting_blocks` is how many to keep ready at rest; 0 chooses from the size of the volume.
   Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-       uint32_t resting_blocks);
+       uint32_t resting_blocks, std::optional<uint64_t> reserve_bytes);
   void start();
   // Stops claiming, and fails every write that would have to wait for a block.
   void stop();
@@ -39,6 +40,8 @@ class Pool {
 
   uint64_t ready_blocks() const;
   PoolCounters counters() const;
+  const Filler& filler() const { return filler_; }
+  uint64_t zeroing_bytes_per_second() const;  // of the array, or 0 if this host has not seen it
 
  private:
   // Free blocks in pooled regions. It only says when to act, so it may lag.
@@ -60,6 +63,7 @@ class Pool {
   Depth depth_;
   Waiters waiters_;
   Semaphore first_in_line_;
+  Filler filler_;
   Claimer claimer_;
   Zeroer zeroer_;
   Stock stock_;

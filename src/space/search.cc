@@ -1,11 +1,12 @@
 #include "space/search.h"
 
 #include "base/hooks.h"
+#include "space/reserve.h"
 
 namespace atsfs {
 namespace {
 
-constexpr uint32_t first_read_regions = 16;
+constexpr uint32_t first_read_regions = 16, first_read_for_reserve = 64;
 constexpr uint32_t max_read_regions = 1024;
 constexpr size_t max_candidates = 16;
 
@@ -20,40 +21,73 @@ bool any_peer_asks(const Registry& registry, Incarnation self, Predicate asks) {
 
 }  // namespace
 
-Task<Result<Findings>> search_regions(HostSession& session, const Registry& registry,
-                                      const Regions& regions) {
+Task<Result<Findings>> read_regions(HostSession& session, const Registry& registry,
+                                    const Regions& regions, RegionIndex first, uint32_t count,
+                                    Lane lane) {
   const Geometry& geometry = session.geometry();
-  const uint32_t total = geometry.regions;
+  CO_ASSIGN(Bytes table, co_await session.read_table(geometry.region(first), count, lane));
+  Findings findings;
+  for (uint32_t step = 0; step < count; ++step) {
+    const RegionIndex index = first + step;
+    auto bytes = sector_at(table, step);
+    auto region = decode<RegionRecord>(bytes, geometry, geometry.region(index));
+    findings.free_elsewhere |= is_unreadable(bytes);
+    if (!region) continue;
+    uint32_t free_blocks = geometry.region_blocks - region->record.used.count();
+    if (auto ours = regions.all().find(index); ours != regions.all().end()) {
+      findings.free_elsewhere |= !ours->second->is_owned() || ours->second->free_blocks() > 0;
+    } else if (free_blocks > 0 && regions.is_claimable(index, region->record) &&
+               !is_wanted_by_peer(registry, session.self(), index)) {
+      findings.candidates.push_back({index, free_blocks, region->record.zeroed});
+      std::ranges::copy(bytes, findings.candidates.back().bytes.begin());
+    } else {
+      findings.free_elsewhere |= free_blocks > 0;
+    }
+  }
+  co_return findings;
+}
+
+Task<Result<Findings>> search_regions(HostSession& session, const Registry& registry,
+                                      const Regions& regions, bool seeks_reserve) {
+  const uint32_t total = session.geometry().regions;
+  const uint32_t least = seeks_reserve ? reserve_reach : 0;
   Findings findings;
   RegionIndex next{uint32_t(session.runtime().random() % total)};
-  uint32_t stride = first_read_regions;
-  for (uint32_t left = total; left > 0 && findings.candidates.empty();) {
-    const uint32_t count = std::min({stride, left, total - next.value});
-    CO_ASSIGN(Bytes table,
-              co_await session.read_table(geometry.region(next), count, Lane::metadata));
-    for (uint32_t step = 0; step < count && findings.candidates.size() < max_candidates; ++step) {
-      const RegionIndex index = next + step;
-      auto bytes = sector_at(table, step);
-      auto region = decode<RegionRecord>(bytes, geometry, geometry.region(index));
-      findings.free_elsewhere |= is_unreadable(bytes);
-      if (!region) continue;
-      uint32_t free_blocks = geometry.region_blocks - region->record.used.count();
-      if (auto ours = regions.all().find(index); ours != regions.all().end()) {
-        findings.free_elsewhere |= !ours->second->is_owned() || ours->second->free_blocks() > 0;
-      } else if (free_blocks > 0 && regions.is_claimable(index, region->record) &&
-                 !is_wanted_by_peer(registry, session.self(), index)) {
-        findings.candidates.push_back({index, free_blocks});
-        std::ranges::copy(bytes, findings.candidates.back().bytes.begin());
-      } else {
-        findings.free_elsewhere |= free_blocks > 0;
-      }
+  uint32_t stride = seeks_reserve ? first_read_for_reserve : first_read_regions;
+  for (uint32_t done = 0; done < total && (findings.candidates.empty() || done < least);) {
+    const uint32_t count = std::min({stride, total - done, total - next.value});
+    CO_ASSIGN(const Findings part,
+              co_await read_regions(session, registry, regions, next, count, Lane::metadata));
+    findings.free_elsewhere |= part.free_elsewhere;
+    for (const Candidate& candidate : part.candidates) {
+      if (findings.candidates.size() < max_candidates) findings.candidates.push_back(candidate);
     }
-    left -= count;
+    if (auto zeroed = reserve_among(part.candidates, max_candidates);
+        seeks_reserve && !zeroed.empty()) {
+      findings.candidates = std::move(zeroed);
+      break;
+    }
+    done += count;
     next = {(next.value + count) % total};
-    stride = std::min(2 * stride, max_read_regions);
+    stride = std::min(seeks_reserve ? 4 * stride : 2 * stride, max_read_regions);
   }
   std::ranges::sort(findings.candidates, {}, &Candidate::free_blocks);
   co_return findings;
+}
+
+std::vector<Candidate> reserve_among(std::span<const Candidate> candidates, size_t most) {
+  // Zeroed blocks are not worth a claim for each few, if a dirty region has many times as many.
+  constexpr uint32_t worth_of_zeros = 8;
+  uint32_t most_dirty = 0;
+  for (const Candidate& candidate : candidates) {
+    if (!candidate.is_zeroed) most_dirty = std::max(most_dirty, candidate.free_blocks);
+  }
+  std::vector<Candidate> reserve;
+  for (const Candidate& candidate : candidates) {
+    const bool is_worth_it = worth_of_zeros * candidate.free_blocks >= most_dirty;
+    if (candidate.is_zeroed && is_worth_it && reserve.size() < most) reserve.push_back(candidate);
+  }
+  return reserve;
 }
 
 bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index) {

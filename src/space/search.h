@@ -9,6 +9,7 @@ namespace atsfs {
 struct Candidate {
   RegionIndex index;
   uint32_t free_blocks = 0;
+  bool is_zeroed = false;
   SectorBytes bytes;
 };
 
@@ -17,8 +18,15 @@ struct Findings {
   bool free_elsewhere = false;        // a region that we cannot have may have free blocks
 };
 
+// If it `seeks_reserve`, it looks some way past the first dirty regions for zeroed ones.
 Task<Result<Findings>> search_regions(HostSession& session, const Registry& registry,
-                                      const Regions& regions);
+                                      const Regions& regions, bool seeks_reserve);
+// Every candidate in one part of the table, in the table's order.
+Task<Result<Findings>> read_regions(HostSession& session, const Registry& registry,
+                                    const Regions& regions, RegionIndex first, uint32_t count,
+                                    Lane lane);
+// The first so many of these that belong to the reserve.
+std::vector<Candidate> reserve_among(std::span<const Candidate> candidates, size_t most = SIZE_MAX);
 
 // What the slots say.
 bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index);

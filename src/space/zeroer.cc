@@ -24,7 +24,7 @@ void Zeroer::begin(RegionPointer region) { session_.background().spawn(zero(std:
 Task<> Zeroer::zero(RegionPointer region) {
   ATSFS_ASSERT(region->is_owned() && region->idle_dirty_blocks() > 0);
   const uint32_t blocks = std::min(throttle_.batch_blocks(), region->idle_dirty_blocks());
-  ++running_;
+  const bool is_alone = running_++ == 0;
   ++region->pins;
   blocks_coming_ += blocks;
   throttle_.note_begun(blocks);
@@ -33,7 +33,9 @@ Task<> Zeroer::zero(RegionPointer region) {
   Status zeroed = co_await region->zero(blocks);
   if (zeroed) {
     blocks_zeroed_ += blocks;
-    throttle_.note_ended(blocks, session_.runtime().now() - began);
+    const Duration took = session_.runtime().now() - began;
+    throttle_.note_ended(blocks, took);
+    if (is_alone) pace_.note(blocks, took);
   } else if (!session_.is_fenced()) {
     spdlog::warn("cannot zero blocks of region {}: {}", region->index(), zeroed.error().message);
     if (zeroed.error().code == Code::no_space) waiters_.refuse(inquiry, zeroed.error());

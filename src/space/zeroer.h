@@ -19,6 +19,7 @@ class Zeroer {
 
   bool is_running() const { return running_ > 0; }
   uint64_t blocks_zeroed() const { return blocks_zeroed_; }
+  const ZeroingPace& pace() const { return pace_; }
 
  private:
   Task<> zero(RegionPointer region);
@@ -27,6 +28,7 @@ class Zeroer {
   Regions& regions_;
   Waiters& waiters_;
   Throttle throttle_;
+  ZeroingPace pace_;
   uint32_t running_ = 0;
   uint64_t blocks_coming_ = 0, blocks_zeroed_ = 0;
 };

@@ -43,7 +43,7 @@ struct Volume::Parts {
             },
             {options.inherited_files.empty(),
              [this](Incarnation from, Incarnation to) { return adoption.pass_claims(from, to); }}),
-        pool(session, registry, heartbeat, regions, options.pool_blocks),
+        pool(session, registry, heartbeat, regions, options.pool_blocks, options.reserve_bytes),
         context{{session, registry, heartbeat}, journal, pool, map_cache(options, device)},
         adoption(context, images, locks, directories, options.inherited_files) {}
 
@@ -189,6 +189,7 @@ SpaceUsage Volume::space_usage() const {
 VolumeCounters Volume::counters() const {
   Parts& parts = *parts_;
   const PoolCounters pool = parts.pool.counters();
+  const Filler& filler = parts.pool.filler();
   uint64_t silent_hosts = 0;
   Duration longest_silence{};
   for (const Peer& peer : parts.registry.peers()) {
@@ -201,6 +202,7 @@ VolumeCounters Volume::counters() const {
           .pool_waits = pool.waits,
           .blocks_zeroed = pool.blocks_zeroed,
           .blocks_freed = parts.context.blocks_freed,
+          .blocks_zeroed_ahead = filler.blocks_zeroed(),
           .region_claims_won = pool.claims_won,
           .region_claims_lost = pool.claims_lost,
           .journal_writes = parts.journal.writes(),
@@ -212,6 +214,10 @@ VolumeCounters Volume::counters() const {
           .pool_blocks = parts.pool.ready_blocks(),
           .owned_regions = parts.regions.all().size(),
           .blocks_waiting_to_be_freed = parts.heartbeat.bulletin().pending_frees,
+          .reserve_blocks = filler.reserve_blocks(),
+          .reserve_target_blocks = filler.reserve().target_blocks(),
+          .zeroing_bytes_per_second = parts.pool.zeroing_bytes_per_second(),
+          .is_filling_reserve = filler.is_due(),
           .journal_used_bytes = parts.journal.used_pages() * journal_bytes_per_page,
           .journal_bytes = parts.session.geometry().journal_capacity * journal_bytes_per_page,
           .map_cache_bytes = parts.context.cache.bytes(),

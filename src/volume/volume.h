@@ -31,8 +31,9 @@ struct MountOptions {
   // The caller vouches that no other daemon with this name is running on this machine, which lets
   // it recover its predecessor without waiting.
   uint64_t machine_id = 0;
-  uint64_t map_cache_bytes = 0;  // 0 chooses
-  uint32_t pool_blocks = 0;      // zeroed blocks to keep ready at rest; 0 chooses
+  uint64_t map_cache_bytes = 0;               // 0 chooses
+  uint32_t pool_blocks = 0;                   // zeroed blocks to keep ready at rest; 0 chooses
+  std::optional<uint64_t> reserve_bytes = 0;  // to zero ahead for all hosts; nothing chooses
   // The operator has confirmed that no host kept running while the array had no reservation.
   bool restore_reservation = false;
   // Only a test plays another version.
@@ -53,6 +54,7 @@ struct SpaceUsage {
 // Totals since the mount, then present levels.
 struct VolumeCounters {
   uint64_t first_writes = 0, pool_waits = 0, blocks_zeroed = 0, blocks_freed = 0;
+  uint64_t blocks_zeroed_ahead = 0;
   uint64_t region_claims_won = 0, region_claims_lost = 0;
   uint64_t journal_writes = 0, checkpoints = 0, takeovers = 0;
 
@@ -60,6 +62,8 @@ struct VolumeCounters {
   uint64_t silent_hosts = 0;  // past their grace
   Duration until_takeover{};  // of the first of those, if nobody needs it
   uint64_t pool_blocks = 0, owned_regions = 0, blocks_waiting_to_be_freed = 0;
+  uint64_t reserve_blocks = 0, reserve_target_blocks = 0, zeroing_bytes_per_second = 0;
+  bool is_filling_reserve = false;
   uint64_t journal_used_bytes = 0, journal_bytes = 0, map_cache_bytes = 0, open_images = 0;
 };
 

@@ -39,6 +39,12 @@ def test_quick_run_fills_in_the_table(scenarios, tmp_path):
     assert list(tmp_path.glob("*.png"))
 
 
+@SECOND_LANE
+def test_quick_run_with_the_reserve(tmp_path, monkeypatch):
+    monkeypatch.delenv("ATSFS_ZERO_AHEAD")
+    test_quick_run_fills_in_the_table("first-use,while-filling,storm-refill", tmp_path)
+
+
 def test_a_disturbed_round_is_pointed_out_and_still_counts(tmp_path):
     for name, p99, stolen in (("calm", 1, 0), ("robbed", 9, 4.5)):
         ours = {"p99_ms": [p99], "stolen_percent": [stolen]}

@@ -54,6 +54,7 @@ class Daemon(Host):
 
     def __init__(self, name, url, folder, options):
         super().__init__(name, url, Path(folder, name), options)
+        self.environment["ATSFS_ZERO_AHEAD"] = ""  # as by default
         self._turn, self._abandoned = threading.Lock(), False
 
     @contextlib.contextmanager

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "layout/region.h"
+
 namespace atsfs::check {
 namespace {
 
@@ -118,6 +120,26 @@ void count_files(const std::vector<FileView>& files, VolumeStatus& status) {
   }
 }
 
+Task<Result<uint64_t>> estimate_zeroed_blocks(const Reader& reader) {
+  constexpr uint64_t piece_regions = 512, most_pieces = 32;
+  const Geometry& geometry = reader.geometry();
+  const uint64_t stride = std::max(piece_regions, divide_up(geometry.regions, most_pieces));
+  uint64_t regions = 0, blocks = 0;
+  const Reader::SectorVisitor count = [&](Sector address, std::span<const uint8_t> bytes) {
+    const Found<RegionRecord> region = decode<RegionRecord>(bytes, geometry, address);
+    ++regions;
+    if (region && region->record.zeroed) {
+      blocks += geometry.region_blocks - region->record.used.count();
+    }
+  };
+  for (uint64_t first = 0; first < geometry.regions; first += stride) {
+    const Extent piece{geometry.region_table + first,
+                       std::min(piece_regions, geometry.regions - first)};
+    CO_TRY(co_await reader.scan(piece, count));
+  }
+  co_return blocks* geometry.regions / regions;
+}
+
 }  // namespace
 
 Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
@@ -125,6 +147,7 @@ Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
   CO_ASSIGN(const auto files, co_await survey_files(reader));
   count_files(files, status);
   CO_ASSIGN(status.hosts, co_await survey_hosts(reader));
+  CO_ASSIGN(status.zeroed_blocks, co_await estimate_zeroed_blocks(reader));
   // Hosts report their use with their next heartbeat, so the files may already show more.
   uint64_t in_files = 0;
   for (const FileView& file : files) in_files += file.live_blocks + file.map_blocks;

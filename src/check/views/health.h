@@ -24,6 +24,7 @@ struct VolumeStatus {
   uint64_t indexes_in_use = 1;  // the root's too
   uint64_t provisioned_bytes = 0;
   uint64_t blocks_being_freed = 0;
+  uint64_t zeroed_blocks = 0;  // free, in unowned regions; from a sample on a large volume
   std::vector<Warning> warnings;
 };
 

@@ -24,6 +24,7 @@
 #include "machine/memory_lock.h"
 #include "machine/mount_table.h"
 #include "restart/saved_state.h"
+#include "space/reserve.h"
 
 namespace atsfs::cli {
 namespace {
@@ -37,7 +38,7 @@ struct Options {
   std::string metrics{default_metrics_address};
   std::string subtype = "atsfs";
   bool background = false, verbose = false;
-  MountOptions mount{.version = version_and_commit()};
+  MountOptions mount{.reserve_bytes = std::nullopt, .version = version_and_commit()};
   uint64_t waiting_bytes = std::max(sixteenth_of_memory(), fuse::Backlog::least_bound);
   size_t sessions = 4;
   std::optional<size_t> workers;
@@ -264,6 +265,19 @@ Action define(CLI::App& app) {
       ->envname("ATSFS_EAGER_WORKERS");
   app.add_option("--pool-blocks", options->mount.pool_blocks,
                  "Zeroed blocks of 1 MiB to keep ready (by the size of the volume)");
+  app.add_option_function<std::string>(
+         "--zero-ahead",
+         [options](const std::string& text) {
+           const Result<uint64_t> bytes = parse_size(text);
+           if (!bytes || *bytes > Reserve::max_bytes) {
+             throw CLI::ValidationError("--zero-ahead", "give a size from 0 to 512G");
+           }
+           options->mount.reserve_bytes = *bytes;
+         },
+         "Free space to keep zeroed for all hosts; give each the same (a sixteenth of the volume, "
+         "up to 512G; 0 if zeros take up space on the array)")
+      ->type_name("SIZE")
+      ->envname("ATSFS_ZERO_AHEAD");
   app.add_option(
          "--run-directory", options->run_directory,
          "For this host's lock, exports and unflushed writes; in RAM (one under /run/atsfs)")

@@ -139,6 +139,7 @@ OrderedJson to_json(const VolumeStatus& status, const check::Reader& reader, con
       {"free_bytes", (geometry.data_blocks() - status.hosts.used_blocks) * block_bytes},
       {"provisioned_bytes", status.provisioned_bytes},
       {"held_bytes", status.hosts.held_blocks * block_bytes},
+      {"zeroed_ahead_bytes", status.zeroed_blocks * block_bytes},
       {"being_freed_bytes", status.blocks_being_freed * block_bytes}};
   json["files"] = status.files;
   json["directories"] = status.directories;
@@ -186,6 +187,21 @@ void print_paths(const Json& paths) {
   }
 }
 
+void print_reserve(const VolumeStatus& status, const Target& target) {
+  const Json counters =
+      target.daemon ? target.daemon->value("counters", Json::object()) : Json::object();
+  std::string line = fmt::format("about {} zeroed ahead", format_blocks(status.zeroed_blocks));
+  if (counters.contains("reserve_target_blocks")) {
+    const auto target_blocks = uint64_t(counters.value("reserve_target_blocks", 0.0));
+    line += target_blocks > 0 ? fmt::format(", of {} wanted", format_blocks(target_blocks))
+                              : ", and this host wants none";
+  }
+  if (const auto pace = uint64_t(counters.value("zeroing_bytes_per_second", 0.0)); pace > 0) {
+    line += fmt::format("; the array zeroes {}/s", format_size(pace));
+  }
+  say("         {}\n", line);
+}
+
 void print(const VolumeStatus& status, const check::Reader& reader, const Target& target) {
   const Superblock& superblock = reader.superblock();
   const uint64_t total = reader.geometry().data_blocks(), used = status.hosts.used_blocks;
@@ -206,6 +222,7 @@ void print(const VolumeStatus& status, const check::Reader& reader, const Target
   say("         {} free, of which hosts hold {}; {} waiting to be freed\n",
       format_blocks(total - used), format_blocks(status.hosts.held_blocks),
       format_blocks(status.blocks_being_freed));
+  print_reserve(status, target);
   say("files:   {}, and {}\n", status.files,
       counted(status.directories, "directory", "directories"));
   if (target.daemon) print_paths(target.daemon->value("paths", Json::array()));

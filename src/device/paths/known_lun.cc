@@ -40,6 +40,7 @@ void KnownLun::adopt(LunTraits traits) {
   info_.volatile_cache = traits_.write_cache.value_or(true);
   info_.zeroing = traits_.zeroing;
   info_.takes_unmap = traits_.takes_unmap();
+  info_.is_thin = traits_.is_thin;
   info_.description = identity_->description;
 }
 

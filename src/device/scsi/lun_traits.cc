@@ -81,9 +81,9 @@ void apply_limits(LunTraits& traits, std::span<const uint8_t> page) {
 // unmap bit for a plain UNMAP, so the bit is set only where unmapped sectors read as zeros.
 void apply_provisioning(LunTraits& traits, std::span<const uint8_t> capacity,
                         std::span<const uint8_t> page) {
-  const bool is_thin = get_number(capacity, 14, 1) & 0x80;
+  traits.is_thin = get_number(capacity, 14, 1) & 0x80;
   const bool unmapped_reads_zeros = get_number(capacity, 14, 1) & 0x40;
-  const uint64_t commands = is_thin ? get_number(page, 5, 1) : 0;
+  const uint64_t commands = traits.is_thin ? get_number(page, 5, 1) : 0;
   if (commands & 0x80) traits.max_unmap_sectors = GiB / sector_bytes;
   const bool unmapping_zeroes = unmapped_reads_zeros || !guard("unmap_bit_needs_lbprz");
   if ((commands & 0x40) && unmapping_zeroes) traits.zeroing = Zeroing::unmapping_write_same;

@@ -40,6 +40,7 @@ struct LunTraits {
   bool force_unit_access = false;
   uint64_t max_transfer_sectors = MiB / sector_bytes;
 
+  bool is_thin = false;
   Zeroing zeroing = Zeroing::write_same;
   uint64_t max_write_same_sectors = 16 * MiB / sector_bytes;
   uint64_t max_unmap_sectors = 0, max_unmap_extents = 0;
