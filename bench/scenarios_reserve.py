@@ -208,16 +208,16 @@ def first_use(contest):
             contest.record(subject, **seconds)
         for subject in ours:
             if subject.name == "atsfs":
-                contest.record(subject, **run_out(works, subject))
+                contest.record(subject, **run_out(works, subject, contest.scaled(100, 2)))
 
 
-def run_out(works, subject):
+def run_out(works, subject, most_disks):
     """Random writes into one new disk after another, until the host zeroes most blocks itself."""
     host, had = subject.other, subject.json("status")["space"]["zeroed_ahead_bytes"]
     start = host.counters()
-    for number in range(2 * had // (SCATTERED_WRITES // works.shrink * MIB) + 20):
+    for number in range(most_disks):
         with open(image := host.mount / f"image-{number}", "wb") as file:
-            file.truncate(2048 * GIB)
+            file.truncate(works.image_bytes("scatter"))
         before, seconds, after = host.counters(), works.scatter(image), host.counters()
         zeroed, taken = (after[name] - before[name] for name in ("blocks_zeroed", "first_writes"))
         if 2 * zeroed > taken:

@@ -77,6 +77,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [What format 2 and the new checks cost the number](cost-of-format-2.md)
 - [A zeroed pool, or a bitmap of written sectors](pool-or-bitmap.md)
 - [A pool that runs dry](dry-pool.md)
+- [Zeroing ahead](zero-ahead.md)
 - [Where a failover's time goes, and who feels it](failover-time.md)
 - [Where a handoff's time goes](handoff-time.md)
 - [Region size, and how far ahead to claim](region-size.md)

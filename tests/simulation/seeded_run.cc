@@ -88,7 +88,8 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   }
   if (dice.one_in(3)) format.features = older_features;
   if (has_reserve(seed))
-    options.mount.reserve_bytes = dice.spread(1, regions) * format.region_bytes;
+    options.mount.reserve_bytes =
+        dice.spread(1, std::max<uint64_t>(256 / region_blocks, 1)) * format.region_bytes;
   fit_array(options, regions);
   return options;
 }
