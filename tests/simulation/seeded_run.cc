@@ -87,7 +87,9 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
     options.array.lio_preemption = false;
   }
   if (dice.one_in(3)) format.features = older_features;
-  if (has_reserve(seed))
+  // The simulated array keeps zeros that are written plainly in memory.
+  const bool is_affordable = is_tight || options.array.write_same != san::WriteSame::none;
+  if (has_reserve(seed) && is_affordable)
     options.mount.reserve_bytes =
         dice.spread(1, std::max<uint64_t>(256 / region_blocks, 1)) * format.region_bytes;
   fit_array(options, regions);

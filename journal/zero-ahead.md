@@ -1,0 +1,54 @@
+# Zeroing ahead
+
+**Result.** One host keeps up to 512 GiB of unowned regions zeroed, spread over the whole region table, and every search prefers them.
+Nothing was added to the format. RESULT
+
+## The problem
+
+A first write needs a zeroed MiB. On an array that zeroes 1 GiB/s, 10,240 random 4 KiB writes to a new image took 8.55 s, against
+0.37 on a thick LUN, and mkfs of 2 TiB took six times as long. A host's pool is 1 GiB at rest, and [cannot outrun the array](dry-pool.md).
+On an aged volume the free blocks lie apart, so each first write also cost a WRITE SAME of its own: 4.1 commands in all.
+
+## What was built
+
+A region that is released in order with no dirty block already says `zeroed`. So the filler (`src/space/filler.h`) only claims, zeroes
+and releases, with the pool's own code, and P2, P3 and P6 rest on what they did.
+
+| Question | Answer |
+|---|---|
+| Who fills? | The janitor: the lowest slot that has not missed three heartbeats. Two at once only waste time. |
+| Where is the reserve? | Everywhere. Each stripe of 512 regions has its share, in its emptiest regions. Stripes are filled in golden-section order, so half a reserve is still even. |
+| How is it found? | A search starts at a random place, as ever, and reads 64, 256, 1,024 and 1,024 records until it meets one. Repeated misses put the next try off, by up to 30 heartbeats. |
+| What counts? | Not a zeroed region with under an eighth of a dirty neighbour's free blocks. Trims leave such crumbs everywhere. They would pass for a full reserve, and cost a claim for each few blocks. |
+| When? | A lap of the table begins once the slots show that a 32nd of the reserve has been claimed or freed. An idle cluster sends nothing. |
+| How hard? | One batch of about 32 ms, then as long a rest. 16 times as long after a batch that had to queue. Nothing while the heartbeat takes twice its usual time, or hosts grow by over 256 blocks in one. |
+| On a full volume? | It takes no more than half of a stripe's free space, and drops its one region when a host is hungry or has blocks to free there. |
+
+## What was not built
+
+These were decided on paper.
+
+- **Larger pools.** They would hold 48 times the space, zeroed for hosts that may never grow, and a crash makes it all dirty.
+- **A fixed place**, such as the start of the table. It fills up with data, and must then move. Where it went has to be recorded, or searched for in 100 MB.
+- **A cursor in the filler's slot.** That needs a feature flag, so an older volume would have no reserve until it is upgraded. And 40 hosts that start
+  at one cursor race, while hosts that start at random behind it leave holes that keep it from moving.
+
+The price of having no record is that a thin reserve is hard to find: a search sees 1% of 200 TiB. So the last part of a reserve, or the first
+minute's filling, serves only some claims. And only the filler knows its size, so `status` samples the table.
+
+## Numbers
+
+NUMBERS
+
+## What remains
+
+- The work is moved, and not saved. On an aged volume the array still serves one WRITE SAME for each first write, later.
+- If the lowest slot's host is of an older version, or has `--zero-ahead 0`, nobody fills.
+- Zeroing does not slow other commands in the simulated array. So the heartbeat's rule is shown only by delaying heartbeats, and its thresholds are guesses.
+- The filler hears of a burst on other hosts up to two heartbeats late.
+
+## How it is checked
+
+`tests/simulation/scenarios/reserve.cc` has a story for each rule, which fails when the rule is removed, and a crash of every manner at each step.
+In one, 40 hosts grow at once among 200,000 regions, with at most four reads for each claim. Seeds from 250,000,000 have a reserve under every fault,
+and so do the histories, where the array's profile allows it.
