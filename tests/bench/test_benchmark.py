@@ -42,7 +42,10 @@ def test_quick_run_fills_in_the_table(scenarios, tmp_path):
 @SECOND_LANE
 def test_quick_run_with_the_reserve(tmp_path, monkeypatch):
     monkeypatch.delenv("ATSFS_ZERO_AHEAD")
-    test_quick_run_fills_in_the_table("first-use,while-filling,storm-refill", tmp_path)
+    scenarios = "first-use,while-filling,storm-refill"
+    table = run_benchmark(scenarios, "--quick", "--latencies", "200us", "--output", tmp_path)
+    for row in ("mkfs of 2 TiB", "Past it:", "Beside the filler, p99", "to refill the reserve"):
+        assert row in table
 
 
 def test_a_disturbed_round_is_pointed_out_and_still_counts(tmp_path):
