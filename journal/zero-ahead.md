@@ -1,7 +1,8 @@
 # Zeroing ahead
 
 **Result.** One host keeps up to 512 GiB of unowned regions zeroed, spread over the whole region table, and every search prefers them.
-Nothing was added to the format. RESULT
+Nothing was added to the format. On an array that zeroes 1 GiB/s, 10,240 random writes to a new image fell from 8.55 s to under 0.5, and
+a first write in the storm no longer costs a WRITE SAME while the storm lasts. This holds, but the times are of an overloaded machine.
 
 ## The problem
 
@@ -38,7 +39,28 @@ minute's filling, serves only some claims. And only the filler knows its size, s
 
 ## Numbers
 
-NUMBERS
+`./dev bench first-use,while-filling,storm-refill`, on 200 TiB at 200 us. The machine had a load of 200 on 32 cores, which slowed thick,
+QEMU's export, four to five times in the short works. So these show that zeroing is out of the way, and are no measure of the ratio.
+
+| Seconds in three rounds, after ten idle minutes | Thick | atsfs |
+|---|---|---|
+| mkfs of 2 TiB | 1.57, 1.69, 1.39 | 0.34, 0.36, 0.31 |
+| An OS install | 13.0, 26.4, 14.1 | 13.5, 10.3, 12.9 |
+| A growing database | 1.92, 1.40, 1.92 | **2.98, 1.84**, 1.51 |
+| A restore of 3 GiB | 10.1, 10.3, 10.4 | 7.2, 6.3, 6.2 |
+| 10,240 random 4 KiB writes | 2.20, 1.80, 1.17 | 0.35, 0.46, 0.38 |
+
+The database lost two rounds. It takes under a hundred blocks, which the pool has at rest.
+
+**When it runs out.** The reserve had reached about 350 GiB. One host's random writes took 269 GiB of new blocks before it had to zero most of
+them itself. That disk's 10,240 writes took 3.4 s, and with no reserve at all they take the 8.55.
+
+**A busy guest on the filler's host,** with 4 KiB overwrites at depth 8, in five rounds: 16,200 a second in the median (15,100 to 17,200), and
+16,200 with no reserve (14,400 to 17,900). Its p99 was 1.0 ms (0.9 to 4.4) against 1.3 (0.9 to 1.8). The filler zeroed 330 to 610 MiB/s meanwhile.
+
+**The storm,** on the aged volume that is 90% full, in five rounds: 2.63 to 2.72 commands for each first write while it lasted, and 1.00 to 1.05 more to
+refill the reserve afterwards. Starved hosts put several records in one journal page, so expect 3.1 on a quiet machine: the data, two pages, and
+0.1 for the rest. That is still 4.1 in all.
 
 ## What remains
 
