@@ -72,5 +72,5 @@ refill the reserve afterwards. Starved hosts put several records in one journal 
 ## How it is checked
 
 `tests/simulation/scenarios/reserve.cc` has a story for each rule, which fails when the rule is removed, and a crash of every manner at each step.
-In one, 40 hosts grow at once among 200,000 regions, with at most four reads for each claim. Seeds from 250,000,000 have a reserve under every fault,
+In one, 40 hosts grow at once among 200,000 regions, with at most four reads for each claim. Seeds from 50,000,000 have a reserve under every fault,
 and so do the histories, where the array's profile allows it.

@@ -29,8 +29,8 @@ constexpr PathKind path_kind_of(uint64_t seed) {
   return seed < first_timed_seed && range >= 2 && range <= 4 ? PathKind(range) : PathKind::own;
 }
 
-// In the second half of each hundred million, hosts zero ahead.
-constexpr bool has_reserve(uint64_t seed) { return seed % 100'000'000 >= 50'000'000; }
+// In the sixth tenth of each hundred million, hosts zero ahead.
+constexpr bool has_reserve(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 5; }
 
 struct RunSummary {
   size_t hosts = 0;
