@@ -57,6 +57,17 @@ append leaves a gap, and overwrites nothing.
 
 The prototype had to ask for `FUSE_HANDLE_KILLPRIV_V2`, or each write looked an attribute up. Mounted, 1,000 writes are 1,000 requests without it.
 
+## What a request costs
+
+My wrong guess was that [the pool](worker-pool.md) could count a request as it does a ring's, at 5 us. It takes 10 to 30, so eight guests could saturate the core and still seem
+too quiet to be moved. Now it counts 15 us. Thousands of overwrites a second for eight guests, at 200 us with nine sessions, round by round.
+The machine was overloaded several times over, so only the collapse means anything.
+
+| | atsfs | thick, in the same rounds |
+|---|---|---|
+| counted at 5 us | 146, 25, 57 | 139, 94, 146 |
+| at 15 us | 160, 185, 143, 251 | 53, 58, 63, 84 |
+
 ## Mounting
 
 The daemon mounts, since the next one must do it again after a stop. The path is a user's, so only a child touches it, by descriptors that no

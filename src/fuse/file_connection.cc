@@ -12,6 +12,9 @@ namespace atsfs::fuse {
 namespace {
 
 constexpr int batch_requests = 8;  // then the array and the thread's other guests get their turn
+// A request takes three times a ring's CPU time. Counted as one of those, guests that saturate the
+// core would seem too quiet to be moved off it.
+constexpr uint64_t kernels_part_in_bytes = 40 * KiB;
 constexpr uint64_t max_lock_waits = 64;
 constexpr Duration patience_with_a_notice = 1s;
 constexpr Duration look_at_guests_interval = 500ms;
@@ -182,7 +185,7 @@ void FileConnection::begin(KeptRequests::Kept kept, Lane& lane) {
     room = lane.note_taken(bytes, header.len);
   }
   if (data && data->operation != Operation::sync) lane.charge(debt_, bytes);
-  filesystem.host.workers().note_request(*this, thread_, bytes);
+  filesystem.host.workers().note_request(*this, thread_, bytes + kernels_part_in_bytes);
   ++running_;
   desk().serving.spawn(run(std::move(kept), room));
 }
