@@ -4,7 +4,7 @@ import os
 import re
 import time
 from functools import partial
-from itertools import count, cycle
+from itertools import chain, count, cycle
 from pathlib import Path
 
 from contest import EVERYONE, OURS
@@ -114,7 +114,8 @@ class Outage:
 
     def run(self, convoy):
         """Returns once every image of the victims has been written and synced on a survivor."""
-        images = [image for victim in self.victims for image in self.fleet.images_of(victim)]
+        # In turns, since a victim is taken over only once somebody needs it.
+        images = list(chain(*zip(*map(self.fleet.images_of, self.victims))))
         survivors = cycle(range(len(self.victims), self.fleet.hosts))
         time.sleep(0.2)
         started = time.monotonic()
