@@ -30,7 +30,6 @@ from older_programs import built_from
 from subjects import SUBJECTS
 
 FRONT_ENDS, LATENCIES = ["fuse", "file", "vhost"], ["200us", "1ms"]
-DEFAULT_FRONT_ENDS = ["fuse", "vhost"]
 WORKS = [*scenarios_host.HOST_WORKS, *scenarios_neighbours.NOISES]
 OLDER = ["baseline", "previous"]
 
@@ -97,7 +96,7 @@ def parse_options():
     )
     add("--all", dest="every_scenario", action="store_true", help="every scenario; about three hours")
     add("--quick", action="store_true", help="three hosts and one round: shows only that it works")
-    add("--front-ends", type=some_of(FRONT_ENDS), default=DEFAULT_FRONT_ENDS)
+    add("--front-ends", type=some_of(FRONT_ENDS), default=FRONT_ENDS)
     add("--latencies", type=some_of(LATENCIES), default=LATENCIES)
     add("--subjects", type=some_of(SUBJECTS), default=list(SUBJECTS))
     add("--works", type=some_of(WORKS), help=f"a part of a scenario: {', '.join(WORKS)}")
