@@ -1,0 +1,38 @@
+# Where the number goes
+
+**Result.** The storm's slow rounds were the simulated array's and the hypervisor's, and each round now says so. What is ours is cold code, about
+0.09 ms of a write, and on a busy host a session that the core shares with a worker. Neither is cured. The figures are in
+[docs/performance.md](../docs/performance.md#the-number-under-every-condition).
+
+## Whose round it was
+
+Each round records `stolen_percent`, and `array_late_percent`: the commands with which the array was itself over 0.5 ms late. No round is dropped.
+The first use caught our own mistake. We gave the array 2 GiB for the aged volume, which takes 3.4, and two rounds of three had a p99 of 7.5 ms with 0.9% late.
+With enough ready memory, five rounds had 1.09 to 1.43 ms and at most 0.09% late.
+
+## Cold code
+
+Between its system calls the daemon spent 200 us on a write, and QEMU 110 (medians of a trace, on an overloaded machine). No function stands out. At 250 writes
+a second, each probably finds the processor's caches cold: the 442 functions in use lie on 261 pages.
+
+We had the linker put those side by side (`-ffunction-sections`, and `--symbol-ordering-file` from `perf script`). In four rounds on that machine the CPU time was
+145 to 191 us against 160 to 203, and the median latency 0.63 to 0.75 ms against 0.65 to 0.78. That is within the noise, and not worth a list of names that goes stale.
+
+## A busy host
+
+With four sessions and four busy workers the core has no session to itself. A quiet guest's reply then reaches it through a worker, and the array's thread for
+that session is busy. Thick has a session for each guest.
+
+| Three rounds | p99, ms | The other guests, thousands a second |
+|---|---|---|
+| Thick | 1.38, 1.74, 1.60 | 149 to 155 |
+| The default | 2.34, 2.59, 2.24 | 130 to 196 |
+| `--sessions 5 --workers 4` | 1.38, 1.74, 1.45 | 183 to 199 |
+
+So the cure is a session that no worker takes. As a default it costs either a fifth key for each host, or one worker in four. Neither was built.
+
+## Eight failures
+
+A silent host is taken over only when somebody needs it. The benchmark restarted the guests host by host, so the eight takeovers ran one after another. It now
+restarts all hosts' guests side by side, which **makes the figure smaller without atsfs getting faster**: 2.06 and 2.74 s, where one round with 16% stolen had 3.05.
+A guest's start is 19 commands in series, and reads the image's root page five times.
