@@ -95,7 +95,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Requests in convoy](convoys.md)
 - [Staying awake after an answer](staying-awake.md)
 - [A flood and its neighbours](floods.md)
-- [Large reads wait in line, and a guest's workers have a ration of the core](crowded-threads.md)
+- [Crowded threads](crowded-threads.md)
 - [One window for each path](window.md)
 - [The memory of requests on the mount](request-memory.md)
 - [The memory of exports](export-memory.md)

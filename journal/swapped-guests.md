@@ -38,3 +38,6 @@ and the p99 was noise. The median of three runs, and their range:
 So it may cost a fifth. That has yet to be measured on a quiet machine. If it stands, the thread that beats is worth building.
 
 Swap is looked for when a guest connects, so swap that is added later counts from the next restart of the daemon. The guests that share a blocked worker wait with it.
+
+On a quiet machine, the storm of 48 hosts at 200 us had a median of 1.02 to 1.12 ms with pretended swap, against 0.63 to 0.75, and a p99 of 2.0 to 7.5
+against 1.1 to 1.3 (three rounds; other tenants took some CPU time from those with swap). So it is more than a fifth. Busy guests' first writes were no slower.

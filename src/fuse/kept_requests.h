@@ -21,6 +21,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/brief_mutex.h"
 #include "base/threads.h"
 #include "claim/commit_note.h"
 #include "fuse/backlog.h"
@@ -141,7 +142,7 @@ class KeptRequests {
   std::atomic<bool> has_room_ = true;
   std::atomic<uint64_t> count_ = 0;
 
-  std::mutex mutex_;
+  BriefMutex mutex_;
   Backlog backlog_;
   std::vector<Buffer*> blank_;
   std::vector<uint8_t> is_packed_taken_;  // or idle

@@ -13,6 +13,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/brief_mutex.h"
 #include "fuse/reader.h"
 #include "guest/host.h"
 
@@ -50,7 +51,7 @@ class ReaderRotation final : WorkerPool::Mount {
   MountReaders wanted_;
   TaskGroup changing_{core_}, reading_{core_};
 
-  std::mutex mutex_;
+  BriefMutex mutex_;
   MountReaders present_ = nobody;  // only the core changes it
   Threads with_a_read_loop_;
   size_t read_loops_ = 0;

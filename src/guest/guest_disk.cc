@@ -60,13 +60,7 @@ Task<Status> GuestDisk::serve_from_worker(ThreadId worker, GuestRequest& request
   }
   if (request.workers_memory) request.workers_memory->drop();  // the core may wait for a peer
   co_return co_await run_on(queue_.workers().loop(the_core), here,
-                            [&] { return serve_for_worker(request, front_end); });
-}
-
-Task<Status> GuestDisk::serve_for_worker(GuestRequest& request, FrontEnd& front_end) {
-  const Duration wait = queue_.book_core(request.operation, request.bytes);
-  if (wait > 0s) co_await queue_.workers().loop(the_core).sleep(wait);
-  co_return co_await serve_on_core(request, front_end);
+                            [&] { return serve_on_core(request, front_end); });
 }
 
 Task<Served> GuestDisk::try_shortcut(ThreadId worker, GuestRequest& request) {

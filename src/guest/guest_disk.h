@@ -72,7 +72,6 @@ class GuestDisk {
 
  private:
   Task<Status> serve_from_worker(ThreadId worker, GuestRequest& request, FrontEnd& front_end);
-  Task<Status> serve_for_worker(GuestRequest& request, FrontEnd& front_end);
   Task<Status> serve_on_core(GuestRequest& request, FrontEnd& front_end);
   // Virtual for tests that have no volume.
   virtual Task<Served> try_shortcut(ThreadId worker, GuestRequest& request);

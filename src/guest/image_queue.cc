@@ -101,12 +101,6 @@ ImageQueue::Lane& ImageQueue::lane(ThreadId thread) {
   return *lane;
 }
 
-// The core fills holes itself, but a large write's data goes on the worker's session.
-Duration ImageQueue::book_core(Operation operation, uint64_t bytes) {
-  const Duration cpu_time = cpu_time_of(operation == Operation::read ? bytes : 0);
-  return of_the_core_.book(workers_.loop(the_core).now(), cpu_time);
-}
-
 Task<> ImageQueue::delay(uint64_t bytes, const Handle& handle, const bool& is_stopping) {
   if (!is_capped()) co_return;
   EventLoop& core = workers_.loop(the_core);

@@ -90,10 +90,6 @@ class ImageQueue {
 
   Lane& lane(ThreadId thread);  // from that thread
 
-  // On the core. How long a request that a worker has brought must wait. By discarding, a guest can
-  // make all of its workers bring every request, and their lanes do not protect the core.
-  Duration book_core(Operation operation, uint64_t bytes);
-
   // On the core. Waits in line until the caps allow one more request, and charges that. The wait
   // ends early if the handle is suspended, or the front end `is_stopping`.
   Task<> delay(uint64_t bytes, const Handle& handle, const bool& is_stopping);
@@ -103,7 +99,6 @@ class ImageQueue {
   WorkerPool& workers_;
   const std::shared_ptr<Activity::Meter> meter_;
   Semaphore delayed_;
-  Ration of_the_core_;
   std::array<std::unique_ptr<Lane>, max_threads> lanes_;
 };
 

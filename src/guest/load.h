@@ -23,33 +23,14 @@ struct ThreadLoad {
 // For how many requests one of this size counts.
 inline uint64_t depth_of(uint64_t bytes) { return 1 + bytes / (64 * KiB); }
 
-// About what a request of this size takes of a thread.
-inline Duration cpu_time_of(uint64_t bytes) {
-  constexpr Duration for_a_request = 5us, for_a_mebibyte = 250us;
-  return for_a_request + for_a_mebibyte * int64_t(bytes) / int64_t(MiB);
-}
-
-// Spaces out requests that may end at once, which no bound on those running can stop.
-class Ration {
- public:
-  // Books `cpu_time`, and returns how long its request must wait.
-  Duration book(Instant now, Duration cpu_time) {
-    const Instant start = std::max(booked_until_, now - burst);
-    booked_until_ = start + cpu_time;
-    return std::max(start - now, 0ns);
-  }
-
- private:
-  static constexpr Duration burst = 500us;
-
-  Instant booked_until_;
-};
-
 // Any thread adds to it, and the core takes from it. It has a cache line to itself.
 class alignas(64) LoadMeter {
  public:
   // Each returns its sum since the last take().
-  Duration add_cpu_time(uint64_t bytes) { return add(cpu_, cpu_time_of(bytes)); }
+  Duration add_cpu_time(uint64_t bytes) {
+    constexpr Duration for_a_request = 5us, for_a_mebibyte = 250us;
+    return add(cpu_, for_a_request + for_a_mebibyte * int64_t(bytes) / int64_t(MiB));
+  }
   Duration add_time_under_way(uint64_t bytes, Duration took) {
     if (took > 1s) return 0s;  // it waited for space, a peer or a stall, and not for a thread
     const Duration time = std::min<Duration>(took, 20ms) * int64_t(depth_of(bytes));

@@ -15,6 +15,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/brief_mutex.h"
 #include "base/threads.h"
 #include "layout/journal.h"
 #include "map/page_io.h"
@@ -80,7 +81,7 @@ class BlockMap {
  protected:
   // Nothing if the page has to be loaded. A worker must hold the lock.
   std::optional<MapEntry> entry(ThreadId thread, LogicalBlock logical);
-  std::mutex mutex_;
+  BriefMutex mutex_;
 
  private:
   struct Leaf {

@@ -1,7 +1,5 @@
 #include "vhost/queue.h"
 
-#include <thread>
-
 #include "base/hooks.h"
 #include "vhost/bounce_buffer.h"
 
@@ -217,7 +215,7 @@ Task<> Queue::wait_for_request() {
   if (pace_.is_worth_looking()) {
     do {
       Instant before = here.now();
-      std::this_thread::yield();  // whoever we are waiting for may need this core
+      // It keeps its core, or the kernel would leave the guest there: journal/crowded-threads.md.
       co_await here.yield();
       pace_.note_look(here.now() - before);
     } while (pace_.may_look_again() && ring_->is_empty() && !stopping_ && !is_called_away());
