@@ -33,11 +33,14 @@ A path that has lost no command now has its key removed by a plain PREEMPT. Foll
 |---|---|
 | One name by default, and an option for LIO | An upgrade would stop hosts that work today. And an observer could not find out before its REGISTER had done the harm. |
 | An option for one name | Every first `format` on an ordinary array would still fail. |
-| **A name each where it is admitted, and else the plain one, tested** | Chosen. It costs one refused login for each session. |
+| A name each where it is admitted, and else the plain one, tested | Built first. On a LIO in disguise that lacked one name for an extra session, the holder of the reservation could no longer mount. |
+| **The same, but only where `NAME:observer` is not admitted either** | Chosen. Whoever lists names keeps what they had. With one name it costs three more logins for each session. |
 
 The test changes nothing: a session that has no key and can read a reserved LUN is being admitted under another's. It has two blind spots. It needs a namesake with a key, and LIO refuses
 all other sessions of the name that holds the reservation, so that they look told apart. The second shows once the session has registered and is still refused, and fails the mount.
-We had expected it to be rare, but the first host to mount becomes the holder. For the first, an array that calls itself LIO never gets the plain name twice, `format` refuses any other of its kind under one name, and docs/storage.md states the rest.
+We had expected it to be rare, but the first host to mount becomes the holder. The first let a command on a fenced host admit that host's late writes, and no command can
+know that without registering. So whoever writes under the plain name makes the test for its commands as it joins, while it has a key, and does not go on if they would share it.
+Still blind: a host with one session that already holds the reservation, or a daemon of 0.2, on a LIO in disguise that admits only its one name.
 
 An extra session that the array turned away by hanging up was asked for again for ever. It is now given up after ten attempts that failed while its path worked.
 

@@ -281,3 +281,8 @@
 | Seed 500001157 had a guest refused for nothing. The fault was the simulation's: after a guest's first waking, a checker's callback replaced the one that saves its token | simulation | One callback does both (`a_guest_that_was_resumed_twice_outlives_a_restart`) |
 | Four pairs of types had one name each. Without optimisation the two `Sharing`s emitted one constructor, for objects of 8 and 32 bytes | review | Other names, and `test_type_names.py` |
 | A recoverer that a history had stalled was never fenced. The fault was the test's: the host dropped a session with an overdue command, and its new one escaped the stall, so it finished its takeover | histories | The stall holds new sessions too, until the recoverer has been fenced |
+| On an array that admits by name and only `NAME`, a command on a fenced host let that host's late writes in (P3) | its author | A writer tests its commands' name as it joins (`writer_tests_its_commands_name`) |
+| On such an array, the holder of the reservation could not mount if one extra session's name was not admitted | its author | No session borrows `NAME` where `NAME:observer` is admitted |
+| With shared registrations, a takeover between a late path's READ KEYS and its probe made it look apart, and its REGISTER let the fenced host's writes in (P3) | review, then a unit test | The keys are read again after the probe (`shared_key_is_looked_for_again`) |
+| With shared registrations, a new path in a reused place passed for known to be apart, and let a sibling's lost write land after its retry | review, then a unit test | That is forgotten with the old path (`new_path_may_share_any_key`) |
+| A host that had mounted with one path never compared it with those that came later, so it avoided no slow one | review, then a unit test | It counts the most that it has had |

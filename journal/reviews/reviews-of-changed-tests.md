@@ -254,3 +254,10 @@ Judged from the diffs by a reader who wrote none of them, and did not run them.
 
 `stall_takeover` let a recoverer's new sessions escape after a second, so one that dropped a session with an overdue command finished its job and was never fenced.
 The stall now lasts until the fence. A second reader found the system right and the fault stricter: old sessions stay held as before, and the draws and assertions are unchanged.
+
+## Paths that come and go
+
+| Edit | Verdict |
+|---|---|
+| `test_a_name_that_is_not_admitted_costs_only_its_session` (7069fa1) | Weaker: it gave the reservation to another host, and so went round a mount that now failed. Restored, and run on an array that admits by name too. The system is mended. |
+| The pin of `extra_session_refused` (7069fa1) | Stricter: 400 seeds of a whole cluster must reach it, and the unit test that it named still runs. |

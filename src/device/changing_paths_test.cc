@@ -135,6 +135,15 @@ TEST(LatePath, FreesAWriteThatWaitsForTheOnlyOtherOne) {
   EXPECT_TRUE(*write && **write);
 }
 
+TEST(LatePath, IsAvoidedIfItIsSlow) {
+  OneName rig;
+  Device& host = **rig.mount({{1}});
+  rig.plug_in({2});
+  rig.array.inject({.effect = Effect::slow, .scope = {"alpha", 2}, .delay = 200ms});
+  rig.world.run_for(10s);
+  EXPECT_EQ(host.paths().at(1).trouble, "slow");
+}
+
 TEST(RemovedPath, IsShownUntilAnotherComesAndKeepsNoKeyOrPlace) {
   OneName rig;
   Device& host = **rig.mount({{1}, {2}});
@@ -233,6 +242,38 @@ TEST(SharedRegistration, NorDoesTheNextIncarnation) {
   });
 }
 
+TEST(SharedRegistration, NorDoesALatePathThatMeetsATakeover) {
+  expect_guarded("shared_key_is_looked_for_again", [] {
+    OneName rig(by_port);
+    Device &peer = rig.join("beta", DeviceRig::key_of(2)), &host = **rig.mount({{1}}, shared);
+    rig.strand_a_write(host, 1);
+    rig.hold_next(Operation::reserve_out, Effect::hold_in_fabric, "alpha");
+    EXPECT_TRUE(host.add_path(rig.make({2})));
+    rig.world.run_for(100ms);
+    EXPECT_EQ(rig.array.held().size(), 3);
+    EXPECT_TRUE(rig.world.run(peer.preempt(DeviceRig::key_of(11))) && rig.write(peer, 5, 2));
+    rig.array.release(rig.array.held().back().id);
+    rig.world.run_for(100ms);
+    rig.release_commands();
+    return rig.on_medium(5) == 2;
+  });
+}
+
+TEST(SharedRegistration, NorDoesANewPathInThePlaceOfOneThatWasApart) {
+  expect_guarded("new_path_may_share_any_key", [] {
+    OneName rig(by_port);
+    Device& host = **rig.mount({{1}, {3, 2}, {4, 2}}, shared);
+    rig.pull_out(4);
+    const auto write = rig.strand_a_write(host, 1);
+    rig.cut_off("alpha", 1);
+    rig.world.run_for(5s);
+    EXPECT_TRUE(*write && **write && rig.write(host, 5, 2));
+    rig.plug_in({2});
+    rig.release_commands();
+    return rig.on_medium(5) == 2;
+  });
+}
+
 TEST(SharedRegistration, AKeyThatOnePathReplacedIsNotCalledDrained) {
   expect_guarded("shared_key_is_not_drained_by_one", [] {
     OneName rig(by_port);
@@ -276,6 +317,32 @@ TEST(OneInitiatorName, ElsewhereOnlyOneSessionRegisters) {
              host.paths().at(0).refusals.size() == 2 && rig.write(host, 5, 1);
     });
   }
+}
+
+TEST(OneInitiatorName, ACommandOnAFencedHostLetsNoLateWriteIn) {
+  auto mount = [](OneName& rig) {
+    Sessions sessions;
+    sessions.paths.push_back(rig.make({1, 1}, Naming::hosts));
+    sessions.of_commands.push_back(rig.make({1, 98}, Naming::borrowed));
+    return rig.mount(std::move(sessions));
+  };
+  for (Reservations kind : {Reservations::by_name, Reservations::by_initiator}) {
+    expect_guarded("writer_tests_its_commands_name", [&] {
+      OneName rig({.reservations = kind});
+      Device& peer = rig.join("beta", DeviceRig::key_of(2));
+      const Result<Device*> host = mount(rig);
+      if (!host) return host.error().message.contains("NAME:observer");
+      rig.strand_a_write(**host, 1);
+      (*host)->abandon("it was killed");
+      EXPECT_TRUE(rig.world.run(peer.preempt(DeviceRig::key_of(11))) && rig.write(peer, 5, 2));
+      (void)observe(rig);
+      rig.release_commands();
+      return rig.on_medium(5) == 2;
+    });
+  }
+  OneName ordinary;
+  ordinary.join("beta", DeviceRig::key_of(2));
+  EXPECT_TRUE(mount(ordinary));
 }
 
 TEST(OneInitiatorName, TheHolderOfTheReservationOnLioIsToldWhyItCannotMount) {

@@ -110,15 +110,33 @@ Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const OpenOptions& opti
     plain.naming = Naming::borrowed;
     plain.session_id = loop.random();
   }
-  return std::make_unique<IscsiPath>(loop, login, plain);
+  IscsiLogin observer = login;
+  observer.initiator = options.initiator_name + ":observer";
+  observer.session_id = loop.random();
+  return std::make_unique<IscsiPath>(loop, login, IscsiPath::Fallback{plain, observer});
+}
+
+std::vector<std::string> urls_of(const OpenOptions& options) {
+  std::vector<std::string> urls;
+  std::istringstream text(options.url);
+  for (std::string url; std::getline(text, url, ',');) urls.push_back(url);
+  return urls;
+}
+
+Result<Paths> make_commands_paths(EventLoop& loop, OpenOptions options) {
+  Paths paths;
+  if (options.initiator_name.empty() || options.read_only) return paths;
+  options.role = KeyKind::observer;
+  for (const std::string& url : urls_of(options)) {
+    ASSIGN(paths.emplace_back(), make_path(loop, options, {loop.random()}, url, 0));
+  }
+  return paths;
 }
 
 // One for each URL, and more until there are `count`, through the same portals in turn.
 Result<Paths> make_sessions(EventLoop& loop, const OpenOptions& options, size_t count) {
   ASSIGN(const Identity identity, identity_of(loop, options));
-  std::vector<std::string> urls;
-  std::istringstream text(options.url);
-  for (std::string url; std::getline(text, url, ',');) urls.push_back(url);
+  const std::vector<std::string> urls = urls_of(options);
   Paths paths;
   for (size_t index = 0; !urls.empty() && index < std::max(urls.size(), count); ++index) {
     ASSIGN(paths.emplace_back(),
@@ -206,6 +224,7 @@ Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions o
           sessions.paths.size() < count_paths(options.url) ? sessions.paths : sessions.extra;
       kind.push_back(std::move(path));
     }
+    CO_ASSIGN(sessions.of_commands, make_commands_paths(loop, options));
   }
   sessions.workers = {options.workers.begin(), options.workers.end()};
   co_return co_await open_sessions(loop, std::move(sessions), options.device);

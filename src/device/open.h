@@ -24,8 +24,8 @@ struct OpenOptions {
   uint64_t machine_id = 0;
   // For arrays that admit only known initiators. The default is iqn.2027-01.dev.atsfs:HOST:ID.
   // Some arrays bind a registration to the name alone, so an observer adds ":observer" to it, and
-  // each session after the first adds ":path2", ":path3" and so on. Where the array does not admit
-  // such a name, the session takes the plain one.
+  // each session after the first adds ":path2", ":path3" and so on. Where the array admits neither
+  // that nor the observer's, the session takes the plain one.
   std::string initiator_name;
   bool has_observers_name = false;  // whatever its role
   // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.

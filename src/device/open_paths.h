@@ -39,6 +39,8 @@ struct Sessions {
   // Through the same ports of the array in turn, each under an identity of its own. They are opened
   // along with the key, and one that the array refuses is done without.
   std::vector<std::unique_ptr<Path>> extra;
+  // None, or for each path one that logs in as a command on this machine would. It gets no key.
+  std::vector<std::unique_ptr<Path>> of_commands;
   std::vector<Runtime*> workers;  // each shares a session with the core, and outlives the Device
   std::unique_ptr<PathSource> source;  // optional
 };

@@ -151,17 +151,30 @@ def test_a_portal_is_added_while_mounted(make_lab, tmp_path):
         wait_until(lambda: host.state()["rejoins"] == 1 and sessions_of(host) == [2, 2], "a rejoin")
 
 
-def test_a_name_that_is_not_admitted_costs_only_its_session(make_lab):
-    """On an array that admits by name, as Linux LIO does, the host's own name cannot stand in."""
+@pytest.mark.parametrize("reservations", ["nexus", "name"])
+def test_a_name_that_is_not_admitted_costs_only_its_session(make_lab, reservations):
     names = [NAME, f"{NAME}:observer", f"{NAME}:path2", f"{NAME}:path4"]
     named = ["--initiator-name", NAME]
-    holder = "iqn.2027-01.com.example:another"  # of the reservation, whose name is special there
-    lab = make_lab(hosts=0, format_options=named, san_options={
-        "reservations": "name", "arguments": [f"--admit={name}" for name in [*names, holder]]})
-    lab.add_host(options=["--initiator-name", holder, "--sessions", "1"])
-    host = lab.add_host(options=[*EAGER, *named])
+    lab = make_lab(hosts=1, format_options=named, mount_options=[*EAGER, *named], san_options={
+        "reservations": reservations, "arguments": [f"--admit={name}" for name in names]})
+    host = lab.hosts[0]
     with busy_guests(lab, host):
         wait_until(lambda: host.call("activity")["requests_on_workers"] > 100, "workers serve")
     (path,) = host.state()["paths"]
-    assert path["sessions"] == 3 and "each needs its own" in path["refused_sessions"][0]
+    assert path["sessions"] == 3 and "not allowed in" in path["refused_sessions"][0]
     assert host.counters()["fences"] == 0
+
+
+@pytest.mark.parametrize("sessions", ["1", "4"])
+def test_no_host_mounts_where_its_commands_would_share_its_key(make_lab, tmp_path, sessions):
+    other = "iqn.2027-01.com.example:another"
+    lab = make_lab(hosts=0, format_options=["--initiator-name", other], san_options={
+        "reservations": "name",
+        "arguments": [f"--admit={name}" for name in [NAME, other, f"{other}:observer"]]})
+    host = Host("h0", lab.url, tmp_path / "h0", ["--initiator-name", NAME, "--sessions", sessions])
+    try:
+        for _ in range(2):  # the first attempt must not hide it from the next
+            with pytest.raises(RuntimeError, match="NAME:observer for every host"):
+                host.start()
+    finally:
+        host.remove()

@@ -29,13 +29,11 @@ Task<Status> IscsiPath::choose_name() {
   const Instant start = loop_.now();
   const Status preferred = co_await try_name(preferred_, disconnections);
   if (preferred || failed_with(preferred, Code::busy)) co_return preferred;
-  const bool may_be_an_outage = failed_with(preferred, Code::not_ready);
-  if (may_be_an_outage && loop_.now() - start > silence) co_return preferred;
-  CO_TRY(co_await try_name(*fallback_, disconnections));
-  if (!may_be_an_outage) co_return ok();
-  const Status once_more = co_await try_name(preferred_, disconnections);
-  if (once_more) co_return ok();
-  co_return co_await try_name(*fallback_, disconnections);
+  if (failed_with(preferred, Code::not_ready) && loop_.now() - start > silence) co_return preferred;
+  CO_TRY(co_await try_name(fallback_->plain, disconnections));
+  const Status observer = co_await try_name(fallback_->observer, disconnections);
+  const bool admits_more_names = observer || failed_with(observer, Code::busy);
+  co_return co_await try_name(admits_more_names ? preferred_ : fallback_->plain, disconnections);
 }
 
 Task<Status> IscsiPath::try_name(const IscsiLogin& login, uint64_t disconnections) {

@@ -1,8 +1,8 @@
 // A Path over iSCSI. Every login uses the same initiator name and ISID, and reaches the same portal
 // group, which obliges the target to end the previous session (session reinstatement, RFC 7143).
 //
-// A name of its own is safe on every array, so it is tried first. Where that is not admitted, the
-// first login settles on the host's name instead.
+// A name of its own is safe on every array, so it is tried first. The first login settles on the
+// host's name instead only where the array admits that, and not even the name of its commands.
 #pragma once
 
 #include <memory>
@@ -20,7 +20,11 @@ class Connection;
 
 class IscsiPath final : public Path {
  public:
-  IscsiPath(EventLoop& loop, IscsiLogin login, std::optional<IscsiLogin> fallback = {})
+  struct Fallback {
+    IscsiLogin plain, observer;
+  };
+
+  IscsiPath(EventLoop& loop, IscsiLogin login, std::optional<Fallback> fallback = {})
       : loop_(loop), preferred_(std::move(login)), fallback_(std::move(fallback)) {}
   ~IscsiPath() override { disconnect(); }
 
@@ -48,7 +52,7 @@ class IscsiPath final : public Path {
 
   EventLoop& loop_;
   const IscsiLogin preferred_;
-  const std::optional<IscsiLogin> fallback_;
+  const std::optional<Fallback> fallback_;
   const IscsiLogin* login_ = &preferred_;
   bool has_chosen_name_ = !fallback_;
   uint64_t disconnections_ = 0;

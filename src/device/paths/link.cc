@@ -11,6 +11,7 @@ void PathKey::establish() {
   ATSFS_ASSERT(standing_ == Standing::keyless);
   standing_ = Standing::established;
   ++registrations_;
+  is_number_proven = true;
 }
 
 void PathKey::propose() {
@@ -97,6 +98,8 @@ void Link::take_in(std::unique_ptr<Path> path) {
   last_attempt_ = ok();
   has_failed_ = false;
   key.replaced = 0;
+  key.lost_in = session_;  // like any that has never logged in
+  if (guard("new_path_may_share_any_key")) key.is_number_proven = false;
   port = {};
   conduct = {};
 }

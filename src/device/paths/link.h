@@ -51,10 +51,11 @@ class PathKey {
   void forget_slot();
   void lose() { standing_ = Standing::keyless; }
 
-  size_t number = 0;       // see path_keys.h; links with one registration have one number
-  LoginNumber lost_in;     // the last session that may have left a REGISTER on its way
-  LoginNumber checked_in;  // the last session that has looked after it
-  uint64_t replaced = 0;   // an earlier Device's key, whose commands may not all be dead yet
+  size_t number = 0;              // see path_keys.h; links with one registration have one number
+  bool is_number_proven = false;  // the link's present path has had that key
+  LoginNumber lost_in;            // the last session that may have left a REGISTER on its way
+  LoginNumber checked_in;         // the last session that has looked after it
+  uint64_t replaced = 0;          // an earlier Device's key, whose commands may not all be dead yet
   uint32_t preemptions_in_doubt = 0;  // by this host; each may explain the key's absence
 
  private:

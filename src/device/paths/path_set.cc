@@ -47,6 +47,7 @@ PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, const Devic
     : runtime_(runtime),
       lun_(lun),
       workers_(sessions.workers),
+      commands_paths_(std::move(sessions.of_commands)),
       source_(std::move(sessions.source)),
       links_(runtime, std::move(sessions), lun, std::move(disturbed)),
       tasks_(runtime),
@@ -86,6 +87,7 @@ Status PathSet::add(std::unique_ptr<Path> path) {
   spdlog::info("path {} is new", path->name());
   const size_t count = links_.count();
   Link& link = links_.add(std::move(path));
+  watch_.forget(link);
   if (link.index() == count) tasks_.spawn(keeper_.keep_usable(link));
   return ok();
 }

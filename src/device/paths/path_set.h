@@ -28,6 +28,7 @@ class PathSet {
 
   Status add(std::unique_ptr<Path> path);
   void take_no_more_paths() { is_leaving_ = true; }
+  Task<Status> check_commands() { return shared_keys_.check_commands(commands_paths_); }
 
   std::vector<PathState> states() const { return links_.states(); }
   Links& links() { return links_; }
@@ -72,6 +73,7 @@ class PathSet {
   Runtime& runtime_;
   const KnownLun& lun_;
   const std::vector<Runtime*> workers_;
+  const std::vector<std::unique_ptr<Path>> commands_paths_;
   const std::unique_ptr<PathSource> source_;
   Links links_;
   TaskGroup tasks_;

@@ -158,13 +158,17 @@ Task<Status> Registration::give_key(Link& link) {
   Semaphore::Permit turn;
   if (link.path().naming() != Naming::own) turn = co_await turn_.acquire();
   // A witness here spares the array a key of no use.
-  CO_ASSIGN(const auto present, co_await read_keys_with_witness(link, registered_));
+  CO_ASSIGN(auto present, co_await read_keys_with_witness(link, registered_));
   const Key host = key_.value_or(Key{});
   CO_TRY(co_await shared_.check_told_apart(link, host, present));
   if (shared_.are_expected() && turn) {
     // Or a REGISTER could be on its way while the others use the key, and outlast a takeover.
     CO_ASSIGN(const bool has_one, co_await shared_.adopt(link, host, present));
     if (has_one) co_return ok();
+    // It lacks the others' keys because it is apart from them only if they still have those.
+    if (guard("shared_key_is_looked_for_again")) {
+      CO_ASSIGN(present, co_await read_keys_with_witness(link, registered_));
+    }
     CO_TRY(shared_.check_may_register(link, host, present));
   }
   const Status status = co_await register_path(link, present);

@@ -100,6 +100,12 @@ Task<Status> release_lun(PathSet& paths) {
 // The extra sessions come last, so that they take no place that a path needs.
 Task<Status> join_lun(PathSet& paths, Key key) {
   CO_TRY(co_await paths.registration().register_key(key));
+  // Before a leaver's key goes, since the holder of the reservation may look told apart. Nor does
+  // a host that fails here leave in order, which would make it the holder.
+  if (const Status safe = co_await paths.check_commands(); !safe) {
+    paths.end(safe.error().message);
+    co_return safe;
+  }
   if (paths.links().extra().empty()) co_return ok();
   (void)co_await remove_leavers_keys(paths);
   co_await paths.registration().open_extra_sessions();

@@ -8,6 +8,28 @@
 #include "device/scsi/sessions.h"
 
 namespace atsfs {
+namespace {
+
+Task<Result<bool>> passes_the_reservation(Runtime& runtime, Path& path) {
+  const Status read = co_await outlast_old_sessions(runtime, path);
+  if (failed_with(read, Code::denied)) co_return false;
+  CO_TRY(read);
+  auto question = scsi::read_reservation();
+  Reply reply = co_await execute_patiently(runtime, path, question);
+  CO_TRY(scsi::to_status(reply, "read the reservation"));
+  co_return scsi::parse_is_reserved(question.received(reply));
+}
+
+Task<Result<bool>> is_let_in_as_its_host(Runtime& runtime, Path& path) {
+  constexpr Duration patience = 5s;
+  if (path.naming() == Naming::own) co_return false;
+  const TimerId timer = runtime.schedule(patience, [&] { path.disconnect(); });
+  const Result<bool> is_let_in = co_await passes_the_reservation(runtime, path);
+  runtime.cancel(timer);
+  co_return is_let_in;
+}
+
+}  // namespace
 
 std::vector<Link*> SharedKeys::sharers_of(const Link& link) {
   std::vector<Link*> sharers;
@@ -49,22 +71,43 @@ Task<Status> SharedKeys::check_told_apart(Link& link, Key host,
   if (has_its_key || !may_have_a_namesake(link) || !guard("sessions_of_one_name_are_told_apart")) {
     co_return ok();
   }
-  const Status read = co_await outlast_old_sessions(runtime_, link.path());
-  if (failed_with(read, Code::denied)) co_return ok();
-  CO_TRY(read);
-  auto question = scsi::read_reservation();
-  Reply reply = co_await execute_patiently(runtime_, link.path(), question);
-  CO_TRY(scsi::to_status(reply, "read the reservation"));
-  CO_ASSIGN(const bool is_reserved, scsi::parse_is_reserved(question.received(reply)));
-  if (!is_reserved) co_return ok();
+  CO_ASSIGN(const bool is_let_in, co_await passes_the_reservation(runtime_, link.path()));
+  if (!is_let_in) co_return ok();
   if (link.path().naming() == Naming::hosts) {
     // Its ISID is an old one, and may have a key of its own. Only then is this a conflict.
     auto probe = scsi::reservation_out(scsi::ReservationAction::register_key, 0, 0);
-    reply = co_await execute_patiently(runtime_, link.path(), probe);
+    const Reply reply = co_await execute_patiently(runtime_, link.path(), probe);
     if (reply.outcome == Outcome::reservation_conflict) co_return ok();
     CO_TRY(scsi::to_status(reply, "ask for a key"));
   }
   co_return fail(Code::invalid, "{}", needs_a_name_each);
+}
+
+Task<Status> SharedKeys::check_commands(std::span<const std::unique_ptr<Path>> commands_paths) {
+  constexpr int max_failed_logins = 20;
+  auto has_plain_name = [](const Link& link) { return link.path().naming() != Naming::own; };
+  if (commands_paths.empty() || std::ranges::none_of(links_.all(), has_plain_name) ||
+      !guard("writer_tests_its_commands_name")) {
+    co_return ok();
+  }
+  for (int failed_logins = 0;; co_await links_.pause(500ms)) {
+    CO_ASSIGN(const Link* link, co_await links_.wait_for_usable());
+    // An array may admit by name and portal, and the first path has the plain name if any has.
+    if (failed_logins == 0 && links_.all().front().is_answering()) link = &links_.all().front();
+    Path& path = *commands_paths[link->index()];
+    const Status login = co_await path.connect();
+    Result<bool> is_let_in = false;  // a command that is refused does no harm
+    if (login) is_let_in = co_await is_let_in_as_its_host(runtime_, path);
+    path.disconnect();
+    if (failed_with(login, Code::not_ready) || failed_with(login, Code::io)) {
+      if (++failed_logins < max_failed_logins) continue;
+      co_return fail(Code::not_ready, "cannot test a further session: {}", login.error().message);
+    }
+    if (is_let_in == true) co_return fail(Code::invalid, "{}", needs_a_name_each);
+    if (failed_with(is_let_in, Code::not_ready)) continue;
+    CO_TRY(is_let_in);
+    co_return links_.check_not_ended();
+  }
 }
 
 Status SharedKeys::take_number(Link& link, size_t number) {
@@ -90,7 +133,7 @@ Status SharedKeys::check_may_register(const Link& link, Key host,
                                       const std::vector<uint64_t>& present) {
   if (!are_expected_ || !guard("shared_key_waits_for_every_path")) return ok();
   for (const Link& other : links_.all()) {
-    const bool is_known_apart = link.key.registrations() > 0 && other.key.registrations() > 0 &&
+    const bool is_known_apart = link.key.is_number_proven && other.key.is_number_proven &&
                                 link.key.number != other.key.number;
     if (&other == &link || is_known_apart || other.is_gone() || links_.is_extra(other)) continue;
     const bool is_unaware = other.key.is_established() &&

@@ -30,6 +30,9 @@ class SharedKeys {
   Task<Result<bool>> adopt(Link& link, Key host, const std::vector<uint64_t>& present);
   // Fails if the path is admitted under another session's key. It changes nothing.
   Task<Status> check_told_apart(Link& link, Key host, const std::vector<uint64_t>& present);
+  // The same test of a command's session, made while our key is there to show the answer. Once we
+  // are fenced the command cannot make it, and its REGISTER would let our late writes in.
+  Task<Status> check_commands(std::span<const std::unique_ptr<Path>> commands_paths);
   Status check_may_register(const Link& link, Key host, const std::vector<uint64_t>& present);
   // Of a path whose old sessions have just been shown to be dead.
   void end_predecessors(const Link& link);

@@ -206,7 +206,7 @@ void StallWatch::inspect(Link& link) {
   }
   // An array may end commands in silence, and say so only in reply to the next one.
   bool overdue = oldest > 0 && guard("overdue_commands_prompt_a_probe");
-  const bool is_compared = links_.paths() > 1 && is_active(link.port.state);
+  const bool is_compared = links_.most_paths() > 1 && is_active(link.port.state);
   if (is_compared) watched_[link.index()].probe = {.bytes_ahead = bytes_on_path_of(link)};
   if (overdue || is_compared || (quiet && links_.count() > 1)) tasks_.spawn(probe(link));
 }

@@ -21,6 +21,7 @@ class StallWatch {
   Task<> run();  // until the links have ended
   void drop_holders_of_older_than(Duration age);
   void set_grace(Duration grace);
+  void forget(const Link& link) { watched_[link.index()] = {}; }  // it has a new path
   void note_heartbeat(Link& link, Instant sent);  // or any other answer in the control lane
 
  private:

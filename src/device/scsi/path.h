@@ -61,8 +61,8 @@ enum class Naming : uint8_t {
 };
 inline constexpr std::string_view needs_a_name_each =
     "this array does not tell sessions of one initiator name apart, so each needs its own: let it "
-    "admit NAME:path2, NAME:path3 and so on for a host (or give it one path and --sessions 1), "
-    "and NAME:observer for commands";
+    "admit NAME:observer for every host, and NAME:path2, NAME:path3 and so on for its further "
+    "paths and sessions";
 
 class SharedSession;
 
