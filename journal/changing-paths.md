@@ -40,7 +40,7 @@ The test changes nothing: a session that has no key and can read a reserved LUN 
 all other sessions of the name that holds the reservation, so that they look told apart. The second shows once the session has registered and is still refused, and fails the mount.
 We had expected it to be rare, but the first host to mount becomes the holder. The first let a command on a fenced host admit that host's late writes, and no command can
 know that without registering. So whoever writes under the plain name makes the test for its commands as it joins, while it has a key, and does not go on if they would share it.
-Still blind: a host with one session that already holds the reservation, or a daemon of 0.2, on a LIO in disguise that admits only its one name.
+Still blind, on a LIO in disguise that admits only its one name: a daemon of 0.2, a host with one session that already holds the reservation, and one whose test could not log in.
 
 An extra session that the array turned away by hanging up was asked for again for ever. It is now given up after ten attempts that failed while its path worked.
 

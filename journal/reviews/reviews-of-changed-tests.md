@@ -261,3 +261,4 @@ The stall now lasts until the fence. A second reader found the system right and 
 |---|---|
 | `test_a_name_that_is_not_admitted_costs_only_its_session` (7069fa1) | Weaker: it gave the reservation to another host, and so went round a mount that now failed. Restored, and run on an array that admits by name too. The system is mended. |
 | The pin of `extra_session_refused` (7069fa1) | Stricter: 400 seeds of a whole cluster must reach it, and the unit test that it named still runs. |
+| `SharedRegistration.AKeyThatOnePathReplacedIsNotCalledDrained` (by this review) | It needed its guard only if the same path happened to register first in both lives. One portal is now slower, so it always does. |

@@ -277,6 +277,8 @@ TEST(SharedRegistration, NorDoesANewPathInThePlaceOfOneThatWasApart) {
 TEST(SharedRegistration, AKeyThatOnePathReplacedIsNotCalledDrained) {
   expect_guarded("shared_key_is_not_drained_by_one", [] {
     OneName rig(by_port);
+    // Only a path with the old key's number can tell that it has replaced it.
+    rig.array.inject({.effect = Effect::slow, .scope = {"alpha", 2}, .delay = 20ms});
     Device& first = **rig.mount({{1}, {2}}, shared);
     const PathBits used = first.propose_paths();
     first.abandon("it was killed");
@@ -343,6 +345,15 @@ TEST(OneInitiatorName, ACommandOnAFencedHostLetsNoLateWriteIn) {
   OneName ordinary;
   ordinary.join("beta", DeviceRig::key_of(2));
   EXPECT_TRUE(mount(ordinary));
+}
+
+TEST(OneInitiatorName, AHostWhoseCommandsAreHungUpOnMounts) {
+  OneName rig;
+  Sessions sessions;
+  sessions.paths.push_back(rig.make({1}, Naming::hosts));
+  sessions.of_commands.push_back(rig.make({2}, Naming::borrowed));
+  rig.cut_off("alpha", 2);
+  EXPECT_TRUE(rig.mount(std::move(sessions)));
 }
 
 TEST(OneInitiatorName, TheHolderOfTheReservationOnLioIsToldWhyItCannotMount) {

@@ -1,5 +1,7 @@
 #include "device/paths/shared_keys.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
@@ -20,8 +22,7 @@ Task<Result<bool>> passes_the_reservation(Runtime& runtime, Path& path) {
   co_return scsi::parse_is_reserved(question.received(reply));
 }
 
-Task<Result<bool>> is_let_in_as_its_host(Runtime& runtime, Path& path) {
-  constexpr Duration patience = 5s;
+Task<Result<bool>> is_let_in_as_its_host(Runtime& runtime, Path& path, Duration patience) {
   if (path.naming() == Naming::own) co_return false;
   const TimerId timer = runtime.schedule(patience, [&] { path.disconnect(); });
   const Result<bool> is_let_in = co_await passes_the_reservation(runtime, path);
@@ -84,29 +85,32 @@ Task<Status> SharedKeys::check_told_apart(Link& link, Key host,
 }
 
 Task<Status> SharedKeys::check_commands(std::span<const std::unique_ptr<Path>> commands_paths) {
-  constexpr int max_failed_logins = 20;
+  constexpr Duration snub = 2s, longest_patience = 20s;
   auto has_plain_name = [](const Link& link) { return link.path().naming() != Naming::own; };
   if (commands_paths.empty() || std::ranges::none_of(links_.all(), has_plain_name) ||
       !guard("writer_tests_its_commands_name")) {
     co_return ok();
   }
-  for (int failed_logins = 0;; co_await links_.pause(500ms)) {
+  const Instant start = runtime_.now();
+  for (Duration patience = 5s;; patience = std::min(2 * patience, longest_patience)) {
     CO_ASSIGN(const Link* link, co_await links_.wait_for_usable());
     // An array may admit by name and portal, and the first path has the plain name if any has.
-    if (failed_logins == 0 && links_.all().front().is_answering()) link = &links_.all().front();
+    if (links_.all().front().is_answering()) link = &links_.all().front();
     Path& path = *commands_paths[link->index()];
     const Status login = co_await path.connect();
     Result<bool> is_let_in = false;  // a command that is refused does no harm
-    if (login) is_let_in = co_await is_let_in_as_its_host(runtime_, path);
+    if (login) is_let_in = co_await is_let_in_as_its_host(runtime_, path, patience);
     path.disconnect();
-    if (failed_with(login, Code::not_ready) || failed_with(login, Code::io)) {
-      if (++failed_logins < max_failed_logins) continue;
-      co_return fail(Code::not_ready, "cannot test a further session: {}", login.error().message);
-    }
     if (is_let_in == true) co_return fail(Code::invalid, "{}", needs_a_name_each);
-    if (failed_with(is_let_in, Code::not_ready)) continue;
-    CO_TRY(is_let_in);
-    co_return links_.check_not_ended();
+    // To hang up or be silent is a refusal only if it lasts, and our own session does.
+    const bool may_be_an_outage = failed_with(login, Code::not_ready) &&
+                                  (runtime_.now() < start + snub || !link->path().is_connected());
+    if (!may_be_an_outage && !failed_with(is_let_in, Code::not_ready)) {
+      if (!login) spdlog::warn("commands cannot log in on this host: {}", login.error().message);
+      CO_TRY(is_let_in);
+      co_return links_.check_not_ended();
+    }
+    co_await links_.pause(500ms);
   }
 }
 
