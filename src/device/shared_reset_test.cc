@@ -107,6 +107,20 @@ TEST(SharedReset, ALeaderThatIsStuckIsReplaced) {
   EXPECT_TRUE(hosts.is_overwritten_for_good("beta", 200));
 }
 
+TEST(SharedReset, ItsEndIsToldAlthoughTheArrayIsBusyJustThen) {
+  Hosts hosts;
+  const san::FaultId slow_reset =
+      hosts.array.inject({hold_in_fabric, {.operations = {Operation::management}}});
+  const auto first = hosts.hold("alpha", 100), second = hosts.hold("beta", 200);
+  hosts.cut_paths_of_held_writes();
+  hosts.world.run_for(2500ms);
+  hosts.array.inject({busy, {.operations = {Operation::compare_and_write}}, 1s});
+  hosts.array.clear(slow_reset);
+  hosts.world.run_for(3s);
+  EXPECT_TRUE(has_succeeded(first) && has_succeeded(second));
+  EXPECT_EQ(hosts.resets(), 1);
+}
+
 TEST(SharedReset, ABoardThatIsSpoiltOrUnreadableStopsNobody) {
   for (const bool is_readable : {true, false}) {
     Hosts hosts;

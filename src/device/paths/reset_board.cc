@@ -80,6 +80,8 @@ Task<Status> ResetBoard::lead(SectorBytes begun, uint64_t number) {
   for (uint32_t tries = 0; tries < max_tries_to_tell; ++tries) {
     const Status told = co_await swap(begun, ended);
     if (!failed_with(told, Code::not_ready)) break;
+    // Every host is sending its commands again, so the array may well be full.
+    co_await links_.pause(std::min<Duration>(1ms * (1 << tries), between_looks));
   }
   co_return links_.check_not_ended();
 }
