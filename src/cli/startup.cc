@@ -56,7 +56,8 @@ Result<std::optional<int>> Startup::go_into_background() {
 }
 
 void Startup::announce_ready(DaemonLog& log) {
-  notify_systemd("READY=1\nSTATUS=");
+  notify_systemd("READY=1");
+  notify_systemd("STATUS=");
   if (pipe_to_parent_ < 0) return;
   log.switch_to_syslog();
   spdlog::set_level(spdlog::level::info);
