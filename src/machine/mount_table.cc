@@ -16,6 +16,8 @@
 #include <sstream>
 #include <vector>
 
+#include "device/open.h"
+
 namespace atsfs {
 namespace fs = std::filesystem;
 namespace {
@@ -41,7 +43,11 @@ std::optional<MountRow> parse_row(const std::string& line) {
   if (dash - words.begin() < 6 || words.end() - dash < 3) return std::nullopt;
   MountRow row{{unescape(words[4]), words[2], unescape(dash[2])}};
   if (dash[1] == "fuse.atsfs" || dash[1] == "fuse.glusterfs") {
-    row.kind = row.entry.source.starts_with(file_mount_prefix) ? file : volume;
+    if (row.entry.source.starts_with(file_mount_prefix)) {
+      row.kind = file;
+    } else if (dash[1] == "fuse.atsfs" || is_device_url(row.entry.source)) {
+      row.kind = volume;  // and not the real GlusterFS, whose source is server:/volume
+    }
   }
   std::string_view key = "user_id=";
   if (size_t at = words.back().find(key); at != std::string::npos) {

@@ -1,6 +1,7 @@
 """Starting and stopping a daemon, and who may talk to it."""
 
 import errno
+import json
 import os
 import shutil
 import signal
@@ -100,6 +101,19 @@ def test_a_live_mountpoint_is_not_mounted_over(pair, tmp_path):
     refusal = pair.atsfs("mount", pair.url, pair.hosts[0].mount, "--run-directory", tmp_path,
                          check=False)
     assert "already mounted" in refusal.stderr
+
+
+def test_a_real_glusterfs_is_not_taken_for_a_volume(tmp_path):
+    """Or libvirt's hook would stop the migrations of its guests."""
+    with opened("/dev/fuse") as device:
+        options = f"fd={device},rootmode=40000,user_id=0,group_id=0"
+        subprocess.run(["mount", "--internal-only", "-t", "fuse.glusterfs", "-o", options,
+                        "server:/vms", tmp_path], pass_fds=[device], check=True)
+    try:
+        answer = run(program("atsfs"), "can-migrate", tmp_path, "--from-any", "--json").stdout
+    finally:
+        run("umount", "--lazy", "--no-canonicalize", tmp_path)
+    assert json.loads(answer)["can_migrate"]
 
 
 def test_the_control_socket_serves_only_root_and_the_owner(make_lab):
