@@ -3,28 +3,33 @@
 libvirt's system paths are fixed, so it runs in namespaces where they lead into the lab.
 """
 
+import contextlib
 import itertools
 import os
+import re
+import signal
 import subprocess
 import uuid
 from pathlib import Path
 
-from processes import ROOT, wait_until
+from processes import ROOT, is_running, wait_until
 
 QEMU_USER = 64055
+EXPORTED_FILES = Path("/run/libvirt/exports")  # leads to a place of each host's own
 BOOT_OFFSETS = itertools.count(100, 100)  # libvirt tells its own labels by the time of the boot
 SYSTEM_PATHS = ["/etc/libvirt", "/run/libvirt", "/var/lib/libvirt", "/var/log/libvirt",
                 "/var/cache/libvirt", "/etc/passwd", "/etc/group"]
 
 # A copy of another lab's mount in here would keep that one from ending.
 START = """set -e
-awk -v own="$MOUNT" '$3 ~ /^fuse/ && $2 != own {print $2}' /proc/mounts | xargs -r umount -lc || true
+awk -v own="$MOUNT" '$3 ~ /^fuse/ && $2 != own {print $2}' /proc/mounts | xargs -rn1 umount -lc || true
 for path in $SYSTEM_PATHS; do mount --bind "$OWN$path" "$path"; done
 mount --bind "$MOUNT" "$VOLUME"
+mount --make-shared "$OWN/exports"
 mount -t sysfs sysfs /sys
 hostname "$NAME"
-libvirtd --pid-file /run/libvirt/pid &
-wait  # as process 1, the shell must stay to reap QEMU
+# As process 1, the shell must stay to reap QEMU.
+while libvirtd --pid-file /run/libvirt/pid; do :; done
 """
 
 QEMU_CONF = """user = "libvirt-qemu"
@@ -32,17 +37,29 @@ group = "libvirt-qemu"
 security_driver = "none"
 stdio_handler = "file"
 cgroup_controllers = []
-namespaces = []
+namespaces = [{namespaces}]
 """
+
+
+def child(process, name):
+    def is_it(stat):
+        with contextlib.suppress(OSError):
+            return re.match(rf"\d+ \({name}\) [^Z] {process} ", stat.read_text())
+    return next(int(stat.parent.name) for stat in Path("/proc").glob("[0-9]*/stat") if is_it(stat))
 
 
 class LibvirtHost:
     """It sees the host's mount at `volume`, a path that all hosts share."""
 
-    def __init__(self, host, volume):
+    def __init__(self, host, volume, isolates_qemu=False):
         self.host, self.own = host, host.directory / "libvirt"
         self.uri = f"qemu+unix:///system?socket={self.own}/run/libvirt/libvirt-sock"
-        self._write_files()
+        self._write_files(isolates_qemu)
+        # The daemon's mounts in here reach libvirtd, as do those in a real host's /run.
+        self.exports = self.own / "exports"
+        self.exports.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "--make-shared", "exports", self.exports], check=True)
+        Path(f"{self.own}{EXPORTED_FILES}").symlink_to(self.exports)
         environment = {"MOUNT": host.mount, "OWN": self.own, "VOLUME": volume, "NAME": host.name,
                        "SYSTEM_PATHS": " ".join(SYSTEM_PATHS),
                        "PATH": f"{Path(host.program).parent}:/usr/sbin:/usr/bin:/sbin:/bin"}
@@ -50,11 +67,11 @@ class LibvirtHost:
             # With a PID namespace, its guests end with it.
             self.process = subprocess.Popen(
                 ["setpriv", "--pdeathsig", "KILL", "unshare", "--mount", "--uts", "--pid",
-                 "--net", "--mount-proc", "--kill-child",
+                 "--net", "--mount-proc", "--kill-child", "--propagation", "slave",
                  "--time", "--boottime", str(next(BOOT_OFFSETS)), "sh", "-c", START],
                 env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
-    def _write_files(self):
+    def _write_files(self, isolates_qemu):
         for path in SYSTEM_PATHS:
             if not os.path.isfile(path):
                 os.makedirs(path, exist_ok=True)
@@ -62,7 +79,7 @@ class LibvirtHost:
         for name, text in {
             "passwd": f"root:x:0:0::/root:/bin/sh\nlibvirt-qemu:x:{QEMU_USER}:{QEMU_USER}::/:\n",
             "group": f"root:x:0:\nlibvirt-qemu:x:{QEMU_USER}:\n",
-            "libvirt/qemu.conf": QEMU_CONF,
+            "libvirt/qemu.conf": QEMU_CONF.format(namespaces='"mount"' * isolates_qemu),
             "libvirt/libvirtd.conf": f'host_uuid = "{uuid.uuid4()}"\nauth_unix_rw = "none"\n'
                                      'auth_unix_ro = "none"\n',
         }.items():
@@ -78,6 +95,7 @@ class LibvirtHost:
     def __exit__(self, *_):
         self.process.kill()
         self.process.wait()
+        subprocess.run(["umount", "--lazy", self.exports], check=True)
         for log in (self.own / "log", *self.own.glob("var/log/libvirt/qemu/*.log")):
             print(f"---- {log}\n{log.read_text()[-1500:]}")
 
@@ -86,6 +104,17 @@ class LibvirtHost:
             assert self.process.poll() is None, "libvirtd has ended"
             return self.attempt("list").returncode == 0
         wait_until(ready, "libvirtd to start")
+
+    def run_inside(self, *command):
+        subprocess.run(["nsenter", "--all", "--target", str(child(self.process.pid, "sh")), *command],
+                       check=True, timeout=300)
+
+    def restart_libvirtd(self):
+        """Its guests stay."""
+        old = child(child(self.process.pid, "sh"), "libvirtd")
+        os.kill(old, signal.SIGTERM)
+        wait_until(lambda: not is_running(old), "libvirtd to end")
+        self.wait_until_ready()
 
     def attempt(self, *arguments):
         return subprocess.run(["virsh", "--connect", self.uri, *map(str, arguments)], text=True,

@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 from guest import KERNEL_ARGUMENTS, build_initramfs, kernel
-from libvirt_host import QEMU_USER, LibvirtHost
+from libvirt_host import EXPORTED_FILES, QEMU_USER, LibvirtHost
 from machines import IO_ERROR, LOAD, MEMORY_MIB, MODULES, PROGRESS, WRONG_DATA
 from processes import ROOT, wait_until
 
@@ -43,8 +43,14 @@ VHOST_DISK = """<disk type='vhostuser' device='disk'>
   <target dev='vda' bus='virtio'/>
 </disk>"""
 
+EXPORTED_FILE = EXPORTED_FILES / "guest/disk.qcow2"  # the hook must make its directory
+DISKS = {"file": FILE_DISK, "vhost": VHOST_DISK,
+         "exported": re.sub("<source.*?>", f"<source file='{EXPORTED_FILE}'/>", FILE_DISK)
+         .replace("'volume'", "'file'")}
+PLACES = {"vhost": "socket='{socket}' owner='libvirt-qemu'", "exported": f"file='{EXPORTED_FILE}'"}
+
 EXPORT = """<atsfs:exports xmlns:atsfs='urn:atsfs:libvirt'>
-  <atsfs:export image='{image}' socket='{socket}' owner='libvirt-qemu'/>
+  <atsfs:export image='{image}' {place}/>
 </atsfs:exports>"""
 
 RESUME = "<atsfs:resume xmlns:atsfs='urn:atsfs:libvirt:resume' mountpoint='{}'/>"
@@ -69,7 +75,8 @@ class Site:
         (lab.directory / "emulator").chmod(0o755)
         build_initramfs(self.lab.directory / "initramfs", MODULES, [LOAD],
                         script="numbered-blocks run /dev/vda &")
-        self.hosts = [stack.enter_context(LibvirtHost(host, self.volume)) for host in self.lab.hosts]
+        self.hosts = [stack.enter_context(LibvirtHost(host, self.volume, kind == "exported"))
+                      for host in self.lab.hosts]
         for host in self.hosts:
             host.wait_until_ready()
             host.virsh("pool-create-as", "vms", "dir", "--target", self.volume)
@@ -80,14 +87,14 @@ class Site:
     def xml(self, host, resumes=False):
         """The daemons share one machine, so each needs a socket of its own."""
         places = {"image": self.volume / "disk", "socket": host.host.directory / "disk.socket"}
-        vhost = self.kind == "vhost"
-        metadata = EXPORT.format(**places) if vhost else ""
+        place = PLACES.get(self.kind)
+        metadata = EXPORT.format(place=place.format(**places), **places) if place else ""
         if resumes:
             metadata = metadata.replace(" owner=", " hold='yes' owner=") + RESUME.format(self.volume)
         path = host.own / "guest.xml"
         path.write_text(DOMAIN.format(
             metadata=metadata, boot=self.lab.directory,
-            disk=VHOST_DISK.format(**places) if vhost else FILE_DISK, arguments=KERNEL_ARGUMENTS,
+            disk=DISKS[self.kind].format(**places), arguments=KERNEL_ARGUMENTS,
             memory_kib=MEMORY_MIB * 1024))
         return path
 
@@ -143,7 +150,7 @@ def test_pool_start_migrate_and_stop(make_site):
     site.lab.check()
 
 
-@pytest.mark.parametrize("kind", ["file", "vhost"])
+@pytest.mark.parametrize("kind", DISKS)
 def test_hook_resumes_a_guest_that_asks_for_it(make_site, kind):
     site = make_site(kind)
     first, second = site.hosts
@@ -170,7 +177,7 @@ def wait_until_marked(host):
                "the hook to mark the domain with its host")
 
 
-@pytest.mark.parametrize("kind", ["file", "vhost"])
+@pytest.mark.parametrize("kind", DISKS)
 def test_hook_fails_a_migration_off_a_fenced_host_until_the_guest_is_resumed(make_site, kind):
     site = make_site(kind, mount_options=["--subtype", "glusterfs"])
     first, second = site.hosts
@@ -210,8 +217,9 @@ def test_hook_fails_the_migration_of_a_guest_that_runs_elsewhere_and_ends_it_if_
         wait_until(lambda: "guest" not in first.virsh("list"), "the hook to end the guest")
 
 
-def test_libvirt_takes_a_plain_mount_for_unshared(make_site):
-    site = make_site("file")
+@pytest.mark.parametrize("kind", ["file", "exported"])
+def test_libvirt_takes_a_plain_mount_for_unshared(make_site, kind):
+    site = make_site(kind)
     first, second = site.hosts
     first.virsh("create", site.xml(first))
     assert "without shared storage" in first.attempt(*site.migration(first, second, "--live")).stderr
@@ -246,3 +254,42 @@ def test_hook_exports_the_disk_wherever_the_guest_goes(make_site):
         wait_for_progress(target)
         assert [row["state"] for row in target.host.call("exports")] == ["serving"]
         assert source.host.call("exports") == []
+
+
+def test_hook_exports_a_file_wherever_the_guest_goes(make_site):
+    site = make_site("exported", mount_options=["--subtype", "glusterfs"])
+    first, second = site.hosts
+    image = second.host.mount / "disk"
+
+    def runs_only_on(host):
+        wait_for_progress(host)
+        assert image.stat().st_uid == QEMU_USER
+        for each in site.hosts:
+            assert [row["state"] for row in each.host.call("exports")] == ["serving"] * (each is host)
+
+    first.virsh("define", site.xml(first))
+    first.virsh("autostart", "guest")
+    (first.own / "vms.toml").write_text(f"mountpoint = '{site.volume}'")
+    first.run_inside(ROOT / "packaging/libvirt/autostart", first.own / "vms.toml")
+    assert first.virsh("domstate", "guest") == "running"
+    runs_only_on(first)
+    assert "trusted.libvirt.security.dac" in os.listxattr(image)
+    assert "lock" in second.attempt("create", site.xml(second)).stderr
+    first.restart_libvirtd()
+    runs_only_on(first)
+
+    first.virsh(*site.migration(first, second, "--live", "--suspend"))
+    assert (site.image()["holder"], site.image()["successor"]) == (None, second.host.name)
+    second.virsh("resume", "guest")
+    runs_only_on(second)
+
+    memory = site.lab.directory / "memory"
+    second.virsh("save", "guest", memory)
+    assert second.host.call("exports") == []
+    first.virsh("restore", memory)
+    runs_only_on(first)
+
+    first.virsh("destroy", "guest")
+    assert not os.listxattr(image) and image.stat().st_uid == 0
+    assert first.host.call("exports") == [] and not list(first.exports.glob("*/*"))
+    site.lab.check()
