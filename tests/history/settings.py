@@ -28,6 +28,7 @@ class Settings:
     pace: float = option(0.005, "mean seconds that a client thread rests between requests")
     bursts: int = option(0, "moments at which five hosts in six grow at once")
     exports: int = option(0, "guests on each host that use vhost-user-blk")
+    file_exports: int = option(0, "1 has most images opened through file exports")
     overwriters: int = option(0, "hosts that overwrite one place; as many others wait to take it")
     migrating_guests: int = option(0, "of each kind, and as many unaligned writers, on one machine")
     shared_images: int = option(0, "each that are handed off, shared read-only, and streamed")

@@ -13,7 +13,7 @@ import pytest
 from history import one_machine
 from history.checks.exports import check_exports
 from history.checks.small_files import DEAD, NAMING, check_open_files
-from history.clients.resumed_guests import WAYS
+from history.clients.resumed_guests import WAYS, WAYS_WITH_FILES
 from history.clients.users import BURST_WRITES, burst_times
 from history.faults import array_profiles
 from history.faults.schedule import EVERYONE, Fault, restart_in_power_cut
@@ -24,6 +24,7 @@ STALL_SECONDS = 90
 # These have a light load and the default grace, so they can run beside the others.
 mostly_waits = pytest.mark.xdist_group("long_stalls")
 second_lane = pytest.mark.xdist_group("more_histories")
+third_lane = pytest.mark.xdist_group("file_export_histories")
 
 OUTAGES = (
     "kill,pause,stall_fabric,stall_array,stall_and_tear,cut,evict,restart,drop,lose_replies,"
@@ -153,6 +154,49 @@ def test_random_faults_on_an_array_whose_ports_change(run):
     settings = Settings(hosts=6, seed=7, seconds=30, fault_gap=1, paths=2, kinds=kinds, **NO_CACHE)
     assert "alua" in array_profiles.draw(settings)
     assert_suffered(passed(run(settings)), kinds)
+
+
+ODDITIES = (
+    "stall_and_garble,odd_answers,feign_success,refuse_for_now,fail_commands,run_out_of_space,"
+    "odd_news,standby,reconfigure,meddle,restart_in_power_cut,change_ports,slow_path,kill,evict,restart"
+)
+
+
+@third_lane
+@pytest.mark.parametrize(
+    "mix",
+    [
+        pytest.param({"seed": 9, "keepers": 1, **ONLY_OUTAGES}, id="outages"),
+        pytest.param({"seed": 14, "kinds": ODDITIES, "paths": 2, "cache": "protected"}, id="oddities"),
+    ],
+)
+def test_file_exports_under_random_faults(run, mix):
+    """Between them, the two runs have every kind of random fault."""
+    load = {"file_exports": 1, "migrating_guests": 1, "resumed_guests": 2, "pace": 0.01, **eager(4)}
+    settings = Settings(hosts=7, seconds=55, fault_gap=1, **load, **mix)
+    history = passed(run(settings))
+    assert_suffered(history, settings.kinds.replace("restart_in_power_cut", "stall_flushes"))
+    assert [str(violation) for violation in check_open_files(history, None)] == []
+    for what in ("fences", "images taken from a failed host", "stale guests resumed"):
+        assert history.tally[what] > 0, what
+    moves = history.by_kind["moved"]
+    assert {move.target for move in moves} == {"with locks", "without locks"}
+    assert {tuple(move.result) for move in moves} >= {
+        ("file", "file"), ("file", "mount"), ("mount", "file")}
+
+
+@third_lane
+def test_guests_on_file_exports_outlive_kills_and_are_resumed_after_evictions(run):
+    load = {"file_exports": 1, "resumed_guests": 6, "pace": 0.01, **eager(2)}
+    settings = Settings(hosts=4, seconds=36, keepers=1, **load, **DEFAULTS)
+    turns = list(enumerate(2 * settings.names))
+    kills = [Fault(2 + turn, "kill", host, 0) for turn, host in turns]
+    evictions = [Fault(12 + 2 * turn, "evict", host, 0) for turn, host in turns]
+    history = passed(run(settings, kills + evictions))
+    assert [str(violation) for violation in check_open_files(history, None)] == []
+    assert history.tally["kills that an open file outlived"] > 0
+    for way in WAYS_WITH_FILES:
+        assert history.tally[f"guests resumed ({way})"] > 0, way
 
 
 def test_guests_outlive_restarts_in_which_a_silent_array_loses_its_cache(run):

@@ -6,7 +6,7 @@ import re
 from history.checks.history import AUDIT_LAG, CHANGES, LOCKS, NO_SILENCE, Violation
 from history.checks.progress import setbacks
 from history.checks.spans import Spans
-from history.clients.resumed_guests import REFUSED, RESUMED, SUSPENDED, UNANSWERED
+from history.clients.resumed_guests import HELD, ON_A_SOCKET, REFUSED, RESUMED, SUSPENDED, UNANSWERED
 from history.record import NEVER
 
 TRANSFERS = CHANGES | {"read", "fsync"}
@@ -53,7 +53,7 @@ class Guest:
 
     def had_let_go(self, rival):
         """A daemon that is stopped gives up its exports' leases, and then only a write counts."""
-        return rival.kind in LOCKS and self.way != "mount" and any(
+        return rival.kind in LOCKS and self.way in ON_A_SOCKET and any(
             fault.path == "restart"
             and self.boot.start < fault.end
             and fault.start < rival.end
@@ -96,7 +96,7 @@ class Guest:
         settings = self.history.settings
         faults = [f for f in self.history.faults_of(self.host) if f.path not in NO_SILENCE]
         silence = Spans([*((f.start, f.end) for f in faults), *self.history.overload(self.host)])
-        is_harmless = (self.way != "mount" or settings.keepers) and (
+        is_harmless = (self.way in ON_A_SOCKET or settings.keepers) and (
             silence.amount_within(resume.start, failure.end) < settings.window - HEARTBEATS_TO_SPARE
         )
         return any(
@@ -191,7 +191,7 @@ def check_going_on(history):
 
 def check_held(history):
     """With `--hold` a request fails if the guest is refused or the daemon is stopped, and only then."""
-    for guest in (each for each in guests(history) if each.way == "hold"):
+    for guest in (each for each in guests(history) if each.way in HELD):
         refusal = guest.refusal
         for failure in guest.failures[:1]:
             asked = guest.answered(REFUSED, UNANSWERED) if refusal else []

@@ -5,6 +5,7 @@ import pytest
 from history.checks import commands, contents, leases, names, progress, space, verdict
 from history.checks.audit import Auditor
 from history.checks.stories import BLOCK, FILE, PATH, Stories, Story
+from history.clients.file_export import THROUGH_A_FILE
 from history.clients import stamps
 from history.clients.stamps import ZEROS
 from history.settings import MIB
@@ -358,6 +359,13 @@ def no_exported_guest_ever_ran(story, falsified):
     story.settings.exports = 1
     story.holder("h0")
     story.open("h1", "export") if falsified else story.holder("h1", "export")
+
+
+@STORIES.of("test", verdict.check_exports_were_used)
+def no_file_export_was_ever_written(story, falsified):
+    story.settings.file_exports = 1
+    story.holder("h0")
+    story.entries[0].result = "mount" if falsified else THROUGH_A_FILE
 
 
 @STORIES.of("limit", commands.check_caps)

@@ -19,6 +19,7 @@ from history.checks import (
     space,
 )
 from history.checks.history import History, Violation
+from history.clients.file_export import THROUGH_A_FILE
 from history.faults import array_profiles
 from history.settings import Settings
 
@@ -81,6 +82,13 @@ def check_exports_were_used(history):
     )
     if history.settings.has_exports and not count:
         yield Violation("test", "no exported guest wrote anything")
+    if history.settings.file_exports:
+        history.tally["file exports that were written"] = count = sum(
+            handle.opened.result == THROUGH_A_FILE and bool(handle.taken)
+            for handle in history.handles.values()
+        )
+        if not count:
+            yield Violation("test", "nothing was written through a file export")
 
 
 CHECKS = [

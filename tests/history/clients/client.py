@@ -5,7 +5,11 @@ import errno
 import threading
 import traceback
 
-from history.clients.migrations import MigratingGuest, MigratingGuestWithoutLocks
+from history.clients.migrations import (
+    MigratingGuest,
+    MigratingGuestWithLocks,
+    MigratingGuestWithoutLocks,
+)
 from history.clients.mount import file_id
 from history.clients.multi_host import UnalignedWriter, VolumeFiller
 from history.clients.resumed_guests import GuestRunner
@@ -32,7 +36,8 @@ def multi_host_users(settings):
         users.append(VolumeFiller)
     users += [HandoffUser, ReadOnlySharer, SequentialWriter] * settings.shared_images
     users += [GuestRunner] * (settings.hosts * settings.resumed_guests)
-    return users + [MigratingGuestWithoutLocks] * settings.migrating_guests
+    users += [MigratingGuestWithoutLocks] * settings.migrating_guests
+    return users + [MigratingGuestWithLocks] * (2 * settings.migrating_guests * settings.file_exports)
 
 
 class Client:

@@ -3,12 +3,20 @@
 import concurrent.futures
 import contextlib
 import os
+import time
 
 from history.clients.export import ExportedImage
+from history.clients.file_export import ExportedFile, FileExport
 from history.clients.guest_io import GuestIo
+from history.clients.mount import Mount
 from history.clients.multi_host import MultiHostUser
 
 FLOOD_DEPTH = 32
+BOOTS_PER_IMAGE = 8
+
+
+def note_move(how, source, target):
+    target.mount.recorder.event("moved", target=how, result=[source.through, target.through])
 
 
 class MigratingGuest(MultiHostUser):
@@ -117,7 +125,7 @@ class MigratingGuestWithoutLocks(MultiHostUser):
             old.take()
             return None
         if reopens:  # as under -drive
-            target = qemu.enter_context(target.mount.open(target.path, os.O_RDWR | os.O_DIRECT))
+            target = qemu.enter_context(target.reopen(os.O_RDWR | os.O_DIRECT))
             new = GuestIo(target, self.choices, self.settings.pace)
         target.find_end()
         new.verify()
@@ -125,6 +133,7 @@ class MigratingGuestWithoutLocks(MultiHostUser):
             "arrive", file=target.file, target=source.mount.recorder.host
         ):
             new.take()
+        note_move("without locks", source, target)
         self.try_to_write(source)
         new.verify()
         return target
@@ -132,3 +141,63 @@ class MigratingGuestWithoutLocks(MultiHostUser):
     def try_to_write(self, image):
         with contextlib.suppress(OSError):
             GuestIo(image, self.choices, 0).take()
+
+
+class MigratingGuestWithLocks(MigratingGuest):
+    """A guest whose QEMU takes locks. It moves among three hosts, and between their mounts and their
+    file exports. Those are made once, and must outlast the guest's failures and the hosts'."""
+
+    def use(self, path):
+        with contextlib.ExitStack() as stack:
+            self.exports = {}
+            for host in self.choices.sample(self.settings.names, 3):
+                with contextlib.suppress(OSError), self.on(host) as mount:
+                    with mount.recorder.request("export_file", path=path):
+                        self.exports[host] = stack.enter_context(FileExport(mount, path))
+            for _ in range(BOOTS_PER_IMAGE):
+                if self.stopped() or len(self.exports) < 2:
+                    break
+                try:
+                    self.migrate(path)
+                except OSError:
+                    time.sleep(0.5)
+        self.somewhere(self.verify, path)
+
+    def migrate(self, path):
+        with contextlib.ExitStack() as running:
+            source, stale = self.start(running, path), []
+            self.run_on(source)
+            for _ in range(self.choices.randint(1, 4)):
+                self.work(source)
+                target = self.start(running, path, but=source.mount.recorder.host)
+                GuestIo(source, self.choices, 0).run(5, self.stopped)
+                source.depart()
+                if self.choices.random() < 0.2:
+                    source.come_back()
+                    GuestIo(source, self.choices, 0).take()
+                    stale.append(target)
+                else:
+                    self.run_on(target)
+                    note_move("with locks", source, target)
+                    stale.append(source)
+                    source = target
+            source.depart()  # so that nothing but their age keeps the others out
+            for image in stale:
+                image.resume()
+
+    def start(self, running, path, but=None):
+        host = self.choices.choice([name for name in self.exports if name != but])
+        mount = running.enter_context(Mount(self.recorder(host), self.exports[host].mountpoint))
+        flags = os.O_RDWR | self.choices.choice([0, os.O_DIRECT, os.O_DIRECT])
+        if self.choices.random() < 0.3:
+            image = mount.open(path, flags)
+        else:
+            image = ExportedFile(mount, path, flags, self.exports[host])
+        return running.enter_context(running.enter_context(image).in_a_qemu())
+
+    def run_on(self, image):
+        image.lock("lock")
+        image.find_end()
+        io = GuestIo(image, self.choices, 0)
+        io.verify()
+        io.take()

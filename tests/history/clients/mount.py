@@ -12,6 +12,7 @@ import mmap
 import os
 import struct
 import subprocess
+import sys
 
 from history.clients import stamps
 from history.clients.relay import CHANGED_READ, built
@@ -19,6 +20,15 @@ from processes import program
 
 KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 0x01, 0x02, 0x10
 LEASE_BYTES = {"lock": 101, "share": 201}
+QEMU = """
+import fcntl, struct, sys
+try:
+    fcntl.fcntl(int(sys.argv[1]), fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_RDLCK, 0, 100, 1, 0))
+    print(0, flush=True)
+except OSError as error:
+    print(error.errno, flush=True)
+sys.stdin.read()
+"""
 libc = ctypes.CDLL(None, use_errno=True)
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 
@@ -118,17 +128,21 @@ class Image(contextlib.AbstractContextManager):
     """One open file. Several threads may use it at once."""
 
     can_resize = True
+    through = "mount"
 
     def __init__(self, mount, kind, path, file, flags):
-        self.mount, self.path, self.file = mount, path, file
+        self.mount, self.path, self.file, self._departed = mount, path, file, False
         writable = flags & os.O_ACCMODE != os.O_RDONLY
-        with mount.recorder.request(kind, file=file, path=path, writable=writable) as answer:
-            self.descriptor = os.open(path, flags, 0o644, dir_fd=mount.root)
+        with self._opening(kind, writable) as answer:
+            self.descriptor = self._open(flags)
         self.handle = answer["id"]
 
     def __exit__(self, *_):
-        with self._request("close"):
+        with contextlib.nullcontext() if self._departed else self._request("close"):
             os.close(self.descriptor)
+
+    def reopen(self, flags):
+        return Image(self.mount, "open", self.path, self.file, flags)
 
     def write(self, offset, length):
         with self._request("write", offset=offset, length=length) as answer:
@@ -162,12 +176,41 @@ class Image(contextlib.AbstractContextManager):
 
     def lock(self, kind):
         """Takes a lease as QEMU does: "lock" for writing, "share" for a backing image."""
-        wanted = struct.pack("hhqqi", fcntl.F_RDLCK, os.SEEK_SET, LEASE_BYTES[kind], 1, 0)
         with self._request(kind):
-            try:
-                fcntl.fcntl(self.descriptor, fcntl.F_OFD_SETLK, wanted)
-            except BlockingIOError as error:
-                raise OSError(errno.EBUSY, "the way in which a lock is refused") from error
+            self._set_lease_byte(kind, fcntl.F_RDLCK)
+
+    @contextlib.contextmanager
+    def in_a_qemu(self):
+        """A guest is known by the process that locks byte 100, so each needs one of its own."""
+        command = [sys.executable, "-IS", "-c", QEMU, str(self.descriptor)]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen(command, pass_fds=[self.descriptor], **pipes) as qemu:
+            with self._request("start_qemu"):
+                if code := int(qemu.stdout.readline()):
+                    raise OSError(code, "cannot lock byte 100")
+            yield self
+
+    def depart(self):
+        """The source's half of a migration by QEMU's locks. To the record it is a close."""
+        self.fsync()
+        with self._request("close", target="unlock"):
+            self._set_lease_byte("lock", fcntl.F_UNLCK)
+        self._departed = True
+
+    def come_back(self):
+        """`cont` on the source of a cancelled migration. To the record it is a new handle."""
+        with self._opening("open", True) as answer:
+            self.handle, self._departed = answer["id"], False
+        self.lock("lock")
+
+    def resume(self):
+        """`cont` on a guest whose memory is older than the disk. It must not get to write."""
+        with self.mount.recorder.request("resume", path=self.path) as answer:
+            answer["result"] = "refused"
+            with contextlib.suppress(OSError):
+                self._set_lease_byte("lock", fcntl.F_RDLCK)
+                self._put(0, b"?" * stamps.SECTOR)
+                answer["result"] = "written"
 
     def exclude(self, call):
         """Takes a lock that is none of QEMU's, by "flock" or "lockf"."""
@@ -205,6 +248,20 @@ class Image(contextlib.AbstractContextManager):
         path = f"{(through or self.mount).mountpoint}/{self.path}"
         with self._request("handoff", target=successor):
             run_atsfs("handoff", path, "--to", successor, *options)
+
+    def _open(self, flags):
+        return os.open(self.path, flags, 0o644, dir_fd=self.mount.root)
+
+    def _opening(self, kind, writable):
+        fields = {"file": self.file, "path": self.path, "writable": writable}
+        return self.mount.recorder.request(kind, result=self.through, **fields)
+
+    def _set_lease_byte(self, kind, mode):
+        wanted = struct.pack("hhqqi", mode, os.SEEK_SET, LEASE_BYTES[kind], 1, 0)
+        try:
+            fcntl.fcntl(self.descriptor, fcntl.F_OFD_SETLK, wanted)
+        except BlockingIOError as error:
+            raise OSError(errno.EBUSY, "the way in which a lock is refused") from error
 
     def _set_lock(self, call, mode):
         if call == "flock":

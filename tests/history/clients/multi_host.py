@@ -8,8 +8,9 @@ import random
 import time
 
 from history.clients.byte_image import ByteImage, ByteIo, ByteValues
+from history.clients.file_export import attach
 from history.clients.guest_io import LARGE, REACH, REFUSALS, GuestIo, shape
-from history.clients.mount import Mount, file_id, run_atsfs
+from history.clients.mount import file_id, run_atsfs
 from history.clock import Clock
 from history.record import Recorder
 from history.settings import MIB
@@ -42,7 +43,7 @@ class MultiHostUser:
         return self.on(self.choices.choice([name for name in self.settings.names if name != but]))
 
     def on(self, host):
-        return Mount(self.recorder(host), f"{self.folder}/{host}/mnt")
+        return attach(self.settings, self.choices, self.recorder(host), f"{self.folder}/{host}/mnt")
 
     def somewhere(self, action, *arguments, until=0):
         """Tries hosts until it works on one. The checker will judge the errors."""

@@ -15,11 +15,14 @@ import threading
 import time
 
 from history.clients.export import ExportedImage
+from history.clients.file_export import ExportedFile
 from history.clients.guest_io import GuestIo
 from history.clients.multi_host import MultiHostUser
 from processes import program
 
 WAYS = ("mount", "export", "hold")
+WAYS_WITH_FILES = ("mount", "held file")  # "mount" then has file exports among its disks
+ON_A_SOCKET, HELD = {"export", "hold"}, {"hold", "held file"}
 RESUMED, REFUSED, SUSPENDED = "resumed", "refused", "suspended"  # what `atsfs resume` says
 UNLISTED, UNANSWERED = "unlisted", "unanswered"  # it does not name the guest, or says nothing
 PACE = 4  # times that of the other users
@@ -50,7 +53,7 @@ class Guest:
 
     def __init__(self, runner, mount, disks, base, process):
         self.settings, self.choices = runner.settings, runner.choices
-        self.mount, self.process, self.holds = mount, process, runner.way == "hold"
+        self.mount, self.process, self.holds = mount, process, runner.way in HELD
         self.disks = [runner.io(disk) for disk in disks]
         self.base = [runner.io(disk) for disk in base]
         handles = [disk.handle for disk in disks + base]
@@ -119,7 +122,8 @@ class GuestRunner(MultiHostUser):
     def __init__(self, settings, folder, number):
         super().__init__(settings, folder, number)
         turn, place = divmod(number, settings.hosts)
-        self.home, self.way = settings.names[place], WAYS[(turn + place) % len(WAYS)]
+        ways = WAYS_WITH_FILES if settings.file_exports else WAYS
+        self.home, self.way = settings.names[place], ways[(turn + place) % len(ways)]
 
     def io(self, image):
         choices = random.Random(self.choices.random())  # the rival has a thread of its own
@@ -149,14 +153,15 @@ class GuestRunner(MultiHostUser):
             rival.result()
 
     def boot(self, stack, mount, paths):
-        if self.way != "mount":
-            disk = ExportedImage(mount, paths[0], self.settings.end, hold=self.way == "hold")
-            with concurrent.futures.ThreadPoolExecutor(1) as processor:
-                first = processor.submit(self.io(stack.enter_context(disk)).take)
-                if self.way == "hold":  # even its first write may be held
-                    attend(first, disk, self.settings, lambda: ask_to_resume(disk, disk.process))
-            first.result()
-            return Guest(self, mount, [disk], [], disk.process)
+        if self.way in ON_A_SOCKET:
+            disk = ExportedImage(mount, paths[0], self.settings.end, hold=self.way in HELD)
+            return self.boot_from(stack.enter_context(disk), disk.process)
+        if self.way == "held file":
+            disk = ExportedFile(mount, paths[0], os.O_RDWR | os.O_DIRECT, options=["--hold"])
+            stack.enter_context(disk).can_resize = False  # as a guest cannot; that is not held
+            if self.choices.random() < 0.7:
+                disk.lock("lock")
+            return self.boot_from(disk, os.getpid())
         caching = self.choices.choice([0, os.O_DIRECT])
         base = []
         if len(paths) > 1 and self.choices.random() < 0.5:
@@ -174,6 +179,14 @@ class GuestRunner(MultiHostUser):
                 disk.lock("lock")
             self.io(disk).take()
         return Guest(self, mount, disks, base, os.getpid())
+
+    def boot_from(self, disk, process):
+        with concurrent.futures.ThreadPoolExecutor(1) as processor:
+            first = processor.submit(self.io(disk).take)
+            if self.way in HELD:  # even its first write may be held
+                attend(first, disk, self.settings, lambda: ask_to_resume(disk, process))
+        first.result()
+        return Guest(self, disk.mount, [disk], [], process)
 
     def rival(self, path, way, ended):
         """A writer's lease, used or not, costs the guest its resume. So does a reader's, but on a

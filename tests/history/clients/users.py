@@ -7,6 +7,7 @@ import random
 import time
 
 from history.clients.export import ExportedImage
+from history.clients.file_export import attach
 from history.clients.guest_io import REFUSALS, GuestIo
 from history.clients.mount import Mount, file_id
 from history.settings import KIB, MIB
@@ -32,9 +33,10 @@ class User:
         self.choices = random.Random(f"{self.settings.seed} {client.host} {number}")
 
     def live(self):
-        while not self.client.stopped.is_set():
+        client = self.client
+        while not client.stopped.is_set():
             try:
-                with Mount(self.client.recorder, self.client.mountpoint) as mount:
+                with attach(self.settings, self.choices, client.recorder, client.mountpoint) as mount:
                     self.round(mount)
             except OSError as error:
                 if error.errno not in (errno.EBUSY, errno.ENOENT):
