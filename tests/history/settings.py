@@ -84,7 +84,9 @@ class Settings:
 
     @property
     def has_exports(self):
-        multi_host = self.migrating_guests or self.shared_images or self.resumed_guests
+        """On sockets."""
+        resumed = self.resumed_guests and not self.file_exports
+        multi_host = self.migrating_guests or self.shared_images or resumed
         return bool(self.exports or self.busy_hosts or multi_host)
 
     def mount_options(self, host):
