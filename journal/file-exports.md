@@ -78,6 +78,17 @@ The mount has the volume's type, by which libvirt judges whether storage is shar
 `--owner` shows the file as that user's, with the mode 0600, and refuses `chown` and `chmod`. FUSE's own way to admit one user would shut root out, and with it libvirt.
 `--wait` is 0 unless given, because `qemu-img` takes the same locks as a guest.
 
+## Under libvirt, and under faults
+
+The hook gives atsfs's commands the image behind a disk's source, since they do not know the file. The tests' libvirt is 9.0, with no AppArmor. So an overlay was also
+taken once by hand through a start, a migration, an eviction, a restart of the daemon, a managed save and autostart, on the guide's two Debian 13 hosts, with AppArmor enforcing.
+As `/run/vm-disks/f.disk` it did not start: `virt-aa-helper` may read only certain endings there, and so allowed QEMU no backing file. As `f.qcow2` it did.
+It migrated only once that directory was in `shared_filesystems`.
+
+[The histories](../tests/history/README.md) record a file export as any open file, so no check had to be loosened for it. They found no wrong byte. On a full volume
+a guest with a deep queue showed what the documents had left out: an fsync waits for the kernel's inode lock, and so for a write that waits for space, here and on the mount.
+The check of P9 does not excuse that, so `--fill` is red together with `--migrating-guests` and `--file-exports`.
+
 ## What remains
 
 - Linux 6.1 has no parallel direct writes, so threads that call `pwrite` take turns there, as on the mount.
