@@ -18,6 +18,7 @@ from history.clients.export import ExportedImage
 from history.clients.file_export import ExportedFile
 from history.clients.guest_io import GuestIo
 from history.clients.multi_host import MultiHostUser
+from history.clients.stamps import SECTOR
 from processes import program
 
 WAYS = ("mount", "export", "hold")
@@ -178,6 +179,8 @@ class GuestRunner(MultiHostUser):
             if self.choices.random() < 0.7:
                 disk.lock("lock")
             self.io(disk).take()
+        for disk in base:  # or a takeover may lie between its opens, and bind only the first
+            disk.read(0, SECTOR)
         return Guest(self, mount, disks, base, os.getpid())
 
     def boot_from(self, disk, process):
