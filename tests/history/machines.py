@@ -115,6 +115,7 @@ class HostMachine(contextlib.ExitStack):
             if daemon.name in self.settings.hosts_with_workers:
                 arguments = self.recorder, self._stopped
                 threading.Thread(target=daemon.count_work, args=arguments, daemon=True).start()
+        self.callback(self._kill_all)
         supervisor = threading.Thread(target=self._supervise, daemon=True)
         supervisor.start()
         self.callback(supervisor.join)
@@ -148,6 +149,13 @@ class HostMachine(contextlib.ExitStack):
         command = [sys.executable, "-B", Path(__file__).parent, *arguments]
         self._clients[name] = subprocess.Popen(command)
         self.callback(self._clients[name].kill)
+
+    def _kill_all(self):
+        """At once. Clearing up takes time, in which the last hosts would fence the first."""
+        for daemon in self.daemons.values():
+            with contextlib.suppress(ProcessLookupError):
+                if daemon.is_running():
+                    os.killpg(daemon.pid, signal.SIGKILL)
 
     def _supervise(self):
         while not self._stopped.wait(1):

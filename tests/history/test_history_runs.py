@@ -172,7 +172,7 @@ ODDITIES = (
 )
 def test_file_exports_under_random_faults(run, mix):
     """Between them, the two runs have every kind of random fault."""
-    load = {"file_exports": 1, "migrating_guests": 1, "resumed_guests": 2, "pace": 0.01, **eager(4)}
+    load = {"file_exports": 1, "migrating_guests": 2, "resumed_guests": 2, "pace": 0.01, **eager(4)}
     settings = Settings(hosts=7, seconds=55, fault_gap=1, **load, **mix)
     history = passed(run(settings))
     assert_suffered(history, settings.kinds.replace("restart_in_power_cut", "stall_flushes"))
