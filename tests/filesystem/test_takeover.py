@@ -201,6 +201,26 @@ def test_a_restarted_daemon_recovers_itself_without_waiting(make_lab):
     lab.check()
 
 
+def test_a_host_that_has_rebooted_is_not_ready_before_its_images_are_free(make_lab):
+    """libvirt tries each guest only once."""
+    lab = make_lab(hosts=1, grace="5s", stale_window="10s")
+    old = lab.hosts[0]
+    with doomed(old.mount / "image") as image:
+        write_and_sync(image, "saved")
+        old.kill()
+    stall = lab.san.fault("stall", op="management", where="fabric")  # the takeover's reset
+    new = lab.add_host(name=old.name, wait=False)
+    lab.san.wait_until_held()
+    wait_until(lambda: "joined in slot" in new.log_text(), "the new life to join")
+    time.sleep(3)
+    assert not new.is_mounted()
+    lab.san.clear(stall)
+    new.wait_until_mounted()
+    with opened(new.mount / "image") as image:
+        os.pwrite(image, b"x", MiB)
+    verify(new.mount / "image", "saved")
+
+
 def test_the_whole_cluster_dies_and_new_machines_take_its_place(make_lab):
     lab = make_lab(hosts=3, stale_window=SHORT_WINDOW)
     dead = list(lab.hosts)
