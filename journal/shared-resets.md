@@ -40,6 +40,11 @@ The last case also needed a session that has logged in and is then silent to cou
 
 The price is 0.4 s for a host whose path fails alone, and 5 s once after a leader has died.
 
+Two hosts of 029c4ce and two new ones lost a port three times, as real processes under load. Each old host reset once, and the new pair once or twice; no write
+was lost, and `check` and `check --repair` of both versions found nothing.
+
+A board that stalls is waited for, since a deadline would turn each stall of the array into 48 resets. A leader whose own login takes over 5 s is taken for dead, at one more reset.
+
 ## The queue of logins
 
 With a queue of 12 s a reset led to others. A login was given up after 5 s, the array served it all the same, and so the queue never emptied. After a reset a
@@ -47,3 +52,4 @@ login now waits for 60 s, once the target has taken its connection. A cut cable 
 
 **What is left.** A port that lets no login through for 60 s after a reset, or refuses them for 30 s, cannot be told from one that died just then. It
 is given up, at one shared reset. After a power cut of the array, as opposed to a reset, a login still waits only 5 s.
+If logins to the dead port take places in the same queue, their retries can keep it full: with 24 hosts and 0.5 s for a login, writes were not back after 90 s and six resets.

@@ -286,3 +286,5 @@
 | With shared registrations, a takeover between a late path's READ KEYS and its probe made it look apart, and its REGISTER let the fenced host's writes in (P3) | review, then a unit test | The keys are read again after the probe (`shared_key_is_looked_for_again`) |
 | With shared registrations, a new path in a reused place passed for known to be apart, and let a sibling's lost write land after its retry | review, then a unit test | That is forgotten with the old path (`new_path_may_share_any_key`) |
 | A host that had mounted with one path never compared it with those that came later, so it avoided no slow one | review, then a unit test | It counts the most that it has had |
+| A real GlusterFS mount was taken for a volume, so libvirt's hook, now on every host, failed the migrations of its guests | review, then a test | A volume's source is a device's URL |
+| The leader of a shared reset spent its 16 tries to tell of the end within milliseconds. On a full array the others then waited 5 s, and reset again | review, then a unit test | It pauses between tries |

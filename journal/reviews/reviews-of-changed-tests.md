@@ -262,3 +262,15 @@ The stall now lasts until the fence. A second reader found the system right and 
 | `test_a_name_that_is_not_admitted_costs_only_its_session` (7069fa1) | Weaker: it gave the reservation to another host, and so went round a mount that now failed. Restored, and run on an array that admits by name too. The system is mended. |
 | The pin of `extra_session_refused` (7069fa1) | Stricter: 400 seeds of a whole cluster must reach it, and the unit test that it named still runs. |
 | `SharedRegistration.AKeyThatOnePathReplacedIsNotCalledDrained` (by this review) | It needed its guard only if the same path happened to register first in both lives. One portal is now slower, so it always does. |
+
+## Ports, the shared reset, and Debian 13
+
+| Edit | Verdict |
+|---|---|
+| Other scenarios for `reset_leads_to_no_reset` and `reset_hides_no_failure` (5ba32f4, 3d6607d) | As strict. Each old scenario still runs, the dark port's with 25 s on all seeds again, and each mutation is caught. |
+| `although_logins_are_refused` became `although_a_path_is_slow_to_return` (5ba32f4) | The test was wrong: put back, it fails 7 seeds of 12. In the one that was traced the port was cut before it had told of the reset, which is a failure of that port. So no test has a port that tells of a reset and then refuses logins. |
+| Half of the seeds and histories draw ALUA (7a8c4aa, 2721526) | Wider. Each has dice of its own. In those seeds one fault kind hits all hosts instead of one, and so excuses all; the other half are as they were. CI's only history with two paths is new. |
+| The referee's second for a reconnection covers every port state | As strict for standby, the only old one. A port that is merely non-optimised excuses its hosts too, which is generous: only directed tests show that it costs nothing. |
+| Standby admits MODE SENSE | Right, by SPC-4. A login stops at the port's state before it asks. |
+| `test_late_targets.py` on QEMU 11 (49ff149) | Unchanged below 11. There the migration must fail with QEMU's own words, and the source go on with the right data. |
+| `test_documented_commands.py`, `test_package.py` (66a0f63, 837d871, dbab058) | As strict. The same documents run; the blocks that format and mount moved to the guide, which `test_guide.py` runs. Three units are verified in place of one. |

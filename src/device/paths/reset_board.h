@@ -6,7 +6,7 @@
 // - A number is on the board before its reset is sent, and is marked as ended only by the host that
 //   put it there, after the reply. So a higher number than one has read, if ended, is proof.
 // - Only compare-and-write changes it, and no two contents are equal: a late copy does no harm.
-// - Nobody depends on it. If it cannot be used, or its leader is gone, a host resets by itself.
+// - If its commands fail, or its leader is gone, a host resets by itself. If they stall, it waits.
 #pragma once
 
 #include "device/paths/resetter.h"
