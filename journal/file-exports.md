@@ -25,7 +25,7 @@ It is mounted elsewhere, and not over the image's name, which could then be neit
 ## What is shared
 
 A `Connection` has the device, libfuse's session and greeting, and the kernel's window. The mount is connection 0. An opening or a node is
-named after the request that made it, so ids carry the connection's number. libfuse takes a thread key for each session, which allows 959 exports.
+named after the request that made it, so ids carry the connection's number. Numbers are given out in turn, since a notice can outlast its export. libfuse takes a thread key for each session, which allows 959 exports.
 
 The kernel must be given a MiB of present pages for each read of a request. So the tables of requests are **the threads'**, and an idle export has
 no buffer: a test holds 125 of them to 64 KiB each. The connection's number is written into a buffer before the kernel fills it, so the next daemon knows whom to answer.
@@ -35,7 +35,7 @@ What a connection holds of a thread's memory is bounded by [its lane](export-mem
 
 Whatever takes room in a lane must end without any later request's being read. Three things would not.
 
-- **A wait for a lock**, whose unlock is behind it. It takes no room, and the 65th gets `ENOLCK`.
+- **A wait for a lock**, whose unlock is behind it. It takes no room, and the 65th gets `ENOLCK`. An unlock is never one, though `flock` sends it as one.
 - **A notice of growth** locks the file's last page, whose read may be behind the writes that wait for that notice. After a second the connection is read regardless, and
   a read or write that finds no room meanwhile gets `EINTR`. That takes a program that maps the file, and a resize at the same time.
 - **A request under `--hold`** waits for a resume, which comes by the control socket. But a killed QEMU does not end while we hold a request of its, and the kernel sends no
@@ -91,5 +91,6 @@ The check of P9 does not excuse that, so `--fill` is red together with `--migrat
 
 ## What remains
 
+- A thread's table has room for some 7,400 requests, and some 400 MiB. A hundred guests with deep queues that all wait under `--hold` can fill it, and then its other exports wait too.
 - Linux 6.1 has no parallel direct writes, so threads that call `pwrite` take turns there, as on the mount.
 - A notice that waits for a page when its daemon dies keeps that connection open, even after the keeper has given up. `umount -f` ends it.

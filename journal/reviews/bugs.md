@@ -288,3 +288,6 @@
 | A host that had mounted with one path never compared it with those that came later, so it avoided no slow one | review, then a unit test | It counts the most that it has had |
 | A real GlusterFS mount was taken for a volume, so libvirt's hook, now on every host, failed the migrations of its guests | review, then a test | A volume's source is a device's URL |
 | The leader of a shared reset spent its 16 tries to tell of the end within milliseconds. On a full array the others then waited 5 s, and reset again | review, then a unit test | It pauses between tries |
+| With 64 callers waiting for a lock on a file export, `flock` and `lockf` could not unlock: they ask to wait, and got `ENOLCK` | review, then a test | An unlock is no wait |
+| 120 file exports with one large write each, waiting for space or a resume, stopped every other export on their thread (P9) | review, then a test | The thread's table sets them aside, since their lanes bound them |
+| A late notice of one image's size reached the next export to have its connection's number, whose file then had the wrong size | review, then a test | Numbers are given out in turn |

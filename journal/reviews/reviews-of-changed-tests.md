@@ -274,3 +274,9 @@ The stall now lasts until the fence. A second reader found the system right and 
 | Standby admits MODE SENSE | Right, by SPC-4. A login stops at the port's state before it asks. |
 | `test_late_targets.py` on QEMU 11 (49ff149) | Unchanged below 11. There the migration must fail with QEMU's own words, and the source go on with the right data. |
 | `test_documented_commands.py`, `test_package.py` (66a0f63, 837d871, dbab058) | As strict. The same documents run; the blocks that format and mount moved to the guide, which `test_guide.py` runs. Three units are verified in place of one. |
+## File exports
+
+| Edit | Verdict |
+|---|---|
+| `test_held_requests_end_with_their_guest` (e29dc85) | As strict, and it runs on two more disks. For a socket the wait that is now written out is the one that `wait_until_stopped` made, and nothing else has changed. |
+| `test_another_host_sets_and_lifts_it_under_a_guest` (543575c) | It keeps both of its front ends. For a file, a peer lifts a cap in `test_a_flood_waits_in_the_kernel_and_is_never_refused`. |

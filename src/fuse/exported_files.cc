@@ -6,9 +6,10 @@
 
 namespace atsfs::fuse {
 
-Result<ConnectionNumber> ExportedFiles::free_number() const {
-  for (ConnectionNumber number{1}; number.value < max_connections; ++number) {
-    if (!served_.contains(number) && !waiting_.contains(number)) return number;
+Result<ConnectionNumber> ExportedFiles::free_number() {
+  for (size_t tried = 1; tried < max_connections; ++tried) {
+    last_given_.value = last_given_.value % (max_connections - 1) + 1;
+    if (!served_.contains(last_given_) && !waiting_.contains(last_given_)) return last_given_;
   }
   return fail(Code::no_space, "a volume can have {} file exports on a host; unexport some",
               max_connections - 1);

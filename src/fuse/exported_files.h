@@ -26,7 +26,9 @@ class ExportedFiles {
 
   // The mount's. libvirt takes a file for shared by that.
   const std::string& subtype() const { return subtype_; }
-  Result<ConnectionNumber> free_number() const;
+  // They are given out in turn. A notice or a resume that outlasts its export goes by the ids of a
+  // node or an opening, and those of the next export with that number would be the same.
+  Result<ConnectionNumber> free_number();
   void add(FileConnection::Setup setup);
   // Whoever still has it open loses it.
   Task<> remove(ConnectionNumber number);
@@ -51,6 +53,7 @@ class ExportedFiles {
   std::deque<Desk> desks_;                                     // by thread
   std::map<ConnectionNumber, Served> served_;
   std::optional<Semaphore> removing_;
+  ConnectionNumber last_given_;
 };
 
 }  // namespace atsfs::fuse

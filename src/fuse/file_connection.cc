@@ -1,5 +1,6 @@
 #include "fuse/file_connection.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <cstring>
@@ -19,7 +20,11 @@ constexpr uint64_t max_lock_waits = 64;
 constexpr Duration patience_with_a_notice = 1s;
 constexpr Duration look_at_guests_interval = 500ms;
 
-bool waits_for_a_lock(const fuse_in_header& request) { return request.opcode == FUSE_SETLKW; }
+// flock and lockf ask to wait even when they unlock.
+bool waits_for_a_lock(const KeptRequests::Buffer& request) {
+  return request.header.opcode == FUSE_SETLKW &&
+         reinterpret_cast<const fuse_lk_in*>(request.body)->lk.type != F_UNLCK;
+}
 
 }  // namespace
 
@@ -119,7 +124,9 @@ Task<> FileConnection::read_requests(std::vector<KeptRequests::Kept> inherited) 
       if (!readable_) readable_.emplace(desk().loop.context(), device());
       co_await completion([&](auto done) { readable_->async_wait(readable_->wait_read, done); });
     } else if (!desk().requests.has_room()) {
-      co_await lane.woken().wait_for(10ms);
+      // Their lanes bound them, whatever they wait for.
+      desk().requests.set_aside([](uint64_t) { return true; });
+      if (!desk().requests.has_room()) co_await lane.woken().wait_for(10ms);
     } else if (!may_read(lane)) {
       co_await lane.wait(debt_);
     } else {
@@ -175,11 +182,11 @@ void FileConnection::begin(KeptRequests::Kept kept, Lane& lane) {
   header.nodeid = Nodes::root_of(number);
   const std::optional<DataRequest> data = DataRequest::parse(*kept);
   if (data && data->fills_cache) return fail_unserved(kept, EOPNOTSUPP);
-  if (waits_for_a_lock(header) && lock_waits_ >= max_lock_waits) return fail_unserved(kept, ENOLCK);
+  if (waits_for_a_lock(*kept) && lock_waits_ >= max_lock_waits) return fail_unserved(kept, ENOLCK);
 
   std::optional<Lane::Running> room;
   const uint64_t bytes = data ? data->bytes : 0;
-  if (waits_for_a_lock(header)) {
+  if (waits_for_a_lock(*kept)) {
     ++lock_waits_;
   } else {
     room = lane.note_taken(bytes, header.len);

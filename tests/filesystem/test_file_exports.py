@@ -348,12 +348,16 @@ while len(refused) < 300 - 64: time.sleep(0.01)
 """
 
 
-def test_an_unlock_gets_past_any_number_of_waiters(new_lab, start_program):
+# lockf and flock ask to wait even when they unlock.
+@pytest.mark.parametrize("unlock", ["set_lock(f, fcntl.F_UNLCK, 0)",
+                                    "set_lock(f, fcntl.F_UNLCK, 0, command=fcntl.F_OFD_SETLKW)"],
+                         ids=["at_once", "waiting"])
+def test_an_unlock_gets_past_any_number_of_waiters(new_lab, start_program, unlock):
     lab = new_lab()
     export(lab, lab.hosts[0])
     holder = start_program(lab.hosts[0]).do(f"{OPEN}; set_lock(f, fcntl.F_WRLCK, 0)")
     waiters = start_program(lab.hosts[0]).do(WAITERS)
-    holder.do("set_lock(f, fcntl.F_UNLCK, 0)")
+    holder.do(unlock)
     waiters.do("[thread.join() for thread in threads]")
     assert waiters.ask("set(refused)") == {errno.ENOLCK}
 
@@ -438,6 +442,36 @@ def test_a_notice_gets_past_what_waits_in_the_kernel(new_lab, start_program, wit
             assert not writer.has_answered(3)
             lab.atsfs("limit", host.mount / "disk", "--bandwidth", "off")
         assert writer.answer() == {MiB: 4}  # which under the cap takes a quarter of an hour
+
+
+def test_a_late_notice_misses_the_export_that_came_after_its_own(new_lab, start_program):
+    """The notice to one export of an image is stuck as above, and that to the other comes next."""
+    lab = new_lab(without_guard="late_notice_has_its_connection_read")
+    (host,) = lab.hosts
+    image, second = host.mount / "disk", host.directory / "second"
+    file = export(lab, host, size=4 * MiB + 100)
+    lab.atsfs("export", image, "--file", second)
+    user = start_program(host).do(f"{OPEN}; second = os.open('second', os.O_RDONLY)")
+    lab.atsfs("limit", image, "--bandwidth", "4K")
+    with Caller(flood(WRITE, [file], 4, MiB)) as writer:
+        writer.step()
+        user.do("os.posix_fadvise(f, 4 * MiB, 100, os.POSIX_FADV_WILLNEED)")
+        os.truncate(image, 4 * MiB + 200)
+        wait_until(lambda: cached_size(file) > 4 * MiB + 100, "the first notice")
+        lab.atsfs("unexport", image, "--file", second, "--force")
+        other = export(lab, host, name="other", size=0)
+        user.do("log = os.open('other.file', os.O_WRONLY | os.O_APPEND)")
+        lab.atsfs("limit", image, "--bandwidth", "off")
+        writer.step()
+    os.truncate(image, 5 * MiB)
+    wait_until(lambda: cached_size(file) == 5 * MiB, "a later notice")
+    assert cached_size(other) == 0
+    user.do("os.write(log, b'first')")
+    assert other.read_bytes() == b"first"
+
+
+def cached_size(file):
+    return int(run("stat", "--cached=always", "--format=%s", file).stdout)
 
 
 def test_idle_exports_take_next_to_no_memory(new_lab):

@@ -237,6 +237,24 @@ def test_guests_that_wait_for_space_together_stop_no_other_image(
     assert memory(host) < MOST_MEMORY - 136 * MiB + most_waiting + workers_memory(host)
 
 
+def test_file_exports_that_wait_for_space_together_stop_no_other(make_lab):
+    lab = make_lab(hosts=2, size="1G", cache="protected", mount_options=["--workers", 0], **LONG_WINDOW)
+    host, files = lab.hosts[0], []
+    for image in make_images(host.mount, 151):
+        files.append(host.directory / image.name)
+        host.call("export", inode=image.stat().st_ino, image=str(image), file=str(files[-1]),
+                  read_only=False, wait_nanoseconds=0)
+    quiet = files.pop()
+    with Caller(flood(WRITE, files, 1, MiB, offset=MiB)) as guests:
+        with last_space_with_a_stalled_peer(lab):
+            guests.step()
+            guests.begin()
+            wait_until(lambda: memory(host, "RssShmem") > 128 * MiB, "the writes to be read")
+            assert_neighbour_is_served(quiet)
+            assert not guests.has_answered()
+        assert guests.answer().keys() <= {MiB, -errno.ENOSPC}
+
+
 def test_a_full_volume_is_reported_once_for_all_files(make_lab):
     host = make_lab(hosts=1, size="1G", cache="protected").hosts[0]
     paths = make_images(host.mount, 20)
