@@ -64,8 +64,10 @@ void Filler::stop() {
   news_.notify_all();
 }
 
+// The target falls to nothing, even in a lap, if the array rejects the cheap way of zeroing.
 bool Filler::is_in_charge() const {
-  return !stopped_ && (registry_.is_janitor() || !guard("one_host_fills"));
+  return !stopped_ && reserve().target_blocks() > 0 &&
+         (registry_.is_janitor() || !guard("one_host_fills"));
 }
 
 bool Filler::is_due() const {
@@ -73,7 +75,7 @@ bool Filler::is_due() const {
   const bool may_be_short = filled_ != reserve() ||
                             moved_since_lap_began_ > target / share_between_laps ||
                             !guard("full_reserve_is_left_alone");
-  return is_in_charge() && target > 0 && may_be_short;
+  return is_in_charge() && may_be_short;
 }
 
 bool Filler::should_drop(RegionIndex index) const {
@@ -196,7 +198,8 @@ Task<Status> Filler::zero_all(HeldRegion& region) {
 Task<bool> Filler::wait_for_time(std::optional<RegionIndex> held) {
   while (is_in_charge() && !session_.is_fenced() && !(held && should_drop(*held))) {
     const Duration rest = rest_until_ - session_.runtime().now();
-    if (rest <= 0s && calm_.has_time()) co_return true;
+    const bool is_beat_overdue = heartbeat_.age() > 2 * session_.beat_interval();
+    if (rest <= 0s && calm_.has_time() && !is_beat_overdue) co_return true;
     (void)co_await session_.wait(news_, rest > 0s ? std::optional(rest) : std::nullopt);
   }
   co_return false;

@@ -218,6 +218,60 @@ SCENARIO(the_filler_waits_while_the_array_is_slow) {
   stage.finish({});
 }
 
+// A heartbeat that has not ended says more than the last one that did.
+SCENARIO(the_filler_waits_while_a_heartbeat_is_overdue) {
+  ClusterOptions options = with_reserve(seed, 1, 512, 128);
+  options.format.grace = 8s, options.format.stale_window = 2min;
+  Stage stage(options);
+  mount_in_order(stage);
+  wait_until_filling(stage);
+  stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    const bool is_heartbeat = command.operation == Operation::compare_and_write &&
+                              !is_past_the_slots(command, stage.cluster.geometry());
+    return is_heartbeat ? stage.faults.hold(life, command.id, san::Effect::hold_inside, 5s)
+                        : san::Treatment{};
+  };
+  stage.cluster.run_for(2200ms);
+  const uint64_t before = counters(stage, 0).blocks_zeroed_ahead;
+  stage.cluster.run_for(2s);
+  require(counters(stage, 0).blocks_zeroed_ahead == before, "progress", "it pressed a slow array");
+  stage.cluster.intercept = nullptr;
+  wait_until_filled(stage, 0);
+  require(counters(stage, 0).blocks_zeroed_ahead > before, "progress", "it never went on");
+  stage.finish({});
+}
+
+// No array says that it lacks WRITE SAME, so the filler may be the first to learn of it.
+SCENARIO(the_filler_stops_once_zeros_turn_out_to_cost) {
+  ClusterOptions options = with_reserve(seed, 1, 128, 0);
+  options.mount.reserve_bytes = std::nullopt;
+  Stage stage(options);
+  mount_in_order(stage);
+  wait_until_filling(stage);
+  stage.faults.hinder(stage.life(0),
+                      {san::Effect::reject_halfway, {.operations = {Operation::write_same}}, 1h});
+  const uint64_t before = counters(stage, 0).blocks_zeroed_ahead;
+  stage.cluster.run_for(10s);
+  const VolumeCounters after = counters(stage, 0);
+  require(after.reserve_target_blocks == 0, "progress", "it still wants a reserve");
+  require(after.blocks_zeroed_ahead <= before + region_blocks, "progress",
+          "it wrote {} blocks of zeros that nobody wants", after.blocks_zeroed_ahead - before);
+  stage.faults.heal();
+  stage.finish({});
+}
+
+// A close that the filler outlived would release a region with a zeroing on its way.
+SCENARIO(an_unmount_anywhere_in_filling_the_reserve_exposes_nothing) {
+  for (Duration delay{}; delay < 100ms; delay += 7ms) {
+    Stage stage(with_reserve(seed, 2, 6, 2));
+    soil_and_mount(stage);
+    wait_until_filling(stage);
+    stage.cluster.run_for(delay);
+    stage.must(stage.life(0).unmount());
+    stage.finish();
+  }
+}
+
 SCENARIO(the_filler_waits_out_a_burst) {
   ClusterOptions options = with_reserve(seed, 2, 1024, 256);
   options.array.zeroing_bytes_per_second = 0;
