@@ -23,6 +23,7 @@ class Unanswered {
   std::optional<uint64_t> oldest() const {
     return waiting_.empty() ? std::nullopt : std::optional(*waiting_.begin());
   }
+  uint64_t newest() const { return begun_; }  // answered or not
 
  private:
   uint64_t begun_ = 0;

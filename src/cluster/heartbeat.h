@@ -24,7 +24,7 @@ class Heartbeat {
   // `on_rewritten` is called when a change of ours is durable, and in the registry.
   Heartbeat(HostSession& session, Registry& registry, std::function<void()> on_rewritten);
 
-  // Takes the lowest free slot, or else a rescue slot, and starts beating. False if there is none.
+  // Takes the first free slot in joining_order(), and starts beating. False if there is none.
   // If this host has `kept` a slot for itself, it takes only that.
   Task<Result<bool>> join(const HostIdentity& identity, Incarnation kept);
   // Until this has returned, the slot only asks for its name.

@@ -16,9 +16,13 @@ void Progress::review(bool may_recall, bool may_give_up_flushes) {
   const uint64_t beats = registry_.peer(session_.self().slot).record.beats;
   const std::optional<uint64_t> oldest = session_.recovery_steps().oldest();
   note_overdue_peers();
-  if (std::exchange(oldest_step_, oldest) != oldest || !oldest) {
+  // A flush that was given up is no answer, so a step that has waited beside it gets no new time.
+  const bool is_as_overdue = has_given_up_ && !has_recalled_ && oldest &&
+                             *oldest <= newest_as_old_ && guard("given_up_flush_is_no_progress");
+  if ((std::exchange(oldest_step_, oldest) != oldest && !is_as_overdue) || !oldest) {
     oldest_since_beat_ = beats;
-    has_recalled_ = false;
+    newest_as_old_ = session_.recovery_steps().newest();
+    has_recalled_ = has_given_up_ = false;
     if (is_overdue()) lose_patience();
     beats_for_a_flush_ = 2 * (patience_ / session_.beat_interval() + peers_overdue_beats_);
   }
@@ -39,9 +43,9 @@ void Progress::review(bool may_recall, bool may_give_up_flushes) {
   // A flush is the command most likely to be slow, and the end of its session would wait for it.
   const bool spares_a_flush = session_.is_flushing_a_replay() && guard("flush_is_not_recalled");
   if (spares_a_flush) {
-    const bool gives_up =
+    has_given_up_ =
         waited > beats_for_a_flush_ && may_give_up_flushes && guard("overdue_flush_is_yielded");
-    if (gives_up) session_.give_up_flushes();
+    if (has_given_up_) session_.give_up_flushes();
     return;
   }
   // Once for each step, or a slow one would be sent again for ever.

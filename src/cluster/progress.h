@@ -9,9 +9,8 @@
 // - Time is counted in this host's own good heartbeats, so a stall uses none of it (P8).
 // - A recall can cost this host its heartbeat, if the array cannot abort the command. So it comes
 //   only after the slot says "overdue", and peers can tell that the takeover was the cause.
-// - Each recoverer waits twice as long for a flush as any peer was seen to be overdue, so a job
-// does
-//   not go round all the hosts of an array that is only slow.
+// - Each recoverer waits twice as long for a flush as any peer was seen to be overdue, so a
+//   job does not go round all the hosts of an array that is only slow.
 #pragma once
 
 #include "cluster/heartbeat.h"
@@ -43,9 +42,10 @@ class Progress {
   std::optional<uint64_t> oldest_step_;
   uint64_t oldest_since_beat_ = 0;
   uint64_t peers_overdue_beats_ = 0;  // the most, since no takeover was last under way
-  uint64_t beats_for_a_flush_ =
-      0;  // fixed for each step, or two recoverers would outbid each other
-  bool has_recalled_ = false;
+  uint64_t newest_as_old_ = 0;        // steps up to this one have waited since that beat too
+  // Fixed for each step, or two recoverers would outbid each other.
+  uint64_t beats_for_a_flush_ = 0;
+  bool has_recalled_ = false, has_given_up_ = false;
 };
 
 }  // namespace atsfs

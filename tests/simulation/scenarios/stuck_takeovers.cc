@@ -192,7 +192,6 @@ SCENARIO(a_recoverer_that_cannot_flush_yields_and_lives) {
 }
 
 // Ending the session of the stuck write has the other image's page sent again, and that is slow.
-// P5 grants each of these three faults its own time.
 SCENARIO(a_recoverer_that_cannot_flush_yields_only_after_its_resend) {
   Outage outage(Outage::options_for(seed, 3, 1), /*has_second_image=*/true);
   Stage& stage = outage.stage;
@@ -206,8 +205,7 @@ SCENARIO(a_recoverer_that_cannot_flush_yields_only_after_its_resend) {
     if (writes == 3) resend_lands = stage.cluster.world().elapsed() + 10s;
     return stage.faults.hold(life, command.id, hold_in_fabric, writes == 2 ? Duration(1h) : 10s);
   };
-  stage.cluster.run_for(30s + 10s);
-  stage.wait_for_recovery(outage.victim);
+  outage.require_recovery_in_time();
   stage.cluster.intercept = nullptr;
   require(writes == 3, "progress", "the recoverer sent {} writes", writes);
   require(outage.victim.fate.recovered.time > resend_lands, "P2",
