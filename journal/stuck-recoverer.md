@@ -94,6 +94,7 @@ On an array that is slow for everybody, somebody must wait. Only the second of t
 A slow array pays for the turns that were given up: 30 s if its flushes take 45 s, and 90 s if they take 90 s, on top of a replay of three flushes or more.
 
 - **A replay's write no longer waits for room in the log.** A host that cannot flush soon has a full one, and that wait could not be given up.
+- **A flush that is given up is no answer.** A write that was stuck beside it once got a new and doubled patience, so that the takeover missed P5's deadline.
 - **A restart does not yield** while it has writes or open files to inherit. A peer could finish the job, but slow flushes would then cost healthy guests their leases.
   I hoped that the second flush could now go, as yielding gets past a lost one in time. A restart still needs it (`a_restart_gets_past_a_lost_flush`).
 

@@ -291,3 +291,6 @@
 | With 64 callers waiting for a lock on a file export, `flock` and `lockf` could not unlock: they ask to wait, and got `ENOLCK` | review, then a test | An unlock is no wait |
 | 120 file exports with one large write each, waiting for space or a resume, stopped every other export on their thread (P9) | review, then a test | The thread's table sets them aside, since their lanes bound them |
 | A late notice of one image's size reached the next export to have its connection's number, whose file then had the wrong size | review, then a test | Numbers are given out in turn |
+| If the array rejected WRITE SAME or its unmap bit in the middle of a lap, the filler wrote the rest of the reserve as real zeros, up to 512 GiB | review | It stops as soon as the target is nothing (`the_filler_stops_once_zeros_turn_out_to_cost`) |
+| The filler judged the array by the last heartbeat that had ended, so it pressed on while one hung | review | An overdue heartbeat stops it |
+| A recoverer's write that was stuck beside a stuck flush got 30 s more when the flush was given up (P5) | review, by restoring a scenario's deadline | Its time runs on (`given_up_flush_is_no_progress`) |

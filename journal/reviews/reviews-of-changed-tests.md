@@ -280,3 +280,17 @@ The stall now lasts until the fence. A second reader found the system right and 
 |---|---|
 | `test_held_requests_end_with_their_guest` (e29dc85) | As strict, and it runs on two more disks. For a socket the wait that is now written out is the one that `wait_until_stopped` made, and nothing else has changed. |
 | `test_another_host_sets_and_lifts_it_under_a_guest` (543575c) | It keeps both of its front ends. For a file, a peer lifts a cap in `test_a_flood_waits_in_the_kernel_and_is_never_refused`. |
+## A recoverer that cannot flush, the order of slots, and the reserve
+
+Judged by a reader who wrote none of them.
+
+| Edit | Verdict |
+|---|---|
+| `a_recoverer_that_cannot_flush_yields_and_lives` (78b0d00) | Stricter: P5's deadline is back, at three points and with a lost cache. That no replay ends unflushed is now shown by the lost cache. |
+| The mutation `overdue_flush_is_sent_again` (78b0d00) | As strict. Yielding now gets a peer past a lost flush, so only a restart needs the second one. The old scenario still runs, with its deadline. |
+| `..._yields_only_after_its_resend` (78b0d00) | **It was too loose, and is tightened.** Its 40 s beyond P5's deadline hid a defect, in seed 5. The system is mended, and the deadline is P5's. |
+| `a_guest_resumes_after_tidying_and_the_reuse_of_its_slot`, `test_older_clones.py` (67b99df) | As strict. With two slots, the joiner must reuse the one in question. |
+| `a_rival_that_has_only_just_joined_is_named` (67b99df) | As strict: no slot has the rival's name when the host rejoins, as before. |
+| Four stories of refusals that became one (67b99df) | Stricter. They marked the edges of an excuse that has gone. |
+| The reserve's seeds (fe3e2d1, faaa7bb) | New, and narrowed for memory: at most 256 blocks, and with no WRITE SAME only on a tight volume. Every step of a filling still meets faults, but only scenarios have more than one stripe. |
+| The reserve was off in all real-process tests but the histories (9d14a79) | **Too wide, and narrowed** to the files that watch the array, and four that have not been tried with it. |
