@@ -6,7 +6,7 @@ program then, as most methods of San and Lab do, hangs beyond the reach of any t
 """
 
 import contextlib
-import os
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -16,9 +16,15 @@ import pytest
 import lanes
 from lab import Lab, scratch_parent
 
-# Many tests count the array's commands, or aim a fault at the next one, so hosts do not zero ahead
-# unless a test empties this. The histories do.
-os.environ["ATSFS_ZERO_AHEAD"] = "0"
+# Hosts zero ahead, as shipped, unless a file of tests counts the array's commands or its space, or
+# aims a fault at the next command. The filler's commands would be counted, or take the fault.
+WATCHES_THE_ARRAY = re.compile(r"\bsan\.[a-z]|\bsan_options\b|\ballocated")
+WATCH_IT_THROUGH_TOOLS = ("tests/bench/", "tests/san/", "tests/storage/")
+NOT_YET_SHOWN_STEADY_WITH_IT = (
+    "tests/filesystem/test_daemon_under_sanitizers.py", "tests/filesystem/test_full_size.py",
+    "tests/guests/test_swapped_memory.py", "tests/guests/test_vhost_fuzzer.py",
+    "tests/operations/test_package.py",
+)
 
 LOGS_SHOWN = 6  # with 48 hosts, all of them would bury the failure
 
@@ -27,6 +33,15 @@ LOGS_SHOWN = 6  # with 48 hosts, all of them would bury the failure
 def pytest_collection_modifyitems(config, items):
     if config.getoption("loadgroup", False):
         lanes.arrange(items)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def zero_ahead(request):
+    is_listed = request.node.nodeid.startswith(WATCH_IT_THROUGH_TOOLS + NOT_YET_SHOWN_STEADY_WITH_IT)
+    is_off = is_listed or WATCHES_THE_ARRAY.search(request.path.read_text())
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("ATSFS_ZERO_AHEAD", "0" if is_off else "")
+        yield
 
 
 @contextlib.contextmanager

@@ -293,4 +293,4 @@ Judged by a reader who wrote none of them.
 | `a_rival_that_has_only_just_joined_is_named` (67b99df) | As strict: no slot has the rival's name when the host rejoins, as before. |
 | Four stories of refusals that became one (67b99df) | Stricter. They marked the edges of an excuse that has gone. |
 | The reserve's seeds (fe3e2d1, faaa7bb) | New, and narrowed for memory: at most 256 blocks, and with no WRITE SAME only on a tight volume. Every step of a filling still meets faults, but only scenarios have more than one stripe. |
-| The reserve was off in all real-process tests but the histories (9d14a79) | **Too wide, and narrowed** to the files that watch the array, and four that have not been tried with it. |
+| The reserve was off in all real-process tests but the histories (9d14a79) | **Too wide, and narrowed** to the files that watch the array, and five that have not been tried with it. |
