@@ -31,6 +31,11 @@ The reset then seemed to hang. It was in `target_put_cmd_and_wait`, waiting for 
 acknowledge its TASK ABORTED replies. Any further command does that, and hosts retry at once; qualify now
 sends one.
 
+A recoverer's own session could hang too, in two of five runs of the cluster test on a busy machine. The guest's memory showed its PREEMPT AND ABORT
+asleep, with its *own* registration on the list to abort: LIO puts it there when the victim holds the reservation. The next host to preempt that key then
+spun in the kernel for good. We infer that LIO had aborted one of the recoverer's commands, and awaited the acknowledgement in the thread that would have to read it.
+So on LIO a preemption first waits, for up to 2 s, until its session has no other command. A LIO under another name does not get that.
+
 ## COMPARE AND WRITE stops being atomic
 
 The run on the slow disk also reported seven winners in one race of eight. Our first guess was the slow

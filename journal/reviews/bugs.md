@@ -294,3 +294,4 @@
 | If the array rejected WRITE SAME or its unmap bit in the middle of a lap, the filler wrote the rest of the reserve as real zeros, up to 512 GiB | review | It stops as soon as the target is nothing (`the_filler_stops_once_zeros_turn_out_to_cost`) |
 | The filler judged the array by the last heartbeat that had ended, so it pressed on while one hung | review | An overdue heartbeat stops it |
 | A recoverer's write that was stuck beside a stuck flush got 30 s more when the flush was given up (P5) | review, by restoring a scenario's deadline | Its time runs on (`given_up_flush_is_no_progress`) |
+| On LIO, a recoverer that preempted the reservation's holder while it had a command of its own there hung its session, and the next takeover hung the array | The LIO cluster test, on a busy machine | A preemption waits for quiet there ([linux-lio.md](../linux-lio.md)) |

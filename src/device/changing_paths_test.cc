@@ -381,6 +381,37 @@ TEST(ExtraSessions, OneThatIsOnlyEverHungUpOnIsGivenUp) {
   });
 }
 
+struct PathToLio final : san::InProcessPath {
+  using InProcessPath::InProcessPath;
+  Task<Reply> execute(const Command& command) override {
+    const Reply reply = co_await InProcessPath::execute(command);
+    if (command.cdb[0] == 0x12 && command.cdb[1] == 0) {
+      std::ranges::copy(std::string_view("LIO-ORG "),
+                        static_cast<char*>(command.data_in[0].iov_base) + 8);
+    }
+    co_return reply;
+  }
+};
+
+TEST(LinuxLio, APreemptionWaitsForItsSessionsCommands) {
+  expect_guarded("lio_is_preempted_in_quiet", [] {
+    OneName rig;
+    rig.join("beta", DeviceRig::key_of(2));
+    Sessions sessions;
+    sessions.paths.push_back(std::make_unique<PathToLio>(
+        rig.world, rig.array, san::Nexus{"iqn.2027-01.dev.atsfs:alpha", 1, 1}));
+    Device& host = **rig.mount(std::move(sessions));
+    rig.hold_next(Operation::write, Effect::hold_inside, "alpha");
+    const auto write = rig.start(rig.fill(host, {{5}, 1}, 1));
+    const auto preemption = rig.start(host.preempt(DeviceRig::key_of(2), 1));
+    rig.world.run_for(500ms);
+    const bool has_waited = rig.keys() == 2;
+    rig.release_commands();
+    EXPECT_TRUE(*write && **write && *preemption && **preemption);
+    return has_waited;
+  });
+}
+
 TEST(KeyList, IsAskedForWithLittleRoomAndThenWithEnough) {
   DeviceRig small({.max_room_for_keys = 8 * KiB});
   EXPECT_TRUE(small.world.run(small.join("alpha", DeviceRig::key_of(1)).registered_keys()));

@@ -9,6 +9,7 @@ namespace atsfs {
 class KnownLun {
  public:
   const DeviceInfo& info() const { return info_; }
+  bool is_linux_lio() const { return identity_ && identity_->is_linux_lio(); }
   const LunTraits& traits() const { return traits_; }
   const std::optional<RollbackMark>& rollback_mark() const { return rollback_mark_; }
 

@@ -38,7 +38,7 @@ bool Link::is_parked() const {
 
 bool Link::is_fit_for(Standing needed) const {
   return rank() != Rank::closed && own_reset.stage != OwnReset::Stage::awaiting_quiet &&
-         key.suffices_for(needed);
+         traffic.waiting_for_quiet == 0 && key.suffices_for(needed);
 }
 
 void Link::want() {

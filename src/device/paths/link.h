@@ -69,7 +69,8 @@ struct Traffic {
 
   uint32_t outstanding = 0;
   uint64_t outstanding_bytes = 0;
-  uint32_t waiting = 0;  // for the path's window
+  uint32_t waiting = 0;            // for the path's window
+  uint32_t waiting_for_quiet = 0;  // preemptions, while which the link takes no other command
   std::map<uint64_t, uint32_t> outstanding_by_tick;
   uint64_t logged_in_at_tick = 0, answered_at_tick = 0, noticed_at_tick = 0;
   uint32_t silent_ticks = 0;  // in a row, in which it held commands and answered none

@@ -13,6 +13,11 @@ namespace {
 
 constexpr Duration straggler_limit = 1s;
 
+bool aborts_commands(const Command& command) {
+  return scsi::is_reservation_out(command) &&
+         command.cdb[1] == uint8_t(scsi::ReservationAction::preempt_and_abort);
+}
+
 }  // namespace
 
 Links::Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<void()> disturbed)
@@ -131,8 +136,27 @@ Task<> Links::wait_for_stragglers(std::vector<uint64_t> attempts_before) {
   }
 }
 
+// To preempt the holder of its reservation, Linux LIO aborts the sender's own commands too. It then
+// waits for their acknowledgement in the thread that would have to read it, for ever.
+Task<> Links::wait_for_quiet(Link& link) {
+  constexpr int max_waits = 2000;
+  auto is_busy = [&] {
+    return link.traffic.outstanding > 0 || (link.sharing.loan && link.sharing.loan->is_in_use());
+  };
+  ++link.traffic.waiting_for_quiet;
+  for (int waits = 0; waits < max_waits && link.is_usable() && is_busy(); ++waits) {
+    co_await pause(1ms);
+  }
+  --link.traffic.waiting_for_quiet;
+  changed_.notify_all();
+}
+
 Task<Reply> Links::execute(Link& link, const Command& command, ThreadId sender) {
   LoginNumber session = link.session();
+  if (aborts_commands(command) && lun_.is_linux_lio() && guard("lio_is_preempted_in_quiet")) {
+    co_await wait_for_quiet(link);
+    if (!link.is_usable() || link.session() != session) co_return {Outcome::lost};
+  }
   uint32_t& outstanding_in_tick = link.traffic.outstanding_by_tick[tick_];
   ++outstanding_in_tick, ++link.traffic.outstanding;
   const uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);

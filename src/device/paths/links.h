@@ -76,6 +76,7 @@ class Links {
   void advance_tick();
 
  private:
+  Task<> wait_for_quiet(Link& link);
   void heed(Link& link, LoginNumber session, const Reply& reply);
   void heed_workers_notice(Link& link);
   void note_news_of_ports();
