@@ -1,7 +1,7 @@
 # Where an append goes
 
 **Result.** When another host changes a file's size, the kernel's inode for it becomes old, and a write through it that could be a misplaced
-append is asked for again with `EINTR`, whoever makes it. Nobody reads a caller's system call or memory, and no write is moved. This holds;
+append is asked for again with `EINTR`, unless it is QEMU's and of whole sectors. Nobody reads a caller's system call or memory, and no write is moved. This holds;
 [the first rule](#the-first-rule-ask-the-caller) did not.
 
 **The problem.** The kernel turns an append into a write at the size that it last heard of. It does not ask
@@ -54,8 +54,11 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 - **Old for good**, as our first prototype had it. A QEMU that takes no locks opens a qcow2 image, which then grows on the source. Every later write would get `EINTR`
   once, which `aio=native` hands to the guest. Hence the `lseek`, which QEMU makes when it opens an image and again when it activates it.
   A history then met a shrink, so QEMU's seek counts after one too.
-- **Trust QEMU's writes**, since it never uses `RWF_APPEND`. But any program can take its name or its lock, and one that did overwrote a peer's data at the first try.
-  Now the guests' path does not ask who writes.
+- **Trust all of QEMU's writes**, since it never uses `RWF_APPEND`. But any program can take its name or its lock, and one that did overwrote a peer's data at the first try.
+- **Trust none of them**, since its seek makes the inode current. But a fence can undo a qcow2 image's last growth, and QEMU does not seek at `cont`. A resumed guest with
+  `aio=native` then got `EINTR` for every cluster that it added and wrote again, for good. So did one whose image was extended behind it.
+- **Trust only those with `O_DIRECT`**, since QEMU's other engines repeat a write. But with `aio=io_uring`, QEMU 7.2 once hung for good at the `EINTR`, while the daemon was idle.
+  So its whole sectors are trusted, which are all that a guest writes, and its first `EINTR` for anything else counts as its seek.
 - **`EBUSY` after a shrink for QEMU too**, until it seeks. A history's guest, which only locks, was refused under its own lock. So it is asked again: we raise the kernel's size to
   the most that it may have, and a byte beyond if the write starts just there. An append then comes back where no sector starts, and gets the `EBUSY`.
 - **Believe an answer to `stat`.** The kernel may drop it, and may have placed an append just before it. A test holds such an append in a page fault
@@ -86,6 +89,7 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 - A guest that we do not know for one, by lock or name, can get `EBUSY` past the end of an image that *shrank* between the target's start and the switchover.
 - [QEMU's seek is believed](../docs/guarantees.md#what-the-kernel-remembers). The kernel drops our answer to it if, say, an asynchronous read ends meanwhile, and does not tell us.
   To go on doubting the old size would refuse a qcow2 image that shrank during its migration and grows again. To doubt a seek in a crowd would refuse a guest that arrives on a busy host.
+- A program that passes for QEMU, and uses `RWF_APPEND` for whole sectors after a peer has changed the size, appends at the old end.
 - An append that was overtaken by a plain write of the very same bytes, at the offset where it was placed, is taken for that write's repetition.
 
 ## Durability

@@ -24,12 +24,12 @@ Task<Result<bool>> is_current(Filesystem& filesystem, Opening& opening) {
 // Whether a write needs no judging. Those that do are judged in the kernel's order, although the
 // pieces of one may have overtaken each other in the wait for the lease.
 Task<Result<bool>> is_trusted_in_turn(Filesystem& filesystem, Opening& opening, uint64_t request,
-                                      uint64_t offset) {
+                                      uint64_t offset, bool may_append) {
   Node& node = filesystem.nodes.at(opening.node());
   std::set<uint64_t>& unjudged = node.unjudged;
   unjudged.insert(request);
   Result<bool> is_trusted = co_await is_current(filesystem, opening);
-  if (is_trusted && offset < node.saved.least) is_trusted = true;
+  if (is_trusted && (!may_append || offset < node.saved.least)) is_trusted = true;
   while (is_trusted == false && *unjudged.begin() != request) {
     co_await opening.file.judged.wait();
     is_trusted = co_await is_current(filesystem, opening);
@@ -85,6 +85,9 @@ Task<Status> refuse(Filesystem& filesystem, Opening& opening, Change change) {
   }
   if (node.interrupted.size() == max_interrupted) node.interrupted.clear();
   node.interrupted[change] = size;
+  // As at its seek, or each of a guest's later writes would be made twice.
+  if (filesystem.files.is_qemus(opening) && !node.has_shrunk() && node.told == size)
+    filesystem.nodes.renew(opening.node(), size);
   co_return fail(Code::interrupted, "the end of this file has moved; make the call again");
 }
 
@@ -126,17 +129,19 @@ Task<Status> end_change(Filesystem& filesystem, Opening& opening, Status outcome
   co_return co_await opening.handle->sync();
 }
 
-bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end) {
+bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end,
+                  bool may_append) {
   return opening.handle->can_change_at_once() && end <= opening.handle->size() &&
-         end <= filesystem.nodes.find(opening.node())->saved.least;
+         (!may_append || end <= filesystem.nodes.find(opening.node())->saved.least);
 }
 
-Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from) {
+Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
+                           bool may_append) {
   CO_TRY(check_range(offset, total_bytes(from)));
   Filesystem& filesystem = request.filesystem;
   OpenFile& file = opening.file;
   CO_ASSIGN(const bool is_trusted,
-            co_await is_trusted_in_turn(filesystem, opening, request.id, offset));
+            co_await is_trusted_in_turn(filesystem, opening, request.id, offset, may_append));
   const uint64_t end = offset + total_bytes(from);
   const uint64_t true_end = std::max(opening.handle->size(), file.growing_to);
   // If an earlier daemon has admitted it, it may have moved the end itself.

@@ -7,8 +7,9 @@
 // with the same offset and bytes was meant so. No size can be lowered, so after a shrink the answer
 // is EBUSY. A write below every size that the kernel may have is no append, and needs none of this.
 //
-// No guest meets this: QEMU seeks to the end when it takes an image, and that makes the node
-// current. Until it has, it is asked again even after a shrink, and never trusted.
+// No guest meets this: QEMU's whole sectors go as they are, unless they have O_APPEND. It repeats
+// its other writes, so those are asked for again even after a shrink. Its seek to the end makes the
+// node current, but a fence can make it old again, and QEMU does not seek at a resume.
 #pragma once
 
 #include "fuse/request.h"
@@ -26,8 +27,10 @@ Task<Status> end_change(Filesystem& filesystem, Opening& opening, Status outcome
 
 // The guests' path. Such a write is no append and moves no end, so it may go straight to its
 // Handle.
-bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end);
-Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from);
+bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end,
+                  bool may_append);
+Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
+                           bool may_append);
 Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size);
 // For truncate(2) and O_TRUNC, which the kernel never makes of its own accord.
 Task<Status> truncate_as_told(Filesystem& filesystem, Opening& opening, uint64_t size);

@@ -152,14 +152,17 @@ class MountRequest final : public FrontEnd {
 
   Task<Status> write() {
     Opening& opening = this->opening();
+    const bool may_append = request_.may_append(filesystem_.files.is_qemus(opening));
     ByteRange changed = request_.range();
     Status status;
-    if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes)) {
+    if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes,
+                     may_append)) {
       status = co_await guest_request.apply_to(*opening.handle);
       ++opening.changes;
     } else {
       const Request checked(connection_, request_.buffer);
-      status = co_await write_checked(checked, opening, guest_request.offset, guest_request.data);
+      status = co_await write_checked(checked, opening, guest_request.offset, guest_request.data,
+                                      may_append);
       changed.first = 0;  // the page with the kernel's old end may be anywhere
     }
     if (!opening.file.pages->is_empty()) co_await drop_changed_pages(filesystem_, opening, changed);
@@ -217,9 +220,16 @@ std::optional<DataRequest> DataRequest::parse(KeptRequests::Buffer& buffer) {
 }
 
 bool DataRequest::needs_no_order(const SharedOpening& shared) const {
-  if (operation != Operation::write) return true;
+  if (operation != Operation::write || !may_append(shared.is_qemus)) return true;
   return shared.least_size && (offset + bytes <= shared.least_size->load() ||
                                !guard("worker_leaves_appends_to_the_core"));
+}
+
+// RWF_APPEND leaves no trace in a request, but QEMU never uses it. We rely on that only where we
+// must: aio=native would pass an EINTR to the guest, and aio=io_uring can hang at one.
+bool DataRequest::may_append(bool is_qemus) const {
+  const bool is_whole_sectors = offset % sector_bytes == 0 && bytes % sector_bytes == 0;
+  return !is_qemus || !is_whole_sectors || (flags & O_APPEND);
 }
 
 // With direct_io, the kernel leaves O_DSYNC to us. It sets it for O_SYNC and RWF_DSYNC too.

@@ -327,6 +327,28 @@ def test_a_guest_is_never_refused_at_an_old_size(lab, file, change, result, asks
     assert (call.stdout, file.read_bytes()[8:]) == ("2\n", result)
 
 
+@pytest.mark.parametrize("asks", [False, True], ids=["unaware", "after_stat"])
+@pytest.mark.parametrize("change", [grow, shrink])
+@pytest.mark.parametrize("route", ["sync", "aio"])
+def test_a_guest_needs_no_seek_to_write_whole_sectors(lab, file, route, change, asks):
+    with opened(lab.hosts[0].mount / file.name) as descriptor:
+        change(file)
+        set_lock(descriptor, fcntl.F_RDLCK, 101)
+        if asks:
+            os.fstat(descriptor)
+        call = run(program("file-call"), descriptor, "write", route, 512, "C" * 512, "once", pass_fds=[descriptor])
+    assert (call.stdout, file.read_bytes()[512:]) == ("512\n", b"C" * 512)
+
+
+def test_a_guest_is_asked_for_its_other_writes_again_only_once(lab, file):
+    with opened(lab.hosts[0].mount / file.name) as descriptor:
+        grow(file)
+        set_lock(descriptor, fcntl.F_RDLCK, 101)
+        answers = [run(program("file-call"), descriptor, "write", "aio", offset, "CC", "once", pass_fds=[descriptor])
+                   for offset in (8, 8, 10, 12)]
+    assert [answer.stdout.strip() for answer in answers] == ["EINTR", "2", "2", "2"]
+
+
 @pytest.mark.parametrize("route", ["sync", "aio", "uring"])
 @pytest.mark.parametrize("offset, flags, answer", [
     (MiB, (), "2"), (2 * MiB, (), "2"), (3 * MiB, (), "2"), (0, ("append",), "EBUSY")])
