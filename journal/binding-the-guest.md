@@ -56,7 +56,9 @@ resumed the guest beneath it. Such a reader is now refused too. Counting it woul
 All that we see of an overlay whose QEMU takes no locks is a read-only open and reads, as of a migration's target or a backup. At first we left it, since counting
 such opens seemed to need a compare-and-write at every start of a guest. It does not: the open has read the lease record, and counts only if that shows a writer past its grace, or
 one that the sweep has cleared (`is_abandoned`). A backing file under 48 hosts has neither, and pays nothing. `qemu-img` does not count, because Proxmox lists a storage with it,
-and nor does a named successor. An overlay that starts while the guest runs, or within the grace, or on the guest's own host, stays unnoticed.
+and nor does a named successor. At first every other QEMU did. But with locks a migration has no name, so its target cost a stalled source its resume merely by starting, as did a backup by `qemu-nbd`.
+Neither locks nor reads tell them from an overlay: a target takes no lock until the switchover, and reads a qcow2 image's tables at once. So a QEMU counts only once it has another file open for writing.
+An overlay that starts while the guest runs, or within the grace, or on the guest's own host, stays unnoticed.
 
 ## The hook does not know the source
 

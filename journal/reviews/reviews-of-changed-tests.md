@@ -294,3 +294,11 @@ Judged by a reader who wrote none of them.
 | Four stories of refusals that became one (67b99df) | Stricter. They marked the edges of an excuse that has gone. |
 | The reserve's seeds (fe3e2d1, faaa7bb) | New, and narrowed for memory: at most 256 blocks, and with no WRITE SAME only on a tight volume. Every step of a filling still meets faults, but only scenarios have more than one stripe. |
 | The reserve was off in all real-process tests but the histories (9d14a79) | **Too wide, and narrowed** to the files that watch the array, and five that have not been tried with it. |
+## Old sizes, and the pool at rest
+
+Judged by a reader who wrote neither.
+
+| Edit | Verdict |
+|---|---|
+| `test_a_guest_is_never_refused_at_an_old_size` seeks first (4012fd9) | **Looser, and it hid a fault**: QEMU does not seek at a resume. Its `once` was stricter, and stays. The guest that has not sought is back as `test_a_guest_needs_no_seek_to_write_whole_sectors`, with `once`, and `test_guests_sizes.py` shows all three engines with real QEMU. |
+| `is_asleep` in `worker_pool_test.cc` waits 30 intervals for 3 (0b52eaf) | As strict. The timer's longest period is ten times what it was, so the old wait could have taken a pool at rest for one asleep. |

@@ -33,6 +33,11 @@ bool GuestFiles::has(Process guest, FileId file) const {
   return found != files_.end() && found->second.contains(file);
 }
 
+std::set<FileId> GuestFiles::files_of(Process guest) const {
+  const auto found = files_.find(guest);
+  return found == files_.end() ? std::set<FileId>{} : found->second;
+}
+
 Status GuestFiles::add(Process guest, FileId file) {
   if (guest.id == 0 || has(guest, file)) return ok();
   forget_ended_guests();

@@ -21,6 +21,7 @@ class GuestFiles {
   explicit GuestFiles(RecordFiles records);
 
   bool has(Process guest, FileId file) const;
+  std::set<FileId> files_of(Process guest) const;
   // Code::no_space if the guest has too many.
   Status add(Process guest, FileId file);
   void remove(Process guest, FileId file);

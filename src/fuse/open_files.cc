@@ -7,6 +7,7 @@
 
 #include "base/hooks.h"
 #include "image/users.h"
+#include "machine/process.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -131,6 +132,25 @@ Status OpenFiles::assign(Opening& opening, Process process, bool is_guest) {
   }
   handle.set_process(process);
   return is_guest ? guest_files_.add(process, handle.id()) : ok();
+}
+
+Task<Status> OpenFiles::note_backing_files(const Opening& opened, bool is_for_writing) {
+  const Process guest = opened.handle->token().process;
+  std::set<FileId> only_read = guest_files_.files_of(guest);
+  const size_t written = std::erase_if(only_read, [&](FileId file) {
+    const Opening* latest = find_latest(guest, file, nullptr);
+    return latest == &opened ? is_for_writing
+                             : latest && latest->handle->token().is_open_for_writing;
+  });
+  if (written == 0 || only_read.empty() || is_qemu_img(guest)) co_return ok();
+  for (FileId file : only_read) {
+    const Opening* latest = find_latest(guest, file, nullptr);
+    if (!latest || latest->handle->is_suspended()) continue;
+    const std::shared_ptr<Volume> volume = latest->volume;  // it may be closed meanwhile
+    const Status noted = co_await latest->handle->open_as_backing_file();
+    if (!noted) co_return noted;
+  }
+  co_return ok();
 }
 
 void OpenFiles::keep(Opening& opening) {

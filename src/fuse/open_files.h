@@ -96,6 +96,9 @@ class OpenFiles {
   // Before anything is done through a new opening, and again if it has been passed on to a guest.
   // Fails if `process` is a guest that has the file suspended, or has closed or lost it so.
   Status assign(Opening& opening, Process process, bool is_guest);
+  // After a guest's open. Once it can write one file, any that it only reads may be beneath that.
+  // A migration's target, until it takes over, and a backup write none.
+  Task<Status> note_backing_files(const Opening& opened, bool is_for_writing);
   bool is_guests(const Opening& opening) const {
     return guest_files_.has(opening.handle->token().process, opening.handle->id());
   }

@@ -100,9 +100,8 @@ Task<Status> Request::assign_to_caller(Opening& opening, int flags) const {
   const bool is_guests_disk = (flags & O_ACCMODE) != O_WRONLY &&
                               (is_qemu(caller) || filesystem.host.is_exported_to(caller));
   Status assigned = filesystem.files.assign(opening, caller, is_guests_disk);
-  const bool may_run_an_overlay =
-      is_guests_disk && (flags & O_ACCMODE) == O_RDONLY && !is_qemu_img(caller);
-  if (assigned && may_run_an_overlay) assigned = co_await opening.handle->open_as_backing_file();
+  if (assigned && is_guests_disk)
+    assigned = co_await filesystem.files.note_backing_files(opening, (flags & O_ACCMODE) == O_RDWR);
   if (!assigned) (void)co_await filesystem.files.close(opening);
   co_return assigned;
 }

@@ -127,14 +127,15 @@ void Handle::open_for_writing() {
 }
 
 Task<Status> Handle::open_as_backing_file() {
-  ImageContext& context = image_->context();
-  const LeaseRecord& lease = image_->lease_holder().basis();
+  const std::shared_ptr<Image> image = image_;  // this handle may be closed meanwhile
+  ImageContext& context = image->context();
+  const LeaseRecord& lease = image->lease_holder().basis();
   // A named host's QEMU is a migration's target.
   const bool is_a_rival =
       lease.last_holder != context.host && lease.successor != context.session.self();
   const bool must_tell = is_a_rival && context.session.has(Feature::handoffs) &&
                          may_await_a_resume(lease, context.registry);
-  co_return must_tell ? co_await image_->lease_holder().note_sharing() : ok();
+  co_return must_tell ? co_await image->lease_holder().note_sharing() : ok();
 }
 
 bool Handle::is_suspended() const {

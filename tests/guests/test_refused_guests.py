@@ -183,6 +183,25 @@ def test_an_overlay_that_takes_no_locks_is_noticed_but_a_look_is_not(make_fleet,
     assert not starts_an_overlay or "perhaps under an overlay" in guest["problem"]
 
 
+@pytest.mark.parametrize("is_swept", [False, True])
+@pytest.mark.parametrize("disk", [MOUNT, Disk("drive", "qcow2")], ids=str)
+def test_a_waiting_target_or_a_backup_costs_no_resume(make_fleet, disk, is_swept):
+    """With locks a migration needs no name, and its target opens the image only to read."""
+    fleet = make_fleet()
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    machine = wake_and_write(fleet, disk)
+    if is_swept:
+        lab.atsfs("handoff", host.mount / "disk", "--here", "--name-only")
+    evict_and_rejoin(lab)
+    if is_swept:
+        wait_until(lambda: not lease_of(lab, "disk")["writer"]["number"], "the sweep to clear the writer")
+    with fleet.target(peer, disk) as target:
+        assert target.status() == "inmigrate"
+    subprocess.run(["qemu-io", "-rU", "-f", disk.format, "-c", "read 0 1M", peer.mount / "disk"], check=True)
+    guest = resume(lab, host.mount)[1][machine.process.pid]
+    assert guest["state"] == "resumed", guest
+
+
 @pytest.mark.parametrize("disk", [MOUNT, VHOST], ids=str)
 def test_no_overlay_starts_on_the_fenced_host_while_its_guest_waits(make_fleet, disk):
     fleet = make_fleet()
