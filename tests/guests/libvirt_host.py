@@ -22,7 +22,7 @@ SYSTEM_PATHS = ["/etc/libvirt", "/run/libvirt", "/var/lib/libvirt", "/var/log/li
 
 # A copy of another lab's mount in here would keep that one from ending.
 START = """set -e
-awk -v own="$MOUNT" '$3 ~ /^fuse/ && $2 != own {print $2}' /proc/mounts | xargs -rn1 umount -lc || true
+awk -v own="$MOUNT" '$3 ~ /^fuse/ && $2 != own {print $2}' /proc/mounts | xargs -r umount -lc || true
 for path in $SYSTEM_PATHS; do mount --bind "$OWN$path" "$path"; done
 mount --bind "$MOUNT" "$VOLUME"
 mount --make-shared "$OWN/exports"
