@@ -22,6 +22,7 @@ import scenarios_fleet
 import scenarios_growth
 import scenarios_host
 import scenarios_image
+import scenarios_kernel
 import scenarios_neighbours
 import scenarios_reserve
 import scenarios_tails
@@ -48,6 +49,8 @@ SCENARIOS = {
     "pinned": (scenarios_image.one_image_pinned, ["vhost"], LATENCIES),
     "sequential": (scenarios_image.sequential, FRONT_ENDS, LATENCIES),
     "host": (scenarios_host.host, FRONT_ENDS, LATENCIES),
+    "multipath": (scenarios_kernel.multipath, DEFAULT_FRONT_ENDS, LATENCIES),
+    "multipath-threads": (scenarios_kernel.multipath_threads, DEFAULT_FRONT_ENDS, LATENCIES),
     "fleet": (scenarios_fleet.calm_fleet, FRONT_ENDS, LATENCIES),
     "failures": (scenarios_fleet.failures, FRONT_ENDS, LATENCIES),
     "handoff": (scenarios_fleet.handoff, FRONT_ENDS, ["200us"]),

@@ -72,6 +72,14 @@ def host_targets():
         yield rate("host", title, f"{work}_queues_{QUEUES}", one_queue, 2.5)
 
 
+def multipath_targets(scenario, way, bound):
+    for size, bytes_ in {"4k": "4 KiB", "1m": "1 MiB"}.items():
+        for kind in ("reads", "overwrites"):
+            title = f"Multipath by {way}, emulated, {bytes_} {kind}"
+            yield rate(scenario, f"{title}/s", f"{kind}_{size}", "direct", bound)
+            yield cost(scenario, f"{title}, CPU us for each", f"{kind}_{size}_cpu_us", "direct")
+
+
 def zeroing_targets(scenario, array, paces):
     for pace in paces:
         yield cost(scenario, f"{array}: {pace} first writes/s, p99 ms", f"p99_ms_{pace}", "thick")
@@ -111,6 +119,8 @@ TARGETS = [
     rate("one-image", "One image, first writes/s", "first_writes", "qcow2", 3),
     rate("one-image", "One image, first writes/s", "first_writes", "stock-qcow2"),
     *host_targets(),
+    *multipath_targets("multipath", "rings", 0.8),
+    *multipath_targets("multipath-threads", "threads", None),
     rate("pinned", "One image, pinned, reads/s", "reads", "thick", 1),
     rate("pinned", "One image, pinned, reads/s", "reads", "direct"),
     rate("pinned", "One image, pinned, overwrites/s", "overwrites", "thick", 1),

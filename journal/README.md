@@ -91,6 +91,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A fixed number of sessions, shared with the core](fixed-sessions.md)
 - [A spare place for a host that joins](spare-place.md). **No longer holds.**
 - [First writes on workers](first-writes-on-workers.md)
+- [Workers on kernel devices](kernel-workers.md)
 - [One lookup for the core and the workers](one-lookup.md)
 - [Requests in convoy](convoys.md)
 - [Staying awake after an answer](staying-awake.md)

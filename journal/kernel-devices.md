@@ -1,7 +1,7 @@
 # Kernel devices: pass-through on each path, and no io_uring
 
 **Result.** On a kernel device we send SG_IO from threads to each path, and use neither the multipath map nor io_uring. The block
-layer resends commands unseen, and let an fsync succeed after a write was lost. This holds.
+layer resends commands unseen, and let an fsync succeed after a write was lost. This holds, but newer kernels take pass-through by io_uring too, and [we use that](kernel-workers.md).
 
 ## The problem
 

@@ -48,7 +48,7 @@ class Guest:
     _command_numbers = itertools.count()
 
     def __init__(self, initramfs, arguments=(), memory_mib=256, cpus=1, kernel_arguments="",
-                 wrapper=()):
+                 wrapper=(), suite=None):
         self.console = []  # every line from the guest, and QEMU's own messages
         self.events = []  # every QMP event
         self._replies = []
@@ -67,7 +67,7 @@ class Guest:
                  "-accel", "tcg,tb-size=128", "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt",
                  "-smp", processors, "-m", memory, "-machine", "pc,memory-backend=ram",
                  "-object", f"memory-backend-memfd,id=ram,size={memory},share=on",
-                 "-kernel", kernel(), "-initrd", initramfs, "-serial", "stdio",
+                 "-kernel", kernel(suite), "-initrd", initramfs, "-serial", "stdio",
                  "-append", f"{KERNEL_ARGUMENTS} {kernel_arguments}",
                  "-chardev", f"socket,id=qmp,fd={far_end.fileno()}",
                  "-mon", "chardev=qmp,mode=control", *map(str, arguments)],

@@ -52,8 +52,8 @@ struct InProcessPath::Connection final : SharedSession, std::enable_shared_from_
 
   bool is_open() const { return session && !closed; }
 
-  Task<atsfs::Reply> execute_on_worker(const Command& command) override {
-    ATSFS_ASSERT(worker && is_running(*worker));
+  Task<atsfs::Reply> execute_on_worker(Runtime& caller, const Command& command) override {
+    ATSFS_ASSERT(worker == &caller && is_running(*worker));
     return execute(shared_from_this(), *worker, &command);
   }
 

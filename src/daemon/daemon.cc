@@ -18,7 +18,11 @@ constexpr Duration longest_shutdown = 100s;
 constexpr Duration gap_between_attempts = 1s;
 
 size_t count_workers(const DaemonOptions& options) {
-  if (is_kernel_device(options.device.url)) return 0;
+  if (is_kernel_device(options.device.url)) {
+    constexpr size_t most_by_default = 8;  // they need no sessions, but each may take 32 MiB
+    return std::min(options.workers.value_or(WorkerPool::default_count(most_by_default)),
+                    max_threads - 1);
+  }
   const size_t sessions = std::max(options.device.sessions, count_paths(options.device.url));
   size_t by_default = WorkerPool::default_count(sessions);
   // Any of the paths may become the best, and a session stays with its thread.
@@ -221,7 +225,7 @@ Json Daemon::state() {
                      {"sessions", path.sessions},
                      {"refused_sessions", path.refusals}});
   }
-  for (const Reading& reading : take_readings(rejoiner_)) {
+  for (const Reading& reading : take_readings(rejoiner_, activity_)) {
     counters[reading.name] = reading.value;
   }
   return {{"host", options_.mount.host_name},

@@ -78,7 +78,7 @@ MetricFamily path_family(const std::vector<PathState>& paths) {
 Families snapshot(Daemon& daemon) {
   Families families = request_families(daemon.activity());
   families.push_back(path_family(daemon.rejoiner().device().paths()));
-  for (const Reading& reading : take_readings(daemon.rejoiner())) {
+  for (const Reading& reading : take_readings(daemon.rejoiner(), daemon.activity())) {
     families.push_back(to_family(reading));
   }
   families.push_back(

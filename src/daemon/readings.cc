@@ -4,7 +4,7 @@
 
 namespace atsfs {
 
-std::vector<Reading> take_readings(const Rejoiner& rejoiner) {
+std::vector<Reading> take_readings(const Rejoiner& rejoiner, Activity& activity) {
   auto total = [](const char* name, uint64_t value, const char* help) {
     return Reading{name, Reading::Kind::total, double(value), help};
   };
@@ -62,6 +62,8 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner) {
       level("volume_used_bytes", space.used_bytes, "Space in use on the whole volume"),
       level("workers", rejoiner.device().workers(), "Threads that can take over busy guests"),
       level("worker_sessions", worker_sessions, "Workers that have a session"),
+      total("requests_on_workers", activity.totals().requests_on_workers,
+            "Guests' requests that a worker served by itself"),
       level("sessions", sessions, "Sessions with the array that work"),
       level("refused_sessions", refused_sessions, "Extra sessions that the array has refused"),
       level("paths", paths.size(), "Paths to the LUN"),

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "daemon/rejoiner.h"
+#include "guest/activity.h"
 
 namespace atsfs {
 
@@ -20,6 +21,6 @@ struct Reading {
   std::string help;
 };
 
-std::vector<Reading> take_readings(const Rejoiner& rejoiner);
+std::vector<Reading> take_readings(const Rejoiner& rejoiner, Activity& activity);
 
 }  // namespace atsfs

@@ -227,6 +227,7 @@ Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions o
     CO_ASSIGN(sessions.of_commands, make_commands_paths(loop, options));
   }
   sessions.workers = {options.workers.begin(), options.workers.end()};
+  sessions.workers_share_all_paths = is_kernel_device(options.url);
   co_return co_await open_sessions(loop, std::move(sessions), options.device);
 }
 

@@ -34,7 +34,7 @@ struct OpenOptions {
   bool read_only = false;
   // iSCSI sessions in all, through the portals in turn. Each path has one in any case.
   size_t sessions = 0;
-  // No more than there are sessions. A kernel device has none to share.
+  // No more than there are sessions, but any number on a kernel device.
   std::vector<EventLoop*> workers;
   DeviceOptions device;
 };

@@ -42,7 +42,8 @@ struct Sessions {
   // None, or for each path one that logs in as a command on this machine would. It gets no key.
   std::vector<std::unique_ptr<Path>> of_commands;
   std::vector<Runtime*> workers;  // each shares a session with the core, and outlives the Device
-  std::unique_ptr<PathSource> source;  // optional
+  std::unique_ptr<PathSource> source;    // optional
+  bool workers_share_all_paths = false;  // as on a kernel device, and not one session each
 };
 
 // This fails at once if none of the paths connects; the others join when they can.

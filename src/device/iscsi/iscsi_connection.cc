@@ -181,7 +181,7 @@ void Connection::share_with(EventLoop& worker) {
   worker_.loop = &worker;
 }
 
-Task<Reply> Connection::execute_on_worker(const Command& command) {
+Task<Reply> Connection::execute_on_worker(Runtime&, const Command& command) {
   co_return co_await Answer{{}, *this, {.command = &command, .is_workers = true}};
 }
 

@@ -36,7 +36,7 @@ class Connection final : public SharedSession, public std::enable_shared_from_th
   bool ping();  // see Path
 
   void share_with(EventLoop& worker);
-  Task<Reply> execute_on_worker(const Command& command) override;
+  Task<Reply> execute_on_worker(Runtime& worker, const Command& command) override;
 
  private:
   enum class State : uint8_t { connecting, logging_in, working, closed };

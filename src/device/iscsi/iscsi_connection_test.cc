@@ -53,8 +53,9 @@ class Target {
   TaskGroup serving_{loop_};
 };
 
-Task<> send_from_worker(SharedSession& session, const Command& command, Reply& reply) {
-  reply = co_await session.execute_on_worker(command);
+Task<> send_from_worker(Runtime& worker, SharedSession& session, const Command& command,
+                        Reply& reply) {
+  reply = co_await session.execute_on_worker(worker, command);
 }
 
 // The worker starts a write, and its loop does not turn again until the end.
@@ -71,7 +72,7 @@ TEST(SharedConnection, TheCoreIsServedWhileTheWorkerIsStuck) {
     const Command write = scsi::write({8}, {&piece, 1});
     Reply written;
     TaskGroup writing(worker);
-    writing.spawn(send_from_worker(*session, write, written));
+    writing.spawn(send_from_worker(worker, *session, write, written));
 
     const TimerId limit = core.schedule(3s, [&] { path.disconnect(); });
     const Reply probed = core.run(path.execute(scsi::test_unit_ready()));

@@ -8,6 +8,7 @@
 
 #include "base/event_loop.h"
 #include "base/signal.h"
+#include "device/kernel/crew.h"
 
 namespace atsfs {
 
@@ -25,10 +26,11 @@ class BlockingCalls {
 
  private:
   struct Call;
-  struct Crew;
+  struct Owner;
 
   EventLoop& loop_;
-  std::shared_ptr<Crew> crew_;  // the threads may outlive this object
+  Crew crew_;
+  std::shared_ptr<Owner> owner_;  // as the threads see this object, which they may outlive
   std::set<Call*> waiting_;
 };
 

@@ -140,6 +140,7 @@ Result<KernelDisk> disk_at(const std::string& address, const fs::path& root) {
   fs::path queue = disk.directory / "block" / disk.name / "queue";
   disk.max_transfer_bytes = std::min(number_in(queue / "max_hw_sectors_kb", 128) * KiB,
                                      number_in(queue / "max_segments", 32) * smallest_page_bytes);
+  disk.max_requests = uint32_t(number_in(queue / "nr_requests", 32));
   disk.timeout_seconds = uint32_t(number_in(disk.directory / "timeout", 30));
   return disk;
 }

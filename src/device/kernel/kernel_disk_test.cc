@@ -2,6 +2,7 @@
 #include "device/kernel/kernel_disk.h"
 
 #include <gmock/gmock.h>
+#include <liburing.h>
 
 #include <fstream>
 #include <latch>
@@ -11,6 +12,7 @@
 #include "device/kernel/multipath_config.h"
 #include "device/kernel/notice_watch.h"
 #include "device/kernel/pass_through.h"
+#include "device/scsi/scsi.h"
 #include "device/kernel/path_lock.h"
 
 namespace atsfs {
@@ -69,11 +71,11 @@ class KernelDiskTest : public testing::Test {
     EXPECT_EQ(made->try_to_take(), true);
     return made;
   }
-  NoticeWatch settled_watch() {
-    NoticeWatch made(*disk_at("2:0:0:0", root_));
-    EXPECT_FALSE(made.has_news());
-    return made;
+  NoticeWatch& settled_watch() {
+    EXPECT_FALSE(watch_.emplace(*disk_at("2:0:0:0", root_)).has_news());
+    return *watch_;
   }
+  std::optional<NoticeWatch> watch_;
   void count_failures(int count) { put(device(2) / "ioerr_cnt", fmt::format("{:#x}", 9 + count)); }
 
   fs::path root_;
@@ -133,7 +135,7 @@ TEST_F(KernelDiskTest, ALockHasOneHolder) {
 }
 
 TEST_F(KernelDiskTest, OnlyAFailureThatWeDidNotSeeIsNews) {
-  NoticeWatch seen = settled_watch();
+  NoticeWatch& seen = settled_watch();
   count_failures(1);
   seen.explain_failure(seen.round());
   EXPECT_FALSE(seen.has_news());
@@ -148,8 +150,19 @@ TEST_F(KernelDiskTest, OnlyAFailureThatWeDidNotSeeIsNews) {
 #endif
 }
 
+TEST_F(KernelDiskTest, AWorkerSeesNewsUntilItsRoundIsRenewed) {
+  NoticeWatch& seen = settled_watch();
+  const uint64_t round = seen.round();
+  EXPECT_FALSE(seen.has_news_since(round));
+  count_failures(1);
+  EXPECT_TRUE(seen.has_news_since(round));
+  EXPECT_TRUE(seen.has_news());
+  EXPECT_TRUE(seen.has_news_since(round));
+  EXPECT_FALSE(seen.has_news_since(seen.round()));
+}
+
 TEST_F(KernelDiskTest, OurOwnLateFailureDoesNotHideAnother) {
-  NoticeWatch seen = settled_watch();
+  NoticeWatch& seen = settled_watch();
   uint64_t sent_in = seen.round();
   count_failures(1);  // ours, and its reply is still on its way
   EXPECT_TRUE(seen.has_news());
@@ -159,7 +172,7 @@ TEST_F(KernelDiskTest, OurOwnLateFailureDoesNotHideAnother) {
 }
 
 TEST_F(KernelDiskTest, ALoginByTheKernelIsNews) {
-  NoticeWatch seen = settled_watch();
+  NoticeWatch& seen = settled_watch();
   put("sys/class/iscsi_connection/connection2:0/local_port", "40001");
   EXPECT_TRUE(seen.has_news());
   EXPECT_FALSE(seen.has_news());
@@ -184,6 +197,32 @@ TEST(PassThroughTest, OnlyTheArraysOwnAnswerEndsACommand) {
   EXPECT_EQ(decode(0x02, 0, {0xF1, 0, 3, 0, 0, 0, 0, 10, 0, 0, 0, 0, 0x0C, 0}).outcome,
             Outcome::lost);
   EXPECT_EQ(decode(0x02, 0, {0x73, 0x03, 0x0C, 0}).outcome, Outcome::lost);
+}
+
+TEST(BounceBufferTest, AnyPageThatWasNotFilledShows) {
+  constexpr size_t bytes = 8 * KiB + sector_bytes;
+  for (size_t missing : {4 * KiB - sector_bytes, 8 * KiB - sector_bytes, 8 * KiB, bytes}) {
+    BounceBuffer buffer(bytes);
+    buffer.mark();
+    for (size_t at = 0; at < bytes; at += sector_bytes) {
+      if (at != missing) std::ranges::fill(buffer.bytes().subspan(at, sector_bytes), 7);
+    }
+    EXPECT_EQ(buffer.has_a_mark(), missing < bytes) << missing;
+    buffer.recycle();
+  }
+}
+
+TEST(PassThroughTest, AReadThatMovedNoDataIsNoSuccessWhateverTheDriverSays) {
+  SectorBytes sector{};
+  const iovec into = as_iovec(sector);
+  const Command command = scsi::read({0}, {&into, 1});
+  PassThrough request(command);
+  const std::array<io_uring_cqe, 2> success{};
+  request.take(success[0]);
+  const Reply reply = request.reply(command);
+  EXPECT_EQ(reply.outcome, Outcome::check_condition);
+  request.deliver(reply, command.data_in);
+  EXPECT_TRUE(is_all_zeros(sector));
 }
 
 TEST(BlockingCallsTest, AbandonedWorkIsBusyUntilItEnds) {

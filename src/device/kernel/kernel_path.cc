@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/hooks.h"
+#include "device/kernel/pass_through.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
@@ -25,6 +26,25 @@ Status check_is_same(const KernelDisk& found, const KernelDisk& wanted) {
   return fail(Code::not_found, "the kernel has given its address to another session or LUN");
 }
 
+// A disk has no such node only if the kernel has no such driver. If it has one, a killed daemon's
+// commands may hold a lock on it, which we must be able to see.
+Status open_bsg(const KernelDisk& disk, FileDescriptor& bsg) {
+  std::error_code error;
+  if (!std::filesystem::exists(disk.directory / "bsg", error)) return ok();
+  const std::string file = "/dev/bsg/" + disk.address;
+  bsg = FileDescriptor(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status;
+  if (!bsg || fstat(bsg.number(), &status) != 0) {
+    return fail_with_errno(Code::not_ready, "cannot open {}, which a container must be given too",
+                           file);
+  }
+  const auto owner = std::filesystem::canonical(
+      fmt::format("/sys/dev/char/{}:{}/device", major(status.st_rdev), minor(status.st_rdev)),
+      error);
+  if (owner != disk.directory) return fail(Code::not_ready, "{} is another disk's", file);
+  return ok();
+}
+
 }  // namespace
 
 KernelPath::KernelPath(EventLoop& loop, KernelDisk disk, std::shared_ptr<PathLock> lock,
@@ -40,20 +60,29 @@ Task<Status> KernelPath::connect() {
   if (retired_) co_return no_answer();
   disconnect();
   uint64_t attempt = attempt_;
-  CO_TRY(co_await wait_until_drained(attempt));
+  CO_TRY(co_await wait_until_drained(attempt, [this] { return lock_->try_to_take(); }));
+  CO_ASSIGN(std::shared_ptr<OpenDisk> opening, co_await open(attempt));
+  if (opening->bsg && guard("ring_command_holds_a_lock")) {
+    CO_TRY(co_await wait_until_drained(attempt, [&] { return try_to_lock(opening->bsg, name()); }));
+  }
+  opening_ = opening;
+  if (lock_) watch_ = std::make_shared<NoticeWatch>(opening->found);
+  session_ = std::make_shared<KernelSession>(std::move(opening), watch_);
   TimerId timer = loop_.schedule(patience_, [this] { disconnect(); });
-  Status status = co_await open_and_probe(attempt);
+  Status status = co_await probe();
   loop_.cancel(timer);
   if (attempt != attempt_) co_return no_answer();
   connected_ = status.has_value();
   co_return status;
 }
 
-Task<Status> KernelPath::wait_until_drained(uint64_t attempt) {
+Task<Status> KernelPath::wait_until_drained(uint64_t attempt,
+                                            std::function<Result<bool>()> try_to_lock) {
   Instant deadline = loop_.now() + patience_;
   while (attempt == attempt_) {
-    CO_ASSIGN(bool ours, lock_ ? lock_->try_to_take() : Result<bool>(true));
-    const bool is_drained = (ours && !calls_.is_busy()) || !guard("kernel_path_drains_first");
+    CO_ASSIGN(bool ours, lock_ ? try_to_lock() : Result<bool>(true));
+    const bool is_idle = opening_.expired() && !calls_.is_busy();
+    const bool is_drained = (ours && is_idle) || !guard("kernel_path_drains_first");
     if (is_drained) co_return ok();
     if (loop_.now() > deadline) {
       if (ours) co_return fail(Code::not_ready, "the kernel still holds commands for it");
@@ -66,18 +95,23 @@ Task<Status> KernelPath::wait_until_drained(uint64_t attempt) {
   co_return no_answer();
 }
 
-Task<Status> KernelPath::open_and_probe(uint64_t attempt) {
-  auto opening = std::make_shared<Opening>(lock_);
+Task<Result<std::shared_ptr<OpenDisk>>> KernelPath::open(uint64_t attempt) {
+  auto opening = std::make_shared<OpenDisk>(lock_);
+  auto status = std::make_shared<Status>();
+  TimerId timer = loop_.schedule(patience_, [this] { disconnect(); });
   bool opened = co_await calls_.run(
-      [opening, wanted = disk_] { opening->status = open_disk(wanted, *opening); });
+      [opening, status, wanted = disk_] { *status = open_disk(wanted, *opening); });
+  loop_.cancel(timer);
   if (!opened || attempt != attempt_) co_return no_answer();
-  is_gone_ = failed_with(opening->status, Code::not_found);
-  if (is_gone_) co_return fail(Code::not_ready, "{}", opening->status.error().message);
-  CO_TRY(opening->status);
-  opening_ = opening;
+  is_gone_ = failed_with(*status, Code::not_found);
+  if (is_gone_) co_return fail(Code::not_ready, "{}", status->error().message);
+  CO_TRY(*status);
   disk_.name = opening->found.name;
-  if (lock_) watch_.emplace(opening->found);
+  co_return opening;
+}
 
+Task<Status> KernelPath::probe() {
+  const std::shared_ptr<KernelSession> session = session_;
   // INQUIRY leaves the array's notices for our caller. A borrower has no use for a path on which
   // the lender has no key, and only a read shows that.
   constexpr int max_notices = 32;
@@ -86,8 +120,12 @@ Task<Status> KernelPath::open_and_probe(uint64_t attempt) {
   auto inquiry = scsi::inquiry();
   Reply reply;
   for (int notices = 0; notices < max_notices; ++notices) {
-    CO_ASSIGN(reply, co_await send(lock_ ? inquiry : scsi::read({0}, {&into, 1})));
+    reply = co_await send(lock_ ? inquiry : scsi::read({0}, {&into, 1}));
     if (!scsi::is_unit_attention(reply)) break;
+  }
+  if (session->refusal() != 0) {
+    co_return fail(Code::not_ready, "the kernel refuses to send it commands: {}",
+                   std::strerror(session->refusal()));
   }
   if (reply.outcome == Outcome::lost) co_return no_answer();
   if (waits_for_lender(reply)) {
@@ -105,17 +143,18 @@ bool KernelPath::waits_for_lender(const Reply& reply) const {
 }
 
 // Read-only, since udev reads a disk that a writer closes. SG_IO needs only CAP_SYS_RAWIO.
-Status KernelPath::open_disk(const KernelDisk& wanted, Opening& opening) {
+Status KernelPath::open_disk(const KernelDisk& wanted, OpenDisk& opening) {
   ASSIGN(KernelDisk named, disk_at(wanted.address));
   TRY(check_is_same(named, wanted));
   // A command would wait in the kernel, and this process could not end until it came back.
   if (named.state != "running") return fail(Code::not_ready, "the kernel has it {}", named.state);
   std::string file = "/dev/" + named.name;
-  opening.disk = FileDescriptor(open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  opening.disk = FileDescriptor(::open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   struct stat status;
   if (!opening.disk || fstat(opening.disk.number(), &status) != 0) {
     return fail_with_errno(Code::not_ready, "cannot open it");
   }
+  TRY(open_bsg(named, opening.bsg));
   // Looked up again while it is open, since the name could have passed to another disk.
   ASSIGN(opening.found, disk_at(wanted.address));
   std::error_code gone;
@@ -129,7 +168,7 @@ Status KernelPath::open_disk(const KernelDisk& wanted, Opening& opening) {
 void KernelPath::disconnect() {
   connected_ = false;
   ++attempt_;
-  opening_.reset();
+  if (const auto session = std::exchange(session_, nullptr)) session->end();
   calls_.abandon();
   changed_.notify_all();
 }
@@ -145,52 +184,45 @@ Task<Reply> KernelPath::execute(const Command& command) {
   if (!connected_) co_return {Outcome::lost};
   if (!lock_ && scsi::changes_state(command)) co_return write_protected;
   uint64_t attempt = attempt_;
-  Reply reply = (co_await send(command)).value_or(Reply{Outcome::lost});
+  Reply reply = co_await send(command);
   if (waits_for_lender(reply)) reply = {Outcome::lost};
-  if (reply.outcome != Outcome::lost) co_return reply;
-  // Our own reset fails commands so. Disconnecting now would lose its reply, every time.
-  while (resets_ > 0 && attempt == attempt_) co_await changed_.wait();
-  if (attempt == attempt_) disconnect();
+  if (reply.outcome == Outcome::lost && attempt == attempt_) disconnect();
   co_return reply;
 }
 
-Task<Result<Reply>> KernelPath::send(const Command& command) {
-  auto request = std::make_shared<PassThrough>(command, disk_.timeout_seconds);
-  uint64_t round = watch_ ? watch_->round() : 0;
-  if (!co_await calls_.run(
-          [request, opening = opening_] { request->send(opening->disk.number()); })) {
-    co_return no_answer();
-  }
-  if (request->error() != 0) {
-    co_return fail(Code::not_ready, "the kernel refuses to send it commands: {}",
-                   std::strerror(request->error()));
-  }
-  Reply reply = request->reply(command);
-  if (reply.outcome != Outcome::lost) request->copy_data_to(command.data_in);
+Task<Reply> KernelPath::send(const Command& command) {
+  const std::shared_ptr<KernelSession> session = session_;
+  if (!session) co_return {Outcome::lost};
+  const uint64_t round = session->round();
+  const Reply reply = co_await session->execute(loop_, command);
   bool is_plain_failure =
       reply.outcome == Outcome::reservation_conflict ||
       (reply.outcome == Outcome::check_condition && !scsi::is_unit_attention(reply));
-  if (is_plain_failure && watch_) watch_->explain_failure(round);
+  if (is_plain_failure && watch_ && session == session_) watch_->explain_failure(round);
   co_return reply;
 }
 
 Task<Reply> KernelPath::reset_unit() {
-  if (!connected_) co_return {Outcome::lost};
+  if (!is_connected()) co_return {Outcome::lost};
   if (!lock_) co_return write_protected;
   uint64_t attempt = attempt_;
   auto succeeded = std::make_shared<bool>(false);
-  ++resets_;
-  bool returned = co_await calls_.run([succeeded, opening = opening_] {
+  const std::shared_ptr<KernelSession> session = session_;
+  session->begin_reset();
+  bool returned = co_await calls_.run([succeeded, opening = opening_.lock()] {
     *succeeded = reset_through_kernel(opening->disk.number());
   });
-  --resets_;
-  changed_.notify_all();
+  session->end_reset();
   if (!returned) co_return {Outcome::lost};
   // The kernel does not say whether the array refused or the path failed. Only the first lasts.
   failed_resets_ = *succeeded ? 0 : failed_resets_ + 1;
   if (failed_resets_ % max_failed_resets == 0) co_return *succeeded ? Reply{} : rejected;
   if (attempt == attempt_) disconnect();
   co_return {Outcome::lost};
+}
+
+std::shared_ptr<SharedSession> KernelPath::share_with(Runtime&) {
+  return lock_ ? session_ : nullptr;
 }
 
 bool KernelPath::may_have_missed_a_notice() { return watch_ && watch_->has_news(); }

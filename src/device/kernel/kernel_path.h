@@ -5,12 +5,8 @@
 // answered: a transport that lost a command logs in again, which ends it, before it carries more.
 #pragma once
 
-#include <optional>
-
 #include "device/kernel/blocking_calls.h"
-#include "device/kernel/notice_watch.h"
-#include "device/kernel/pass_through.h"
-#include "device/kernel/path_lock.h"
+#include "device/kernel/kernel_session.h"
 
 namespace atsfs {
 
@@ -20,6 +16,7 @@ class KernelPath final : public Path {
   // `patience` is how long connect() waits for the kernel.
   KernelPath(EventLoop& loop, KernelDisk disk, std::shared_ptr<PathLock> lock,
              Duration patience = 4s);
+  ~KernelPath() override { disconnect(); }
 
   std::string name() const override { return "/dev/" + disk_.name; }
   uint64_t max_transfer_bytes() const override { return disk_.max_transfer_bytes; }
@@ -27,42 +24,37 @@ class KernelPath final : public Path {
   Task<Status> connect() override;
   void disconnect() override;
   void retire() override;
-  bool is_connected() const override { return connected_; }
+  bool is_connected() const override { return connected_ && !session_->has_ended(); }
   bool is_gone() const override { return is_gone_; }
   Naming naming() const override { return Naming::machines; }
 
   Task<Reply> execute(const Command& command) override;
   Task<Reply> reset_unit() override;
+  std::shared_ptr<SharedSession> share_with(Runtime& worker) override;
   bool can_end_commands() const override { return false; }
   bool may_have_missed_a_notice() override;
 
  private:
-  // What each call into the kernel keeps alive.
-  struct Opening {
-    std::shared_ptr<PathLock> lock;
-    FileDescriptor disk;
-    KernelDisk found;
-    Status status;
-  };
-
-  Task<Status> wait_until_drained(uint64_t attempt);
-  Task<Status> open_and_probe(uint64_t attempt);
-  Task<Result<Reply>> send(const Command& command);
+  Task<Status> wait_until_drained(uint64_t attempt, std::function<Result<bool>()> try_to_lock);
+  Task<Result<std::shared_ptr<OpenDisk>>> open(uint64_t attempt);
+  Task<Status> probe();
+  Task<Reply> send(const Command& command);
   bool waits_for_lender(const Reply& reply) const;
   // Code::not_found if `wanted` is no more.
-  static Status open_disk(const KernelDisk& wanted, Opening& opening);
+  static Status open_disk(const KernelDisk& wanted, OpenDisk& opening);
 
   EventLoop& loop_;
   KernelDisk disk_;
   std::shared_ptr<PathLock> lock_;
   const Duration patience_;
 
-  std::shared_ptr<Opening> opening_;
-  std::optional<NoticeWatch> watch_;
+  std::weak_ptr<OpenDisk> opening_;  // the last, which lives while the kernel has a command of it
+  std::shared_ptr<KernelSession> session_;
+  std::shared_ptr<NoticeWatch> watch_;
   BlockingCalls calls_;
   bool connected_ = false, retired_ = false, is_gone_ = false;
   uint64_t attempt_ = 0;  // every disconnect() begins a new one
-  uint32_t resets_ = 0, failed_resets_ = 0;
+  uint32_t failed_resets_ = 0;
   Signal changed_;
 };
 

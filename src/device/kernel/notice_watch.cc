@@ -27,6 +27,7 @@ std::optional<NoticeWatch::Trace> NoticeWatch::look() const {
 }
 
 void NoticeWatch::explain_failure(uint64_t sent_in_round) {
+  std::scoped_lock lock(mutex_);
   if (sent_in_round == round_) ++expected_.failures;
 }
 
@@ -36,9 +37,19 @@ bool NoticeWatch::has_news() {
   if (!guard("kernel_failures_are_counted")) found.failures = expected_.failures;
   if (!guard("kernel_logins_are_noticed")) found.port = expected_.port;
   if (seen && found == expected_) return false;
+  std::scoped_lock lock(mutex_);
   expected_ = found;
   ++round_;
   return true;
+}
+
+// The look comes last, or a failure of ours that is explained meanwhile could hide another.
+bool NoticeWatch::has_news_since(uint64_t round) const {
+  std::unique_lock lock(mutex_);
+  const Trace expected = expected_;
+  if (round != round_) return true;
+  lock.unlock();
+  return look() != expected;
 }
 
 }  // namespace atsfs

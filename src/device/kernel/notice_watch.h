@@ -4,6 +4,8 @@
 // connection's port. A change that our own replies do not explain may have been such a notice.
 #pragma once
 
+#include <atomic>
+#include <mutex>
 #include <optional>
 
 #include "base/file_descriptor.h"
@@ -23,6 +25,8 @@ class NoticeWatch {
 
   // Since the last call. The caller must act on it before it calls again.
   bool has_news();
+  // The same from any thread, since that round began. It leaves the news for has_news().
+  bool has_news_since(uint64_t round) const;
 
  private:
   struct Trace {
@@ -33,8 +37,9 @@ class NoticeWatch {
   std::optional<Trace> look() const;
 
   FileDescriptor failures_file_, port_file_;
+  mutable std::mutex mutex_;  // for changing these, and for reading both on another thread
   Trace expected_;
-  uint64_t round_ = 0;
+  std::atomic<uint64_t> round_ = 0;
 };
 
 }  // namespace atsfs

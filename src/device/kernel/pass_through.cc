@@ -1,8 +1,10 @@
 #include "device/kernel/pass_through.h"
 
+#include <liburing.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "base/assert.h"
@@ -19,39 +21,90 @@ constexpr int do_not_escalate = 0x100;
 // Before Linux 6.1, these came with an answer from the array and stood for its meaning.
 constexpr unsigned first_verdict_of_array = 0x10, last_verdict_of_array = 0x13;
 
-constexpr uint64_t page_bytes = 4 * KiB;
+// What Linux 7.1's bsg driver expects at the end of a ring's entry. Older headers lack it.
+struct BsgCommand {
+  struct Data {
+    const void* address = nullptr;
+    uint32_t bytes = 0, iovecs = 0;
+  };
+
+  const uint8_t* cdb;
+  uint32_t cdb_bytes, protocol = 0, subprotocol = 0, room_for_sense;
+  uint8_t* sense;
+  Data out, in;
+  uint32_t timeout_ms;
+  std::array<uint8_t, 12> reserved{};
+};
+static_assert(sizeof(BsgCommand) == 80);
+
+// And what it puts in the second half of the result.
+struct BsgResult {
+  uint8_t status, driver_status, host_status, sense_bytes;
+  int32_t missing_bytes;
+};
+static_assert(std::endian::native == std::endian::little);
 
 }  // namespace
 
-PassThrough::PassThrough(const Command& command, uint32_t timeout_seconds) : cdb_(command.cdb) {
-  uint64_t out = total_bytes(command.data_out), in = total_bytes(command.data_in);
-  if (out + in > 0) {
-    data_.reset(
-        static_cast<uint8_t*>(std::aligned_alloc(page_bytes, round_up(out + in, page_bytes))));
-    ATSFS_ASSERT(data_);
-    if (out > 0) gather(command.data_out, {data_.get(), out});
-    // A driver need not say how little the array sent, and old memory must not pass for data.
-    if (in > 0) std::memset(data_.get(), 0, in);
+PassThrough::PassThrough(const Command& command)
+    : cdb_(command.cdb),
+      data_(total_bytes(command.data_out) + total_bytes(command.data_in)),
+      is_marked_(command.data_out.empty() && scsi::must_move_all_data(command)) {
+  const uint64_t out = total_bytes(command.data_out), in = total_bytes(command.data_in);
+  if (out > 0) {
+    gather(command.data_out, data_.bytes());
+  } else if (is_marked_) {
+    data_.mark();
+  } else {
+    std::ranges::fill(data_.bytes(), 0);
   }
   header_.interface_id = 'S';
   header_.dxfer_direction = out > 0 ? SG_DXFER_TO_DEV : in > 0 ? SG_DXFER_FROM_DEV : SG_DXFER_NONE;
   header_.cmdp = cdb_.data(), header_.cmd_len = command.cdb_bytes;
   header_.sbp = sense_.data(), header_.mx_sb_len = uint8_t(sense_.size());
-  header_.dxferp = data_.get(), header_.dxfer_len = unsigned(out + in);
-  header_.timeout = timeout_seconds * 1000;
+  header_.dxferp = data_.bytes().data(), header_.dxfer_len = unsigned(out + in);
   header_.flags = scsi::is_urgent(command) ? queue_at_head : 0;
 }
 
-void PassThrough::send(int disk) { error_ = ioctl(disk, SG_IO, &header_) == 0 ? 0 : errno; }
-
-Reply PassThrough::reply(const Command& command) const {
-  return error_ != 0 ? Reply{Outcome::lost} : decode_reply(command, header_);
+void PassThrough::send(int disk, uint32_t timeout_seconds) {
+  header_.timeout = timeout_seconds * 1000;
+  error_ = ioctl(disk, SG_IO, &header_) == 0 ? 0 : errno;
 }
 
-void PassThrough::copy_data_to(Buffers data_in) const {
-  if (header_.dxfer_direction == SG_DXFER_FROM_DEV) {
-    scatter({data_.get(), header_.dxfer_len}, data_in);
-  }
+void PassThrough::describe(io_uring_sqe& blank, int bsg, uint32_t timeout_seconds) {
+  BsgCommand command{.cdb = cdb_.data(),
+                     .cdb_bytes = header_.cmd_len,
+                     .room_for_sense = header_.mx_sb_len,
+                     .sense = sense_.data(),
+                     .timeout_ms = timeout_seconds * 1000};
+  (header_.dxfer_direction == SG_DXFER_TO_DEV ? command.out : command.in) = {header_.dxferp,
+                                                                             header_.dxfer_len};
+  blank.opcode = IORING_OP_URING_CMD;
+  blank.fd = bsg;
+  std::memcpy(reinterpret_cast<char*>(&blank) + offsetof(io_uring_sqe, cmd), &command,
+              sizeof command);
+}
+
+void PassThrough::take(const io_uring_cqe& result) {
+  const auto ending = std::bit_cast<BsgResult>(result.big_cqe[0]);
+  error_ = -result.res;
+  header_.status = ending.status;
+  header_.host_status = ending.host_status;
+  header_.sb_len_wr = std::min(ending.sense_bytes, header_.mx_sb_len);
+  header_.resid = ending.missing_bytes;
+}
+
+Reply PassThrough::reply(const Command& command) const {
+  if (error_ != 0) return {Outcome::lost};
+  sg_io_hdr header = header_;
+  if (is_marked_ && data_.has_a_mark()) header.resid = std::max(header.resid, 1);
+  return decode_reply(command, header);
+}
+
+void PassThrough::deliver(const Reply& reply, Buffers data_in) {
+  const bool has_data = header_.dxfer_direction == SG_DXFER_FROM_DEV;
+  if (has_data && (!is_marked_ || reply.outcome == Outcome::good)) scatter(data_.bytes(), data_in);
+  data_.recycle();
 }
 
 Reply decode_reply(const Command& command, const sg_io_hdr& header) {

@@ -1,32 +1,39 @@
-// One command through Linux's SG_IO. The kernel does not send such a command a second time once the
-// array may have run it, and hands over the array's own answer.
+// One command through Linux's SCSI pass-through, by SG_IO or by io_uring. The kernel does not send
+// such a command a second time once the array may have run it, and hands over the array's answer.
 #pragma once
 
 #include <scsi/sg.h>
 
-#include <memory>
-
+#include "device/kernel/bounce_buffer.h"
 #include "device/scsi/path.h"
+
+struct io_uring_sqe;
+struct io_uring_cqe;
 
 namespace atsfs {
 
 // It has its own copy of the data, since the kernel may keep it after its sender has given up.
 class PassThrough {
  public:
-  PassThrough(const Command& command, uint32_t timeout_seconds);
+  explicit PassThrough(const Command& command);
   PassThrough(const PassThrough&) = delete;
 
-  void send(int disk);  // blocks, and no signal ends the wait
+  void send(int disk, uint32_t timeout_seconds);  // blocks, and no signal ends the wait
+  // The same in two steps, for a Ring.
+  void describe(io_uring_sqe& blank, int bsg, uint32_t timeout_seconds);
+  void take(const io_uring_cqe& result);
+
   Reply reply(const Command& command) const;
   int error() const { return error_; }  // the errno with which the kernel refused to send it
-  void copy_data_to(Buffers data_in) const;
+  void deliver(const Reply& reply, Buffers data_in);  // last of all, unless it was lost
 
  private:
   std::array<uint8_t, 16> cdb_;
   std::array<uint8_t, 96> sense_{};
-  std::unique_ptr<uint8_t, void (*)(void*)> data_{nullptr, std::free};
+  BounceBuffer data_;
+  const bool is_marked_;
   sg_io_hdr header_{};
-  int error_ = 0;
+  int error_ = ECANCELED;  // until it has been sent
 };
 
 Reply decode_reply(const Command& command, const sg_io_hdr& header);

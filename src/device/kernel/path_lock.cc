@@ -19,9 +19,13 @@ Result<bool> PathLock::try_to_take() {
     descriptor_ =
         FileDescriptor(open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   }
-  if (descriptor_ && flock(descriptor_.number(), LOCK_EX | LOCK_NB) == 0) return true;
+  return try_to_lock(descriptor_, file_.native());
+}
+
+Result<bool> try_to_lock(const FileDescriptor& file, std::string_view name) {
+  if (file && flock(file.number(), LOCK_EX | LOCK_NB) == 0) return true;
   if (errno == EWOULDBLOCK) return false;
-  return fail(Code::denied, "cannot lock {}: {}; a kernel device needs root", file_.string(),
+  return fail(Code::denied, "cannot lock {}: {}; a kernel device needs root", name,
               std::strerror(errno));
 }
 

@@ -4,6 +4,9 @@
 // Invariant: the lock is held for as long as the kernel has any command of its holder. Each
 // command keeps the PathLock alive, and a process that is killed keeps its files open until its
 // last thread has come back from SG_IO, which no signal cuts short.
+//
+// A ring's command outlives its process, and keeps only one file open: the disk's bsg node. So that
+// is locked too, for as long as the path is connected.
 #pragma once
 
 #include <filesystem>
@@ -25,5 +28,7 @@ class PathLock {
   std::filesystem::path file_;
   FileDescriptor descriptor_;
 };
+
+Result<bool> try_to_lock(const FileDescriptor& file, std::string_view name);
 
 }  // namespace atsfs

@@ -95,12 +95,13 @@ struct OwnReset {
   bool is_notice_deferred = false;  // the link is to be dropped once the reset has its reply
 };
 
-// Empty unless a worker uses the link too.
+// Empty unless workers use the link too.
 struct WorkersUse {
   void recall_loan() {
     if (loan) loan->recall();
   }
 
+  std::vector<Runtime*> workers;
   std::unique_ptr<SessionLoan> loan;
   std::shared_ptr<SharedSession> session;  // the last that was put to use
   uint64_t notices_heeded = 0;             // of those that `session` has counted

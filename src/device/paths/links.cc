@@ -151,7 +151,7 @@ Task<> Links::wait_for_quiet(Link& link) {
   changed_.notify_all();
 }
 
-Task<Reply> Links::execute(Link& link, const Command& command, ThreadId sender) {
+Task<Reply> Links::execute(Link& link, const Command& command, Runtime* worker) {
   LoginNumber session = link.session();
   if (aborts_commands(command) && lun_.is_linux_lio() && guard("lio_is_preempted_in_quiet")) {
     co_await wait_for_quiet(link);
@@ -162,13 +162,13 @@ Task<Reply> Links::execute(Link& link, const Command& command, ThreadId sender) 
   const uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
   link.traffic.outstanding_bytes += bytes;
   Reply reply;
-  if (sender == the_core) {
+  if (!worker) {
     reply = co_await link.path().execute(command);
   } else {
-    ATSFS_ASSERT(&link == &of(sender) && link.sharing.session);
-    reply = co_await run_on(
-        link.sharing.loan->runtime(), runtime_,
-        [&command, shared = link.sharing.session] { return shared->execute_on_worker(command); });
+    ATSFS_ASSERT(std::ranges::count(link.sharing.workers, worker) == 1 && link.sharing.session);
+    reply = co_await run_on(*worker, runtime_, [&, shared = link.sharing.session] {
+      return shared->execute_on_worker(*worker, command);
+    });
   }
   ATSFS_ASSERT(outstanding_in_tick > 0 && link.traffic.outstanding >= outstanding_in_tick);
   --outstanding_in_tick, --link.traffic.outstanding;
@@ -244,8 +244,9 @@ void Links::put_to_use(Link& link) {
   link.put_to_use();
   auto is_usable_path = [&](const Link& each) { return each.is_usable() && !is_extra(each); };
   most_paths_ = std::max<size_t>(most_paths_, std::ranges::count_if(links_, is_usable_path));
-  if (link.sharing.loan)
-    link.sharing.session = link.path().share_with(link.sharing.loan->runtime());
+  for (Runtime* worker : link.sharing.workers) {
+    link.sharing.session = link.path().share_with(*worker);
+  }
   if (link.sharing.session) link.sharing.notices_heeded = link.sharing.session->notices();
   disturbed_();
 }

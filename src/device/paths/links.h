@@ -46,7 +46,7 @@ class Links {
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
-  Task<Reply> execute(Link& link, const Command& command, ThreadId sender = the_core);
+  Task<Reply> execute(Link& link, const Command& command, Runtime* worker = nullptr);
   // For a command that a worker has sent; execute() does it by itself.
   void note_reply(Link& link, LoginNumber session, const Reply& reply);
 

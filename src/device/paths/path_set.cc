@@ -49,6 +49,7 @@ PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, const Devic
       workers_(sessions.workers),
       commands_paths_(std::move(sessions.of_commands)),
       source_(std::move(sessions.source)),
+      workers_share_all_paths_(sessions.workers_share_all_paths),
       links_(runtime, std::move(sessions), lun, std::move(disturbed)),
       tasks_(runtime),
       shared_keys_(runtime, links_, options.shared_registrations),
@@ -56,13 +57,32 @@ PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, const Devic
       resetter_(runtime, links_, lun),
       keeper_(runtime, links_, lun, registration_),
       watch_(runtime, links_, tasks_, options.failover_after) {
+  for (Runtime* worker : workers_) channels_.emplace_back(*worker);
+  for (Link& link : links_.all()) offer_to_workers(link);
+}
+
+bool PathSet::is_for(ThreadId worker, const Link& link) {
+  return workers_share_all_paths_ || &link == &links_.of(worker);
+}
+
+void PathSet::offer_to_workers(Link& link) {
+  ATSFS_ASSERT(!link.sharing.loan);
   for (ThreadId worker{1}; worker.value <= workers_.size(); ++worker) {
-    Link& link = links_.of(worker);
-    ATSFS_ASSERT(!link.sharing.loan);
-    link.sharing.loan =
-        std::make_unique<SessionLoan>(runtime, *workers_[worker.value - 1], links_.window_of(link),
-                                      std::bind_front(&PathSet::settle, this, std::ref(link)));
+    if (!is_for(worker, link)) continue;
+    if (!link.sharing.loan) {
+      link.sharing.loan =
+          std::make_unique<SessionLoan>(runtime_, links_.window_of(link),
+                                        std::bind_front(&PathSet::settle, this, std::ref(link)));
+    }
+    link.sharing.workers.push_back(workers_[worker.value - 1]);
+    channels_[worker.value - 1].add(*link.sharing.loan);
   }
+}
+
+bool PathSet::has_session(ThreadId worker) {
+  return std::ranges::any_of(links_.all(), [&](const Link& link) {
+    return is_for(worker, link) && may_carry_changes(link);
+  });
 }
 
 Task<Status> PathSet::open() {
@@ -88,7 +108,9 @@ Status PathSet::add(std::unique_ptr<Path> path) {
   const size_t count = links_.count();
   Link& link = links_.add(std::move(path));
   watch_.forget(link);
-  if (link.index() == count) tasks_.spawn(keeper_.keep_usable(link));
+  if (link.index() < count) return ok();
+  offer_to_workers(link);
+  tasks_.spawn(keeper_.keep_usable(link));
   return ok();
 }
 
@@ -155,7 +177,7 @@ bool PathSet::lend(uint64_t max_bytes, bool with_writes) {
     }
     if (guard("lent_path_is_named_until_dead")) link.note_change();
     link.sharing.loan->lend({link.session(), link.sharing.session, max_bytes, with_writes,
-                             link.sharing.notices_heeded});
+                             link.sharing.notices_heeded, link.sharing.session->round()});
     has_lent = true;
   }
   return has_lent;
@@ -213,15 +235,19 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
       CO_TRY(links_.check_not_ended());
       co_await links_.changed().wait();
     }
-    const ThreadId sender = route.via != the_core && has_session(route.via) ? route.via : the_core;
-    if (sender != the_core) link = &links_.of(sender);
+    Runtime* worker = nullptr;
+    if (route.via != the_core) {
+      Link& workers_link = is_for(route.via, *link) ? *link : links_.of(route.via);
+      if (may_carry_changes(workers_link))
+        link = &workers_link, worker = workers_[route.via.value - 1];
+    }
     Window::Turn turn(links_.window_of(*link), runtime_, command);
     if (lane != Lane::control && !turn.try_take()) {
       ++link->traffic.waiting;
       co_await turn.take(lane);
       --link->traffic.waiting;
-      const bool is_fit = sender == the_core ? link->is_fit_for(announcement_.needed_for(command))
-                                             : has_session(sender);
+      const bool is_fit =
+          worker ? may_carry_changes(*link) : link->is_fit_for(announcement_.needed_for(command));
       if (!is_fit || must_hold(command, lane) || is_recalled(lane, recalls)) continue;
     }
     LoginNumber session = link->session();
@@ -231,7 +257,7 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
     if (scsi::changes_state(command)) link->note_change();
 
     const Instant sent = lane == Lane::control ? runtime_.now() : Instant();
-    Reply reply = co_await links_.execute(*link, command, sender);
+    Reply reply = co_await links_.execute(*link, command, worker);
     turn.end(reply);
     if (lane == Lane::control && reply.outcome == Outcome::good) watch_.note_heartbeat(*link, sent);
     CO_TRY(links_.check_not_ended());

@@ -11,6 +11,7 @@
 #include "device/paths/link_keeper.h"
 #include "device/paths/reset_board.h"
 #include "device/paths/stall_watch.h"
+#include "device/paths/worker_channel.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
@@ -48,9 +49,9 @@ class PathSet {
   Task<Result<std::vector<uint64_t>>> read_keys();
 
   size_t workers() const { return workers_.size(); }
-  Channel& channel(ThreadId worker) { return *links_.of(worker).sharing.loan; }
-  bool has_session(ThreadId worker) { return may_carry_changes(links_.of(worker)); }
-  // Lends each worker its session, if that may carry changes. False if none may.
+  Channel& channel(ThreadId worker) { return channels_.at(worker.value - 1); }
+  bool has_session(ThreadId worker);
+  // Lends the workers their sessions, if those may carry changes. False if none may.
   bool lend(uint64_t max_bytes, bool with_writes);
   void recall_loans();
   Signal& changed() { return links_.changed(); }
@@ -59,6 +60,8 @@ class PathSet {
   Task<> follow_source();
   void part_with(Link& gone);
   Task<> remove_idle_key(Link& gone, uint64_t key, Link& helper);
+  void offer_to_workers(Link& link);
+  bool is_for(ThreadId worker, const Link& link);
   bool may_carry_changes(const Link& link) const;
   Task<> settle(Link& link, const Command& command, Reply reply, LoginNumber session);
   bool must_hold(const Command& command, Lane lane) const;
@@ -75,6 +78,8 @@ class PathSet {
   const std::vector<Runtime*> workers_;
   const std::vector<std::unique_ptr<Path>> commands_paths_;
   const std::unique_ptr<PathSource> source_;
+  const bool workers_share_all_paths_;
+  std::deque<WorkerChannel> channels_;
   Links links_;
   TaskGroup tasks_;
   SharedKeys shared_keys_;

@@ -12,11 +12,13 @@ void SessionLoan::lend(const Terms& terms) {
   ATSFS_ASSERT(terms.shared && terms.session != LoginNumber{});
   std::scoped_lock lock(mutex_);
   loan_ += std::exchange(terms_, terms) != terms;
+  is_lent_ = true;
 }
 
 void SessionLoan::recall() {
   std::scoped_lock lock(mutex_);
   terms_.reset();
+  is_lent_ = false;
   ++loan_;
 }
 
@@ -43,19 +45,10 @@ bool SessionLoan::allows(uint64_t bytes, bool is_write) const {
   return stands() && bytes <= terms_->max_bytes && (terms_->includes_writes || !is_write);
 }
 
-bool SessionLoan::takes_reads(uint64_t bytes) const {
+bool SessionLoan::takes(uint64_t bytes, bool is_write) const {
   std::scoped_lock lock(mutex_);
-  return allows(bytes, false);
+  return allows(bytes, is_write);
 }
-
-bool SessionLoan::takes_writes(uint64_t bytes) const {
-  std::scoped_lock lock(mutex_);
-  return allows(bytes, true);
-}
-
-Task<bool> SessionLoan::read(Sector first, Buffers into) { return send(scsi::read(first, into)); }
-
-Task<bool> SessionLoan::write(Sector first, Buffers from) { return send(scsi::write(first, from)); }
 
 std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command) {
   const bool is_write = !command.data_out.empty();
@@ -66,7 +59,8 @@ std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command) {
   ++outstanding_by_tick_[tick_];
   ++outstanding_;
   outstanding_bytes_ += bytes;
-  return Sending{loan_, tick_, bytes, terms_->session, terms_->shared};
+  const auto round = terms_->includes_writes ? std::nullopt : std::optional(terms_->round);
+  return Sending{loan_, tick_, bytes, round, terms_->session, terms_->shared};
 }
 
 bool SessionLoan::end(const Sending& sending, const Reply& reply) {
@@ -81,18 +75,25 @@ bool SessionLoan::end(const Sending& sending, const Reply& reply) {
   return is_same_loan || !guard("reply_needs_the_same_loan");
 }
 
-Task<bool> SessionLoan::send(Command command) {
-  Window::Turn turn(window_, runtime(), command);
+Task<bool> SessionLoan::send(Runtime& worker, Command command) {
+  ++senders_;
+  Window::Turn turn(window_, worker, command);
   if (!turn.try_take()) co_await turn.take(Lane::data);
   const std::optional<Sending> sending = begin(command);
-  if (!sending) co_return false;
-  const Reply reply = co_await sending->shared->execute_on_worker(command);
+  if (!sending) {
+    --senders_;
+    co_return false;
+  }
+  const Reply reply = co_await sending->shared->execute_on_worker(worker, command);
+  --senders_;
   turn.end(reply);
   const bool loan_stands = end(*sending, reply);
-  if (reply.outcome == Outcome::good) co_return loan_stands;
+  const bool may_be_stale = sending->round && guard("worker_looks_for_a_missed_notice") &&
+                            sending->shared->may_have_missed_a_notice(*sending->round);
+  if (reply.outcome == Outcome::good && !may_be_stale) co_return loan_stands;
   reached("worker_met_trouble");
   if (guard("core_settles_a_workers_command")) {
-    co_await run_on(core_, runtime(), [&] { return settle_(command, reply, sending->session); });
+    co_await run_on(core_, worker, [&] { return settle_(command, reply, sending->session); });
   }
   co_return false;
 }

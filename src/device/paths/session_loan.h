@@ -1,10 +1,12 @@
-// The Channel that ships: the core lets a worker share one of its Links, for one session and
-// for as long as nothing disturbs the array. Both threads use it.
+// The core lets workers share one of its Links, for one session and for as long as nothing disturbs
+// the array. Every thread uses it.
 //
 // Invariants:
 // - A command counts only if the loan under which it was sent still stands when its reply comes.
 // - No loan stands while a notice has arrived that the core has not heeded.
 // - Any reply but a good one goes to the core, and the caller waits until that has settled it.
+// - So does a good one, if the array has a cache and another program may have been told of its
+// loss.
 #pragma once
 
 #include <functional>
@@ -12,7 +14,7 @@
 #include <mutex>
 #include <optional>
 
-#include "device/channel.h"
+#include "base/threads.h"
 #include "device/paths/window.h"
 #include "device/scsi/shared_session.h"
 
@@ -20,7 +22,7 @@ namespace atsfs {
 
 using LoginNumber = Number<struct SessionTag, uint64_t>;  // counts a path's logins, from 1
 
-class SessionLoan final : public Channel {
+class SessionLoan {
  public:
   struct Terms {
     LoginNumber session;
@@ -28,20 +30,21 @@ class SessionLoan final : public Channel {
     uint64_t max_bytes = 0;
     bool includes_writes = false;
     uint64_t notices_heeded = 0;
+    uint64_t round = 0;  // see SharedSession
 
     bool operator==(const Terms&) const = default;
   };
   // Runs on the core, and returns once no copy of the command can land.
   using Settle = std::function<Task<>(const Command&, Reply, LoginNumber)>;
-  // For the StallWatch, which cannot see the worker's commands.
+  // For the StallWatch, which cannot see the workers' commands.
   struct Report {
     bool has_answered = false;  // since the last report
     std::optional<uint64_t> oldest_tick;
     uint64_t outstanding_bytes = 0;
   };
 
-  SessionLoan(Runtime& core, Runtime& worker, Window& window, Settle settle)
-      : core_(core), worker_(worker), window_(window), settle_(std::move(settle)) {}
+  SessionLoan(Runtime& core, Window& window, Settle settle)
+      : core_(core), window_(window), settle_(std::move(settle)) {}
 
   // From the core. Lending on the present terms changes nothing.
   void lend(const Terms& terms);
@@ -50,15 +53,16 @@ class SessionLoan final : public Channel {
   bool is_in_use() const { return outstanding_.load(std::memory_order_relaxed) > 0; }
   void set_tick(uint64_t tick);
 
-  Runtime& runtime() const override { return worker_; }
-  bool takes_reads(uint64_t bytes) const override;
-  bool takes_writes(uint64_t bytes) const override;
-  Task<bool> read(Sector first, Buffers into) override;
-  Task<bool> write(Sector first, Buffers from) override;
+  // From a worker, as for a Channel.
+  bool takes(uint64_t bytes, bool is_write) const;
+  Task<bool> send(Runtime& worker, Command command);
+  // A hint: the commands that are sent or wait to be, or the most of all if nothing is lent.
+  uint32_t load() const { return is_lent_ ? senders_.load() : UINT32_MAX; }
 
  private:
   struct Sending {
     uint64_t loan, tick, bytes;
+    std::optional<uint64_t> round;  // if there is a cache to lose
     LoginNumber session;
     std::shared_ptr<SharedSession> shared;
   };
@@ -69,9 +73,8 @@ class SessionLoan final : public Channel {
 
   std::optional<Sending> begin(const Command& command);
   bool end(const Sending& sending, const Reply& reply);
-  Task<bool> send(Command command);
 
-  Runtime &core_, &worker_;
+  Runtime& core_;
   Window& window_;
   const Settle settle_;
 
@@ -80,7 +83,8 @@ class SessionLoan final : public Channel {
   uint64_t loan_ = 0;  // rises whenever the terms change
   uint64_t tick_ = 1;
   std::map<uint64_t, uint32_t> outstanding_by_tick_;
-  std::atomic<uint32_t> outstanding_ = 0;
+  std::atomic<uint32_t> outstanding_ = 0, senders_ = 0;
+  std::atomic<bool> is_lent_ = false;
   uint64_t outstanding_bytes_ = 0;
   bool has_answered_ = false;
 };

@@ -1,4 +1,4 @@
-// One session of a Path, as a worker uses it beside the core. Once the session has ended, every
+// One session of a Path, as workers use it beside the core. Once the session has ended, every
 // command here is lost: none can slip into a later one. See journal/fixed-sessions.md.
 //
 // Invariants:
@@ -18,7 +18,11 @@ class SharedSession {
   virtual ~SharedSession() = default;
 
   // As Path::execute(), on the worker's thread.
-  virtual Task<Reply> execute_on_worker(const Command& command) = 0;
+  virtual Task<Reply> execute_on_worker(Runtime& worker, const Command& command) = 0;
+
+  // As Path::may_have_missed_a_notice(), from any thread. A round ends when that returns true.
+  virtual uint64_t round() const { return 0; }
+  virtual bool may_have_missed_a_notice(uint64_t /*since_round*/) const { return false; }
 
   // From any thread. Only notices that leave the session in doubt count.
   uint64_t notices() const { return notices_; }

@@ -4,23 +4,27 @@ The map is made by hand. multipathd does not run: a test that needs its checker 
 READY itself.
 """
 
+import itertools
 import json
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from guest import Guest, build_initramfs
+from guest_image import BACKPORTS
 from processes import program, wait_until
 
 NAME = "linux"
+INITIATOR = f"iqn.2027-01.dev.atsfs:{NAME}"
 DAEMON = "$(grep -lsx atsfs /proc/[0-9]*/comm | cut -d/ -f3)"  # pidof would name its keeper too
 MAP = "/dev/mapper/vms"
-MODULES = ["crc32c_generic", "crct10dif_generic", "crc64_rocksoft_generic", "virtio_pci",
-           "virtio_net", "sd_mod", "iscsi_tcp", "dm_multipath", "dm_service_time", "fuse"]
+SUITES = {"threads": None, "rings": BACKPORTS}  # by the way in which their kernels take commands
+CHECKSUMS = {"threads": ["crc32c_generic", "crct10dif_generic", "crc64_rocksoft_generic"], "rings": []}
+MODULES = ["virtio_pci", "virtio_net", "sd_mod", "iscsi_tcp", "dm_multipath", "dm_service_time", "fuse"]
 PROGRAMS = ["/usr/sbin/iscsid", "/usr/bin/iscsiadm", "/usr/sbin/dmsetup", "sg_persist", "sg_turs",
             "fusermount3"]
 FILES = {
     "/etc/passwd": "root:x:0:0::/:/bin/sh\n",
-    "/etc/iscsi/initiatorname.iscsi": f"InitiatorName=iqn.2027-01.dev.atsfs:{NAME}\n",
+    "/etc/iscsi/initiatorname.iscsi": f"InitiatorName={INITIATOR}\n",
     "/etc/iscsi/iscsid.conf": "",
     "/lib/x86_64-linux-gnu/libgcc_s.so.1": Path("/lib/x86_64-linux-gnu/libgcc_s.so.1"),
 }
@@ -37,13 +41,25 @@ def node_of(url):
 
 
 class KernelHost:
-    def __init__(self, directory, bin_directory=None, programs=(), modules=()):
+    def __init__(self, directory, bin_directory=None, programs=(), modules=(), way="threads", cpus=1,
+                 memory_mib=768, adapters=()):
+        """For each URL in `adapters` it gets a disk on an adapter of its own. As with Fibre Channel,
+        the kernel then has no network stack to run, and the data moves by DMA."""
+        devices = ["-nic", "user,model=virtio-net-pci"]
+        for index, url in enumerate(adapters):
+            devices += ["-drive", f"file={url},if=none,format=raw,id=path{index},"
+                        f"file.initiator-name={INITIATOR}",
+                        "-device", f"virtio-scsi-pci,id=adapter{index}",
+                        "-device", f"scsi-block,bus=adapter{index}.0,drive=path{index}"]
+        modules = [*modules, "virtio_scsi"] if adapters else modules
         initramfs = build_initramfs(
-            Path(directory) / "initramfs", modules=[*MODULES, *modules], files=FILES, script=START,
+            Path(directory) / "initramfs", modules=[*CHECKSUMS[way], *MODULES, *modules],
+            files=FILES, script=START, suite=SUITES[way],
             programs=[*PROGRAMS, *programs, program("atsfs", bin_directory)])
-        self.guest = Guest(initramfs, ["-nic", "user,model=virtio-net-pci"], memory_mib=768)
+        self.guest = Guest(initramfs, devices, memory_mib=memory_mib,
+                           cpus=cpus, suite=SUITES[way])
         self.run, self.attempt = self.guest.run, self.guest.attempt
-        self.disks = []
+        self.disks = ["sd" + "abcd"[index] for index in range(len(adapters))]
 
     def log_in(self, url, in_map=True):
         """Adds a disk, and returns its name: sda, then sdb."""
@@ -113,5 +129,53 @@ class KernelHost:
         wait_until(lambda: paths() == usable, f"paths {usable}", 120)
 
     def commands_in_kernel(self):
-        """The daemon's threads that wait for SG_IO."""
-        return int(self.run("cat /proc/$daemon/task/*/stat | awk '$3 == \"D\"' | wc -l"))
+        """The daemon's threads that wait for SG_IO, and what its rings have not had back."""
+        threads = int(self.run("cat /proc/$daemon/task/*/stat | awk '$3 == \"D\"' | wc -l"))
+        return threads + sum(sent - ended for sent, ended in self.rings())
+
+    def rings(self):
+        """How many commands the kernel has taken from each of the daemon's, and given back."""
+        text = self.attempt("grep -hsE '^(SqHead|CqTail):' /proc/$daemon/fdinfo/*")[1]
+        counts = [int(word) for word in text.split()[1::2]]
+        return list(zip(counts[::2], counts[1::2]))
+
+
+class Load:
+    """An atsfs-load in a KernelHost, which checks every answer. bench/load/main.cc has its plans."""
+
+    _numbers = itertools.count()
+
+    def __init__(self, host, front_end, images):
+        self.host, self.steps = host, 0
+        self.name = name = f"/tmp/load{next(self._numbers)}"
+        # Its input is open for writing too, so that it does not end with each step.
+        host.run(f"mkfifo {name}.in; touch {name}.out; "
+                 f"atsfs-load 0<> {name}.in > {name}.out 2>&1 & echo $! > {name}.pid")
+        self._expect_success({"front_end": front_end, "images": images})
+
+    def begin(self, streams, seconds, seed=1):
+        now = float(self.host.run("cat /proc/uptime").split()[0])
+        self._send({"start_ns": int((now + 0.2) * 1e9), "seconds": seconds, "seed": seed,
+                    "streams": streams})
+
+    def answer(self):
+        """To the last step."""
+        name = self.name
+        self.host.run(f"until [ $(wc -l < {name}.out) -ge {self.steps} ]; do sleep 0.3; "
+                      f"kill -0 $(cat {name}.pid) || break; done", timeout=300)
+        return json.loads(self.host.run(f"sed -n {self.steps}p {name}.out"))
+
+    def verify(self):
+        self._expect_success({"verify": True})
+
+    def end(self):
+        self.host.attempt(f"kill $(cat {self.name}.pid); wait $(cat {self.name}.pid)")
+
+    def _send(self, step):
+        self.steps += 1
+        self.host.run(f"echo '{json.dumps(step)}' > {self.name}.in")
+
+    def _expect_success(self, step):
+        self._send(step)
+        if error := self.answer()["error"]:
+            raise RuntimeError(f"atsfs-load: {error}")

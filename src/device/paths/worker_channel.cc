@@ -1,0 +1,41 @@
+#include "device/paths/worker_channel.h"
+
+#include <algorithm>
+
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+
+void WorkerChannel::add(SessionLoan& loan) {
+  loans_.at(count_) = &loan;
+  ++count_;
+}
+
+bool WorkerChannel::takes(uint64_t bytes, bool is_write) const {
+  return std::ranges::any_of(loans(),
+                             [&](SessionLoan* loan) { return loan->takes(bytes, is_write); });
+}
+
+// Equals take turns. A path that falls silent keeps its commands, and so gets no more than its
+// share.
+SessionLoan& WorkerChannel::choose() {
+  const auto all = loans();
+  ATSFS_ASSERT(!all.empty());
+  const size_t first = turn_++;
+  SessionLoan* best = all[first % all.size()];
+  for (size_t i = 1; i < all.size(); ++i) {
+    SessionLoan* const loan = all[(first + i) % all.size()];
+    if (loan->load() < best->load()) best = loan;
+  }
+  return *best;
+}
+
+Task<bool> WorkerChannel::read(Sector first, Buffers into) {
+  return choose().send(worker_, scsi::read(first, into));
+}
+
+Task<bool> WorkerChannel::write(Sector first, Buffers from) {
+  return choose().send(worker_, scsi::write(first, from));
+}
+
+}  // namespace atsfs
