@@ -8,7 +8,7 @@ import os
 
 from mounted import run
 from processes import program
-from storage.kernel_host import NAME, KernelHost
+from kernel_host import NAME, KernelHost
 
 
 class ThisKernel:

@@ -19,7 +19,7 @@ from program import Program
 from lab_host import RESTART, exported_files
 from mounted import NOBODY, KiB, MiB, as_nobody, fails_with, opened, pattern, run, set_lock
 from processes import ROOT, program, wait_until
-from storage.kernel_host import KernelHost
+from kernel_host import KernelHost
 
 LOST = ("ENOTCONN", "ECONNABORTED")
 OPEN = "f = os.open('disk.file', os.O_RDWR)"

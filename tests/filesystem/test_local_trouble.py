@@ -20,7 +20,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from hung_mount import hung_mount
-from storage.kernel_host import KernelHost
+from kernel_host import KernelHost
 
 from lab import Host
 from lab_host import RESTART

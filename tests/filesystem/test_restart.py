@@ -19,7 +19,7 @@ from program import Program
 from lab_host import RESTART, device_number
 from mounted import MiB, data_ranges, opened, pattern, run
 from processes import ROOT, free_port, is_running, program, wait_until
-from storage.kernel_host import DAEMON, KernelHost
+from kernel_host import DAEMON, KernelHost
 
 LOST = ("ENOTCONN", "ECONNABORTED")
 QEMU = "image = os.open('image', os.O_RDWR | os.O_CREAT); set_lock(image, fcntl.F_RDLCK, 101)"

@@ -2,7 +2,7 @@
 
 from guest import Guest, build_initramfs
 from processes import ROOT, program, wait_until
-from storage.kernel_host import DAEMON
+from kernel_host import DAEMON
 
 # It runs as the first process of a namespace, so that the guest's own shell is left to the test.
 # It gets no console, or it would discard a command that the test has half typed.
