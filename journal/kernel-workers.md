@@ -1,7 +1,7 @@
 # Workers on kernel devices
 
 **Result.** Every worker sends on all of the host's own paths, from its own thread: through a ring of its own where the `bsg` driver takes
-`io_uring_cmd` (Linux 7.1), and through one thread that waits in SG_IO elsewhere. No session or key is added. This holds.
+`io_uring_cmd` (Linux 7.1), and through one thread that waits in SG_IO elsewhere. No session or key is added. This holds, but its speed is [not yet shown](#figures).
 
 ## The problem
 
@@ -42,3 +42,25 @@ Over iSCSI a worker has one session. Here that would tie a guest to one cable, a
 workers, and each command takes the least busy path that is lent. The rules of the loan are unchanged but for one. The notice of a lost cache may go to multipathd,
 or sit in another worker's ring. So on an array with a volatile cache a worker looks at the kernel's count of failures after each read, as the core does, and a
 read that finds news there does not count.
+
+## Figures
+
+`./dev bench multipath` (and `multipath-threads`) runs two guests on exports in one emulated host with four CPUs, beside O_DIRECT and io_uring on the map.
+**The target of 0.8 is missed in these runs, and they prove little: the machine had six to eight times more work than cores,** and two rounds of one
+subject differ by a factor of two. Requests a second, and the emulator's CPU us for each, on Linux 7.3 at 200 us, in two rounds:
+
+| | The map | Rings | Ratio |
+|---|---|---|---|
+| 4 KiB reads | 1,733, 2,619; 694, 504 | 1,117, 1,035; 1,030, 1,350 | 0.64, 0.40 |
+| 4 KiB overwrites | 1,245, 2,687; 879, 659 | 1,340, 1,297; 773, 1,219 | 1.08, 0.48 |
+| 1 MiB reads | 139, 289; 8,000, 5,200 | 64, 139; 22,600, 13,500 | 0.46, 0.48 |
+| 1 MiB overwrites | 210, 280; 5,100, 4,800 | 86, 168; 15,100, 10,100 | 0.41, 0.60 |
+
+In another run's one round of 4 KiB reads, the map made 1,133, rings 798 and 029c4ce 375. The threads have no figure yet.
+At 1 MiB we suppose that the rest is the copy, which an emulated CPU makes and the map leaves to the emulator's own DMA. A version without it has not been built.
+
+## Wrong guesses
+
+- That open-iscsi would do for the benchmark. The emulated network stack took 1.5 ms of each request, and hid every difference: at 1 MiB even 029c4ce
+  matched the map. The host now has two virtio-scsi adapters, which is nearer to Fibre Channel.
+- That rings were all that was needed. With fresh, zeroed buffers, and guests that emulation left too slow to be moved to workers, the ratios were 0.11 to 0.25.

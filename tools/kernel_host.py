@@ -154,9 +154,10 @@ class Load:
         self._expect_success({"front_end": front_end, "images": images})
 
     def begin(self, streams, seconds, seed=1):
-        now = float(self.host.run("cat /proc/uptime").split()[0])
-        self._send({"start_ns": int((now + 0.2) * 1e9), "seconds": seconds, "seed": seed,
-                    "streams": streams})
+        self.host.run(f"read now rest < /proc/uptime; echo '{{\"start_ns\": '${{now/./}}0000000', "
+                      f"{json.dumps({'seconds': seconds, 'seed': seed, 'streams': streams})[1:]}' "
+                      f"> {self.name}.in")
+        self.steps += 1
 
     def answer(self):
         """To the last step."""

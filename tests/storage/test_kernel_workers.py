@@ -48,7 +48,8 @@ def mounted(make_lab, tmp_path):
 
 
 def requests_on_workers(host):
-    return host.json("status", "/mnt")["daemon"]["counters"]["requests_on_workers"]
+    daemon = wait_until(lambda: host.json("status", "/mnt").get("daemon"), "the daemon to answer", 120)
+    return daemon["counters"]["requests_on_workers"]
 
 
 def errors_of(load):
