@@ -47,7 +47,8 @@ read that finds news there does not count.
 
 `./dev bench multipath` (and `multipath-threads`) runs two guests on exports in one emulated host with four CPUs, beside O_DIRECT and io_uring on the map.
 **The target of 0.8 is missed in these runs, and they prove little: the machine had six to eight times more work than cores,** and two rounds of one
-subject differ by a factor of two. Requests a second, and the emulator's CPU us for each, on Linux 7.3 at 200 us, in two rounds:
+subject differ by a factor of two. A guest that boots on so busy a machine can also misjudge its clock, which skews the rates but not the CPU times.
+Requests a second, and the emulator's CPU us for each, on Linux 7.3 at 200 us, in two rounds:
 
 | | The map | Rings | Ratio |
 |---|---|---|---|
