@@ -64,4 +64,5 @@ At 1 MiB we suppose that the rest is the copy, which an emulated CPU makes and t
 
 - That open-iscsi would do for the benchmark. The emulated network stack took 1.5 ms of each request, and hid every difference: at 1 MiB even 029c4ce
   matched the map. The host now has two virtio-scsi adapters, which is nearer to Fibre Channel.
+- That each connection could lock the `bsg` node for itself. `qualify` opens one disk several times, and waited for its own lock.
 - That rings were all that was needed. With fresh, zeroed buffers, and guests that emulation left too slow to be moved to workers, the ratios were 0.11 to 0.25.

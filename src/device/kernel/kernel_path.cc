@@ -63,7 +63,8 @@ Task<Status> KernelPath::connect() {
   CO_TRY(co_await wait_until_drained(attempt, [this] { return lock_->try_to_take(); }));
   CO_ASSIGN(std::shared_ptr<OpenDisk> opening, co_await open(attempt));
   if (opening->bsg && guard("ring_command_holds_a_lock")) {
-    CO_TRY(co_await wait_until_drained(attempt, [&] { return try_to_lock(opening->bsg, name()); }));
+    CO_TRY(co_await wait_until_drained(attempt,
+                                       [&] { return lock_->try_to_take_node(opening->bsg); }));
   }
   opening_ = opening;
   if (lock_) watch_ = std::make_shared<NoticeWatch>(opening->found);

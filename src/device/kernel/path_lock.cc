@@ -7,6 +7,22 @@
 #include <cstring>
 
 namespace atsfs {
+namespace {
+
+Result<bool> try_to_lock(const FileDescriptor& file, std::string_view name) {
+  if (file && flock(file.number(), LOCK_EX | LOCK_NB) == 0) return true;
+  if (errno == EWOULDBLOCK) return false;
+  return fail(Code::denied, "cannot lock {}: {}; a kernel device needs root", name,
+              std::strerror(errno));
+}
+
+bool is_same_file(const FileDescriptor& one, const FileDescriptor& other) {
+  struct stat first, second;
+  return one && fstat(one.number(), &first) == 0 && fstat(other.number(), &second) == 0 &&
+         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
+}  // namespace
 
 PathLock::PathLock(const std::string& address, const std::filesystem::path& directory)
     : file_(directory / address) {}
@@ -22,11 +38,10 @@ Result<bool> PathLock::try_to_take() {
   return try_to_lock(descriptor_, file_.native());
 }
 
-Result<bool> try_to_lock(const FileDescriptor& file, std::string_view name) {
-  if (file && flock(file.number(), LOCK_EX | LOCK_NB) == 0) return true;
-  if (errno == EWOULDBLOCK) return false;
-  return fail(Code::denied, "cannot lock {}: {}; a kernel device needs root", name,
-              std::strerror(errno));
+Result<bool> PathLock::try_to_take_node(FileDescriptor& bsg) {
+  if (!is_same_file(node_, bsg)) node_ = std::move(bsg);
+  bsg = FileDescriptor(fcntl(node_.number(), F_DUPFD_CLOEXEC, 0));
+  return try_to_lock(bsg, "the disk's bsg node");
 }
 
 }  // namespace atsfs

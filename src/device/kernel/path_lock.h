@@ -6,7 +6,7 @@
 // last thread has come back from SG_IO, which no signal cuts short.
 //
 // A ring's command outlives its process, and keeps only one file open: the disk's bsg node. So that
-// is locked too, for as long as the path is connected.
+// is locked too, and every Path under one PathLock sends through the same opening of it.
 #pragma once
 
 #include <filesystem>
@@ -23,12 +23,12 @@ class PathLock {
                     const std::filesystem::path& directory = "/run/atsfs/paths");
 
   Result<bool> try_to_take();  // true if it is ours, now or already
+  // The same for the second lock. `bsg` becomes a descriptor that holds it.
+  Result<bool> try_to_take_node(FileDescriptor& bsg);
 
  private:
   std::filesystem::path file_;
-  FileDescriptor descriptor_;
+  FileDescriptor descriptor_, node_;
 };
-
-Result<bool> try_to_lock(const FileDescriptor& file, std::string_view name);
 
 }  // namespace atsfs
