@@ -44,9 +44,12 @@ class KernelSession::Call final : public Ring::Errand, public std::enable_shared
 
   void conclude(const io_uring_cqe& result) override {
     --disk->commands_in_rings;
-    // With these two it has not been sent. The first is the answer of every kernel before 7.1.
-    if (result.res == -EOPNOTSUPP) disk->refuses_rings = true;
-    if (result.res == -EOPNOTSUPP || result.res == -ENOMEM) return send_by(disk->ordinary);
+    // With these errors it has not been sent. The first is the answer of every kernel before 7.1,
+    // and the next two of a security policy that allows only SG_IO.
+    const int error = -result.res;
+    const bool is_for_good = error == EOPNOTSUPP || error == EACCES || error == EPERM;
+    if (is_for_good) disk->refuses_rings = true;
+    if (is_for_good || error == ENOMEM) return send_by(disk->ordinary);
     request.take(result);
     finish(&loop);
   }

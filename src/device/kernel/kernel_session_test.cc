@@ -54,6 +54,21 @@ TEST(KernelSession, ACommandThatTheCoreLosesEndsItForEveryWorker) {
   session->end();
 }
 
+// The first takes no command from a ring. The second says, on recent kernels, that it is forbidden.
+TEST(KernelSession, WhatARingMayNotSendGoesByAThread) {
+  for (const char* node : {"/dev/zero", "/dev/fuse"}) {
+    std::shared_ptr<OpenDisk> disk = open_null();
+    disk->bsg = FileDescriptor(open(node, O_RDONLY | O_CLOEXEC));
+    ASSERT_TRUE(disk->bsg) << node;
+    const auto session = std::make_shared<KernelSession>(std::move(disk), nullptr);
+    EventLoop loop;
+    std::atomic<int> replies = 0;
+    loop.run(write_until_lost(loop, *session, replies));
+    EXPECT_EQ(session->refusal(), ENOTTY) << node;  // which only SG_IO says
+    session->end();
+  }
+}
+
 Task<> probe(EventLoop& loop, KernelSession& session, bool& has_returned) {
   const Command command = scsi::test_unit_ready();
   co_await session.execute(loop, command);
