@@ -297,3 +297,4 @@
 | On LIO, a recoverer that preempted the reservation's holder while it had a command of its own there hung its session, and the next takeover hung the array | The LIO cluster test, on a busy machine | A preemption waits for quiet there ([linux-lio.md](../linux-lio.md)) |
 | A qcow2 guest with `aio=native` that was resumed after a fence got I/O errors for good, since the fence had undone its image's last growth | review, then real QEMU | QEMU's whole sectors are never asked for again ([appends.md](../appends.md)) |
 | The target of a migration with locks, started while the source's host was silent or fenced, cost the guest its resume | review, then real QEMU | A QEMU that has nothing open for writing is no overlay ([binding-the-guest.md](../binding-the-guest.md)) |
+| Where a security policy forbade a ring's commands but not SG_IO, each read or write lost its path, so the host could not mount | review, then a unit test | Threads take over, as on an old kernel |

@@ -302,3 +302,9 @@ Judged by a reader who wrote neither.
 |---|---|
 | `test_a_guest_is_never_refused_at_an_old_size` seeks first (4012fd9) | **Looser, and it hid a fault**: QEMU does not seek at a resume. Its `once` was stricter, and stays. The guest that has not sought is back as `test_a_guest_needs_no_seek_to_write_whole_sectors`, with `once`, and `test_guests_sizes.py` shows all three engines with real QEMU. |
 | `is_asleep` in `worker_pool_test.cc` waits 30 intervals for 3 (0b52eaf) | As strict. The timer's longest period is ten times what it was, so the old wait could have taken a pool at rest for one asleep. |
+## Crowded threads, and workers on kernel devices
+
+| Edit | Verdict |
+|---|---|
+| `Placement.TheCoreReadsAQuietMountAndAWorkerEachFortyRequestsOfABusyOne` (b35ad8b) | As strict, and no fault test. It expects exactly the new number of threads that wait. |
+| `kernel_disk_test.cc` and `iscsi_connection_test.cc`, for workers on kernel devices | As strict. They follow new signatures, and keep their assertions. |
