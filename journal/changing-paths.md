@@ -25,7 +25,7 @@ The slot has 16 bits for paths, so places are used again. A link is vacated once
 because it is then the only witness that the host was not fenced.
 
 Our first version buried every removed path. On a LUN with no verdict on draining that was a reset for all hosts at each logout of an idle one.
-A path that has lost no command now has its key removed by a plain PREEMPT. Following costs a look at sysfs each second, on a thread of its own.
+A path that has lost no command now has its key removed by a plain PREEMPT, unless it was lent to workers, as all are on a kernel device that has some. Following costs a look at sysfs each second, on a thread of its own.
 
 ## One initiator name
 

@@ -298,3 +298,4 @@
 | A qcow2 guest with `aio=native` that was resumed after a fence got I/O errors for good, since the fence had undone its image's last growth | review, then real QEMU | QEMU's whole sectors are never asked for again ([appends.md](../appends.md)) |
 | The target of a migration with locks, started while the source's host was silent or fenced, cost the guest its resume | review, then real QEMU | A QEMU that has nothing open for writing is no overlay ([binding-the-guest.md](../binding-the-guest.md)) |
 | Where a security policy forbade a ring's commands but not SG_IO, each read or write lost its path, so the host could not mount | review, then a unit test | Threads take over, as on an old kernel |
+| Workers went on using a session whose preemption waited for quiet, so on LIO a busy host's never was | review, then a unit test | Its loan is recalled meanwhile |

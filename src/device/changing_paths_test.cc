@@ -412,6 +412,27 @@ TEST(LinuxLio, APreemptionWaitsForItsSessionsCommands) {
   });
 }
 
+TEST(LinuxLio, WorkersKeepOffASessionThatWaitsForQuiet) {
+  OneName rig;
+  rig.join("beta", DeviceRig::key_of(2));
+  Sessions sessions;
+  sessions.paths.push_back(std::make_unique<PathToLio>(
+      rig.world, rig.array, san::Nexus{"iqn.2027-01.dev.atsfs:alpha", 1, 1}));
+  sessions.workers = {&rig.world};
+  Device& host = **rig.mount(std::move(sessions));
+  auto is_lent = [&] { return host.channel({1}).takes_reads(sector_bytes); };
+  rig.hold_next(Operation::write, Effect::hold_inside, "alpha");
+  const auto write = rig.start(rig.fill(host, {{5}, 1}, 1));
+  rig.world.run_for(100ms);
+  EXPECT_TRUE(is_lent());
+  const auto preemption = rig.start(host.preempt(DeviceRig::key_of(2), 1));
+  rig.world.run_for(500ms);
+  EXPECT_FALSE(is_lent());
+  rig.release_commands();
+  EXPECT_TRUE(*write && **write && *preemption && **preemption);
+  EXPECT_TRUE(is_lent());
+}
+
 TEST(KeyList, IsAskedForWithLittleRoomAndThenWithEnough) {
   DeviceRig small({.max_room_for_keys = 8 * KiB});
   EXPECT_TRUE(small.world.run(small.join("alpha", DeviceRig::key_of(1)).registered_keys()));

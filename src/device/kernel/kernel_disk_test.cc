@@ -12,8 +12,8 @@
 #include "device/kernel/multipath_config.h"
 #include "device/kernel/notice_watch.h"
 #include "device/kernel/pass_through.h"
-#include "device/scsi/scsi.h"
 #include "device/kernel/path_lock.h"
+#include "device/scsi/scsi.h"
 
 namespace atsfs {
 namespace {

@@ -144,6 +144,7 @@ Task<> Links::wait_for_quiet(Link& link) {
     return link.traffic.outstanding > 0 || (link.sharing.loan && link.sharing.loan->is_in_use());
   };
   ++link.traffic.waiting_for_quiet;
+  link.sharing.recall_loan();
   for (int waits = 0; waits < max_waits && link.is_usable() && is_busy(); ++waits) {
     co_await pause(1ms);
   }

@@ -164,7 +164,8 @@ Task<> PathSet::remove_idle_key(Link& gone, uint64_t key, Link& helper) {
 bool PathSet::may_carry_changes(const Link& link) const {
   const bool is_named = link.key.suffices_for(announcement_.needed_for_changes()) ||
                         !guard("workers_path_is_announced_first");
-  return links_.is_among_best(link) && link.sharing.session && is_named;
+  return links_.is_among_best(link) && link.sharing.session && is_named &&
+         link.traffic.waiting_for_quiet == 0;
 }
 
 bool PathSet::lend(uint64_t max_bytes, bool with_writes) {
