@@ -293,3 +293,11 @@ def test_hook_exports_a_file_wherever_the_guest_goes(make_site):
     assert not os.listxattr(image) and image.stat().st_uid == 0
     assert first.host.call("exports") == [] and not list(first.exports.glob("*/*"))
     site.lab.check()
+
+
+@pytest.mark.parametrize("event", ["started", "reconnect"])
+def test_trouble_in_the_hook_never_ends_a_running_domain(event):
+    done = subprocess.run([ROOT / "packaging/libvirt/atsfs", "guest", event, "begin", "-"],
+                          input="<domain", capture_output=True, text=True)
+    assert (done.returncode, done.stdout) == (0, "")
+    assert "cannot follow guest" in done.stderr
