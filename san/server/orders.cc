@@ -72,7 +72,7 @@ Result<json> inject(const Order& order, Array& array) {
     ASSIGN(fault.duration, parse_duration(order.duration));
   }
   if ((fault.effect == Effect::slow || fault.effect == Effect::slow_abort) == order.delay.empty()) {
-    return fail(Code::invalid, "slow and slow-abort need --delay, and no other fault takes it");
+    return fail(Code::invalid, "a slow or slow-abort fault needs --delay, and no other takes it");
   }
   if (!order.delay.empty()) {
     ASSIGN(fault.delay, parse_duration(order.delay));
