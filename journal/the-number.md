@@ -1,7 +1,7 @@
 # Where the number goes
 
 **Result.** The storm's slow rounds were the simulated array's and the hypervisor's, and each round now says so. What is ours is cold code, about
-0.09 ms of a write, and on a busy host a session that the core shares with a worker. Neither is cured. The figures are in
+0.09 ms of a write, which is not cured, and on a busy host a session that the core shared with a worker. By default the core now keeps one to itself. This holds. The figures are in
 [docs/performance.md](../docs/performance.md#the-number-under-every-condition).
 
 ## Whose round it was
@@ -29,7 +29,20 @@ that session is busy. Thick has a session for each guest.
 | The default | 2.34, 2.59, 2.24 | 130 to 196 |
 | `--sessions 5 --workers 4` | 1.38, 1.74, 1.45 | 183 to 199 |
 
-So the cure is a session that no worker takes. As a default it costs either a fifth key for each host, or one worker in four. Neither was built.
+So the cure is a session that no worker takes. That costs either a fifth key for each host, or one worker in four. Keys are what arrays are short of, so we
+ran four sessions with four workers and with three, alternately, on 6fdb650 at 200 us. Up to 15% of the time was stolen in these storms, so trust the p50.
+
+| Three rounds | Four workers | **Three** | Thick, all six rounds |
+|---|---|---|---|
+| vhost-user-blk: p50, ms | 1.02, 1.29, 1.12 | 0.75, 0.89, 0.87 | 0.80 to 0.90 |
+| p99 | 2.88, 4.19, 3.05 | 1.32, 1.99, 3.54 | 1.56 to 4.39 |
+| File exports: p50 | 1.40, 1.48, 1.59 | 1.20, 1.30, 1.29 | 1.23 to 1.85 |
+| p99 | 3.10, 4.55, 4.82 | 2.65, 4.29, 3.83 | 2.57 to 7.18 |
+| 16 guests' reads, thousands a second: vhost-user-blk | 330, 317, 317 | 231, 127, 253 | 219 to 550 |
+| File exports | 249, 218, 266 | 192, 163, 189 | 277 to 341 |
+
+Three it is. A quiet guest is the common one, and the ceiling that we give up, about a quarter, is still several times the load of a whole fleet. `--workers 4` is
+the loser. Where only half of the ports are optimised, workers can still take all of the best sessions.
 
 ## Eight failures
 

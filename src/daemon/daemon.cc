@@ -17,14 +17,22 @@ namespace {
 constexpr Duration longest_shutdown = 100s;
 constexpr Duration gap_between_attempts = 1s;
 
+size_t count_sessions(const OpenOptions& device) {
+  return std::max(device.sessions, count_paths(device.url));
+}
+
+// One session is left to the core, whose quiet guests would otherwise wait for a busy worker.
+size_t default_workers(const OpenOptions& device) {
+  constexpr size_t most_on_a_kernel_device = 8;  // they need no sessions, but each may take 32 MiB
+  if (is_kernel_device(device.url)) return WorkerPool::default_count(most_on_a_kernel_device);
+  return WorkerPool::default_count(std::max<size_t>(count_sessions(device) - 1, 1));
+}
+
 size_t count_workers(const DaemonOptions& options) {
-  if (is_kernel_device(options.device.url)) {
-    constexpr size_t most_by_default = 8;  // they need no sessions, but each may take 32 MiB
-    return std::min(options.workers.value_or(WorkerPool::default_count(most_by_default)),
-                    max_threads - 1);
-  }
-  const size_t sessions = std::max(options.device.sessions, count_paths(options.device.url));
-  size_t by_default = WorkerPool::default_count(sessions);
+  size_t by_default = default_workers(options.device);
+  if (is_kernel_device(options.device.url))
+    return std::min(options.workers.value_or(by_default), max_threads - 1);
+  const size_t sessions = count_sessions(options.device);
   // Any of the paths may become the best, and a session stays with its thread.
   if (by_default > 0 && count_paths(options.device.url) > 1) by_default = sessions;
   return std::min({options.workers.value_or(by_default), sessions, max_threads - 1});
@@ -53,7 +61,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options, SavedState& saved_state)
       control_(loop),
       signals_(loop.context(), SIGTERM, SIGINT),
       stop_requested_(loop) {
-  if (!options_.workers) workers_.use_at_most(WorkerPool::default_count(workers_.count()));
+  if (!options_.workers) workers_.use_at_most(default_workers(options_.device));
   add_volume_commands(*this);
   add_command("restart", restart);
   add_command("resume", make_resume_command(*this, [this] { return stopped_disks(); }));

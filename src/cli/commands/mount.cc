@@ -259,8 +259,8 @@ Action define(CLI::App& app) {
       ->check(CLI::Range(size_t(1), max_paths))
       ->envname("ATSFS_SESSIONS");
   app.add_option("--workers", options->workers,
-                 "The most threads for busy guests (one for every four cores, up to the number of "
-                 "sessions, or to 8 on a kernel device)");
+                 "The most threads for busy guests (one for every four cores, up to one less than "
+                 "the sessions, or to 8 on a kernel device)");
   app.add_flag("--eager-workers", options->eager_workers,
                "For testing: use the workers for every guest, busy or not")
       ->envname("ATSFS_EAGER_WORKERS");
