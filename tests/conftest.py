@@ -6,9 +6,11 @@ program then, as most methods of San and Lab do, hangs beyond the reach of any t
 """
 
 import contextlib
+import os
 import re
 import shutil
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
@@ -27,6 +29,16 @@ NOT_YET_SHOWN_STEADY_WITH_IT = (
 )
 
 LOGS_SHOWN = 6  # with 48 hosts, all of them would bury the failure
+
+
+def give_child_a_main_thread():
+    """On a busy machine xdist may run a worker's tests in a thread that `threading` did not start.
+    With Python 3.11, every multiprocessing child of such a thread ends with code 1, and no word."""
+    if isinstance(threading.current_thread(), threading._DummyThread):
+        threading._main_thread = threading._MainThread()
+
+
+os.register_at_fork(after_in_child=give_child_a_main_thread)
 
 
 @pytest.hookimpl(tryfirst=True)  # before xdist reads the marks
