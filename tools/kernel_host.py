@@ -93,13 +93,13 @@ class KernelHost:
         """As multipathd does when a path comes or goes."""
         self.run(f"dmsetup reload vms {self.table()} && dmsetup resume --noudevsync --noflush vms")
 
-    def start(self, device=MAP, mountpoint="/mnt", options="", without_guard=""):
-        """Whether it mounted. The guest's shell has its process id in $daemon."""
+    def start(self, device=MAP, mountpoint="/mnt", options="", without_guard="", or_until="false"):
+        """Whether it mounted, or lived until that was true. The guest's shell has its process id in $daemon."""
         self.run(f"ATSFS_REMOVE_GUARD={without_guard} atsfs mount {device} {mountpoint} "
                  f"--host {NAME} --metrics off {options} >> /tmp/log 2>&1 & daemon=$!")
         status, _ = self.attempt(
-            f'until grep -q "{mountpoint} fuse" /proc/mounts || ! kill -0 $daemon; do sleep 0.1; '
-            f'done; kill -0 $daemon')
+            f'until grep -q "{mountpoint} fuse" /proc/mounts || {or_until} || ! kill -0 $daemon; '
+            f'do sleep 0.1; done; kill -0 $daemon')
         return status == 0
 
     def stop(self):

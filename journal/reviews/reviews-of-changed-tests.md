@@ -308,3 +308,6 @@ Judged by a reader who wrote neither.
 |---|---|
 | `Placement.TheCoreReadsAQuietMountAndAWorkerEachFortyRequestsOfABusyOne` (b35ad8b) | As strict, and no fault test. It expects exactly the new number of threads that wait. |
 | `kernel_disk_test.cc` and `iscsi_connection_test.cc`, for workers on kernel devices | As strict. They follow new signatures, and keep their assertions. |
+
+`test_a_killed_daemons_writes_are_waited_out` failed without its guard: the new daemon waited 60 s for its namesake and took it over before the held writes were let go.
+They are now let go during that wait. The assertions are unchanged. No second reader has checked this.

@@ -175,8 +175,9 @@ def test_a_killed_daemons_writes_are_waited_out(mounted, way, without_guard):
         host.attempt("wait $killed")
 
     # Another run directory, or its lock would turn the new daemon away before the paths' locks do.
-    started = host.start(mountpoint="/other", options="--run-directory /tmp/run",
-                         without_guard=without_guard)
+    # One that waits for its namesake has its key. By that takeover the kernel would have ended the writes.
+    started = host.start(mountpoint="/other", options="--run-directory /tmp/run", without_guard=without_guard,
+                         or_until='grep -q "waiting until a silent host" /tmp/log')
     assert started == bool(without_guard)
     lab.san.clear()
     host.attempt("wait $killed")
