@@ -61,6 +61,7 @@ def hosts(options):
         settings, options.folder, options.url, options.names.split(",")
     ) as machine:
         machine.mount()
+        machine.start_clients()
         machine.start_load(compound.all_faults(settings))
         machine.wait_for_load()
         print("the load is over", flush=True)
@@ -82,12 +83,13 @@ def note(options):
 
 def client(options):
     """the client of one host; `run` and `hosts` start it"""
-    Client(Settings.load(options.folder), options.folder, options.name, options.mountpoint).run()
+    settings = machines.wait_at_the_gate(options.folder)
+    Client(settings, options.folder, options.name, options.mountpoint).run()
 
 
 def multi_host_user(options):
     """one of the users that go from host to host; `run` starts it"""
-    settings, number = Settings.load(options.folder), int(options.number)
+    settings, number = machines.wait_at_the_gate(options.folder), int(options.number)
     multi_host_users(settings)[number](settings, options.folder, number).live()
 
 

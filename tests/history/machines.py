@@ -10,6 +10,7 @@ import json
 import os
 import shlex
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -26,6 +27,7 @@ from history.faults import array_profiles
 from history.faults.nemesis import ArrayNemesis, HostNemesis
 from history.faults.schedule import DONE_ON_THE_HOST, EVERYONE
 from history.record import Recorder
+from history.settings import Settings
 from lab_host import Host
 from processes import program
 from san import San
@@ -47,6 +49,13 @@ def watch_for_overload(recorder, hosts, stopped):
             before = now
 
     threading.Thread(target=pulse, daemon=True).start()
+
+
+def wait_at_the_gate(folder):
+    """For a client: says that it is ready, and returns the settings once they have a beginning."""
+    os.write(sys.stdin.fileno(), b".")
+    sys.stdin.read()
+    return Settings.load(folder)
 
 
 class Daemon(Host):
@@ -105,7 +114,7 @@ class HostMachine(contextlib.ExitStack):
             name: Daemon(name, url, folder, settings.mount_options(name)) for name in names
         }
         self.nemesis = HostNemesis(settings, self.recorder, self.daemons)
-        self._clients, self._stopped = {}, threading.Event()
+        self._clients, self._gates, self._stopped = {}, [], threading.Event()
 
     def mount(self):
         watch_for_overload(self.recorder, list(self.daemons), self._stopped)
@@ -121,12 +130,20 @@ class HostMachine(contextlib.ExitStack):
         self.callback(supervisor.join)
         self.callback(self._stopped.set)
 
-    def start_load(self, faults):
-        self.settings.save(self.folder)
+    def start_clients(self):
+        """Returns once each is at its gate, which on a busy machine takes seconds."""
         for name, daemon in self.daemons.items():
             self._start_client(name, "client", self.folder, name, daemon.mount)
         for number in range(len(multi_host_users(self.settings))):
             self._start_client(f"user {number}", "multi_host_user", self.folder, str(number))
+        for gate in self._gates:
+            if not gate.recv(1):
+                raise RuntimeError("a client did not start")
+
+    def start_load(self, faults):
+        self.settings.save(self.folder)
+        for gate in self._gates:
+            gate.close()
         self.nemesis.start(
             [
                 fault
@@ -147,7 +164,10 @@ class HostMachine(contextlib.ExitStack):
 
     def _start_client(self, name, *arguments):
         command = [sys.executable, "-B", Path(__file__).parent, *arguments]
-        self._clients[name] = subprocess.Popen(command)
+        gate, clients_end = socket.socketpair()
+        self._gates.append(self.enter_context(gate))
+        with clients_end:
+            self._clients[name] = subprocess.Popen(command, stdin=clients_end)
         self.callback(self._clients[name].kill)
 
     def _kill_all(self):

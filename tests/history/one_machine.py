@@ -38,6 +38,7 @@ def load(settings, faults, array, hosts):
     hosts.mount()
     for daemon in hosts.daemons.values():
         daemon.wait_until_mounted()
+    hosts.start_clients()
     settings.begin = hosts.recorder.clock.now() + CLIENT_START_SECONDS
     array.nemesis.daemons = hosts.daemons
     hosts.start_load(faults)
