@@ -311,3 +311,15 @@ Judged by a reader who wrote neither.
 
 `test_a_killed_daemons_writes_are_waited_out` failed without its guard: the new daemon waited 60 s for its namesake and took it over before the held writes were let go.
 They are now let go during that wait. The assertions are unchanged. No second reader has checked this.
+## Histories with file exports, and the eight failures
+
+Judged by a reader who wrote none of them but the last.
+
+| Edit | Verdict |
+|---|---|
+| A resumed guest reads its backing image as it boots (c8eed76) | The test was wrong, and is as strict. A takeover fails the handles that are open, and the check wanted later ones to fail too. Writable disks already had such a probe. No history has a guest whose opens lie on both sides of a takeover. |
+| A history kills all its hosts at once (a8e2434) | The test was wrong, and is as strict. In a red run the hosts went one by one after the last check, and h0 fenced each 5.5 to 5.8 s after its sessions closed, with a window of 5 s. The same commit doubles the migrating guests on file exports, which is more load. |
+| Histories with file exports (a9d4bee, 4c5adb3) | As strict. Without `--file-exports` no die is drawn and no check changes. A held file gets the checks of `--hold`, without a socket's excuse for a restart. P9's check is unchanged, so `--fill` with `--migrating-guests` and `--file-exports` is red and not in CI: the promise was narrowed instead, as an fsync waits for the kernel's inode lock. |
+| `SharedRegistration.AKeyThatOnePathReplacedIsNotCalledDrained` (63517d9) | As strict. The guard acts alike whichever path is first, and the slow portal picks the order in which it matters. |
+| The benchmark restarts the guests of eight hosts side by side (638ed26) | **Easier, and not comparable with earlier figures**, though it is the four starters for each victim that were meant. The takeovers now overlap, and since 8 divides 40, each survivor needs only one victim. Host by host, one disturbed round missed the target with 3.05 s. |
+| A history begins once its clients are ready | Not yet judged by another. At a load of 250 a client came 3.2 s late, so the stall at 3 s caught its first write, and its peer had only an empty image to take. Clients that are delayed by 4.2 s fail the old harness and pass the new. No limit, fault or assertion changed. |
