@@ -69,6 +69,11 @@ starts the page. So we pass a null pointer: the kernel raises the size first, an
 A test on both kernels holds that order. The daemon looks twice a second at each open file that it has no lease on,
 which costs two reads, and once when it grants a lock.
 
+We took an answer to `fstat` to do the same. But the kernel keeps nothing of an answer that a notice, a write or another answer has overtaken, although its caller sees the new size.
+When the keeper dropped a page just then, `sendfile` ended early, and went on doing so, since we believed that the kernel had been told. A loop of append, `fstat` and `sendfile` met that
+within 400 rounds in six runs of six. Now only a notice counts, and one precedes such an answer: none in 15,000 rounds. The price is one child process for an `fstat` that finds foreign growth.
+An exported file gets only the notice within half a second: a notice makes the kernel drop the answer, and there it checks each open by that.
+
 After a fence or a delete, such a read went on returning 0. Now the size is raised past the largest file, so every read reaches us
 and gets its error. That is done only while no descriptor here is usable: `lseek` reads the size a moment after our answer.
 

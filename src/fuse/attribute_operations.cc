@@ -15,7 +15,12 @@ Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info in
   auto volume = co_await request.volume();
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));
   // Only lseek names its descriptor here.
-  if (info.fh) co_await renew_node(request, request.opening(info.fh), attributes);
+  if (info.fh) {
+    co_await renew_node(request, request.opening(info.fh), attributes);
+  } else if (request.header.opcode == FUSE_GETATTR && request.connection.is_the_mount()) {
+    // Not on an export: a notice costs the answer, by which the kernel checks each open there.
+    co_await request.filesystem.size_refresher.pass_on_growth(inode, request.seen_size(attributes));
+  }
   co_return request.reply_attributes(attributes);
 }
 

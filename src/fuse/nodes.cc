@@ -87,6 +87,13 @@ uint64_t Nodes::check(uint64_t id, const SeenSize& seen) {
   return seen.bytes;
 }
 
+uint64_t Nodes::tell(uint64_t id, const SeenSize& seen) {
+  Node& node = nodes_.at(id);
+  node.told = check(id, seen);
+  node.heard = std::min(node.heard, node.told);
+  return node.told;
+}
+
 void Nodes::renew(uint64_t id, uint64_t size) {
   Node& node = nodes_.at(id);
   if (node.saved.size != size || !node.unjudged.empty()) return;
@@ -115,6 +122,7 @@ void Nodes::note_short_page(uint64_t id, uint64_t end, const std::optional<SeenS
     node.saved.least = std::min(node.saved.least, end);
     outdate(id);
   }
+  node.heard = std::min(node.heard, end);
   if (end >= node.told) return;
   node.told = end;
   node.interrupted.clear();
@@ -149,6 +157,7 @@ void Nodes::set_size(uint64_t id, uint64_t size) {
   Node& node = nodes_.at(id);
   if (size < node.saved.size) node.interrupted.clear();  // the kernel's size may fall with it
   node.saved.size = size;
+  node.heard = node.is_current() ? size : std::min(node.heard, size);
   node.saved.least = node.is_current() ? size : std::min(node.saved.least, size);
   node.saved.most = node.is_current() ? size : std::max(node.saved.most, size);
   save(id);

@@ -47,7 +47,10 @@ struct Node {
     bool was_cached = false;  // some time: the next daemon must sweep it
   } saved;
   Instant known_at{};
-  uint64_t told = 0;  // the last size that the kernel was given, so that none is sent twice
+  uint64_t told = 0;  // the last size that the kernel was given
+  // No notice is needed up to this size. An answer never raises it: the kernel drops one that a
+  // write, a notice or another answer has overtaken.
+  uint64_t heard = 0;
   // These three are for changes.h.
   std::set<uint64_t> unjudged;             // requests to write
   std::map<Change, uint64_t> interrupted;  // each with the file's size at the time
@@ -82,7 +85,7 @@ class Nodes {
   // Before every change. Returns the size to go by.
   uint64_t check(uint64_t id, const SeenSize& seen);
   // Likewise, before the kernel hears of a size.
-  uint64_t tell(uint64_t id, const SeenSize& seen) { return nodes_.at(id).told = check(id, seen); }
+  uint64_t tell(uint64_t id, const SeenSize& seen);
   // The kernel has `size`, and has sent all that it placed by an earlier one. This does nothing
   // while such a write has yet to be judged.
   void renew(uint64_t id, uint64_t size);

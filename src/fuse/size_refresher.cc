@@ -85,8 +85,16 @@ Task<> SizeRefresher::refresh(FileId file) {
     const bool has_ended = seen->bytes == past_every_read;
     const uint64_t size =
         has_ended ? seen->bytes : nodes_.check(id, leased_size(files_.find(file)).value_or(*seen));
-    if (size > node->told && (has_ended || !node->is_current())) co_await raise(id, size);
+    if (size > node->heard && (has_ended || !node->is_current())) co_await raise(id, size);
   }
+}
+
+Task<> SizeRefresher::pass_on_growth(uint64_t id, const SeenSize& seen) {
+  const Node* node = nodes_.find(id);
+  if (!node || files_.openings_on(id, node->saved.file).empty()) co_return;
+  const uint64_t size = nodes_.check(id, seen);
+  if (node->is_current()) co_return;
+  co_await (size > node->heard ? raise(id, size) : wait_for_notice(id));
 }
 
 Task<std::optional<SeenSize>> SizeRefresher::find_size(FileId file) {
@@ -108,7 +116,7 @@ Task<> SizeRefresher::raise(uint64_t node, uint64_t size) {
   auto turn = co_await raising_.acquire();
   const auto connection = connections_.find(connection_of(node));
   if (stopping_ || !nodes_.find(node) || connection == connections_.end()) co_return;
-  nodes_.at(node).told = size;
+  nodes_.at(node).told = nodes_.at(node).heard = size;
   ATSFS_ASSERT(!being_raised_);
   being_raised_ = node;
   co_await connection->second->raise_size(node, size);

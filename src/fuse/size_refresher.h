@@ -30,6 +30,8 @@ class SizeRefresher {
   // Before an answer with the size. lseek would take a notice that landed just after it for the
   // end.
   Task<> wait_for_notice(uint64_t node);
+  // Before an answer to fstat, which the kernel may show to its caller and yet not keep.
+  Task<> pass_on_growth(uint64_t node, const SeenSize& seen);
   // Only for a node that is old, or to a size at which nothing can be written.
   Task<> raise(uint64_t node, uint64_t size);
 

@@ -221,6 +221,23 @@ def test_growth_never_shows_zeros_or_an_early_end(make_scene, without_guard):
         assert all(map(is_whole, range(2, 2 + ROUNDS))) == (not without_guard)
 
 
+def test_fstat_shows_growth_although_a_page_is_dropped_meanwhile(make_scene):
+    """The kernel keeps no size from an answer that the keeper's notice has overtaken."""
+    scene = make_scene(size=1)
+    scene.program.do("import socket; near, far = socket.socketpair()")
+    sent = "far.recv(os.sendfile(near.fileno(), file, 0, 4096))"
+    with opened(scene.there) as log:
+        for size in range(2, 10):
+            scene.program.ask(sent)
+            scene.host.pause()
+            scene.program.begin(f"answer = os.fstat(file).st_size, {sent}")
+            os.pwrite(log, b"o", size - 1)
+            os.fsync(log)
+            time.sleep(0.2)  # for the keeper
+            scene.host.resume()
+            assert scene.program.answer() == (size, b"o" * size)
+
+
 @pytest.mark.parametrize("without_guard", [None, "short_page_outdates_a_node"])
 def test_a_short_page_does_not_misplace_an_append(make_scene, without_guard):
     """The kernel lowers its size at such a page, and the file then grows back to what we told it."""
