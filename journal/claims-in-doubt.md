@@ -62,4 +62,4 @@ handoff behind such a write. We could have excused it, since P9 had just been re
 release now waits for changes while reads go on, and stops reads only after that.
 
 The kernel's inode lock still orders a truncate or an fallocate behind such a write on the mount.
-docs/guarantees.md says so.
+docs/reference.md says so.

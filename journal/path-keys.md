@@ -25,7 +25,7 @@ host that has a path down.
 
 **A new path must not outlive a takeover.** The first idea was to prove a newly registered path by probing on
 an established one. That leaves a host stuck when path 1 was preempted, path 2 then dies, and path 1 returns.
-READ KEYS on the new path itself proves the same thing and needs no other path to work. docs/storage.md has
+READ KEYS on the new path itself proves the same thing and needs no other path to work. docs/architecture.md has
 the argument, and `multipath_test.cc` removes each half of it.
 
 A random test (200 seeds, 40 faults each, one to three paths) found nothing in this. The cluster simulation

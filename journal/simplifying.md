@@ -60,7 +60,7 @@ These change no behaviour. A seed's fingerprint sums up its run, so equal finger
 are the evidence, with the mutations.
 
 - **`PathSet`** was one class of 700 lines, in which any function could touch the state that fencing rests on.
-  It is now six parts that each own their state and use only those before them ([storage.md](../docs/storage.md)).
+  It is now six parts that each own their state and use only those before them ([architecture.md](../docs/architecture.md#paths)).
   The headers cost some 250 lines. One cycle is real, and stays inside `PathSet`: to send a lost command again it may preempt its own
   path, and to judge that it sends READ KEYS.
 - **A release that waits for a starved write** (7f7f47d) let the tidier past in two of its phases. Only a change can wait for

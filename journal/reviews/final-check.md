@@ -1,6 +1,6 @@
 # The fourth and last independent check
 
-A fourth tester, who did not read `src/`, listed the [promises](../../docs/guarantees.md) and those of the user documents, added
+A fourth tester, who did not read `src/`, listed the [promises](../../docs/reference.md) and those of the user documents, added
 to [the history checker](../../tests/history/README.md) what [the third check](third-check.md) lacked, and recorded what
 clients sent and got back, through FUSE and vhost-user-blk, at 48 hosts under faults. All of its runs are below.
 

@@ -1,6 +1,6 @@
 # Independent reviews of the safety argument
 
-No reviewer had written the code that they read. Each read it against docs/guarantees.md,
+No reviewer had written the code that they read. Each read it against docs/reference.md,
 architecture.md and takeover.md.
 
 The first review read `claim` to `volume`, and the path set, cache log, zeroing and iSCSI of `device`.

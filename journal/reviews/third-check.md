@@ -3,7 +3,7 @@
 This is as it was written then. [The fourth check](final-check.md) came after the fixes to C, E, F and
 mistake 11, and "final" below means final at that time.
 
-A third tester, who did not read `src/`, listed the [promises](../../docs/guarantees.md) and those of the user documents,
+A third tester, who did not read `src/`, listed the [promises](../../docs/reference.md) and those of the user documents,
 added what [the history checker](../../tests/history/README.md) lacked, and recorded what clients sent
 and got back, through FUSE and vhost-user-blk, at 48 hosts under faults. Every long run is below.
 

@@ -25,7 +25,7 @@ def test_its_promise_is_broken_without(guard):
 
 
 def test_every_mutation_names_a_promise_or_says_why_not():
-    promises = re.findall(r"^\*\*(P\d+)\.", (ROOT / "docs/guarantees.md").read_text(), re.MULTILINE)
+    promises = re.findall(r"^\*\*(P\d+)\.", (ROOT / "docs/reference.md").read_text(), re.MULTILINE)
     for guard, mutation in MUTATIONS.items():
         assert isinstance(mutation, dict) and all(mutation.values()), guard
         assert mutation.keys() in ({"keeps", "run"}, {"says", "why", "run"}), guard
