@@ -299,3 +299,4 @@
 | The target of a migration with locks, started while the source's host was silent or fenced, cost the guest its resume | review, then real QEMU | A QEMU that has nothing open for writing is no overlay ([binding-the-guest.md](../binding-the-guest.md)) |
 | Where a security policy forbade a ring's commands but not SG_IO, each read or write lost its path, so the host could not mount | review, then a unit test | Threads take over, as on an old kernel |
 | Workers went on using a session whose preemption waited for quiet, so on LIO a busy host's never was | review, then a unit test | Its loan is recalled meanwhile |
+| `check` of a volume in use said that a file had a writer and a reader, while a host that restarted from a rescue slot passed both to its next life | seed 179 with `--check-in-use` | A false alarm: a rescue slot writes no file, so its own next life is no rival |

@@ -34,7 +34,7 @@ void check_superblock(const Reader& reader, Findings& findings) {
 
 // `registry` was read after `catalog`, so it knows every incarnation that a lease can name.
 void check_lease(FileIndex index, const Catalog& catalog, const Registry& registry,
-                 Findings& findings) {
+                 const Geometry& geometry, Findings& findings) {
   const auto& [lease, stamp] = *catalog.at(index).lease;
   const Suspicion claim{Problem::bad_claim, index.value, stamp.version};
   if (registry.has_yet_to_exist(lease.writer)) {
@@ -47,7 +47,10 @@ void check_lease(FileIndex index, const Catalog& catalog, const Registry& regist
   }
   if (!registry.is_active(lease.writer) || lease.background) return;
   for (Incarnation reader : registry.readers_of(lease)) {
-    if (reader == lease.writer) continue;
+    // A restart from a rescue slot, which writes no file, holds the lease for its own next life.
+    const bool is_next_life = lease.writer.slot.value >= geometry.host_slots &&
+                              registry.name_of(reader) == registry.name_of(lease.writer);
+    if (reader == lease.writer || is_next_life) continue;
     findings.add(claim, "{} is leased to {} for writing and to {} for reading",
                  catalog.path_of(index), registry.name_of(lease.writer), registry.name_of(reader));
   }
@@ -94,7 +97,7 @@ Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
   for (const auto& [index, file] : catalog.files()) {
     check_file(index, catalog, geometry, findings);
     if (!file.is_in_use()) continue;
-    check_lease(index, catalog, registry, findings);
+    check_lease(index, catalog, registry, geometry, findings);
     ++(!file.is_linked()     ? report.orphans
        : file.is_directory() ? report.directories
                              : report.files);
