@@ -301,3 +301,15 @@ def test_trouble_in_the_hook_never_ends_a_running_domain(event):
                           input="<domain", capture_output=True, text=True)
     assert (done.returncode, done.stdout) == (0, "")
     assert "cannot follow guest" in done.stderr
+
+
+def test_a_misspelt_export_does_not_end_the_images_others(tmp_path):
+    """libvirt releases a domain whose start the hook has failed."""
+    (tmp_path / "atsfs").write_text(f'#!/bin/sh\necho "$*" >> {tmp_path}/calls\n')
+    (tmp_path / "atsfs").chmod(0o755)
+    domain = """<domain><metadata><exports xmlns='urn:atsfs:libvirt'>
+      <export image='/srv/a' flie='/run/a'/><export image='/srv/b' file='/run/b'/>
+    </exports></metadata></domain>"""
+    subprocess.run([ROOT / "packaging/libvirt/atsfs", "guest", "release", "end", "-"],
+                   input=domain, text=True, env={"PATH": str(tmp_path)}, check=True)
+    assert (tmp_path / "calls").read_text() == "unexport /srv/b --file=/run/b\n"
