@@ -72,6 +72,7 @@ which costs two reads, and once when it grants a lock.
 We took an answer to `fstat` to do the same. But the kernel keeps nothing of an answer that a notice, a write or another answer has overtaken, although its caller sees the new size.
 When the keeper dropped a page just then, `sendfile` ended early, and went on doing so, since we believed that the kernel had been told. A loop of append, `fstat` and `sendfile` met that
 within 400 rounds in six runs of six. Now only a notice counts, and one precedes such an answer: none in 15,000 rounds. The price is one child process for an `fstat` that finds foreign growth.
+Notices go one at a time, so it also waits for any other file's. `ls -l` and `du` pay nothing: their lookup gives a grown file a new inode, which nobody has open.
 An exported file gets only the notice within half a second: a notice makes the kernel drop the answer, and there it checks each open by that.
 
 After a fence or a delete, such a read went on returning 0. Now the size is raised past the largest file, so every read reaches us
@@ -85,6 +86,9 @@ process now sends each notice. Not built: a child that calls `stat` instead. It 
 
 - The daemon and its keeper may both be killed while a notice waits. Its sender then keeps the connection open, and
   the mount waits until `umount -f`.
+- Found by reading, and not provoked: once the refresher is stopping, `raise` sends nothing, but the connection is marked as stopping only later, and `refuse` goes by `told`.
+  So a node can be renewed on an answer alone. If the kernel dropped that, the next append lands at the old end. Each renewal should ask for `heard == size` instead.
+- An `fstat` that waits for a notice is not counted in `awaited_notices`. Enough of them to fill the mount's table would keep out the read that the notice waits for.
 - A guest's write reaches a mapping of its disk a moment late, where the kernel does not drop the page itself.
 - Since Linux 6.6 the kernel itself makes a write wait for a page of the same inode that is being read. Only somebody who maps or sends a running guest's disk can cause that.
 - The keeper's threads are [bounded](../docs/reference.md#what-the-kernel-remembers). An open or a lock still shows nothing older.

@@ -310,7 +310,8 @@ Judged by a reader who wrote neither.
 | `kernel_disk_test.cc` and `iscsi_connection_test.cc`, for workers on kernel devices | As strict. They follow new signatures, and keep their assertions. |
 
 `test_a_killed_daemons_writes_are_waited_out` failed without its guard: the new daemon waited 60 s for its namesake and took it over before the held writes were let go.
-They are now let go during that wait. The assertions are unchanged. No second reader has checked this.
+They are now let go during that wait. The assertions are unchanged. The verdict is [below](#the-last-changes-to-the-harness).
+
 ## Histories with file exports, and the eight failures
 
 Judged by a reader who wrote none of them but the last.
@@ -322,4 +323,15 @@ Judged by a reader who wrote none of them but the last.
 | Histories with file exports (a9d4bee, 4c5adb3) | As strict. Without `--file-exports` no die is drawn and no check changes. A held file gets the checks of `--hold`, without a socket's excuse for a restart. P9's check is unchanged, so `--fill` with `--migrating-guests` and `--file-exports` is red and not in CI: the promise was narrowed instead, as an fsync waits for the kernel's inode lock. |
 | `SharedRegistration.AKeyThatOnePathReplacedIsNotCalledDrained` (63517d9) | As strict. The guard acts alike whichever path is first, and the slow portal picks the order in which it matters. |
 | The benchmark restarts the guests of eight hosts side by side (638ed26) | **Easier, and not comparable with earlier figures**, though it is the four starters for each victim that were meant. The takeovers now overlap, and since 8 divides 40, each survivor needs only one victim. Host by host, one disturbed round missed the target with 3.05 s. |
-| A history begins once its clients are ready | Not yet judged by another. At a load of 250 a client came 3.2 s late, so the stall at 3 s caught its first write, and its peer had only an empty image to take. Clients that are delayed by 4.2 s fail the old harness and pass the new. No limit, fault or assertion changed. |
+| A history begins once its clients are ready | Judged [below](#the-last-changes-to-the-harness). At a load of 250 a client came 3.2 s late, so the stall at 3 s caught its first write, and its peer had only an empty image to take. Clients that are delayed by 4.2 s fail the old harness and pass the new. No limit, fault or assertion changed. |
+
+## The last changes to the harness
+
+Judged by a reader who wrote none of them, and who ran only the check of the third.
+
+| Edit | Verdict |
+|---|---|
+| `test_a_killed_daemons_writes_are_waited_out` lets its writes go earlier (d73c503) | The test was wrong, and is as strict. With the guard nothing changes: the new daemon must exit, and one that got as far as waiting for its namesake now fails the test sooner. Without it, the daemon need no longer finish mounting, but the harm is still demanded: an old write must land after a new key on its path. |
+| A history begins once its clients are ready (0fc2ab1) | The test was wrong, and is at least as strict. Faults, seeds, limits and checks are the same, and early faults now meet clients that are running. A client that dies before its gate fails the run. A run on several machines still begins at the time that it was given. |
+| A forked child gets a main thread (7b7d69a) | Stricter. From a thread that `threading` did not start, on Python 3.11.2, children that return, exit with 3, raise and are killed gave 1, 1, 1 and -9. With the hook they give 0, 3, 1 and -9, so it hides no failure. It uses private names of `threading`. |
+| Tests run with the reserve (1a55c48) | Wider: no limit or assertion changed, and the files that keep it off run as they did before there was one. But one `san.` anywhere in a file turns it off for the whole file, unseen. So on real processes the filler meets the array's faults mostly in the histories, and `test_daemon_under_sanitizers.py` runs without it. |
