@@ -86,6 +86,8 @@ Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   CO_ASSIGN(trial.traits, co_await read_traits(trial.runtime, trial.judge->path()));
   report.description = trial.lun.description;
   report.model = trial.lun.model;
+  report.traits = trial.traits;
+  report.has_alua = trial.lun.port_group.has_value();
   report.bytes = trial.traits.sectors * sector_bytes;
   const bool is_in_use = by_keys != Occupancy::free && guard("qualify_spares_a_lun_in_use");
   if (is_in_use) {
@@ -174,6 +176,16 @@ Verdict Report::verdict() const {
                                                                    : Verdict::not_tested;
 }
 
+std::vector<std::string> Report::warnings() const {
+  const bool is_scst = model.starts_with("SCST_");
+  // TrueNAS has also shipped FreeBSD's target and LIO, so its name leaves a doubt.
+  if (!is_scst && !model.starts_with("TrueNAS iSCSI Disk")) return {};
+  return {fmt::format(
+      "{}, which can deadlock the whole LUN until the target is restarted. No check here shows "
+      "whether yours does. See \"SCST's deadlock\" in docs/storage.md.",
+      is_scst ? "This array is SCST" : "TrueNAS SCALE is built on SCST")};
+}
+
 Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options) {
   Trial trial{.runtime = runtime, .make_path = std::move(make_path), .options = options};
   Report report{.fencing_was_out_of_reach = options.reservations && options.kernel_paths == 1};
@@ -187,7 +199,9 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
           {check.name, Verdict::not_tested,
            obstacle ? "the LUN is not free" : "timed fencing does not use it"});
     } else {
+      const Instant start = runtime.now();
       report.findings.push_back(co_await run_check(trial, check));
+      report.findings.back().took = runtime.now() - start;
     }
   }
   if (!obstacle) {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "device/scsi/lun_traits.h"
 #include "device/scsi/path.h"
 
 namespace atsfs::qualify {
@@ -35,6 +36,7 @@ struct Finding {
   std::string check;
   Verdict verdict;
   std::string detail;
+  Duration took{};
 };
 
 enum class Occupancy { free, holds_data, holds_volume, foreign_keys, abandoned_trial };
@@ -44,6 +46,8 @@ const char* reason_not_to_test(Occupancy occupancy);  // with the next step; nul
 struct Report {
   std::string description, model;  // as in DeviceInfo
   uint64_t bytes = 0;              // 0 if a reservation hides it
+  LunTraits traits;
+  bool has_alua = false;
   Occupancy occupancy = Occupancy::free;
   std::vector<Finding> findings;
   bool fencing_was_out_of_reach = false;  // it takes two identities
@@ -51,6 +55,8 @@ struct Report {
 
   // Failed if any check failed; passed only if the LUN was free to be tested.
   Verdict verdict() const;
+  // Known defects of this kind of array that no check provokes. They leave the verdict alone.
+  std::vector<std::string> warnings() const;
 };
 
 Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options);

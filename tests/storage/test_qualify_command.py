@@ -1,5 +1,8 @@
 """`atsfs qualify`, and its essentials in `atsfs format`, on our SAN and on tgt."""
 
+import json
+import os
+
 import pytest
 from storage_support import atsfs, qualify, succeed
 
@@ -56,3 +59,53 @@ def test_a_volume_in_use_is_not_disturbed(make_lab):
     assert qualify(lab.url, "--force") == (3, {})
     after = lab.san.counters()["qualify"]
     assert {kind for kind in after if after[kind] != before.get(kind)} == {"reserve_in", "other"}
+
+
+@pytest.mark.parametrize("vendor, product, warns", [
+    ("SCST_FIO", "disk0", True), ("SCST_BIO", "disk0", True), ("TrueNAS", "iSCSI Disk", True),
+    ("OTHER", "iSCSI Disk", False)])
+def test_scst_is_warned_of_and_not_failed_for_its_name(tmp_path, vendor, product, warns):
+    with tgt.serve(tmp_path, 1 << 30, inquiry=(vendor, product)) as (url, _):
+        with open(tmp_path / "disk", "r+b") as disk:
+            disk.write(b"data")  # so no check runs, which tgt would fail
+        result = atsfs("qualify", url, "--report", tmp_path / "report")
+    report = json.loads((tmp_path / "report").read_text())
+    assert report["model"].startswith(f"{vendor} {product}")
+    assert (result.returncode, report["verdict"]) == (3, "not tested")
+    assert ("SCST's deadlock" in result.stdout) == bool(report["warnings"]) == warns
+
+
+def test_the_report_of_an_unfit_lun_has_what_a_bug_needs(tgt_url, tmp_path):
+    result = atsfs("qualify", tgt_url, "--json", "--report", tmp_path / "report")
+    assert (result.returncode, result.stdout) == (1, (tmp_path / "report").read_text())
+    report = json.loads(result.stdout)
+    assert succeed("--version").strip() == f"atsfs {report['version']}"
+    assert report["kernel"] == os.uname().release
+    assert (report["verdict"], report["alua"]) == ("failed", False)
+    assert report["limits"]["transfer_bytes"] > 0
+    assert report["checks"]["compare and write"]["verdict"] == "failed"
+    assert report["checks"]["zeroing"]["seconds"] > 0
+    result = atsfs("qualify", tgt_url, "--report", tmp_path / "missing" / "report")
+    assert (result.returncode, result.stdout) == (1, "") and "cannot write" in result.stderr
+
+
+def test_the_report_has_no_chap_name_or_secret(tmp_path):
+    name, secret = "iqn.2027-01.com.example.larkspur", "correct-horse-battery"
+    (tmp_path / "right").write_text(secret)
+    (tmp_path / "wrong").write_text(secret + "-staple")
+
+    def report(url, secret_file, *options):
+        result = atsfs("qualify", url, "--report", tmp_path / "report", "--fencing", "timed",
+                       "--chap-secret-file", tmp_path / secret_file, *options)
+        text = (tmp_path / "report").read_text()
+        assert "larkspur" not in text and secret not in text + result.stdout + result.stderr
+        return json.loads(text)
+
+    with San(tmp_path / "san", size="1T", chap=f"{name}:{secret}", alua="announced") as san:
+        url = san.url.replace("://", f"://{name}@")
+        passed = report(url, "right")
+        assert (passed["verdict"], passed["alua"], passed["warnings"]) == ("passed", True, [])
+        assert "cannot log in" in report(url, "wrong")["error"]
+        assert "cannot log in" in report(san.url, "wrong", "--initiator-name", name)["error"]
+        for mistaken in (url + "x", url.replace("@", f"%{secret}@")):
+            assert "refused" in report(mistaken, "right")["error"]

@@ -1,10 +1,14 @@
 #include "cli/commands/qualify.h"
 
+#include <sys/utsname.h>
+
 #include <asio/signal_set.hpp>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
 #include "cli/target.h"
+#include "cli/version.h"
 #include "device/kernel/kernel_path.h"
 #include "qualify/qualify.h"
 
@@ -23,6 +27,7 @@ struct Options {
   std::string url;
   std::string fencing = "reservations";
   std::string volume_url;
+  std::string report_file;
   bool json = false;
   qualify::Options checks;
 };
@@ -107,21 +112,62 @@ std::string conclusion(const Report& report) {
 
 void print_text(const Report& report) {
   say("{}{}\n\n", report.description, report.bytes ? ", " + format_size(report.bytes) : "");
-  for (const auto& [check, verdict, detail] : report.findings) {
+  for (const auto& [check, verdict, detail, took] : report.findings) {
     say("{:<19} {:<11} {}\n", check, name_of(verdict), detail);
   }
   say("\n{}\n", conclusion(report));
+  for (const std::string& warning : report.warnings()) say("\nWarning: {}\n", warning);
 }
 
-void print_json(const Report& report) {
-  nlohmann::ordered_json json{{"lun", report.description},
-                              {"bytes", report.bytes},
-                              {"verdict", name_of(report.verdict())},
-                              {"preemption_drains", report.drains_on != 0}};
-  for (const auto& [check, verdict, detail] : report.findings) {
-    json["checks"][check] = {{"verdict", name_of(verdict)}, {"detail", detail}};
+// The message of a failed login has the initiator's name, which is the CHAP name by default.
+std::string without_login_name(std::string message) {
+  const std::string& name = login_options().initiator_name;
+  if (name.empty()) return message;
+  for (size_t at = 0; (at = message.find(name, at)) != std::string::npos;) {
+    constexpr std::string_view stand_in = "INITIATOR";
+    message.replace(at, name.size(), stand_in);
+    at += stand_in.size();
   }
-  say("{}\n", json.dump(2));
+  return message;
+}
+
+nlohmann::ordered_json limits_of(const LunTraits& traits) {
+  return {{"transfer_bytes", traits.max_transfer_sectors * sector_bytes},
+          {"write_same_bytes", traits.max_write_same_sectors * sector_bytes},
+          {"unmap_bytes", traits.max_unmap_sectors * sector_bytes},
+          {"unmap_extents", traits.max_unmap_extents}};
+}
+
+// Users publish this, so nothing of the command line may get into it.
+std::string as_json(const Result<Report>& report) {
+  using Json = nlohmann::ordered_json;
+  utsname system{};
+  uname(&system);
+  Json json{{"version", version_and_commit()}, {"kernel", std::string(system.release)}};
+  if (failed_with(report, Code::invalid)) {
+    json["error"] = "the command was refused; its message is left out, as it may quote the URL";
+  } else if (!report) {
+    json["error"] = without_login_name(report.error().message);
+  } else {
+    const LunTraits& traits = report->traits;
+    json.update(Json{{"lun", report->description},
+                     {"model", report->model},
+                     {"bytes", report->bytes},
+                     {"alua", report->has_alua},
+                     {"thin", traits.is_thin},
+                     {"write_cache", traits.write_cache ? Json(*traits.write_cache) : Json()},
+                     {"force_unit_access", traits.force_unit_access},
+                     {"limits", limits_of(traits)},
+                     {"verdict", name_of(report->verdict())},
+                     {"warnings", report->warnings()},
+                     {"preemption_drains", report->drains_on != 0}});
+    for (const auto& [check, verdict, detail, took] : report->findings) {
+      json["checks"][check] = {{"verdict", name_of(verdict)},
+                               {"detail", without_login_name(detail)},
+                               {"seconds", std::chrono::duration<double>(took).count()}};
+    }
+  }
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
 Task<Result<int>> record_verdict(const Report& report, Volume& volume) {
@@ -134,8 +180,18 @@ Task<Result<int>> record_verdict(const Report& report, Volume& volume) {
 
 Result<int> run(Options options) {
   options.checks.reservations = options.fencing != "timed";
-  ASSIGN(Report report, run_checks(options.url, options.checks));
-  (options.json ? print_json : print_text)(report);
+  std::ofstream file;
+  if (!options.report_file.empty()) {
+    file.open(options.report_file);  // before the checks, which may take minutes
+    if (!file) return fail_with_errno(Code::invalid, "cannot write {}", options.report_file);
+  }
+  Result<Report> outcome = run_checks(options.url, options.checks);
+  if (outcome && options.json) say("{}", as_json(outcome));
+  if (outcome && !options.json) print_text(*outcome);
+  if (file.is_open() && !(file << as_json(outcome) << std::flush) && outcome) {
+    return fail_with_errno(Code::io, "cannot write {}", options.report_file);
+  }
+  ASSIGN(Report report, std::move(outcome));
   Verdict verdict = report.verdict();
   if (!options.volume_url.empty() && verdict != Verdict::not_tested) {
     TRY(as_member(options.volume_url, std::bind_front(record_verdict, std::cref(report))));
@@ -159,6 +215,10 @@ Action define(CLI::App& app) {
                  "How many keys to try to fit: hosts times paths, and some to spare (256)")
       ->check(CLI::Range(4, 8000));
   app.add_flag("--json", options->json, "Print JSON");
+  app.add_option(
+         "--report", options->report_file,
+         "Also write the JSON to this file, to attach to a bug. It holds no CHAP name or secret")
+      ->type_name("FILE");
   add_examples(app, {"atsfs qualify iscsi://san/iqn.2027-01.com.example:vms/0"});
   return [options] { return run(*options); };
 }
@@ -180,7 +240,7 @@ Status qualify_for_format(const std::string& url, FormatOptions& format) {
   format.drains_on = report.drains_on;
   if (report.verdict() != Verdict::failed) return ok();
   std::string reasons;
-  for (const auto& [check, verdict, detail] : report.findings) {
+  for (const auto& [check, verdict, detail, took] : report.findings) {
     if (verdict == Verdict::failed) reasons += fmt::format("\n  {}: {}", check, detail);
     if (verdict == Verdict::failed && check == "reservation") {
       reasons += "\n    The weaker --fencing timed needs none: see `atsfs format --help`.";
