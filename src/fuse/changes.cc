@@ -80,8 +80,9 @@ Task<Status> refuse(Filesystem& filesystem, Opening& opening, Change change) {
   const bool must_raise_the_size = size > 0 && guard("interruption_raises_the_size");
   if (must_raise_the_size) {
     ++opening.file.awaited_notices;
-    co_await filesystem.size_refresher.raise(opening.node(), size);
+    const bool is_told = co_await filesystem.size_refresher.raise(opening.node(), size);
     --opening.file.awaited_notices;
+    if (!is_told) co_return fail(Code::fenced, "this file is being unmounted or unexported");
   }
   if (node.interrupted.size() == max_interrupted) node.interrupted.clear();
   node.interrupted[change] = size;
@@ -201,7 +202,7 @@ Task<Status> renew_unused_root(Request request) {
   CO_ASSIGN(const Attributes found, co_await volume->attributes(request.file()));
   const uint64_t size = filesystem.nodes.check(request.inode, request.seen_size(found));
   if (filesystem.nodes.at(request.inode).told > size || !is_due()) co_return ok();
-  if (size > 0) co_await filesystem.size_refresher.raise(request.inode, size);
+  if (size > 0 && !co_await filesystem.size_refresher.raise(request.inode, size)) co_return ok();
   if (is_due() && !request.connection.stopping && guard("first_open_renews_a_root"))
     filesystem.nodes.renew(request.inode, size);
   co_return ok();
@@ -215,7 +216,7 @@ Task<> renew_node(Request request, const Opening& opening, const Attributes& fou
   // which must do for QEMU: it goes by what this call returns, and leaves the file alone meanwhile.
   auto can_be_told = [&] { return !node.has_shrunk() || filesystem.files.is_qemus(opening); };
   if (node.is_current() || !can_be_told()) co_return;
-  if (size > 0) co_await filesystem.size_refresher.raise(request.inode, size);
+  if (size > 0 && !co_await filesystem.size_refresher.raise(request.inode, size)) co_return;
   const bool kernel_has_the_size =
       !request.connection.stopping && can_be_told() && guard("seek_to_the_end_renews_a_node");
   if (kernel_has_the_size && follows_every_append(request, opening))

@@ -94,7 +94,8 @@ Task<> SizeRefresher::pass_on_growth(uint64_t id, const SeenSize& seen) {
   if (!node || files_.openings_on(id, node->saved.file).empty()) co_return;
   const uint64_t size = nodes_.check(id, seen);
   if (node->is_current()) co_return;
-  co_await (size > node->heard ? raise(id, size) : wait_for_notice(id));
+  if (size <= node->heard) co_return co_await wait_for_notice(id);
+  co_await raise(id, size);
 }
 
 Task<std::optional<SeenSize>> SizeRefresher::find_size(FileId file) {
@@ -108,19 +109,20 @@ Task<std::optional<SeenSize>> SizeRefresher::find_size(FileId file) {
   co_return attributes ? std::optional(SeenSize{attributes->size, asked_at}) : std::nullopt;
 }
 
-Task<> SizeRefresher::raise(uint64_t node, uint64_t size) {
+Task<bool> SizeRefresher::raise(uint64_t node, uint64_t size) {
   if (const OpenFile* file = files_.find(nodes_.file_of(node))) {
     const std::shared_ptr<CachedPages> pages = file->pages;
     co_await pages->drop_old_end(notices_, node);
   }
   auto turn = co_await raising_.acquire();
   const auto connection = connections_.find(connection_of(node));
-  if (stopping_ || !nodes_.find(node) || connection == connections_.end()) co_return;
+  if (stopping_ || !nodes_.find(node) || connection == connections_.end()) co_return false;
   nodes_.at(node).told = nodes_.at(node).heard = size;
   ATSFS_ASSERT(!being_raised_);
   being_raised_ = node;
   co_await connection->second->raise_size(node, size);
   being_raised_.reset();
+  co_return true;
 }
 
 Task<> SizeRefresher::wait_for_notice(uint64_t node) {

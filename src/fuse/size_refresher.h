@@ -33,7 +33,8 @@ class SizeRefresher {
   // Before an answer to fstat, which the kernel may show to its caller and yet not keep.
   Task<> pass_on_growth(uint64_t node, const SeenSize& seen);
   // Only for a node that is old, or to a size at which nothing can be written.
-  Task<> raise(uint64_t node, uint64_t size);
+  // False if no notice was sent, as when the daemon is stopping.
+  Task<bool> raise(uint64_t node, uint64_t size);
 
  private:
   Task<> run();
