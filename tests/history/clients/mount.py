@@ -124,6 +124,14 @@ class Mount(contextlib.AbstractContextManager):
             os.close(descriptor)
 
 
+class RestRefused(OSError):
+    """The kernel has acknowledged a write up to `offset`, and at `start` the rest got EBUSY."""
+
+    def __init__(self, offset, start):
+        super().__init__(errno.EBUSY, os.strerror(errno.EBUSY))
+        self.offset, self.start = offset, start
+
+
 class Image(contextlib.AbstractContextManager):
     """One open file. Several threads may use it at once."""
 
@@ -145,8 +153,16 @@ class Image(contextlib.AbstractContextManager):
         return Image(self.mount, "open", self.path, self.file, flags)
 
     def write(self, offset, length):
+        """EBUSY says that nothing was written, so a short write before it is an entry of its own.
+        Another error leaves the whole in doubt."""
         with self._request("write", offset=offset, length=length) as answer:
-            self._put(offset, stamps.stamped(self.file, answer["id"], offset, length))
+            try:
+                return self._put(offset, stamps.stamped(self.file, answer["id"], offset, length))
+            except RestRefused as refused:
+                answer["length"], rest = refused.offset - offset, refused
+        left = length - answer["length"]
+        with self._request("write", start=rest.start, offset=rest.offset, length=left):
+            raise rest
 
     def read(self, offset, length):
         with self._request("read", offset=offset, length=length) as answer:
@@ -273,8 +289,15 @@ class Image(contextlib.AbstractContextManager):
         with mmap.mmap(-1, len(data)) as aligned:
             aligned.write(data)
             written = os.pwritev(self.descriptor, [aligned], offset)
-        if written < len(data):  # the rest tells why
-            self._put(offset + written, data[written:])
+        if written == len(data):
+            return
+        start = self.mount.recorder.clock.now()
+        try:
+            self._put(offset + written, data[written:])  # the rest tells why
+        except OSError as error:
+            if error.errno != errno.EBUSY or isinstance(error, RestRefused):
+                raise
+            raise RestRefused(offset + written, start) from error
 
     def _get(self, offset, length):
         with mmap.mmap(-1, length) as aligned:
