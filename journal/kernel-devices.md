@@ -64,3 +64,5 @@ reply is handled first; so can a busy array.
   while a path was being restored, in the test of a lost path. It now moves to another path.
 - That an evicted daemon finds out at once. If the kernel holds writes on every path, it cannot probe
   its key until they are back. It only waits, so that was left.
+- That it then never finds out. A conflict may be heard before the reset's notice has closed the path. It is then the next incarnation
+  that waits, for the old one's locks. The test knew only the first order, and now forces this one too.

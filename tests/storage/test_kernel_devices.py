@@ -434,16 +434,36 @@ def test_a_killed_daemons_writes_do_not_land_after_a_restart(mounted, without_gu
     assert bool(late) == bool(without_guard), late
 
 
+def evict(lab, host):
+    """The reset's notice mostly closes both paths first, and the daemon cannot see that it is
+    fenced. If a conflict is heard ahead of that, it can."""
+    lab.atsfs("evict", lab.url, NAME)
+
+
+def evict_with_the_conflict_first(lab, host):
+    host.run("kill -STOP $daemon")
+    evict(lab, host)
+    for disk in host.disks:  # takes the notices, as multipathd's checker does
+        host.run(f"while sg_turs /dev/{disk}; [ $? = 6 ]; do :; done")
+    probes = lab.san.fault("stall", host=NAME, op="other")  # a refused one closes its path too
+    host.run("kill -CONT $daemon")
+    host.wait_for_log("fenced: ")
+    lab.san.clear(probes)
+
+
+@pytest.mark.parametrize("fence", [evict, evict_with_the_conflict_first])
 @pytest.mark.parametrize("without_guard", ["", "kernel_path_drains_first"])
-def test_a_fenced_daemon_rejoins_only_after_its_writes_are_back(mounted, without_guard):
+def test_a_fenced_daemon_rejoins_only_after_its_writes_are_back(mounted, without_guard, fence):
     lab, host = mounted(without_guard)
     queue_writes(lab, host, queue_depth=32)
     start = end_of_audit(lab)
-    lab.atsfs("evict", lab.url, NAME)
+    fence(lab, host)
     if without_guard:
         host.wait_for_log("joined in slot", times=2)
     else:
-        host.wait_for_log("stays down: the kernel still holds", times=2)
+        # Either each path stays down, or two attempts to rejoin find no path.
+        host.wait_for_log("\\(stays down\\|cannot rejoin yet\\): .*the kernel still holds", times=2)
+        assert host.log().count("joined in slot") == 1
     lab.san.clear()
     host.wait_for_log("joined in slot", times=2)
     assert bool(landed(events_since(lab, start))) == bool(without_guard)

@@ -88,8 +88,8 @@ Task<Status> KernelPath::wait_until_drained(uint64_t attempt,
     if (loop_.now() > deadline) {
       if (ours) co_return fail(Code::not_ready, "the kernel still holds commands for it");
       co_return fail(Code::not_ready,
-                     "another atsfs on this machine is using it, or was killed and the kernel "
-                     "still holds its commands; stop it, or wait until it is gone");
+                     "another atsfs on this machine is using it (stop that one), or one was killed "
+                     "or fenced and the kernel still holds its commands (wait until they end)");
     }
     co_await changed_.wait_for(poll_interval);
   }
