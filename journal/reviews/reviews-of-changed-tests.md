@@ -335,3 +335,19 @@ Judged by a reader who wrote none of them, and who ran only the check of the thi
 | A history begins once its clients are ready (0fc2ab1) | The test was wrong, and is at least as strict. Faults, seeds, limits and checks are the same, and early faults now meet clients that are running. A client that dies before its gate fails the run. A run on several machines still begins at the time that it was given. |
 | A forked child gets a main thread (7b7d69a) | Stricter. From a thread that `threading` did not start, on Python 3.11.2, children that return, exit with 3, raise and are killed gave 1, 1, 1 and -9. With the hook they give 0, 3, 1 and -9, so it hides no failure. It uses private names of `threading`. |
 | Tests run with the reserve (1a55c48) | Wider: no limit or assertion changed, and the files that keep it off run as they did before there was one. But one `san.` anywhere in a file turns it off for the whole file, unseen. So on real processes the filler meets the array's faults mostly in the histories, and `test_daemon_under_sanitizers.py` runs without it. |
+
+## A short write, a rescue slot and a fenced daemon
+
+Judged by a reader who wrote none of them, and who ran none of these tests.
+
+| Edit | Verdict |
+|---|---|
+| A history records a short write apart from the refusal of its rest (ceb3228) | The test was wrong, and is as strict. It recorded two calls as one, and so called an acknowledged MiB refused. That MiB must now be read back, the rest must not appear, and its `EBUSY` still needs a holder or a peer's shrink. Other errors are recorded as before. The first entry ends only when the second call does, so it binds reads that much later. |
+| `check` lets a writer in a rescue slot stand beside a reader of its name (43947ca) | The check was wrong: a rescue slot has no place for a reader's mark, so `pass_lease` must leave that in the host's old slot. **Slightly looser than it need be**: it compares names, where `is_predecessor` also compares machines, so it excuses a namesake elsewhere. That hides no write, as a rescue slot makes none, and the excuse ends when the lease reaches a host slot. Seed 179 stays in the test, but no unit test pins the excuse's bounds. |
+| `test_a_fenced_daemon_rejoins_only_after_its_writes_are_back` (5216364) | The test was wrong, and is stricter. It waited for the message of one of two safe orders. It now forces the other as well, with and without the guard, and demands that the daemon has not rejoined while its writes are held. The workload, the limits and the demand that no old write lands are the same. Only chance, though mostly, gives the first order. |
+
+Two changes to the product were read as well.
+
+- **Not fixed: `qualify --report FILE` (017ee6a) overwrites whatever FILE is**, even if the URL is then refused. With the two swapped, as in
+  `atsfs qualify --report /dev/mapper/vms report.json`, the error's JSON goes to the LUN's first sector. This was shown on a plain file. It should refuse a device.
+- 6079cba has no fault that was found, and no test. `SizeRefresher::raise` still returns true when a file export that is stopping skips the notice, but that export then stops reading requests.
