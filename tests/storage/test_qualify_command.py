@@ -87,6 +87,8 @@ def test_the_report_of_an_unfit_lun_has_what_a_bug_needs(tgt_url, tmp_path):
     assert report["checks"]["zeroing"]["seconds"] > 0
     result = atsfs("qualify", tgt_url, "--report", tmp_path / "missing" / "report")
     assert (result.returncode, result.stdout) == (1, "") and "cannot write" in result.stderr
+    result = atsfs("qualify", tgt_url, "--report", "/dev/null")  # as if it were a LUN's device
+    assert (result.returncode, result.stdout) == (1, "") and "no ordinary file" in result.stderr
 
 
 def test_the_report_has_no_chap_name_or_secret(tmp_path):

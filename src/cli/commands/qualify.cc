@@ -3,6 +3,7 @@
 #include <sys/utsname.h>
 
 #include <asio/signal_set.hpp>
+#include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -182,6 +183,12 @@ Result<int> run(Options options) {
   options.checks.reservations = options.fencing != "timed";
   std::ofstream file;
   if (!options.report_file.empty()) {
+    std::error_code ignored;
+    if (std::filesystem::is_other(options.report_file,
+                                  ignored)) {  // the LUN, by a slip of the hand
+      return fail(Code::invalid, "{} is no ordinary file; give --report the name of one",
+                  options.report_file);
+    }
     file.open(options.report_file);  // before the checks, which may take minutes
     if (!file) return fail_with_errno(Code::invalid, "cannot write {}", options.report_file);
   }
