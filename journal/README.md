@@ -121,7 +121,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## What the checks found
 
-- [Every bug, and the layer that found it](reviews/bugs.md)
+- [The bugs since c8361e0, a file each](bugs/README.md)
+- [Every earlier bug, and the layer that found it](reviews/bugs.md)
 - [What the simulation found, and what it hid](reviews/simulation.md)
 - [The independent check on real processes](reviews/real-processes.md)
 - [An independent review of the safety argument](reviews/safety-review.md)

@@ -44,8 +44,10 @@ def test_links_lead_somewhere(document):
 
 
 def test_the_journals_index_lists_every_entry():
+    """It leads to the folder of bugs, whose files' names are their own index."""
     index = ROOT / "journal/README.md"
-    assert set(JOURNAL) - {index} - {file for file, _ in links(index)} == set()
+    bugs = set(ROOT.glob("journal/bugs/*.md")) - {ROOT / "journal/bugs/README.md"}
+    assert set(JOURNAL) - bugs - {index} - {file for file, _ in links(index)} == set()
 
 
 def test_the_files_and_tests_that_are_named_exist():
