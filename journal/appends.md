@@ -87,7 +87,7 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 ## What remains
 
 - A guest that we do not know for one, by lock or name, can get `EBUSY` past the end of an image that *shrank* between the target's start and the switchover.
-- [QEMU's seek is believed](../docs/reference.md#what-the-kernel-remembers). The kernel drops our answer to it if, say, an asynchronous read ends meanwhile, and does not tell us.
+- [QEMU's seek is believed](../README.md#known-issues). The kernel drops our answer to it if, say, an asynchronous read ends meanwhile, and does not tell us.
   To go on doubting the old size would refuse a qcow2 image that shrank during its migration and grows again. To doubt a seek in a crowd would refuse a guest that arrives on a busy host.
 - A program that passes for QEMU, and uses `RWF_APPEND` for whole sectors after a peer has changed the size, appends at the old end.
 - An append that was overtaken by a plain write of the very same bytes, at the offset where it was placed, is taken for that write's repetition.

@@ -91,5 +91,5 @@ process now sends each notice. Not built: a child that calls `stat` instead. It 
 - An `fstat` that waits for a notice is not counted in `awaited_notices`. Enough of them to fill the mount's table would keep out the read that the notice waits for.
 - A guest's write reaches a mapping of its disk a moment late, where the kernel does not drop the page itself.
 - Since Linux 6.6 the kernel itself makes a write wait for a page of the same inode that is being read. Only somebody who maps or sends a running guest's disk can cause that.
-- The keeper's threads are [bounded](../docs/reference.md#what-the-kernel-remembers). An open or a lock still shows nothing older.
+- The keeper's threads are [bounded](../README.md#known-issues). An open or a lock still shows nothing older.
 - A paused daemon tells the kernel nothing, so an asynchronous read at the end returns 0 until it runs again.
