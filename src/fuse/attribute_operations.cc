@@ -47,12 +47,7 @@ Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
     co_return co_await ftruncate_checked(request, request.opening(file_handle), size);
   }
   CO_ASSIGN(Opening* const opening, co_await request.open({}));
-  // Once the lease has been given up, another host may write.
-  Status truncated;
-  if (!request.note.has_truncated) {
-    truncated = co_await truncate_as_told(request.filesystem, *opening, size);
-  }
-  if (truncated) store_in_order(request.note.has_truncated, true);
+  const Status truncated = co_await truncate_as_told(request, *opening, size);
   Status closed = co_await request.filesystem.files.close(*opening);
   co_return truncated ? closed : truncated;
 }

@@ -104,9 +104,10 @@ bool is_surely_placed(Node& node, Change change, uint64_t true_end) {
 
 // A peer's lookup goes by the last checkpoint. If that had the old size, the peer would take the
 // file to have shrunk under a descriptor that it opened later, and refuse its writes.
-Task<Status> truncate(Handle& handle, uint64_t size) {
+Task<Status> truncate(Handle& handle, uint64_t size, RequestNote& note) {
   const bool shrinks = size < handle.size();
   CO_TRY(co_await handle.truncate(size));
+  store_in_order(note.has_truncated, true);
   if (shrinks) (void)co_await handle.publish();  // else the next checkpoint does it
   co_return ok();
 }
@@ -168,6 +169,7 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
 
 Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size) {
   Filesystem& filesystem = request.filesystem;
+  if (request.note.has_truncated) co_return co_await end_change(filesystem, opening, ok());
   CO_ASSIGN(const bool is_trusted, co_await is_current(filesystem, opening));
   const uint64_t true_size = opening.handle->size();
   Node& node = filesystem.nodes.at(opening.node());
@@ -178,16 +180,20 @@ Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size)
     }
   }
   Nodes::Move move = filesystem.nodes.begin_move(opening.node());
-  CO_TRY(co_await end_change(filesystem, opening, co_await truncate(*opening.handle, size)));
+  const Status truncated = co_await truncate(*opening.handle, size, request.note);
+  CO_TRY(co_await end_change(filesystem, opening, truncated));
   move.reset();
   // The kernel never drops this answer.
   if (follows_every_append(request, opening)) filesystem.nodes.renew(opening.node(), size);
   co_return ok();
 }
 
-Task<Status> truncate_as_told(Filesystem& filesystem, Opening& opening, uint64_t size) {
+Task<Status> truncate_as_told(Request request, Opening& opening, uint64_t size) {
+  Filesystem& filesystem = request.filesystem;
+  if (request.note.has_truncated) co_return co_await end_change(filesystem, opening, ok());
   CO_ASSIGN(const Nodes::Move move, co_await begin_change(filesystem, opening));
-  co_return co_await end_change(filesystem, opening, co_await truncate(*opening.handle, size));
+  const Status truncated = co_await truncate(*opening.handle, size, request.note);
+  co_return co_await end_change(filesystem, opening, truncated);
 }
 
 // Only the answer to a GETATTR lowers the kernel's size, and one comes just before each open.

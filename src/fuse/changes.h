@@ -31,9 +31,10 @@ bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t
                   bool may_append);
 Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
                            bool may_append);
+// Neither of these is made again by the next daemon, for others may have written since.
 Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size);
 // For truncate(2) and O_TRUNC, which the kernel never makes of its own accord.
-Task<Status> truncate_as_told(Filesystem& filesystem, Opening& opening, uint64_t size);
+Task<Status> truncate_as_told(Request request, Opening& opening, uint64_t size);
 
 // Before an open. No lookup can replace an export's root, but while nobody has it open no append
 // can be on its way, so it is as good as new once the kernel has the size.

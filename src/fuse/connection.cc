@@ -124,8 +124,11 @@ Task<> Connection::route(KeptRequests::Kept request) {
   co_await operation;
 }
 
-void Connection::process(uint8_t* bytes, size_t size) {
-  const fuse_buf request{.size = size, .mem = bytes};
+// libfuse edits what it is given: it strikes the descriptor out of a SETATTR. The next daemon must
+// find the request as the kernel sent it.
+void Connection::process(const uint8_t* bytes, size_t size) {
+  std::vector<uint8_t> copy(bytes, bytes + size);
+  const fuse_buf request{.size = size, .mem = copy.data()};
   fuse_session_process_buf(session_, &request);
 }
 

@@ -67,7 +67,7 @@ class Connection {
 
  private:
   Task<> route(KeptRequests::Kept request);
-  void process(uint8_t* bytes, size_t size);
+  void process(const uint8_t* bytes, size_t size);
 
   fuse_session* session_ = nullptr;
   int device_ = -1;

@@ -14,7 +14,7 @@ Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
             co_await request.open({.is_synchronous = bool(info.flags & O_DSYNC)}));
   CO_TRY(co_await request.assign_to_caller(*opening, info.flags));
   if (info.flags & O_TRUNC) {
-    const Status truncated = co_await truncate_as_told(request.filesystem, *opening, 0);
+    const Status truncated = co_await truncate_as_told(request, *opening, 0);
     if (!truncated) {
       (void)co_await request.filesystem.files.close(*opening);
       co_return truncated;

@@ -175,7 +175,8 @@ Task<Status> take_lease(Host& host, Opening& opening, const ByteLock& lock) {
   if (opening.access() == Access::exclusive && lock.range != qemu_writes) co_return ok();
   ByteLocks after = *opening.file.locks;
   after.lock(lock);
-  const Access before = opening.access();
+  // Not the handle's, which an earlier daemon may have raised for this very request.
+  const Access before = opening.file.locks->needs_of(opening.id()).access;
   const Access wanted = after.needs_of(opening.id()).access;
   // It may be an overlay, and no verdict counts this host's readers. On the mount, the locks of a
   // guest that waits keep it out.

@@ -67,13 +67,15 @@ Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t
                     fuse_file_info info) {
   auto volume = co_await request.volume();
   if (Opening* inherited = request.filesystem.files.find_opening({request.id})) {
+    if ((info.flags & O_ACCMODE) != O_RDONLY) inherited->handle->open_for_writing();
     CO_TRY(co_await request.assign_to_caller(*inherited, info.flags));
     const Result<Attributes> made = co_await volume->attributes(inherited->handle->id());
     if (made) co_return co_await request.reply_opened(*inherited, &*made);
     (void)co_await request.filesystem.files.close(*inherited);
     co_return fail(made.error());
   }
-  if (request.note.inheritances == 0) CO_TRY(request.filesystem.files.check_room(request.user()));
+  if (request.note.commit.state == CommitNote::State::unsent)
+    CO_TRY(request.filesystem.files.check_room(request.user()));
   auto created = co_await create_file(request, *volume, file_id(parent), name, mode);
   if (failed_with(created, Code::exists) && !(info.flags & O_EXCL)) {
     // Another host made it after the kernel's lookup. This answer makes the kernel look again, and

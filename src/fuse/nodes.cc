@@ -6,6 +6,7 @@ namespace atsfs::fuse {
 namespace {
 
 constexpr uint64_t regular_file = uint64_t(1) << 63;
+constexpr uint64_t next_attempt = uint64_t(1) << 48;  // between requests and connections: id_on()
 
 }  // namespace
 
@@ -50,8 +51,10 @@ uint64_t Nodes::look_up(uint64_t request, FileId file, const SeenSize& seen) {
   std::erase_if(usable, [&](uint64_t id) {
     return !nodes_.at(id).is_current() || connection_of(id) != the_mount;
   });
-  const uint64_t id = usable.empty() ? regular_file | request : usable.front();
+  uint64_t id = usable.empty() ? regular_file | request : usable.front();
   if (usable.empty()) {
+    // An earlier daemon may have made a node for this request, of another file.
+    while (find(id)) id += next_attempt;
     nodes_[id] = {
         .saved = {.file = file, .size = seen.bytes, .least = seen.bytes, .most = seen.bytes},
         .known_at = seen.asked_at};
