@@ -16,7 +16,7 @@ import sys
 from pathlib import Path
 
 from lab import Lab
-from lab_host import RESTART, Host, device_number
+from lab_host import RESTART, Host, device_number, remove_witness
 from processes import is_running, wait_until
 from san import San, SanError
 
@@ -81,6 +81,8 @@ def end_lab(directory):
     end_processes(processes_using(*mounts))  # keepers that have just been replaced
     for mount in filter(device_number, mounts):
         subprocess.run(["fusermount3", "-uz", mount], check=True)
+    for mount in mounts:
+        remove_witness(Path(mount).parent / "run")
     end_processes(processes_using(directory / "san"))
     (directory / "lab.json").unlink(missing_ok=True)
 

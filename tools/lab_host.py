@@ -6,6 +6,7 @@ import os
 import re
 import signal
 import socket
+import struct
 import subprocess
 from pathlib import Path
 from signal import SIGKILL
@@ -28,6 +29,15 @@ def exported_files(mountpoint):
     source = f"export:{mountpoint}/".replace(" ", "\\040")
     rows = (line.split() for line in Path("/proc/self/mountinfo").read_text().splitlines())
     return [Path(row[4].replace("\\040", " ")) for row in rows if row[-2].startswith(source)]
+
+
+def remove_witness(run_directory):
+    """The shared memory that dates a run directory (src/machine/host_lock.h), which would last until a reboot."""
+    with contextlib.suppress(OSError, struct.error):
+        [segment] = struct.unpack_from("i", Path(run_directory, "lock").read_bytes(), 16)
+        rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
+        if any(row[:4] == ["0", str(segment), "600", "16"] for row in rows):
+            subprocess.run(["ipcrm", "--shmem-id", str(segment)], capture_output=True)
 
 
 class Host:
@@ -196,3 +206,5 @@ class Host:
             subprocess.run(["umount", "--lazy", "--no-canonicalize", path], check=True)
         if device_number(self.mount):
             subprocess.run(["fusermount3", "-uz", self.mount], check=True)
+        if self.run_directory:
+            remove_witness(self.run_directory)

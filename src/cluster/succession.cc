@@ -27,7 +27,8 @@ Succession::Succession(HostSession& session, Registry& registry, LastingMemory* 
     : session_(session), registry_(registry) {
   static_assert(Lasting<RestartRecord>::bytes <= SavedWrites::bytes_left_to_owner);
   if (!memory) return;
-  memory_.emplace(Lasting<RestartRecord>(memory->bytes().first<Lasting<RestartRecord>::bytes>()),
+  memory_.emplace(*memory,
+                  Lasting<RestartRecord>(memory->bytes().first<Lasting<RestartRecord>::bytes>()),
                   SavedWrites(*memory));
 }
 
@@ -222,7 +223,9 @@ void Succession::name_self() {
 
 void Succession::store(const RestartRecord& next) {
   record_ = next;
-  if (memory_) memory_->record.store(record_);
+  if (!memory_) return;
+  memory_->record.store(record_);
+  memory_->whole.note_change();
 }
 
 }  // namespace atsfs

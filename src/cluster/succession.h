@@ -59,6 +59,7 @@ class Succession {
     Incarnation life() const { return {{uint16_t(slot)}, uint32_t(number)}; }
   };
   struct Memory {
+    LastingMemory& whole;
     Lasting<RestartRecord> record;
     SavedWrites writes;
   };

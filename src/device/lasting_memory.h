@@ -24,6 +24,9 @@ class LastingMemory {
   virtual bool back(uint64_t end) = 0;
   // Gives back all but the first always_backed_bytes.
   virtual void shrink() = 0;
+  // After each change, and before anything relies on it. Should somebody put back a copy from
+  // before this call, the next process finds the memory blank.
+  virtual void note_change() {}
 };
 
 // A small value in LastingMemory. A kill leaves the old value or the new, and damage leaves none.

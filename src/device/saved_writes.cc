@@ -101,9 +101,15 @@ Result<std::vector<Piece>> SavedWrites::read() const {
 }
 
 void SavedWrites::clear() {
-  lasting_ends_.store(ends_ = {});
+  ends_ = {};
+  store_ends();
   set_resend_policy(ResendPolicy::compare);
   memory_.shrink();
+}
+
+void SavedWrites::store_ends() {
+  lasting_ends_.store(ends_);
+  memory_.note_change();
 }
 
 // One word needs no checksum against a kill.
@@ -118,8 +124,9 @@ ResendPolicy SavedWrites::resend_policy() const {
 }
 
 void SavedWrites::set_resend_policy(ResendPolicy resend_policy) {
-  if (resend_policy != this->resend_policy())
-    resend_policy_word().store(std::to_underlying(resend_policy));
+  if (resend_policy == this->resend_policy()) return;
+  resend_policy_word().store(std::to_underlying(resend_policy));
+  memory_.note_change();
 }
 
 std::optional<Piece> SavedWrites::add(Extent extent, Buffers data, Label label, bool is_in_doubt) {
@@ -135,7 +142,7 @@ std::optional<Piece> SavedWrites::add(Extent extent, Buffers data, Label label, 
   gather(data, {copy, data_bytes});
   put_header(place, {extent, data_bytes, label, is_in_doubt});
   ends_.end = place + bytes;
-  lasting_ends_.store(ends_);
+  store_ends();
   return Piece{extent, data.empty() ? nullptr : copy};
 }
 
@@ -149,7 +156,7 @@ void SavedWrites::forget_before(Position position) {
   ends_.first = position;
   // So a host whose guests flush often keeps to a few pages, which stay in the processor's cache.
   if (ends_.first == ends_.end) ends_.first = ends_.end = next_lap(position);
-  lasting_ends_.store(ends_);
+  store_ends();
 }
 
 }  // namespace atsfs

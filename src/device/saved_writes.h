@@ -64,6 +64,7 @@ class SavedWrites {
   };
   struct Header;
 
+  void store_ends();
   std::atomic_ref<uint64_t> resend_policy_word() const;
   uint8_t* at(Position position) const { return &ring_[position.value % ring_.size()]; }
   Position next_lap(Position position) const;

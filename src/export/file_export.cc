@@ -62,8 +62,8 @@ Task<Status> FileExport::restore() {
   if (record_.history != host_.volume()->lineage().history) {
     co_await unmount();
     co_return fail(Code::superseded,
-                   "{}: the LUN is an older copy or another volume, or the run directory has lost "
-                   "a file",
+                   "{}: the LUN is an older copy or another volume, or the run directory is an "
+                   "older copy or has lost a file",
                    options().path);
   }
   FileDescriptor device = fd_store_.claim(device_id(), closer_);

@@ -104,7 +104,8 @@ Task<> ImageDisk::restore() {
   const std::shared_ptr<Volume> volume = host_.volume();
   if (is_of_another_history(record_, *volume)) {
     die({Code::superseded,
-         "the LUN is an older copy or another volume, or the run directory has lost a file"});
+         "the LUN is an older copy or another volume, or the run directory is an older copy or has "
+         "lost a file"});
   }
   if (!record_.is_connected()) co_return;
   if (record_.token) notes_.inherit_guest_that_ran();

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/random.h>
+#include <sys/shm.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -11,13 +12,31 @@
 #include <optional>
 #include <thread>
 
+#include "base/assert.h"
 #include "base/units.h"
 #include "machine/mount_table.h"
 
 namespace atsfs {
 namespace {
 
-constexpr off_t version_offset = sizeof(uint64_t);  // after the token
+constexpr off_t version_offset = sizeof(uint64_t);      // after the token
+constexpr off_t witness_offset = 2 * sizeof(uint64_t);  // the id of its segment
+
+struct Witness {
+  uint64_t machine_id, word;
+};
+
+// Null unless we made the segment. After a reboot its id may be anybody's.
+std::shared_ptr<Witness> attach(int segment) {
+  shmid_ds status;
+  if (shmctl(segment, IPC_STAT, &status) != 0 || status.shm_perm.cuid != geteuid() ||
+      status.shm_segsz != sizeof(Witness)) {
+    return nullptr;
+  }
+  void* const place = shmat(segment, nullptr, 0);
+  if (intptr_t(place) == -1) return nullptr;
+  return {static_cast<Witness*>(place), shmdt};
+}
 
 bool lock_patiently(int descriptor) {
   for (int attempt = 0; attempt < 300; ++attempt) {
@@ -72,6 +91,27 @@ uint64_t HostLock::saved_version() const {
 Status HostLock::set_saved_version(uint64_t version) {
   if (pwrite(descriptor_, &version, sizeof version, version_offset) == sizeof version) return ok();
   return fail_with_errno(Code::io, "cannot write to the run directory");
+}
+
+Result<std::shared_ptr<uint64_t>> HostLock::attach_witness() {
+  int segment = -1;
+  std::ignore = pread(descriptor_, &segment, sizeof segment, witness_offset);
+  std::shared_ptr<Witness> witness = attach(segment);
+  if (!witness || witness->machine_id != machine_id_) {
+    segment = shmget(IPC_PRIVATE, sizeof(Witness), 0600);
+    witness = segment < 0 ? nullptr : attach(segment);
+    if (!witness) {
+      return fail_with_errno(Code::io, "cannot make System V shared memory (see 'ipcs -m')");
+    }
+    witness->machine_id = machine_id_;
+    ATSFS_ASSERT(getrandom(&witness->word, sizeof witness->word, 0) == sizeof witness->word);
+    if (pwrite(descriptor_, &segment, sizeof segment, witness_offset) != sizeof segment) {
+      const auto failure = fail_with_errno(Code::io, "cannot write to the run directory");
+      shmctl(segment, IPC_RMID, nullptr);
+      return failure;
+    }
+  }
+  return std::shared_ptr<uint64_t>(witness, &witness->word);
 }
 
 HostLock::~HostLock() { close(descriptor_); }

@@ -23,6 +23,9 @@ class HostLock {
   // Of the other files in its directory, or 0. See saved_state.h.
   uint64_t saved_version() const;
   Status set_saved_version(uint64_t version);
+  // A word that each holder of this lock leaves to the next. It is in System V shared memory, so no
+  // file that is put back takes it along. If it has been lost, it starts at random.
+  Result<std::shared_ptr<uint64_t>> attach_witness();
 
  private:
   explicit HostLock(int descriptor) : descriptor_(descriptor) {}

@@ -1,37 +1,62 @@
 #include "restart/mapped_memory.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "base/hooks.h"
 #include "base/units.h"
+#include "claim/commit_note.h"
 
 namespace atsfs {
 
 Result<std::unique_ptr<MappedMemory>> MappedMemory::open(const std::filesystem::path& path,
-                                                         uint64_t bytes) {
+                                                         uint64_t bytes,
+                                                         std::shared_ptr<uint64_t> witness) {
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   // An earlier version's may be larger, and what it has left there is laid out by that size.
-  bytes = std::max<off_t>(off_t(bytes), lseek(file.number(), 0, SEEK_END));
+  bytes = std::max<off_t>(off_t(header_bytes + bytes), lseek(file.number(), 0, SEEK_END));
   void* start = MAP_FAILED;
   if (file && ftruncate(file.number(), off_t(bytes)) == 0 &&
-      fallocate(file.number(), 0, 0, always_backed_bytes) == 0) {
+      fallocate(file.number(), 0, 0, header_bytes + always_backed_bytes) == 0) {
     start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.number(), 0);
   }
   if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot use {}", path.native());
-  return std::unique_ptr<MappedMemory>(
-      new MappedMemory(std::move(file), {static_cast<uint8_t*>(start), bytes}));
+  std::unique_ptr<MappedMemory> memory(
+      new MappedMemory(std::move(file), {static_cast<uint8_t*>(start), bytes}, std::move(witness)));
+  memory->wipe_unless_latest(path);
+  return memory;
 }
 
-MappedMemory::~MappedMemory() { munmap(bytes_.data(), bytes_.size()); }
+void MappedMemory::wipe_unless_latest(const std::filesystem::path& path) {
+  const bool is_stale = changes() - *witness_ > 1 && guard("older_run_directory_is_not_used");
+  if (!is_stale) return store_in_order(*witness_, changes());
+  if (changes() != 0) {
+    spdlog::warn("{} may be an older copy, so its writes are not sent again and no guest goes on",
+                 path.native());
+  }
+  store_in_order(*witness_, *witness_ + 2);  // beyond every copy, even the latest
+  std::ranges::fill(bytes().first(always_backed_bytes), 0);
+  shrink();
+  store_in_order(changes(), *witness_);
+}
+
+void MappedMemory::note_change() {
+  store_in_order(changes(), changes() + 1);
+  store_in_order(*witness_, *witness_ + 1);
+}
+
+MappedMemory::~MappedMemory() { munmap(mapping_.data(), mapping_.size()); }
 
 // On a full filesystem, touching a hole would be a SIGBUS.
 bool MappedMemory::back(uint64_t end) {
   if (end <= backed_) return true;
-  end = std::min(round_up(end, 256 * KiB), bytes_.size());
-  if (fallocate(file_.number(), 0, off_t(backed_), off_t(end - backed_)) != 0) return false;
+  end = std::min(round_up(end, 256 * KiB), bytes().size());
+  if (fallocate(file_.number(), 0, off_t(header_bytes + backed_), off_t(end - backed_)) != 0)
+    return false;
   backed_ = end;
   return true;
 }
@@ -39,7 +64,7 @@ bool MappedMemory::back(uint64_t end) {
 void MappedMemory::shrink() {
   backed_ = always_backed_bytes;
   std::ignore = fallocate(file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                          off_t(backed_), off_t(bytes_.size() - backed_));
+                          off_t(header_bytes + backed_), off_t(bytes().size() - backed_));
 }
 
 }  // namespace atsfs

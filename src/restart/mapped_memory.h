@@ -1,5 +1,9 @@
 // LastingMemory as a file in the run directory, which should be in RAM. It holds guests' data, so
 // only its owner can read it. It is sparse, and takes only as much room as has been used.
+//
+// A file can be restored from a backup or a snapshot, and its writes would then undo later ones. So
+// its first page counts its changes, and so does a *witness*, which is in no file. The file counts
+// first, so after a kill it is level with the witness or one ahead. Any other file is wiped.
 #pragma once
 
 #include <filesystem>
@@ -15,19 +19,26 @@ class MappedMemory final : public LastingMemory {
  public:
   // The caller holds the HostLock of the file's directory.
   static Result<std::unique_ptr<MappedMemory>> open(const std::filesystem::path& path,
-                                                    uint64_t bytes);
+                                                    uint64_t bytes,
+                                                    std::shared_ptr<uint64_t> witness);
   ~MappedMemory() override;
 
-  std::span<uint8_t> bytes() override { return bytes_; }
+  std::span<uint8_t> bytes() override { return mapping_.subspan(header_bytes); }
   bool back(uint64_t end) override;
   void shrink() override;
+  void note_change() override;
 
  private:
-  MappedMemory(FileDescriptor file, std::span<uint8_t> bytes)
-      : file_(std::move(file)), bytes_(bytes) {}
+  static constexpr uint64_t header_bytes = 4096;
+
+  MappedMemory(FileDescriptor file, std::span<uint8_t> mapping, std::shared_ptr<uint64_t> witness)
+      : file_(std::move(file)), mapping_(mapping), witness_(std::move(witness)) {}
+  uint64_t& changes() const { return *reinterpret_cast<uint64_t*>(mapping_.data()); }
+  void wipe_unless_latest(const std::filesystem::path& path);
 
   FileDescriptor file_;
-  std::span<uint8_t> bytes_;
+  std::span<uint8_t> mapping_;
+  std::shared_ptr<uint64_t> witness_;
   uint64_t backed_ = always_backed_bytes;
 };
 

@@ -38,12 +38,18 @@ Status RecordFiles::save(const std::string& name, std::string_view text) const {
   std::ofstream file(draft);
   file << text;
   file.close();
-  if (file && rename(draft.c_str(), path.c_str()) == 0) return ok();
+  if (file && rename(draft.c_str(), path.c_str()) == 0) {
+    memory_->note_change();
+    return ok();
+  }
   auto failure = fail_with_errno(Code::io, "cannot write {}", path.native());
   erase(name);
   return failure;
 }
 
-void RecordFiles::erase(const std::string& name) const { unlink((directory_ / name).c_str()); }
+void RecordFiles::erase(const std::string& name) const {
+  unlink((directory_ / name).c_str());
+  memory_->note_change();
+}
 
 }  // namespace atsfs

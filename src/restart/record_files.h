@@ -3,16 +3,20 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+#include "device/lasting_memory.h"
 
 namespace atsfs {
 
 class RecordFiles {
  public:
-  explicit RecordFiles(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  // Each change is noted in `memory`, which dates the whole run directory.
+  RecordFiles(std::filesystem::path directory, std::shared_ptr<LastingMemory> memory)
+      : directory_(std::move(directory)), memory_(std::move(memory)) {}
 
   std::vector<std::string> names() const;
   std::string load(const std::string& name) const;  // empty if it cannot be read
@@ -22,6 +26,7 @@ class RecordFiles {
 
  private:
   std::filesystem::path directory_;
+  std::shared_ptr<LastingMemory> memory_;
 };
 
 }  // namespace atsfs

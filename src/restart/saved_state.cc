@@ -35,13 +35,14 @@ Result<std::unique_ptr<SavedState>> SavedState::open(EventLoop& loop, const fs::
                                                      uint64_t unflushed_bytes) {
   std::unique_ptr<SavedState> state(new SavedState(loop, run_directory, std::move(inherited)));
   TRY(state->drop_files_of_another_version(lock));
+  ASSIGN(std::shared_ptr<uint64_t> witness, lock.attach_witness());
   ASSIGN(state->unflushed_writes_,
-         MappedMemory::open(run_directory / unflushed_file, unflushed_bytes));
+         MappedMemory::open(run_directory / unflushed_file, unflushed_bytes, std::move(witness)));
   return state;
 }
 
 RecordFiles SavedState::records(RecordKind kind) const {
-  return RecordFiles(run_directory_ / directory_of(kind));
+  return RecordFiles(run_directory_ / directory_of(kind), unflushed_writes_);
 }
 
 void SavedState::end_restoring() { descriptors_.withdraw_unclaimed(FdProxy::of_this_process()); }

@@ -9,6 +9,7 @@
 //   The run directory, until a reboot. What must still be known after an unmount or a dead keeper.
 //   - records(): what was exported, and what each guest has seen.
 //   - unflushed_writes(): what the array may yet lose.
+//   An older copy of the directory counts as one that has lost the latter: see mapped_memory.h.
 //
 // All of it has one version, and so have QEMU's inflight areas. A daemon reads no state of another.
 // While a keeper holds such state, that keeper's own program serves. Without a keeper the state is
@@ -60,7 +61,7 @@ class SavedState {
 
   const std::filesystem::path run_directory_;
   FdStore descriptors_;
-  std::unique_ptr<MappedMemory> unflushed_writes_;
+  std::shared_ptr<MappedMemory> unflushed_writes_;
 };
 
 }  // namespace atsfs

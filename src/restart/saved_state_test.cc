@@ -1,7 +1,10 @@
 #include "restart/saved_state.h"
 
 #include <gmock/gmock.h>
+#include <sys/shm.h>
 #include <unistd.h>
+
+#include <fstream>
 
 #include "base/units.h"
 #include "restart/memory_file.h"
@@ -14,7 +17,12 @@ using testing::IsEmpty;
 
 class Saved : public testing::Test {
  protected:
-  ~Saved() override { std::filesystem::remove_all(directory_); }
+  ~Saved() override {
+    int witness = -1;
+    std::ifstream(directory_ / "lock").seekg(16).read(reinterpret_cast<char*>(&witness), 4);
+    shmctl(witness, IPC_RMID, nullptr);
+    std::filesystem::remove_all(directory_);
+  }
 
   std::unique_ptr<SavedState> next_daemon(StoredFds inherited = {}) {
     return SavedState::open(loop_, directory_, *lock_, std::move(inherited), MiB).value();

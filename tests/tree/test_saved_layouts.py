@@ -38,6 +38,7 @@ TEXTS = {
     "lease/token.h": r"\bcodec\([^;]+",
     "export/export_record.cc": r'(?<=\{)"\w+"(?=,)|(?<=json\[)"\w+"(?=\] =)',
     "fuse/kept_mount.cc": r"\b\w+_bytes = [^;]+",
+    "restart/mapped_memory.h": r"\bheader_bytes = [^;]+",
     "restart/kept_records.cc": r"\bheader_bytes = [^;]+",
     "fuse/kept_requests.h": r"constexpr uint64_t (?:max_buffers|\w*bytes) = [^;]+|constexpr Shape \w+\{\w+",
     "fuse/*.cc": r"\ball<[\w:]+>\(Shelf::\w+\)",
