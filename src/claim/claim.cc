@@ -9,8 +9,6 @@ namespace {
 
 constexpr int max_tries = 6;
 
-bool is_damaged(const SectorBytes& bytes) { return !is_all_zeros(bytes) && !open_envelope(bytes); }
-
 bool is_of_volume(const SectorBytes& bytes, const Geometry& geometry) {
   const auto envelope = open_envelope(bytes);
   return envelope && envelope->volume_id == geometry.volume_id;
@@ -46,13 +44,19 @@ Task<Status> Backoff::pause() {
   return session_.sleep(delay);
 }
 
+bool ClaimedSector::belongs_here(const SectorBytes& bytes) const {
+  const auto envelope = open_envelope(bytes);
+  if (!envelope) return may_be_blank_ && is_all_zeros(bytes);
+  return envelope->volume_id == session_.geometry().volume_id && envelope->address == address_;
+}
+
 Task<Result<SectorBytes>> ClaimedSector::fetch() {
   // Callers treat damage as lasting, so one bad read is not enough to report it.
   SectorBytes bytes;
   Status failure;
   for (int attempt = 0; attempt < 3; ++attempt) {
     Status status = co_await session_.read(address_, bytes, lane_);
-    if (status && !is_damaged(bytes)) co_return bytes;
+    if (status && belongs_here(bytes)) co_return bytes;
     if (!failed_with(status, Code::io)) CO_TRY(status);
     if (!status) failure = status;
   }

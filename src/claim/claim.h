@@ -35,9 +35,12 @@ class ClaimedSector {
   // The owner of a record knows better than a damaged sector, and may write over it.
   enum class Damage { fail, overwrite };
 
+  Sector address() const { return address_; }
+  Lane lane() const { return lane_; }
+
  protected:
-  ClaimedSector(HostSession& session, Sector address, Lane lane)
-      : session_(session), address_(address), lane_(lane) {}
+  ClaimedSector(HostSession& session, Sector address, Lane lane, bool may_be_blank)
+      : session_(session), address_(address), lane_(lane), may_be_blank_(may_be_blank) {}
 
   Task<Result<SectorBytes>> fetch();
   // Tries to replace `bytes_`. Returns what the sector is then known to hold.
@@ -47,6 +50,11 @@ class ClaimedSector {
   Sector address_;
   Lane lane_;
   SectorBytes bytes_{};
+
+ private:
+  bool belongs_here(const SectorBytes& bytes) const;
+
+  bool may_be_blank_;
 };
 
 enum class Decision { write, leave };
@@ -55,7 +63,7 @@ template <typename R>
 class Claim : public ClaimedSector {
  public:
   Claim(HostSession& session, Sector address, Lane lane = Lane::metadata)
-      : ClaimedSector(session, address, lane) {}
+      : ClaimedSector(session, address, lane, R::may_be_blank) {}
 
   const R& record() const { return stamped_.record; }
   const R* operator->() const { return &stamped_.record; }

@@ -73,9 +73,14 @@ Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
   co_return fail(registry_full());
 }
 
-Task<Status> Membership::leave() {
+Task<Status> Membership::leave(std::function<bool()> is_checkpointed) {
   co_await takeovers_.stop();
   CO_TRY(co_await session_.quiesce());
+  if (!is_checkpointed()) {
+    co_return fail(Code::not_ready,
+                   "the journal has records that are not checkpointed; a peer or the next mount "
+                   "will replay them");
+  }
   co_await succession_.note_clean_exit();
   co_return co_await heartbeat_.leave();
 }
@@ -102,7 +107,7 @@ Task<Status> Membership::take_name() {
   for (int ticks = 0; std::ranges::any_of(registry_.peers(), is_namesake); ++ticks) {
     if (std::ranges::any_of(registry_.peers(), has_the_better_claim) ||
         heartbeat_.healthy_time() > deadline) {
-      CO_TRY(co_await leave());
+      CO_TRY(co_await leave([] { return true; }));  // its journal has not begun
       co_return fail(Code::exists,
                      "another machine has this volume mounted as '{}'; choose a "
                      "different name with --host",

@@ -17,8 +17,9 @@ class Membership {
   // Ends in a host slot, having recovered this host's earlier lives that nobody else had. No
   // other live host then has its name, or can get it.
   Task<Status> join(HostIdentity identity, FindLosses find_losses);
-  // Everything must have been checkpointed.
-  Task<Status> leave();
+  // Nobody replays the journal of a slot that has left. So this fails, and the slot awaits a
+  // takeover, unless `is_checkpointed` holds once nothing more can be written.
+  Task<Status> leave(std::function<bool()> is_checkpointed);
   Task<Status> evict(std::string name);
 
   Lineage lineage() const { return succession_.lineage(); }

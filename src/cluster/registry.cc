@@ -125,6 +125,13 @@ Task<Status> Registry::refresh(Incarnation incarnation) {
   co_return co_await read_slots(incarnation.slot.value, 1);
 }
 
+Task<Status> Registry::learn_from(const Claim<SlotRecord>& slot) {
+  const SlotIndex index{uint16_t(slot.address() - session_.geometry().slot_table)};
+  if (slot.lane() != Lane::control) co_return co_await read_slots(index.value, 1);
+  note(index, slot.record(), slot.version());
+  co_return ok();
+}
+
 Task<Status> Registry::read_slots(uint32_t first, uint32_t count) {
   ATSFS_ASSERT(count > 0 && first + count <= peers_.size());
   const Geometry& geometry = session_.geometry();

@@ -51,6 +51,9 @@ class Registry {
   Task<Status> refresh();
   // Reads its slot again, unless it is known to have ended.
   Task<Status> refresh(Incarnation incarnation);
+  // After work on a slot. It is read again unless the claim's copy is known to be durable.
+  Task<Status> learn_from(const Claim<SlotRecord>& slot);
+  // Only of a copy that is durable, as on the control lane: a lower version is never believed again.
   void note(SlotIndex slot, const SlotRecord& record, uint64_t version);
 
   // After each scheduled heartbeat and its refresh.

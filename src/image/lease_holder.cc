@@ -181,6 +181,7 @@ Task<Result<Lease::Attempt>> LeaseHolder::attempt(Purpose purpose, Readers reade
     move_to(writing);
   }
   if (state_ == writing) note_foreground();
+  if (purpose != Purpose::read) CO_TRY(check_not_closing());
   co_return outcome;
 }
 
@@ -377,7 +378,13 @@ Task<Status> LeaseHolder::reload_lease() {
   co_return state_ == writing ? co_await lease_.reload() : ok();
 }
 
+// An unmount passes over a lease that is being taken or renewed, so nothing may change under it.
+Status LeaseHolder::check_not_closing() const {
+  return context_.closing && guard("unmount_ends_all_changes") ? fail(being_unmounted()) : ok();
+}
+
 Status LeaseHolder::check_tenure(Tenure tenure) const {
+  TRY(check_not_closing());
   if (admission_.admits().frees && content_->tenure() == tenure) return ok();
   return fail(lease_is_changing());
 }

@@ -69,7 +69,7 @@ class LeaseHolder {
   bool is_root_unrecorded() const { return has_stored_root() && !lease_.is_root_recorded(); }
   Task<Status> record_root() { return lease_.record_root(); }
 
-  // For a TidyTurn. Those with a tenure fail once it is over.
+  // For a TidyTurn. Those with a tenure fail once it is over, or an unmount has begun.
   Status check_tenure(Tenure tenure) const;
   Task<Result<bool>> has_other_readers();
   Task<Status> raise_reuse_count(Tenure tenure);
@@ -88,6 +88,7 @@ class LeaseHolder {
   bool holds_too_much() const;
   bool suffices_for(Purpose purpose) const;
   bool must_load_again() const;
+  Status check_not_closing() const;
   bool is_in_a_step() const { return !steps_.is_free(); }
 
   // Steps, and parts of them.

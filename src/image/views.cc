@@ -123,9 +123,8 @@ Task<Result<bool>> Views::is_still_true(const View& view) {
   const bool depends_on_the_writer = view.content->map()->unpublished().has_mapped() &&
                                      guard("journals_blocks_end_with_the_writer");
   if (is_true && depends_on_the_writer) {
-    CO_ASSIGN(const bool has_ended,
-              co_await has_ended_by_now(session_, context_.registry, view.basis.writer));
-    is_true = !has_ended;
+    CO_ASSIGN(const Peer slot, co_await glance_at(session_, context_.registry, view.basis.writer));
+    is_true = !slot.shows_ended(view.basis.writer);
   }
   if (is_true) co_return true;
   reached("reader_view_outdated");

@@ -50,7 +50,7 @@ struct LeaseRecord {
   // Raised before a block that a published map once showed is freed. See image/views.h.
   uint32_t reuse_count = 0;
   bool tidy_due = false;  // it was released with blocks still to be given back
-  bool damaged = false;   // a replay could not read its map, so it is incomplete
+  bool damaged = false;   // an older version's replay could not read its map
 
   // While `awaits_release`, and until the successor's slot shows `successor_deadline` beats, only
   // the successor may take the lease, or `last_holder` if it asks outright.

@@ -102,6 +102,7 @@ class JournalScan {
   uint32_t pages_wanted() const;             // from next() on, in a row; 0 when it is done
   Status take(const JournalCopies& copies);  // of the page at next()
 
+  std::optional<Sequence> gap() const { return gap_; }  // none in a ring that is full
   std::vector<SequencedRecord>& records() { return records_; }
 
  private:

@@ -49,6 +49,7 @@ class Journal {
   Task<Status> wait_until_checkpoint_due(Duration period);
   Mark mark();
   Task<Status> advance_tail(Mark mark);
+  bool is_checkpointed() const { return heartbeat_.bulletin().journal_tail == end(); }
   // For a writer that is out of room, here or in memory. Code::not_ready after the deadline.
   Task<Status> wait_for_checkpoint(Duration deadline);
 

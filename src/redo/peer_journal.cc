@@ -19,14 +19,17 @@ std::span<const uint8_t> page_at(std::span<const uint8_t> run, uint32_t index) {
 
 }  // namespace
 
-Task<Result<bool>> has_ended_by_now(HostSession& session, Registry& registry, Incarnation writer) {
-  if (registry.has_ended(writer)) co_return true;
+Task<Result<Peer>> glance_at(HostSession& session, Registry& registry, Incarnation writer) {
+  if (registry.has_ended(writer)) co_return registry.peer(writer.slot);
   const Sector address = session.geometry().slot(writer.slot);
   CO_ASSIGN(const Bytes bytes, co_await session.read_table(address, 1, Lane::metadata));
   const auto slot = decode<SlotRecord>(bytes, session.geometry(), address);
-  if (slot) registry.note(writer.slot, slot->record, slot->stamp.version);
-  if (registry.has_ended(writer)) co_return true;
-  if (slot && slot->record.number == writer.number) co_return false;
+  Peer seen = registry.peer(writer.slot);
+  if (slot && slot->stamp.version > seen.version) {
+    seen = {writer.slot, slot->record, slot->stamp.version};
+  }
+  if (!guard("only_durable_slots_are_believed")) registry.note(seen.slot, seen.record, seen.version);
+  if (seen.shows_ended(writer) || (slot && slot->record.number == writer.number)) co_return seen;
   co_return fail(Code::io, "cannot read the slot of this file's writer; run 'atsfs check'");
 }
 
@@ -43,13 +46,13 @@ Task<Result<std::optional<PeerJournal::Records>>> PeerJournal::read_on() {
   if (lap_end_ && !registry_.has_ended(writer_)) {
     CO_ASSIGN(scanned, co_await scan());
   }
-  CO_ASSIGN(const bool has_ended, co_await has_ended_by_now(session_, registry_, writer_));
-  if (has_ended) {
+  CO_ASSIGN(const Peer slot, co_await glance_at(session_, registry_, writer_));
+  if (slot.shows_ended(writer_)) {
     writer_ = {};
     co_return std::nullopt;
   }
   // Pages are overwritten only below the tail, so a gap that it has not passed is the real end.
-  const Sequence tail = registry_.peer(writer_.slot).record.bulletin.journal_tail;
+  const Sequence tail = slot.record.bulletin.journal_tail;
   if (scanned && tail <= scanned->gap) {
     next_ = scanned->gap;
     co_return std::move(scanned->records);

@@ -44,8 +44,9 @@ class PeerJournal {
   std::optional<Sequence> lap_end_;  // a journal's length beyond the first tail that was seen
 };
 
-// Reads its slot, on a lane that heartbeats do not use: any user can cause this. Its answer may
-// be late there, so unlike Registry::refresh() it has no say in whether the slot is intact.
-Task<Result<bool>> has_ended_by_now(HostSession& session, Registry& registry, Incarnation writer);
+// Reads its slot, on a lane that heartbeats do not use: any user can cause this. The answer may be
+// late there, or not durable, so the registry never hears of it. A tail or an end that it shows
+// still means that the maps on the disk have those records.
+Task<Result<Peer>> glance_at(HostSession& session, Registry& registry, Incarnation writer);
 
 }  // namespace atsfs

@@ -142,6 +142,13 @@ Task<Status> OwnedRegion::overwrite(Task<Status> command, Lane lane) {
   co_return status;
 }
 
+// A release that meets damage cannot tell whether it has won, so it must carry no news: the
+// journal's tail will pass this region's records in any case.
+Task<Status> OwnedRegion::release(Lane lane) {
+  if (guard("release_writes_bitmap")) CO_TRY(co_await checkpoint(lane));
+  co_return co_await write_back(true, lane);
+}
+
 Task<Status> OwnedRegion::write_back(bool release, Lane lane) {
   auto permit = co_await writing_.acquire();
   if (!owned_ || (!release && last_change_ == last_written_)) co_return ok();
@@ -158,11 +165,11 @@ Task<Status> OwnedRegion::write_back(bool release, Lane lane) {
       if (release) return Decision::leave;  // it won, and a peer has the region already
       return session_.fence(fmt::format("another host has taken region {}", index_));
     }
-    const bool writes_bitmap = !release || guard("release_writes_bitmap");
-    if (writes_bitmap) next.used = used;
     if (release) {
       next.owner = {};
       next.zeroed = dirty_count_ == 0;
+    } else {
+      next.used = used;
     }
     return Decision::write;
   };

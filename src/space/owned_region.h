@@ -40,7 +40,7 @@ class OwnedRegion {
   Task<Result<bool>> unmap(uint32_t limit);
   Task<Status> checkpoint(Lane lane) { return write_back(false, lane); }
   // Nothing may be applied from here on, and no batch may be running.
-  Task<Status> release(Lane lane) { return write_back(true, lane); }
+  Task<Status> release(Lane lane);
 
  private:
   friend class Loan;

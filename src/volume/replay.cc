@@ -1,7 +1,5 @@
 #include "volume/replay.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/hooks.h"
 #include "layout/file.h"
 #include "layout/region.h"
@@ -11,21 +9,45 @@ namespace atsfs {
 namespace {
 
 constexpr size_t parallel_objects = 32;
+constexpr int max_scans = 3;
+constexpr std::array<Duration, 2> pauses_before_rereading{1ms, 8ms};
 using Records = std::vector<SequencedRecord>;
+
+Task<Result<PageCopies>> read_pages(HostSession& session, Incarnation victim, Sequence first,
+                                    uint32_t count) {
+  const Geometry& geometry = session.geometry();
+  const PageAddress address{
+      {geometry.journal(victim.slot, first, 0), geometry.journal(victim.slot, first, 1)}};
+  return PageCopies::read(session, address, count, Lane::recovery);
+}
+
+// A page that is misread looks just like the end of the journal, but is not there to stay.
+Task<Result<bool>> is_really_the_end(HostSession& session, Incarnation victim, Sequence end) {
+  for (const Duration pause : pauses_before_rereading) {
+    CO_TRY(co_await session.sleep(pause));
+    CO_ASSIGN(const PageCopies again, co_await read_pages(session, victim, end, 1));
+    const JournalLookup found =
+        look_up_journal_page({again.copy(0, 0), again.copy(1, 0)}, session.geometry(), victim, end);
+    if (found.is_unknown || !found.page || *found.page) co_return false;
+  }
+  co_return true;
+}
 
 // A little at a time: this host's guests share its thread and its paths.
 Task<Result<Records>> read_journal(HostSession& session, Incarnation victim, Sequence tail) {
-  const Geometry& geometry = session.geometry();
-  JournalScan scan(geometry, victim, tail);
-  while (const uint32_t pages = scan.pages_wanted()) {
-    const PageAddress first{{geometry.journal(victim.slot, scan.next(), 0),
-                             geometry.journal(victim.slot, scan.next(), 1)}};
-    CO_ASSIGN(const auto run, co_await PageCopies::read(session, first, pages, Lane::recovery));
-    for (uint32_t page = 0; page < pages; ++page) {
-      CO_TRY(scan.take({run.copy(0, page), run.copy(1, page)}));
+  for (int attempt = 0; attempt < max_scans; ++attempt) {
+    JournalScan scan(session.geometry(), victim, tail);
+    while (const uint32_t pages = scan.pages_wanted()) {
+      CO_ASSIGN(const auto run, co_await read_pages(session, victim, scan.next(), pages));
+      for (uint32_t page = 0; page < pages; ++page) {
+        CO_TRY(scan.take({run.copy(0, page), run.copy(1, page)}));
+      }
     }
+    if (!scan.gap() || !guard("end_of_journal_is_read_again")) co_return std::move(scan.records());
+    CO_ASSIGN(const bool is_whole, co_await is_really_the_end(session, victim, *scan.gap()));
+    if (is_whole) co_return std::move(scan.records());
   }
-  co_return std::move(scan.records());
+  co_return fail(Code::io, "the end of the journal reads differently each time; check the paths");
 }
 
 bool still_holds(Incarnation victim, Incarnation owner, Tenure recorded, Tenure tenure) {
@@ -37,7 +59,7 @@ bool still_holds(Incarnation victim, Incarnation owner, Tenure recorded, Tenure 
 Task<Status> replay_region(HostSession& session, Incarnation victim, RegionIndex index,
                            const Records& records) {
   Claim<RegionRecord> region(session, session.geometry().region(index), Lane::recovery);
-  Status status = co_await region.load_and_update([&](RegionRecord& next) {
+  co_return co_await region.load_and_update([&](RegionRecord& next) {
     for (const auto& [sequence, record] : records) {
       if (!still_holds(victim, next.owner, record.region_tenure, next.tenure)) {
         reached("replay_skipped_released_region");
@@ -47,8 +69,6 @@ Task<Status> replay_region(HostSession& session, Incarnation victim, RegionIndex
     }
     return next.used == region->used ? Decision::leave : Decision::write;
   });
-  // Nobody allocates from a damaged region, and a repair rebuilds it from the maps.
-  co_return failed_with(status, Code::damaged) ? ok() : status;
 }
 
 Task<Status> replay_map(HostSession& session, Incarnation victim, FileIndex index,
@@ -94,9 +114,7 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, FileIndex inde
 Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex index,
                          Records records) {
   Claim<LeaseRecord> lease(session, session.geometry().lease(index), Lane::recovery);
-  Status loaded = co_await lease.load();
-  if (failed_with(loaded, Code::damaged)) co_return ok();  // nobody can open it
-  CO_TRY(loaded);
+  CO_TRY(co_await lease.load());
   if (std::erase_if(records, [&](const SequencedRecord& entry) {
         return !lease->in_use ||
                !still_holds(victim, lease->writer, entry.record.file_tenure, lease->tenure);
@@ -105,19 +123,9 @@ Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex ind
   }
   if (records.empty()) co_return ok();
 
-  Status status = co_await replay_map(session, victim, index, lease.record(), records);
-  if (status) {
-    status = co_await lease.update([](LeaseRecord& next) {
-      return std::exchange(next.has_root, true) ? Decision::leave : Decision::write;
-    });
-    co_return failed_with(status, Code::damaged) ? ok() : status;
-  }
-  if (!failed_with(status, Code::damaged)) co_return status;
-  // The rest of the takeover goes on. This file must never answer from a map that lacks records.
-  spdlog::error("cannot replay file {}: {}", index, status.error().message);
+  CO_TRY(co_await replay_map(session, victim, index, lease.record(), records));
   co_return co_await lease.update([](LeaseRecord& next) {
-    next.damaged = true;
-    return Decision::write;
+    return std::exchange(next.has_root, true) ? Decision::leave : Decision::write;
   });
 }
 
@@ -146,7 +154,8 @@ Task<Result<Replayed>> replay_journal(HostSession& session, Incarnation victim, 
     co_await group.wait_until_fewer_than(parallel_objects);
     group.spawn(replay_file(session, victim, index, std::move(its_records)));
   }
-  CO_TRY(co_await group.join());
+  const Status applied = co_await group.join();
+  if (!failed_with(applied, Code::damaged) || guard("replay_stops_at_damage")) CO_TRY(applied);
   co_return replayed;
 }
 

@@ -3,6 +3,9 @@
 // The victim is drained and we are its named recoverer, so nobody else writes to what it holds.
 // Anything that it had released is skipped, however many records name it. A replay that is cut
 // short at any point can be run again from the start.
+//
+// It succeeds only if it has applied every other record. What looks like damage may be a misread,
+// and if it is not, a repair needs the journal. So it fails, and the takeover is tried again.
 #pragma once
 
 #include "cluster/takeover.h"

@@ -106,8 +106,7 @@ Task<Status> Sweeper::clear_flag(Incarnation ended) {
     next.sweep_due = false;
     return Decision::write;
   }));
-  context_.registry.note(ended.slot, slot.record(), slot.version());
-  co_return ok();
+  co_return co_await context_.registry.learn_from(slot);
 }
 
 }  // namespace atsfs
