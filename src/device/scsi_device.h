@@ -45,11 +45,11 @@ class ScsiDevice final : public Device {
   Task<Result<bool>> is_reserved() override { return is_lun_reserved(paths_); }
   Task<Status> reserve() override { return reserve_lun(paths_); }
   Task<Status> release() override { return release_lun(paths_); }
-  Task<Result<Preemption>> preempt(Key victim, PathBits used) override {
-    return preempt_host(runtime_, paths_, victim, used);
+  Task<Result<Preemption>> preempt(Key victim, PathBits used, IsWanted is_wanted = {}) override {
+    return preempt_host(runtime_, paths_, victim, used, std::move(is_wanted));
   }
   void trust_preemption_on(uint64_t fingerprint) override { lun_.trust_preemption_on(fingerprint); }
-  Task<Status> reset() override { return paths_.resetter().reset(); }
+  Task<Status> reset(IsWanted is_wanted = {}) override { return paths_.resetter().reset(std::move(is_wanted)); }
   void share_resets_at(Sector sector) override { paths_.reset_board().place_at(sector); }
 
   PathBits propose_paths() override { return paths_.announcement().propose_paths(); }

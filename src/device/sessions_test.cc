@@ -118,6 +118,43 @@ TEST(Notices, AHarmlessOneMayHideAnAbort) {
   });
 }
 
+TEST(Notices, AHarmlessOneMayHideAnAbortWhileAPathComesUp) {
+  expect_guarded("notice_ends_a_slow_login", [] {
+    DeviceRig rig({.bytes = GiB, .silent_aborts = true, .one_notice = true});
+    Device& device = rig.join("alpha", alpha_key);
+    rig.array.inject({.effect = Effect::hold_inside,
+                      .scope = {"alpha", {}, {Operation::reserve_in}},
+                      .count = 1});
+    rig.array.drop_connections({"alpha"});
+    auto write = rig.start(rig.fill(device, {{5}, 1}, 1));
+    rig.world.run_for(300ms);
+    EXPECT_FALSE(*write);
+    EXPECT_TRUE(rig.array.grow(2 * GiB));
+    rig.array.meddle(san::Management::clear_task_set);
+    rig.world.run_for(4s);
+    return *write && **write;
+  });
+}
+
+Task<bool> say(bool answer) { co_return answer; }
+
+TEST(Resets, OneThatHasWaitedForAnotherIsAskedAboutAgain) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  const auto held = rig.array.inject({Effect::hold_in_fabric, {"alpha", {}, {Operation::management}}});
+  auto first = rig.start(device.reset());
+  rig.world.run_for(1s);
+  bool is_wanted = true;
+  auto second = rig.start(device.reset([&] { return say(is_wanted); }));
+  rig.world.run_for(1s);
+  is_wanted = false;
+  rig.array.clear(held);
+  rig.world.run_for(5s);
+  ASSERT_TRUE(*first && *second);
+  EXPECT_TRUE(**first);
+  EXPECT_TRUE(failed_with(**second, Code::not_ready));
+}
+
 TEST(Notices, AConflictMayStandInForTheNewsOfAPreemption) {
   expect_guarded("conflict_to_a_probe_counts", [] {
     DeviceRig rig({.silent_aborts = true, .eager_conflicts = true});

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "layout/geometry.h"
+
 namespace atsfs {
 namespace {
 
@@ -21,9 +23,14 @@ TEST(Throttle, OverlapsZeroingsOnlyAsBlocksAreTaken) {
   EXPECT_EQ(begin_all(throttle, true), 12);
 }
 
+// The first write after a mount waits for a whole batch.
+TEST(Throttle, BeginsWithASmallBatch) { EXPECT_EQ(Throttle(true).batch_blocks(), 8); }
+
 TEST(Throttle, BacksOffFromASlowArrayButNeverStops) {
   Throttle throttle(true);
+  for (int batch = 0; batch < 10; ++batch) throttle.note_ended(throttle.batch_blocks(), 1ms);
   const uint32_t whole_region = throttle.batch_blocks();
+  EXPECT_EQ(whole_region, max_region_blocks);
   for (int batch = 0; batch < 100; ++batch) throttle.note_ended(throttle.batch_blocks(), 90s);
   EXPECT_EQ(begin_all(throttle, true), 1);
   EXPECT_EQ(throttle.batch_blocks(), 8);

@@ -93,7 +93,7 @@ Task<Status> MemoryDevice::reserve() {
   return reach({});
 }
 
-Task<Result<Preemption>> MemoryDevice::preempt(Key victim, PathBits) {
+Task<Result<Preemption>> MemoryDevice::preempt(Key victim, PathBits, IsWanted) {
   CO_TRY(co_await reach({}));
   co_return lun_.keys.erase(victim) ? Preemption::drained : Preemption::key_missing;
 }

@@ -50,13 +50,13 @@ class MemoryDevice final : public Device {
   Task<Result<bool>> is_reserved() override { co_return lun_.is_reserved; }
   Task<Status> reserve() override;
   Task<Status> release() override;
-  Task<Result<Preemption>> preempt(Key victim, PathBits) override;
+  Task<Result<Preemption>> preempt(Key victim, PathBits, IsWanted) override;
   void trust_preemption_on(uint64_t) override {}
   Status add_path(std::unique_ptr<Path>) override { return fail(Code::unsupported, "no paths"); }
   PathBits propose_paths() override { return path_bit(0); }
   void note_announced(Sector, PathBits) override {}
   void forget_slot() override {}
-  Task<Status> reset() override { return reach({}); }
+  Task<Status> reset(IsWanted) override { return reach({}); }
   void recall(Duration) override {}
   void hold_changes_after(Instant) override {}  // it sends nothing twice
   void abandon(std::string) override { is_abandoned_ = true; }

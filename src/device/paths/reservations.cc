@@ -127,7 +127,7 @@ Task<Status> leave_lun(Runtime& runtime, PathSet& paths) {
   co_return status;
 }
 
-Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used) {
+Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used, IsWanted is_wanted) {
   const std::optional<Key>& own_key = paths.registration().key();
   if (!own_key || victim == *own_key || victim.value == 0) {
     co_return fail(Code::invalid, "cannot preempt key {:016x} from this host", victim.value);
@@ -149,7 +149,7 @@ Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key vict
           guard("preempt_counts_paths") ? (used & ended) == used : ended != 0;
       if (used == 0 || !have_all_ended) co_return Preemption::key_missing;
       if (used & preempted && paths.resetter().is_needed_after_preemption()) {
-        CO_TRY(co_await paths.resetter().reset());
+        CO_TRY(co_await paths.resetter().reset(is_wanted));
       }
       co_return Preemption::drained;
     }

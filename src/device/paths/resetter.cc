@@ -6,10 +6,18 @@
 namespace atsfs {
 
 // Each reset disturbs every host, and the takeovers after a crash of all hosts each want one.
-Task<Status> Resetter::reset() {
+Task<Status> Resetter::reset(IsWanted is_wanted) {
   const uint64_t needed = resets_begun_ + 1;
   give_up_on_a_forgotten_reset();
   auto turn = co_await resetting_.acquire();
+  // Out of turn, since the answer may need a command that waits for a reset.
+  for (bool has_waited = true; is_wanted && has_waited && last_good_reset_ < needed;) {
+    turn.reset();
+    const bool wanted = co_await is_wanted();
+    if (!wanted) co_return fail(Code::not_ready, "the reset is no longer needed");
+    has_waited = !resetting_.is_free();
+    turn = co_await resetting_.acquire();
+  }
   if (last_good_reset_ >= needed) co_return links_.check_not_ended();
   const uint64_t number = ++resets_begun_;
   CO_TRY(co_await send_reset());

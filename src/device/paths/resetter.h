@@ -13,7 +13,7 @@ class Resetter {
   Resetter(Runtime& runtime, Links& links, KnownLun& lun)
       : links_(links), lun_(lun), resetting_(runtime) {}
 
-  Task<Status> reset();
+  Task<Status> reset(IsWanted is_wanted = {});
   // Unless PREEMPT AND ABORT alone was shown to end the victim's commands.
   bool is_needed_after_preemption() const;
 

@@ -43,6 +43,7 @@ class StallWatch {
     Trouble reported = Trouble::none;
     LoginNumber session;  // which has been coming up
     uint64_t coming_up_since_tick = 0;
+    bool has_cut_a_login_short = false;  // since it was last up
   };
 
   void watch_coming_up(Link& link);

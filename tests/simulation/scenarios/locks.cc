@@ -206,6 +206,32 @@ SCENARIO(an_unlock_that_failed_is_finished_later) {
   stage.finish();
 }
 
+// The write of the lock is overtaken by a rival's whole life, of which this host has yet to hear.
+SCENARIO(a_rival_that_has_just_been_recovered_refuses_nobody) {
+  LockStage stage(seed, 3);
+  Locker slow(stage, 1), rival(stage, 2);
+  const Sector record = stage.record_of(slow);
+  san::CommandId held;
+  stage.tripwire.arm(
+      [&](Life&, const san::CommandView& command) {
+        return command.operation == Operation::compare_and_write &&
+               command.ranges.front().first == record.value;
+      },
+      0,
+      [&](Life& life, const san::CommandView& command) {
+        return stage.faults.hold(life, held = command.id, hold_in_fabric, 1min);
+      });
+  const auto& locked = stage.begin(slow.lock(alone));
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the lock is being written");
+  stage.must(rival.lock(alone));
+  stage.faults.crash(stage.life(2));
+  stage.mount(2);
+  stage.cluster.array().release(held);
+  stage.wait_until([&] { return locked.has_value(); }, "the request has returned");
+  require(locked->has_value(), "lock release", "a lock was refused for a host that has ended");
+  stage.finish();
+}
+
 SCENARIO(a_full_record_refuses_locks_but_no_unlock) {
   LockStage stage(seed, 2);
   Locker greedy(stage, 0), next(stage, 1);

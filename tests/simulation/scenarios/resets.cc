@@ -216,5 +216,33 @@ SCENARIO(a_path_that_fails_just_after_a_reset_is_given_up_in_the_end) {
   stage.require_quiet(1, 40s);
 }
 
+// Any host may drain the victim of a recoverer that is being fenced. h3 is overtaken at that.
+SCENARIO(a_victim_that_another_has_drained_costs_no_reset) {
+  using enum san::Operation;
+  Stage stage(small_cluster(seed, 4));
+  san::Array& array = stage.cluster.array();
+  auto hold = [&](size_t host, san::Operation operation) {
+    stage.referee.note_impaired(stage.life(host), 1min);
+    return array.inject({hold_in_fabric, {stage.life(host).machine().name, {}, {operation}}});
+  };
+  hold(1, reserve_in);
+  const san::FaultId first = hold(2, reserve_in), second = hold(3, reserve_in);
+  stage.faults.crash(stage.life(0));
+  stage.begin(stage.cluster.volume(1).evict("h0"));
+  stage.cluster.run_for(50ms);
+  stage.faults.crash(stage.life(1));
+  stage.begin(stage.cluster.volume(2).evict("h1"));
+  stage.cluster.run_for(50ms);
+  stage.begin(stage.cluster.volume(3).evict("h0"));
+  stage.cluster.run_for(50ms);
+  array.clear(first);
+  stage.wait_until([&] { return stage.life(0).fate.drained.has_come(); }, "h0 is drained");
+  auto resets = [&] { return array.counters().at("h3")[size_t(management)].commands; };
+  array.clear(second);
+  stage.cluster.run_for(stage.window());
+  require(resets() == 0, "P9", "the LUN was reset for a host that had been drained");
+  stage.finish();
+}
+
 }  // namespace
 }  // namespace atsfs::sim
