@@ -53,7 +53,8 @@ class Registry {
   Task<Status> refresh(Incarnation incarnation);
   // After work on a slot. It is read again unless the claim's copy is known to be durable.
   Task<Status> learn_from(const Claim<SlotRecord>& slot);
-  // Only of a copy that is durable, as on the control lane: a lower version is never believed again.
+  // Only of a copy that is durable, as on the control lane: a lower version is never believed
+  // again.
   void note(SlotIndex slot, const SlotRecord& record, uint64_t version);
 
   // After each scheduled heartbeat and its refresh.

@@ -119,8 +119,8 @@ inline bool was_recalled(const Status& status) { return failed_with(status, Code
 class Path;
 class SavedWrites;
 
-// A reset disturbs every host, so this is asked just before one is sent, after any wait for another.
-// If it says no, the call fails. It may use the device. An empty one says yes.
+// A reset disturbs every host, so this is asked just before one is sent, after any wait for
+// another. If it says no, the call fails. It may use the device. An empty one says yes.
 using IsWanted = std::function<Task<bool>()>;
 
 class Device {
@@ -170,7 +170,8 @@ class Device {
   // PREEMPT AND ABORT, on all of the victim's paths. `used` are those that its slot names; without
   // them it is never called drained. A key that register_key() replaced counts as drained, because
   // that ended its path's sessions.
-  virtual Task<Result<Preemption>> preempt(Key victim, PathBits used = 0, IsWanted is_wanted = {}) = 0;
+  virtual Task<Result<Preemption>> preempt(Key victim, PathBits used = 0,
+                                           IsWanted is_wanted = {}) = 0;
   // Preemption was shown to drain on the LUN with this fingerprint. On any other, and until this is
   // called, a preemption that has to drain is followed by a reset.
   virtual void trust_preemption_on(uint64_t fingerprint) = 0;

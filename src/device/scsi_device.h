@@ -49,7 +49,9 @@ class ScsiDevice final : public Device {
     return preempt_host(runtime_, paths_, victim, used, std::move(is_wanted));
   }
   void trust_preemption_on(uint64_t fingerprint) override { lun_.trust_preemption_on(fingerprint); }
-  Task<Status> reset(IsWanted is_wanted = {}) override { return paths_.resetter().reset(std::move(is_wanted)); }
+  Task<Status> reset(IsWanted is_wanted = {}) override {
+    return paths_.resetter().reset(std::move(is_wanted));
+  }
   void share_resets_at(Sector sector) override { paths_.reset_board().place_at(sector); }
 
   PathBits propose_paths() override { return paths_.announcement().propose_paths(); }

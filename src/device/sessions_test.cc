@@ -141,7 +141,8 @@ Task<bool> say(bool answer) { co_return answer; }
 TEST(Resets, OneThatHasWaitedForAnotherIsAskedAboutAgain) {
   DeviceRig rig;
   Device& device = rig.join("alpha", alpha_key);
-  const auto held = rig.array.inject({Effect::hold_in_fabric, {"alpha", {}, {Operation::management}}});
+  const auto held =
+      rig.array.inject({Effect::hold_in_fabric, {"alpha", {}, {Operation::management}}});
   auto first = rig.start(device.reset());
   rig.world.run_for(1s);
   bool is_wanted = true;

@@ -45,7 +45,17 @@ JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& 
     auto page = decode_journal_page(copies[copy], geometry, owner, sequence);
     if (!page || *page) return {std::move(page), copy};
   }
-  return {.page = std::nullopt, .is_unknown = copies[0].empty() || copies[1].empty()};
+  auto is_unwritten = [&](std::span<const uint8_t> bytes) {
+    if (bytes.empty()) return false;
+    const auto older = verify_envelope(bytes, JournalPage::magic, JournalPage::title,
+                                       geometry.volume_id, geometry.journal(owner.slot, sequence));
+    return older || is_all_zeros(bytes);
+  };
+  const bool is_unknown = copies[0].empty() || copies[1].empty();
+  return {.page = std::nullopt,
+          .is_unknown = is_unknown,
+          .is_unacknowledged = is_unknown && std::ranges::any_of(copies, is_unwritten) &&
+                               guard("one_copy_shows_the_end")};
 }
 
 bool JournalRecord::is_valid(const Geometry& geometry) const {
@@ -85,13 +95,23 @@ uint32_t JournalScan::pages_wanted() const {
   return geometry_.journal_run(next_, std::min(end - std::min(next_, end), pages_per_read));
 }
 
+bool JournalScan::may_hide_records(const JournalLookup& found) const {
+  const bool is_first = replays_ == Replays::none_yet || !guard("later_replay_needs_both_copies");
+  return found.is_unknown && !(found.is_unacknowledged && is_first);
+}
+
+bool JournalScan::confirms_gap(const JournalCopies& copies) const {
+  const JournalLookup found = look_up_journal_page(copies, geometry_, owner_, gap_.value());
+  return found.page && !*found.page && !may_hide_records(found);
+}
+
 Status JournalScan::take(const JournalCopies& copies) {
   const Sequence sequence = std::exchange(next_, next_ + 1);
   JournalLookup found = look_up_journal_page(copies, geometry_, owner_, sequence);
   ASSIGN(const auto page, std::move(found.page));
   if (!page) {
     // Not knowing is not the same as a gap: the records might be there.
-    if (!gap_ && found.is_unknown) {
+    if (!gap_ && may_hide_records(found)) {
       return fail(Code::io, "the array cannot read the end of the journal");
     }
     gap_ = gap_.value_or(sequence);

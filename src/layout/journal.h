@@ -80,6 +80,8 @@ struct JournalLookup {
   Result<std::optional<JournalPage>> page;  // as from decode_journal_page()
   int copy = 0;                             // that gave the page or the error
   bool is_unknown = false;  // no page was found, but it might be in a copy that could not be read
+  // It is unknown, but one copy shows that it was never written there, and so never acknowledged.
+  bool is_unacknowledged = false;
 };
 
 // The two-copy rule: the first copy that is that very page decides, and a page is absent only if
@@ -95,19 +97,34 @@ struct SequencedRecord {
 // Finds the records of `owner` from `tail` on, and tells the end of the journal from damage.
 class JournalScan {
  public:
-  JournalScan(const Geometry& geometry, Incarnation owner, Sequence tail)
-      : geometry_(geometry), owner_(owner), tail_(tail), next_(tail), last_seen_(tail) {}
+  // A replay that was cut short may have applied half of a page that was never acknowledged. Only
+  // if there has been none can such a page be done without.
+  enum class Replays { none_yet, maybe_some };
+
+  JournalScan(const Geometry& geometry, Incarnation owner, Sequence tail,
+              Replays replays = Replays::maybe_some)
+      : geometry_(geometry),
+        owner_(owner),
+        replays_(replays),
+        tail_(tail),
+        next_(tail),
+        last_seen_(tail) {}
 
   Sequence next() const { return next_; }
   uint32_t pages_wanted() const;             // from next() on, in a row; 0 when it is done
   Status take(const JournalCopies& copies);  // of the page at next()
 
+  // Whether another read of the page at gap() bears it out.
+  bool confirms_gap(const JournalCopies& copies) const;
   std::optional<Sequence> gap() const { return gap_; }  // none in a ring that is full
   std::vector<SequencedRecord>& records() { return records_; }
 
  private:
+  bool may_hide_records(const JournalLookup& found) const;
+
   const Geometry& geometry_;
   Incarnation owner_;
+  Replays replays_;
   Sequence tail_, next_, last_seen_;
   std::optional<Sequence> gap_;
   std::vector<SequencedRecord> records_;

@@ -28,7 +28,8 @@ Task<Result<Peer>> glance_at(HostSession& session, Registry& registry, Incarnati
   if (slot && slot->stamp.version > seen.version) {
     seen = {writer.slot, slot->record, slot->stamp.version};
   }
-  if (!guard("only_durable_slots_are_believed")) registry.note(seen.slot, seen.record, seen.version);
+  if (!guard("only_durable_slots_are_believed"))
+    registry.note(seen.slot, seen.record, seen.version);
   if (seen.shows_ended(writer) || (slot && slot->record.number == writer.number)) co_return seen;
   co_return fail(Code::io, "cannot read the slot of this file's writer; run 'atsfs check'");
 }
@@ -83,7 +84,7 @@ Task<Result<PeerJournal::Scanned>> PeerJournal::scan() const {
         copies[1] = page_at(other, step);
         found = look_up_journal_page(copies, geometry, writer_, scanned.gap);
       }
-      if (found.is_unknown) {
+      if (found.is_unknown && !found.is_unacknowledged) {
         co_return fail(Code::io, "the array cannot read the journal of this file's writer");
       }
       CO_ASSIGN(const auto page, std::move(found.page));

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t parallel_objects = 32;
 constexpr int max_scans = 3;
-constexpr std::array<Duration, 2> pauses_before_rereading{1ms, 8ms};
+constexpr std::array<Duration, 2> pauses_before_rereading{1ms, 2ms};
 using Records = std::vector<SequencedRecord>;
 
 Task<Result<PageCopies>> read_pages(HostSession& session, Incarnation victim, Sequence first,
@@ -22,21 +22,21 @@ Task<Result<PageCopies>> read_pages(HostSession& session, Incarnation victim, Se
 }
 
 // A page that is misread looks just like the end of the journal, but is not there to stay.
-Task<Result<bool>> is_really_the_end(HostSession& session, Incarnation victim, Sequence end) {
+Task<Result<bool>> is_really_the_end(HostSession& session, Incarnation victim,
+                                     const JournalScan& scan) {
   for (const Duration pause : pauses_before_rereading) {
     CO_TRY(co_await session.sleep(pause));
-    CO_ASSIGN(const PageCopies again, co_await read_pages(session, victim, end, 1));
-    const JournalLookup found =
-        look_up_journal_page({again.copy(0, 0), again.copy(1, 0)}, session.geometry(), victim, end);
-    if (found.is_unknown || !found.page || *found.page) co_return false;
+    CO_ASSIGN(const PageCopies again, co_await read_pages(session, victim, *scan.gap(), 1));
+    if (!scan.confirms_gap({again.copy(0, 0), again.copy(1, 0)})) co_return false;
   }
   co_return true;
 }
 
 // A little at a time: this host's guests share its thread and its paths.
-Task<Result<Records>> read_journal(HostSession& session, Incarnation victim, Sequence tail) {
+Task<Result<Records>> read_journal(HostSession& session, Incarnation victim, Sequence tail,
+                                   JournalScan::Replays replays) {
   for (int attempt = 0; attempt < max_scans; ++attempt) {
-    JournalScan scan(session.geometry(), victim, tail);
+    JournalScan scan(session.geometry(), victim, tail, replays);
     while (const uint32_t pages = scan.pages_wanted()) {
       CO_ASSIGN(const auto run, co_await read_pages(session, victim, scan.next(), pages));
       for (uint32_t page = 0; page < pages; ++page) {
@@ -44,7 +44,7 @@ Task<Result<Records>> read_journal(HostSession& session, Incarnation victim, Seq
       }
     }
     if (!scan.gap() || !guard("end_of_journal_is_read_again")) co_return std::move(scan.records());
-    CO_ASSIGN(const bool is_whole, co_await is_really_the_end(session, victim, *scan.gap()));
+    CO_ASSIGN(const bool is_whole, co_await is_really_the_end(session, victim, scan));
     if (is_whole) co_return std::move(scan.records());
   }
   co_return fail(Code::io, "the end of the journal reads differently each time; check the paths");
@@ -131,10 +131,11 @@ Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex ind
 
 }  // namespace
 
-Task<Result<Replayed>> replay_journal(HostSession& session, Incarnation victim, Sequence tail) {
+Task<Result<Replayed>> replay_journal(HostSession& session, Incarnation victim, Sequence tail,
+                                      JournalScan::Replays replays) {
   // What we read must be what a later recoverer would read, even after a power cut.
   if (guard("flush_before_replay")) CO_TRY(co_await session.flush(Lane::recovery));
-  CO_ASSIGN(Records records, co_await read_journal(session, victim, tail));
+  CO_ASSIGN(Records records, co_await read_journal(session, victim, tail, replays));
 
   Replayed replayed{records.size()};
   std::map<FileIndex, Records> by_file;

@@ -12,6 +12,7 @@
 
 namespace atsfs {
 
-Task<Result<Replayed>> replay_journal(HostSession& session, Incarnation victim, Sequence tail);
+Task<Result<Replayed>> replay_journal(HostSession& session, Incarnation victim, Sequence tail,
+                                      JournalScan::Replays replays);
 
 }  // namespace atsfs

@@ -37,10 +37,7 @@ struct Volume::Parts {
   Parts(Runtime& runtime, Device& device, VolumeDescription volume, const MountOptions& options)
       : session(runtime, device, std::move(volume), options.known_features),
         membership(
-            session, options.memory,
-            [this](Incarnation victim, Sequence tail) {
-              return replay_journal(session, victim, tail);
-            },
+            session, options.memory, std::bind_front(replay_journal, std::ref(session)),
             {options.inherited_files.empty(),
              [this](Incarnation from, Incarnation to) { return adoption.pass_claims(from, to); }}),
         pool(session, registry, heartbeat, regions, options.pool_blocks, options.reserve_bytes),

@@ -40,8 +40,11 @@ TEST(FoundByFuzzing, AJournalThatChangesALeafAndFreesItsMapBlock) {
   scene.array().poke(address, page);
 
   scene.run_for(1min);
-  EXPECT_TRUE(scene.peek<LeaseRecord>(geometry.lease(scene.a.index)).damaged);
+  EXPECT_EQ(scene.peek<SlotRecord>(geometry.slot(host.slot)).state, SlotState::fencing);
   EXPECT_TRUE(scene.has_all_data(1, "/b.raw"));
+  must(scene.unmount(1));
+  must(scene.repair());
+  EXPECT_THAT(scene.problems(), IsEmpty());
 }
 
 TEST(FoundByFuzzing, AMapEntryPastTheEndOfTheVolumeIsNotWrittenTo) {

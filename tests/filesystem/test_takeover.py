@@ -6,6 +6,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+from known_issues import expect, known_issue
 from mounted import GiB, MiB, doomed, fails_with, fallocate, opened, pattern, succeeds
 from processes import wait_until
 
@@ -260,3 +261,17 @@ def test_a_lost_reservation_stops_every_host_until_the_operator_restores_it(make
         wait_until(lambda: succeeds(lambda: os.pwrite(image, b"x", MiB)), "the image", 90)
     verify(second.mount / "image", "saved")
     lab.check()
+
+
+@known_issue("a host whose slot cannot be read neither fences itself nor is taken over")
+def test_a_host_whose_slot_cannot_be_read_answers_its_guests(make_lab):
+    lab = make_lab(hosts=2, stale_window=SHORT_WINDOW)
+    host = lab.hosts[0]
+    with doomed(host.mount / "image") as image, ThreadPoolExecutor(1) as threads:
+        write_and_sync(image, "saved", blocks=1)
+        slot = lab.json("inspect", lab.url, "slot", host.name)["records"][0]["sector"]
+        fault = lab.san.fault("medium-error", sectors=f"{slot}+1")
+        time.sleep(STALE_SECONDS)
+        answered, _ = wait([threads.submit(os.pread, image, 4096, 0)], timeout=4 * STALE_SECONDS)
+        lab.san.clear(fault)
+    expect(answered, "a read got neither an answer nor an error")

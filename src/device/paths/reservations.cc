@@ -127,7 +127,8 @@ Task<Status> leave_lun(Runtime& runtime, PathSet& paths) {
   co_return status;
 }
 
-Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used, IsWanted is_wanted) {
+Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used,
+                                      IsWanted is_wanted) {
   const std::optional<Key>& own_key = paths.registration().key();
   if (!own_key || victim == *own_key || victim.value == 0) {
     co_return fail(Code::invalid, "cannot preempt key {:016x} from this host", victim.value);

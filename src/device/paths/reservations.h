@@ -11,6 +11,7 @@ Task<Status> reserve_lun(PathSet& paths);
 Task<Status> release_lun(PathSet& paths);
 Task<Status> join_lun(PathSet& paths, Key key);
 Task<Status> leave_lun(Runtime& runtime, PathSet& paths);
-Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used, IsWanted is_wanted);
+Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used,
+                                      IsWanted is_wanted);
 
 }  // namespace atsfs

@@ -49,8 +49,10 @@ SCENARIO(a_joiner_that_waits_for_a_slot_keeps_its_key) {
   const Geometry& geometry = stage.cluster.geometry();
   stage.mount(0);
   stage.mount(1);
-  const Sector journal = geometry.journal(stage.life(1).volume().incarnation().slot, {});
-  stage.faults.fail_commands({medium_error, {.sectors = {{journal.value, 2}}}});
+  for (int copy : {0, 1}) {
+    const Sector journal = geometry.journal(stage.life(1).volume().incarnation().slot, {}, copy);
+    stage.faults.fail_commands({medium_error, {.sectors = {{journal.value, 2}}}});
+  }
   stage.faults.crash(stage.life(1));
   for (size_t host = host_slots; host <= last; ++host) {
     stage.cluster.start(host);

@@ -236,7 +236,7 @@ SCENARIO(a_victim_that_another_has_drained_costs_no_reset) {
   stage.begin(stage.cluster.volume(3).evict("h0"));
   stage.cluster.run_for(50ms);
   array.clear(first);
-  stage.wait_until([&] { return stage.life(0).fate.drained.has_come(); }, "h0 is drained");
+  stage.wait_for_recovery(stage.life(0));
   auto resets = [&] { return array.counters().at("h3")[size_t(management)].commands; };
   array.clear(second);
   stage.cluster.run_for(stage.window());

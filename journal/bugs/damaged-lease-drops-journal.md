@@ -1,0 +1,16 @@
+# A takeover dropped the records of a file whose lease was damaged
+
+Broken: P1, and that a file which may have lost data never keeps its name. Fixed. Found by the review of c8361e0.
+
+**How it showed.** A running guest's lease was destroyed, and then its host died. After the takeover and a repair, 40 of 40 fsynced writes read as zeros, on a volume that was called consistent.
+
+**Cause.** The replay skipped that file, and a repair reads no journal of a slot that says `recovered`.
+
+**Fix.** The takeover [fails](misread-in-takeover.md), so the journal is still there for the repair, which applies it.
+
+**Test.** `DamagedTakeover.LeavesTheJournalToARepair`. If the replay goes past damage, the slot says `recovered` and the data is gone.
+
+**Cost.** Availability. If a lease, a map or a region is damaged, and a host dies or restarts with changes for it in its journal, all of that host's images wait for a repair,
+for which every host must unmount.
+
+**Attacks.** None yet.

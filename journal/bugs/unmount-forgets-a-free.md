@@ -1,0 +1,16 @@
+# An unmount left blocks both free and in a file
+
+Broken: P2 and P1. Fixed. Found by the review of c8361e0.
+
+**How it showed.** A daemon was stopped with over 3 s of frees to do. It exited with 0. Later another file's fsynced blocks read as the first file's bytes.
+
+**Cause.** The unmount passed over a lease that was just being taken. The tidier went on under it, past the last checkpoint, and the slot said `left`, so nobody replayed the record.
+
+**Fix.** Once an unmount has begun the tidier takes no step, and a writer's lease that is won meanwhile is of no use. And whatever else may slip through:
+the slot says `left` only if, with nothing more to be written, the journal's tail is at its end. Otherwise the unmount fails, and a takeover replays the journal.
+
+**Test.** `an_unmount_overtakes_the_freeing_of_a_file`. Without the guard `unmount_ends_all_changes` the slot refuses to leave, and the volume stays consistent.
+
+**Cost.** Frees that were under way are left to a peer's sweep.
+
+**Attacks.** None yet.
