@@ -17,7 +17,8 @@ source's first and last block. Six kinds of writer each got a torn copy, and exi
 | A second reading that gives the same digest | A writer that puts back the very same bytes between our two reads of each block that it changed | all data is read twice |
 
 So the second reading is the rule, and the lease is the way to be spared it, on the filesystems where every
-writer passes through this kernel: the common local ones, and atsfs under the lock. A program that opens the
+writer passes through this kernel: the common local ones, and atsfs under the lock, if the daemon
+[knows of no writer](bugs/cp-tears-an-image.md) either. A program that opens the
 source for writing breaks the lease, waits up to 200 ms, and only brings the second reading back. Time and size
 are watched as well, so that a copy of terabytes fails early.
 

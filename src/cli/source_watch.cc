@@ -4,14 +4,19 @@
 #include <linux/magic.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
+#include "base/units.h"
 #include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {
+
+constexpr Duration last_wait_for_close = 512ms;
 
 bool is_on_local_filesystem(int file) {
   constexpr uint32_t local[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC};
@@ -34,9 +39,19 @@ bool is_on_atsfs(int file) {
          mount->device_number == fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev));
 }
 
-Result<SourceWatch> SourceWatch::begin(int file) {
+std::optional<LocalWriters> find_local_writers(int file) {
+  for (Duration rest = 1ms;; rest *= 2) {
+    LocalWriters writers;
+    if (fgetxattr(file, local_writers_xattr, &writers, 1) != 1) return std::nullopt;
+    if (writers == LocalWriters::nobody || rest > last_wait_for_close) return writers;
+    std::this_thread::sleep_for(rest);
+  }
+}
+
+Result<SourceWatch> SourceWatch::begin(int file, std::optional<LocalWriters> writers) {
   SourceWatch watch(file);
-  watch.has_lease_ = (is_on_local_filesystem(file) || is_on_atsfs(file)) && take_lease(file);
+  const bool sees_every_writer = is_on_local_filesystem(file) || writers == LocalWriters::nobody;
+  watch.has_lease_ = sees_every_writer && take_lease(file);
   if (fstat(file, &watch.at_first_) != 0)
     return fail_with_errno(Code::io, "cannot stat the source");
   return watch;

@@ -2,21 +2,28 @@
 //
 // The kernel grants a read lease only while nobody has the file open for writing, and breaks it
 // when somebody tries to. That vouches for the copy where every writer must pass through this
-// kernel. Anywhere else, only a second reading can. See journal/consistent-copies.md.
+// inode. On atsfs a file can have several, so the daemon must know of no writer either. Anywhere
+// else, only a second reading can. See journal/consistent-copies.md.
 #pragma once
 
 #include <sys/stat.h>
 
+#include <optional>
+
 #include "base/result.h"
+#include "locks/local_writers.h"
 
 namespace atsfs::cli {
 
 bool is_on_atsfs(int file);
+// Nothing if it is not on atsfs, or its daemon does not say. It waits a moment for a close that has
+// returned, since the kernel tells the daemon of that later.
+std::optional<LocalWriters> find_local_writers(int file);
 
 class SourceWatch {
  public:
-  // On atsfs, the caller must hold the lock that keeps other hosts and exports from writing.
-  static Result<SourceWatch> begin(int file);
+  // On atsfs, `writers` must have been found under the lock that keeps new ones out.
+  static Result<SourceWatch> begin(int file, std::optional<LocalWriters> writers);
 
   // False if the file has plainly changed. Call it often, for a program that opens the file for
   // writing waits until the next call.

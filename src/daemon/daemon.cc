@@ -207,6 +207,11 @@ bool Daemon::awaits_its_writer(FileId file) {
                              [&](const auto& service) { return service->awaits_its_writer(file); });
 }
 
+bool Daemon::has_writer_on_a_socket(FileId file) {
+  return std::ranges::any_of(
+      services_, [&](const auto& service) { return service->has_writer_on_a_socket(file); });
+}
+
 std::vector<StoppedDisk> Daemon::stopped_disks() {
   std::vector<StoppedDisk> disks;
   for (const auto& service : services_) service->list_stopped_disks(disks);

@@ -67,6 +67,11 @@ class ExportService final : public Service {
       return disk->record().options.file == file && disk->may_resume_writing();
     });
   }
+  bool has_writer_on_a_socket(FileId file) override {
+    return std::ranges::any_of(disks(), [&](const ImageDisk* disk) {
+      return disk->record().options.file == file && disk->is_open_for_writing();
+    });
+  }
   void list_stopped_disks(std::vector<StoppedDisk>& stopped) override {
     for (ImageDisk* disk : disks()) disk->list_if_stopped(stopped);
   }

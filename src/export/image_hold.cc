@@ -7,6 +7,10 @@ namespace atsfs::vhost {
 Task<Result<std::unique_ptr<ImageHold>>> ImageHold::open(Host& host, FileId file) {
   std::shared_ptr<Volume> volume = host.volume();
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file));
+  if (const Status admitted = host.locks(file)->check_open_to_writers(); !admitted) {
+    (void)co_await handle->close();
+    co_return fail(admitted.error());
+  }
   co_return std::make_unique<ImageHold>(std::move(volume), std::move(handle), host.locks(file));
 }
 

@@ -17,6 +17,8 @@ Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info in
   // Only lseek names its descriptor here.
   if (info.fh) {
     co_await renew_node(request, request.opening(info.fh), attributes);
+    request.filesystem.files.note_seek(request.opening(info.fh),
+                                       request.seen_size(attributes).bytes);
   } else if (request.header.opcode == FUSE_GETATTR && request.connection.is_the_mount()) {
     // Not on an export: a notice costs the answer, by which the kernel checks each open there.
     co_await request.filesystem.size_refresher.pass_on_growth(inode, request.seen_size(attributes));
@@ -103,6 +105,10 @@ Status reply_xattr_bytes(Request request, const std::string& bytes, size_t room)
 }
 
 Task<Status> get_xattr(Request request, fuse_ino_t, std::string name, size_t room) {
+  if (name == local_writers_xattr) {
+    const LocalWriters writers = request.filesystem.files.writers_of(request.file());
+    co_return reply_xattr_bytes(request, {char(writers)}, room);
+  }
   if (!is_storable(name)) co_return request.reply_errno(ENODATA);
   auto volume = co_await request.volume();
   CO_ASSIGN(std::string value, co_await volume->get_xattr(request.file(), name));

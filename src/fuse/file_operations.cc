@@ -20,7 +20,13 @@ Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
       co_return truncated;
     }
   }
-  if ((info.flags & O_ACCMODE) != O_RDONLY) opening->handle->open_for_writing();
+  if ((info.flags & O_ACCMODE) != O_RDONLY) {
+    if (const Status admitted = opening->file.locks->check_open_to_writers(); !admitted) {
+      (void)co_await request.filesystem.files.close(*opening);
+      co_return admitted;
+    }
+    opening->handle->open_for_writing();
+  }
   co_return co_await request.reply_opened(*opening);
 }
 

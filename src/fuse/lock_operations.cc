@@ -168,8 +168,26 @@ Migration migration_of(const Opening& opening) {
   return {.source = opening.handle->token().opened_during};
 }
 
+// QEMU seeks to the end, then locks, and takes all beyond that end for zeros. On a local filesystem
+// its lock fails at once beside a writer. Here it waits, while that writer goes on.
+Status check_sought_end(const Opening& opening) {
+  const std::optional<uint64_t> sought = opening.marks.sought_end;
+  if (!sought || opening.access() == Access::none || *sought == opening.handle->size()) return ok();
+  // One that takes no lock is not kept out, so no size would hold.
+  const bool has_unlocked_writer =
+      std::ranges::any_of(opening.file.openings, [](const Opening& it) {
+        return !it.closing && !it.handle->is_suspended() && it.handle->token().has_changed &&
+               it.access() == Access::none;
+      });
+  if (has_unlocked_writer || !guard("lock_vouches_for_the_sought_end")) return ok();
+  return fail(Code::not_ready, "its size changed between a seek and a lock; start that again");
+}
+
 // For a lock on one of QEMU's bytes. Code::busy or Code::superseded if it cannot have its lease.
-Task<Status> take_lease(Host& host, Opening& opening, const ByteLock& lock) {
+// Whoever has asked to wait for it knows that the file may change meanwhile.
+Task<Status> take_lease(Filesystem& filesystem, Opening& opening, const ByteLock& lock,
+                        bool waits) {
+  Host& host = filesystem.host;
   // Even while it is suspended. A QEMU whose migration has failed for that locks these again, and
   // aborts if it cannot.
   if (opening.access() == Access::exclusive && lock.range != qemu_writes) co_return ok();
@@ -194,10 +212,12 @@ Task<Status> take_lease(Host& host, Opening& opening, const ByteLock& lock) {
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
     allowed = co_await locks->check_guest_is_welcome();
   }
+  if (allowed && !waits) allowed = check_sought_end(opening);
   if (allowed && lock.range == qemu_writes) {
     allowed = opening.handle->begin_run(migration_of(opening));
   }
   if (!allowed) CO_TRY(co_await give_up_unlocked_leases(opening.file));
+  if (allowed && opening.access() != Access::none) filesystem.files.forget_seek(opening);
   co_return allowed;
 }
 
@@ -215,7 +235,7 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
       co_return fail(Code::unsupported, "byte {} is one of QEMU's, and can only be shared",
                      lock.range.first);
     }
-    Status leased = co_await take_lease(filesystem.host, opening, lock);
+    Status leased = co_await take_lease(filesystem, opening, lock, waiter);
     if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {
       filesystem.failures.report(leased.error(), opening.handle->id());
       co_return false;

@@ -131,7 +131,9 @@ Status OpenFiles::assign(Opening& opening, Process process, bool is_guest) {
     }
   }
   handle.set_process(process);
-  return is_guest ? guest_files_.add(process, handle.id()) : ok();
+  if (is_guest) TRY(guest_files_.add(process, handle.id()));
+  if (is_guests(opening)) handle.give_to_a_guest();
+  return ok();
 }
 
 Task<Status> OpenFiles::note_backing_files(const Opening& opened, bool is_for_writing) {
@@ -158,6 +160,15 @@ void OpenFiles::keep(Opening& opening) {
   kept_.put(Shelf::openings, opening.id().value,
             SavedOpening{save(opening.handle->token()), opening.marks});
   update_shared(opening, opening.shared);
+}
+
+void OpenFiles::note_seek(Opening& opening, uint64_t end) {
+  if (opening.access() != Access::none) return forget_seek(opening);
+  if (std::exchange(opening.marks.sought_end, end) != end) keep(opening);
+}
+
+void OpenFiles::forget_seek(Opening& opening) {
+  if (std::exchange(opening.marks.sought_end, std::nullopt)) keep(opening);
 }
 
 void OpenFiles::share(Opening& opening, LeastSize least_size) {
@@ -272,6 +283,22 @@ Opening* OpenFiles::find_unnamed(FileId id) {
     if (opening.marks.unnamed && !opening.closing) return &opening;
   }
   return nullptr;
+}
+
+LocalWriters OpenFiles::writers_of(FileId id) const {
+  using enum LocalWriters;
+  if (host_.awaits_its_writer(id)) return guest;
+  LocalWriters found = host_.has_writer_on_a_socket(id) ? program : nobody;
+  const OpenFile* file = find(id);
+  if (!file) return found;
+  for (const Opening& opening : file->openings) {
+    if (found == nobody && opening.handle->image().is_writer()) found = newcomers;
+    if (opening.closing || !opening.handle->token().is_open_for_writing) continue;
+    if (opening.handle->user().is_superseded()) continue;
+    if (is_guests(opening)) return guest;
+    found = program;
+  }
+  return found;
 }
 
 std::vector<Opening*> OpenFiles::openings_on(uint64_t node, FileId file) {

@@ -22,6 +22,7 @@
 #include "fuse/user_quota.h"
 #include "guest/host.h"
 #include "locks/file_locks.h"
+#include "locks/local_writers.h"
 #include "restart/kept_records.h"
 
 namespace atsfs::fuse {
@@ -36,6 +37,8 @@ struct Marks {
   bool flushed = false;         // a descriptor of it was closed, so its RELEASE may be on the way
   bool is_given_up = false;     // no resume is to be waited for
   uint32_t user = 0;            // who opened it
+  // What its last seek to the end was told, until one of QEMU's locks has vouched for that.
+  std::optional<uint64_t> sought_end;
 };
 
 // One open file description.
@@ -109,6 +112,8 @@ class OpenFiles {
   }
   // After a change to its marks.
   void keep(Opening& opening);
+  void note_seek(Opening& opening, uint64_t end);
+  void forget_seek(Opening& opening);
   // Lets workers tell its overwrites from appends.
   void share(Opening& opening, LeastSize least_size);
   const SharedOpenings& shared() const { return shared_; }  // for any thread
@@ -124,6 +129,7 @@ class OpenFiles {
   Opening* find_opening(OpeningId id);
   Opening& at(OpeningId id);
   Opening* find_unnamed(FileId id);
+  LocalWriters writers_of(FileId file) const;
   std::vector<Opening*> openings_on(uint64_t node, FileId file);  // but those that are closing
   void wake_waiters();
   // Its requests are held no longer.

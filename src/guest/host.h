@@ -36,6 +36,8 @@ class Host {
   virtual bool is_exported_to(Process process) = 0;
   // Whether an export's guest was writing the file at a fence, and may yet be resumed.
   virtual bool awaits_its_writer(FileId file) = 0;
+  // Whether or not that guest is running.
+  virtual bool has_writer_on_a_socket(FileId file) = 0;
   virtual void add_command(std::string name, ControlCommand command) = 0;
 };
 
@@ -70,6 +72,7 @@ class Service {
   virtual void note_fence() {}
   virtual bool is_exported_to(Process) { return false; }
   virtual bool awaits_its_writer(FileId) { return false; }
+  virtual bool has_writer_on_a_socket(FileId) { return false; }
   // They are valid until the next wait or, once attached, until their resume has ended.
   virtual void list_stopped_disks(std::vector<StoppedDisk>&) {}
 };

@@ -18,6 +18,23 @@ Error suspended(const User& user) {
   return {Code::fenced, "this host was fenced while the file was open; try 'atsfs resume'"};
 }
 
+Error disk_has_moved_on() {
+  return {Code::superseded, "this guest's disk has gone to another host; end the guest"};
+}
+
+// For a view that was still true after the read. A lease is taken before anything is written.
+bool has_moved_on(Handle& handle, const View& view) {
+  if (!handle.user().reads_only_its_own()) return false;
+  const ImageContext& context = handle.image().context();
+  const LeaseRecord& lease = view.basis;
+  const bool has_rival = lease.writer && !lease.background && lease.last_holder != context.host;
+  const Finding disk{.last_written_in = view.content->root().last_writers_tenure,
+                     .being_written_in = has_rival ? lease.tenure : Tenure{},
+                     .last_writer = view.content->root().last_writer,
+                     .arrival = lease.last_arrival_on_other_than(context.host)};
+  return judge(handle.token(), disk, Occasion::read) != Verdict::go_on;
+}
+
 // Runs `ask(content, is_leased)` until its answer is known to be true.
 template <typename Ask>
 Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = nullptr) {
@@ -28,7 +45,9 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
   const bool is_current =
       handle.token().is_open_for_writing && guard("writable_handle_does_not_lag");
   const Lag lag = is_current ? Lag::none : Lag::bounded;
+  const User& user = handle.user();
   for (int attempt = 0; attempt < max_view_attempts; ++attempt) {
+    if (user.is_refused_reads()) co_return fail(disk_has_moved_on());
     if (auto pass = image.try_read()) {
       Result<uint64_t> result = co_await ask(**pass, true);
       if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
@@ -39,6 +58,7 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
     // A view's failure may also come of a map block that has been reused.
     Result<uint64_t> result = co_await ask(*view->content, false);
     CO_ASSIGN(bool is_true, co_await image.views().is_still_true(*view));
+    if (is_true && has_moved_on(handle, *view)) co_return fail(disk_has_moved_on());
     if (is_true) co_return result;
     if (buffer) buffer->drop();
   }
@@ -120,6 +140,10 @@ void Handle::keep_token(std::function<void(const Token&)> keep) {
 
 void Handle::set_process(Process process) {
   user_->amend([&](Token& next) { next.process = process; });
+}
+
+void Handle::give_to_a_guest() {
+  user_->amend([](Token& next) { next.is_guests = true; });
 }
 
 void Handle::open_for_writing() {

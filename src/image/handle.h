@@ -8,7 +8,8 @@
 // with Code::superseded, once another host has written, unless it has asked for a lock (src/locks).
 //
 // A guest that takes no locks migrates by its first change on the successor that a handoff has
-// named. The source then lets go, and its handles never write again. See successor_watch.h.
+// named. The source then lets go, and its handles never write again. See successor_watch.h. Nor
+// does its guest read again, for it would take the target's blocks for its own.
 //
 // A handle outlives its incarnation, and as a Token even its process. From a fence until it has
 // been woken in a later incarnation (waking.h) it is suspended: requests fail with Code::fenced.
@@ -106,6 +107,8 @@ class Handle {
   // write but the first under a lease, changes a token.
   void keep_token(std::function<void(const Token&)> keep);
   void set_process(Process process);
+  // If it is open for writing, its reads then fail as its changes do once the disk has moved on.
+  void give_to_a_guest();
   // Its reads then see every write that was fsynced before they began, on any host, as those of a
   // guest that has just migrated must. They cost more only while another host has the writer lease.
   void open_for_writing();

@@ -72,6 +72,7 @@ std::optional<Pass> Image::try_change(const User& user) {
 std::shared_ptr<Shortcut> Image::shortcut(const User& user) {
   if (session_.device().workers() == 0 || !session_.fencing().allows_workers() || user.is_suspended)
     return nullptr;
+  if (user.is_refused_reads()) return nullptr;
   std::optional<Pass> pass = user.token.has_changed ? try_change(user) : std::nullopt;
   const auto reach = pass ? Shortcut::Reach::reads_and_writes : Shortcut::Reach::reads;
   if (!pass) pass = try_read();

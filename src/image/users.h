@@ -29,6 +29,14 @@ struct User {
     return has_let_go || (token.stage == Stage::superseded && !expects_writers);
   }
 
+  // A guest takes whatever it reads from its disk for its own, so it may read only while it could
+  // go on writing. Other programs expect to see other hosts' writes.
+  bool reads_only_its_own() const {
+    return token.is_guests && token.is_open_for_writing && !token.takes_turns &&
+           guard("guest_reads_only_its_own_disk");
+  }
+  bool is_refused_reads() const { return reads_only_its_own() && is_superseded(); }
+
   void amend(auto change) {
     const Token before = token;
     change(token);

@@ -64,6 +64,12 @@ Verdict judge_lease(const Token& token, const Finding& disk) {
   return is_superseded ? Verdict::written : Verdict::go_on;
 }
 
+Verdict judge_read(const Token& token, Finding disk) {
+  disk.last_written_in = std::max(disk.last_written_in, disk.being_written_in);
+  if (disk.being_written_in != Tenure{}) disk.last_writer = {};
+  return judge_lease(token, disk);
+}
+
 Verdict judge_restart(const Token& token, const Finding& disk) {
   const bool is_taken_over =
       (token.lineage != disk.lineage || token.was_fenced) && guard("restart_checks_lineage");
@@ -107,6 +113,8 @@ Verdict judge(const Token& token, const Finding& disk, Occasion occasion) {
   switch (occasion) {
     case Occasion::lease:
       return judge_lease(token, disk);
+    case Occasion::read:
+      return judge_read(token, disk);
     case Occasion::run:
       return judge_run(token, disk);
     case Occasion::restart:

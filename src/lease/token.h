@@ -71,6 +71,7 @@ struct Token {
 
   // For a migration with no locks.
   bool is_open_for_writing = false;
+  bool is_guests = false;                  // whose memory holds what it has read
   uint32_t handoffs_at_open = UINT32_MAX;  // as the lease record counts them, once it is open
   bool has_let_go = false;                 // because the successor asked. It never writes again.
   bool is_too_late = false;  // it was opened too long after the last of those to be its target
@@ -89,6 +90,7 @@ struct Token {
           self.takes_turns, self.has_lock, self.was_fenced, self.has_run, self.has_handed_over,
           self.seen_at_hand_over, self.answers_are_flushed);
     codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
+    codec(self.is_guests);
   }
 };
 
@@ -112,6 +114,7 @@ struct Finding {
   bool is_leased = false;  // else the rest may be out of date
   bool is_writer = false;  // in the foreground
   Tenure last_written_in;
+  Tenure being_written_in;  // by another host, whose changes a view's root page may not show yet
   Incarnation last_writer;
   Hold rival;
   Sharing sharing;
@@ -124,6 +127,7 @@ struct Finding {
 
 enum class Occasion {
   lease,     // this host has taken a lease on the file
+  read,      // a guest has read its disk with no lease
   run,       // the handle has its lease, and its guest is about to run
   restart,   // the handle's daemon has been replaced
   comeback,  // likewise, or its host was fenced, but only after its guest had flushed and handed

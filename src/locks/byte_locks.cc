@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/hooks.h"
+#include "locks/local_writers.h"
+
 namespace atsfs {
 
 std::optional<ByteLock> ByteLocks::conflict_with(const ByteLock& wanted) const {
@@ -82,6 +85,13 @@ bool ByteLocks::would_split(const ByteLock& unlocked) const {
 
 bool ByteLocks::holds_any(LockOwner owner) const {
   return std::ranges::any_of(locks_, [&](const ByteLock& held) { return held.owner == owner; });
+}
+
+Status ByteLocks::check_open_to_writers() const {
+  const bool is_closed =
+      std::ranges::find(locks_, replacement_byte, &ByteLock::range) != locks_.end() &&
+      guard("image_that_is_being_replaced_admits_no_writer");
+  return is_closed ? fail(Code::busy, "'atsfs cp' is replacing it; wait for that to end") : ok();
 }
 
 bool ByteLocks::holds_exactly(OpeningId opening, ByteRange range) const {

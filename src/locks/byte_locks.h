@@ -77,6 +77,8 @@ class ByteLocks {
   bool would_split(const ByteLock& unlocked) const;
   bool holds_any(LockOwner owner) const;
   bool holds_exactly(OpeningId opening, ByteRange range) const;
+  // Code::busy while somebody holds `replacement_byte`.
+  Status check_open_to_writers() const;
 
   // What the locks through one opening add up to.
   struct Needs {

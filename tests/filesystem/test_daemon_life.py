@@ -103,6 +103,15 @@ def test_a_live_mountpoint_is_not_mounted_over(pair, tmp_path):
     assert "already mounted" in refusal.stderr
 
 
+def test_can_migrate_does_not_say_yes_of_an_image_that_it_cannot_look_at(make_lab):
+    lab = make_lab(hosts=1)
+    host = lab.hosts[0]
+    (host.mount / "image").touch()
+    host.kill()
+    asked = lab.atsfs("can-migrate", host.mount / "image", "--json", check=False)
+    assert asked.returncode != 0 and not json.loads(asked.stdout)["can_migrate"]
+
+
 def test_a_real_glusterfs_is_not_taken_for_a_volume(tmp_path):
     """Or libvirt's hook would stop the migrations of its guests."""
     with opened("/dev/fuse") as device:

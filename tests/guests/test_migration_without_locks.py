@@ -3,7 +3,8 @@
 import itertools
 
 import pytest
-from machines import IO_ERROR, Disk
+from guest import QmpError
+from machines import IO_ERROR, WRONG_DATA, Disk
 from processes import wait_until
 
 RAW = Disk("blockdev", options="locking=off")
@@ -102,9 +103,15 @@ def test_source_never_writes_again_though_the_targets_host_is_killed(make_fleet,
         source.migrate_to(target)
         target.wait_for_progress().qmp("stop")
         target.host.kill()
-    source.qmp("cont")
-    source.wait_for(IO_ERROR)
+    if disk.format == "qcow2":  # whose header is read again first
+        with pytest.raises(QmpError, match="Device or resource busy"):
+            source.qmp("cont")
+        assert source.status() != "running"
+    else:
+        source.qmp("cont")
+        source.wait_for(IO_ERROR)
     source.kill()
+    assert not source.said(WRONG_DATA)
     assert fleet.writers() == ["h0", "h1"]
     fleet.wake(source.host, disk).verify(target.synced())
 

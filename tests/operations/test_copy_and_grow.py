@@ -14,8 +14,9 @@ import pytest
 from processes import ROOT, program, wait_until
 from mounted import (
     QEMU_WRITES, GiB, MiB, TiB, allocated, fails_with, fallocate, free_bytes, opened, pattern, run,
-    set_lock,
+    set_lock, succeeds,
 )
+from qemu_io import QemuIo
 
 
 def test_import_copy_and_export_are_sparse(pair, here, there, tmp_path):
@@ -65,6 +66,69 @@ def test_cp_does_not_replace_the_image_of_a_running_guest(pair, here, there):
         for directory in (here, there):
             assert pair.atsfs("cp", "--force", here / "new", directory / "old", check=False).stderr
     assert (there / "old").read_text() == "old"
+
+
+@contextlib.contextmanager
+def exported(lab, image, kind, path):
+    lab.atsfs("export", image, kind, path)
+    try:
+        yield path
+    finally:
+        lab.atsfs("unexport", "--force", image)
+
+
+@pytest.mark.parametrize("has_written", [True, False])
+@pytest.mark.parametrize("through", ["mount", "export"])
+def test_cp_does_not_replace_an_image_that_is_open_for_writing_with_no_lock(pair, here, tmp_path, through,
+                                                                            has_written):
+    (here / "new").write_text("new")
+    (here / "old").write_text("old")
+    with contextlib.ExitStack() as cleanup:
+        path = here / "old"
+        if through == "export":
+            path = cleanup.enter_context(exported(pair, path, "--file", tmp_path / "disk"))
+        running = cleanup.enter_context(opened(path))
+        if has_written:
+            os.pwrite(running, b"o", 0)
+        assert "being written" in pair.atsfs("cp", "--force", here / "new", here / "old", check=False).stderr
+        os.pwrite(running, b"own", 0)
+    assert (here / "old").read_text() == "own"
+    pair.atsfs("cp", "--force", here / "new", here / "old")
+
+
+def opening_in_the_commit(lab, tmp_path):
+    """What a guest gets that opens the image for writing when `cp --force` has looked for one."""
+    image, file = lab.hosts[0].mount / "image", tmp_path / "disk"
+    image.write_text("old")
+    (tmp_path / "backup").write_text("new")
+    lab.atsfs("export", image, "--file", file)
+    inode = lab.json("inspect", image.parent, "inode", "/image")["records"][0]["sector"]
+    stall = lab.san.fault("stall", op="compare_and_write", sectors=f"{inode}+1")
+    with subprocess.Popen([lab.hosts[0].program, "cp", "--force", tmp_path / "backup", image]) as copier:
+        try:
+            lab.san.wait_until_held()
+            is_open = succeeds(lambda: os.close(os.open(file, os.O_RDWR)))
+        finally:
+            lab.san.clear(stall)
+    assert copier.returncode == 0 and image.read_text() == "new"
+    return is_open
+
+
+def test_no_guest_can_start_while_cp_replaces_its_image(make_lab, tmp_path):
+    assert not opening_in_the_commit(make_lab(hosts=1), tmp_path)
+
+
+def test_without_its_guard_a_guest_starts_on_an_image_that_is_being_replaced(make_lab, monkeypatch, tmp_path):
+    monkeypatch.setenv("ATSFS_REMOVE_GUARD", "image_that_is_being_replaced_admits_no_writer")
+    assert opening_in_the_commit(make_lab(hosts=1, bin_directory=ROOT / "build-hooks/bin"), tmp_path)
+
+
+def test_cp_does_not_copy_the_image_of_a_guest_with_no_locks(pair, here, tmp_path):
+    (here / "image").write_bytes(bytes(MiB))
+    with QemuIo(here / "image", "raw", "off") as guest:
+        assert guest.ask("write -q 0 64k") == ""
+        assert "being written" in pair.atsfs("cp", here / "image", tmp_path / "copy", check=False).stderr
+    pair.atsfs("cp", here / "image", tmp_path / "copy")
 
 
 def test_cp_does_not_go_on_without_its_lock(make_lab, tmp_path):
@@ -134,6 +198,30 @@ def test_cp_fails_if_a_writer_without_a_lock_changes_the_source(pair, here, ther
         code, complaint = copy_beside(pair, source, here / "copy", write)
     assert code != 0 and "changed while it was being copied" in complaint
     assert not (here / "copy").exists()
+
+
+@pytest.mark.parametrize("through", ["export", "older inode"])
+def test_cp_fails_if_the_source_is_written_through_another_inode(pair, here, there, tmp_path, through):
+    """The kernel's read lease knows only of the inode that the copy has open."""
+    path = source = there / "source"
+    source.write_bytes(pattern("block", MiB) * BLOCKS)
+    with contextlib.ExitStack() as cleanup:
+        if through == "export":
+            path = cleanup.enter_context(exported(pair, source, "--file", tmp_path / "disk"))
+        writer = cleanup.enter_context(opened(path))
+        if through == "older inode":
+            os.truncate(here / "source", (BLOCKS + 1) * MiB)
+            source.stat()
+        os.pwrite(writer, b"old", 0)
+
+        def write():
+            before = source.stat()
+            for offset in (0, (BLOCKS - 1) * MiB):
+                os.pwrite(writer, b"new", offset)
+            os.utime(source, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+        code, complaint = copy_beside(pair, source, here / "copy", write)
+    assert code != 0 and "changed while it was being copied" in complaint
 
 
 def test_without_its_guard_a_copy_is_torn(pair, here, there, tmp_path):

@@ -1,3 +1,5 @@
+#include <climits>
+
 #include "cli/command.h"
 #include "cli/report.h"
 #include "machine/control.h"
@@ -19,13 +21,23 @@ Status ask_daemon(const Options& options) {
   return ok();
 }
 
+// A path that cannot be followed is no answer: on a fenced host, none into the volume can.
+Result<bool> is_on_a_volume(const std::string& image) {
+  char path[PATH_MAX];
+  if (!realpath(image.c_str(), path)) return fail_with_errno(Code::io, "cannot look at it");
+  const MountRow::Kind kind = mount_holding(path).kind;
+  if (kind == MountRow::Kind::file) return fail(Code::invalid, "it is an export; name its image");
+  return kind == MountRow::Kind::volume;
+}
+
 Result<int> run(const Options& options) {
-  const bool is_ours = find_mount(options.image).has_value();
+  const Result<bool> found = is_on_a_volume(options.image);
+  const bool is_ours = found == true;
   Json state = Json::object();
   if (is_ours && options.json) {
     ASSIGN(state, call_through_restarts(options.image, {{"command", "state"}}));
   }
-  const Status verdict = is_ours ? ask_daemon(options) : ok();
+  const Status verdict = is_ours ? ask_daemon(options) : found ? ok() : fail(found.error());
   if (options.json) {
     print_json({{"can_migrate", verdict.has_value()},
                 {"problem", text_or_null(verdict ? "" : verdict.error().message)},

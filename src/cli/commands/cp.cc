@@ -3,6 +3,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include "base/file_descriptor.h"
 #include "base/hooks.h"
 #include "cli/command.h"
 #include "cli/source_watch.h"
@@ -45,13 +46,21 @@ Status keep_writers_out(int file, const std::string& path) {
   return has_writing_guest(file) ? fail(being_written(path)) : ok();
 }
 
-// Its guest would go on, and lose all that it wrote to a file that no longer has a name.
-Status check_replaceable(const fs::path& path) {
-  const int file = open(path.c_str(), O_RDONLY);
-  if (file < 0) return ok();
-  const bool in_use = has_writing_guest(file);
-  close(file);
-  return in_use ? fail(being_written(path)) : ok();
+// Its guest would go on, and lose all that it wrote to a file that no longer has a name. None can
+// start while the result is open.
+Result<FileDescriptor> hold_for_replacement(const fs::path& path) {
+  FileDescriptor file(open(path.c_str(), O_RDONLY));
+  if (!file && errno == ENOENT) return file;
+  if (!file) return fail_with_errno(Code::io, "cannot tell whether {} is in use", path.string());
+  TRY(keep_writers_out(file.number(), path));
+  if (!is_on_atsfs(file.number())) return file;
+  flock replacing{.l_type = F_RDLCK, .l_start = replacement_byte.first, .l_len = 1};
+  if (fcntl(file.number(), F_OFD_SETLK, &replacing) != 0)
+    return fail_with_errno(Code::busy, "cannot lock {}", path.string());
+  const std::optional<LocalWriters> writers = find_local_writers(file.number());
+  if (writers == LocalWriters::program || writers == LocalWriters::guest)
+    return fail(being_written(path));
+  return file;
 }
 
 // An image that is restored from a backup is still the same guest's disk. Only root sees the caps.
@@ -80,7 +89,7 @@ Result<fs::path> choose_destination(const Options& options) {
   if (!fs::is_regular_file(to, ignored))
     return fail(Code::invalid, "{} is not a file", to.string());
   if (!options.force) return fail(Code::exists, "{} exists. --force replaces it", to.string());
-  TRY(check_replaceable(to));
+  TRY(hold_for_replacement(to));  // only to fail early
   return to;
 }
 
@@ -90,7 +99,9 @@ Error changed_meanwhile(const std::string& path) {
 
 // Succeeds only if the copy is what the source held at one moment.
 Status copy_consistently(int from, int to, const Options& options) {
-  ASSIGN(SourceWatch watch, SourceWatch::begin(from));
+  const std::optional<LocalWriters> writers = find_local_writers(from);
+  if (writers == LocalWriters::guest) return fail(being_written(options.from));
+  ASSIGN(SourceWatch watch, SourceWatch::begin(from, writers));
   const off_t size = lseek(from, 0, SEEK_END);
   if (size < 0) return fail_with_errno(Code::io, "cannot seek in {}", options.from);
 
@@ -133,8 +144,11 @@ Result<int> run(const Options& options) {
   ASSIGN(fs::path to, choose_destination(options));
   ASSIGN(auto copy, StagedFile::create(to, status.st_mode & 0777));
   TRY(copy_consistently(from, copy->descriptor(), options));
-  if (options.force) TRY(inherit_caps(to, copy->descriptor()));
-  if (options.force) TRY(check_replaceable(to));  // a guest may have started meanwhile
+  FileDescriptor replaced;
+  if (options.force) {
+    ASSIGN(replaced, hold_for_replacement(to));
+    TRY(inherit_caps(to, copy->descriptor()));
+  }
   TRY(copy->commit(options.force));
   return 0;
 }

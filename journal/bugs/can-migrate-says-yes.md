@@ -1,0 +1,18 @@
+# `atsfs can-migrate` said yes on a fenced host
+
+Broken: a source that does not hold its image is refused. Fixed. Found by the tester of the operator's tools.
+
+**How it showed.** On a fenced host that had not rejoined, on a dead mount, and for a deleted image, it exited with 0 and "it is
+not on atsfs". If libvirt's hook marked a domain just then, it let that domain migrate unchecked ever after.
+
+**Cause.** Any failure to follow the path passed for another filesystem. The hook took any failure of `stat` for a missing file.
+
+**Fix.** A path that cannot be followed is a refusal, and so is an export's own path. The hook skips only what is missing, and
+writes no mark while an image is out of reach.
+
+**Test.** `test_can_migrate_does_not_say_yes_of_an_image_that_it_cannot_look_at` in `tests/filesystem/test_daemon_life.py`.
+Without the fix it exits with 0.
+
+**Cost.** None.
+
+**Attacks.** None yet.
