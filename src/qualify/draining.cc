@@ -33,7 +33,7 @@ bool DrainTrial::wants_another_round() const {
   if (rounds_ == 0) return true;
   const uint32_t enough_catches = trial_.options.essentials_only ? 4 : 12;
   return !saw_late_write_ && rounds_ < most_rounds_ && trial_.runtime.now() < deadline_ &&
-         catches_ < enough_catches;
+         std::max(catches_, silences_) < enough_catches;
 }
 
 bool DrainTrial::has_shown_draining() const {
@@ -101,7 +101,8 @@ Task<Status> DrainTrial::race(Initiator& subject, Task<Status> barrier) {
   CO_ASSIGN(const Bytes afterwards, co_await sample());
 
   ++rounds_;
-  catches_ += load.aborted > 0 || some_unanswered;
+  catches_ += load.aborted > 0 && !some_unanswered;
+  silences_ += some_unanswered;
   saw_late_write_ |= afterwards != *at_barrier;
   co_return ok();
 }

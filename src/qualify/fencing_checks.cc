@@ -86,8 +86,9 @@ std::string describe_preemption(const DrainTrial& drain) {
     return fmt::format("it ended writes in flight in {} of {} rounds, and none landed afterwards",
                        drain.catches(), drain.rounds());
   }
-  const std::string doubt = drain.saw_late_write()
-                                ? "a write in flight landed afterwards"
+  const std::string doubt = drain.saw_late_write() ? "a write in flight landed afterwards"
+                            : drain.silences() > 0
+                                ? "it left writes unanswered, which may or may not have ended"
                                 : fmt::format("it was seen to end a write in only {} of {} rounds",
                                               drain.catches(), drain.rounds());
   return doubt + ", so each takeover will also reset the LUN";

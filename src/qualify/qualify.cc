@@ -78,10 +78,27 @@ Task<Result<Occupancy>> occupancy_by_keys(Trial& trial) {
   co_return Occupancy::free;
 }
 
-// Learns what the LUN is and who uses it, and returns the content of the window.
-Task<Result<Bytes>> survey(Trial& trial, Report& report) {
+// A path that does not answer now could be any LUN later, so that is a failure too.
+Task<Status> identify(Trial& trial) {
   CO_ASSIGN(trial.judge, co_await trial.log_in(0));
   CO_ASSIGN(trial.lun, co_await read_identity(trial.runtime, trial.judge->path()));
+  const uint32_t paths = std::max(trial.options.urls, trial.options.kernel_paths);
+  for (uint32_t index = 1; index < paths; ++index) {
+    // Not identity 1, which may have the name of a host that is using the LUN.
+    CO_ASSIGN(Initiator * other, co_await trial.log_in(paths + index));
+    const auto lun = co_await read_identity(trial.runtime, other->path());
+    other->path().disconnect();
+    if (!lun) co_return fail(lun.error().code, "{}: {}", other->path().name(), lun.error().message);
+    if (lun->is_same_lun(trial.lun)) continue;
+    co_return fail(Code::invalid, "{} leads to {}, and not to {}; give only paths to one LUN",
+                   other->path().name(), lun->description, trial.lun.description);
+  }
+  co_return ok();
+}
+
+// Learns what the LUN is and who uses it, and returns the content of the window.
+Task<Result<Bytes>> survey(Trial& trial, Report& report) {
+  CO_TRY(co_await identify(trial));
   CO_ASSIGN(Occupancy by_keys, co_await occupancy_by_keys(trial));
   CO_ASSIGN(trial.traits, co_await read_traits(trial.runtime, trial.judge->path()));
   report.description = trial.lun.description;
@@ -184,6 +201,11 @@ std::vector<std::string> Report::warnings() const {
       "{}, which can deadlock the whole LUN until the target is restarted. No check here shows "
       "whether yours does. See \"SCST's deadlock\" in docs/storage.md.",
       is_scst ? "This array is SCST" : "TrueNAS SCALE is built on SCST")};
+}
+
+Task<Status> require_one_lun(Runtime& runtime, PathMaker make_path, Options options) {
+  Trial trial{.runtime = runtime, .make_path = std::move(make_path), .options = options};
+  co_return co_await within_limit(trial, identify(trial));
 }
 
 Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options) {

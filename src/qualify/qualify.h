@@ -1,6 +1,7 @@
 // Tests whether a LUN can keep atsfs's promises, by what it does and not by what it says.
 //
 // Invariants:
+// - Nothing is changed until every path has been seen to lead to the same LUN.
 // - A LUN that has keys, a reservation or an atsfs volume is only read.
 // - So is one that holds other data, unless the caller vouches that nobody is using it.
 // - Otherwise the tests write only to one small window, and put its content back.
@@ -26,6 +27,7 @@ struct Options {
   bool reservations = true;      // false for timed fencing
   bool force = false;            // nobody is using the data that the LUN holds
   uint32_t registrations = 256;  // how many to try to fit
+  uint32_t urls = 1;             // which the identities take in turn
   // If not 0, there are only this many identities, and connect() does not log in anew.
   uint32_t kernel_paths = 0;
 };
@@ -58,6 +60,9 @@ struct Report {
   // Known defects of this kind of array that no check provokes. They leave the verdict alone.
   std::vector<std::string> warnings() const;
 };
+
+// Code::invalid if the paths lead to more than one LUN. qualify() begins with this.
+Task<Status> require_one_lun(Runtime& runtime, PathMaker make_path, Options options);
 
 Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options);
 

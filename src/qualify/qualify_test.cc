@@ -164,11 +164,28 @@ void slow_down_writes(DeviceRig& rig) {
 }
 
 TEST(Qualify, ShowsThatAPreemptionDrains) {
-  for (bool silent : {false, true}) {
-    DeviceRig rig({.silent_aborts = silent});
-    const uint64_t shown = run(rig, {.essentials_only = true}).drains_on;
-    EXPECT_NE(shown, 0u);
-    EXPECT_EQ(shown, rig.open("alpha").info().fingerprint);
+  DeviceRig rig;
+  const uint64_t shown = run(rig, {.essentials_only = true}).drains_on;
+  EXPECT_NE(shown, 0u);
+  EXPECT_EQ(shown, rig.open("alpha").info().fingerprint);
+}
+
+// From outside, an array that aborts in silence looks like a slow one that aborts nothing.
+TEST(Qualify, AWriteWithNoAnswerShowsNothing) {
+  for (bool aborts : {true, false}) {
+    DeviceRig rig({.lio_preemption = !aborts, .silent_aborts = aborts});
+    rig.array.intercept([&](const san::CommandView& command) {
+      const bool is_slow = !aborts && command.operation == san::Operation::write &&
+                           command.nexus.initiator.ends_with(":1") &&
+                           command.request.data.size() == 64 * sector_bytes &&
+                           command.request.data[0] == 0x23;
+      if (!is_slow) return san::Treatment{};
+      rig.world.schedule(2s, [&, id = command.id] { rig.array.release(id); });
+      return san::Treatment{san::Effect::hold_inside};
+    });
+    const Report report = run(rig, {.essentials_only = true});
+    EXPECT_EQ(report.verdict(), Verdict::passed);
+    EXPECT_EQ(report.drains_on, 0u);
   }
 }
 

@@ -55,17 +55,46 @@ Task<Status> refuse_data(HostSession& session) {
   co_return ok();
 }
 
+std::unexpected<Error> remains_of_a_volume() {
+  return fail(Code::exists,
+              "this LUN already holds an atsfs volume, or what is left of one; --force destroys "
+              "it. If it is damaged, see docs/repair.md");
+}
+
+Task<Status> refuse_a_record(Device& device, Sector address) {
+  SectorBytes bytes;
+  const iovec buffer = as_iovec(bytes);
+  const Status status = co_await device.read(address, {&buffer, 1}, Lane::metadata);
+  if (failed_with(status, Code::io)) co_return ok();
+  CO_TRY(status);
+  if (open_envelope(bytes)) co_return remains_of_a_volume();
+  co_return ok();
+}
+
 // With no superblock, the usual grace and the new volume's delay stand in for the old ones.
 OldHosts judge_old_hosts(const Result<VolumeDescription>& old, const Superblock& next,
                          bool has_mounts, bool is_reserved, bool is_new) {
-  const Duration wait = old ? old->superblock.grace() + old->superblock.max_io_delay
-                            : default_grace + next.max_io_delay;
+  const Duration grace = old ? old->superblock.grace() : default_grace;
+  const Duration wait = grace + (old ? old->superblock : next).max_io_delay;
   // A volume whose start has been wiped looks blank. A new reservation keeps its hosts out.
   const bool may_have_hosts = has_mounts || (!Fencing::of(next).keeps_a_reservation() && !is_new);
   const bool may_write_on = old ? Fencing::of(old->superblock).lets_hosts_outlast_a_format()
                                 : may_have_hosts && !is_reserved;
   const Duration least = !old && is_reserved ? time_to_show_itself : 0s;
-  return {.watch = has_mounts ? wait : least, .drain = may_write_on ? wait : 0s};
+  OldHosts hosts{.watch = has_mounts ? wait : least, .drain = may_write_on ? wait : 0s};
+  // With no reservation, a write of any host that was ever fenced here lands, mounted or not.
+  if (!Fencing::of(next).keeps_a_reservation() && (old || is_reserved)) {
+    hosts.drain = std::max(hosts.drain, grace + next.max_io_delay);
+  }
+  return hosts;
+}
+
+// A volume that was copied to this LUN has no reservation, and one with timed fencing needed none.
+bool needed_the_same(const Result<VolumeDescription>& old, const Superblock& next,
+                     bool is_reserved) {
+  if (!old) return false;
+  if (Fencing::of(old->superblock).keeps_a_reservation()) return is_reserved;
+  return !Fencing::of(next).keeps_a_reservation();
 }
 
 Task<Result<OldHosts>> check_overwrite(HostSession& session, const FormatOptions& options,
@@ -87,6 +116,12 @@ Task<Result<OldHosts>> check_overwrite(HostSession& session, const FormatOptions
   const OldHosts hosts = judge_old_hosts(old, session.superblock(), !mounted_hosts(slots).empty(),
                                          is_reserved, options.new_lun);
   CO_TRY(co_await refuse_if_in_use(session, slots, hosts.watch));
+  if (options.could_not_be_tested && !needed_the_same(old, session.superblock(), is_reserved)) {
+    co_return fail(Code::exists,
+                   "this LUN has keys or a volume of atsfs, so it cannot be tested, and nothing "
+                   "shows that it is fit; run 'atsfs qualify' on an empty LUN of the same array, "
+                   "and if that passes, give --skip-qualify");
+  }
   co_return hosts;
 }
 
@@ -193,6 +228,30 @@ Task<Status> write_metadata(HostSession& session) {
 }
 
 }  // namespace
+
+Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, FormatOptions options) {
+  const auto keys = co_await device.registered_keys();
+  if (!failed_with(keys, Code::unsupported)) {
+    CO_TRY(keys);
+    CO_ASSIGN(const bool is_reserved, co_await device.is_reserved());
+    // Another program's reservation is for format_volume() to refuse.
+    if (is_reserved && std::ranges::none_of(*keys, [](Key key) {
+          return is_kind(key, KeyKind::host) || is_kind(key, KeyKind::observer);
+        })) {
+      co_return ok();
+    }
+    if (is_reserved) co_return remains_of_a_volume();
+  }
+  // With timed fencing, and on a copy, only the records tell. Tables of any shape begin near the
+  // start, so one sector of each MiB that the new tables would take finds them.
+  CO_ASSIGN(const auto next, plan_volume(runtime, options, device.info().sectors * sector_bytes));
+  TaskGroup group(runtime);
+  for (Block block; block < next.geometry.first_data_block; ++block) {
+    co_await group.wait_until_fewer_than(32);
+    group.spawn(refuse_a_record(device, first_sector(block)));
+  }
+  co_return co_await group.join();
+}
 
 Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions options) {
   const Key key = make_key(KeyKind::host, runtime.random());

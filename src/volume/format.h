@@ -14,6 +14,8 @@ struct FormatOptions {
   std::string label;
   bool force = false;    // overwrite data; never a volume that is in use
   bool new_lun = false;  // no host has ever written to it
+  // The LUN was not free for the checks. That will do only if the volume on it needed the same.
+  bool could_not_be_tested = false;
   Duration stale_window = default_stale_window;
   Duration grace = 0s;  // zero: the default, or the window if that is shorter
   bool timed_fencing = false;
@@ -30,6 +32,9 @@ struct FormatOptions {
     return {grace == 0s ? std::min(default_grace, stale_window) : grace, stale_window};
   }
 };
+
+// Code::exists for a volume that looks blank because its start has been wiped. It only reads.
+Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, FormatOptions options);
 
 // `device` is open and has no key yet.
 Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions options);

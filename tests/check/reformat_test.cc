@@ -105,6 +105,36 @@ TEST_P(Reformat, OutlastsTheWritesOfHostsWhoseSlotsAreZerosToo) {
   }
 }
 
+// The old host's key is what kept its write out, and the new volume has no reservation.
+TEST(ReformatForTimedFencing, OutlastsTheWritesThatAReservationKeptOut) {
+  for (bool was_taken_over : {false, true}) {
+    sim::ClusterOptions before = options_for(false, true);
+    before.hosts = 2;
+    sim::SimulatedCluster cluster(before);
+    const auto image = must(cluster.run(cluster.volume(0).create_unnamed({}))).handle;
+    const Bytes data(sector_bytes, 1);
+    const iovec buffer = as_iovec(data);
+    must(cluster.run(image->write(0, {&buffer, 1})));
+    const san::Scope writes{.host = "h0", .operations = {san::Operation::write}};
+    cluster.array().inject({san::Effect::hold_in_fabric, writes, 59s});
+    TaskGroup writing(cluster.world());
+    for (uint64_t page = 0; page < 8; ++page) {  // unit attentions stop the first few
+      writing.spawn(image->write(page * page_bytes, {&buffer, 1}));
+    }
+    cluster.run_for(1ms);
+    cluster.crash(0);
+    if (was_taken_over) cluster.run_for(10s);
+    must(cluster.unmount(1));
+
+    FormatOptions options = options_for(true, false).format;
+    options.force = true;
+    options.max_io_delay = 60s;
+    must(cluster.run(format_volume(cluster.world(), cluster.open_device("reformat"), options)));
+    expect_host_shut_out(cluster);
+    std::ignore = cluster.run(writing.join());
+  }
+}
+
 TEST_P(Reformat, GoesOnOverDeadHostsThoughTheSuperblockIsZeros) {
   sim::SimulatedCluster cluster(options_for(GetParam(), true));
   cluster.crash(0);

@@ -2,12 +2,19 @@
 
 import json
 import os
+import sys
+from pathlib import Path
 
 import pytest
 from storage_support import atsfs, qualify, succeed
 
 import tgt
 from san import San
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
+from raw_initiator import REGISTER, Initiator  # noqa: E402
+
+HOST_KEY = 0xA7 << 56 | 0x100
 
 
 @pytest.fixture
@@ -49,8 +56,60 @@ def test_only_a_format_for_timed_fencing_ends_a_reservation(tmp_path):
         assert atsfs("format", *tool).returncode == 1
         succeed("check", *tool)
         assert san.status()["reservation_type"] == 8
-        succeed("format", *tool, "--force", "--fencing", "timed", "--max-io-delay", "1m")
+        succeed("format", *tool, "--force", "--fencing", "timed", "--max-io-delay", "1s")
         assert san.status()["reservation_type"] == 0
+
+
+def changes(san):
+    kinds = ("write", "write_same", "unmap", "compare_and_write", "reserve_out")
+    return sum(host[kind]["commands"] for host in san.counters().values() for kind in kinds if kind in host)
+
+
+@pytest.mark.parametrize("command", [["qualify"], ["format"], ["format", "--force", "--skip-qualify"]],
+                         ids=" ".join)
+def test_urls_of_two_luns_are_refused_before_anything_is_changed(tmp_path, command):
+    with San(tmp_path / "one", size="1G", portals=2) as one, San(tmp_path / "other", size="1G") as other:
+        for urls in ([one.urls[0], other.url], [*one.urls, other.url]):
+            result = atsfs(*command, ",".join(urls))
+            assert result.returncode == 1 and "give only paths to one LUN" in result.stderr
+            assert changes(one) == changes(other) == 0
+
+
+@pytest.mark.parametrize("fencing", [[], ["--fencing", "timed", "--max-io-delay", "1s", "--new-lun"]],
+                         ids=["reservations", "timed"])
+def test_a_volume_whose_start_is_wiped_is_formatted_only_by_force(tmp_path, fencing):
+    with San(tmp_path, size="1G") as san:
+        succeed("format", san.url, *fencing)
+        stranger = Initiator(san.url, "stranger")
+        stranger.reserve_out(REGISTER, action_key=1)
+        for sector in range(0, 4096, 8):
+            stranger.write(sector, bytes(4096), fua=True)
+        stranger.reserve_out(REGISTER, key=1)
+        stranger.close()
+        for skip in ([], ["--skip-qualify"]):
+            result = atsfs("format", san.url, *fencing, *skip)
+            assert result.returncode == 1 and "--force destroys it" in result.stderr
+        succeed("format", san.url, *fencing, "--force", "--skip-qualify")
+
+
+def test_a_key_on_a_blank_lun_does_not_stand_in_for_the_checks(tmp_path):
+    with San(tmp_path, size="1G", no_compare_and_write=True) as san:
+        early = Initiator(san.url, "early")
+        early.reserve_out(REGISTER, action_key=HOST_KEY)
+        early.close()
+        for force in ([], ["--force"]):
+            result = atsfs("format", san.url, *force)
+            assert result.returncode == 1 and "cannot be tested" in result.stderr
+
+
+def test_a_volume_stands_in_only_for_the_checks_that_it_needed(tmp_path):
+    with San(tmp_path / "timed", size="1G") as san:
+        succeed("format", san.url, "--fencing", "timed", "--max-io-delay", "1s", "--new-lun", "--grace", "1s")
+        result = atsfs("format", san.url, "--force")
+        assert result.returncode == 1 and "--skip-qualify" in result.stderr
+        succeed("format", san.url, "--force", "--skip-qualify")
+        result = atsfs("format", san.url, "--force")
+        assert result.returncode == 0 and "was not tested" in result.stderr
 
 
 def test_a_volume_in_use_is_not_disturbed(make_lab):

@@ -15,7 +15,13 @@ struct Options {
 };
 
 Task<Result<int>> format_device(const FormatOptions& options, Runtime& runtime, Device& device) {
+  if (!options.force) CO_TRY(co_await refuse_remains_of_a_volume(runtime, device, options));
   CO_TRY(co_await format_volume(runtime, device, options));
+  if (options.could_not_be_tested) {
+    say(stderr,
+        "The array was not tested, because the LUN held a volume. If that was made with "
+        "--skip-qualify, run 'atsfs qualify' on an empty LUN of the same array.\n");
+  }
   say("Formatted {} ({}), with a grace of {} and a stale window of {}.\n",
       device.info().description, format_size(device.info().sectors * sector_bytes),
       format_duration(options.deadlines().grace), format_duration(options.stale_window));
@@ -28,7 +34,8 @@ Result<int> run(Options options) {
     return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
   }
   TRY(options.format.deadlines().check());
-  if (!options.skip_qualify) TRY(qualify_for_format(options.url, options.format));
+  TRY(options.skip_qualify ? require_one_lun(options.url)
+                           : qualify_for_format(options.url, options.format));
   return with_device(options.url, std::bind_front(format_device, std::cref(options.format)));
 }
 

@@ -73,6 +73,8 @@ Result<qualify::PathMaker> kernel_path_maker(EventLoop& loop, const std::string&
   };
 }
 
+uint32_t count_urls(const std::string& url) { return 1 + uint32_t(std::ranges::count(url, ',')); }
+
 Result<Report> run_checks(const std::string& url, qualify::Options options) {
   EventLoop loop;
   // Stopping halfway would leave a reservation behind, so the first interrupt only warns.
@@ -85,6 +87,7 @@ Result<Report> run_checks(const std::string& url, qualify::Options options) {
     say(stderr, "Finishing, so as to leave the LUN as it was. Interrupt again to stop now.\n");
   });
   qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), url, loop.random());
+  options.urls = count_urls(url);
   if (is_kernel_device(url)) {
     ASSIGN(maker, kernel_path_maker(loop, url, options));
   }
@@ -234,12 +237,19 @@ const Command command("qualify", "Test whether a LUN can keep data safe", define
 
 }  // namespace
 
+Status require_one_lun(const std::string& url) {
+  if (is_kernel_device(url) || count_urls(url) == 1) return ok();
+  EventLoop loop;
+  qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), url, loop.random());
+  return loop.run(qualify::require_one_lun(loop, maker, {.urls = count_urls(url)}));
+}
+
 Status qualify_for_format(const std::string& url, FormatOptions& format) {
   ASSIGN(Report report, run_checks(url, {.essentials_only = true,
                                          .reservations = !format.timed_fencing,
                                          .force = format.force}));
-  // A volume that is already there passed when it was made, and formatting judges its use.
-  if (report.occupancy == Occupancy::holds_volume) return ok();
+  format.could_not_be_tested = report.occupancy == Occupancy::holds_volume;
+  if (format.could_not_be_tested) return ok();  // formatting judges that, and the volume's use
   if (const char* reason = reason_not_to_test(report.occupancy)) {
     return fail(Code::exists, "{}", reason);
   }

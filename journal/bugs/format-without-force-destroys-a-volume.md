@@ -1,0 +1,17 @@
+# `format` destroyed a volume whose start was wiped, with no `--force`
+
+Fixed. Found by the review of c8361e0.
+
+**How it showed.** After a stray `dd` over the first 2 MiB, which a saved superblock and a repair would mend, `format` went ahead.
+
+**Cause.** It judged by the first and the last MiB alone.
+
+**Fix.** Without `--force` it refuses a LUN that atsfs has reserved. A volume with timed fencing, or a copy, has no reservation,
+so it also reads one sector of each MiB that the new tables would take, and refuses at any intact record. A volume of a few dozen
+files could lie between those sectors.
+
+**Test.** `test_a_volume_whose_start_is_wiped_is_formatted_only_by_force`. Without the fix the format succeeds.
+
+**Cost.** One small read for each MiB of metadata. A format that was cut off needs `--force --skip-qualify` to be run again.
+
+**Attacks.** None yet.
