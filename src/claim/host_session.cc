@@ -73,7 +73,10 @@ Task<Status> HostSession::require_same_volume() {
   for (Sector address : {superblock_address, superblock_copy_address}) {
     SectorBytes bytes;
     CO_TRY(co_await read(address, bytes, Lane::control));
-    if (decode<Superblock>(bytes, geometry(), address)) co_return ok();
+    const auto superblock = decode<Superblock>(bytes, geometry(), address);
+    if (!superblock) continue;
+    if (superblock->record.under_repair) co_return fence("a repair has taken this host for dead");
+    co_return ok();
   }
   co_return fence("the volume's superblock is gone; the LUN has been formatted or overwritten");
 }

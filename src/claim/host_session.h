@@ -43,7 +43,8 @@ class HostSession {
   void hear_of(Features features) { features_ = features_ | (features & known_features_); }
   // Takes in what a `grow` or an `upgrade` has added, on this host or another.
   Task<Status> reread_superblock();
-  // Fences this session if neither copy of the superblock is this volume's any more.
+  // Fences this session if neither copy of the superblock is this volume's any more, or if a repair
+  // has begun.
   Task<Status> require_same_volume();
 
   Incarnation self() const { return self_; }

@@ -128,6 +128,7 @@ Task<Status> confirm_features(HostSession& session) {
   Claim<Superblock> superblock(session, superblock_address, Lane::control);
   CO_TRY(co_await superblock.load_and_update([&](Superblock& next) -> Result<Decision> {
     if (guard("joiner_looks_after_joining")) TRY(require_features(next.features, known));
+    TRY(require_no_repair(next));  // with timed fencing, nothing else keeps a slow joiner out
     const bool is_out_of_pace =
         !session.has_the_pace_of(next.deadlines()) && guard("joiner_checks_its_pace");
     if (is_out_of_pace)

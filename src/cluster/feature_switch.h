@@ -15,7 +15,8 @@
 
 namespace atsfs {
 
-// For a host that has just taken a slot. Code::unsupported if it lacks a feature, and must leave.
+// For a host that has just taken a slot. It must leave if it lacks a feature (Code::unsupported),
+// or if a repair has begun.
 Task<Status> confirm_features(HostSession& session);
 
 // Returns those that were off, once every live host has heard. Code::busy, with nothing switched

@@ -39,6 +39,11 @@ bool Superblock::is_valid(const Geometry&) const {
          max_io_delay >= 0s && max_io_delay <= 24h && label.size() <= max_label_bytes;
 }
 
+Status require_no_repair(const Superblock& superblock) {
+  if (!superblock.under_repair) return ok();
+  return fail(Code::busy, "a repair has not finished; run 'atsfs check --repair'");
+}
+
 Status require_features(Features used, Features known) {
   if (!(used - known)) return ok();
   return fail(Code::unsupported,

@@ -71,5 +71,6 @@ Result<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sect
                                             Features known = Features::of_this_program());
 
 Status require_features(Features used, Features known);
+Status require_no_repair(const Superblock& superblock);
 
 }  // namespace atsfs

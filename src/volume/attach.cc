@@ -58,9 +58,7 @@ Task<Result<bool>> register_if_reserved(Device& device, Key key) {
 Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation) {
   CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
   CO_ASSIGN(VolumeDescription volume, co_await read_description(device));
-  if (volume.superblock.under_repair) {
-    co_return fail(Code::busy, "a repair has not finished; run 'atsfs check --repair'");
-  }
+  CO_TRY(require_no_repair(volume.superblock));
   device.trust_preemption_on(volume.superblock.drains_on);
   device.share_resets_at(reset_board_address);
   CO_TRY(

@@ -122,7 +122,7 @@ List wrong_space() {
        moved_with_holes,
        false,
        {"a.raw"}},
-      {"MarkedFree", [](Scene& s) { s.set_bit(s.first_block_of(s.a), false); }, marked_free},
+      {"MarkedFree", [](Scene& s) { s.set_bit(s.first_block_of(s.a), false); }, marked_free, moved},
       {"Leak", [](Scene& s) { s.set_bit(last_block(s), true); }, leak},
       {"PastTheEnd", [](Scene& s) { map_in_a(s, last_block(s) + 1); }, out_of_range, moved},
       {"LiveCount", [](Scene& s) { edit_root_of_a(s, [](RootPage& root) { --root.live_blocks; }); },

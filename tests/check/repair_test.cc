@@ -102,6 +102,152 @@ TEST(Repair, SetsAsideTheFilesOfABrokenJournal) {
   expect_journal_applied(scene, path_of(scene, scene.a));
 }
 
+TEST(Repair, SetsAsideTheFilesOfAJournalWhoseEndCannotBeRead) {
+  Scene scene;
+  crash_with_a_journal(scene);
+  const Incarnation host = scene.volume(0).incarnation();
+  Sequence last = scene.peek<SlotRecord>(scene.geometry().slot(host.slot)).bulletin.journal_tail;
+  for (Bytes page(page_bytes);; ++last) {
+    scene.array().peek(scene.geometry().journal(host.slot, last + 1), page);
+    if (!*decode_journal_page(page, scene.geometry(), host, last + 1)) break;
+  }
+  for (int copy : {0, 1}) {
+    const Sector first = scene.geometry().journal(host.slot, last, copy);
+    scene.array().inject(
+        {san::Effect::medium_error, {.sectors = san::SectorRange{first.value, page_sectors}}});
+  }
+  EXPECT_THAT(scene.problems(), Contains(Problem::damaged_journal));
+  must(scene.repair());
+  EXPECT_THAT(path_of(scene, scene.a), testing::StartsWith("/lost+found/"));
+  EXPECT_EQ(path_of(scene, scene.b), "/b.raw");
+}
+
+TEST(Repair, SetsAsideAFileWithNoLeaseIfAJournalIsBroken) {
+  Scene scene;
+  must(scene.unmount(1));
+  auto handle = must(scene.run(scene.volume(0).open(scene.a)));
+  scene.write(*handle, 0);
+  auto other = must(scene.run(scene.volume(0).open(scene.c)));
+  scene.write(*other, 0);
+  scene.run_for(5s);
+  scene.write(*handle, 5);
+  for (uint32_t mebibyte : {5, 6}) scene.write(*other, mebibyte);
+  scene.crash(0);
+  const SlotIndex slot = scene.volume(0).incarnation().slot;
+  const Sequence tail = scene.peek<SlotRecord>(scene.geometry().slot(slot)).bulletin.journal_tail;
+  for (int copy : {0, 1}) scene.garble(scene.geometry().journal(slot, tail, copy));
+  scene.garble(scene.geometry().lease(scene.a.index));
+  must(scene.repair());
+  EXPECT_THAT(path_of(scene, scene.a), testing::StartsWith("/lost+found/"));
+}
+
+// A takeover cannot tell whose the records are, and must leave them for the repair.
+TEST(Repair, HidesNoLossAfterATakeoverHasMetADamagedLease) {
+  Scene scene;
+  auto handle = must(scene.run(scene.volume(0).open(scene.a)));
+  scene.run_for(3s);
+  for (uint32_t mebibyte : {5, 400, 500'000}) scene.write(*handle, mebibyte);
+  scene.crash(0);
+  scene.garble(scene.geometry().lease(scene.a.index));
+  scene.run_for(1min);
+  scene.crash(1);
+  const Sector slot = scene.geometry().slot(scene.volume(0).incarnation().slot);
+  const bool was_skipped = scene.peek<SlotRecord>(slot).is_reusable();
+  must(scene.repair());
+  expect_fate(scene, {.fate_of_a = was_skipped ? Damage::Fate::moved : Damage::Fate::kept});
+  if (!was_skipped) expect_journal_applied(scene, "/a.raw");
+}
+
+// As atsfs 0.2 does, for a damaged lease.
+TEST(Repair, SetsAsideAFileWhoseRecordsATakeoverHasSkipped) {
+  Scene scene;
+  crash_with_a_journal(scene);
+  scene.garble(scene.geometry().lease(scene.a.index));
+  scene.edit<SlotRecord>(scene.geometry().slot(scene.volume(0).incarnation().slot),
+                         [](SlotRecord& slot) { slot.state = SlotState::recovered; });
+  must(scene.repair());
+  EXPECT_THAT(path_of(scene, scene.a), testing::StartsWith("/lost+found/"));
+}
+
+TEST(Repair, SetsAsideAFileWhoseLeaseIsOlderThanItsRecords) {
+  Scene scene;
+  SectorBytes lease;
+  scene.array().peek(scene.geometry().lease(scene.a.index), lease);
+  crash_with_a_journal(scene);
+  scene.array().poke(scene.geometry().lease(scene.a.index), lease);
+  must(scene.repair());
+  EXPECT_THAT(path_of(scene, scene.a), testing::StartsWith("/lost+found/"));
+}
+
+TEST(Repair, AppliesAJournalThatIsNewerThanARestoredSlot) {
+  Scene scene;
+  scene.unmount_all();
+  Bytes backup(2 * MiB);
+  scene.array().peek({}, backup);
+  backup.resize(scene.geometry().journal_area.value * sector_bytes);
+  must(scene.mount_all());
+  crash_with_a_journal(scene);
+  scene.array().poke({}, backup);
+  must(scene.repair());
+  expect_fate(scene, {});
+  expect_journal_applied(scene, "/a.raw");
+}
+
+TEST(Repair, KeepsTheSpaceThatARestoredSuperblockDoesNotKnow) {
+  for (bool has_region_records : {true, false}) {
+    Scene scene;
+    scene.unmount_all();
+    const Geometry& geometry = scene.geometry();
+    Block highest;
+    for (FileId file : {scene.a, scene.b, scene.c}) {
+      highest = std::max(highest, scene.first_block_of(file));
+    }
+    const RegionIndex cut = geometry.region_of(highest);
+    ASSERT_GT(cut.value, 0u);
+    for (Sector address : {superblock_address, superblock_copy_address}) {
+      scene.edit<Superblock>(address, [&](Superblock& old) { old.shape.regions = cut.value; });
+    }
+    if (!has_region_records) scene.wipe(geometry.region(cut), geometry.regions - cut.value);
+    EXPECT_THAT(scene.problems(), Contains(Problem::out_of_range));
+    must(scene.repair());
+    expect_fate(scene, {});
+    EXPECT_EQ(scene.peek<Superblock>(superblock_address).shape.regions, geometry.regions);
+  }
+}
+
+// Host 0 is stalled, and taken for dead. Its guests hold a.raw and c.raw, or have only read them.
+TEST(Repair, LetsNoGuestResumeOverWhatItHasLost) {
+  for (Access access : {Access::exclusive, Access::shared, Access::none}) {
+    Scene scene;
+    must(scene.unmount(1));
+    std::vector<std::unique_ptr<Handle>> disks;
+    for (FileId file : {scene.a, scene.c}) {
+      disks.push_back(must(scene.run(scene.volume(0).open(file))));
+      must(scene.run(disks.back()->set_access(access)));
+    }
+    scene.run_for(3s);
+    scene.life(0).runtime().pause();
+    scene.garble(scene.first_leaf_of(scene.a));
+    must(scene.repair());
+    scene.life(0).runtime().resume();
+    ASSERT_TRUE(scene.world().run_until([&] { return scene.life(0).is_over(); }, 1min));
+    must(scene.mount(0));
+    const auto refusal = scene.run(scene.volume(0).resume({disks[0].get()}));
+    EXPECT_TRUE(refusal && refusal->is_final());
+    EXPECT_FALSE(scene.run(scene.volume(0).resume({disks[1].get()})));
+    for (auto& disk : disks) std::ignore = scene.run(disk->close());
+  }
+}
+
+TEST(Repair, NamesTheWriterWhoseJournalItApplies) {
+  Scene scene;
+  crash_with_a_journal(scene);
+  const auto lease = scene.peek<LeaseRecord>(scene.geometry().lease(scene.a.index));
+  must(scene.repair());
+  const auto root = scene.peek<RootPage>(scene.root_of(scene.a).copies[0]);
+  EXPECT_EQ(root.last_writers_tenure, lease.tenure);
+}
+
 // The dead host's journal has records for the index, but they are of the file that had it before.
 FileId crash_with_a_predecessors_records(Scene& scene) {
   must(scene.unmount(1));
@@ -182,6 +328,8 @@ TEST(Repair, CanBeCutOffAtAnyMomentAndRunAgain) {
     scene.garble(scene.geometry().directory(root_directory.index));
     scene.garble(scene.geometry().inode(scene.dir.index));
     scene.garble(scene.first_leaf_of(scene.a));
+    const auto old_holder =
+        scene.peek<LeaseRecord>(scene.geometry().lease(scene.a.index)).last_holder;
 
     Device& device = scene.open_device("repair");
     TaskGroup repair(scene.world());
@@ -196,6 +344,8 @@ TEST(Repair, CanBeCutOffAtAnyMomentAndRunAgain) {
     must(scene.repair());
     expect_fate(scene, {.fate_of_a = Damage::Fate::moved_with_holes, .moves_c = true});
     expect_journal_applied(scene, path_of(scene, scene.a));
+    const auto lease = scene.peek<LeaseRecord>(scene.geometry().lease(scene.a.index));
+    EXPECT_NE(lease.last_holder, old_holder) << "its guest could be resumed";
   }
   EXPECT_GT(cuts, 10);
 }

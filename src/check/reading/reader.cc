@@ -110,6 +110,17 @@ Task<Result<Reader>> Reader::open(Runtime& runtime, Device& device) {
   co_return reader;
 }
 
+Reader Reader::grown() const {
+  const Geometry& old = geometry();
+  const uint64_t blocks = device().info().sectors / block_sectors - old.first_data_block.value;
+  const auto regions =
+      uint32_t(std::clamp<uint64_t>(blocks / old.region_blocks, old.regions, old.max_regions));
+  Reader reader = *this;
+  reader.volume_.superblock.shape.regions = reader.volume_.geometry.regions = regions;
+  reader.regained_regions_ = regions - old.regions;
+  return reader;
+}
+
 Task<Status> Reader::scan(Extent extent, SectorVisitor visit) const {
   IndexedWork work = [&](uint64_t piece) { return scan_piece(extent, piece, visit); };
   co_return co_await for_each_index(runtime(), divide_up(extent.sectors, piece_sectors), work);

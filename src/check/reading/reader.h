@@ -48,6 +48,10 @@ class Reader {
   const Geometry& geometry() const { return volume_.geometry; }
   const Superblock& superblock() const { return volume_.superblock; }
 
+  // As if the volume had been grown to fill the LUN, and how many regions that has added.
+  Reader grown() const;
+  uint32_t regained_regions() const { return regained_regions_; }
+
   // What is wrong with the superblock or its copy, if anything.
   struct Flaw {
     Sector address;
@@ -77,6 +81,7 @@ class Reader {
   Device* device_;
   VolumeDescription volume_;
   std::vector<Flaw> flaws_;
+  uint32_t regained_regions_ = 0;
 };
 
 // What is wrong with a record, without the advice to run a check.

@@ -54,6 +54,12 @@ class Plan {
     return sorted;
   }
   const std::array<Writes, size_t(Stage::slots) + 1>& stages() const { return stages_; }
+  // Fencing changes those. A host that has joined meanwhile shows in the steps.
+  bool is_same_but_for_slots(const Plan& other) const {
+    return steps() == other.steps() &&
+           std::equal(stages_.begin(), stages_.begin() + size_t(Stage::slots),
+                      other.stages_.begin());
+  }
 
  private:
   const Geometry& geometry_;

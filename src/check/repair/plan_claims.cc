@@ -3,6 +3,10 @@
 namespace atsfs::check {
 namespace {
 
+// A new lease does not know who has held the file, or the file has lost data. So the repair counts
+// as a holder, and no guest from before it is resumed.
+constexpr HostTag tag_of_a_repair{1};
+
 // A damaged slot starts again from the last life that its journal shows.
 uint32_t number_after_repair(const Wreck& wreck, SlotIndex index) {
   if (const SlotRecord* slot = wreck.registry.slot(index)) return slot->number;
@@ -17,7 +21,13 @@ bool is_from_the_future(const Wreck& wreck, Incarnation owner) {
 
 void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
   const FileIndex index = file.id.index;
-  const Found<LeaseRecord>& old = wreck.catalog.at(index).lease;
+  Found<LeaseRecord> old = wreck.catalog.at(index).lease;
+  // Before its pages are healed, or a repair that is cut off would forget the loss.
+  if (file.lost_data && !file.is_deleted && old && old->record.in_use && !old->record.damaged) {
+    old->record.damaged = true;
+    plan.put(Stage::outranked, old->record, wreck.geometry().lease(index), old);
+    ++old->stamp.version;
+  }
   if (file.is_deleted) {
     plan.say("finish deleting {}", file.path);
   } else if (old && old->record.in_use && old->record.generation == file.id.generation &&
@@ -28,10 +38,14 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
     plan.say("write a new lease for {}", file.path);
   }
   // A new generation makes a deleted file's other records count as blank.
-  const LeaseRecord lease{.generation = file.id.generation + file.is_deleted,
-                          .in_use = !file.is_deleted,
-                          .tenure = file.tenure + 1,
-                          .has_root = file.has_root};
+  LeaseRecord lease{.generation = file.id.generation + file.is_deleted,
+                    .in_use = !file.is_deleted,
+                    .tenure = file.tenure + 1,
+                    .has_root = file.has_root};
+  if (!file.is_deleted) {
+    lease.last_holder = tag_of_a_repair;
+    lease.last_held_in = lease.tenure;
+  }
   plan.put(Stage::claims, lease, wreck.geometry().lease(index), old);
 }
 

@@ -15,9 +15,11 @@ class MapPlanner {
         fates_(fates),
         to_give_up_(to_give_up),
         plan_(plan),
-        claimed_(wreck.geometry()) {}
+        claimed_(wreck.geometry()),
+        marked_free_(wreck.geometry()) {}
 
   Task<Status> run() {
+    CO_TRY(co_await find_free_blocks());
     std::vector<FileFate*> files;
     for (auto& [index, fate] : fates_) files.push_back(&fate);
     IndexedWork work = [&](uint64_t position) { return plan_file(*files[position]); };
@@ -27,31 +29,91 @@ class MapPlanner {
   BlockSet used, contested;
 
  private:
-  // Without its lease, a file's latest tenure in any journal is the one to apply, unless the root
-  // page has seen a later one. Applying a tenure that has ended changes nothing. Tenures go on
-  // from one file of an index to the next, so an earlier file's root page shows which were its.
-  Task<Result<Records>> records_for(FileFate& file) {
+  struct Unapplied {
+    Incarnation writer;
+    Records records;
+  };
+
+  Task<Result<Unapplied>> records_for(FileFate& file) {
     const Found<LeaseRecord>& lease = wreck_.catalog.at(file.id.index).lease;
-    const bool has_lease = lease && lease->stamp.version != 0;
-    bool may_be_a_predecessors = false;
-    if (!has_lease) {
-      CO_ASSIGN(const auto root, co_await read_latest_root(wreck_.reader, file.id.index));
-      if (root) file.tenure = root->applied_tenure + (root->file != file.id);
-      may_be_a_predecessors = !root && file.id.generation > 1;
-    }
-    Records result;
+    if (lease && lease->stamp.version != 0) co_return records_under(lease->record, file);
+    CO_ASSIGN(const auto root, co_await read_latest_root(wreck_.reader, file.id.index));
+    co_return records_with_no_lease(root, file);
+  }
+
+  Unapplied records_under(const LeaseRecord& lease, FileFate& file) const {
+    Unapplied result{lease.writer};
     for (const auto& [slot, journal] : wreck_.journals) {
-      if (has_lease && lease->record.writer != journal.host) continue;
-      if (has_lease && journal.is_broken) file.lost_data = true;
-      for (auto next = journal.records.lower_bound({file.id.index, file.tenure});
+      if (journal.was_replayed) continue;
+      // A lease that has gone back in time no longer says whose records count.
+      const auto later = journal.records.upper_bound({file.id.index, lease.tenure});
+      file.lost_data |= later != journal.records.end() && later->first.first == file.id.index;
+      if (lease.writer != journal.host) continue;
+      file.lost_data |= journal.is_broken;
+      const auto found = journal.records.find({file.id.index, lease.tenure});
+      if (found != journal.records.end()) result.records = found->second;
+    }
+    return result;
+  }
+
+  // The file's latest tenure in any journal is the one to apply, unless the root page has seen a
+  // later one. Applying a tenure that has ended changes nothing. Tenures go on from one file of an
+  // index to the next, so an earlier file's root page shows which were its.
+  Unapplied records_with_no_lease(const std::optional<RootPage>& root, FileFate& file) const {
+    if (root) file.tenure = root->applied_tenure + (root->file != file.id);
+    const Tenure first = file.tenure;
+    auto root_lacks = [&](Tenure tenure, Records records) {
+      return !root || tenure > root->applied_tenure ||
+             records.back().sequence >= root->applied_sequence;
+    };
+    Unapplied result;
+    for (const auto& [slot, journal] : wreck_.journals) {
+      file.lost_data |= journal.is_broken && !journal.was_replayed;  // that host may have held it
+      for (auto next = journal.records.lower_bound({file.id.index, first});
            next != journal.records.end() && next->first.first == file.id.index; ++next) {
-        if (has_lease && next->first.second != file.tenure) break;
-        file.tenure = next->first.second;
-        result = next->second;
+        const Tenure tenure = next->first.second;
+        if (journal.was_replayed) {
+          file.lost_data |= root_lacks(tenure, next->second);
+        } else if (tenure >= file.tenure) {
+          // Nothing says which of two lives with one tenure was the later.
+          file.lost_data |= tenure == file.tenure && !result.records.empty();
+          file.tenure = tenure;
+          result = {journal.host, next->second};
+        }
       }
     }
-    file.lost_data |= may_be_a_predecessors && !result.empty();
-    co_return result;
+    const bool may_be_a_predecessors = !root && file.id.generation > 1;
+    file.lost_data |= may_be_a_predecessors && !result.records.empty();
+    return result;
+  }
+
+  // By the intact region records, as their owners' journals leave them.
+  Task<Status> find_free_blocks() {
+    const Geometry& geometry = wreck_.geometry();
+    Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
+      Found<RegionRecord> found = decode<RegionRecord>(bytes, geometry, address);
+      if (!found) return;
+      const RegionIndex index{uint32_t(address - geometry.region_table)};
+      RegionRecord& region = found->record;
+      for (const JournalRecord& record : changes_to(index, region)) {
+        region.used.set(geometry.offset_in_region(record.block), record.used_change() > 0);
+      }
+      for (uint32_t offset = 0; offset < geometry.region_blocks; ++offset) {
+        if (!region.used.test(offset)) marked_free_.insert(geometry.first_block(index) + offset);
+      }
+    };
+    co_return co_await wreck_.reader.scan(all_regions(geometry), visit);
+  }
+
+  std::span<const JournalRecord> changes_to(RegionIndex index, const RegionRecord& region) const {
+    const auto journal = wreck_.journals.find(region.owner.slot);
+    if (journal == wreck_.journals.end() || journal->second.host != region.owner ||
+        journal->second.was_replayed) {
+      return {};
+    }
+    const auto found = journal->second.bitmap_changes.find({index, region.tenure});
+    if (found == journal->second.bitmap_changes.end()) return {};
+    return found->second;
   }
 
   // False if the file cannot keep the block.
@@ -71,6 +133,8 @@ class MapPlanner {
     bool changed = page.journal_is_ahead || page.mirror != Mirror::intact;
     file.lost_data |= page.mirror == Mirror::lost || page.mirror == Mirror::disagrees;
     for (MapEntry& entry : page.page.entries) {
+      // Any host may have zeroed it, or lent it to another file.
+      file.lost_data |= entry.is_live() && marked_free_.contains(entry.block());
       if (entry.is_hole() || claim(file, entry.block(), entry.is_live())) continue;
       entry = {};
       changed = true;
@@ -80,7 +144,8 @@ class MapPlanner {
   }
 
   Task<Status> plan_file(FileFate& file) {
-    CO_ASSIGN(const Records records, co_await records_for(file));
+    CO_ASSIGN(const Unapplied unapplied, co_await records_for(file));
+    const Records records = unapplied.records;
     const bool had_root = wreck_.catalog.at(file.id.index).has_root();
     CO_ASSIGN(auto root, co_await read_root(wreck_.reader, file.id, had_root, records));
     EntryCounts counts;
@@ -111,6 +176,7 @@ class MapPlanner {
       root.page.applied_sequence = records.back().sequence + 1;
     }
     root_changed |= recount(root, counts);
+    root_changed |= name_last_writer(file, unapplied, root);
     root_changed |= !had_root && root.version != 0;  // the lease is about to vouch for both copies
     if (root_changed) plan_.put(root);
     file.has_root = root_changed || root.version != 0;
@@ -118,6 +184,20 @@ class MapPlanner {
       plan_.say("rewrite {} of the map pages of {}", root_changed + leaves_changed, file.path);
     }
     co_return ok();
+  }
+
+  // To whoever still has the file open, a loss is a write, in the tenure of the new lease.
+  static bool name_last_writer(const FileFate& file, const Unapplied& unapplied, Root& root) {
+    if (file.lost_data) {
+      root.page.last_writer = {};
+      root.page.last_writers_tenure = file.tenure + 1;
+    } else if (root.journal_is_ahead && std::ranges::any_of(unapplied.records, [](auto& entry) {
+                 return entry.record.change == Change::touch;
+               })) {
+      root.page.last_writer = unapplied.writer;
+      root.page.last_writers_tenure = file.tenure;
+    }
+    return file.lost_data && (file.has_content || root.version != 0);
   }
 
   static bool recount(MapPage<RootPage>& root, EntryCounts counts) {
@@ -138,10 +218,18 @@ class MapPlanner {
   Fates& fates_;
   const BlockSet& to_give_up_;
   Plan& plan_;
-  BlockSet claimed_;
+  BlockSet claimed_, marked_free_;
 };
 
 }  // namespace
+
+Task<Result<BlockSet>> blocks_in_maps(const Wreck& wreck, Fates fates) {
+  const BlockSet nothing;
+  Plan unused(wreck.geometry());
+  MapPlanner planner(wreck, fates, nothing, unused);
+  CO_TRY(co_await planner.run());
+  co_return std::move(planner.used);
+}
 
 Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan) {
   const BlockSet nothing;

@@ -27,6 +27,9 @@ Task<Result<Fates>> find_files(const Wreck& wreck);
 // Code::damaged if a block would still have two claimants.
 Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan);
 
+// The blocks that plan_maps() would keep, whoever else claims them.
+Task<Result<BlockSet>> blocks_in_maps(const Wreck& wreck, Fates fates);
+
 // Gives every file that stays a name that leads to it. It may add lost+found to `fates`.
 Status plan_names(const Wreck& wreck, Fates& fates, Plan& plan);
 

@@ -21,14 +21,38 @@ Status mark_those_that_give_up(const RepairOptions& options, Fates& fates) {
   return ok();
 }
 
-Task<Result<Plan>> make_plan(const Reader& reader, const RepairOptions& options) {
+Task<Result<Wreck>> read_wreck(const Reader& reader) {
   Wreck wreck{reader};
   CO_ASSIGN(wreck.registry, co_await Registry::read(reader));
   CO_ASSIGN(wreck.catalog, co_await Catalog::read(reader));
   CO_ASSIGN(wreck.names, co_await NameIndex::read(reader));
   CO_ASSIGN(wreck.journals, co_await salvage_journals(reader, wreck.registry));
+  co_return wreck;
+}
 
+// A superblock that was restored from a backup may be older than a grow. Then the maps name blocks
+// that lie past its end and on the LUN, and the volume takes what a grow would.
+Task<Result<Reader>> open_all_of_it(Runtime& runtime, Device& device) {
+  CO_ASSIGN(const Reader reader, co_await Reader::open(runtime, device));
+  const Reader grown = reader.grown();
+  if (grown.regained_regions() == 0) co_return reader;
+  CO_ASSIGN(const Wreck wreck, co_await read_wreck(grown));
+  CO_ASSIGN(const Fates fates, co_await find_files(wreck));
+  CO_ASSIGN(const BlockSet used, co_await blocks_in_maps(wreck, fates));
+  bool has_grown = false;
+  used.for_each([&](Block block) { has_grown |= first_sector(block) >= reader.geometry().end(); });
+  co_return has_grown ? grown : reader;
+}
+
+Task<Result<Plan>> make_plan(const Reader& reader, const RepairOptions& options) {
+  CO_ASSIGN(const Wreck wreck, co_await read_wreck(reader));
   Plan plan(reader.geometry());
+  if (const uint64_t regions = reader.regained_regions()) {
+    plan.say(
+        "take in the last {} of the LUN: files have data there, and the superblock is too old to "
+        "know",
+        format_size(regions * reader.geometry().region_blocks * block_bytes));
+  }
   if (!reader.flaws().empty()) plan.say("write the superblock and its copy again");
   if (reader.superblock().under_repair) plan.say("let hosts mount the volume again");
   CO_ASSIGN(Fates fates, co_await find_files(wreck));
@@ -51,14 +75,17 @@ Task<Status> require_no_change(const Reader& reader, const Registry& before) {
   co_return ok();
 }
 
+bool has_no_hosts(const Registry& registry) {
+  return std::ranges::all_of(registry.slots, [](const Found<SlotRecord>& slot) {
+    return slot && slot->record.is_reusable();
+  });
+}
+
 // A slot that says "live" may be a dead host's, and a damaged one may be a living host's.
 Task<Result<Registry>> require_silence(const Reader& reader) {
   Runtime& runtime = reader.runtime();
   CO_ASSIGN(Registry registry, co_await Registry::read(reader));
-  const bool is_plain = std::ranges::all_of(registry.slots, [](const Found<SlotRecord>& slot) {
-    return slot && slot->record.is_reusable();
-  });
-  const Instant end = runtime.now() + (is_plain ? 0s : reader.superblock().grace());
+  const Instant end = runtime.now() + (has_no_hosts(registry) ? 0s : reader.superblock().grace());
   while (runtime.now() < end) {
     co_await runtime.sleep(watch_interval);
     CO_TRY(co_await require_no_change(reader, registry));
@@ -137,14 +164,35 @@ Task<Status> write_superblocks(const Reader& reader, bool under_repair) {
   co_return ok();
 }
 
-// A host registers before it reads the superblock. So it has either seen the mark, or has a key.
-// claim/fencing.h says why these two ways suffice.
-Task<Status> fence_all_hosts(const Reader& reader, Key own_key) {
+// A host that is only cut off would otherwise beat again, and write.
+Task<Status> stop_heartbeats(const Reader& reader) {
+  const Geometry& geometry = reader.geometry();
+  for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
+    const Sector address = geometry.slot(index);
+    SectorBytes found, desired;
+    CO_TRY(co_await read_sectors(reader.device(), address, found));
+    Found<SlotRecord> slot = decode<SlotRecord>(found, geometry, address);
+    // The owner of a damaged slot looks for the repair's mark before it mends that.
+    if (!slot || slot->record.state != SlotState::live) continue;
+    slot->record.state = SlotState::fencing;
+    encode(slot->record, geometry, address, {slot->stamp.version + 1}, desired);
+    CO_TRY(co_await replace_record(reader.device(), address, found, desired));
+  }
+  co_return co_await reader.device().flush(Lane::metadata);
+}
+
+// A host registers, and takes a slot, before it last reads the superblock. So it has either seen
+// the mark, or has both. claim/fencing.h says why these two ways suffice.
+Task<Status> fence_all_hosts(const Reader& reader, const Registry& registry, Key own_key) {
   const Superblock& superblock = reader.superblock();
   if (superblock.timed_fencing) {
+    CO_TRY(co_await stop_heartbeats(reader));
     co_await reader.runtime().sleep(superblock.grace() + superblock.max_io_delay);
     co_return ok();
   }
+  // If the array has lost the reservation, a host needs no key.
+  CO_ASSIGN(const bool is_reserved, co_await reader.device().is_reserved());
+  if (!is_reserved && !has_no_hosts(registry)) CO_TRY(co_await reader.device().reserve());
   CO_ASSIGN(const auto keys, co_await reader.device().registered_keys());
   for (Key key : keys) {
     if (key != own_key && is_kind(key, KeyKind::host))
@@ -167,7 +215,7 @@ Task<Status> carry_out(const Reader& reader, const Plan& plan) {
 
 Task<Status> repair_volume(Runtime& runtime, Device& device, Key key, RepairOptions options,
                            Approval approve) {
-  CO_ASSIGN(const Reader reader, co_await Reader::open(runtime, device));
+  CO_ASSIGN(const Reader reader, co_await open_all_of_it(runtime, device));
   CO_ASSIGN(const Registry silent, co_await require_silence(reader));
   CO_ASSIGN(const Plan shown, co_await make_plan(reader, options));
   if (shown.steps().empty()) co_return ok();
@@ -179,10 +227,10 @@ Task<Status> repair_volume(Runtime& runtime, Device& device, Key key, RepairOpti
 
   CO_TRY(co_await require_no_change(reader, silent));
   CO_TRY(co_await write_superblocks(reader, true));
-  if (guard("repair_fences_hosts")) CO_TRY(co_await fence_all_hosts(reader, key));
+  if (guard("repair_fences_hosts")) CO_TRY(co_await fence_all_hosts(reader, silent, key));
   CO_TRY(co_await device.flush(Lane::metadata));
   CO_ASSIGN(const Plan plan, co_await make_plan(reader, options));
-  if (plan.stages() != shown.stages()) {
+  if (!plan.is_same_but_for_slots(shown)) {
     co_return fail(Code::not_ready,
                    "a host wrote after the plan was made, and is now fenced; nothing is repaired "
                    "yet, and no host can mount until you run the repair again");

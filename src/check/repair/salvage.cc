@@ -10,15 +10,20 @@ constexpr uint32_t pages_per_read = 256;
 // Nothing for a page that is intact, but makes no sense.
 using Pages = std::map<Sequence, std::optional<JournalPage>>;
 
-// By the number of the incarnation that wrote them.
-Task<Result<std::map<uint32_t, Pages>>> read_ring(const Reader& reader, SlotIndex slot) {
+struct Ring {
+  std::map<uint32_t, Pages> lives;  // by the number of the incarnation that wrote them
+  std::set<Sector> unreadable;      // in either copy, by the address of the first
+};
+
+Task<Result<Ring>> read_ring(const Reader& reader, SlotIndex slot) {
   const Geometry& geometry = reader.geometry();
-  std::map<uint32_t, Pages> lives;
+  Ring ring;
   for (Sequence first; first.value < geometry.journal_capacity; first = first + pages_per_read) {
     const uint32_t count = geometry.journal_run(first, pages_per_read);
     CO_ASSIGN(const auto run, co_await JournalRun::read(reader, slot, first, count));
     for (uint32_t index = 0; index < 2 * count; ++index) {
       const auto bytes = run.copies(index / 2)[index % 2];
+      if (bytes.empty()) ring.unreadable.insert(geometry.journal(slot, first + index / 2));
       const auto envelope = bytes.empty() ? std::nullopt : open_envelope(bytes);
       if (!envelope || envelope->stamp.author.slot != slot) continue;
       const Incarnation host = envelope->stamp.author;
@@ -26,13 +31,15 @@ Task<Result<std::map<uint32_t, Pages>>> read_ring(const Reader& reader, SlotInde
       if (geometry.journal(slot, sequence) != geometry.journal(slot, first + index / 2)) continue;
       const auto page = decode_journal_page(bytes, geometry, host, sequence);
       if (failed_with(page, Code::unsupported)) co_return fail(page.error());
-      if (!page || *page) lives[host.number][sequence] = page.value_or(std::nullopt);
+      if (!page || *page) ring.lives[host.number][sequence] = page.value_or(std::nullopt);
     }
   }
-  co_return lives;
+  co_return ring;
 }
 
-SalvagedJournal salvage(Incarnation host, const Pages& pages, std::optional<Sequence> tail) {
+SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
+                        std::optional<Sequence> tail) {
+  const Pages& pages = ring.lives[host.number];
   Sequence durable_end;
   for (const auto& [sequence, page] : pages) {
     if (page) durable_end = std::max(durable_end, std::min(page->durable_end, sequence));
@@ -50,26 +57,35 @@ SalvagedJournal salvage(Incarnation host, const Pages& pages, std::optional<Sequ
     if (!page) continue;
     for (const JournalRecord& record : page->records) {
       journal.records[{record.file, record.file_tenure}].push_back({sequence, record});
+      if (record.used_change() == 0) continue;
+      journal.bitmap_changes[{geometry.region_of(record.block), record.region_tenure}].push_back(
+          record);
     }
   }
+  // Not knowing is not the same as a gap: the records might be there.
+  journal.is_broken |= ring.unreadable.contains(geometry.journal(host.slot, next));
   return journal;
 }
 
 }  // namespace
 
 Task<Result<std::map<SlotIndex, SalvagedJournal>>> salvage_journals(const Reader& reader,
-                                                                    const Registry& registry) {
+                                                                    Registry& registry) {
+  const Geometry& geometry = reader.geometry();
   std::map<SlotIndex, SalvagedJournal> journals;
-  for (SlotIndex index; index.value < reader.geometry().host_slots; ++index) {
+  for (SlotIndex index; index.value < geometry.host_slots; ++index) {
+    CO_ASSIGN(Ring ring, co_await read_ring(reader, index));
+    const uint32_t latest = ring.lives.empty() ? 0 : ring.lives.rbegin()->first;
+    if (registry.slot(index) && registry.slot(index)->number < latest) {
+      registry.slots[index.value] = fail(
+          damaged_record(SlotRecord::title, geometry.slot(index), "is older than its journal"));
+    }
     const SlotRecord* slot = registry.slot(index);
-    if (slot && slot->is_reusable()) continue;
-    CO_ASSIGN(auto lives, co_await read_ring(reader, index));
-    if (slot) {
-      journals[index] =
-          salvage({index, slot->number}, lives[slot->number], slot->bulletin.journal_tail);
-    } else if (!lives.empty()) {
-      const auto& [number, pages] = *lives.rbegin();
-      journals[index] = salvage({index, number}, pages, std::nullopt);
+    if (slot && !slot->is_reusable()) {
+      journals[index] = salvage(geometry, ring, {index, slot->number}, slot->bulletin.journal_tail);
+    } else if (latest != 0) {
+      journals[index] = salvage(geometry, ring, {index, latest}, std::nullopt);
+      journals[index].was_replayed = slot != nullptr;
     }
   }
   co_return journals;

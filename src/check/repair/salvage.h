@@ -11,12 +11,17 @@ namespace atsfs::check {
 
 struct SalvagedJournal {
   Incarnation host;
-  bool is_broken = false;  // a sector that was durable is missing
+  bool is_broken = false;  // a page that was durable is missing, or the end cannot be read
+  // A takeover has finished with it. Its records are never applied, and only show what an older
+  // atsfs skipped for a damaged lease.
+  bool was_replayed = false;
   std::map<std::pair<FileIndex, Tenure>, std::vector<SequencedRecord>> records;
+  std::map<std::pair<RegionIndex, Tenure>, std::vector<JournalRecord>> bitmap_changes;
 };
 
-// For a damaged slot, `host` is the latest incarnation that wrote to its ring.
+// For a damaged slot, `host` is the latest incarnation that wrote to its ring. A slot that is
+// older than its ring has been brought back from a backup, and becomes a damaged one in `registry`.
 Task<Result<std::map<SlotIndex, SalvagedJournal>>> salvage_journals(const Reader& reader,
-                                                                    const Registry& registry);
+                                                                    Registry& registry);
 
 }  // namespace atsfs::check

@@ -1,0 +1,21 @@
+# A repair gave a file back under its name without its journal records
+
+Fixed. Found by the review of c8361e0.
+
+**How it showed.** A takeover skipped the records of a file whose lease was damaged. The repair then left that file under its
+name, with zeros for 40 fsynced writes. Hosts of 0.2 still skip them.
+
+**Cause.** The repair never looked at the journal of a host that had been recovered. It likewise passed over records in silence if
+a file had no lease and a journal was broken, if a lease was older than the records, or if two lives had records of one tenure and
+no lease said which was the later.
+
+**Fix.** A journal that no takeover has finished with is applied, as before. In each of the other cases the file is set aside.
+Records that 0.2 has skipped are not found if a later life in that slot has written a journal.
+
+**Test.** `Repair.HidesNoLossAfterATakeoverHasMetADamagedLease`, `Repair.SetsAsideAFileWhoseRecordsATakeoverHasSkipped`,
+`Repair.SetsAsideAFileWithNoLeaseIfAJournalIsBroken` and `Repair.SetsAsideAFileWhoseLeaseIsOlderThanItsRecords`. Without the fix
+the file keeps its name. The case of two lives has no test.
+
+**Cost.** A repair reads every slot's journal.
+
+**Attacks.** None yet.
