@@ -9,9 +9,9 @@ from OTHER (P1).
 and wrote.
 
 **Fix.** Before anything else, every URL, or every member of a multipath map, must answer and be the same LUN. `format
---skip-qualify` compares its URLs too, since it would take whichever LUN answered first.
+--skip-qualify` compares its URLs too, since it would take the wrong LUN if only that answered in time.
 
-**Test.** `test_urls_of_two_luns_are_refused_before_anything_is_changed`. Without the fix the commands write, and name no mistake.
+**Test.** `test_urls_of_two_luns_are_refused_before_anything_is_changed`. Without the fix `qualify` and `format` write, and name no mistake.
 
 **Cost.** A login for each URL. With a path down, `qualify` and `format` refuse until it is left out of the list.
 

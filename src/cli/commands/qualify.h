@@ -11,7 +11,7 @@ namespace atsfs::cli {
 // The essentials of `atsfs qualify`, for a LUN that is about to be formatted.
 Status qualify_for_format(const std::string& url, FormatOptions& format);
 
-// For a format with no checks, which would otherwise take whichever LUN answers first.
+// For a format with no checks, which would otherwise take the only LUN that answers in time.
 Status require_one_lun(const std::string& url);
 
 }  // namespace atsfs::cli
