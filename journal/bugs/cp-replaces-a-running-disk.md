@@ -3,7 +3,7 @@
 Broken: P1. Fixed. Found by the review of c8361e0; the race by the tester of the operator's tools.
 
 **How it showed.** On the guest's own host the copy succeeded, if the guest took no locks. So it did if a guest with locks
-started during the copy's last fsync and rename. The guest's later fsyncs succeeded, into a file with no name.
+started during the copy's last fsync and rename, or was connected to a socket and had not run yet. The guest's later fsyncs succeeded, into a file with no name.
 
 **Cause.** `cp` looked only for QEMU's lock, and held nothing between that look and its rename.
 

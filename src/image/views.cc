@@ -118,8 +118,8 @@ Task<Result<bool>> Views::catch_up() {
 Task<Result<bool>> Views::is_still_true(const View& view) {
   ATSFS_ASSERT(view.content->tenure() == Tenure{});
   CO_ASSIGN(FileRecords now, co_await read_file(session_, id_));
-  if (!now.is_linked()) co_return fail(file_is_gone());
-  bool is_true = is_same_basis(view.basis, now.lease);
+  // The next attempt finds out whether it is gone, or has become this host's orphan.
+  bool is_true = now.is_linked() && is_same_basis(view.basis, now.lease);
   const bool depends_on_the_writer = view.content->map()->unpublished().has_mapped() &&
                                      guard("journals_blocks_end_with_the_writer");
   if (is_true && depends_on_the_writer) {

@@ -339,7 +339,11 @@ Task<> Connection::settle(bool migrating) {
     kept_->state.is_settling = true;
     co_await kept_->save();
     Task<Disk::Stop> stopping = migrating ? device_.disk.hand_over() : device_.disk.pause();
-    if (const Disk::Stop stamp = co_await stopping) {
+    Disk::Stop stamp = co_await stopping;
+    for (Queue* ring : rings) {
+      if (co_await ring->has_unanswered()) stamp.reset();
+    }
+    if (stamp) {
       for (Queue* ring : rings) co_await ring->mark_as_settled(*stamp);
     }
   }

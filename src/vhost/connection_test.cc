@@ -267,6 +267,20 @@ TEST_F(SessionTest, RingsAreSettledOnlyWhenEveryRequestWasAnswered) {
   EXPECT_EQ(state_at_claim(), RingState::running);
 }
 
+TEST_F(SessionTest, AnUnansweredRequestKeepsEveryRingUnsettled) {
+  VhostClient& client = connect({.queues = 2});
+  ASSERT_EQ(client.perform(read_of(0)), good);
+  on_server([&] { disk_.hold_from(0); });
+  client.submit(write_of(1));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  on_server([&] { session_->leave(), disk_.failure = Code::fenced, disk_.release(); });
+  wait_until([&] { return !session_; });
+  for (uint16_t queue : {0, 1}) {
+    EXPECT_TRUE(client.ring(queue).used->flags & uint16_t(RingState::running)) << queue;
+  }
+}
+
 TEST(InflightTable, ADeathAroundAnAnswerRepeatsTheRequestOnlyIfTheGuestSawNone) {
   for (uint16_t shown : {0, 1}) {
     auto table = std::make_unique<InflightTable>();

@@ -145,6 +145,13 @@ Task<> Queue::finish_stop() {
   is_started_ = false;
 }
 
+Task<bool> Queue::has_unanswered() {
+  if (station_ != the_core) co_await device_.loop_of(station_).enter();
+  const bool found = has_unanswered_request(device_.memory, setup);
+  if (station_ != the_core) co_await device_.loop.enter();
+  co_return found;
+}
+
 Task<> Queue::mark_as_settled(RingStamp stamp) {
   if (station_ != the_core) co_await device_.loop_of(station_).enter();
   mark_settled(device_.memory, setup, stamp);

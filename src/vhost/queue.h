@@ -49,7 +49,9 @@ class Queue final : public WorkerPool::Queue {
   void begin_stop();
   // Waits for the running requests. `setup` then says where to resume.
   Task<> finish_stop();
-  Task<> mark_as_settled(RingStamp stamp);  // while stopped
+  // These two while stopped.
+  Task<bool> has_unanswered();
+  Task<> mark_as_settled(RingStamp stamp);
 
  private:
   EventLoop& loop() const { return device_.loop_of(thread_); }

@@ -46,12 +46,15 @@ void mark_running(const GuestMemory& memory, const RingSetup& setup) {
     write_mark(memory, setup, *used, {RingState::running});
 }
 
-void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp stamp) {
+bool has_unanswered_request(const GuestMemory& memory, const RingSetup& setup) {
   vring_used* used = find_used(memory, setup);
-  if (!used) return;
-  bool all_answered = std::atomic_ref(used->idx).load() == setup.next_available;
-  const bool is_unsettled = !all_answered && guard("unanswered_request_unsettles_ring");
-  if (!is_unsettled) write_mark(memory, setup, *used, {RingState::settled, stamp});
+  return used && std::atomic_ref(used->idx).load() != setup.next_available &&
+         guard("unanswered_request_unsettles_ring");
+}
+
+void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp stamp) {
+  if (vring_used* used = find_used(memory, setup))
+    write_mark(memory, setup, *used, {RingState::settled, stamp});
 }
 
 }  // namespace atsfs::vhost

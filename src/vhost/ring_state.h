@@ -37,7 +37,9 @@ struct RingMark {
 // For a ring that is not in the guest's memory, these say `unused` and do nothing.
 RingMark read_mark(const GuestMemory& memory, const RingSetup& setup);
 void mark_running(const GuestMemory& memory, const RingSetup& setup);
-// For a stopped ring whose writes are flushed. It stays `running` if a request is unanswered.
+bool has_unanswered_request(const GuestMemory& memory, const RingSetup& setup);  // once stopped
+// For a stopped disk whose writes are flushed, and that has no unanswered request on any ring. One
+// ring speaks for all, since a target claims the disk as soon as its first has started.
 void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp stamp);
 
 }  // namespace atsfs::vhost

@@ -13,8 +13,8 @@ import pytest
 
 from processes import ROOT, program, wait_until
 from mounted import (
-    QEMU_WRITES, GiB, MiB, TiB, allocated, fails_with, fallocate, free_bytes, opened, pattern, run,
-    set_lock, succeeds,
+    NOBODY, QEMU_WRITES, GiB, MiB, TiB, allocated, fails_with, fallocate, free_bytes, opened, pattern,
+    run, set_lock, succeeds,
 )
 from qemu_io import QemuIo
 
@@ -94,6 +94,18 @@ def test_cp_does_not_replace_an_image_that_is_open_for_writing_with_no_lock(pair
         os.pwrite(running, b"own", 0)
     assert (here / "old").read_text() == "own"
     pair.atsfs("cp", "--force", here / "new", here / "old")
+
+
+def test_a_restored_image_keeps_its_owner_its_mode_and_its_links(pair, here, tmp_path):
+    (tmp_path / "backup").write_text("new")
+    (tmp_path / "link").symlink_to(here / "image")
+    (here / "image").write_text("old")
+    os.chown(here / "image", NOBODY, NOBODY)
+    (here / "image").chmod(0o600)
+    pair.atsfs("cp", "--force", tmp_path / "backup", tmp_path / "link")
+    status = (here / "image").stat()
+    assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (NOBODY, NOBODY, 0o600)
+    assert (here / "image").read_text() == "new" and (tmp_path / "link").is_symlink()
 
 
 def opening_in_the_commit(lab, tmp_path):

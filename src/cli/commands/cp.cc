@@ -63,7 +63,18 @@ Result<FileDescriptor> hold_for_replacement(const fs::path& path) {
   return file;
 }
 
-// An image that is restored from a backup is still the same guest's disk. Only root sees the caps.
+// An image that is restored from a backup is still the same guest's disk, and no other's to read.
+Status inherit_ownership(int replaced, int copy, const fs::path& path) {
+  struct stat old, made;
+  const bool is_kept = fstat(replaced, &old) == 0 && fstat(copy, &made) == 0 &&
+                       ((old.st_uid == made.st_uid && old.st_gid == made.st_gid) ||
+                        fchown(copy, old.st_uid, old.st_gid) == 0) &&
+                       fchmod(copy, old.st_mode & 0777) == 0;
+  if (is_kept) return ok();
+  return fail_with_errno(Code::denied, "cannot keep the owner and mode of {}", path.string());
+}
+
+// Only root sees them.
 Status inherit_caps(const fs::path& replaced, int copy) {
   std::array<char, 512> text;
   const ssize_t length = getxattr(replaced.c_str(), caps_xattr, text.data(), text.size());
@@ -90,7 +101,10 @@ Result<fs::path> choose_destination(const Options& options) {
     return fail(Code::invalid, "{} is not a file", to.string());
   if (!options.force) return fail(Code::exists, "{} exists. --force replaces it", to.string());
   TRY(hold_for_replacement(to));  // only to fail early
-  return to;
+  std::error_code error;
+  const fs::path image = fs::canonical(to, error);  // and not a link to it
+  if (error) return fail(Code::io, "cannot follow {}: {}", to.string(), error.message());
+  return image;
 }
 
 Error changed_meanwhile(const std::string& path) {
@@ -148,6 +162,7 @@ Result<int> run(const Options& options) {
   if (options.force) {
     ASSIGN(replaced, hold_for_replacement(to));
     TRY(inherit_caps(to, copy->descriptor()));
+    if (replaced) TRY(inherit_ownership(replaced.number(), copy->descriptor(), to));
   }
   TRY(copy->commit(options.force));
   return 0;
