@@ -62,6 +62,7 @@ struct Attributes {
 struct AttributeChanges {
   std::optional<uint32_t> mode, user, group;
   std::optional<WallTime> accessed, modified;
+  bool are_times_now = false;  // and not of the caller's choosing
 };
 
 enum class RenameMode { replace, no_replace };

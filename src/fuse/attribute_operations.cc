@@ -1,4 +1,4 @@
-// Sizes, owners, times and extended attributes. The kernel enforces permissions from these.
+// Sizes, owners, times and extended attributes.
 #include <sys/statvfs.h>
 #include <sys/xattr.h>
 
@@ -41,6 +41,8 @@ AttributeChanges to_changes(const struct stat& values, int which, WallTime now) 
   if (which & FUSE_SET_ATTR_MTIME) changes.modified = to_wall_time(values.st_mtim);
   if (which & FUSE_SET_ATTR_ATIME_NOW) changes.accessed = now;
   if (which & FUSE_SET_ATTR_MTIME_NOW) changes.modified = now;
+  changes.are_times_now = (!changes.accessed || which & FUSE_SET_ATTR_ATIME_NOW) &&
+                          (!changes.modified || which & FUSE_SET_ATTR_MTIME_NOW);
   return changes;
 }
 
@@ -48,7 +50,7 @@ Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
   if (file_handle) {
     co_return co_await ftruncate_checked(request, request.opening(file_handle), size);
   }
-  CO_ASSIGN(Opening* const opening, co_await request.open({}));
+  CO_ASSIGN(Opening* const opening, co_await request.open({}, right_to_write));
   const Status truncated = co_await truncate_as_told(request, *opening, size);
   Status closed = co_await request.filesystem.files.close(*opening);
   co_return truncated ? closed : truncated;
@@ -70,7 +72,8 @@ Task<Status> set_attributes(Request request, fuse_ino_t inode, struct stat value
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
   if (is_done) co_return co_await get_attributes(request, inode, {});
   CO_ASSIGN(Attributes attributes,
-            co_await volume->change_attributes(request.file(), changes, &request.note.commit));
+            co_await volume->change_attributes(request.file(), changes, &request.note.commit,
+                                               request.caller()));
   co_return request.reply_attributes(attributes);
 }
 
@@ -111,6 +114,8 @@ Task<Status> get_xattr(Request request, fuse_ino_t, std::string name, size_t roo
   }
   if (!is_storable(name)) co_return request.reply_errno(ENODATA);
   auto volume = co_await request.volume();
+  if (name.starts_with("user."))
+    CO_TRY(co_await volume->check_access(request.file(), right_to_read, request.caller()));
   CO_ASSIGN(std::string value, co_await volume->get_xattr(request.file(), name));
   co_return reply_xattr_bytes(request, value, room);
 }
@@ -135,14 +140,17 @@ Task<Status> set_xattr(Request request, fuse_ino_t, std::string name, std::strin
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
   if (!is_done)
-    CO_TRY(co_await volume->set_xattr(request.file(), name, value, mode, &request.note.commit));
+    CO_TRY(co_await volume->set_xattr(request.file(), name, value, mode, &request.note.commit,
+                                      request.caller()));
   co_return request.reply_done();
 }
 
 Task<Status> remove_xattr(Request request, fuse_ino_t, std::string name) {
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
-  if (!is_done) CO_TRY(co_await volume->remove_xattr(request.file(), name, &request.note.commit));
+  if (!is_done)
+    CO_TRY(co_await volume->remove_xattr(request.file(), name, &request.note.commit,
+                                         request.caller()));
   co_return request.reply_done();
 }
 

@@ -8,10 +8,17 @@
 namespace atsfs::fuse {
 namespace {
 
+uint32_t rights_for(int flags) {
+  const bool reads = (flags & O_ACCMODE) != O_WRONLY;
+  const bool writes = (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC);
+  return (reads ? right_to_read : 0) | (writes ? right_to_write : 0);
+}
+
 Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
   CO_TRY(co_await renew_unused_root(request));
   CO_ASSIGN(Opening* const opening,
-            co_await request.open({.is_synchronous = bool(info.flags & O_DSYNC)}));
+            co_await request.open({.is_synchronous = bool(info.flags & O_DSYNC)},
+                                  rights_for(info.flags)));
   CO_TRY(co_await request.assign_to_caller(*opening, info.flags));
   if (info.flags & O_TRUNC) {
     const Status truncated = co_await truncate_as_told(request, *opening, 0);

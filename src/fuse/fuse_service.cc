@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/completion.h"
+#include "base/hooks.h"
 #include "fuse/held_up.h"
 #include "fuse/reader_rotation.h"
 #include "fuse/request.h"
@@ -22,8 +23,10 @@ std::string mount_options(const FuseOptions& options) {
   char* source = nullptr;
   ATSFS_ASSERT(fuse_opt_add_opt_escaped(&source, options.source.c_str()) == 0);
   std::unique_ptr<char, decltype(&free)> owner(source, free);
-  return fmt::format("-odefault_permissions,allow_other,noatime,noexec,fsname={},subtype={}",
-                     source, options.subtype);
+  // We judge too, but access(2), chdir and capabilities that concern no file are left to it.
+  const char* const judging = guard("kernel_judges_rights") ? "default_permissions," : "";
+  return fmt::format("-o{}allow_other,noatime,noexec,fsname={},subtype={}", judging, source,
+                     options.subtype);
 }
 
 class FuseService final : public Service {

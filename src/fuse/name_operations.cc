@@ -12,11 +12,13 @@ namespace {
 // How the front end passes O_TMPFILE on: as a create of the one name that no file can have.
 constexpr std::string_view no_name = "/";
 
+// Fails unless the caller may make a file there.
 Task<Result<Ownership>> new_ownership(Request request, Volume& volume, FileId directory,
                                       mode_t mode, FileKind kind) {
   const fuse_ctx* caller = fuse_req_ctx(request.raw);
   Ownership ownership{.mode = mode & 07777, .user = caller->uid, .group = caller->gid};
   CO_ASSIGN(Attributes parent, co_await volume.attributes(directory));
+  CO_TRY(request.caller().check_access(parent.ownership, parent.kind, right_to_change_names));
   if (parent.ownership.mode & S_ISGID) {
     ownership.group = parent.ownership.group;
     if (kind == FileKind::directory) ownership.mode |= S_ISGID;
@@ -53,6 +55,7 @@ Task<Result<OpenedFile>> create_file(Request request, Volume& volume, FileId dir
 
 Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
   auto volume = co_await request.volume();
+  CO_TRY(co_await volume->check_access(file_id(parent), right_to_search, request.caller()));
   CO_ASSIGN(Attributes attributes, co_await volume->lookup(file_id(parent), name));
   request.filesystem.failures.remember(attributes.id, file_id(parent), name);
   co_return request.reply_entry(attributes);
@@ -130,6 +133,7 @@ Task<Status> link(Request request, fuse_ino_t node, fuse_ino_t parent, std::stri
   // The caller need not be the one who has it open, so this keeps the opening from closing.
   auto permit = co_await opening->file.lock_changes.acquire();
   Volume& volume = *opening->volume;
+  CO_TRY(co_await volume.check_access(file_id(parent), right_to_change_names, request.caller()));
   CO_TRY(co_await volume.link(*opening->handle, file_id(parent), name, RenameMode::no_replace,
                               &request.note.commit));
   note_its_name();
@@ -140,7 +144,8 @@ Task<Status> link(Request request, fuse_ino_t node, fuse_ino_t parent, std::stri
 Task<Status> unlink(Request request, fuse_ino_t parent, std::string name) {
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
-  if (!is_done) CO_TRY(co_await volume->unlink(file_id(parent), name, &request.note.commit));
+  if (!is_done)
+    CO_TRY(co_await volume->unlink(file_id(parent), name, &request.note.commit, request.caller()));
   co_return request.reply_done();
 }
 
@@ -148,7 +153,8 @@ Task<Status> remove_directory(Request request, fuse_ino_t parent, std::string na
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
   if (!is_done)
-    CO_TRY(co_await volume->remove_directory(file_id(parent), name, &request.note.commit));
+    CO_TRY(co_await volume->remove_directory(file_id(parent), name, &request.note.commit,
+                                             request.caller()));
   co_return request.reply_done();
 }
 
@@ -160,13 +166,18 @@ Task<Status> rename(Request request, fuse_ino_t from_parent, std::string from_na
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
   if (is_done) co_return request.reply_done();
   CO_TRY(co_await volume->rename(file_id(from_parent), from_name, file_id(to_parent), to_name, mode,
-                                 &request.note.commit));
+                                 &request.note.commit, request.caller()));
   co_return request.reply_done();
 }
 
-void open_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
-  info->fh = Request(raw).id;
-  fuse_reply_open(raw, info);
+Task<Status> open_directory(Request request, fuse_ino_t inode, fuse_file_info info) {
+  if (!request.caller().is_trusted()) {  // root need not wait for a rejoin
+    auto volume = co_await request.volume();
+    CO_TRY(co_await volume->check_access(file_id(inode), right_to_read, request.caller()));
+  }
+  info.fh = request.id;
+  fuse_reply_open(request.raw, &info);
+  co_return ok();
 }
 
 void release_directory(fuse_req_t raw, fuse_ino_t, fuse_file_info* info) {
@@ -231,7 +242,7 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.unlink = route<unlink>;
   operations.rmdir = route<remove_directory>;
   operations.rename = route<rename>;
-  operations.opendir = open_directory;
+  operations.opendir = route<open_directory>;
   operations.readdir = route<read_directory>;
   operations.releasedir = release_directory;
   operations.symlink = [](fuse_req_t raw, const char*, fuse_ino_t, const char*) {

@@ -74,10 +74,11 @@ Task<std::shared_ptr<Volume>> Request::volume() const {
   co_return host.volume();
 }
 
-Task<Result<Opening*>> Request::open(Marks marks) const {
+Task<Result<Opening*>> Request::open(Marks marks, uint32_t rights) const {
   if (Opening* inherited = filesystem.files.find_opening({id})) co_return inherited;
   const std::shared_ptr<Volume> present = co_await volume();
   CO_TRY(require_same_lineage(*present));
+  CO_TRY(co_await present->check_access(file(), rights, caller()));
   const auto keeps_the_caps = filesystem.host.activity().meter(file());
   TaskGroup caps(filesystem.host.loop());
   caps.spawn(filesystem.host.cap_watch().learn(file()));
@@ -92,6 +93,12 @@ Task<Result<Opening*>> Request::open(Marks marks) const {
     co_return fail(room.error());
   }
   co_return &filesystem.files.add({id}, present, std::move(handle), marks);
+}
+
+// The owner and mode that an export with an owner shows never change, so the kernel is right.
+Caller Request::caller() const {
+  if (connection.terms.owner) return {};
+  return {header.uid, header.gid, std::bind_front(privileges_of, pid_t(header.pid), header.uid)};
 }
 
 // What a guest cannot read is its log, and no disk.

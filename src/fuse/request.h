@@ -77,10 +77,11 @@ class Request {
   Opening& opening(uint64_t file_handle) const { return filesystem.files.at({file_handle}); }
   // This request's own opening of its file, which an earlier daemon may have made. What is done
   // through it keeps its lease across a restart and fails after a takeover, so it can be repeated.
-  Task<Result<Opening*>> open(Marks marks) const;
+  Task<Result<Opening*>> open(Marks marks, uint32_t rights) const;
   // For an opening that the kernel is to have. If that fails, the opening has been closed.
   Task<Status> assign_to_caller(Opening& opening, int flags) const;
   uint32_t user() const { return fuse_req_ctx(raw)->uid; }
+  Caller caller() const;  // only until the answer
   // Whether an earlier daemon has made the change that this asks for. If not, it may be made now.
   Task<Result<bool>> is_done(Volume& volume) const;
   // Fails if a peer has taken this host over since the first daemon to serve this request asked.

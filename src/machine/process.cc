@@ -11,6 +11,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "base/file_descriptor.h"
@@ -68,6 +69,15 @@ pid_t first_thread_beside(pid_t thread) {
   return pid_t(std::strtol(first->path().filename().c_str(), nullptr, 10));
 }
 
+std::vector<Privileges::Ids> mapped_ids(pid_t thread, std::string_view map) {
+  std::vector<Privileges::Ids> ranges;
+  std::ifstream file(fmt::format("/proc/{}/{}", thread, map));
+  for (uint64_t inside, first, count; file >> inside >> first >> count;) {
+    ranges.push_back({first, count});
+  }
+  return ranges;
+}
+
 }  // namespace
 
 ucred peer_credentials(int socket) {
@@ -84,6 +94,25 @@ Process process_of(pid_t thread) {
   if (!pidfd) return {};
   const uint64_t number = number_of(pidfd);
   return {id, number != 0 ? number : start_time(id)};
+}
+
+Privileges privileges_of(pid_t thread, uid_t user) {
+  Privileges found;
+  std::optional<uid_t> acts_as;
+  std::ifstream status(fmt::format("/proc/{}/status", thread));
+  for (std::string line; std::getline(status, line);) {
+    std::istringstream words(line);
+    std::string key;
+    words >> key;
+    if (key == "CapEff:") words >> std::hex >> found.capabilities;
+    for (uint32_t id; key == "Groups:" && words >> id;) found.groups.push_back(id);
+    for (uint32_t id; key == "Uid:" && words >> id;) acts_as = id;  // the last is for files
+  }
+  if (acts_as != user) return {};
+  if (found.capabilities == 0) return found;
+  found.mapped_users = mapped_ids(thread, "uid_map");
+  found.mapped_groups = mapped_ids(thread, "gid_map");
+  return found;
 }
 
 std::future<Process> ask_about(pid_t id) {

@@ -27,6 +27,12 @@ Status edit_xattrs(std::vector<Xattr>& xattrs, const std::string& name,
 
 }  // namespace
 
+Task<Status> check_access(HostSession& session, FileId file, uint32_t rights, Caller caller) {
+  if (caller.is_trusted()) co_return ok();
+  CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
+  co_return caller.check_access(records.inode.ownership, records.inode.kind, rights);
+}
+
 FileAttributes::FileAttributes(ImageContext& context, Images& images)
     : context_(context), session_(context.session), images_(images) {}
 
@@ -114,7 +120,7 @@ Task<Result<Attributes>> FileAttributes::get(FileId file) {
 }
 
 Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges changes,
-                                                CommitNote* note) {
+                                                CommitNote* note, Caller caller) {
   CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
   Extents known;
   if (changes.modified) {
@@ -123,6 +129,7 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
   Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index));
   CO_TRY(co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
     if (next.generation != file.generation) return fail(file_is_gone());
+    TRY(caller.check_change(next.ownership, next.kind, changes));
     next.ownership = {changes.mode.value_or(next.ownership.mode) & 07777,
                       changes.user.value_or(next.ownership.user),
                       changes.group.value_or(next.ownership.group)};
@@ -174,9 +181,10 @@ Task<Result<std::vector<std::string>>> FileAttributes::list_xattrs(FileId file) 
 
 Task<Status> FileAttributes::set_xattr(FileId file, std::string name,
                                        std::optional<std::string> value, XattrMode mode,
-                                       CommitNote* note) {
+                                       CommitNote* note, Caller caller) {
   if (name.empty()) co_return fail(Code::invalid, "an attribute needs a name");
-  CO_TRY(co_await read_file(session_, file));
+  CO_ASSIGN(const FileRecords records, co_await read_file(session_, file));
+  CO_TRY(caller.check_xattr_change(records.inode.ownership, records.inode.kind, name));
   const Sector address = xattr_address(context_.geometry(), file.index, name);
   Claim<XattrRecord> claim(session_, address);
   const bool has_condition = !value || mode != XattrMode::any;

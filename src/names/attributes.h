@@ -2,10 +2,14 @@
 // changes them from the host that does not hold the image.
 #pragma once
 
+#include "base/caller.h"
 #include "claim/commit_note.h"
 #include "image/images.h"
 
 namespace atsfs {
+
+// By its inode as it is now. For root that takes no read.
+Task<Status> check_access(HostSession& session, FileId file, uint32_t rights, Caller caller);
 
 class FileAttributes {
  public:
@@ -16,13 +20,14 @@ class FileAttributes {
   // When the inode has just been read. This succeeds whatever the state of the map, or a damaged
   // file could not be looked up to be deleted. So only get() may answer a stat.
   Task<Result<Attributes>> describe(FileId file, InodeRecord inode);
-  Task<Result<Attributes>> change(FileId file, AttributeChanges changes, CommitNote* note);
+  Task<Result<Attributes>> change(FileId file, AttributeChanges changes, CommitNote* note,
+                                  Caller caller);
 
   Task<Result<std::string>> get_xattr(FileId file, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);
   // No value removes it.
   Task<Status> set_xattr(FileId file, std::string name, std::optional<std::string> value,
-                         XattrMode mode, CommitNote* note);
+                         XattrMode mode, CommitNote* note, Caller caller);
 
  private:
   struct Extents {

@@ -139,17 +139,22 @@ Task<Status> Directories::link(Handle& unnamed, FileId directory, std::string na
 }
 
 Task<Status> Directories::rename(FileId from_directory, std::string from_name, FileId to_directory,
-                                 std::string to_name, RenameMode mode, CommitNote* note) {
+                                 std::string to_name, RenameMode mode, CommitNote* note,
+                                 Caller caller) {
   CO_ASSIGN(auto running, begin_change());
   CO_TRY(check_name(to_name));
-  Move move{.directory = to_directory, .name = std::move(to_name), .mode = mode, .note = note};
+  Move move{.directory = to_directory,
+            .name = std::move(to_name),
+            .mode = mode,
+            .note = note,
+            .caller = std::move(caller)};
   co_return co_await changes_.rename(from_directory, std::move(from_name), std::move(move));
 }
 
 Task<Status> Directories::remove(FileId directory, std::string name, FileKind kind,
-                                 CommitNote* note) {
+                                 CommitNote* note, Caller caller) {
   CO_ASSIGN(auto running, begin_change());
-  co_return co_await changes_.remove(directory, std::move(name), kind, note);
+  co_return co_await changes_.remove(directory, std::move(name), kind, note, std::move(caller));
 }
 
 Task<Status> Directories::settle(FileId directory, std::string name) {

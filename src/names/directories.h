@@ -19,9 +19,10 @@ class Directories {
   Task<Result<OpenedFile>> create_unnamed(Ownership ownership);
   Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,
                     CommitNote* note);
-  Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note);
+  Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note,
+                      Caller caller);
   Task<Status> rename(FileId from_directory, std::string from_name, FileId to_directory,
-                      std::string to_name, RenameMode mode, CommitNote* note);
+                      std::string to_name, RenameMode mode, CommitNote* note, Caller caller);
 
   // Finishes what a dead host left half done to this name.
   Task<Status> settle(FileId directory, std::string name);

@@ -1,6 +1,7 @@
 #include "names/name_changes.h"
 
 #include "claim/claim.h"
+#include "names/attributes.h"
 
 namespace atsfs {
 
@@ -57,9 +58,9 @@ Task<Status> NameChanges::rename(FileId from_directory, std::string from_name, M
 }
 
 Task<Status> NameChanges::remove(FileId directory, std::string name, FileKind kind,
-                                 CommitNote* note) {
+                                 CommitNote* note, Caller caller) {
   auto try_once = [&](Attempt& attempt) {
-    return try_remove(attempt, directory, name, kind, note);
+    return try_remove(attempt, directory, name, kind, note, caller);
   };
   co_return co_await repeat(try_once);
 }
@@ -102,8 +103,9 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
     if (name == to) target = entry;
   }
 
+  std::optional<Named> source;
   if (move.from) {
-    CO_ASSIGN(auto source, co_await index_.resolve(*move.from));
+    CO_ASSIGN(source, co_await index_.resolve(*move.from));
     if (!source || source->id != move.file) co_return Tried::again;
   }
   CO_ASSIGN(const auto owner, co_await index_.resolve(move.directory, target));
@@ -112,6 +114,7 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
   CO_ASSIGN(const bool may_commit, may_take_name(move.name, move.mode, owner, leased));
   if (!may_commit) co_return Tried::again;
   CO_TRY(co_await rules_.check_open_for_names(to));
+  CO_TRY(co_await check_move(move, source, owner));
   CO_TRY(co_await commit(move));
   note_win(move.note);
   // While the name is still locked, or an unlink on this host could come first.
@@ -122,13 +125,15 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
 }
 
 NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory, std::string name,
-                                             FileKind kind, CommitNote* note) {
+                                             FileKind kind, CommitNote* note,
+                                             const Caller& caller) {
   CO_ASSIGN(Named seen, co_await index_.lookup(directory, name));
   CO_ASSIGN(bool held, co_await hold_outgoing(attempt, seen, kind));
   if (!held) co_return Tried::again;
   CO_ASSIGN(NameEntry entry, co_await lock(attempt, index_.name_of(directory, name)));
   CO_ASSIGN(auto named, co_await index_.resolve(directory, entry));
   if (!named || named->id != seen.id) co_return Tried::again;
+  CO_TRY(co_await check_removal(caller, *named));
 
   Claim<InodeRecord> inode(session_, context_.geometry().inode(seen.id.index));
   Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
@@ -170,6 +175,23 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);
   co_return true;
+}
+
+Task<Status> NameChanges::check_removal(const Caller& caller, const Named& named) {
+  if (caller.is_trusted()) co_return ok();
+  CO_ASSIGN(const FileRecords directory, co_await read_file(session_, named.inode.parent));
+  co_return caller.check_removal(directory.inode.ownership, named.inode.ownership);
+}
+
+Task<Status> NameChanges::check_move(const Move& move, const std::optional<Named>& source,
+                                     const std::optional<Named>& replaced) {
+  const Caller& caller = move.caller;
+  if (source) CO_TRY(co_await check_removal(caller, *source));
+  if (source && move.kind == FileKind::directory && source->inode.parent != move.directory) {
+    CO_TRY(caller.check_access(source->inode.ownership, move.kind, right_to_write));  // for ".."
+  }
+  if (replaced) co_return co_await check_removal(caller, *replaced);
+  co_return co_await check_access(session_, move.directory, right_to_change_names, caller);
 }
 
 Task<Status> NameChanges::commit(const Move& move) {

@@ -5,8 +5,10 @@
 // - An attempt takes, in this order: the lock on moving directories, the lease of the file that is
 //   to lose its name, and the name locks in the order of their names.
 // - It gives all of that back, however it ends.
+// - The caller's right to take a name from a file is judged last, while that name is locked.
 #pragma once
 
+#include "base/caller.h"
 #include "claim/commit_note.h"
 #include "image/images.h"
 #include "names/tree_rules.h"
@@ -23,6 +25,7 @@ struct Move {
   std::optional<Name> from;            // the name that it has
   std::optional<Ownership> ownership;  // if it has no inode yet
   CommitNote* note = nullptr;
+  Caller caller;
 };
 
 InodeRecord new_inode(FileId file, FileKind kind, Ownership ownership, WallTime now);
@@ -35,7 +38,8 @@ class NameChanges {
   Task<Status> give_first_name(Move move);
   // `move` says where to.
   Task<Status> rename(FileId from_directory, std::string from_name, Move move);
-  Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note);
+  Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note,
+                      Caller caller);
 
  private:
   struct Attempt {
@@ -51,11 +55,14 @@ class NameChanges {
   Outcome try_rename(Attempt& attempt, FileId from_directory, std::string from_name, Move move);
   Outcome try_move(Attempt& attempt, const Move& move);
   Outcome try_remove(Attempt& attempt, FileId directory, std::string name, FileKind kind,
-                     CommitNote* note);
+                     CommitNote* note, const Caller& caller);
 
   bool has_locked_a_name(const Attempt& attempt) const;
   Task<Result<NameEntry>> lock(Attempt& attempt, Name name, FileIndex incoming = {});
   Task<Result<bool>> hold_outgoing(Attempt& attempt, const Named& named, FileKind kind);
+  Task<Status> check_removal(const Caller& caller, const Named& named);
+  Task<Status> check_move(const Move& move, const std::optional<Named>& source,
+                          const std::optional<Named>& replaced);
   Task<Status> commit(const Move& move);
   Task<> note_change(FileId directory);
 

@@ -228,9 +228,13 @@ Task<Result<Attributes>> Volume::lookup(FileId directory, std::string name) {
 
 Task<Result<Attributes>> Volume::attributes(FileId file) { return parts_->attributes.get(file); }
 
+Task<Status> Volume::check_access(FileId file, uint32_t rights, Caller caller) {
+  return atsfs::check_access(parts_->session, file, rights, std::move(caller));
+}
+
 Task<Result<Attributes>> Volume::change_attributes(FileId file, AttributeChanges changes,
-                                                   CommitNote* note) {
-  return parts_->attributes.change(file, changes, note);
+                                                   CommitNote* note, Caller caller) {
+  return parts_->attributes.change(file, changes, note, std::move(caller));
 }
 
 Task<Result<std::vector<DirectoryEntry>>> Volume::list(FileId directory) {
@@ -307,18 +311,21 @@ Task<Result<Attributes>> Volume::make_directory(FileId directory, std::string na
   co_return made.attributes;
 }
 
-Task<Status> Volume::unlink(FileId directory, std::string name, CommitNote* note) {
-  return parts_->directories.remove(directory, std::move(name), FileKind::regular, note);
+Task<Status> Volume::unlink(FileId directory, std::string name, CommitNote* note, Caller caller) {
+  return parts_->directories.remove(directory, std::move(name), FileKind::regular, note,
+                                    std::move(caller));
 }
 
-Task<Status> Volume::remove_directory(FileId directory, std::string name, CommitNote* note) {
-  return parts_->directories.remove(directory, std::move(name), FileKind::directory, note);
+Task<Status> Volume::remove_directory(FileId directory, std::string name, CommitNote* note,
+                                      Caller caller) {
+  return parts_->directories.remove(directory, std::move(name), FileKind::directory, note,
+                                    std::move(caller));
 }
 
 Task<Status> Volume::rename(FileId from_directory, std::string from_name, FileId to_directory,
-                            std::string to_name, RenameMode mode, CommitNote* note) {
+                            std::string to_name, RenameMode mode, CommitNote* note, Caller caller) {
   return parts_->directories.rename(from_directory, std::move(from_name), to_directory,
-                                    std::move(to_name), mode, note);
+                                    std::move(to_name), mode, note, std::move(caller));
 }
 
 std::shared_ptr<FileLocks> Volume::locks(const Handle& file, std::shared_ptr<ByteLocks> table) {
@@ -334,12 +341,14 @@ Task<Result<std::vector<std::string>>> Volume::list_xattrs(FileId file) {
 }
 
 Task<Status> Volume::set_xattr(FileId file, std::string name, std::string value, XattrMode mode,
-                               CommitNote* note) {
-  return parts_->attributes.set_xattr(file, std::move(name), std::move(value), mode, note);
+                               CommitNote* note, Caller caller) {
+  return parts_->attributes.set_xattr(file, std::move(name), std::move(value), mode, note,
+                                      std::move(caller));
 }
 
-Task<Status> Volume::remove_xattr(FileId file, std::string name, CommitNote* note) {
-  return parts_->attributes.set_xattr(file, std::move(name), std::nullopt, XattrMode::any, note);
+Task<Status> Volume::remove_xattr(FileId file, std::string name, CommitNote* note, Caller caller) {
+  return parts_->attributes.set_xattr(file, std::move(name), std::nullopt, XattrMode::any, note,
+                                      std::move(caller));
 }
 
 Task<Result<bool>> Volume::was_committed(const CommitNote& note) {

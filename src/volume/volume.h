@@ -4,14 +4,15 @@
 // suspended. To rejoin, stop() it, close its Device, open a new one with the same path identity,
 // and mount again. File ids stay valid across that.
 //
-// Nothing about names or attributes is cached: every answer is current. Permissions are stored
-// here and enforced by the front end.
+// Nothing about names or attributes is cached: every answer is current. A call that takes a Caller
+// judges its rights. Before any other, the front end does, by check_access().
 #pragma once
 
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "base/caller.h"
 #include "base/files.h"
 #include "base/runtime.h"
 #include "cluster/lineage.h"
@@ -109,8 +110,9 @@ class Volume {
   // attributes() says that it is not known.
   Task<Result<Attributes>> lookup(FileId directory, std::string name);
   Task<Result<Attributes>> attributes(FileId file);
+  Task<Status> check_access(FileId file, uint32_t rights, Caller caller);
   Task<Result<Attributes>> change_attributes(FileId file, AttributeChanges changes,
-                                             CommitNote* note = nullptr);
+                                             CommitNote* note = nullptr, Caller caller = {});
   Task<Result<std::vector<DirectoryEntry>>> list(FileId directory);  // without "." and ".."
   Task<Result<FileId>> parent(FileId file);
   Task<Result<std::string>> path_of(FileId file);  // for people
@@ -134,10 +136,13 @@ class Volume {
                     CommitNote* note = nullptr);
   Task<Result<Attributes>> make_directory(FileId directory, std::string name, Ownership ownership,
                                           CommitNote* note = nullptr);
-  Task<Status> unlink(FileId directory, std::string name, CommitNote* note = nullptr);
-  Task<Status> remove_directory(FileId directory, std::string name, CommitNote* note = nullptr);
+  Task<Status> unlink(FileId directory, std::string name, CommitNote* note = nullptr,
+                      Caller caller = {});
+  Task<Status> remove_directory(FileId directory, std::string name, CommitNote* note = nullptr,
+                                Caller caller = {});
   Task<Status> rename(FileId from_directory, std::string from_name, FileId to_directory,
-                      std::string to_name, RenameMode mode, CommitNote* note = nullptr);
+                      std::string to_name, RenameMode mode, CommitNote* note = nullptr,
+                      Caller caller = {});
 
   // The locks of an open file. `table` is this host's, the same for as long as anybody keeps it.
   std::shared_ptr<FileLocks> locks(const Handle& file, std::shared_ptr<ByteLocks> table);
@@ -145,8 +150,9 @@ class Volume {
   Task<Result<std::string>> get_xattr(FileId file, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);
   Task<Status> set_xattr(FileId file, std::string name, std::string value, XattrMode mode,
-                         CommitNote* note = nullptr);
-  Task<Status> remove_xattr(FileId file, std::string name, CommitNote* note = nullptr);
+                         CommitNote* note = nullptr, Caller caller = {});
+  Task<Status> remove_xattr(FileId file, std::string name, CommitNote* note = nullptr,
+                            Caller caller = {});
 
   // Of a change that an earlier incarnation was given `note` for. See names/commits.h.
   Task<Result<bool>> was_committed(const CommitNote& note);
