@@ -11,6 +11,11 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
+# Both are for tests, and gain a user nothing; their cost in speed was not measured. The first lets
+# ATSFS_REMOVE_GUARD switch a safety rule off, to show that it is needed (journal/simplifying.md),
+# and ATSFS_PLAYS_NEWER claim an unreleased feature (journal/format-changes.md), so it must never
+# ship. The second needs libFuzzer, and has no journal entry. The presets of `./dev test` turn them
+# on.
 option(ATSFS_TEST_HOOKS "Let tests remove guards and count rare paths (src/base/hooks.h)" OFF)
 option(ATSFS_FUZZ "Build the libFuzzer targets" OFF)
 set(ATSFS_SANITIZE "" CACHE STRING "Value for -fsanitize=")

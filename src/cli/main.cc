@@ -31,6 +31,9 @@ int run(int argument_count, char** arguments) {
   app.add_option("--chap-secret-file", login_options().chap_secret_file,
                  "A file whose first line is the CHAP secret")
       ->type_name("FILE");
+  // It lets a host mount on an array whose ports share a key; no gain in speed was measured. It is
+  // off because the host must then wait for every path, and so cannot rejoin while a controller is
+  // down. Turn it on when a mount says so. See journal/changing-paths.md.
   app.add_flag("--shared-registrations", login_options().device.shared_registrations,
                "The array gives several paths of a host one reservation key");
   app.add_option("--started-in", starting_directory())->group("");  // only a keeper gives it

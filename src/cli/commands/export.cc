@@ -89,9 +89,16 @@ Action define(CLI::App& app) {
       ->type_name("USER");
   app.add_flag("--read-only", options->served.read_only,
                "Share the image with other readers, and keep writers off it");
+  // A guest that QEMU cannot pause then sees no error at a takeover; that gain was not measured. It
+  // is off because P3 promises errors, and QEMU can neither stop nor migrate a guest whose requests
+  // wait. Turn it on where something runs `atsfs resume`, as the libvirt hook can. See
+  // journal/resume.md and journal/file-exports.md.
   app.add_flag(
       "--hold", options->served.holds,
       "If this host is fenced, keep requests waiting for 'atsfs resume' and do not fail them");
+  // A guest can then start while the last holder is still ending; that gain was not measured. It is
+  // off for a file because qemu-img takes the same locks, and would wait too. Turn it on for a file
+  // that only guests open. See journal/file-exports.md.
   add_duration_option(
       app, "--wait", options->served.wait,
       "How long a starting guest waits for a live host to let go (10s; for a file, 0s)");

@@ -45,8 +45,15 @@ Action define(CLI::App& app) {
   app.add_option("URL", options->url, "The LUN")->required();
   app.add_option("--label", format.label, "A name for the volume");
   app.add_flag("--force", format.force, "Overwrite a LUN that holds data, unless it is in use");
+  // It spares a format for timed fencing its wait for old writes, which --max-io-delay and the
+  // deadlines set; that was not measured. It is off because no look at a LUN shows that none is on
+  // its way. Give it for a LUN that the array has only just made. See
+  // journal/bugs/timed-format-lets-old-writes-in.md.
   app.add_flag("--new-lun", format.new_lun,
                "No host has ever used the LUN, so timed fencing need not wait for old writes");
+  // It spares the checks, whose time was not measured. It is off because an unfit array corrupts
+  // data, and because with no verdict every takeover resets the LUN. Give it only where the checks
+  // cannot run, and another LUN of the array has passed. See journal/shown-to-drain.md.
   app.add_flag("--skip-qualify", options->skip_qualify,
                "Do not test the LUN first. On one that is not fit, data can be corrupted");
   add_duration_option(app, "--grace", format.grace,
@@ -54,6 +61,9 @@ Action define(CLI::App& app) {
                       "takes it over (15s, or the stale window if that is shorter)");
   add_duration_option(app, "--stale-window", format.stale_window,
                       "How long a host may be silent before it is taken over in any case (120s)");
+  // Timed fencing serves a LUN that has no reservations. It is off because covering stalls of 90 s
+  // takes a failover from 16 to 114 s, and a longer stall still corrupts data. Turn it on only for
+  // such a LUN, with a known bound on its delays. See journal/timed-fencing.md.
   app.add_option("--fencing", options->fencing,
                  "How a dead host's writes are kept out. timed is safe only while no delay or "
                  "pause exceeds --max-io-delay (reservations)")

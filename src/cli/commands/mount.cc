@@ -241,11 +241,18 @@ Action define(CLI::App& app) {
   app.add_option("MOUNTPOINT", options->mountpoint, "A directory");
   app.add_option("--host", options->mount.host_name, "This host's name (that of the machine)")
       ->type_name("NAME");
+  // These two are for running by hand: the first without a service manager, which otherwise keeps
+  // the daemon and its log; the second to follow a problem, at the price of a longer log. Neither
+  // has a measured gain or cost, or a journal entry.
   app.add_flag("--background", options->background, "Return once mounted, and log to syslog");
   app.add_flag("--verbose", options->verbose, "Log more");
   app.add_option("--metrics", options->metrics,
                  fmt::format("Where Prometheus metrics are served, or off ({})", options->metrics))
       ->type_name("ADDRESS:PORT");
+  // With glusterfs, libvirt 9 takes the volume for shared and migrates its guests; there is nothing
+  // to measure. It is off because that name misleads other programs. Turn it on for a libvirt with
+  // no shared_filesystems, as Debian 12's. The choice has no journal entry; journal/file-exports.md
+  // has what it means for an export.
   app.add_option("--subtype", options->subtype,
                  "The mount's type is fuse.SUBTYPE. libvirt takes glusterfs for shared (atsfs)")
       ->check(CLI::IsMember({"atsfs", "glusterfs"}));
@@ -261,11 +268,19 @@ Action define(CLI::App& app) {
   app.add_option("--workers", options->workers,
                  "The most threads for busy guests (one for every four cores, up to one less than "
                  "the sessions, or to 8 on a kernel device)");
+  // It gets a test's light load onto the workers; no gain for guests was measured. It is off
+  // because a first write costs two more wake-ups there (journal/workers.md), and with eight
+  // workers most loads peak 8 to 40 MiB higher (journal/request-memory.md). Turn it on only in
+  // tests.
   app.add_flag("--eager-workers", options->eager_workers,
                "For testing: use the workers for every guest, busy or not")
       ->envname("ATSFS_EAGER_WORKERS");
   app.add_option("--pool-blocks", options->mount.pool_blocks,
                  "Zeroed blocks of 1 MiB to keep ready (by the size of the volume)");
+  // On an array that zeroes 1 GiB/s, it took 10,240 random first writes from 8.55 s to under 0.5.
+  // It is off where the zeros would take up space on a thin array, or cross the network; its gain
+  // there was not measured. Turn it on for such an array if new disks are slow, and that can be
+  // spared. See journal/zero-ahead.md.
   app.add_option_function<std::string>(
          "--zero-ahead",
          [options](const std::string& text) {
@@ -286,8 +301,14 @@ Action define(CLI::App& app) {
   add_duration_option(
       app, "--restart-wait", options->keeper.patience,
       "How long open files wait for a daemon that has died to be started again (20s)");
+  // It brings guests back after a power cut however late the array is; there is no figure. It is
+  // off so that a wrong URL fails at once. Turn it on for a mount at boot, as the package's unit
+  // does. See journal/whole-hosts.md.
   add_duration_option(app, "--wait-for-lun", options->wait_for_lun,
                       "How long to keep looking for a LUN that is not there yet (0s)");
+  // It lets a volume mount again after the array has lost its reservation; there is nothing to
+  // measure. It is off because nothing then keeps a paused host's writes out. Give it once, when
+  // every host is surely stopped. It has no journal entry: see docs/runbook.md.
   app.add_flag("--restore-reservation", options->mount.restore_reservation,
                "The array lost its reservation, and you have made sure that no host is running");
   add_examples(app, {"atsfs mount iscsi://san/iqn.2027-01.com.example:vms/0 /srv/vms",

@@ -79,6 +79,9 @@ Action define(CLI::App& app) {
       ->required();
   CLI::Option* list =
       app.add_flag("--list", options->list, "Only show the guests that are waiting");
+  // It clears away guests that can never run again; there is nothing to measure. It is off because
+  // it kills them, with whatever their memory holds. Give it once they run elsewhere.
+  // journal/binding-the-guest.md has why they are refused.
   app.add_flag("--end-taken", options->end_taken,
                "Kill each guest whose disk another host has taken")
       ->excludes(list);
