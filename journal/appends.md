@@ -83,6 +83,7 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
   two races of nanoseconds at once, so the tests hold the two rules that answer it: the bytes must match, and a seek in a crowd does not count. The limit cannot be put out of reach, for it is 65,535 at most.
   Not built: waiting until the crowd has gone, which capped guests can put off for ever.
 - Two inodes of one file have two locks. While a change through one may move the end, the other is not current.
+- A size that is too great is no safer than one that is too small: [the false size](bugs/false-size-after-a-resume.md) of a fenced file cost a guest its data.
 
 ## What remains
 

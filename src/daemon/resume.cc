@@ -50,6 +50,9 @@ Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest) {
   };
   guest.refusal = co_await volume->resume(std::move(handles), is_welcome, guest.refusal);
   for (StoppedDisk& disk : guest.disks) {
+    if (disk.settle && !guest.refusal) co_await disk.settle();
+  }
+  for (StoppedDisk& disk : guest.disks) {
     if (disk.conclude) disk.conclude(guest.refusal);
   }
 }

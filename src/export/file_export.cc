@@ -91,6 +91,7 @@ void FileExport::connect(FileDescriptor device, bool is_inherited) {
               .device = std::move(device),
               .is_inherited = is_inherited,
               .terms = {options().holds, options().wait, options().owner},
+              .path = options().path,
               .on_unmounted = [this] { was_unmounted_ = true, on_unmounted_(); }});
 }
 

@@ -4,13 +4,26 @@
 
 #include <algorithm>
 
+#include "base/hooks.h"
 #include "fuse/changes.h"
 #include "fuse/request.h"
 
 namespace atsfs::fuse {
 namespace {
 
+// What the caller has opened, if it has not asked for the attributes since. A truncate(2) would
+// have. So if there is one, the caller is still in its open, and nobody can close it.
+Opening* just_opened(Request request) {
+  Opening* latest = nullptr;
+  for (Opening* opening : request.filesystem.files.openings_on(request.inode, request.file())) {
+    if (opening->opener && opening->opener == request.header.pid)
+      opening->opener = 0, latest = opening;
+  }
+  return latest;
+}
+
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
+  just_opened(request);
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));
@@ -46,12 +59,21 @@ AttributeChanges to_changes(const struct stat& values, int which, WallTime now) 
   return changes;
 }
 
+// O_TRUNC comes as a truncate(2) just after its open. If the lease were given up between this and
+// the first write, a peer could slip in, and that write would be refused.
+Task<> pass_lease_to_opener(Request request) {
+  Opening* const opening = just_opened(request);
+  const bool must_keep_it = opening && guard("truncating_open_keeps_the_lease");
+  if (must_keep_it) (void)co_await opening->handle->prepare_change();  // else its first write asks
+}
+
 Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
   if (file_handle) {
     co_return co_await ftruncate_checked(request, request.opening(file_handle), size);
   }
   CO_ASSIGN(Opening* const opening, co_await request.open({}, right_to_write));
   const Status truncated = co_await truncate_as_told(request, *opening, size);
+  if (truncated && size == 0) co_await pass_lease_to_opener(request);
   Status closed = co_await request.filesystem.files.close(*opening);
   co_return truncated ? closed : truncated;
 }

@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t max_interrupted = 256;
 constexpr uint64_t guests_sector_bytes = 512;
+constexpr Duration patience_with_a_root = 10s;
 // The kernel cuts a write into pieces of so many pages, and a vector may use one byte of each.
 const uint64_t least_piece_bytes = max_request_bytes / getpagesize();
 
@@ -22,7 +23,8 @@ Task<Result<bool>> is_current(Filesystem& filesystem, Opening& opening) {
 }
 
 // Whether a write needs no judging. Those that do are judged in the kernel's order, although the
-// pieces of one may have overtaken each other in the wait for the lease.
+// pieces of one may have overtaken each other in the wait for the lease. And they wait for a resize
+// through another node, since nobody knows what end that will leave.
 Task<Result<bool>> is_trusted_in_turn(Filesystem& filesystem, Opening& opening, uint64_t request,
                                       uint64_t offset, bool may_append) {
   Node& node = filesystem.nodes.at(opening.node());
@@ -30,13 +32,27 @@ Task<Result<bool>> is_trusted_in_turn(Filesystem& filesystem, Opening& opening, 
   unjudged.insert(request);
   Result<bool> is_trusted = co_await is_current(filesystem, opening);
   if (is_trusted && (!may_append || offset < node.saved.least)) is_trusted = true;
-  while (is_trusted == false && *unjudged.begin() != request) {
+  auto end_is_unknown = [&] {
+    return opening.file.resizes > 0 && guard("append_waits_for_a_resize");
+  };
+  while (is_trusted == false && (*unjudged.begin() != request || end_is_unknown())) {
     co_await opening.file.judged.wait();
     is_trusted = co_await is_current(filesystem, opening);
   }
   unjudged.erase(request);
   opening.file.judged.notify_all();
   co_return is_trusted;
+}
+
+// For any change but a write.
+Nodes::Move begin_resize(Filesystem& filesystem, Opening& opening) {
+  OpenFile& file = opening.file;
+  ++file.resizes;
+  return {nullptr, [&file, move = filesystem.nodes.begin_move(opening.node())](void*) mutable {
+            move.reset();
+            --file.resizes;
+            file.judged.notify_all();
+          }};
 }
 
 void note_change(Filesystem& filesystem, Opening& opening) {
@@ -86,8 +102,11 @@ Task<Status> refuse(Filesystem& filesystem, Opening& opening, Change change) {
   }
   if (node.interrupted.size() == max_interrupted) node.interrupted.clear();
   node.interrupted[change] = size;
-  // As at its seek, or each of a guest's later writes would be made twice.
-  if (filesystem.files.is_qemus(opening) && !node.has_shrunk() && node.told == size)
+  // As at its seek, or each of a guest's later writes would be made twice. But a truncate would
+  // then be doubted afresh.
+  const bool stays_in_doubt = node.may_lag() && change.digest == 0;
+  if (filesystem.files.is_qemus(opening) && !node.has_shrunk() && node.told == size &&
+      !stays_in_doubt)
     filesystem.nodes.renew(opening.node(), size);
   co_return fail(Code::interrupted, "the end of this file has moved; make the call again");
 }
@@ -104,19 +123,49 @@ bool is_surely_placed(Node& node, Change change, uint64_t true_end) {
 
 // A peer's lookup goes by the last checkpoint. If that had the old size, the peer would take the
 // file to have shrunk under a descriptor that it opened later, and refuse its writes.
-Task<Status> truncate(Handle& handle, uint64_t size, RequestNote& note) {
+Task<Status> truncate(Request request, Opening& opening, uint64_t size) {
+  Handle& handle = *opening.handle;
   const bool shrinks = size < handle.size();
-  CO_TRY(co_await handle.truncate(size));
-  store_in_order(note.has_truncated, true);
+  Nodes::Move move = begin_resize(request.filesystem, opening);
+  const Status truncated = co_await handle.truncate(size);
+  note_change(request.filesystem, opening);
+  CO_TRY(truncated);
+  store_in_order(request.note.has_truncated, true);
+  move.reset();
   if (shrinks) (void)co_await handle.publish();  // else the next checkpoint does it
   co_return ok();
+}
+
+// Just after is_current(), unless an earlier daemon has made it.
+Task<Status> truncate_and_renew(Request request, Opening& opening, uint64_t size) {
+  Filesystem& filesystem = request.filesystem;
+  Status truncated;
+  if (!request.note.has_truncated) truncated = co_await truncate(request, opening, size);
+  CO_TRY(co_await end_change(filesystem, opening, truncated));
+  // The kernel never drops this answer.
+  if (follows_every_append(request, opening)) filesystem.nodes.renew(opening.node(), size);
+  if (filesystem.nodes.at(opening.node()).is_current() && opening.file.awaited_notices == 0)
+    filesystem.nodes.end_lag(opening.node());
+  co_return ok();
+}
+
+// An append that was placed by the false size gets the error of its handle, or another try. What
+// comes back to the same place was meant so.
+Task<Status> check_for_false_end(Filesystem& filesystem, Opening& opening, Change change) {
+  CO_TRY(co_await is_current(filesystem, opening));
+  Node& node = filesystem.nodes.at(opening.node());
+  if (has_come_back(node, change)) co_return ok();
+  co_await filesystem.size_refresher.take_back_false_size(opening.node());
+  if (node.interrupted.size() == max_interrupted) node.interrupted.clear();
+  node.interrupted[change] = past_every_read;
+  co_return fail(Code::interrupted, "this file has been resumed; make the call again");
 }
 
 }  // namespace
 
 Task<Result<Nodes::Move>> begin_change(Filesystem& filesystem, Opening& opening, uint64_t end) {
   CO_TRY(co_await is_current(filesystem, opening));
-  co_return end > opening.handle->size() ? filesystem.nodes.begin_move(opening.node()) : nullptr;
+  co_return end > opening.handle->size() ? begin_resize(filesystem, opening) : nullptr;
 }
 
 Task<> drop_changed_pages(Filesystem& filesystem, Opening& opening, ByteRange range) {
@@ -139,8 +188,10 @@ bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t
 
 Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
                            bool may_append) {
-  CO_TRY(check_range(offset, total_bytes(from)));
   Filesystem& filesystem = request.filesystem;
+  if (offset == past_every_read && filesystem.nodes.at(opening.node()).may_lag())
+    CO_TRY(co_await check_for_false_end(filesystem, opening, write_of(offset, from)));
+  CO_TRY(check_range(offset, total_bytes(from)));
   OpenFile& file = opening.file;
   CO_ASSIGN(const bool is_trusted,
             co_await is_trusted_in_turn(filesystem, opening, request.id, offset, may_append));
@@ -167,36 +218,48 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
   co_return written;
 }
 
+// An answer with the old size may be on its way, and the kernel would take it after the notice.
+Task<> pass_on_write(Filesystem& filesystem, Opening& opening, uint64_t end) {
+  Node& node = filesystem.nodes.at(opening.node());
+  const bool may_fall_short = end > node.bounds->sure && guard("kernel_hears_of_its_own_write");
+  if (!may_fall_short) co_return;
+  const std::optional<SeenSize> seen = leased_size(&opening.file);
+  const uint64_t size = seen ? filesystem.nodes.check(opening.node(), *seen) : end;
+  if (size == 0) co_return;
+  ++opening.file.awaited_notices;
+  co_await filesystem.size_refresher.raise(opening.node(), size, Answers::are_dropped);
+  --opening.file.awaited_notices;
+  node.bounds->sure = std::max(node.bounds->sure.load(), std::min(size, node.saved.size));
+}
+
 Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size) {
   Filesystem& filesystem = request.filesystem;
-  if (request.note.has_truncated) co_return co_await end_change(filesystem, opening, ok());
+  if (request.note.has_truncated) co_return co_await truncate_and_renew(request, opening, size);
   CO_ASSIGN(const bool is_trusted, co_await is_current(filesystem, opening));
   const uint64_t true_size = opening.handle->size();
   Node& node = filesystem.nodes.at(opening.node());
   const bool may_be_the_kernels = size <= node.saved.most && size != true_size;
-  if (!is_trusted && may_be_the_kernels) {
-    if (!has_come_back(node, {size})) {
-      co_return co_await refuse(filesystem, opening, {size});
-    }
+  const bool may_lag_there = node.may_lag() && size >= *node.saved.lags_from;
+  const bool is_doubted = !is_trusted || may_lag_there;
+  if (is_doubted && may_be_the_kernels && !has_come_back(node, {size})) {
+    co_return co_await refuse(filesystem, opening, {size});
   }
-  Nodes::Move move = filesystem.nodes.begin_move(opening.node());
-  const Status truncated = co_await truncate(*opening.handle, size, request.note);
-  CO_TRY(co_await end_change(filesystem, opening, truncated));
-  move.reset();
-  // The kernel never drops this answer.
-  if (follows_every_append(request, opening)) filesystem.nodes.renew(opening.node(), size);
-  co_return ok();
+  // It changes nothing now, and must not wait behind a change that will have moved the end.
+  const bool is_moving = opening.file.growing_writes > 0 || opening.file.resizes > 0;
+  if (is_doubted && size == true_size && is_moving && guard("undoing_cuts_no_later_growth")) {
+    // If that change is this node's own, an answer could set the kernel back behind it.
+    co_return may_lag_there ? fail(Code::interrupted, "this file is growing; make the call again")
+                            : ok();
+  }
+  co_return co_await truncate_and_renew(request, opening, size);
 }
 
 Task<Status> truncate_as_told(Request request, Opening& opening, uint64_t size) {
-  Filesystem& filesystem = request.filesystem;
-  if (request.note.has_truncated) co_return co_await end_change(filesystem, opening, ok());
-  CO_ASSIGN(const Nodes::Move move, co_await begin_change(filesystem, opening));
-  const Status truncated = co_await truncate(*opening.handle, size, request.note);
-  co_return co_await end_change(filesystem, opening, truncated);
+  if (!request.note.has_truncated) CO_TRY(co_await is_current(request.filesystem, opening));
+  co_return co_await truncate_and_renew(request, opening, size);
 }
 
-// Only the answer to a GETATTR lowers the kernel's size, and one comes just before each open.
+// A GETATTR comes just before each open, but the kernel may have dropped its answer.
 Task<Status> renew_unused_root(Request request) {
   Filesystem& filesystem = request.filesystem;
   auto is_due = [&] {
@@ -207,10 +270,19 @@ Task<Status> renew_unused_root(Request request) {
   const std::shared_ptr<Volume> volume = co_await request.volume();
   CO_ASSIGN(const Attributes found, co_await volume->attributes(request.file()));
   const uint64_t size = filesystem.nodes.check(request.inode, request.seen_size(found));
-  if (filesystem.nodes.at(request.inode).told > size || !is_due()) co_return ok();
+  const Node& node = filesystem.nodes.at(request.inode);
+  if (!is_due()) co_return ok();
+  if (node.has_shrunk() && guard("shrunk_root_is_seen_to_have_its_size")) {
+    const bool has_it =
+        co_await filesystem.size_refresher.lower(request.inode, size, patience_with_a_root);
+    if (!has_it || node.saved.size != size || !is_due()) co_return ok();
+  }
+  if (node.told > size) co_return ok();
   if (size > 0 && !co_await filesystem.size_refresher.raise(request.inode, size)) co_return ok();
   if (is_due() && !request.connection.stopping && guard("first_open_renews_a_root"))
     filesystem.nodes.renew(request.inode, size);
+  if (node.is_current() && filesystem.files.openings_on(request.inode, request.file()).empty())
+    filesystem.nodes.end_lag(request.inode);
   co_return ok();
 }
 

@@ -31,6 +31,8 @@ bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t
                   bool may_append);
 Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
                            bool may_append);
+// Before the answer to any write that has succeeded. It costs nothing unless the node may lag.
+Task<> pass_on_write(Filesystem& filesystem, Opening& opening, uint64_t end);
 // Neither of these is made again by the next daemon, for others may have written since.
 Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size);
 // For truncate(2) and O_TRUNC, which the kernel never makes of its own accord.

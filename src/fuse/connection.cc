@@ -16,12 +16,13 @@ namespace {
 // A request that kills every daemon must not hold up the rest for ever.
 constexpr uint64_t max_inheritances = 16;
 
+// Not FUSE_CAP_ATOMIC_O_TRUNC: an open does not hold the inode's lock, and so is no match for an
+// append. The kernel then truncates by a request of its own.
 void negotiate(void*, fuse_conn_info* connection) {
-  connection->want =
-      connection->capable &
-      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-       FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_AUTO_INVAL_DATA);
-  connection->max_write = max_request_bytes;
+  connection->want = connection->capable &
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_POSIX_LOCKS |
+                      FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_AUTO_INVAL_DATA);
+  connection->max_read = connection->max_write = max_request_bytes;
   connection->max_background = connection->congestion_threshold = KernelWindow::widest;
   connection->time_gran = 1;
 }
@@ -61,8 +62,10 @@ Status Connection::open(const std::string& where, std::string mount_options) {
   ATSFS_ASSERT(!session_);
   fuse_set_log_func(log_for_libfuse);
   std::string program = "atsfs";
-  char* words[] = {program.data(), mount_options.data(), nullptr};
-  fuse_args arguments = FUSE_ARGS_INIT(mount_options.empty() ? 1 : 2, words);
+  // Nothing else bounds a read into the kernel's own memory, as by insmod.
+  std::string max_read = fmt::format("-omax_read={}", max_request_bytes);
+  char* words[] = {program.data(), max_read.data(), mount_options.data(), nullptr};
+  fuse_args arguments = FUSE_ARGS_INIT(mount_options.empty() ? 2 : 3, words);
   fuse_lowlevel_ops operations = all_operations();
   session_ = fuse_session_new(&arguments, &operations, sizeof operations, this);
   fuse_opt_free_args(&arguments);
@@ -147,8 +150,8 @@ Task<bool> Connection::hold(Opening& opening, RequestNote& note) {
   co_return !opening.handle->is_suspended();
 }
 
-Task<> Connection::raise_size(uint64_t node, uint64_t size) {
-  return filesystem.notices.raise_size(device_, node, size);
+Task<> Connection::raise_size(uint64_t node, uint64_t size, Answers answers) {
+  return filesystem.notices.raise_size(device_, node, size, answers);
 }
 
 }  // namespace atsfs::fuse

@@ -3,6 +3,7 @@
 // core's, but for what says otherwise.
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -12,6 +13,7 @@
 #include "fuse/kept_requests.h"
 #include "fuse/kernel_window.h"
 #include "machine/process.h"
+#include "restart/notices.h"
 
 struct fuse_session;
 
@@ -52,12 +54,13 @@ class Connection {
   Task<bool> hold(Opening& opening, RequestNote& note);
   bool is_holding(const Opening& opening) const;
   // Returns once the kernel has taken the notice.
-  virtual Task<> raise_size(uint64_t node, uint64_t size);
+  virtual Task<> raise_size(uint64_t node, uint64_t size, Answers answers);
 
   Filesystem& filesystem;
   const ConnectionNumber number;
-  const Terms terms;    // for any thread
-  KernelWindow window;  // likewise
+  const Terms terms;           // for any thread
+  KernelWindow window;         // likewise
+  std::filesystem::path path;  // where it is mounted
   bool stopping = false;
 
   // While libfuse routes a request: the request, and then the operation that has taken it along.

@@ -95,8 +95,8 @@ class MountRequest final : public FrontEnd {
       if (connection_.is_the_mount())
         filesystem_.host.workers().note_mount_request(the_core, guest_request.bytes,
                                                       guest_request.took);
-      if (!opening().shared.least_size)
-        filesystem_.files.share(opening(), filesystem_.nodes.find(opening().node())->least_size);
+      if (!opening().shared.bounds)
+        filesystem_.files.share(opening(), filesystem_.nodes.find(opening().node())->bounds);
     }
     if (is_read()) co_await answer_read(status);
     memory_.drop();
@@ -106,6 +106,7 @@ class MountRequest final : public FrontEnd {
   // Returns whether it has been held until a resume, and is to be made again.
   Task<bool> conclude_workers_write(const Status& status) {
     co_await drop_changed_pages(filesystem_, opening(), request_.range());
+    if (status) co_await pass_on_write(filesystem_, opening(), request_.offset + request_.bytes);
     if (status) co_return false;
     report(status.error());
     co_return co_await connection_.hold(opening(), request_.buffer.note);
@@ -166,6 +167,7 @@ class MountRequest final : public FrontEnd {
       changed.first = 0;  // the page with the kernel's old end may be anywhere
     }
     if (!opening.file.pages->is_empty()) co_await drop_changed_pages(filesystem_, opening, changed);
+    if (status) co_await pass_on_write(filesystem_, opening, request_.offset + request_.bytes);
     if (status && request_.is_synchronous()) status = co_await opening.handle->sync();
     co_return status;
   }
@@ -221,8 +223,8 @@ std::optional<DataRequest> DataRequest::parse(KeptRequests::Buffer& buffer) {
 
 bool DataRequest::needs_no_order(const SharedOpening& shared) const {
   if (operation != Operation::write || !may_append(shared.is_qemus)) return true;
-  return shared.least_size && (offset + bytes <= shared.least_size->load() ||
-                               !guard("worker_leaves_appends_to_the_core"));
+  return shared.bounds &&
+         (offset + bytes <= shared.bounds->least || !guard("worker_leaves_appends_to_the_core"));
 }
 
 // RWF_APPEND leaves no trace in a request, but QEMU never uses it. We rely on that only where we
@@ -286,7 +288,8 @@ Task<> serve_on_worker(Connection& connection, KeptRequests::Kept kept, DataRequ
   if (stayed_here && ours.is_write()) {           // it is durable, as O_DSYNC asks
     if (guard("workers_write_is_published")) ++*opening.changes;
     const bool has_pages_to_drop = !opening.is_qemus && !opening.pages->is_empty();
-    if (has_pages_to_drop || !status) {
+    const bool may_lag = !opening.bounds || request.offset + request.bytes > opening.bounds->sure;
+    if (has_pages_to_drop || may_lag || !status) {
       const bool is_resumed =
           co_await run_on(core, here, [&] { return ours.conclude_workers_write(status); });
       if (is_resumed) co_return co_await run_on(core, here, on_the_core);

@@ -41,6 +41,7 @@ FileConnection::FileConnection(Filesystem& shared, std::deque<Desk>& desks, Setu
       tasks_(shared.host.loop()),
       notices_(shared.host.loop()) {
   ATSFS_ASSERT(!is_the_mount());
+  path = std::move(setup.path);
   ATSFS_ASSERT(open(fmt::format("/dev/fd/{}", setup.device.release())));
 }
 
@@ -65,14 +66,14 @@ Task<> FileConnection::stop() {
 
 // The notice waits for the file's last page, whose read may stand behind the very writes that wait
 // for the notice.
-Task<> FileConnection::raise_size(uint64_t, uint64_t size) {
+Task<> FileConnection::raise_size(uint64_t, uint64_t size, Answers answers) {
   if (stopping) co_return;
   EventLoop& core = filesystem.host.loop();
   const TimerId patience = core.schedule(patience_with_a_notice, [this] {
     must_read_on_ = guard("late_notice_has_its_connection_read");
     tasks_.spawn(wake_reader());
   });
-  notices_.spawn(Connection::raise_size(FUSE_ROOT_ID, size));
+  notices_.spawn(Connection::raise_size(FUSE_ROOT_ID, size, answers));
   (void)co_await notices_.join();
   core.cancel(patience);
   must_read_on_ = false;

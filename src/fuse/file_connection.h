@@ -39,6 +39,7 @@ class FileConnection final : public Connection, WorkerPool::Queue {
     FileDescriptor device;
     bool is_inherited = false;  // so what is kept under its number is about it
     Terms terms;
+    std::filesystem::path path;
     std::function<void()> on_unmounted;  // by someone else
   };
 
@@ -53,7 +54,7 @@ class FileConnection final : public Connection, WorkerPool::Queue {
  private:
   using Lane = ImageQueue::Lane;
 
-  Task<> raise_size(uint64_t node, uint64_t size) override;
+  Task<> raise_size(uint64_t node, uint64_t size, Answers answers) override;
   void move_to(ThreadId thread) override;
   ThreadId destination() const override { return destination_; }
 

@@ -10,7 +10,7 @@ namespace {
 
 uint32_t rights_for(int flags) {
   const bool reads = (flags & O_ACCMODE) != O_WRONLY;
-  const bool writes = (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC);
+  const bool writes = (flags & O_ACCMODE) != O_RDONLY;
   return (reads ? right_to_read : 0) | (writes ? right_to_write : 0);
 }
 
@@ -20,19 +20,14 @@ Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
             co_await request.open({.is_synchronous = bool(info.flags & O_DSYNC)},
                                   rights_for(info.flags)));
   CO_TRY(co_await request.assign_to_caller(*opening, info.flags));
-  if (info.flags & O_TRUNC) {
-    const Status truncated = co_await truncate_as_told(request, *opening, 0);
-    if (!truncated) {
-      (void)co_await request.filesystem.files.close(*opening);
-      co_return truncated;
-    }
-  }
+  co_await request.filesystem.size_refresher.take_back_false_size(request.inode);
   if ((info.flags & O_ACCMODE) != O_RDONLY) {
     if (const Status admitted = opening->file.locks->check_open_to_writers(); !admitted) {
       (void)co_await request.filesystem.files.close(*opening);
       co_return admitted;
     }
     opening->handle->open_for_writing();
+    opening->opener = request.header.pid;
   }
   co_return co_await request.reply_opened(*opening);
 }

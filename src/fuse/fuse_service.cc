@@ -97,7 +97,8 @@ class FuseService final : public Service {
 
   void note_fence() override { filesystem_->files.note_fence(); }
   void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
-    filesystem_->files.list_stopped_disks(disks);
+    filesystem_->files.list_stopped_disks(
+        disks, std::bind_front(&SizeRefresher::take_back_false_size, &filesystem_->size_refresher));
   }
 
  private:
@@ -121,6 +122,7 @@ class FuseService final : public Service {
                             : mount_.mountpoint().string();
     TRY(connection_->open(where, mount_options(options_)));
     if (!mount_.is_mounted()) TRY(mount_.begin(connection_->device()));
+    connection_->path = mount_.mountpoint();
     TRY(mount_.page_expiry().open());
     filesystem_->page_expiry = &mount_.page_expiry();
     return ok();

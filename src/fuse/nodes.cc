@@ -13,7 +13,8 @@ constexpr uint64_t next_attempt = uint64_t(1) << 48;  // between requests and co
 Nodes::Nodes(KeptRecords& kept) : kept_(kept) {
   for (const auto& [id, saved] : kept.all<Node::Saved>(Shelf::nodes)) {
     nodes_[id].saved = saved;
-    *nodes_[id].least_size = saved.least;
+    nodes_[id].bounds->least = saved.least;
+    nodes_[id].bounds->sure = saved.lags_from.value_or(UINT64_MAX);
     if (saved.is_current) current_.emplace(saved.file, id);
   }
 }
@@ -60,9 +61,13 @@ uint64_t Nodes::look_up(uint64_t request, FileId file, const SeenSize& seen) {
         .known_at = seen.asked_at};
     renew(id, seen.bytes);
   }
+  note_lookup(id);
+  return id;
+}
+
+void Nodes::note_lookup(uint64_t id) {
   ++nodes_.at(id).saved.lookups;
   save(id);
-  return id;
 }
 
 void Nodes::forget(uint64_t id, uint64_t lookups) {
@@ -104,10 +109,32 @@ void Nodes::renew(uint64_t id, uint64_t size) {
       moving_.contains(node.saved.file) && guard("moving_end_makes_no_node_current");
   if (end_may_be_moving) return;
   node.saved.is_current = true;
+  // Another node's change may have begun and ended since `size` was seen.
+  if (guard("renewed_node_is_compared_again")) node.saved.checked_in.reset();
   current_.emplace(node.saved.file, id);
   node.interrupted.clear();
   node.next_piece.reset();
   set_size(id, size);
+}
+
+void Nodes::begin_lag(Node& node) {
+  node.saved.lags_from = std::min(node.saved.lags_from.value_or(UINT64_MAX), node.saved.size);
+  node.bounds->sure = std::min(node.bounds->sure.load(), node.saved.size);
+}
+
+void Nodes::end_lag(uint64_t id) {
+  Node& node = nodes_.at(id);
+  if (node.saved.has_a_false_size) return;  // its notice may land at any time
+  node.saved.lags_from.reset();
+  node.bounds->sure = UINT64_MAX;
+  save(id);
+}
+
+void Nodes::set_false_size(uint64_t id, bool may_have_one) {
+  Node& node = nodes_.at(id);
+  node.saved.has_a_false_size = may_have_one;
+  if (may_have_one) begin_lag(node);
+  save(id);
 }
 
 uint64_t Nodes::pass(uint64_t id, uint64_t offset) {
@@ -158,8 +185,10 @@ void Nodes::outdate(uint64_t id) {
 
 void Nodes::set_size(uint64_t id, uint64_t size) {
   Node& node = nodes_.at(id);
-  if (size < node.saved.size) node.interrupted.clear();  // the kernel's size may fall with it
-  node.saved.size = size;
+  if (size < std::exchange(node.saved.size, size)) {
+    node.interrupted.clear();  // the kernel's size may fall with it
+    begin_lag(node);
+  }
   node.heard = node.is_current() ? size : std::min(node.heard, size);
   node.saved.least = node.is_current() ? size : std::min(node.saved.least, size);
   node.saved.most = node.is_current() ? size : std::max(node.saved.most, size);
@@ -169,7 +198,7 @@ void Nodes::set_size(uint64_t id, uint64_t size) {
 void Nodes::save(uint64_t id) {
   const Node& node = nodes_.at(id);
   ATSFS_ASSERT(node.is_current() == current_.contains({node.saved.file, id}));
-  *node.least_size = node.saved.least;
+  node.bounds->least = node.saved.least;
   kept_.put(Shelf::nodes, id, node.saved);
 }
 

@@ -5,10 +5,23 @@
 // file's size changes in any way but through that node. Then it is *old*, and the next lookup makes
 // a new node, and with it a new inode in the kernel. See journal/appends.md.
 //
+// So one file can have several inodes here: old ones, a current one, and the root of each export.
+// Each has a size and a lock of its own, and the kernel orders nothing between them. We do.
+//
+// A size that is too great does other harm. The kernel takes an asynchronous write below it for an
+// overwrite, and neither waits for that nor follows it with its size. If a stat brings the size
+// down meanwhile, it stays short of the write: reads there find nothing, and the next undoing cuts
+// it off. So a node *may lag* once its file has shrunk, or it has been given a false size.
+//
 // Invariants:
-// - The kernel's size for a current node is the one that we saw last.
-// - Its size for an old node lies among those that we have seen since it was current.
+// - The kernel's size for a current node is the one that we saw last, and for an old node it lies
+//   among those that we have seen since it was current. The one exception is marked as false, and
+//   is taken back when somebody can use the node again (size_refresher.h).
 // - While a change through one node may move the end, no other node of that file is current.
+// - A node that has become current is compared with the file before its next change.
+// - Whatever is judged by the true end is judged by the end that all admitted changes will leave.
+// - No write is answered while the kernel's size for its node could stay short of it.
+// - A truncate that could be the kernel's own, to a size that may be wrong, cuts nothing.
 #pragma once
 
 #include <map>
@@ -43,6 +56,8 @@ struct Node {
     uint64_t size = 0;                    // the last that was seen
     uint64_t least = 0, most = 0;         // that the kernel may have
     std::optional<WriteMark> checked_in;  // while the file has this mark, no peer has changed it
+    std::optional<uint64_t> lags_from;    // if it may lag: the least size at which it could stay
+    bool has_a_false_size = false;        // or may have
     bool is_current = false;
     bool was_cached = false;  // some time: the next daemon must sweep it
   } saved;
@@ -55,10 +70,11 @@ struct Node {
   std::set<uint64_t> unjudged;             // requests to write
   std::map<Change, uint64_t> interrupted;  // each with the file's size at the time
   std::optional<uint64_t> next_piece;      // where the write that was last refused would go on
-  // `saved.least`, for the workers. What is written below it is no append.
-  std::shared_ptr<std::atomic<uint64_t>> least_size = std::make_shared<std::atomic<uint64_t>>();
+  std::weak_ptr<void> asker;               // a child that makes the kernel ask for the size
+  std::shared_ptr<SizeBounds> bounds = std::make_shared<SizeBounds>();  // for the workers too
 
   bool is_current() const { return saved.is_current; }
+  bool may_lag() const { return saved.lags_from.has_value(); }
   bool has_shrunk() const { return saved.size < saved.most; }
 };
 
@@ -80,6 +96,7 @@ class Nodes {
 
   // On the mount: a current node of the file, or a new one that is named after `request`.
   uint64_t look_up(uint64_t request, FileId file, const SeenSize& seen);
+  void note_lookup(uint64_t id);
   void forget(uint64_t id, uint64_t lookups);
 
   // Before every change. Returns the size to go by.
@@ -89,6 +106,10 @@ class Nodes {
   // The kernel has `size`, and has sent all that it placed by an earlier one. This does nothing
   // while such a write has yet to be judged.
   void renew(uint64_t id, uint64_t size);
+
+  // The kernel is sure to have the true size, and has sent all that it placed by a greater one.
+  void end_lag(uint64_t id);
+  void set_false_size(uint64_t id, bool may_have_one);
 
   // Before the kernel's size is raised to what this returns: the most that it may have, but not
   // `offset`.
@@ -106,6 +127,7 @@ class Nodes {
   std::vector<uint64_t> current_of(FileId file) const;
   void set_size(uint64_t id, uint64_t size);
   void outdate(uint64_t id);
+  static void begin_lag(Node& node);
   void save(uint64_t id);
 
   KeptRecords& kept_;

@@ -171,8 +171,8 @@ void OpenFiles::forget_seek(Opening& opening) {
   if (std::exchange(opening.marks.sought_end, std::nullopt)) keep(opening);
 }
 
-void OpenFiles::share(Opening& opening, LeastSize least_size) {
-  update_shared(opening, {.least_size = std::move(least_size)});
+void OpenFiles::share(Opening& opening, SharedBounds bounds) {
+  update_shared(opening, {.bounds = std::move(bounds)});
 }
 
 void OpenFiles::update_shared(Opening& opening, SharedOpening shared) {
@@ -233,7 +233,7 @@ Task<Status> OpenFiles::drop(Opening& opening) {
   file.openings.remove_if([&](const Opening& other) { return &other == &opening; });
   file.changed.notify_all();
   if (file.openings.empty()) {
-    ATSFS_ASSERT(file.growing_writes == 0 && file.awaited_notices == 0);
+    ATSFS_ASSERT(file.growing_writes == 0 && file.resizes == 0 && file.awaited_notices == 0);
     files_.erase(id);
   }
   co_return status;
@@ -325,7 +325,8 @@ void OpenFiles::note_fence() {
   }
 }
 
-void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks) {
+void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
+                                   std::function<Task<>(uint64_t)> settle) {
   for (auto& [id, file] : files_) {
     for (Opening& opening : file.openings) {
       if (opening.closing || !opening.handle->is_suspended()) continue;
@@ -342,6 +343,7 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks) {
                        .file = id,
                        .is_guests = is_guests(opening),
                        .attach = attach,
+                       .settle = std::bind_front(settle, opening.node()),
                        .conclude = conclude});
     }
   }

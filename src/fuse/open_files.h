@@ -53,6 +53,7 @@ struct Opening {
   uint64_t published_changes = 0;
   bool closing = false;
   bool closes_a_lease = false;
+  uint32_t opener = 0;     // the thread that has opened it to write, if this daemon has seen that
   SharedOpening shared{};  // as the other threads have it
   MountPins::Pin pin{};    // if it is an export's, which umount cannot see
 
@@ -81,9 +82,10 @@ struct OpenFile {
   UserQuota::Charges charges;
   Semaphore lock_changes;  // held while a change of locks waits for its lease
   Signal changed;          // a lock or an opening has gone, or a resume has ended
-  Signal judged;           // a write has been: see changes.h
+  Signal judged;           // a write has been, or a resize has ended: see changes.h
   uint64_t growing_writes = 0, growing_to = 0;  // those under way, and the furthest end
-  uint64_t awaited_notices = 0;                 // by changes that are about to be interrupted
+  uint64_t resizes = 0;                         // the other changes under way that may move the end
+  uint64_t awaited_notices = 0;                 // by changes that are about to be answered
 };
 
 class OpenFiles {
@@ -115,7 +117,7 @@ class OpenFiles {
   void note_seek(Opening& opening, uint64_t end);
   void forget_seek(Opening& opening);
   // Lets workers tell its overwrites from appends.
-  void share(Opening& opening, LeastSize least_size);
+  void share(Opening& opening, SharedBounds bounds);
   const SharedOpenings& shared() const { return shared_; }  // for any thread
   // Drops its locks at once, then its leases, then the Opening itself.
   Task<Status> close(Opening& opening);
@@ -135,7 +137,8 @@ class OpenFiles {
   // Its requests are held no longer.
   void give_up_on(Opening& opening);
   void note_fence();
-  void list_stopped_disks(std::vector<StoppedDisk>& disks);
+  // `settle` is given the node of each that has been resumed.
+  void list_stopped_disks(std::vector<StoppedDisk>& disks, std::function<Task<>(uint64_t)> settle);
   UserQuota& quota() { return quota_; }
   // For one more opening: of that file, or of a new one.
   Status check_room(uint32_t user, FileId id = {}) const;

@@ -148,6 +148,15 @@ Status Request::reply_entry(const Attributes& found) const {
   return ok();
 }
 
+Status Request::reply_node(uint64_t node, const Attributes& found) const {
+  if (!filesystem.nodes.find(node)) return reply_errno(ENOENT);
+  fuse_entry_out entry{.nodeid = node, .attr = to_kernel(found)};
+  entry.attr.size = filesystem.nodes.tell(node, seen_size(found));
+  filesystem.nodes.note_lookup(node);
+  if (!send(raw, entry)) filesystem.nodes.forget(node, 1);
+  return ok();
+}
+
 Status Request::reply_attributes(const Attributes& found) const {
   Attributes attributes = found;
   if (filesystem.nodes.find(inode)) {

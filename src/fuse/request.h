@@ -94,6 +94,7 @@ class Request {
   Status reply_done() const { return reply_errno(0); }
   void reply_error(const Error& error, std::string_view name = "") const;
   Status reply_entry(const Attributes& found) const;
+  Status reply_node(uint64_t node, const Attributes& found) const;  // even if it is old
   Status reply_attributes(const Attributes& found) const;
   // With the attributes of a file that was created. Closes the opening if the caller has gone.
   Task<Status> reply_opened(Opening& opening, const Attributes* created = nullptr) const;

@@ -17,8 +17,12 @@ namespace atsfs::fuse {
 
 class CachedPages;
 
-// The least size that the kernel may have for a file. No append starts before it.
-using LeastSize = std::shared_ptr<const std::atomic<uint64_t>>;
+// What we know of the kernel's size for a node (nodes.h).
+struct SizeBounds {
+  std::atomic<uint64_t> least = 0;          // that it may have: no append starts before this
+  std::atomic<uint64_t> sure = UINT64_MAX;  // it may fall short of a write that ends beyond this
+};
+using SharedBounds = std::shared_ptr<const SizeBounds>;
 
 struct SharedOpening {
   bool is_guests_disk = false;
@@ -26,7 +30,7 @@ struct SharedOpening {
   GuestDisk* disk = nullptr;
   std::atomic<uint64_t>* changes = nullptr;
   const CachedPages* pages = nullptr;
-  LeastSize least_size;  // null until the core has served a request
+  SharedBounds bounds;  // null until the core has served a request
 
   bool operator==(const SharedOpening&) const = default;
 };

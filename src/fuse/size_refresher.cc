@@ -1,21 +1,50 @@
 #include "fuse/size_refresher.h"
 
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <charconv>
+
 #include "base/hooks.h"
-#include "layout/geometry.h"
+#include "machine/child_call.h"
 
 namespace atsfs::fuse {
 namespace {
 
 constexpr Duration refresh_interval = 500ms;
-// For a file that nobody here can read any more. Its reads then reach us, and get their error.
-constexpr uint64_t past_every_read = max_file_bytes + 1;
+constexpr Duration patience_with_a_false_size = 2s;  // a resume waits for so long
+constexpr int most_questions = 16;
 
-bool is_cut_off(const OpenFile& file) {
-  return std::ranges::all_of(file.openings,
-                             [](const Opening& opening) { return opening.handle->is_suspended(); });
+// In a child. The kernel drops an answer that has crossed another request, and does not say so. But
+// it shows what it has. Returns an errno, or 0.
+int ask_until_at_most(const char* path, FileId file, uint64_t size) {
+  open_how how{.flags = O_PATH, .resolve = RESOLVE_NO_SYMLINKS};
+  const FileDescriptor inode(int(syscall(SYS_openat2, AT_FDCWD, path, &how, sizeof how)));
+  if (!inode) return errno;
+  for (int questions = 0; questions < most_questions; ++questions) {
+    struct statx found;
+    for (int source : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
+      if (statx(inode.number(), "", AT_EMPTY_PATH | source, STATX_SIZE | STATX_INO, &found) != 0)
+        return errno;
+    }
+    if (found.stx_ino != file.inode_number()) return ESTALE;
+    if (found.stx_size <= size) return 0;
+  }
+  return EAGAIN;
 }
 
+std::string name_of(uint64_t node) { return fmt::format("{:0{}}", node, max_name_bytes + 1); }
+
 }  // namespace
+
+std::optional<uint64_t> node_named(std::string_view name) {
+  uint64_t node = 0;
+  if (name.size() <= max_name_bytes) return std::nullopt;
+  std::from_chars(name.data(), name.data() + name.size(), node);
+  return name == name_of(node) ? std::optional(node) : std::nullopt;
+}
 
 std::optional<SeenSize> leased_size(const OpenFile* file) {
   if (!file) return std::nullopt;
@@ -74,19 +103,69 @@ Task<> SizeRefresher::sweep(std::shared_ptr<CachedPages> pages) { co_await pages
 Task<> SizeRefresher::refresh(FileId file) {
   if (!files_.find(file)) co_return;
   const std::optional<SeenSize> seen = co_await find_size(file);
-  const bool kernel_must_hear =
-      seen && files_.find(file) && guard("kernel_hears_of_a_peers_growth");
+  const bool kernel_must_hear = files_.find(file) && guard("kernel_hears_of_a_peers_growth");
   if (!kernel_must_hear) co_return;
   std::set<uint64_t> ids;
   for (const Opening& opening : files_.find(file)->openings) ids.insert(opening.node());
   for (uint64_t id : ids) {
     const Node* node = nodes_.find(id);
     if (!node) continue;
-    const bool has_ended = seen->bytes == past_every_read;
-    const uint64_t size =
-        has_ended ? seen->bytes : nodes_.check(id, leased_size(files_.find(file)).value_or(*seen));
-    if (size > node->heard && (has_ended || !node->is_current())) co_await raise(id, size);
+    if (is_cut_off(id) || (seen && seen->bytes == past_every_read)) {
+      co_await give_false_size(id);
+    } else if (seen) {
+      if (node->saved.has_a_false_size && node->asker.expired() && !stopping_)
+        task_.spawn(take_back_false_size(id));
+      const uint64_t size = nodes_.check(id, leased_size(files_.find(file)).value_or(*seen));
+      if (size > node->heard && !node->is_current()) co_await raise(id, size);
+    }
   }
+}
+
+bool SizeRefresher::is_cut_off(uint64_t node) const {
+  const std::vector<Opening*> openings = files_.openings_on(node, nodes_.file_of(node));
+  return !openings.empty() && std::ranges::all_of(openings, [](const Opening* opening) {
+    return opening->handle->is_suspended();
+  });
+}
+
+// Its reads then reach us, and get their error.
+Task<> SizeRefresher::give_false_size(uint64_t id) {
+  const bool is_due =
+      nodes_.at(id).heard < past_every_read && guard("read_at_the_end_gets_its_error");
+  if (!is_due) co_return;
+  nodes_.set_false_size(id, true);
+  co_await raise(id, past_every_read);
+  if (nodes_.find(id)) nodes_.set_false_size(id, true);  // it may have been taken back too early
+}
+
+Task<> SizeRefresher::take_back_false_size(uint64_t id) {
+  const Node* node = nodes_.find(id);
+  const bool is_due = node && node->saved.has_a_false_size && guard("false_size_is_taken_back");
+  if (!is_due) co_return;
+  const bool is_gone = co_await lower(id, max_file_bytes, patience_with_a_false_size);
+  // Unless another fence has come meanwhile.
+  if (is_gone && nodes_.find(id) && nodes_.at(id).heard < past_every_read)
+    nodes_.set_false_size(id, false);
+}
+
+// A user's path can keep a child for ever, so a node has only one at a time.
+Task<bool> SizeRefresher::lower(uint64_t id, uint64_t size, Duration patience) {
+  EventLoop& core = host_.loop();
+  const Instant deadline = core.now() + patience;
+  co_await wait_for_notice(id);
+  while (nodes_.find(id) && !nodes_.at(id).asker.expired()) {
+    if (core.now() > deadline) co_return false;
+    co_await core.sleep(1ms);
+  }
+  const auto connection = connections_.find(connection_of(id));
+  if (stopping_ || !nodes_.find(id) || connection == connections_.end()) co_return false;
+  const auto path = std::make_shared<std::filesystem::path>(connection->second->path);
+  if (connection->second->is_the_mount()) *path /= name_of(id);
+  nodes_.at(id).asker = path;
+  const int error = co_await ask_a_child(core, patience, [=, file = nodes_.file_of(id)] {
+    return ask_until_at_most(path->c_str(), file, size);
+  });
+  co_return error == 0;
 }
 
 Task<> SizeRefresher::pass_on_growth(uint64_t id, const SeenSize& seen) {
@@ -99,17 +178,17 @@ Task<> SizeRefresher::pass_on_growth(uint64_t id, const SeenSize& seen) {
 }
 
 Task<std::optional<SeenSize>> SizeRefresher::find_size(FileId file) {
-  const bool tells_of_errors = guard("read_at_the_end_gets_its_error");
-  if (tells_of_errors && is_cut_off(*files_.find(file))) co_return SeenSize{past_every_read};
+  auto is_suspended = [](const Opening& opening) { return opening.handle->is_suspended(); };
+  if (std::ranges::all_of(files_.find(file)->openings, is_suspended)) co_return std::nullopt;
   if (const std::optional<SeenSize> size = leased_size(files_.find(file))) co_return size;
   const Instant asked_at = host_.loop().now();
   const std::shared_ptr<Volume> volume = host_.volume();
   const Result<Attributes> attributes = co_await volume->attributes(file);
-  if (tells_of_errors && failed_with(attributes, Code::stale)) co_return SeenSize{past_every_read};
+  if (failed_with(attributes, Code::stale)) co_return SeenSize{past_every_read};
   co_return attributes ? std::optional(SeenSize{attributes->size, asked_at}) : std::nullopt;
 }
 
-Task<bool> SizeRefresher::raise(uint64_t node, uint64_t size) {
+Task<bool> SizeRefresher::raise(uint64_t node, uint64_t size, Answers answers) {
   if (const OpenFile* file = files_.find(nodes_.file_of(node))) {
     const std::shared_ptr<CachedPages> pages = file->pages;
     co_await pages->drop_old_end(notices_, node);
@@ -120,7 +199,7 @@ Task<bool> SizeRefresher::raise(uint64_t node, uint64_t size) {
   nodes_.at(node).told = nodes_.at(node).heard = size;
   ATSFS_ASSERT(!being_raised_);
   being_raised_ = node;
-  co_await connection->second->raise_size(node, size);
+  co_await connection->second->raise_size(node, size, answers);
   being_raised_.reset();
   co_return true;
 }

@@ -52,6 +52,7 @@ struct StoppedDisk {
   bool is_suspended = true;  // else it only stands in the way of its guest's other disks
   // Readies it for a resume in `volume`, without waiting.
   std::function<Result<Handle*>(std::shared_ptr<Volume> volume)> attach;
+  std::function<Task<>()> settle;  // once it is awake, and before its guest goes on; may be empty
   std::function<void(const std::optional<Refusal>&)> conclude;  // may be empty
 };
 

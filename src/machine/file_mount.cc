@@ -59,7 +59,8 @@ int mount_on_file(const FileDescriptor& file, const FileDescriptor& device, cons
       {"source", source},       {"subtype", subtype},
       {"fd", number},           {"rootmode", "100000"},
       {"user_id", "0"},         {"group_id", "0"},
-      {"allow_other", nullptr}, {"default_permissions", nullptr}};
+      {"allow_other", nullptr}, {"default_permissions", nullptr},
+      {"max_read", "1048576"}};  // fuse::max_request_bytes
   for (const auto& [key, value] : options) {
     const unsigned kind = value ? FSCONFIG_SET_STRING : FSCONFIG_SET_FLAG;
     if (fsconfig(context.number(), kind, key, value, 0) != 0) return errno;

@@ -34,6 +34,15 @@ void store_no_last_byte(int device, uint64_t inode, uint64_t size) {
   std::ignore = writev(device, parts, std::size(parts));
 }
 
+void drop_answers(int device, uint64_t inode) {
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out attributes;
+  } notice{.header = {.len = sizeof notice, .error = FUSE_NOTIFY_INVAL_INODE},
+           .attributes = {.ino = inode, .off = -1}};
+  std::ignore = write(device, &notice, sizeof notice);
+}
+
 void send_from_a_child(int mounts_device, int device, const std::function<void(int)>& notice) {
   keep_only(mounts_device);
   const FileDescriptor borrowed =
@@ -66,8 +75,11 @@ Task<> Notices::stop() {
   while (unsent_ > 0) co_await all_sent_.wait();
 }
 
-Task<> Notices::raise_size(int device, uint64_t node, uint64_t size) {
-  return send(size_parent_, device, [=](int copy) { store_no_last_byte(copy, node, size); });
+Task<> Notices::raise_size(int device, uint64_t node, uint64_t size, Answers answers) {
+  return send(size_parent_, device, [=](int copy) {
+    if (answers == Answers::are_dropped) drop_answers(copy, node);
+    store_no_last_byte(copy, node, size);
+  });
 }
 
 Task<> Notices::drop_pages(uint64_t node, ByteRange range) {

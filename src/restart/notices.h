@@ -17,6 +17,9 @@ namespace atsfs {
 // Waits for those of the pages that are being read, and drops them too.
 void tell_kernel_to_drop(int device, uint64_t node, ByteRange range);
 
+// What a notice that raises no size does to the answers about a node that are on their way.
+enum class Answers { stand, are_dropped };
+
 class Notices {
  public:
   explicit Notices(Runtime& runtime) : runtime_(runtime), all_sent_(runtime) {}
@@ -28,7 +31,7 @@ class Notices {
 
   // Each returns once the kernel has taken it. A size never queues behind pages.
   // A size may be for another connection, whose `device` is held open meanwhile.
-  Task<> raise_size(int device, uint64_t node, uint64_t size);
+  Task<> raise_size(int device, uint64_t node, uint64_t size, Answers answers);
   Task<> drop_pages(uint64_t node, ByteRange range);
 
  private:
