@@ -15,7 +15,9 @@ import pytest
 from floods import READ, WRITE, Requests
 from kernels import OldestKernel
 from test_guests_sizes import Qemu, create_image
+from test_restart import start_program  # noqa: F401
 
+from known_issues import expect, known_issue
 from mounted import KiB, MiB, doomed, fails_with, opened, run, succeeds
 from processes import ROOT, program, wait_until
 
@@ -327,6 +329,19 @@ def test_an_append_to_an_export_leaves_no_gap_after_a_shrink(make_scene):
 def test_without_its_guard_an_append_to_an_export_leaves_a_gap(make_scene):
     scene = make_scene(without="shrunk_root_is_seen_to_have_its_size")
     assert append_after_a_stat_has_crossed_a_shrink(scene) == b"AAAA" + bytes(4) + b"B"
+
+
+@known_issue("stat reads a stalled writer's journal only for a file that is open here")
+def test_stat_shows_what_a_stalled_writer_has_fsynced(make_scene, start_program):
+    scene = make_scene()
+    writer = start_program(scene.peer).do("f = os.open('file', os.O_RDWR | os.O_APPEND); os.write(f, b'B')")
+    wait_until(lambda: scene.peer.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    stall = scene.lab.san.fault("stall", host=scene.peer.name, op="write", sectors=f"{scene.root}+16")
+    try:
+        writer.do("os.write(f, b'C'); os.fsync(f)")
+        expect([scene.mount.stat().st_size, scene.export.stat().st_size] == [10, 10], "an old size")
+    finally:
+        scene.lab.san.clear(stall)
 
 
 def test_the_kernel_may_read_a_large_file_into_its_own_memory(make_scene, tmp_path):
