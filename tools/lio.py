@@ -54,7 +54,7 @@ until echo 1 > $disk/enable; do sleep 0.1; done  # refused while tcmu-runner is 
 """,
 }
 EXPORT = """
-echo atsfs-test > $disk/wwn/vpd_unit_serial
+cat /proc/sys/kernel/random/uuid > $disk/wwn/vpd_unit_serial
 group=/sys/kernel/config/target/iscsi/{target}/tpgt_1
 mkdir -p $group/lun/lun_0
 ln -s $disk $group/lun/lun_0/disk

@@ -6,8 +6,10 @@
 #include <asio/signal_set.hpp>
 #include <functional>
 
+#include "cli/daemons_device.h"
 #include "daemon/rejoiner.h"
 #include "machine/mount_table.h"
+#include "volume/attach.h"
 
 namespace atsfs::cli {
 namespace {
@@ -36,7 +38,7 @@ Task<> unregister_and_exit(Runtime& runtime, Device& device, int signal) {
 }
 
 Task<Result<int>> register_and_run(const ObserverWork& work, Runtime& runtime, Device& device) {
-  CO_TRY(co_await register_if_possible(device, make_key(KeyKind::observer, runtime.random())));
+  CO_TRY(co_await register_if_reserved(device, make_key(KeyKind::observer, runtime.random())));
   auto cleanup = std::make_shared<TaskGroup>(runtime);
   asio::signal_set signals(static_cast<EventLoop&>(runtime).context(), SIGINT, SIGTERM);
   signals.async_wait([&runtime, &device, cleanup](std::error_code cancelled, int signal) {
@@ -71,9 +73,10 @@ Result<Target> resolve_target(const std::string& argument) {
   ASSIGN(MountEntry mount, find_mount(argument));
   Result<Json> state = call_daemon(argument, {{"command", "state"}}, longest_wait_for_daemon);
   if (failed_with(state, Code::denied)) return fail(state.error());
+  OpenOptions& login = login_options();
+  login.is_daemon_down = !state;
   if (!state) return Target{.url = mount.source, .daemon_problem = state.error().message};
 
-  OpenOptions& login = login_options();
   if (login.initiator_name.empty()) login.initiator_name = state->value("initiator_name", "");
   if (login.chap_secret_file.empty()) login.chap_secret_file = state->value("chap_secret_file", "");
   login.device.shared_registrations |= state->value("shared_registrations", false);
@@ -83,6 +86,8 @@ Result<Target> resolve_target(const std::string& argument) {
 Task<Status> register_if_possible(Device& device, Key key) {
   const auto keys = co_await device.registered_keys();
   if (failed_with(keys, Code::unsupported)) co_return ok();
+  CO_ASSIGN(const bool is_registered, co_await register_if_reserved(device, key));
+  if (is_registered) co_return ok();
   co_return co_await device.register_key(key);
 }
 
@@ -95,6 +100,7 @@ Result<int> observe(const std::string& url, const ObserverWork& work) {
   EventLoop loop;
   OpenOptions options = options_for(url);
   options.read_only = true;
+  options.ask_daemon = open_through_daemon;
   return loop.run(open_and_run(loop, options, std::bind_front(register_and_run, std::cref(work))));
 }
 

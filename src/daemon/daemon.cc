@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/hooks.h"
+#include "daemon/lun_commands.h"
 #include "daemon/readings.h"
 #include "daemon/resume.h"
 #include "machine/mount_table.h"
@@ -63,6 +64,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options, SavedState& saved_state)
       stop_requested_(loop) {
   if (!options_.workers) workers_.use_at_most(default_workers(options_.device));
   add_volume_commands(*this);
+  add_lun_commands(*this);
   add_command("restart", restart);
   add_command("resume", make_resume_command(*this, [this] { return stopped_disks(); }));
 }

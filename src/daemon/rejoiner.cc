@@ -124,13 +124,12 @@ Task<Status> Rejoiner::add_path(std::string url) {
   OpenOptions probe = device_options_;
   probe.url = url;
   CO_ASSIGN(const std::string lun, co_await identify_lun(loop_, probe));
-  const DeviceInfo& ours = device().info();
-  if (lun != ours.description + std::string(ours.designators.begin(), ours.designators.end())) {
-    co_return fail(Code::invalid, "that is not a path to {}", ours.description);
+  if (lun != identity_of_lun(device())) {
+    co_return fail(Code::invalid, "that is not a path to {}", device().info().description);
   }
   if (fmt::format(",{},", device_options_.url).contains(fmt::format(",{},", url))) co_return ok();
   if (life_->ended) co_return fail(Code::not_ready, "this host is rejoining; try again");
-  CO_ASSIGN(auto path, make_further_path(loop_, life_->opened_with, url, life_->added_paths));
+  CO_ASSIGN(auto path, make_further_path(loop_, life_->opened_with, device(), url, life_->added_paths));
   CO_TRY(life_->device->add_path(std::move(path)));
   ++life_->added_paths;
   device_options_.url += "," + url;

@@ -34,6 +34,7 @@ class Rejoiner {
   // Of the latest incarnation that joined.
   std::shared_ptr<Volume> volume() const { return {life_, life_->volume.get()}; }
   const Device& device() const { return *life_->device; }
+  std::shared_ptr<Device> share_device() const { return {life_, life_->device.get()}; }
 
   uint64_t fences() const { return fences_; }
   uint64_t rejoins() const { return rejoins_; }

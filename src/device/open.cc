@@ -2,12 +2,14 @@
 
 #include <xxhash.h>
 
-#include <asio/local/stream_protocol.hpp>
 #include <fstream>
+#include <numeric>
 #include <sstream>
 
+#include "base/assert.h"
 #include "base/hooks.h"
 #include "device/iscsi/iscsi_path.h"
+#include "device/iscsi/name_lock.h"
 #include "device/kernel/kernel_paths.h"
 #include "device/scsi/lun_traits.h"
 
@@ -24,52 +26,40 @@ std::string as_part_of_iscsi_name(std::string text) {
 
 struct Identity {
   uint64_t number = 0;
-  std::shared_ptr<void> seat;
+  bool has_observers_name = false;
+  std::shared_ptr<NameLock> lock;
 };
 
-// Observers that share a name take the lowest number that none on this machine is using. They
-// cannot draw one: while a key that one of them left behind holds the reservation, LIO admits no
-// other ISID of that name.
-Result<Identity> take_observer_seat(EventLoop& loop, const std::string& name) {
-  constexpr uint64_t max_observers = 64;
-  using Socket = asio::local::stream_protocol::acceptor;
-  for (uint64_t seat = 0; seat < max_observers; ++seat) {
-    uint64_t number = XXH3_64bits_withSeed(name.data(), name.size(), seat);
-    // An abstract socket is a lock that needs no directory, and ends with its process.
-    auto lock = std::make_shared<Socket>(loop.context());
-    std::error_code error;
-    std::ignore = lock->open({}, error);
-    if (!error)
-      std::ignore = lock->bind({fmt::format("{}atsfs-observer-{:016x}", '\0', number)}, error);
-    if (!error) return Identity{number, lock};
+Identity identity_of(EventLoop& loop, const OpenOptions& options) {
+  const std::string& name = options.initiator_name;
+  const bool is_observer = options.role == KeyKind::observer;
+  Identity identity{.has_observers_name = (is_observer || options.has_observers_name) &&
+                                          guard("observer_has_own_name")};
+  if (is_observer) {
+    // While a key that an observer left behind holds the reservation, LIO admits no other ISID.
+    identity.number = name.empty() ? loop.random() : XXH3_64bits(name.data(), name.size());
+  } else {
+    // A name that outlives the machine id needs an ISID that does too: on Linux LIO, an old session
+    // with another ISID would write under the new registration.
+    identity.number = XXH3_64bits_withSeed(options.host_name.data(), options.host_name.size(),
+                                           name.empty() ? options.machine_id : 0);
   }
-  return fail(Code::busy, "{} commands are already looking at LUNs as {}; try again later",
-              max_observers, name);
+  return identity;
 }
 
-Result<Identity> identity_of(EventLoop& loop, const OpenOptions& options) {
-  if (options.role == KeyKind::observer) {
-    if (options.initiator_name.empty()) return Identity{loop.random()};
-    return take_observer_seat(loop, options.initiator_name);
-  }
-  // A name that outlives the machine id needs an ISID that does too: on Linux LIO, an old session
-  // with another ISID would write under the new registration.
-  uint64_t seed = options.initiator_name.empty() ? options.machine_id : 0;
-  return Identity{XXH3_64bits_withSeed(options.host_name.data(), options.host_name.size(), seed)};
-}
-
-std::string initiator_name(const OpenOptions& options, uint64_t identity, size_t path) {
-  const bool must_differ_from_hosts =
-      (options.role == KeyKind::observer || options.has_observers_name) &&
-      guard("observer_has_own_name");
+std::string initiator_name(const OpenOptions& options, const Identity& identity,
+                           const IscsiLogin& login) {
   std::string name = options.initiator_name;
   if (name.empty()) {
+    // No name is ever used at two portals, where its key could admit what was sent to the other.
+    const uint64_t portal = guard("name_stays_at_its_portal") ? portal_id(login) : 0;
     std::string host = options.host_name.empty() ? "observer" : options.host_name;
-    name = fmt::format("iqn.2027-01.dev.atsfs:{}:{:016x}", as_part_of_iscsi_name(host), identity);
-  } else if (must_differ_from_hosts) {
+    name = fmt::format("iqn.2027-01.dev.atsfs:{}:{:016x}", as_part_of_iscsi_name(host),
+                       identity.number ^ portal);
+  } else if (identity.has_observers_name) {
     name += ":observer";
   }
-  return path == 0 ? name : fmt::format("{}:path{}", name, path + 1);
+  return login.seat == 0 ? name : fmt::format("{}:path{}", name, login.seat + 1);
 }
 
 Result<std::string> read_secret(const std::string& file) {
@@ -89,27 +79,28 @@ Result<std::string> read_secret(const std::string& file) {
 using Paths = std::vector<std::unique_ptr<Path>>;
 
 Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const OpenOptions& options,
-                                        const Identity& identity, const std::string& url,
-                                        size_t index) {
-  ASSIGN(IscsiLogin login, parse_iscsi_url(url));
+                                        const Identity& identity, IscsiLogin login, size_t seat) {
   ASSIGN(login.chap_secret, read_secret(options.chap_secret_file));
-  login.initiator = initiator_name(options, identity.number, index);
+  login.lock = identity.lock;
+  login.seat = seat;
+  login.may_write = !options.read_only;
+  login.initiator = initiator_name(options, identity, login);
+  const auto bound = login.lock ? login.lock->bound_session_id(seat) : std::nullopt;
   // Daemons for two LUNs of one target must not end each other's sessions.
-  login.session_id = identity.number + uint64_t(login.lun) * max_paths + index;
-  login.seat = identity.seat;
+  login.session_id = bound.value_or(identity.number + uint64_t(login.lun) * max_paths +
+                                    seat % max_paths + (seat / max_paths << 32));
   if (login.chap_user.empty()) {
     login.chap_user = options.initiator_name.empty() ? login.initiator : options.initiator_name;
   }
-  if (options.initiator_name.empty()) return std::make_unique<IscsiPath>(loop, login);
+  // The lock of NAME:observer gives no right to NAME.
+  if (options.initiator_name.empty() || (identity.has_observers_name && login.lock)) {
+    return std::make_unique<IscsiPath>(loop, login);
+  }
 
   IscsiLogin plain = login;
   plain.initiator = options.initiator_name;
-  plain.naming = Naming::hosts;
+  plain.naming = options.role == KeyKind::observer && !bound ? Naming::borrowed : Naming::hosts;
   if (login.initiator == plain.initiator) return std::make_unique<IscsiPath>(loop, plain);
-  if (options.role == KeyKind::observer) {
-    plain.naming = Naming::borrowed;
-    plain.session_id = loop.random();
-  }
   IscsiLogin observer = login;
   observer.initiator = options.initiator_name + ":observer";
   observer.session_id = loop.random();
@@ -128,19 +119,30 @@ Result<Paths> make_commands_paths(EventLoop& loop, OpenOptions options) {
   if (options.initiator_name.empty() || options.read_only) return paths;
   options.role = KeyKind::observer;
   for (const std::string& url : urls_of(options)) {
-    ASSIGN(paths.emplace_back(), make_path(loop, options, {loop.random()}, url, 0));
+    ASSIGN(const IscsiLogin login, parse_iscsi_url(url));
+    ASSIGN(paths.emplace_back(), make_path(loop, options, {loop.random(), true}, login, 0));
   }
   return paths;
 }
 
 // One for each URL, and more until there are `count`, through the same portals in turn.
-Result<Paths> make_sessions(EventLoop& loop, const OpenOptions& options, size_t count) {
-  ASSIGN(const Identity identity, identity_of(loop, options));
-  const std::vector<std::string> urls = urls_of(options);
+Result<Paths> make_sessions(EventLoop& loop, const OpenOptions& options, const Identity& identity,
+                            size_t count) {
+  std::vector<IscsiLogin> logins;
+  for (const std::string& url : urls_of(options)) {
+    ASSIGN(logins.emplace_back(), parse_iscsi_url(url));
+  }
+  for (size_t next = 0; !logins.empty() && logins.size() < count; ++next) {
+    logins.push_back(IscsiLogin(logins[next]));
+  }
+  std::vector<size_t> seats(logins.size());
+  std::iota(seats.begin(), seats.end(), 0);
+  if (identity.lock) {
+    ASSIGN(seats, identity.lock->deal(logins));
+  }
   Paths paths;
-  for (size_t index = 0; !urls.empty() && index < std::max(urls.size(), count); ++index) {
-    ASSIGN(paths.emplace_back(),
-           make_path(loop, options, identity, urls[index % urls.size()], index));
+  for (size_t place = 0; place < logins.size(); ++place) {
+    ASSIGN(paths.emplace_back(), make_path(loop, options, identity, logins[place], seats[place]));
   }
   return paths;
 }
@@ -149,23 +151,35 @@ void disconnect_all(const Paths& paths) {
   for (const auto& path : paths) path->disconnect();
 }
 
+struct Sighting {
+  std::string lun;
+  Naming naming;  // of the session that was admitted
+};
+
 // Only INQUIRY is sent, which uses up none of the array's notices.
 Task<Status> ask_identity(EventLoop& loop, Path& path, const Paths& all,
-                          std::optional<LunIdentity>& answer) {
+                          std::optional<Sighting>& answer) {
   Status status = co_await path.connect();
   if (status) {
-    Result<LunIdentity> identity = co_await read_identity(loop, path);
-    status = identity ? ok() : fail(identity.error());
-    if (identity) answer = *identity;
+    Result<LunIdentity> lun = co_await read_identity(loop, path);
+    status = lun ? ok() : fail(lun.error());
+    if (lun) {
+      answer = {lun->description + std::string(lun->designators.begin(), lun->designators.end()),
+                path.naming()};
+    }
   }
   if (!status) co_return fail(status.error().code, "{}: {}", path.name(), status.error().message);
   disconnect_all(all);
   co_return ok();
 }
 
-Task<Result<std::string>> ask_any_path(EventLoop& loop, const Paths& paths) {
+// Under the names that the array must admit, with ISIDs that are nobody's.
+Task<Result<Sighting>> ask_any_path(EventLoop& loop, const OpenOptions& options) {
   constexpr Duration patience = 10s;
-  std::optional<LunIdentity> answer;
+  Identity stranger = identity_of(loop, options);
+  stranger.number = loop.random();
+  CO_ASSIGN(const Paths paths, make_sessions(loop, options, stranger, 0));
+  std::optional<Sighting> answer;
   const TimerId timer = loop.schedule(patience, [&] { disconnect_all(paths); });
   TaskGroup asking(loop);
   for (const auto& path : paths) asking.spawn(ask_identity(loop, *path, paths, answer));
@@ -173,8 +187,68 @@ Task<Result<std::string>> ask_any_path(EventLoop& loop, const Paths& paths) {
   loop.cancel(timer);
   if (!answer)
     co_return status ? fail(Code::invalid, "give a path to the LUN") : fail(status.error());
-  co_return answer->description +
-      std::string(answer->designators.begin(), answer->designators.end());
+  co_return *answer;
+}
+
+// Null if the daemon is to be asked instead.
+Task<Result<std::shared_ptr<NameLock>>> wait_for_name(EventLoop& loop, const OpenOptions& options,
+                                                      std::string name, std::string lun) {
+  constexpr Duration patience = 10s;
+  const bool is_daemons = name == options.initiator_name;
+  if (is_daemons && options.is_daemon_down) {
+    co_return fail(Code::not_ready,
+                   "the array admits only {}, which is the daemon's; start that, or ask another "
+                   "host",
+                   name);
+  }
+  for (const Instant deadline = loop.now() + patience;;) {
+    auto lock = NameLock::take(name, lun, options.mountpoint);
+    if (!failed_with(lock, Code::busy)) co_return lock;
+    const auto daemon = NameLock::mountpoint_of_holder(options.initiator_name, lun);
+    if (daemon && options.ask_daemon && !options.is_daemon_down) co_return nullptr;
+    if (daemon && is_daemons && options.role == KeyKind::observer) {
+      co_return fail(Code::busy,
+                     "the array admits only {0}, which the daemon of {1} is using; give that "
+                     "mountpoint, use a machine with no mount, or let the array admit {0}:observer",
+                     name, *daemon);
+    }
+    if (loop.now() > deadline) {
+      co_return fail(Code::busy,
+                     "another atsfs on this machine is using this LUN as {} ({}); wait for it, or "
+                     "end it",
+                     name, lock.error().message);
+    }
+    co_await loop.sleep(50ms);
+  }
+}
+
+Result<std::unique_ptr<Device>> ask_daemon(const OpenOptions& options, const std::string& lun) {
+  if (const auto mountpoint = NameLock::mountpoint_of_holder(options.initiator_name, lun)) {
+    ASSIGN(std::unique_ptr<Device> device, options.ask_daemon(*mountpoint));
+    if (identity_of_lun(*device) == lun) return device;
+  }
+  return fail(Code::not_ready, "this machine's daemon is starting or stopping; try again");
+}
+
+Result<Sessions> iscsi_sessions(EventLoop& loop, const OpenOptions& options,
+                                const Identity& identity) {
+  Sessions sessions;
+  ASSIGN(Paths all, make_sessions(loop, options, identity, options.sessions));
+  // The array may be one whose keys admit a name at every portal.
+  const bool borrows_name = options.role == KeyKind::observer && !identity.has_observers_name;
+  if (borrows_name && identity.lock && !identity.lock->has_dealt_every_bound_portal()) {
+    return fail(Code::invalid,
+                "{} may still have writes on their way to another portal; give every URL that it "
+                "last used",
+                options.initiator_name);
+  }
+  for (std::unique_ptr<Path>& path : all) {
+    Paths& kind =
+        sessions.paths.size() < count_paths(options.url) ? sessions.paths : sessions.extra;
+    kind.push_back(std::move(path));
+  }
+  ASSIGN(sessions.of_commands, make_commands_paths(loop, options));
+  return sessions;
 }
 
 }  // namespace
@@ -184,12 +258,14 @@ Task<Result<std::string>> identify_lun(EventLoop& loop, OpenOptions options) {
     CO_ASSIGN(const auto disks, find_kernel_disks(options.url));
     co_return disks.at(0).wwid.empty() ? disks[0].address : disks[0].wwid;
   }
-  // The daemon's own initiator name, which the array must admit, with an ISID that is not its own.
   options.role = KeyKind::host;
-  options.machine_id = loop.random();
-  if (!options.initiator_name.empty()) options.host_name = std::to_string(loop.random());
-  CO_ASSIGN(const Paths paths, make_paths(loop, options));
-  co_return co_await ask_any_path(loop, paths);
+  CO_ASSIGN(const Sighting sighting, co_await ask_any_path(loop, options));
+  co_return sighting.lun;
+}
+
+std::string identity_of_lun(const Device& device) {
+  const DeviceInfo& info = device.info();
+  return info.description + std::string(info.designators.begin(), info.designators.end());
 }
 
 size_t count_paths(std::string_view url) { return 1 + std::ranges::count(url, ','); }
@@ -203,14 +279,22 @@ bool is_kernel_device(std::string_view text) {
 }
 
 Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options) {
-  return make_sessions(loop, options, 0);
+  return make_sessions(loop, options, identity_of(loop, options), 0);
 }
 
 Result<std::unique_ptr<Path>> make_further_path(EventLoop& loop, const OpenOptions& options,
-                                                const std::string& url, size_t added) {
-  ASSIGN(const Identity identity, identity_of(loop, options));
-  return make_path(loop, options, identity, url,
-                   std::max(options.sessions, count_paths(options.url)) + added);
+                                                const Device& device, const std::string& url,
+                                                size_t added) {
+  ATSFS_ASSERT(options.role == KeyKind::host);
+  ASSIGN(const IscsiLogin login, parse_iscsi_url(url));
+  Identity identity = identity_of(loop, options);
+  size_t seat = std::max(options.sessions, count_paths(options.url)) + added;
+  if (!options.initiator_name.empty()) {
+    ASSIGN(identity.lock,
+           NameLock::take(options.initiator_name, identity_of_lun(device), options.mountpoint));
+    ASSIGN(seat, identity.lock->deal_another(login, seat));
+  }
+  return make_path(loop, options, identity, login, seat);
 }
 
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options) {
@@ -218,13 +302,17 @@ Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions o
   if (is_kernel_device(options.url)) {
     CO_ASSIGN(sessions, kernel_sessions(loop, options.url, options.read_only, options.device));
   } else {
-    CO_ASSIGN(Paths all, make_sessions(loop, options, options.sessions));
-    for (std::unique_ptr<Path>& path : all) {
-      Paths& kind =
-          sessions.paths.size() < count_paths(options.url) ? sessions.paths : sessions.extra;
-      kind.push_back(std::move(path));
+    Identity identity = identity_of(loop, options);
+    if (!options.initiator_name.empty()) {
+      CO_ASSIGN(const Sighting sighting, co_await ask_any_path(loop, options));
+      // The array admits only the host's name. The ISID is that of its seat, if that is bound.
+      if (sighting.naming == Naming::borrowed) identity = {loop.random()};
+      const std::string name =
+          options.initiator_name + (identity.has_observers_name ? ":observer" : "");
+      CO_ASSIGN(identity.lock, co_await wait_for_name(loop, options, name, sighting.lun));
+      if (!identity.lock) co_return ask_daemon(options, sighting.lun);
     }
-    CO_ASSIGN(sessions.of_commands, make_commands_paths(loop, options));
+    CO_ASSIGN(sessions, iscsi_sessions(loop, options, identity));
   }
   sessions.workers = {options.workers.begin(), options.workers.end()};
   sessions.workers_share_all_paths = is_kernel_device(options.url);

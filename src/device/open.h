@@ -1,6 +1,7 @@
 // From what an operator types to an open Device.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -16,18 +17,23 @@ struct OpenOptions {
   // iscsi://[USER@]HOST[:PORT]/TARGET/LUN, or several of them with commas: one for each path.
   // Or a SCSI disk or multipath map under /dev, whose path identities are the machine's own.
   std::string url;
-  // A host's path identity follows from host_name and machine_id, so opening it again ends every
-  // command of its predecessor. An observer (format, status, check, qualify) gets an identity
-  // that no other running program has.
+  // A host's path identity follows from host_name, machine_id and the portal, so opening it again
+  // ends every command of its predecessor. An observer (format, status, check, qualify) gets an
+  // identity that no other running program has.
   KeyKind role = KeyKind::observer;
   std::string host_name;
   uint64_t machine_id = 0;
   // For arrays that admit only known initiators. The default is iqn.2027-01.dev.atsfs:HOST:ID.
   // Some arrays bind a registration to the name alone, so an observer adds ":observer" to it, and
   // each session after the first adds ":path2", ":path3" and so on. Where the array admits neither
-  // that nor the observer's, the session takes the plain one.
+  // that nor the observer's, the session takes the plain one. Whoever opens a Device under it holds
+  // its lock: see iscsi/name_lock.h.
   std::string initiator_name;
   bool has_observers_name = false;  // whatever its role
+  std::string mountpoint;           // a daemon's, at which commands can ask it
+  bool is_daemon_down = false;      // and the next must not have to wait for its name
+  // For a command that only reads, while others on this machine have the names that it could use.
+  std::function<Result<std::unique_ptr<Device>>(const std::string& mountpoint)> ask_daemon;
   // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.
   std::string chap_secret_file;
   // It will not write. On a kernel device it can then share the key of a daemon on this machine.
@@ -47,15 +53,19 @@ size_t count_paths(std::string_view url);  // of iSCSI
 // Fails within seconds if no path can log in. Once open, a Device waits out any outage.
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options);
 
-// The session through `url` that comes after all those of `options`, and after `added` others.
+// The session through `url` that comes after all those of `options`, and after `added` others, for
+// the Device that was last opened with them.
 Result<std::unique_ptr<Path>> make_further_path(EventLoop& loop, const OpenOptions& options,
-                                                const std::string& url, size_t added);
+                                                const Device& device, const std::string& url,
+                                                size_t added);
 
 // A name for the LUN that is the same however it is reached. Asking disturbs no session or key of a
 // daemon with these options, and needs no reservation.
 Task<Result<std::string>> identify_lun(EventLoop& loop, OpenOptions options);
+std::string identity_of_lun(const Device& device);  // the same, of iSCSI
 
-// The same iSCSI paths, not yet connected, for tools that send their own commands.
+// The same iSCSI paths, not yet connected, for tools that send their own commands. They hold no
+// lock, so they must not register on a LUN that has a volume's keys.
 Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options);
 
 }  // namespace atsfs

@@ -45,12 +45,24 @@ TEST(Identity, AnObserverNeverSharesAHosts) {
   });
 }
 
-TEST(Identity, ObserversDifferOnlyWhileTheyRunTogether) {
-  OpenOptions observer{.initiator_name = fmt::format("iqn.site:{}", getpid())};
-  uint64_t alone = login_of(observer).session_id;
-  IscsiLogin first = login_of(observer), second = login_of(observer);
-  EXPECT_EQ(first.session_id, alone);
-  EXPECT_NE(second.session_id, alone);
+TEST(Identity, NoDefaultNameIsUsedAtTwoPortals) {
+  expect_guarded("name_stays_at_its_portal", [] {
+    EventLoop loop;
+    auto name_at = [&](std::string url) {
+      OpenOptions options = host;
+      options.url = std::move(url);
+      return static_cast<IscsiPath&>(*make_paths(loop, options).value().at(0)).login().initiator;
+    };
+    const std::string name = name_at("iscsi://127.0.0.1/iqn.a/0");
+    return name != name_at("iscsi://127.0.0.2/iqn.a/0") &&
+           name != name_at("iscsi://127.0.0.1/iqn.b/0");
+  });
+}
+
+TEST(Identity, ObserversOfOneNameHaveOneSessionId) {
+  const OpenOptions observer{.initiator_name = "iqn.site:alpha"};
+  const IscsiLogin first = login_of(observer), second = login_of(observer);
+  EXPECT_EQ(first.session_id, second.session_id);
 }
 
 TEST(Url, MistakesAreExplainedAndSecretsAreNotRepeated) {

@@ -194,6 +194,7 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   daemon.has_inherited_mount = mount->is_mounted();
   if (!mount->is_mounted()) TRY(mount->prepare());
   daemon.mountpoint = mount->mountpoint();
+  daemon.device.mountpoint = daemon.mountpoint;
   daemon.mount = options.mount;
   daemon.device.sessions = options.sessions;
   daemon.workers = options.workers;

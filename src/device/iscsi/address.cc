@@ -1,5 +1,7 @@
 #include "device/iscsi/address.h"
 
+#include <xxhash.h>
+
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 
@@ -37,6 +39,11 @@ std::string unescaped(std::string_view text) {
 }
 
 }  // namespace
+
+uint64_t portal_id(const IscsiLogin& login) {
+  const std::string place = login.portal + '/' + login.target;
+  return XXH3_64bits(place.data(), place.size()) | 1;
+}
 
 HostAndPort split_portal(std::string_view portal) {
   portal = portal.substr(0, portal.find(','));

@@ -9,19 +9,26 @@
 
 namespace atsfs {
 
+class NameLock;
+
 struct IscsiLogin {
   std::string portal;  // numeric, so that a login needs no name server
   std::string target;
   int lun = 0;
   std::string initiator;
   Naming naming = Naming::own;
-  uint64_t session_id = 0;     // the ISID is made of its low 40 bits
-  std::shared_ptr<void> seat;  // keeps other programs on this machine from taking that ISID
+  uint64_t session_id = 0;  // the ISID is made of its low 40 bits
+  // For a session that may register under a name which other programs use too.
+  std::shared_ptr<NameLock> lock;
+  size_t seat = 0;
+  bool may_write = true;
   std::string chap_user, chap_secret;
 };
 
 // Fills in the portal, target, LUN and CHAP user. It may wait for a name server.
 Result<IscsiLogin> parse_iscsi_url(const std::string& url);
+
+uint64_t portal_id(const IscsiLogin& login);  // of its address and target; never 0
 
 struct HostAndPort {
   std::string host, port;

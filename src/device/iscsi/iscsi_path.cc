@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "device/iscsi/iscsi_connection.h"
+#include "device/iscsi/name_lock.h"
 #include "device/scsi/lun_traits.h"
 
 namespace atsfs {
@@ -18,8 +19,15 @@ Task<Status> IscsiPath::connect_within(Duration limit) {
     status = co_await choose_name();
     has_chosen_name_ = status.has_value();
   }
+  if (status && login_->lock && login_->may_write) {
+    status = login_->lock->bind(login_->seat, *login_);
+  }
   if (!status) disconnect();
   co_return status;
+}
+
+void IscsiPath::note_nothing_is_left() {
+  if (login_->lock) login_->lock->unbind(login_->seat);
 }
 
 // An array turns a stranger away with a refusal, by showing it no LUN, or by hanging up.

@@ -36,6 +36,7 @@ class IscsiPath final : public Path {
   void disconnect() override;
   bool is_connected() const override;
   Naming naming() const override { return login_->naming; }
+  void note_nothing_is_left() override;
 
   Task<Reply> execute(const Command& command) override;
   Task<Reply> reset_unit() override;

@@ -114,7 +114,12 @@ Task<Status> join_lun(PathSet& paths, Key key) {
 
 Task<Status> leave_lun(Runtime& runtime, PathSet& paths) {
   Registration& registration = paths.registration();
-  if (!registration.key() || paths.announcement().has_slot()) co_return paths.check_not_ended();
+  if (paths.announcement().has_slot()) co_return paths.check_not_ended();
+  for (Link& link : paths.links().all()) {
+    const bool is_idle = link.is_usable() && link.traffic.outstanding == 0;
+    if (is_idle && paths.check_not_ended()) link.path().note_nothing_is_left();
+  }
+  if (!registration.key()) co_return paths.check_not_ended();
   paths.take_no_more_paths();
   const bool must_keep_the_reservation =
       registration.has_seen_reservation() && guard("last_key_stays");

@@ -57,7 +57,7 @@ enum class Naming : uint8_t {
   own,       // nobody
   machines,  // the kernel's other paths, one of which may even be this I_T nexus under an old name
   hosts,     // this program's other sessions, each with an ISID of its own
-  borrowed,  // also a daemon on this machine; this ISID has never been used
+  borrowed,  // also a daemon that left no record of its ISID; this one has never been used
 };
 inline constexpr std::string_view needs_a_name_each =
     "this array does not tell sessions of one initiator name apart, so each needs its own: let it "
@@ -86,6 +86,8 @@ class Path {
   // The last connect() found that the kernel has removed it, and holds none of its commands.
   virtual bool is_gone() const { return false; }
   virtual Naming naming() const { return Naming::own; }
+  // No write under this identity is on its way, and this program will send no more.
+  virtual void note_nothing_is_left() {}
 
   // Waits for as long as the session lasts. `command` and its buffers outlive the call.
   virtual Task<Reply> execute(const Command& command) = 0;

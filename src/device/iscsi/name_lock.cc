@@ -1,0 +1,122 @@
+#include "device/iscsi/name_lock.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstring>
+#include <map>
+
+namespace atsfs {
+namespace {
+
+std::string path_of(const std::string& name, const std::string& lun) {
+  const std::string both = name + '\0' + lun;
+  return fmt::format("/run/atsfs/names/{:016x}", XXH3_64bits(both.data(), both.size()));
+}
+
+}  // namespace
+
+Result<std::shared_ptr<NameLock>> NameLock::take(const std::string& name, const std::string& lun,
+                                                 const std::string& mountpoint) {
+  // A daemon's next incarnation has it from the last, so that no command comes between them.
+  static std::map<std::string, std::weak_ptr<NameLock>> of_this_process;
+  const std::string path = path_of(name, lun);
+  if (auto held = of_this_process[path].lock()) return held;
+
+  // If either fails, opening the file tells.
+  mkdir("/run/atsfs", 0711);
+  mkdir("/run/atsfs/names", 0700);
+  auto lock = std::make_shared<NameLock>();
+  lock->path_ = path;
+  lock->file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  const int file = lock->file_.number();
+  if (!lock->file_ || flock(file, LOCK_EX | LOCK_NB) != 0) {
+    if (errno == EWOULDBLOCK) return fail(Code::busy, "it holds {}", path);
+    return fail(Code::denied, "cannot lock {}: {}; --initiator-name needs root", path,
+                std::strerror(errno));
+  }
+  if (pread(file, &lock->bindings_, sizeof bindings_, 0) < 0 ||
+      ftruncate(file, sizeof bindings_) != 0 ||
+      pwrite(file, mountpoint.data(), mountpoint.size(), sizeof bindings_) !=
+          std::ssize(mountpoint)) {
+    return fail_with_errno(Code::io, "cannot write {}", path);
+  }
+  of_this_process[path] = lock;
+  return lock;
+}
+
+std::optional<std::string> NameLock::mountpoint_of_holder(const std::string& name,
+                                                          const std::string& lun) {
+  const FileDescriptor file(open(path_of(name, lun).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  if (!file || flock(file.number(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
+  std::array<char, PATH_MAX> text;
+  const ssize_t bytes = pread(file.number(), text.data(), text.size(), sizeof bindings_);
+  if (bytes <= 0) return std::nullopt;
+  return std::string(text.data(), bytes);
+}
+
+Result<std::vector<size_t>> NameLock::deal(const std::vector<IscsiLogin>& sessions) {
+  dealt_.reset();
+  for (size_t place = 0; place < std::min(sessions.size(), max_seats); ++place) {
+    dealt_[place] = bindings_[place].portal == portal_id(sessions[place]);
+  }
+  const std::bitset<max_seats> keeps_its_place = dealt_;
+  std::vector<size_t> seats;
+  for (size_t place = 0; place < sessions.size(); ++place) {
+    seats.push_back(place);
+    if (place < max_seats && keeps_its_place[place]) continue;
+    ASSIGN(seats.back(), deal_another(sessions[place], place));
+  }
+  return seats;
+}
+
+Result<size_t> NameLock::deal_another(const IscsiLogin& session, size_t place) {
+  // A bound seat comes first, since to log in there ends what is left of its last session.
+  for (const uint64_t portal : {portal_id(session), uint64_t(0)}) {
+    for (size_t step = 0; step < max_seats; ++step) {
+      const size_t seat = portal != 0 ? step : (place + step) % max_seats;
+      if (dealt_[seat] || bindings_[seat].portal != portal) continue;
+      dealt_[seat] = true;
+      return seat;
+    }
+  }
+  return fail(Code::no_space,
+              "every name of this initiator is bound to another portal; give the URLs that it had, "
+              "or remove {} once no write can be on its way to those",
+              path_);
+}
+
+bool NameLock::has_dealt_every_bound_portal() const {
+  return std::ranges::all_of(bindings_, [&](const Binding& binding) {
+    for (size_t seat = 0; seat < max_seats; ++seat) {
+      if (dealt_[seat] && bindings_[seat].portal == binding.portal) return true;
+    }
+    return binding.portal == 0;
+  });
+}
+
+std::optional<uint64_t> NameLock::bound_session_id(size_t seat) const {
+  if (bindings_.at(seat).portal == 0) return std::nullopt;
+  return bindings_[seat].session_id;
+}
+
+Status NameLock::bind(size_t seat, const IscsiLogin& login) {
+  bindings_.at(seat) = {portal_id(login), login.session_id};
+  return save();
+}
+
+void NameLock::unbind(size_t seat) {
+  bindings_.at(seat) = {};
+  (void)save();  // to stay bound is safe
+}
+
+Status NameLock::save() const {
+  if (pwrite(file_.number(), &bindings_, sizeof bindings_, 0) == sizeof bindings_) return ok();
+  return fail_with_errno(Code::io, "cannot write {}", path_);
+}
+
+}  // namespace atsfs

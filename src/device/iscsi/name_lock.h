@@ -1,0 +1,58 @@
+// The right to register on one LUN under an initiator name that the operator gave, and under its
+// NAME:path2 and so on. Some arrays let a key admit every session of its name, and some its name
+// and ISID on every portal. There a REGISTER lets in whatever an earlier program left on its way,
+// unless it follows a login with that program's ISID at that program's portal.
+//
+// Invariants:
+// - One process of the machine has it at a time, and only root can take it.
+// - A *seat* is the number in a session's name. From a writer's login until somebody has shown that
+//   nothing of that session is left, the lock's file binds the seat to that portal and ISID.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "device/iscsi/address.h"
+
+namespace atsfs {
+
+class NameLock {
+ public:
+  // Code::busy if another process has it. `lun` is from identify_lun(). Only a daemon has a
+  // `mountpoint`.
+  static Result<std::shared_ptr<NameLock>> take(const std::string& name, const std::string& lun,
+                                                const std::string& mountpoint);
+  // Of the daemon that has it, if one does.
+  static std::optional<std::string> mountpoint_of_holder(const std::string& name,
+                                                         const std::string& lun);
+
+  // A seat for each of a Device's sessions: that of its place in the list, unless seats are bound.
+  Result<std::vector<size_t>> deal(const std::vector<IscsiLogin>& sessions);
+  Result<size_t> deal_another(const IscsiLogin& session, size_t place);
+  bool has_dealt_every_bound_portal() const;
+
+  std::optional<uint64_t> bound_session_id(size_t seat) const;
+  Status bind(size_t seat, const IscsiLogin& login);
+  void unbind(size_t seat);
+
+ private:
+  static constexpr size_t max_seats = 64;
+
+  struct Binding {
+    uint64_t portal = 0, session_id = 0;
+  };
+
+  Status save() const;
+
+  std::string path_;
+  FileDescriptor file_;  // the bindings, and then the mountpoint
+  std::array<Binding, max_seats> bindings_{};
+  std::bitset<max_seats> dealt_;
+};
+
+}  // namespace atsfs
