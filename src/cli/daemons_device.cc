@@ -29,11 +29,10 @@ class DaemonsDevice final : public Device {
     Bytes bytes;
     for (const uint64_t wanted = total_bytes(into); bytes.size() < wanted;) {
       const uint64_t step = std::min(wanted - bytes.size(), longest_read_for_a_command);
-      CO_ASSIGN(const Json answer,
-                ask({{"command", "lun-read"},
-                     {"lun", info_.description},
-                     {"first", first.value + bytes.size() / sector_bytes},
-                     {"sectors", step / sector_bytes}}));
+      CO_ASSIGN(const Json answer, ask({{"command", "lun-read"},
+                                        {"lun", info_.description},
+                                        {"first", first.value + bytes.size() / sector_bytes},
+                                        {"sectors", step / sector_bytes}}));
       CO_ASSIGN(const Bytes piece, decode_sectors(answer, step));
       bytes.insert(bytes.end(), piece.begin(), piece.end());
     }

@@ -30,8 +30,8 @@ Result<Target> resolve_target(const std::string& argument);
 
 // Runs `work` on a Device with a path identity and an observer's key of its own, so that no host's
 // registration is disturbed. The key is removed afterwards, also after SIGINT or SIGTERM. On a
-// kernel device that this machine has mounted, it reads under the daemon's key instead, and where it
-// can have no initiator name, through the daemon.
+// kernel device that this machine has mounted, it reads under the daemon's key instead, and where
+// it can have no initiator name, through the daemon.
 using ObserverWork = std::function<Task<Result<int>>(Runtime&, Device&)>;
 Result<int> observe(const std::string& url, const ObserverWork& work);
 

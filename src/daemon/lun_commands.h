@@ -15,6 +15,7 @@ inline constexpr uint64_t longest_read_for_a_command = 64 * KiB;
 void add_lun_commands(Daemon& daemon);
 
 Result<DeviceInfo> decode_device_info(const Json& answer);
-Result<Bytes> decode_sectors(const Json& answer, uint64_t bytes);  // Code::io if they are unreadable
+Result<Bytes> decode_sectors(const Json& answer,
+                             uint64_t bytes);  // Code::io if they are unreadable
 
 }  // namespace atsfs

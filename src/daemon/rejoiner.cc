@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "layout/slot.h"
 
 namespace atsfs {
 namespace {
@@ -16,6 +17,12 @@ bool may_go_on_with(const Volume& next, const Volume& last) {
          !guard("rejoin_needs_the_same_history");
 }
 
+std::map<Key, std::string> names_by_key(std::span<const uint8_t> table) {
+  std::map<Key, std::string> names;
+  for (const SlotRecord& slot : mounted_slots(table)) names[Key{slot.key}] = slot.name;
+  return names;
+}
+
 }  // namespace
 
 Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role)
@@ -26,6 +33,10 @@ Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyK
   device_options_.role = role;
   device_options_.host_name = mount_options_.host_name;
   device_options_.machine_id = mount_options_.machine_id;
+  if (role == KeyKind::host) {
+    device_options_.device.key_owners = {
+        mount_options_.host_name, {{any_slot_table}, most_slots}, names_by_key};
+  }
 }
 
 Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
@@ -129,7 +140,8 @@ Task<Status> Rejoiner::add_path(std::string url) {
   }
   if (fmt::format(",{},", device_options_.url).contains(fmt::format(",{},", url))) co_return ok();
   if (life_->ended) co_return fail(Code::not_ready, "this host is rejoining; try again");
-  CO_ASSIGN(auto path, make_further_path(loop_, life_->opened_with, device(), url, life_->added_paths));
+  CO_ASSIGN(auto path,
+            make_further_path(loop_, life_->opened_with, device(), url, life_->added_paths));
   CO_TRY(life_->device->add_path(std::move(path)));
   ++life_->added_paths;
   device_options_.url += "," + url;

@@ -191,6 +191,28 @@ TEST(RemovedPath, TheSameNexusInheritsItsKey) {
   expect_guarded("path_keeps_a_key_of_its_host", [] { return outlasts_the_loss_of_all_paths(1); });
 }
 
+bool outlasts_the_loss_of_its_only_path(san::Options options) {
+  OneName rig(options);
+  Device& host = **rig.mount({{1}});
+  const auto write = rig.strand_a_write(host, 1, Effect::hold_inside);
+  rig.pull_out(1);
+  rig.plug_in({1, 2});
+  rig.world.run_for(5s);
+  EXPECT_TRUE(*write && **write && rig.write(host, 5, 2));
+  rig.release_commands();
+  return rig.on_medium(5) == 2;
+}
+
+TEST(RemovedPath, TheOnlyOnesWriteIsEndedToo) {
+  expect_guarded("only_path_is_buried", [] { return outlasts_the_loss_of_its_only_path({}); });
+}
+
+TEST(RemovedPath, AnotherNexusThatInheritsItsKeyHasEndedNothing) {
+  expect_guarded("inherited_key_proves_nothing", [] {
+    return outlasts_the_loss_of_its_only_path({.reservations = Reservations::by_initiator});
+  });
+}
+
 const san::Options by_port{.reservations = Reservations::by_port};
 const DeviceOptions shared{.shared_registrations = true};
 

@@ -2,7 +2,9 @@
 // the Runtime, so it runs unchanged in the simulation.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/runtime.h"
@@ -13,6 +15,13 @@ namespace atsfs {
 
 inline constexpr size_t max_paths = 8 * sizeof(PathBits);
 
+// How a path that has a key already finds out whose that is, before it registers.
+struct KeyOwners {
+  std::string own_name;
+  Extent table;
+  std::function<std::map<Key, std::string>(std::span<const uint8_t> table)> names_in;
+};
+
 struct DeviceOptions {
   // How long a path may hold commands without answering any, while another path could take them.
   Duration failover_after = 4s;
@@ -22,6 +31,7 @@ struct DeviceOptions {
   bool borrows_key = false;
   // The array gives one registration to several of a host's paths. See paths/shared_keys.h.
   bool shared_registrations = false;
+  std::optional<KeyOwners> key_owners;  // a daemon's
 };
 
 // Where paths turn up after a Device has been opened. That asks once a second.

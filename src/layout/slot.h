@@ -99,17 +99,23 @@ struct SlotRecord {
 inline constexpr uint64_t any_slot_table = 64 * KiB / sector_bytes;
 inline constexpr uint64_t most_slots = max_host_slots + rescue_slots;
 
-// The names of the hosts that these sectors show as mounted. It needs no superblock.
-inline std::vector<std::string> mounted_hosts(std::span<const uint8_t> table) {
-  std::vector<std::string> names;
+// The slots that these sectors show as mounted. It needs no superblock.
+inline std::vector<SlotRecord> mounted_slots(std::span<const uint8_t> table) {
+  std::vector<SlotRecord> slots;
   for (uint64_t index = 0; index < most_slots; ++index) {
     const auto bytes = table.subspan(index * sector_bytes, sector_bytes);
     const auto envelope = open_envelope(bytes);
     if (!envelope || envelope->magic != SlotRecord::magic) continue;
     SlotRecord slot;
     Decoder{bytes.subspan(envelope_bytes)}(slot);
-    if (!slot.is_reusable()) names.push_back(slot.name);
+    if (!slot.is_reusable()) slots.push_back(slot);
   }
+  return slots;
+}
+
+inline std::vector<std::string> mounted_hosts(std::span<const uint8_t> table) {
+  std::vector<std::string> names;
+  for (const SlotRecord& slot : mounted_slots(table)) names.push_back(slot.name);
   return names;
 }
 

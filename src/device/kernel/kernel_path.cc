@@ -67,6 +67,10 @@ Task<Status> KernelPath::connect() {
                                        [&] { return lock_->try_to_take_node(opening->bsg); }));
   }
   opening_ = opening;
+  if (lock_ && lock_->is_reset_owed() && guard("failed_change_is_ended_by_reset")) {
+    CO_TRY(co_await end_failed_changes(opening));
+    if (attempt != attempt_) co_return no_answer();
+  }
   if (lock_) watch_ = std::make_shared<NoticeWatch>(opening->found);
   session_ = std::make_shared<KernelSession>(std::move(opening), watch_);
   TimerId timer = loop_.schedule(patience_, [this] { disconnect(); });
@@ -109,6 +113,15 @@ Task<Result<std::shared_ptr<OpenDisk>>> KernelPath::open(uint64_t attempt) {
   CO_TRY(*status);
   disk_.name = opening->found.name;
   co_return opening;
+}
+
+// The thread notes the reset, so a slow one counts even if this attempt is given up meanwhile.
+Task<Status> KernelPath::end_failed_changes(std::shared_ptr<OpenDisk> opening) {
+  const bool returned = co_await calls_.run([opening] {
+    if (reset_through_kernel(opening->disk.number())) opening->lock->note_reset_done();
+  });
+  if (returned && !opening->lock->is_reset_owed()) co_return ok();
+  co_return fail(Code::not_ready, "a write has failed on it, and the LUN could not be reset");
 }
 
 Task<Status> KernelPath::probe() {

@@ -2,7 +2,8 @@
 //
 // The session is the kernel's, and we can neither end it nor take a command back. So connect()
 // waits until the kernel has given back every earlier command, of any process, and then has one
-// answered: a transport that lost a command logs in again, which ends it, before it carries more.
+// answered: a transport that lost its session logs in again, which ends them, before it carries
+// more. One that merely failed a change keeps its session, so then connect() first resets the LUN.
 #pragma once
 
 #include "device/kernel/blocking_calls.h"
@@ -37,6 +38,7 @@ class KernelPath final : public Path {
  private:
   Task<Status> wait_until_drained(uint64_t attempt, std::function<Result<bool>()> try_to_lock);
   Task<Result<std::shared_ptr<OpenDisk>>> open(uint64_t attempt);
+  Task<Status> end_failed_changes(std::shared_ptr<OpenDisk> opening);
   Task<Status> probe();
   Task<Reply> send(const Command& command);
   bool waits_for_lender(const Reply& reply) const;

@@ -9,7 +9,11 @@ namespace atsfs {
 class KernelSession::Call final : public Ring::Errand, public std::enable_shared_from_this<Call> {
  public:
   Call(std::shared_ptr<KernelSession> session, EventLoop& loop, const Command& command)
-      : loop(loop), command(command), request(command), session_(std::move(session)) {}
+      : loop(loop),
+        command(command),
+        request(command),
+        session_(std::move(session)),
+        is_change_(scsi::changes_state(command)) {}
 
   // Only SG_IO can put a command at the head of the kernel's queue.
   void start() {
@@ -64,11 +68,14 @@ class KernelSession::Call final : public Ring::Errand, public std::enable_shared
   }
 
   void finish(const EventLoop* running) {
+    // Also if nobody waits for it any more.
+    if (is_change_ && disk->lock && request.is_left_running()) disk->lock->note_reset_owed();
     disk.reset();
     session_->finish(*this, running);
   }
 
   const std::shared_ptr<KernelSession> session_;
+  const bool is_change_;
 };
 
 Task<Reply> KernelSession::execute(EventLoop& here, const Command& command) {

@@ -21,6 +21,11 @@ constexpr int do_not_escalate = 0x100;
 // Before Linux 6.1, these came with an answer from the array and stood for its meaning.
 constexpr unsigned first_verdict_of_array = 0x10, last_verdict_of_array = 0x13;
 
+// With these the kernel gives a command back because its session has ended, or the array has
+// confirmed its abort: DID_NO_CONNECT, DID_TIME_OUT, DID_ABORT, DID_RESET and DID_TRANSPORT_*.
+constexpr unsigned ended_by_kernel[] = {0x01, 0x03, 0x05, 0x08, 0x0E, 0x0F};
+constexpr Sense internal_target_failure{0x4, 0x4400};
+
 // What Linux 7.1's bsg driver expects at the end of a ring's entry. Older headers lack it.
 struct BsgCommand {
   struct Data {
@@ -43,6 +48,16 @@ struct BsgResult {
   int32_t missing_bytes;
 };
 static_assert(std::endian::native == std::endian::little);
+
+bool is_verdict(const sg_io_hdr& header) {
+  return header.status != scsi::good && header.host_status >= first_verdict_of_array &&
+         header.host_status <= last_verdict_of_array;
+}
+
+bool is_given_up(const sg_io_hdr& header) {
+  return header.host_status != 0 && header.status != scsi::reservation_conflict &&
+         !is_verdict(header) && std::ranges::count(ended_by_kernel, header.host_status) == 0;
+}
 
 }  // namespace
 
@@ -101,6 +116,8 @@ Reply PassThrough::reply(const Command& command) const {
   return decode_reply(command, header);
 }
 
+bool PassThrough::is_left_running() const { return error_ == 0 && is_given_up(header_); }
+
 void PassThrough::deliver(const Reply& reply, Buffers data_in) {
   const bool has_data = header_.dxfer_direction == SG_DXFER_FROM_DEV;
   if (has_data && (!is_marked_ || reply.outcome == Outcome::good)) scatter(data_.bytes(), data_in);
@@ -108,11 +125,10 @@ void PassThrough::deliver(const Reply& reply, Buffers data_in) {
 }
 
 Reply decode_reply(const Command& command, const sg_io_hdr& header) {
-  bool is_verdict = header.status != scsi::good && header.host_status >= first_verdict_of_array &&
-                    header.host_status <= last_verdict_of_array;
   // Some Fibre Channel drivers add a complaint of their own to a conflict.
   if (header.status == scsi::reservation_conflict) return {Outcome::reservation_conflict};
-  if (header.host_status != 0 && !is_verdict) return {Outcome::lost};
+  if (is_given_up(header)) return {Outcome::lost, internal_target_failure};
+  if (header.host_status != 0 && !is_verdict(header)) return {Outcome::lost};
   return scsi::to_reply(command, {.status = header.status,
                                   .sense = {header.sbp, header.sb_len_wr},
                                   .missing_bytes = uint64_t(std::max(header.resid, 0))});

@@ -24,6 +24,9 @@ class PassThrough {
   void take(const io_uring_cqe& result);
 
   Reply reply(const Command& command) const;
+  // The kernel has given it back with no answer, as after iSCSI's Target Failure, and has done
+  // nothing to end it.
+  bool is_left_running() const;
   int error() const { return error_; }  // the errno with which the kernel refused to send it
   void deliver(const Reply& reply, Buffers data_in);  // last of all, unless it was lost
 

@@ -44,4 +44,20 @@ Result<bool> PathLock::try_to_take_node(FileDescriptor& bsg) {
   return try_to_lock(bsg, "the disk's bsg node");
 }
 
+// By the file's size, which takes no space.
+void PathLock::note_reset_owed() {
+  is_reset_owed_ = true;
+  std::ignore = ftruncate(descriptor_.number(), 1);
+}
+
+void PathLock::note_reset_done() {
+  is_reset_owed_ = false;
+  std::ignore = ftruncate(descriptor_.number(), 0);
+}
+
+bool PathLock::is_reset_owed() const {
+  struct stat status;
+  return is_reset_owed_ || (fstat(descriptor_.number(), &status) == 0 && status.st_size > 0);
+}
+
 }  // namespace atsfs

@@ -9,6 +9,7 @@
 // is locked too, and every Path under one PathLock sends through the same opening of it.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <string>
 
@@ -26,9 +27,16 @@ class PathLock {
   // The same for the second lock. `bsg` becomes a descriptor that holds it.
   Result<bool> try_to_take_node(FileDescriptor& bsg);
 
+  // A change may be running that no login will end. The lock's file remembers that for the next
+  // holder. Any thread may call these.
+  void note_reset_owed();
+  void note_reset_done();
+  bool is_reset_owed() const;
+
  private:
   std::filesystem::path file_;
   FileDescriptor descriptor_, node_;
+  std::atomic<bool> is_reset_owed_ = false;  // in case the file cannot be changed
 };
 
 }  // namespace atsfs

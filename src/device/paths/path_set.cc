@@ -52,7 +52,7 @@ PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, const Devic
       workers_share_all_paths_(sessions.workers_share_all_paths),
       links_(runtime, std::move(sessions), lun, std::move(disturbed)),
       tasks_(runtime),
-      shared_keys_(runtime, links_, options.shared_registrations),
+      shared_keys_(runtime, links_, options),
       registration_(runtime, links_, shared_keys_),
       resetter_(runtime, links_, lun),
       keeper_(runtime, links_, lun, registration_),
@@ -319,7 +319,9 @@ Task<> PathSet::wait_until_dead(Link& link, LoginNumber session) {
 }
 
 void PathSet::start_burying(Link& link, LoginNumber session) {
-  if (LoginNumber& burying = burying_[link.index()]; burying < session && links_.count() > 1) {
+  // The only path can be removed too, and part_with() must then know that it has lost a change.
+  const bool may_get_help = links_.count() > 1 || (source_ && guard("only_path_is_buried"));
+  if (LoginNumber& burying = burying_[link.index()]; burying < session && may_get_help) {
     burying = session;
     tasks_.spawn(bury(link, session));
   }
@@ -362,7 +364,13 @@ Task<> PathSet::bury(Link& link, LoginNumber session) {
   while (!settled()) {
     Link* helper = may_preempt(link) ? choose_helper(link) : nullptr;
     const Duration left = lost_at + head_start_of_login(link, session, attempts) - runtime_.now();
-    if (!helper) {
+    if (shared_keys_.has_an_heir(link)) {
+      // Its login has ended the old commands only if it is the same nexus, which nothing shows.
+      const Status reset = co_await reset_board_.await_reset(settled);
+      if (reset) link.note_dead_through(session);
+      links_.changed().notify_all();
+      if (!settled()) co_await links_.pause(pause_between_preemptions);
+    } else if (!helper) {
       co_await links_.changed().wait();
     } else if (left > 0s) {
       co_await links_.changed().wait_for(left);

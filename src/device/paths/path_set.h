@@ -3,7 +3,8 @@
 // StallWatch takes down, and of the Registration of this host's key on them.
 //
 // Invariant: a command that changes state is sent again only once its session is dead: its path has
-// come up again, or another path has preempted that path's key.
+// come up again, or another path has preempted that path's key, or has inherited it and reset the
+// LUN.
 #pragma once
 
 #include "device/open_paths.h"

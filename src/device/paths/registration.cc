@@ -161,6 +161,7 @@ Task<Status> Registration::give_key(Link& link) {
   CO_ASSIGN(auto present, co_await read_keys_with_witness(link, registered_));
   const Key host = key_.value_or(Key{});
   CO_TRY(co_await shared_.check_told_apart(link, host, present));
+  CO_TRY(co_await shared_.check_key_is_no_strangers(link, present));
   if (shared_.are_expected() && turn) {
     // Or a REGISTER could be on its way while the others use the key, and outlast a takeover.
     CO_ASSIGN(const bool has_one, co_await shared_.adopt(link, host, present));

@@ -7,6 +7,7 @@
 
 #include "base/hooks.h"
 #include "device/paths/path_keys.h"
+#include "device/scsi/lun_traits.h"
 #include "device/scsi/sessions.h"
 
 namespace atsfs {
@@ -114,6 +115,45 @@ Task<Status> SharedKeys::check_commands(std::span<const std::unique_ptr<Path>> c
   }
 }
 
+Task<Status> SharedKeys::check_key_is_no_strangers(Link& link,
+                                                   const std::vector<uint64_t>& present) {
+  if (!owners_ || link.path().naming() != Naming::machines || !guard("strangers_key_stays")) {
+    co_return ok();
+  }
+  Bytes table(owners_->table.sectors * sector_bytes);
+  for (uint64_t done = 0; done < table.size(); done += min_transfer_bytes) {
+    const iovec into = as_iovec(std::span(table).subspan(
+        done, std::min<uint64_t>(min_transfer_bytes, table.size() - done)));
+    const Reply reply = co_await execute_patiently(
+        runtime_, link.path(), scsi::read(owners_->table.first + done / sector_bytes, {&into, 1}));
+    if (reply.outcome == Outcome::reservation_conflict) co_return ok();  // it has no key at all
+    // One bad sector must not keep a host from mounting.
+    if (scsi::remedy_for(reply) != scsi::Remedy::none) CO_TRY(scsi::to_status(reply, "read"));
+  }
+  std::map<Key, std::string> names = owners_->names_in(table);
+  auto is_strangers = [&](uint64_t key) {
+    return names.contains(owner_of(key)) && names[owner_of(key)] != owners_->own_name;
+  };
+  // A path has one key, which as a rule is that of this host's last life.
+  std::vector<uint64_t> keys = present;
+  std::ranges::partition(keys, std::not_fn(is_strangers));
+  if (keys.empty() || !is_strangers(keys.back())) co_return ok();
+  for (const uint64_t key : keys) {
+    if (!is_atsfs_key(key)) continue;
+    auto probe = scsi::reservation_out(scsi::ReservationAction::register_key, key, key);
+    const Reply reply = co_await execute_patiently(runtime_, link.path(), probe);
+    if (reply.outcome == Outcome::reservation_conflict) continue;
+    CO_TRY(scsi::to_status(reply, "confirm a key"));
+    if (!is_strangers(key)) break;
+    co_return fail(Code::invalid,
+                   "the array takes this machine for host {0}, so neither could fence the other. "
+                   "Give each its own name in /etc/iscsi/initiatorname.iscsi, or its own WWPNs. If "
+                   "{0} was this very machine, 'atsfs evict' it",
+                   names[owner_of(key)]);
+  }
+  co_return ok();
+}
+
 Status SharedKeys::take_number(Link& link, size_t number) {
   for (const Link& other : links_.all()) {
     if (&other == &link || other.key.number != number) continue;
@@ -154,9 +194,16 @@ Status SharedKeys::check_may_register(const Link& link, Key host,
 void SharedKeys::end_predecessors(const Link& link) {
   if (are_expected_) return;
   for (Link* predecessor : sharers_of(link)) {
-    predecessor->note_dead_through(predecessor->session());
+    if (!guard("inherited_key_proves_nothing")) {
+      predecessor->note_dead_through(predecessor->session());
+    }
     predecessor->key.lose();
   }
+}
+
+bool SharedKeys::has_an_heir(const Link& link) {
+  return !are_expected_ && link.is_gone() &&
+         std::ranges::any_of(sharers_of(link), &Link::is_usable);
 }
 
 }  // namespace atsfs
