@@ -3,10 +3,7 @@
 import ctypes
 import errno
 import os
-import signal
-import socket
 import struct
-import subprocess
 
 import pytest
 
@@ -111,23 +108,12 @@ def test_regions_so_small_that_their_table_would_fill_the_array(tmp_path):
         assert "at least 2 MiB" in refusal("format", san.url, "--region-size", "1M")
 
 
-def test_a_lun_that_shuts_us_out_is_not_called_blank(tmp_path):
+def test_a_lun_that_shuts_us_out_is_not_called_blank(make_lab):
     """Like LIO, this array admits the name that reserved it only under the ISID that it had then."""
-    name = ["--initiator-name", f"iqn.2027-01.com.example:{os.getpid()}"]
-    with (
-        San(tmp_path / "san", size="8G", reservations="name") as san,
-        socket.create_server(("127.0.0.1", 0)) as silent,
-    ):
-        run(program("atsfs"), "format", san.url, *name)
-        elsewhere = f"iscsi://127.0.0.1:{silent.getsockname()[1]}/iqn.2027-01.com.example:other/0"
-        silent.settimeout(60)
-        with subprocess.Popen([program("atsfs"), "hosts", elsewhere, *name]) as has_that_isid:
-            with silent.accept()[0]:
-                has_that_isid.send_signal(signal.SIGSTOP)
-                try:
-                    assert "keeps this initiator out" in refusal("hosts", san.url, *name)
-                finally:
-                    has_that_isid.kill()
+    name = "iqn.2027-01.com.example:ops"
+    lab = make_lab(hosts=0, san_options={"reservations": "name"})
+    lab.add_host(options=["--initiator-name", f"{name}:observer", "--sessions", "1"]).stop()
+    assert "keeps this initiator out" in refusal("hosts", lab.url, "--initiator-name", name)
 
 
 def test_a_full_registry(make_lab, tmp_path):

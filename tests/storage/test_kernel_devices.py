@@ -7,6 +7,7 @@ import pytest
 
 from guest import GuestError
 from kernel_host import MAP, NAME, KernelHost
+from known_issues import expect, known_issue
 from lio import Lio
 from processes import ROOT, wait_until
 from san import San
@@ -359,6 +360,50 @@ def test_ports_that_share_a_registration(make_lab, boot):
     wait_for_progress(host)
     assert {event["portal"] for event in events_since(lab, 0) if event.get("changed")} == {1, 2}
     finish_load(lab, host)
+
+
+def test_a_write_that_the_target_failed_is_ended_before_it_is_sent_again(mounted):
+    lab, host = mounted()
+    write = f"{DD} if=/dev/urandom of=/mnt/disk oflag=direct"
+    host.run(f"{write} conv=notrunc,fsync")
+    sectors = f"{landed(events_since(lab, 0))[-1]['ranges'][0][0]}+1"
+    start = end_of_audit(lab)
+    lab.san.fault("target-failure", host=NAME, op="write", sectors=sectors, count=1)
+    host.run(write)
+    events = events_since(lab, start)
+    copies = [event for event in events if is_image_write(event)]
+    again = next(event for event in copies if event["command"] != copies[0]["command"])
+    assert any(event.get("op") == "management" for event in events[:events.index(again)])
+
+
+def mounts_beside_its_frozen_twin(lab, twin, directory, name):
+    """Both guests have one iSCSI name, and open-iscsi gives them the same ISIDs."""
+    twin.guest.qmp("stop")
+    directory.mkdir()
+    host = KernelHost(directory)
+    with host.guest:
+        host.guest.wait_until_ready()
+        for url in lab.san.urls:
+            host.log_in(url)
+        host.make_map()
+        keys = {key["key"] for key in lab.san.status()["registrations"]}
+        host.run(f"atsfs mount {MAP} /mnt --host {name} --metrics off >> /tmp/log 2>&1 & daemon=$!")
+
+        def has_registered():
+            return {key["key"] for key in lab.san.status()["registrations"]} != keys
+
+        wait_until(lambda: has_registered() or "takes this machine for" in host.log(), "its verdict", 120)
+        return has_registered()
+
+
+def test_a_machine_that_the_array_takes_for_another_host_does_not_register(mounted, tmp_path):
+    assert not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", "second")
+
+
+@known_issue("a clone with the same host name too looks like a reboot")
+def test_nor_does_one_that_has_that_hosts_name(mounted, tmp_path):
+    expect(not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", NAME),
+           "its key admits the other machine's writes")
 
 
 def test_an_observer_outlasts_a_path_that_loses_its_key(mounted):

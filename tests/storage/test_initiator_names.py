@@ -1,0 +1,187 @@
+"""On arrays that go by name or by port, a REGISTER admits whatever is on its way under that name.
+src/device/iscsi/name_lock.h has the rule."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from known_issues import expect, known_issue
+from lab import Host
+from processes import program, wait_until
+
+NAME, OTHER = "iqn.2027-01.com.example:h0", "iqn.2027-01.com.example:h1"
+NAMED = ["--initiator-name", NAME]
+SECTORS = 56  # no write but those to the images has this length
+IMAGES = range(8)  # more than the notices that may each absorb one
+
+
+def landed(lab, start=0):
+    return [event for event in list(lab.san.audit())[start:] if event.get("changed")
+            and event.get("op") == "write" and event["ranges"][0][1] == SECTORS]
+
+
+@contextlib.contextmanager
+def writes_in_the_fabric(lab, host):
+    """Each dd writes twice. The first write takes the lease, and the second is held."""
+    def feed():
+        for writer in writers:
+            writer.stdin.write(b"x" * SECTORS * 512)
+
+    writers = [subprocess.Popen(
+        ["dd", f"of={host.mount}/{image}", f"bs={SECTORS * 512}", "count=2", "iflag=fullblock",
+         "oflag=direct"], stdin=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+        for image in IMAGES]
+    try:
+        feed()
+        wait_until(lambda: len(landed(lab)) >= len(IMAGES), "the first writes")
+        for event in landed(lab):
+            lab.san.fault("stall", host="h0", op="write", existing=True,
+                          sectors=f"{event['ranges'][0][0] + SECTORS}+{SECTORS}")
+        feed()
+        lab.san.wait_until_held(len(IMAGES))
+        yield
+    finally:
+        host.kill()
+        for writer in writers:
+            writer.communicate(timeout=120)
+
+
+def late_writes(lab):
+    start = len(list(lab.san.audit()))
+    lab.san.clear()
+    wait_until(lambda: not lab.san.held(), "the old writes to end")
+    return landed(lab, start)
+
+
+def lock_of(host):
+    files = [os.path.realpath(file) for file in Path(f"/proc/{host.pid}/fd").iterdir()]
+    (lock,) = [Path(file) for file in files if file.startswith("/run/atsfs/names/")]
+    return lock
+
+
+def has_a_key(lab):
+    return any(key["host"] == "h0" for key in lab.san.status()["registrations"])
+
+
+def lets_a_late_write_in_by_a_command(make_lab, end):
+    admitted = [NAME, OTHER, f"{NAME}:observer", f"{OTHER}:observer"]
+    lab = make_lab(hosts=0, cache="protected", grace="60s", stale_window="60s", sessions=1,
+                   format_options=["--initiator-name", OTHER], san_options={
+        "reservations": "name", "arguments": [f"--admit={name}" for name in admitted]})
+    peer, host = lab.add_host("h1", ["--initiator-name", OTHER]), lab.add_host("h0", NAMED)
+    lab.san.options.remove(f"--admit={NAME}:observer")
+    lab.san.restart()
+    with writes_in_the_fabric(lab, host):
+        end(host)
+        lab.atsfs("evict", peer.mount, "h0")
+        # It is held up once it has registered, if it does.
+        lab.san.fault("stall", host="h0", op="read", sectors="128+1")
+        with subprocess.Popen([program("atsfs"), "hosts", lab.url, *NAMED]) as command:
+            wait_until(lambda: command.poll() is not None or has_a_key(lab), "its key")
+            command.send_signal(signal.SIGSTOP)
+            try:
+                return late_writes(lab) != []
+            finally:
+                command.kill()
+
+
+@pytest.mark.parametrize("end", [Host.pause, Host.kill], ids=["paused", "killed"])
+def test_a_command_under_a_fenced_hosts_name_lets_no_write_in(make_lab, end):
+    assert not lets_a_late_write_in_by_a_command(make_lab, end)
+
+
+def reboot(host):
+    lock = lock_of(host)
+    host.kill()
+    lock.unlink()
+
+
+@known_issue("what a name has left on its way is forgotten at a reboot")
+def test_nor_does_it_after_a_reboot(make_lab):
+    expect(not lets_a_late_write_in_by_a_command(make_lab, reboot), "a fenced host's write landed")
+
+
+def test_commands_of_one_name_register_one_at_a_time(make_lab):
+    lab = make_lab(hosts=1, san_options={"reservations": "name"})
+    name = ["--initiator-name", "iqn.2027-01.com.example:ops"]
+    stall = lab.san.fault("stall", host="ops", op="read", sectors="128+1")
+    with subprocess.Popen([program("atsfs"), "evict", lab.url, "h0", *name]) as evict:
+        try:
+            lab.san.wait_until_held()
+            evict.send_signal(signal.SIGSTOP)
+            lab.san.clear(stall)
+            second = lab.atsfs("hosts", lab.url, *name, check=False)
+            assert "another atsfs on this machine" in second.stderr
+        finally:
+            evict.kill()
+    lab.atsfs("hosts", lab.url, *name)
+
+
+def test_a_command_that_can_have_no_name_asks_the_daemon_or_refuses(make_lab):
+    lab = make_lab(hosts=1, format_options=NAMED, mount_options=NAMED,
+                   san_options={"arguments": [f"--admit={NAME}"]})
+    (host,) = lab.hosts
+    assert lock_of(host).parent.stat().st_mode & 0o077 == 0
+    (host.mount / "file").write_text("counted")
+    start = len(list(lab.san.audit()))
+    assert lab.json("status", host.mount)["files"] == 1
+    assert lab.json("check", lab.url, *NAMED)["consistent"]
+    assert f"daemon of {host.mount}" in lab.atsfs("evict", lab.url, "h0", *NAMED, check=False).stderr
+    actions = {event.get("action") for event in list(lab.san.audit())[start:]}
+    assert not actions & {"register", "register_and_ignore"} and host.counters()["fences"] == 0
+
+
+def lets_a_late_write_in_by_another_portal(make_lab, options, end):
+    """With no `end` the second portal is added, and the host rejoins. Otherwise they are swapped."""
+    lab = make_lab(hosts=0, cache="protected", grace="60s", stale_window="60s",
+                   san_options={"portals": 2, "reservations": "port"})
+    first, second = lab.san.urls
+    host = Host("h0", lab.url if end else first, lab.directory / "h0",
+                ["--sessions", "2" if end else "4", "--workers", "0", *options])
+    lab.hosts.append(host)
+    host.start()
+    peer = lab.add_host()
+    with writes_in_the_fabric(lab, host):
+        assert 1 in {held["portal"] for held in lab.san.held()}
+        if not end:
+            lab.atsfs("add-path", host.mount, second)
+        host.pause()
+        lab.san.fault("cut-off", host="h0", portal=1)
+        lab.atsfs("evict", peer.mount, "h0")
+        if end:
+            end(host)
+            host.url = f"{second},{first}"
+            host.start()
+        else:
+            host.resume()
+            host.wait_for_rejoin()
+        host.pause()  # or its login at the first portal could end them
+        return late_writes(lab) != []
+
+
+@pytest.mark.parametrize("end", [None, Host.kill], ids=["added", "swapped"])
+@pytest.mark.parametrize("options", [[], NAMED], ids=["default", "given"])
+def test_a_name_does_not_move_to_another_portal(make_lab, options, end):
+    assert not lets_a_late_write_in_by_another_portal(make_lab, options, end)
+
+
+@known_issue("what a name has left on its way is forgotten at a reboot")
+def test_nor_does_a_given_name_after_a_reboot(make_lab):
+    expect(not lets_a_late_write_in_by_another_portal(make_lab, NAMED, reboot),
+           "a fenced host's write landed")
+
+
+def test_after_an_unmount_the_same_names_do_for_another_portal(make_lab):
+    names = [NAME, f"{NAME}:path2", f"{NAME}:observer", f"{NAME}:observer:path2"]
+    lab = make_lab(hosts=0, format_options=NAMED, san_options={
+        "portals": 2, "arguments": [f"--admit={name}" for name in names]})
+    for url in lab.san.urls:
+        host = Host("h0", url, lab.directory / "h0", ["--sessions", "2", *NAMED])
+        lab.hosts.append(host)
+        host.start()
+        wait_until(lambda: host.state()["paths"][0]["sessions"] == 2, "both sessions")
+        host.stop()
