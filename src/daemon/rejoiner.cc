@@ -10,6 +10,7 @@ namespace {
 
 // Short, because a failing array may be back for only a few seconds before it stalls again.
 constexpr Duration first_rejoin_delay = 100ms, longest_rejoin_delay = 1s;
+constexpr Duration longest_wait_for_a_new_path = 20s;
 
 // The kernel still knows files by their ids on the old volume.
 bool may_go_on_with(const Volume& next, const Volume& last) {
@@ -138,14 +139,32 @@ Task<Status> Rejoiner::add_path(std::string url) {
   if (lun != identity_of_lun(device())) {
     co_return fail(Code::invalid, "that is not a path to {}", device().info().description);
   }
-  if (fmt::format(",{},", device_options_.url).contains(fmt::format(",{},", url))) co_return ok();
+  if (has_url(url)) co_return ok();
   if (life_->ended) co_return fail(Code::not_ready, "this host is rejoining; try again");
   CO_ASSIGN(auto path,
             make_further_path(loop_, life_->opened_with, device(), url, life_->added_paths));
-  CO_TRY(life_->device->add_path(std::move(path)));
-  ++life_->added_paths;
-  device_options_.url += "," + url;
+  const std::string name = path->name();
+  const std::shared_ptr<Life> life = life_;
+  CO_TRY(life->device->add_path(std::move(path)));
+  ++life->added_paths;
+
+  // A clone has the LUN's identity, and only its use shows what it is. No rejoin must meet it.
+  auto is_up = [&](const PathState& each) { return each.name == name && each.state != "down"; };
+  for (const Instant deadline = loop_.now() + longest_wait_for_a_new_path;
+       loop_.now() < deadline && !stopping_;) {
+    if (life->ended) {
+      co_return fail(Code::fenced, "this host was fenced, and has not kept the path: {}",
+                     last_fence_);
+    }
+    if (std::ranges::any_of(life->device->paths(), is_up)) break;
+    co_await stop_requested_.wait_for(20ms);
+  }
+  if (!has_url(url)) device_options_.url += "," + url;
   co_return ok();
+}
+
+bool Rejoiner::has_url(const std::string& url) const {
+  return fmt::format(",{},", device_options_.url).contains(fmt::format(",{},", url));
 }
 
 void Rejoiner::stop_rejoining() {

@@ -52,6 +52,7 @@ class Rejoiner {
   Task<Result<std::shared_ptr<Life>>> begin_life();
   static Task<Status> end_life(std::shared_ptr<Life> life, bool give_back);
   Task<Status> rejoin();
+  bool has_url(const std::string& url) const;
 
   EventLoop& loop_;
   OpenOptions device_options_;

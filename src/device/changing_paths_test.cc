@@ -213,6 +213,22 @@ TEST(RemovedPath, AnotherNexusThatInheritsItsKeyHasEndedNothing) {
   });
 }
 
+TEST(KernelPath, DoesNotReplaceTheKeyOfAHostWithAnotherName) {
+  auto as = [](std::string name) {
+    auto names_in = [](std::span<const uint8_t>) {
+      return std::map<Key, std::string>{{DeviceRig::key_of(11), "original"}};
+    };
+    return DeviceOptions{.key_owners = KeyOwners{name, {{128}, 258}, names_in}};
+  };
+  expect_guarded("strangers_key_stays", [&] {
+    OneName rig;
+    rig.mount({{1}, {2}}).value()->abandon("it is frozen");
+    const bool is_refused = !rig.mount({{1}, {2}}, as("clone"));
+    EXPECT_TRUE(rig.mount({{1}, {2}}, as("original")));
+    return is_refused;
+  });
+}
+
 const san::Options by_port{.reservations = Reservations::by_port};
 const DeviceOptions shared{.shared_registrations = true};
 

@@ -141,7 +141,7 @@ def lets_a_late_write_in_by_another_portal(make_lab, options, end):
                    san_options={"portals": 2, "reservations": "port"})
     first, second = lab.san.urls
     host = Host("h0", lab.url if end else first, lab.directory / "h0",
-                ["--sessions", "2" if end else "4", "--workers", "0", *options])
+                ["--sessions", "2", "--workers", "0", *options])
     lab.hosts.append(host)
     host.start()
     peer = lab.add_host()

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from known_issues import expect, known_issue
 from lab import Host
 from processes import program, wait_until
 from san import San
@@ -149,6 +151,24 @@ def test_a_portal_is_added_while_mounted(make_lab, tmp_path):
         lab.san.clear()
         lab.atsfs("evict", lab.url, "h0")
         wait_until(lambda: host.state()["rejoins"] == 1 and sessions_of(host) == [2, 2], "a rejoin")
+
+
+@known_issue("only its use shows that a portal leads to a clone, and that fences the host")
+def test_a_portal_of_a_clone_is_not_kept(make_lab, tmp_path):
+    lab = make_lab(hosts=1)
+    (host,) = lab.hosts
+    os.kill(lab.san.pid, signal.SIGSTOP)
+    try:
+        subprocess.run(["cp", "-a", "--sparse=always", lab.san.directory, tmp_path / "clone"], check=True)
+    finally:
+        os.kill(lab.san.pid, signal.SIGCONT)
+    lab.atsfs("evict", lab.url, "h0")  # so that the clone is out of date
+    host.wait_for_rejoin()
+    with San(tmp_path / "clone", size=None) as clone:
+        assert lab.atsfs("add-path", host.mount, clone.url, check=False).returncode == 1
+        wait_until(host.is_mounted, "the host to serve")
+        assert host.state()["url"] == lab.url
+    expect(host.counters()["fences"] == 1, "the host was fenced again")
 
 
 @pytest.mark.parametrize("reservations", ["nexus", "name"])

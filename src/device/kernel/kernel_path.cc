@@ -67,7 +67,7 @@ Task<Status> KernelPath::connect() {
                                        [&] { return lock_->try_to_take_node(opening->bsg); }));
   }
   opening_ = opening;
-  if (lock_ && lock_->is_reset_owed() && guard("failed_change_is_ended_by_reset")) {
+  if (lock_ && lock_->is_reset_owed()) {
     CO_TRY(co_await end_failed_changes(opening));
     if (attempt != attempt_) co_return no_answer();
   }

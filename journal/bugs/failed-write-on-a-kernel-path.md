@@ -1,0 +1,19 @@
+# A write that the target failed on a kernel path was taken for dead
+
+P1 was broken. Fixed. Found by the review of c8361e0.
+
+**How it showed.** The array answered a write with Target Failure and went on with it. It landed over its fsynced
+successor.
+
+**Cause.** The kernel returns `DID_ERROR` and keeps its session, and we took every lost command for a lost session.
+
+**Fix.** Only the statuses of a lost session or a confirmed abort count as that. After any other, a change leaves a
+mark in the path's lock file, and whoever connects next resets the LUN first. A daemon that is killed while the command
+is still in the kernel never sees the status, and leaves no mark.
+
+**Test.** `test_a_write_that_the_target_failed_is_ended_before_it_is_sent_again` finds no reset between the two copies
+without the fix.
+
+**Cost.** A reset for each such failure. After 64 of one command it is an I/O error, as on URLs.
+
+**Attacks.** None yet.

@@ -1,0 +1,21 @@
+# Two hosts with one iSCSI name could not fence each other
+
+P3 was broken. Partly fixed. Found by the review of c8361e0.
+
+**How it showed.** A clone mounted beside its frozen original and took it over. The original woke, and its queued writes
+landed under the clone's key.
+
+**Cause.** open-iscsi gives both the same ISIDs, so they are one nexus, and a REGISTER replaced any host's key.
+
+**Fix.** A kernel path that has a key can read. So before it registers, a daemon reads the slots, finds out which key the
+path has, and refuses if that is a mounted host's of another name. To refuse afterwards would hide the mistake from the
+next attempt. Still open: a twin with the same host name looks just like a reboot, one that comes after the original's
+takeover finds no key, and a command does not know its host's name.
+
+**Test.** `test_a_machine_that_the_array_takes_for_another_host_does_not_register` sees the keys change without the fix.
+`test_nor_does_one_that_has_that_hosts_name` shows what is open.
+
+**Cost.** A read of 130 KiB for each kernel path that has a key. A machine whose daemon died cannot mount under another
+`--host` until the old name has been taken over.
+
+**Attacks.** None yet.
