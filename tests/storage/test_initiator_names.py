@@ -31,9 +31,11 @@ def writes_in_the_fabric(lab, host):
         for writer in writers:
             writer.stdin.write(b"x" * SECTORS * 512)
 
+    for image in IMAGES:
+        (host.mount / str(image)).write_bytes(b"o" * 2**20)
     writers = [subprocess.Popen(
         ["dd", f"of={host.mount}/{image}", f"bs={SECTORS * 512}", "count=2", "iflag=fullblock",
-         "oflag=direct"], stdin=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
+         "oflag=direct", "conv=notrunc"], stdin=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
         for image in IMAGES]
     try:
         feed()
@@ -140,8 +142,10 @@ def lets_a_late_write_in_by_another_portal(make_lab, options, end):
     lab = make_lab(hosts=0, cache="protected", grace="60s", stale_window="60s",
                    san_options={"portals": 2, "reservations": "port"})
     first, second = lab.san.urls
+    # Only a worker writes on an extra session.
+    workers = ["--workers", "0"] if end else ["--workers", "1", "--eager-workers"]
     host = Host("h0", lab.url if end else first, lab.directory / "h0",
-                ["--sessions", "2", "--workers", "0", *options])
+                ["--sessions", "2", *workers, *options])
     lab.hosts.append(host)
     host.start()
     peer = lab.add_host()
