@@ -229,6 +229,34 @@ TEST(KernelPath, DoesNotReplaceTheKeyOfAHostWithAnotherName) {
   });
 }
 
+struct PathOfTheKernel final : san::InProcessPath {
+  using InProcessPath::InProcessPath;
+  bool can_end_commands() const override { return false; }
+  bool may_have_missed_a_notice() override { return std::exchange(has_logged_in_unseen, false); }
+
+  bool has_logged_in_unseen = false;
+};
+
+TEST(KernelPath, SendsNoUnflushedWriteToALunThatHasGoneBackUnseen) {
+  expect_guarded("resend_looks_for_a_rollback", [] {
+    bool has_gone_back = false;
+    OneName rig;
+    auto path = std::make_unique<PathOfTheKernel>(rig.world, rig.array,
+                                                  san::Nexus{"iqn.2027-01.dev.atsfs:alpha", 1, 1});
+    bool& has_logged_in_unseen = path->has_logged_in_unseen;
+    Sessions sessions;
+    sessions.paths.push_back(std::move(path));
+    Device& host = **rig.mount(std::move(sessions));
+    host.set_rollback_mark({{1}, [&](const SectorBytes&) { return has_gone_back; }});
+    EXPECT_TRUE(rig.world.run(rig.fill(host, {{5}, 1}, 1)));
+    rig.array.inject({.effect = Effect::hold_in_fabric, .scope = {"alpha", 1, {Operation::write}}});
+    has_gone_back = has_logged_in_unseen = true;
+    rig.start(rig.first_byte(host, 0));
+    rig.world.run_for(1s);
+    return rig.array.held().empty();
+  });
+}
+
 const san::Options by_port{.reservations = Reservations::by_port};
 const DeviceOptions shared{.shared_registrations = true};
 

@@ -148,6 +148,7 @@ Task<Status> ScsiDevice::resend_all() {
   ATSFS_ASSERT(resending_);
   constexpr size_t max_commands = 32;
   const uint64_t disturbances = disturbances_;
+  CO_TRY(co_await paths_.look_for_a_rollback());
   TaskGroup resends(runtime_);
   std::vector<Extent> zeroed;
   for (Piece piece : unflushed_.newest_content()) {

@@ -309,6 +309,22 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
   co_return present;
 }
 
+Task<Status> PathSet::look_for_a_rollback() {
+  const std::optional<RollbackMark> mark = lun_.rollback_mark();  // as it was before the read
+  auto is_kernels = [](const Link& link) { return !link.path().can_end_commands(); };
+  if (!mark || std::ranges::none_of(links_.all(), is_kernels) ||
+      !guard("resend_looks_for_a_rollback")) {
+    co_return ok();
+  }
+  SectorBytes bytes{};
+  const iovec into = as_iovec(bytes);
+  CO_ASSIGN(const Reply reply, co_await send(scsi::read(mark->sector, {&into, 1})));
+  if (reply.outcome == Outcome::good && mark->has_gone_back(bytes)) {
+    end(std::string(lun_has_gone_back));
+  }
+  co_return check_not_ended();
+}
+
 Task<> PathSet::wait_until_dead(Link& link, LoginNumber session) {
   ATSFS_ASSERT(session <= link.session());
   for (;;) {

@@ -48,6 +48,8 @@ class PathSet {
   void hold_changes_after(Instant time);
   // Also notices if one of ours is missing.
   Task<Result<std::vector<uint64_t>>> read_keys();
+  // The kernel logs in again unseen, so its paths may lead to an older LUN without having come up.
+  Task<Status> look_for_a_rollback();
 
   size_t workers() const { return workers_.size(); }
   Channel& channel(ThreadId worker) { return channels_.at(worker.value - 1); }
