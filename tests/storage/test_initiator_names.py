@@ -129,6 +129,7 @@ def test_a_command_that_can_have_no_name_asks_the_daemon_or_refuses(make_lab):
     (host,) = lab.hosts
     assert lock_of(host).parent.stat().st_mode & 0o077 == 0
     (host.mount / "file").write_text("counted")
+    wait_until(lambda: host.state()["paths"][0]["sessions"] == 4, "every session")
     start = len(list(lab.san.audit()))
     assert lab.json("status", host.mount)["files"] == 1
     assert lab.json("check", lab.url, *NAMED)["consistent"]
