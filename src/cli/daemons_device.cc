@@ -67,8 +67,8 @@ class DaemonsDevice final : public Device {
   }
   Task<Status> reserve() override { co_return only_reads(); }
   Task<Status> release() override { co_return only_reads(); }
-  Task<Result<Preemption>> preempt(Key, PathBits) override { co_return only_reads(); }
-  Task<Status> reset() override { co_return only_reads(); }
+  Task<Result<Preemption>> preempt(Key, PathBits, IsWanted) override { co_return only_reads(); }
+  Task<Status> reset(IsWanted) override { co_return only_reads(); }
 
   void save_writes_in(SavedWrites&) override {}
   void trust_preemption_on(uint64_t) override {}
