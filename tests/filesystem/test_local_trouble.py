@@ -511,10 +511,9 @@ def test_a_second_mount_under_another_spelling_is_refused_and_does_no_harm(make_
         first = mount(lab.url, "first")
         first.wait_until_mounted()
         second = mount(lab.url.replace("127.0.0.1", "localhost"), "second")
-        if without_guard:
-            wait_until(lambda: "is down" in first.log_text(), "the first to lose its session")
-            return
-        assert second.wait_for_exit() == 1 and "another daemon on this machine" in second.log_text()
+        # Without the guard it gets a run directory of its own, and only its name's lock stops it.
+        refusal = "is using this LUN as" if without_guard else "another daemon on this machine"
+        assert second.wait_for_exit() == 1 and refusal in second.log_text()
         (first.mount / "file").write_text("unharmed")
         assert "is down" not in first.log_text() and first.state()["rejoins"] == 0
 
