@@ -12,9 +12,12 @@ FIRST = [
     "tests/operations/test_guide.py",
     "tests/history/test_history_runs.py",
     "tests/storage/",
+    "tests/known/test_known_kernel_devices.py",
+    "tests/known/test_known_arrays.py",
     "tests/guests/test_libvirt.py",
     "tests/guests/test_long_silences.py",
     "tests/guests/test_restart_campaign.py",
+    "tests/known/",
     "tests/filesystem/",
 ]
 

@@ -29,27 +29,29 @@ def pytest(marks, workers=0):
 
 
 def count(report):
-    passed, failed, skipped = 0, 0, 0
+    passed, failed, skipped, known = 0, 0, 0, 0
     for case in ElementTree.parse(report).iter("testcase"):
         if case.find("failure") is not None or case.find("error") is not None:
             failed += 1
+        elif case.find("skipped[@type='pytest.xfail']") is not None:
+            known += 1
         elif case.find("skipped") is not None:
             skipped += 1
         else:
             passed += 1
-    return passed, failed, skipped
+    return passed, failed, skipped, known
 
 
 def run_stage(name, command, output=None):
-    """The command takes its report's path as a last word. Returns passed, failed and skipped."""
+    """The command takes its report's path as a last word. Returns what count() does."""
     print(f"== {name}", file=output, flush=True)
     started = time.monotonic()
     with tempfile.TemporaryDirectory() as directory:
         report = os.path.join(directory, "report.xml")
         code = subprocess.run([*command, report], cwd=ROOT, stdout=output, stderr=output).returncode
-        passed, failed, skipped = count(report) if os.path.exists(report) else (0, 0, 0)
+        passed, failed, skipped, known = count(report) if os.path.exists(report) else (0, 0, 0, 0)
     print(f"== {name}: {time.monotonic() - started:.0f} s", file=output, flush=True)
-    return passed, failed or int(code != 0), skipped
+    return passed, failed or int(code != 0), skipped, known
 
 
 def run_stages():
@@ -70,8 +72,8 @@ def run_stages():
 def main():
     if len(sys.argv) > 1:
         return subprocess.run(PYTEST + sys.argv[1:], cwd=ROOT).returncode
-    passed, failed, skipped = map(sum, zip(*run_stages()))
-    print(f"{passed} passed, {failed} failed, {skipped} skipped")
+    passed, failed, skipped, known = map(sum, zip(*run_stages()))
+    print(f"{passed} passed, {failed} failed, {skipped} skipped, {known} xfailed (the README's known issues)")
     return 1 if failed else 0
 
 

@@ -1,0 +1,20 @@
+# Two renames wait for each other
+
+Broken: that hosts which race on a name get the answers of one host. Open. Found by the tester of the core.
+
+**How it showed.** One host renamed p/E over the empty directory p/D, while another renamed p/E to p/D/E. Both hung for 75
+s, and one or both then got EAGAIN. A third host's unrelated move of a directory waited 72 s. It is rare by accident, but
+any user with a login on two hosts can repeat it.
+
+**Cause.** The order of locks. The first holds D's lease (`hold_outgoing`) and waits for the lock on the name p/E. The
+second holds that lock, and the one on moving directories, and waits for D's lease in `wait_for_remover`
+(src/names/tree_rules.cc).
+
+**Fix.** None yet. Suggested: never wait for a remover under the locks of names. Return `Tried::again`, unlock, wait, and
+start again.
+
+**Test.** `test_two_renames_of_one_directory_do_not_wait_for_each_other`, which is expected to fail.
+
+**Cost.** None.
+
+**Attacks.** None yet.

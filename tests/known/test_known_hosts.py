@@ -1,0 +1,225 @@
+"""Open bugs in the life of a daemon: restarts, stops, its clock, and the hook."""
+
+import os
+import signal
+import struct
+import time
+
+import pytest
+from cast import abort_mount, comes_true, create, fence, name_successor, outcome
+from libvirt_host import LibvirtHost
+
+from known_issues import expect, known_issue
+from lab_host import RESTART, Host, device_number
+from mounted import MiB, run
+from processes import wait_until
+
+SAVE = "os.pwrite(f, b'A' * 4096, 0); os.fsync(f)"
+
+SLOW_CLOCK = """
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <time.h>
+int clock_gettime(clockid_t id, struct timespec* time) {
+  static int (*real)(clockid_t, struct timespec*);
+  static volatile long* behind;
+  if (!behind) {
+    real = dlsym(RTLD_NEXT, "clock_gettime");
+    behind = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("BEHIND"), O_RDONLY | O_CLOEXEC), 0);
+  }
+  int result = real(id, time);
+  if (id == CLOCK_MONOTONIC || id == CLOCK_BOOTTIME) time->tv_sec -= *behind;
+  return result;
+}
+"""
+
+DOMAIN = """
+<domain type='qemu'><name>guest</name><memory unit='MiB'>32</memory>
+  <os><type arch='x86_64' machine='pc'>hvm</type></os>
+  <devices><disk type='file' device='disk'><driver name='qemu' type='raw' cache='none'/>
+    <source file='{}/disk'/><target dev='vda' bus='virtio'/></disk></devices>
+</domain>
+"""
+
+
+def outlives_a_restart(host, guest, seconds=12):
+    """With the daemon started again whenever it ends, as by a service manager."""
+    def has_answered():
+        if not host.is_running():
+            host.start(wait=False)
+        return guest.has_answered(0.5)
+
+    guest.begin(SAVE)
+    return comes_true(has_answered, seconds) and guest.answer() is None
+
+
+@known_issue("a heartbeat vouches for answers from memory for a time, by this host's clock")
+def test_a_host_whose_clock_stood_still_does_not_answer_from_memory(cast):
+    lab = cast.lab(hosts=1, cache="protected")
+    library, behind = lab.directory / "slow_clock.so", lab.directory / "behind"
+    run("clang-19", "-D_GNU_SOURCE", "-shared", "-fPIC", "-xc", "-", "-o", library, input=SLOW_CLOCK)
+    behind.write_bytes(bytes(8))
+    peer, host = lab.hosts[0], Host("h1", lab.url, lab.directory / "h1")
+    host.environment = {"LD_PRELOAD": str(library), "BEHIND": str(behind)}
+    lab.hosts.append(host)
+    reader = cast.holder(host.start().mount / "image").do("os.ftruncate(f, 64 * MiB); os.fsync(f)")
+    time.sleep(3)
+
+    host.pause()
+    paused = time.monotonic()
+    lab.atsfs("evict", peer.mount, host.name)
+    cast.holder(peer.mount / "image").do(SAVE)
+    reader.begin("answer = os.pread(f, 1, 0)")
+    seconds = int(time.monotonic() - paused) + 2
+    with open(behind, "r+b") as file:
+        file.write(struct.pack("q", seconds))
+    time.sleep(max(0, paused + seconds + 0.05 - time.monotonic()))
+    host.resume()
+    expect(not reader.has_answered(30) or reader.answer() != b"\0", "it read a zero for a peer's data")
+
+
+@known_issue("a new daemon waits 5 s for the keeper, and then for its own mount")
+def test_a_restart_outlasts_a_late_keeper(cast):
+    host, = cast.lab(hosts=1).hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    keeper, = host.keepers()
+    os.kill(keeper, signal.SIGSTOP)
+    try:
+        host.kill_daemon(RESTART).start(wait=False)
+        time.sleep(8)
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    expect(outlives_a_restart(host, guest), "the guest's write hangs or fails")
+
+
+@known_issue("a mount reads only the first superblock")
+def test_a_restart_outlasts_a_damaged_first_sector(cast):
+    lab = cast.lab(hosts=1, mount_options=["--restart-wait", "5s"])
+    host, = lab.hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    with open(lab.san.directory / "lun/000", "r+b") as lun:
+        lun.write(b"Z" * 512)
+    if lab.atsfs("restart", "--check", host.mount, check=False).returncode == 0:
+        host.kill_daemon(RESTART)
+        expect(outlives_a_restart(host, guest), "the check passed, and the guest has lost its disk")
+
+
+@known_issue("a child that drops pages keeps the mount's connection open")
+def test_a_mount_with_neither_daemon_nor_keeper_gives_errors(cast):
+    lab = cast.lab(hosts=1)
+    host, = lab.hosts
+    (host.mount / "image").write_bytes(b"x" * 8 * MiB)
+    reader = cast.holder(host.mount / "image", "os.O_RDONLY").do("copy = os.memfd_create('copy')")
+    reader.do("for offset in 0, 7 * MiB: os.sendfile(copy, f, offset, 4096)")
+    lab.san.fault("stall", op="read")
+    reader.begin("os.posix_fadvise(f, 0, 0, os.POSIX_FADV_DONTNEED); os.sendfile(copy, f, 0, 4096)")
+    time.sleep(2)
+    for process in (host.pid, *host.keepers()):
+        os.kill(process, signal.SIGKILL)
+    expect(reader.has_answered(8), "the call hangs")
+
+
+@known_issue("a child that tells of a new size keeps an export's connection open")
+def test_a_file_export_with_neither_daemon_nor_keeper_gives_errors(cast):
+    lab = cast.lab(mount_options=["--restart-wait", "2s"])
+    host, peer = lab.hosts
+    file, controls = host.directory / "file", lab.directory / "fusectl"
+    (host.mount / "image").write_bytes(b"A" * 100)
+    lab.atsfs("export", host.mount / "image", "--file", file)
+    prefetcher, reader = (cast.holder(file, "os.O_RDONLY") for _ in range(2))
+    controls.mkdir()
+    run("mount", "-t", "fusectl", "fusectl", controls)
+    try:  # so that the page stays locked, and the notice waits for it
+        (controls / device_number(file).removeprefix("0:") / "max_background").write_text("0")
+    finally:
+        run("umount", "--lazy", controls)
+    prefetcher.begin("os.posix_fadvise(f, 0, 0, os.POSIX_FADV_WILLNEED)")
+    time.sleep(0.5)
+    cast.holder(peer.mount / "image").do("os.pwrite(f, b'B', 100); os.close(f)")
+    time.sleep(2)
+    host.kill_daemon()
+    wait_until(lambda: not host.keepers(), "the keeper to give up")
+    expect(outcome(reader, "os.pread(f, 1, 0)", seconds=8) != "no answer", "a read hangs")
+
+
+@known_issue("the keeper gives up long before the stale window ends")
+def test_open_files_wait_for_a_daemon_for_half_a_minute(cast):
+    host, = cast.lab(hosts=1).hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    host.kill_daemon()
+    expect(outcome(guest, SAVE, seconds=30) == "no answer", "the guest got an error")
+
+
+@pytest.mark.alone  # another test's mount would take the device number
+@known_issue("a stopping daemon knows its mount by a device number that is used again")
+def test_a_daemon_that_is_slow_to_stop_leaves_the_next_mount_alone(cast):
+    first, second = cast.lab(hosts=1), cast.lab(hosts=0)
+    old, new = first.hosts[0], Host("h0", second.url, second.directory / "h0")
+    (old.mount / "file").write_text("x")
+    stall = first.san.fault("stall", host=old.name)
+    abort_mount(old.mount)
+    new.mount = old.mount
+    second.hosts.append(new)
+    new.start()
+    first.san.clear(stall)
+    old.wait_for_exit()
+    expect(device_number(new.mount), "the second volume is unmounted")
+
+
+@known_issue("a name's minute is counted on from the heartbeats of a slot's last occupant")
+def test_a_name_holds_for_a_minute_although_its_host_has_just_restarted(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+
+    def field(name, *what):
+        return lab.json("inspect", lab.url, *what)["records"][0]["fields"][name]
+
+    time.sleep(15)
+    peer.kill_daemon(RESTART).start()  # which leaves a free slot with that many heartbeats
+    source = cast.holder(host.mount / "image").do(SAVE)
+    name_successor(lab, peer.mount / "image")
+    cast.holder(peer.mount / "image", "os.O_RDONLY")
+    beats = field("beats", "slot", host.name)
+    wait_until(lambda: field("beats", "slot", host.name) != beats, "the source to read the slots")
+    peer.kill_daemon(RESTART).start()
+    source.do("os.close(f)")
+    time.sleep(2)
+    left = field("successor_deadline", "lease", "/image") - field("beats", "slot", peer.name)
+    expect(left < 65, f"the name holds for {left} heartbeats more")
+
+
+@pytest.mark.alone
+@known_issue("requests that are held fill the table that a thread's exports share")
+def test_hundreds_of_held_exports_do_not_stop_another(cast):
+    lab = cast.lab(cache="protected", mount_options=["--workers", "0", "--zero-ahead", "0"])
+    host, held = lab.hosts[0], 450
+    for name in [*map(str, range(held)), "idle"]:
+        (host.mount / name).write_bytes(b"A" * 4096)
+        os.truncate(host.mount / name, 2 * MiB)
+        lab.atsfs("export", host.mount / name, "--file", host.directory / name, *["--hold"] * (name != "idle"))
+    guests, reader = cast.program(host.directory, imports="floods"), cast.program(host.directory)
+    guests.do(f"files = [os.open(str(name), os.O_RDWR | os.O_DIRECT) for name in range({held})]")
+    guests.do(f"requests = Requests({2 * held}, MiB)\nfor f in files: os.pwrite(f, bytes(4096), 0)")
+    fence(lab, host)
+    guests.begin("for f in files: requests.submit(WRITE, f, 0); requests.submit(WRITE, f, MiB); time.sleep(0.02)")
+    guests.has_answered(30)
+    answer = outcome(reader, "os.pread(os.open('idle', os.O_RDONLY), 1, 0)")
+    expect(answer != "no answer", "an idle export cannot be read")
+
+
+@known_issue("the hook asks that the source hold the image of a domain that is shut off")
+def test_libvirt_migrates_the_definition_of_a_domain_that_is_shut_off(cast):
+    lab = cast.lab(mount_options=["--subtype", "glusterfs"])
+    volume, definition = lab.directory / "vms", lab.directory / "guest.xml"
+    volume.mkdir()
+    create(lab.hosts[0].mount / "disk")
+    definition.write_text(DOMAIN.format(volume))
+    source, target = (cast.enter_context(LibvirtHost(host, volume)) for host in lab.hosts)
+    source.wait_until_ready()
+    target.wait_until_ready()
+    source.virsh("define", definition)
+    done = source.attempt("migrate", "--offline", "--persistent", "--undefinesource", "guest", target.uri)
+    expect("holds it" not in done.stderr, done.stderr)
+    assert done.returncode == 0, done.stderr
