@@ -15,4 +15,5 @@ Without the fix it exits with 0.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** The hook was run by hand, beside the older one. It now refuses two migrations that it should allow: of a domain whose
+disk is on another filesystem where root may not look, and of one on a file export that its metadata does not list.

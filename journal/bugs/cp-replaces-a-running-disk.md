@@ -16,4 +16,6 @@ first copy succeeds, and so does the second's open.
 
 **Cost.** `--force` needs the right to read the old file, and refuses one that is merely open for writing.
 
-**Attacks.** None yet.
+**Attacks.** A peer's guest that had only read got `ESTALE`. Two finds: while a reader keeps the replaced file alive, a guest can
+start on its idle export, file or socket, and loses all that it flushes; and an open with `O_TRUNC` empties the file before it
+gets its `EBUSY`.

@@ -15,4 +15,5 @@ in `tests/operations/test_copy_and_grow.py`. Without the fix each copy succeeds.
 
 **Cost.** A copy beside a writer, or from a daemon of an older version, reads twice. It waits up to a second for a close.
 
-**Attacks.** None yet.
+**Attacks.** Once the daemon had said that nobody writes, new writers came through an export: with no lock, with a `flock`, and as
+QEMU. Each was refused while the copy's lock was held. Nothing was found.

@@ -12,4 +12,5 @@ Broken: a file that is deleted on the host that has it open lives until it is cl
 
 **Cost.** One more read before a true `ESTALE`.
 
-**Attacks.** None yet.
+**Attacks.** Three threads read a file across 120 deletes and renames over it. With the 60 on their own host all 4,256 reads were
+whole and right. With a peer's they got a short count or `ESTALE`, as before, and never a wrong byte.

@@ -20,4 +20,6 @@ program on the same host is writing with no lock, where no size would hold.
 
 **Cost.** Such a start fails, and must be repeated. A saved opening has one more field.
 
-**Attacks.** None yet.
+**Attacks.** Nothing failed in 42 migrations of raw and qcow2 images that were written after the target had started, by `-drive`
+and `-blockdev`, with locks and without; nor in resizes, snapshots, commits and mirrors by `-drive`. A guest that was started on a
+peer just after a crash kept the last flushed write, with locks or none.

@@ -17,4 +17,5 @@ requests are parsed anew by the same code, and nothing was found there.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** In the same run as [the truncates](replayed-ftruncate.md), programs sought the end and then locked and unlocked byte
+101, through 209 kills. None was refused. No peer held a lock in that run.

@@ -15,4 +15,5 @@ fix both names read the second file.
 
 **Cost.** The first node stays in the table until the unmount.
 
-**Attacks.** None yet.
+**Attacks.** In the same run as [the truncates](replayed-ftruncate.md), programs created files, renamed them over others and read
+them by name, through 209 kills. Each name gave its own file. No peer renamed in that run.

@@ -14,4 +14,5 @@ fix the image is left as it was.
 
 **Cost.** A user other than root cannot replace somebody else's file.
 
-**Attacks.** None yet.
+**Attacks.** An image was copied over itself, which works, and over an export's path, which fails and changes nothing. A link
+whose image has been deleted is not followed: it is still replaced by a file, with exit code 0.

@@ -13,4 +13,5 @@ the migration switched over. The target served it, skipped that write, and made 
 
 **Cost.** Such a guest is refused at its target, as one with a single queue was.
 
-**Attacks.** None yet.
+**Attacks.** The case that showed it was run again, with a Linux guest: the target refuses it, and the fsynced block stands. Not
+tried: a daemon that stops between the starts of two rings at a reconnect, since only rings that have started are asked.
