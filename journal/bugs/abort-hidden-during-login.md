@@ -12,4 +12,4 @@ Broken: P8. Fixed. Found by the review of c8361e0.
 
 **Cost.** A login that takes over a second may be begun a second time.
 
-**Attacks.** None yet.
+**Attacks.** Read, and not attacked on real processes. Its seed is red at c8361e0 and green now.

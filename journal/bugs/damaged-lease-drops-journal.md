@@ -13,4 +13,5 @@ Broken: P1, and that a file which may have lost data never keeps its name. Fixed
 **Cost.** Availability. If a lease, a map or a region is damaged, and a host dies or restarts with changes for it in its journal, all of that host's images wait for a repair,
 for which every host must unmount.
 
-**Attacks.** None yet.
+**Attacks.** After a dead host's lease, region or root was destroyed, a repair kept all 40 fsynced writes each time. But the fix is a new bug: with one damaged lease or region, an orderly
+restart never ends, and the guests of sound images lose their files. At c8361e0 they go on at once. If the host dies, a peer's write to a sound image gets EBUSY after 72 s.

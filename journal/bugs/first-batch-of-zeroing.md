@@ -12,4 +12,4 @@ Broken: the simulation's P9. Fixed. Found by the review of c8361e0.
 
 **Cost.** The first region after a mount takes several batches instead of one. Not measured.
 
-**Attacks.** None yet.
+**Attacks.** Its seed is red at c8361e0 and green now. No speed was measured.

@@ -12,4 +12,4 @@ Broken: nobody is refused for a lock that nobody holds or wants. Fixed. Found by
 
 **Cost.** One more read for a request that loses a race.
 
-**Attacks.** None yet.
+**Attacks.** Read, and not attacked on real processes. Its seed is red at c8361e0 and green now, and the scenario is red without its guard.

@@ -16,4 +16,4 @@ short, or its blocks are marked free.
 
 **Cost.** A takeover or a restart takes 3 ms and two round trips more. A release of a region that has changed takes one more CAW. For real damage, see [the next](damaged-lease-drops-journal.md).
 
-**Attacks.** None yet.
+**Attacks.** The first cases are gone on real processes, and all three scenarios are red at c8361e0. What real damage now does is in [the next](damaged-lease-drops-journal.md).

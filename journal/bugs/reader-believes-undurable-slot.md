@@ -12,4 +12,4 @@ Broken: P5, and by reading P2. Fixed. Found by the review of c8361e0.
 
 **Cost.** One more read for each sweep and each timed takeover. A reader may read an ended writer's slot again until the next heartbeat.
 
-**Attacks.** None yet.
+**Attacks.** The first case is gone on real processes, and the scenario is red at c8361e0. Reading found no way for the reader's own copy to hide a record.

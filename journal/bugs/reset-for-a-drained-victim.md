@@ -12,4 +12,4 @@ Broken: the simulation's P9. Fixed. Found by the review of c8361e0.
 
 **Cost.** One more read before each such reset.
 
-**Attacks.** None yet.
+**Attacks.** Read for a way to call a victim drained with no reset by anybody, and none was found. Not attacked on real processes. The three seeds are red at c8361e0 and green now.

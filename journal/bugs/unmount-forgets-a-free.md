@@ -13,4 +13,5 @@ the slot says `left` only if, with nothing more to be written, the journal's tai
 
 **Cost.** Frees that were under way are left to a peer's sweep.
 
-**Attacks.** None yet.
+**Attacks.** The first case is gone. 27 unmounts on a slow array, just after 70 or 120 deletes and truncates and some beside a peer's restart, all exited with 0 and left the volume consistent.
+The scenario is green at c8361e0 in 200 seeds, so it shows the guard at work but not the old loss.

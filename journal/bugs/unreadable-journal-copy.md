@@ -14,4 +14,5 @@ write that a full array refuses. `check` still reports the unreadable end.
 
 **Cost.** A last page that is wiped in one copy and unreadable in the other now passes for the end, as one that is wiped in both always has.
 
-**Attacks.** None yet.
+**Attacks.** The first case is gone, but the fix loses data that c8361e0 kept. With a MiB of one copy wiped, and reads of the intact copy failing for 12 s, the takeover replayed no record and
+succeeded. 20 of 20 fsynced writes read as zeros, and `check` found nothing. So the cost is the whole journal, and not its last page.

@@ -12,4 +12,4 @@ Broken: P5, and that damage fails only the files that it concerns. Open. Found b
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** There is no fix to attack.
