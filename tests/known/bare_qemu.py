@@ -100,7 +100,7 @@ class BareQemu:
         def result(side):
             report = side.qmp("query-migrate")
             status = "failed" if "error" in report else report.get("status")
-            return status if status in ("completed", "failed") else None
+            return status in ("completed", "failed") and side.status() != "finish-migrate" and status
 
         return all(wait_until(lambda: result(side), "the migration", PATIENCE_SECONDS) == "completed"
                    for side in (self, target))

@@ -36,7 +36,7 @@ class FrontEnd:
             self._socket.close()
         self._socket = socket.socket(socket.AF_UNIX)
         self._socket.settimeout(50)
-        self._socket.connect(self.path)
+        wait_until(lambda: self._socket.connect_ex(self.path) == 0, "the export to listen", 50)
         try:
             self.send(SET_FEATURES, struct.pack("Q", VERSION_1 | INDIRECT | HAS_FLUSH))
             self.share()

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import subprocess
 import time
 from urllib.parse import urlsplit
 
@@ -44,7 +45,8 @@ def test_the_loss_of_a_journals_last_page_is_not_silent(cast):
     lab.san.fault("flip-bit", host=host.name, op="write", sectors=f"0+{place_of_write(lab, PIECE)}")
     writer.do("os.pwrite(f, b'B' * 4096, MiB); os.fsync(f)")
     host.kill()
-    lab.atsfs("evict", peer.mount, host.name, check=False)
+    with contextlib.suppress(subprocess.TimeoutExpired):  # damage to more than the journal can stop a takeover
+        lab.atsfs("evict", peer.mount, host.name, check=False, timeout=30)
     read = outcome(cast.program(peer.mount), "answer = os.pread(os.open('image', os.O_RDONLY), 1, MiB)")
     expect(read != b"\0", "an fsynced write reads as zeros")
 
@@ -106,6 +108,22 @@ def test_a_host_gets_back_into_an_array_whose_logins_are_slow_after_a_power_cut(
     lab.san.options += ["--login-time", "6s"]  # as when 48 hosts' sessions queue
     lab.san.restart()
     expect(outcome(guest, SAVE.format("B"), seconds=25) is None, "the write hangs")
+
+
+@pytest.mark.alone
+@known_issue("retries at a dead port keep the array's queue of logins full")
+def test_retries_at_a_dead_port_do_not_keep_a_dozen_hosts_from_writing(cast):
+    lab = cast.lab(hosts=0, cache="protected", san_options={"portals": 2, "login_time": "500ms"},
+                   format_options=["--skip-qualify"], mount_options=["--workers", "0"])
+    guests = [cast.holder(lab.add_host().mount / str(number)).do("os.write(f, bytes(16 * KiB))") for number in range(12)]
+    for guest in guests:
+        guest.do("def write(page):\n while True: os.pwrite(f, bytes(4096), page * 4096); time.sleep(0.02)")
+        guest.do("for page in range(4): threading.Thread(target=write, args=[page]).start()")
+    lab.san.fault("stall", portal=2, op="write", seconds=0.5)
+    time.sleep(0.3)
+    lab.san.fault("cut-off", portal=2)
+    time.sleep(25)
+    expect(all(outcome(guest, SAVE.format("A"), seconds=5) is None for guest in guests), "a host cannot write")
 
 
 @known_issue("each loss of a session has all unflushed writes sent again")

@@ -136,7 +136,7 @@ def test_two_renames_of_one_directory_do_not_wait_for_each_other(cast):
         first.do(f"os.makedirs('{turn}/D'); os.mkdir('{turn}/E')")
         first.begin(f"time.sleep({random.Random(turn).random() * 0.008}); os.rename('{turn}/E', '{turn}/D')")
         second.begin(f"os.rename('{turn}/E', '{turn}/D/E')")
-        expect(first.has_answered(10) or second.has_answered(), "both renames hang")
+        expect(first.has_answered(10) and second.has_answered(10), "the renames hang")
         first.answer()
         second.answer()
 

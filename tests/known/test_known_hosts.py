@@ -4,6 +4,7 @@ import os
 import signal
 import struct
 import time
+from pathlib import Path
 
 import pytest
 from cast import abort_mount, comes_true, create, fence, name_successor, outcome
@@ -68,6 +69,8 @@ def test_a_host_whose_clock_stood_still_does_not_answer_from_memory(cast):
     time.sleep(3)
 
     host.pause()
+    threads = Path(f"/proc/{host.pid}/task")
+    wait_until(lambda: all(") T " in stat.read_text() for stat in threads.glob("*/stat")), "every thread to stop")
     paused = time.monotonic()
     lab.atsfs("evict", peer.mount, host.name)
     cast.holder(peer.mount / "image").do(SAVE)

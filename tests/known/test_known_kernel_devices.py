@@ -39,15 +39,6 @@ def ends(host, seconds=15):
     return comes_true(lambda: host.attempt("sleep 0.5; ls /tmp/done")[0] == 0, seconds)
 
 
-def socket_guest(host, **image):
-    host.run("truncate -s 1G /mnt/image && atsfs export /mnt/image --socket /tmp/socket")
-    return Load(host, "vhost", [{"address": "/tmp/socket", "id": 1, **image}])
-
-
-def answers(host, load, seconds):
-    return comes_true(lambda: int(host.run(f"sleep 0.5; wc -l < {load.name}.out")) >= load.steps, seconds)
-
-
 @known_issue("a disk that the kernel has set offline is never used again")
 def test_disks_that_a_stall_has_left_offline_come_back(cast):
     host = mapped(cast, array(cast))
@@ -62,16 +53,14 @@ def test_disks_that_a_stall_has_left_offline_come_back(cast):
 def test_a_busy_array_does_not_starve_a_host(cast):
     lab = array(cast, cache="volatile", latency="10ms", grace="100s", san_options={"task_set": 24},
                 format_options=["--skip-qualify"])
-    host = mapped(cast, lab, programs=[program("atsfs-load")])
-    assert host.start()
-    load = socket_guest(host, working_blocks=4, pages_per_working_block=64)
-    work = {"a": {"images": [0], "depth": 8, "reads": 1, "overwrites": 1}}
+    host = mapped(cast, lab)
+    assert host.start(options="--pool-blocks 8")
     (lab.add_host().mount / "file").write_bytes(b"x" * MiB)
     neighbour = cast.holder(lab.hosts[0].mount / "file", "os.O_RDONLY")
     neighbour.do("def read():\n while True: os.pread(f, 4096, 0)")
-    neighbour.do("for _ in range(32): threading.Thread(target=read).start()")
-    load.begin(work, 5)
-    expect(answers(host, load, 20), "its guest's requests hang")
+    neighbour.do("for _ in range(48): threading.Thread(target=read).start()")
+    begin(host, "dd if=/dev/zero of=/mnt/image bs=4k count=100 oflag=direct conv=fsync")
+    expect(ends(host, 20), "a hundred writes take over 20 s")
 
 
 @known_issue("a worker's failed command passes for a lost cache, and is sent again")
@@ -79,10 +68,13 @@ def test_a_workers_read_of_a_bad_sector_fails(cast):
     lab = array(cast, cache="volatile")
     host = mapped(cast, lab, programs=[program("atsfs-load")])
     assert host.start(options="--workers 2 --eager-workers")
-    load = socket_guest(host, working_blocks=1, pages_per_working_block=1, working_page_bytes=56 * KiB)
+    host.run("truncate -s 1G /mnt/image && atsfs export /mnt/image --socket /tmp/socket")
+    load = Load(host, "vhost", [{"address": "/tmp/socket", "id": 1, "working_blocks": 1,
+                                 "pages_per_working_block": 1, "working_page_bytes": 56 * KiB}])
     lab.san.fault("medium-error", op="read", sectors=f"{place_of_write(lab, 56 * KiB)}+1", skip=20)
     load.begin({"a": {"images": [0], "depth": 1, "reads": 1, "flushed": 1, "limit": 21}}, 600)
-    expect(answers(host, load, 15), "the read is repeated for ever")
+    expect(comes_true(lambda: int(host.run(f"sleep 0.5; wc -l < {load.name}.out")) >= load.steps, 15),
+           "the read is repeated for ever")
 
 
 @known_issue("a path that is busy with a reset is dropped as silent, and the reset is forgotten")
@@ -148,6 +140,7 @@ def test_sixteen_paths_can_all_go_and_come_back(cast):
     host.wait_until("! ls /sys/block/sd?")
     host.disks = []
     host.update_map()
+    time.sleep(3)
     lab.san.clear(outage)
     host.log_in(lab.san.urls[0])
     host.update_map()

@@ -51,9 +51,10 @@ def test_a_guest_whose_switch_of_the_cache_got_no_answer_keeps_its_fsyncs(cast):
     lab, host = fleet.lab, guest.host
     guest.run(SET_CACHE.format("through"))
     guest.run(WRITE.format("A"))
-    stall = lab.san.fault("stall", host=host.name, op="compare_and_write", where="reply")
+    notes = lab.json("inspect", lab.url, "xattrs", "/disk")["records"]
+    stall = lab.san.fault("stall", op="compare_and_write", sectors=f"{notes[0]['sector']}+{len(notes)}", where="reply")
     guest.send(SET_CACHE.format("back"))
-    time.sleep(3)
+    lab.san.wait_until_held()
     host.kill()
     lab.san.clear(stall)
     host.start()
@@ -146,6 +147,7 @@ def test_the_first_of_two_targets_is_refused_although_its_guest_had_no_driver(ca
     first, second = (fleet.target(host, VHOST, arguments=["-S"]) for host in fleet.lab.hosts[1:])
     source.run(driver.format("unbind"))
     source.migrate_to(first)
+    wait_until(lambda: source.status() == "postmigrate", "the source to stop")
     source.qmp("cont")
     source.run(driver.format("bind"))
     source.run(WRITE.format("A"))

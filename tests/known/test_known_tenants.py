@@ -1,7 +1,6 @@
 """Open bugs by which one tenant or user harms others. Those that would harm the machine are shown small."""
 
 import contextlib
-import importlib.machinery
 import os
 import time
 import types
@@ -29,6 +28,12 @@ def own_socket(lab, name="socket"):
 def own_image(host, name):
     os.chown(create(host.mount / name), NOBODY, NOBODY)
     return host.mount / name
+
+
+def load_hook():
+    hook = types.ModuleType("hook")
+    exec((ROOT / "packaging/libvirt/atsfs").read_text(), hook.__dict__)
+    return hook
 
 
 def heartbeat_stops(lab, seconds=12):
@@ -125,8 +130,7 @@ def test_the_hook_does_not_destroy_a_domain_for_a_strangers_loss(cast, monkeypat
     lab = cast.lab()
     host, peer = lab.hosts
     monkeypatch.setenv("PATH", f"{Path(host.program).parent}:{os.environ['PATH']}")
-    hook, calls = types.ModuleType("hook"), lab.directory / "virsh"
-    importlib.machinery.SourceFileLoader("hook", str(ROOT / "packaging/libvirt/atsfs")).exec_module(hook)
+    hook, calls = load_hook(), lab.directory / "virsh"
     hook.VIRSH = ["sh", "-c", f'echo "$@" >> {calls}', "sh"]
     calls.touch()
     image = create(host.mount / "image")
@@ -159,16 +163,14 @@ def test_one_qemus_flood_does_not_fail_anothers_fsync(cast):
     expect(outcome(guest, save, seconds=30) != "EAGAIN", "the other guest got EAGAIN")
 
 
-@known_issue("the locks of commands are abstract sockets, which anybody can bind")
-def test_a_user_cannot_keep_root_from_looking_at_a_volume(cast):
-    name = f"iqn.2027-01.com.example:{os.getpid()}".encode()
-    lab = cast.lab(hosts=1, mount_options=["--initiator-name", name.decode()])
-    user = cast.program("/", user=NOBODY)
-    user.do("hashed = ctypes.CDLL('libxxhash.so.0').XXH3_64bits_withSeed; hashed.restype = ctypes.c_uint64")
-    user.do("seats = [socket.socket(socket.AF_UNIX) for _ in range(64)]")
-    user.ask(f"[seat.bind('\\0atsfs-observer-%016x' % hashed({name}, {len(name)}, number))"
-             " for number, seat in enumerate(seats)] and None")
-    expect("already looking" not in lab.atsfs("hosts", lab.hosts[0].mount, check=False).stderr, "root is refused")
+@known_issue("the hook makes its lock with the default mode")
+def test_a_user_cannot_open_the_hooks_lock(tmp_path):
+    hook = load_hook()
+    hook.open = lambda path, *more, **options: open(tmp_path / Path(path).name, *more, **options)
+    hook.resumable_domains = dict
+    hook.watch()
+    lock, = tmp_path.iterdir()
+    expect(not lock.stat().st_mode & 0o004, "anybody can hold it, which stops the hook's resumes")
 
 
 @known_issue("a refused resume logs a path as it is")
