@@ -28,4 +28,7 @@ such calls against a model.
 write through that inode costs a notice, until the file is truncated through it. An `ftruncate` that takes back such growth gets
 `EINTR` once. The saved state has a new version.
 
-**Attacks.** None yet.
+**Attacks.** A guest with four busy disks had its true sizes after a resume, on the mount and on held exports, and 24 seeds of the
+model passed. The fix itself had three defects. The name that finds an inode let a guest with a virtiofs share open any file in use.
+A write's notice could land after a truncate, so that the next append left a gap. And the `EINTR` failed a resumed QEMU's `commit`,
+and a new program's `truncate` after a fence with no resume.

@@ -15,4 +15,5 @@ without the fix.
 
 **Cost.** A child and a `stat`, at the first open of an export after its image has shrunk.
 
-**Attacks.** None yet.
+**Attacks.** Its test fails on c8361e0. 24 seeds of the model, which shrink the file from a peer and append through an export, found
+no gap. Nothing else was tried.

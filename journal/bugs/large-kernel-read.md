@@ -15,4 +15,5 @@ under the oldest kernel, whose daemon dies without the fix.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Its test fails on c8361e0 and passes with the fix. Both kinds of mount show `max_read`. No other reader in the kernel
+was tried.

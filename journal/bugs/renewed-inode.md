@@ -15,4 +15,5 @@ the notice up. Without the fix the second append is gone.
 
 **Cost.** One comparison.
 
-**Attacks.** None yet.
+**Attacks.** The case that first showed it now passes, and so did 24 seeds of the model, whose crowds append and seek through the
+mount and an export at once.

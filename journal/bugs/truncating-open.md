@@ -15,4 +15,6 @@ fix.
 
 **Cost.** Such an open takes a second request, which opens the file once more and reads its attributes.
 
-**Attacks.** None yet.
+**Attacks.** Four programs on two hosts emptied and rewrote files 5,600 times, in part across 45 kills of the daemon, and each read
+back what it wrote. With those kills, 4 of about 1,150 first writes to a file that both hosts wanted got `EBUSY`, and none at
+c8361e0, probably because a restart forgets to whom the lease was to pass. A fenced program was not resumed after such an open.
