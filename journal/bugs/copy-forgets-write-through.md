@@ -1,21 +1,19 @@
-# A copy of an image forgets that its guest sends no flushes
+# A guest that saw no cache was served write-back beside a copy of its disk
 
-Broken: P1, and that every write of a guest that sees no cache is durable. Open. Found by the tester of clients and
+Broken: while a guest sees no write cache, every write is durable before it is answered. Fixed. Found by the tester of clients and
 connectors.
 
-**How it showed.** A socket's guest that saw no cache was saved, and restored beside a copy of its disk on an array with a
-volatile cache. A power cut lost what it had fsynced, in 3 runs of 3. Neither `atsfs cp`, cp nor qemu-img keeps the note.
-By reading, every guest that comes from an array with a protected cache is such a guest.
+**How it showed.** Such a guest was saved, and restored on a socket beside a copy of its disk. A power cut lost what it had fsynced.
 
-**Cause.** The attribute `user.atsfs.write_through` (src/export/image_notes.cc) is the only record of the guest's mode,
-and `ImageDisk::connect` takes its absence for write-back.
+**Cause.** The image's attribute was the only record of the guest's mode, and no copy has it.
 
-**Fix.** None yet. Suggested: carry the mode in the guest's own memory, beside the mark in the used ring's flags
-(src/vhost/ring_state.cc). Or treat a guest that arrives with used rings as write-through until its first flush, which
-also mends [the unanswered switch](unanswered-cache-switch.md). Have `atsfs cp` copy the note too.
+**Fix.** The mark of a settled ring, which is in the guest's memory, says that the guest writes through. A claim heeds that as it
+does the attribute. To write through until every arriving guest's first flush would have slowed each migration.
 
-**Test.** `test_a_guest_with_no_cache_keeps_its_fsyncs_on_a_copy_of_its_disk`, which is expected to fail.
+**Test.** `test_write_through_guest_loses_nothing_beside_a_copy_of_its_disk` in `tests/guests/test_disk_features.py`. Without the
+fix the last write is lost.
 
-**Cost.** None.
+**Cost.** A new value in the used ring's flags. An older daemon takes it for a ring that another server has settled, so it serves the
+guest, but cannot tell the target of one stop from that of a later one. A guest that an older daemon saved has no such mark.
 
 **Attacks.** None yet.

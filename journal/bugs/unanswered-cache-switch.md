@@ -1,21 +1,17 @@
-# An unanswered switch of the write cache loses fsyncs
+# An unanswered "cache on" lost fsynced writes
 
-Broken: P1, and that every write of a guest that sees no cache is durable. Open. Found by the tester of clients and
+Broken: while a guest sees no write cache, every write is durable before it is answered. Fixed. Found by the tester of clients and
 connectors.
 
-**How it showed.** A Linux guest on a socket saw no cache, and switched it on while the daemon was stopped in order, or
-killed with its keeper. It went on sending no flushes, and its export was `serving`. A power cut of host and array then
-lost what it had fsynced, in 3 runs of 3. By reading, a failed removal of the note does the same.
+**How it showed.** A socket's guest switched its cache on just as the daemon stopped. It went on seeing no cache and sent no
+flushes, the next daemon served it write-back, and a power cut lost what it had fsynced.
 
-**Cause.** `ImageDisk::set_write_through` (src/export/image_disk.cc) saves "off" and removes the note before QEMU has its
-acknowledgement. QEMU keeps the old setting, the guest reads that back, and a QEMU that reconnects does not ask for the
-configuration again.
+**Cause.** The daemon saved the switch before QEMU had its acknowledgement, and a daemon that is leaving sends none.
 
-**Fix.** None yet. Suggested: leave write-through only on proof that the guest knows, at its first flush after the switch.
-Simplest is never to leave it during one QEMU's life.
+**Fix.** A switch to "on" takes effect only once the acknowledgement is in QEMU's socket. A switch to "off" still comes before it.
 
-**Test.** `test_a_guest_whose_switch_of_the_cache_got_no_answer_keeps_its_fsyncs`, which is expected to fail.
+**Test.** `SessionTest.TheCacheStaysOffIfTheSwitchIsNotAnswered`. Without the fix the client has no answer, and the disk's cache is on.
 
-**Cost.** None.
+**Cost.** If the daemon dies just after the answer, that guest is served write-through until it switches again.
 
 **Attacks.** None yet.

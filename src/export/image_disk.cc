@@ -219,6 +219,7 @@ std::unique_ptr<ImageHold> ImageDisk::restore_hold() const {
 
 Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
   const bool has_run_here = record_.token.has_value();
+  if (rings.writes_through && !std::exchange(record_.writes_through, true)) save();
   if (comes_with_unsettled_rings(record_, rings)) {
     refuse({Code::superseded, "this guest left its last export while that was down or failing"});
   }

@@ -23,6 +23,10 @@ Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_ki
   return std::move(message.descriptors[0]);
 }
 
+bool switches_cache_on(const Message& message) {
+  return message.header.verb == Verb::set_config && message.as<ConfigWindow>().content[0] != 0;
+}
+
 }  // namespace
 
 Connection::Connection(EventLoop& loop, Disk& disk, Descriptor socket,
@@ -146,7 +150,11 @@ Task<Status> Connection::deal_with(Message& message) {
       CO_TRY(send_message(socket_.native_handle(), *reply, &receipts.answer));
     }
   }
-  co_return take_message(socket_.native_handle(), message, &receipts.taking);
+  CO_TRY(take_message(socket_.native_handle(), message, &receipts.taking));
+  // No sooner, for without our answer the guest goes on seeing no cache, and sends no flushes.
+  // A failure leaves the disk's note, and so costs the next guest only speed.
+  if (switches_cache_on(message)) (void)co_await device_.disk.set_write_through(false);
+  co_return ok();
 }
 
 Task<Result<Connection::Reply>> Connection::handle(Message& message) {
@@ -367,7 +375,8 @@ Task<Status> Connection::set_config(ConfigWindow window) {
   if (window.offset != offsetof(virtio_blk_config, wce) || window.bytes != 1) {
     co_return fail(Code::invalid, "only the write cache can be configured");
   }
-  co_return co_await device_.disk.set_write_through(window.content[0] == 0);
+  if (window.content[0] != 0) co_return ok();  // see deal_with()
+  co_return co_await device_.disk.set_write_through(true);
 }
 
 Result<Connection::Reply> Connection::make_inflight_area(InflightDescription description) {

@@ -167,6 +167,15 @@ TEST_F(SessionTest, SyncsEachWriteExactlyWhenTheGuestSeesNoCache) {
   EXPECT_EQ(syncs(), 3);
 }
 
+TEST_F(SessionTest, TheCacheStaysOffIfTheSwitchIsNotAnswered) {
+  VhostClient& client = connect();
+  ASSERT_TRUE(client.set_write_cache(false));
+  on_server([&] { disk_.at_a_switch = [&] { session_->leave(); }; });
+  const bool sees_a_cache = client.is_granted_a_write_cache();
+  wait_until([&] { return !session_; });
+  EXPECT_TRUE(sees_a_cache || on_server([&] { return disk_.write_through; }));
+}
+
 TEST_F(SessionTest, OnlyAStopWithTheDirtyLogOnHandsTheDiskOver) {
   VhostClient& client = connect({.queues = 2});
   ASSERT_TRUE(client.stop());

@@ -153,8 +153,9 @@ Task<bool> Queue::has_unanswered() {
 }
 
 Task<> Queue::mark_as_settled(RingStamp stamp) {
+  const bool writes_through = device_.disk.writes_through();
   if (station_ != the_core) co_await device_.loop_of(station_).enter();
-  mark_settled(device_.memory, setup, stamp);
+  mark_settled(device_.memory, setup, stamp, writes_through);
   if (station_ != the_core) co_await device_.loop.enter();
 }
 

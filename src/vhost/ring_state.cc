@@ -8,6 +8,7 @@ namespace atsfs::vhost {
 namespace {
 
 constexpr uint16_t stamp_bits = uint16_t(RingStamp::paused) << 1;
+constexpr auto settled_writing_through = RingState(3 << 14);
 
 vring_used* find_used(const GuestMemory& memory, const RingSetup& setup) {
   uint8_t* place = memory.at_front_end_address(setup.addresses.used, sizeof(vring_used));
@@ -17,7 +18,8 @@ vring_used* find_used(const GuestMemory& memory, const RingSetup& setup) {
 
 void write_mark(const GuestMemory& memory, const RingSetup& setup, vring_used& used,
                 RingMark mark) {
-  std::atomic_ref(used.flags).store(uint16_t(mark.state) | uint16_t(mark.stamp) << 1);
+  const RingState state = mark.writes_through ? settled_writing_through : mark.state;
+  std::atomic_ref(used.flags).store(uint16_t(state) | uint16_t(mark.stamp) << 1);
   if (setup.addresses.flags & ring_logs_used) {
     memory.log_write({setup.addresses.used_in_guest, sizeof used.flags});
   }
@@ -34,9 +36,9 @@ RingMark read_mark(const GuestMemory& memory, const RingSetup& setup) {
   if (!used) return {};
   const uint16_t flags = std::atomic_ref(used->flags).load();
   const auto state = RingState(flags & ~stamp_bits);
-  if (state == RingState::running || state == RingState::settled) {
-    return {state, RingStamp((flags & stamp_bits) >> 1)};
-  }
+  const auto stamp = RingStamp((flags & stamp_bits) >> 1);
+  if (state == settled_writing_through) return {RingState::settled, stamp, true};
+  if (state == RingState::running || state == RingState::settled) return {state, stamp};
   // Another server leaves no state.
   return {std::atomic_ref(used->idx).load() == 0 ? RingState::unused : RingState::settled};
 }
@@ -52,9 +54,10 @@ bool has_unanswered_request(const GuestMemory& memory, const RingSetup& setup) {
          guard("unanswered_request_unsettles_ring");
 }
 
-void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp stamp) {
+void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp stamp,
+                  bool writes_through) {
   if (vring_used* used = find_used(memory, setup))
-    write_mark(memory, setup, *used, {RingState::settled, stamp});
+    write_mark(memory, setup, *used, {RingState::settled, stamp, writes_through});
 }
 
 }  // namespace atsfs::vhost

@@ -4,6 +4,9 @@
 // would take the answers so far for the oldest requests, and so repeat some and lose others; and
 // its flushes would vouch for writes that only the source knew of.
 //
+// Nor does QEMU migrate whether the guest sees a write cache. One that sees none sends no flushes,
+// whatever image it is restored beside, so a settled ring says that too.
+//
 // The state and a stamp take up the used ring's flags but for the lowest. virtio gives them no
 // meaning, and drivers test only that one. A driver clears them when it makes a ring.
 #pragma once
@@ -30,6 +33,7 @@ RingStamp stamp_of_hand_over(uint32_t write_count);
 struct RingMark {
   RingState state = RingState::unused;
   RingStamp stamp = RingStamp::none;
+  bool writes_through = false;  // only if it is settled
 
   auto operator<=>(const RingMark&) const = default;
 };
@@ -40,6 +44,7 @@ void mark_running(const GuestMemory& memory, const RingSetup& setup);
 bool has_unanswered_request(const GuestMemory& memory, const RingSetup& setup);  // once stopped
 // For a stopped disk whose writes are flushed, and that has no unanswered request on any ring. One
 // ring speaks for all, since a target claims the disk as soon as its first has started.
-void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp stamp);
+void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp stamp,
+                  bool writes_through);
 
 }  // namespace atsfs::vhost

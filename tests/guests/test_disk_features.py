@@ -236,6 +236,32 @@ def test_write_through_outlives_a_restart_in_which_the_array_fails_reads(make_fl
         assert image.read(8) == b"precious"
 
 
+def test_write_through_guest_loses_nothing_beside_a_copy_of_its_disk(make_fleet, tmp_path):
+    fleet = make_fleet()
+    (host, peer), saved = fleet.lab.hosts, tmp_path / "saved"
+    for image in ("disk", "copy"):
+        fleet.create_image(VHOST, image)
+    first = fleet.wake(host, VHOST)
+    first.run("echo 'write through' >/sys/block/vda/cache_type")
+    first.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
+    first.qmp("migrate", {"uri": f"exec:cat >{saved}; touch {saved}.whole"})
+    first.wait_for_migration("completed")
+    wait_until(saved.with_suffix(".whole").exists, "the guest to be saved")
+    first.kill()
+    restored = fleet.launch(host, VHOST, "copy", ["-incoming", f"exec:cat {saved}"])
+    restored.wait_for_migration("completed")
+    assert restored.run("cat /sys/block/vda/queue/write_cache") == "write through"
+    restored.run("echo earlier | dd of=/dev/vda bs=512 conv=sync,fsync")
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    restored.run("echo precious | dd of=/dev/vda bs=512 conv=sync,fsync")
+    host.kill()
+    fleet.lab.san.fault("power-cut", lose="everything")
+    restored.kill()
+    fleet.lab.atsfs("evict", peer.mount, host.name)  # its own next daemon would send the write again
+    with open(peer.mount / "copy", "rb") as image:
+        assert image.read(8) == b"precious"
+
+
 def test_a_waiting_guest_cannot_switch_the_holders_cache_on(make_fleet):
     fleet = make_fleet()
     image = fleet.create_image(VHOST)

@@ -5,7 +5,7 @@ import shutil
 import time
 
 from bare_qemu import vhost
-from cast import comes_true, create, cut_power, fence, fill, name_successor, peek
+from cast import comes_true, create, fence, fill, name_successor, peek
 from machines import VHOST
 
 from known_issues import expect, known_issue
@@ -13,21 +13,12 @@ from mounted import GiB, run
 from processes import wait_until
 
 WRITE = "yes {} | dd of=/dev/vda bs=4096 count=1 iflag=fullblock conv=fsync"
-SET_CACHE = 'echo "write {}" > /sys/block/vda/cache_type'
 
 
 def linux_guest(cast, export_options=(), **options):
     fleet = cast.fleet(cast.lab(**options))
     fleet.create_image(VHOST)
     return fleet, fleet.wake(fleet.lab.hosts[0], VHOST, export_options=export_options)
-
-
-def fsync_outlives_a_power_cut(lab, guest):
-    guest.run(WRITE.format("B"))
-    time.sleep(3)  # for the checkpoint, which flushes
-    guest.run(WRITE.format("C"))
-    cut_power(lab, guest.host)
-    return peek(lab.hosts[1].mount / guest.image) == b"C"
 
 
 def verdict(export):
@@ -43,40 +34,6 @@ def bare_guest(cast, lab):
     guest = cast.program(host.directory, imports="front_end").do("disk = FrontEnd('socket')")
     assert guest.ask("disk.writes(b'A')")
     return guest
-
-
-@known_issue("the daemon leaves write-through before the guest has its answer")
-def test_a_guest_whose_switch_of_the_cache_got_no_answer_keeps_its_fsyncs(cast):
-    fleet, guest = linux_guest(cast)
-    lab, host = fleet.lab, guest.host
-    guest.run(SET_CACHE.format("through"))
-    guest.run(WRITE.format("A"))
-    notes = lab.json("inspect", lab.url, "xattrs", "/disk")["records"]
-    stall = lab.san.fault("stall", op="compare_and_write", sectors=f"{notes[0]['sector']}+{len(notes)}", where="reply")
-    guest.send(SET_CACHE.format("back"))
-    lab.san.wait_until_held()
-    host.kill()
-    lab.san.clear(stall)
-    host.start()
-    expect(fsync_outlives_a_power_cut(lab, guest), "an fsynced write is gone")
-
-
-@known_issue("a copy of an image lacks the note that its guest sends no flushes")
-def test_a_guest_with_no_cache_keeps_its_fsyncs_on_a_copy_of_its_disk(cast):
-    fleet, guest = linux_guest(cast)
-    lab, host, saved = fleet.lab, guest.host, fleet.lab.directory / "saved"
-    guest.run(SET_CACHE.format("through"))
-    guest.run(WRITE.format("A"))
-    guest.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
-    guest.qmp("migrate", {"uri": f"exec:cat >{saved}; touch {saved}.whole"})
-    guest.wait_for_migration("completed")
-    wait_until(saved.with_suffix(".whole").exists, "the guest to be saved")
-    guest.process.kill()
-    wait_until(lambda: lab.atsfs("cp", host.mount / "disk", host.mount / "copy", check=False).returncode == 0,
-               "a copy")
-    restored = fleet.launch(host, VHOST, "copy", ["-incoming", f"exec:cat {saved}"])
-    restored.wait_for_migration("completed")
-    expect(fsync_outlives_a_power_cut(lab, restored), "an fsynced write is gone")
 
 
 @known_issue("a rollback of the LUN can pass for a takeover")

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/signal.h"
 #include "vhost/disk.h"
@@ -18,6 +19,7 @@ class MemoryDisk final : public vhost::Disk {
   Bytes content;
   bool read_only = false, write_through = false, claimable = true, claimed = false;
   std::optional<Code> failure;
+  std::function<void()> at_a_switch;
   // If so, workers read every other page by themselves. Nobody may write those.
   std::atomic<bool> has_shortcut = false;
   std::atomic<uint32_t> workers_seen = 0;  // a bit for each that has done so
@@ -41,6 +43,7 @@ class MemoryDisk final : public vhost::Disk {
   bool writes_through() const override { return write_through; }
   Task<Status> set_write_through(bool on) override {
     write_through = on;
+    if (at_a_switch) at_a_switch();
     co_return ok();
   }
   Task<bool> try_claim(Duration, vhost::RingMark rings) override {

@@ -211,6 +211,13 @@ Status VhostClient::set_write_cache(bool on) {
   return ok();
 }
 
+bool VhostClient::is_granted_a_write_cache() {
+  ConfigWindow window{.offset = offsetof(virtio_blk_config, wce), .bytes = 1, .content = {1}};
+  Message message = Message::of(Verb::set_config, window, window.payload_bytes());
+  message.header.flags |= flag_wants_acknowledgement;
+  return ask(std::move(message)).has_value();
+}
+
 bool VhostClient::wait_for_config_change(Duration limit) {
   Result<Message> message = receive(back_channel_.number(), limit / 1ms);
   return message && message->header.verb == config_changed;

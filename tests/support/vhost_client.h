@@ -63,6 +63,7 @@ class VhostClient {
   // As a Linux guest decides it. Without a write cache, it sends no flush.
   Result<bool> sees_write_cache();
   Status set_write_cache(bool on);
+  bool is_granted_a_write_cache();  // as QEMU asks, which goes by the acknowledgement
   // As QEMU does when the guest runs or pauses. With the dirty log on, a stop is a switchover.
   Status start();
   Status stop();
