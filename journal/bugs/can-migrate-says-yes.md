@@ -7,13 +7,13 @@ not on atsfs". If libvirt's hook marked a domain just then, it let that domain m
 
 **Cause.** Any failure to follow the path passed for another filesystem. The hook took any failure of `stat` for a missing file.
 
-**Fix.** A path that cannot be followed is a refusal, and so is an export's own path. The hook skips only what is missing, and
-writes no mark while an image is out of reach.
+**Fix.** A path that cannot be followed is a refusal, if it stops in a volume. An export's path stands for its image. The hook skips only
+what is missing, and waits with its mark while an image is out of reach.
 
 **Test.** `test_can_migrate_does_not_say_yes_of_an_image_that_it_cannot_look_at` in `tests/filesystem/test_daemon_life.py`.
 Without the fix it exits with 0.
 
 **Cost.** None.
 
-**Attacks.** The hook was run by hand, beside the older one. It now refuses two migrations that it should allow: of a domain whose
-disk is on another filesystem where root may not look, and of one on a file export that its metadata does not list.
+**Attacks.** The hook was run by hand, beside the older one. The first fix refused two migrations that it should allow: of a domain whose
+disk is on another filesystem where root may not look, and of one on a file export that its metadata does not list. Both are mended.

@@ -18,4 +18,4 @@ first copy succeeds, and so does the second's open.
 
 **Attacks.** A peer's guest that had only read got `ESTALE`. Two finds: while a reader keeps the replaced file alive, a guest can
 start on its idle export, file or socket, and loses all that it flushes; and an open with `O_TRUNC` empties the file before it
-gets its `EBUSY`.
+gets its `EBUSY`. Both are mended: the first [here](export-opens-a-replaced-image.md), and the truncate now follows the open.

@@ -19,5 +19,5 @@ it asks that `cont` be refused, since QEMU reads the header first.
 **Cost.** No command more. A saved token has one more field.
 
 **Attacks.** In 80 migrations the source read on three threads across its target's first write: on the mount and an export, having
-written or not, 16 with a restart of its daemon. It never saw the target's block. It does if its QEMU is renamed by `-name
-process=`, or opened the disk under a daemon from before this fix.
+written or not, 16 with a restart of its daemon. It never saw the target's block. A daemon from before this fix goes on serving its host until that
+is emptied, since the saved state has changed, and keeps the bug. The source still reads on if its QEMU is renamed by `-name process=`, and so is not known for a guest: a known issue.

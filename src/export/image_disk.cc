@@ -261,7 +261,8 @@ Task<Status> ImageDisk::claim(RingMark rings) {
   CO_TRY(co_await open());
   CO_TRY(
       co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
-  Status status = co_await begin_tenure(rings);
+  Status status = record_.token ? ok() : hold_->handle().check_is_named();
+  if (status) status = co_await begin_tenure(rings);
   if (!status) (void)co_await hold_->release();
   co_return status;
 }

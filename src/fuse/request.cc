@@ -88,9 +88,11 @@ Task<Result<Opening*>> Request::open(Marks marks, uint32_t rights) const {
   marks.node = inode;
   // Only now, or any number of calls could pass at once.
   marks.user = user();
-  if (const Status room = filesystem.files.check_room(marks.user, handle->id()); !room) {
+  Status admitted = filesystem.files.check_room(marks.user, handle->id());
+  if (admitted && !connection.is_the_mount()) admitted = handle->check_is_named();
+  if (!admitted) {
     (void)co_await handle->close();
-    co_return fail(room.error());
+    co_return fail(admitted.error());
   }
   co_return &filesystem.files.add({id}, present, std::move(handle), marks);
 }

@@ -138,6 +138,11 @@ void Handle::keep_token(std::function<void(const Token&)> keep) {
   if (user_->keep_token) user_->keep_token(token());
 }
 
+Status Handle::check_is_named() const {
+  const bool is_orphan = image_->lease_holder().condition() == Condition::orphan;
+  return is_orphan ? fail(Code::stale, "the image has been deleted or replaced") : ok();
+}
+
 void Handle::set_process(Process process) {
   user_->amend([&](Token& next) { next.process = process; });
 }

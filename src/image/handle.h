@@ -106,6 +106,9 @@ class Handle {
   // `keep` is called at once, and at each change before anything depends on it. No read, and no
   // write but the first under a lease, changes a token.
   void keep_token(std::function<void(const Token&)> keep);
+  // For an export, which goes by a file's id and so would find one that only lives on for its
+  // readers. Code::stale if it has no name.
+  Status check_is_named() const;
   void set_process(Process process);
   // If it is open for writing, its reads then fail as its changes do once the disk has moved on.
   void give_to_a_guest();

@@ -103,13 +103,27 @@ def test_a_live_mountpoint_is_not_mounted_over(pair, tmp_path):
     assert "already mounted" in refusal.stderr
 
 
-def test_can_migrate_does_not_say_yes_of_an_image_that_it_cannot_look_at(make_lab):
+def test_can_migrate_does_not_say_yes_of_an_image_that_it_cannot_look_at(make_lab, tmp_path):
     lab = make_lab(hosts=1)
     host = lab.hosts[0]
     (host.mount / "image").touch()
+    (tmp_path / "link").symlink_to(host.mount / "image")
     host.kill()
-    asked = lab.atsfs("can-migrate", host.mount / "image", "--json", check=False)
-    assert asked.returncode != 0 and not json.loads(asked.stdout)["can_migrate"]
+    for path in (host.mount / "image", tmp_path / "link"):
+        asked = lab.atsfs("can-migrate", path, "--json", check=False)
+        assert asked.returncode != 0 and not json.loads(asked.stdout)["can_migrate"]
+    lab.atsfs("can-migrate", tmp_path / "out/of/reach")
+
+
+def test_can_migrate_takes_an_export_for_its_image(make_lab):
+    lab = make_lab(hosts=1)
+    host = lab.hosts[0]
+    (host.mount / "image").touch()
+    file = host.directory / "image.file"
+    lab.atsfs("export", host.mount / "image", "--file", file)
+    with opened(file) as guest:
+        os.write(guest, b"held")
+        assert json.loads(lab.atsfs("can-migrate", file, "--json").stdout)["host"] == host.name
 
 
 def test_a_real_glusterfs_is_not_taken_for_a_volume(tmp_path):

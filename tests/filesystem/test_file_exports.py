@@ -161,6 +161,17 @@ def test_the_export_follows_a_renamed_image_and_fails_for_a_deleted_one(new_lab)
     assert export(lab, host).read_bytes() == b"another"
 
 
+def test_the_export_does_not_open_a_replaced_image_that_lives_on_for_a_reader(new_lab):
+    lab = new_lab()
+    (host,) = lab.hosts
+    file = export(lab, host)
+    (host.mount / "restored").touch()
+    with opened(host.mount / "disk", os.O_RDONLY):
+        (host.mount / "restored").rename(host.mount / "disk")
+        with fails_with(errno.ESTALE):
+            os.open(file, os.O_RDWR)
+
+
 def append_and_overwrite_after_each_resize(lab):
     host, peer = lab.hosts
     file, theirs = export(lab, host, size=MiB), peer.mount / "disk"

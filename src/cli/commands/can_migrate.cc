@@ -8,6 +8,8 @@
 namespace atsfs::cli {
 namespace {
 
+namespace fs = std::filesystem;
+
 struct Options {
   std::string image, source;
   bool is_from_any = false, json = false;
@@ -21,16 +23,41 @@ Status ask_daemon(const Options& options) {
   return ok();
 }
 
-// A path that cannot be followed is no answer: on a fenced host, none into the volume can.
-Result<bool> is_on_a_volume(const std::string& image) {
-  char path[PATH_MAX];
-  if (!realpath(image.c_str(), path)) return fail_with_errno(Code::io, "cannot look at it");
-  const MountRow::Kind kind = mount_holding(path).kind;
-  if (kind == MountRow::Kind::file) return fail(Code::invalid, "it is an export; name its image");
-  return kind == MountRow::Kind::volume;
+// Whether it is in a volume that following `path` comes to a stop. It asks no volume anything,
+// since a host that is rejoining keeps each question waiting.
+bool stops_in_a_volume(fs::path path) {
+  constexpr int max_links = 40;
+  char resolved[PATH_MAX];
+  for (int links = 0; mount_holding(path).kind != MountRow::Kind::volume;) {
+    std::error_code no_link;
+    const fs::path target = fs::read_symlink(path, no_link);
+    if (!no_link && ++links <= max_links) {
+      path = (path.parent_path() / target).lexically_normal();
+    } else if (realpath(path.c_str(), resolved)) {
+      return mount_holding(resolved).kind == MountRow::Kind::volume;
+    } else {
+      path = path.parent_path();
+    }
+  }
+  return true;
 }
 
-Result<int> run(const Options& options) {
+// A path that stops in a volume is no answer: on a fenced host, every one does. An export's path
+// becomes its image's.
+Result<bool> is_on_a_volume(std::string& image) {
+  char path[PATH_MAX];
+  if (!realpath(image.c_str(), path)) {
+    const auto failure = fail_with_errno(Code::io, "cannot look at it");
+    return stops_in_a_volume(fs::absolute(image)) ? Result<bool>(failure) : false;
+  }
+  const MountRow row = mount_holding(path);
+  if (row.kind != MountRow::Kind::file) return row.kind == MountRow::Kind::volume;
+  image = row.entry.source.substr(file_mount_prefix.size());
+  TRY(find_mount(image));
+  return true;
+}
+
+Result<int> run(Options options) {
   const Result<bool> found = is_on_a_volume(options.image);
   const bool is_ours = found == true;
   Json state = Json::object();
