@@ -15,4 +15,5 @@ expected to fail.
 
 **Cost.** `add-path` takes up to 20 s if the path does not come up.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again: the host is fenced, rejoins and writes, and nothing reaches the clone.
+Nothing else was tried.

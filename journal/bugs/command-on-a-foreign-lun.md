@@ -12,4 +12,4 @@
 
 **Cost.** One more command to the array.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone. Nothing else was tried.

@@ -21,4 +21,5 @@ what is open.
 through the daemon; and where only `NAME` is admitted, commands that write are refused beside a daemon. The control
 socket has three new commands.
 
-**Attacks.** None yet.
+**Attacks.** The three first cases are gone. One new fault was found: with only `NAME` admitted, `check` and `ls` of a
+copy with the same serial number read the mounted original through its daemon, and called a damaged copy consistent.

@@ -16,4 +16,5 @@ without the fix.
 
 **Cost.** A reset for each such failure. After 64 of one command it is an I/O error, as on URLs.
 
-**Attacks.** None yet.
+**Attacks.** With threads and rings, and one path or two, a reset ended the write 15 times of 15; c8361e0 lost data 7
+times of 7. With the daemon killed while the write was in the kernel, it still landed over fsynced data, 6 times of 6.

@@ -14,4 +14,4 @@ files could lie between those sectors.
 
 **Cost.** One small read for each MiB of metadata. A format that was cut off needs `--force --skip-qualify` to be run again.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone. Both variants of the test fail with the programs of c8361e0.

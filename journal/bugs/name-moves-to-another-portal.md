@@ -17,4 +17,6 @@ between two lives is not noticed.
 **Cost.** A restart with other URLs, and the one that upgrades a host, preempts the old keys instead of replacing them,
 and needs room for both. With no verdict that is a reset. After a crash, a new portal needs a further `NAME:pathN`.
 
-**Attacks.** None yet.
+**Attacks.** The first case is gone. One new fault was found: an orderly restart frees no name either. On an array that
+admits only the names in use, a restart with another portal ended every guest, and one with an added portal left that
+down.

@@ -17,4 +17,5 @@ Without the fix data is missing.
 **Cost.** A repair reads every slot's journal, and the maps once more if the LUN is larger than the volume. The volume may end up
 larger than it was.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone. 28 repairs after hosts were killed under load, with both kinds
+of fencing and some power cuts, set no sound file aside.

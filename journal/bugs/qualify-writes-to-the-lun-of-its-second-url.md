@@ -15,4 +15,5 @@ and wrote.
 
 **Cost.** A login for each URL. With a path down, `qualify` and `format` refuse until it is left out of the list.
 
-**Attacks.** None yet.
+**Attacks.** The first case is gone. With one serial number on both LUNs, `qualify` and `format` each still overwrote a
+MiB of the mounted volume, since only the first URL is asked whether it is free.

@@ -17,4 +17,4 @@ with its guard off.
 
 **Cost.** A reset when a path that may have lost a write is removed and comes back with its key.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again in an emulated host, and is gone. The rest was only read.

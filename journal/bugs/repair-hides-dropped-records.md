@@ -18,4 +18,5 @@ the file keeps its name. The case of two lives has no test.
 
 **Cost.** A repair reads every slot's journal.
 
-**Attacks.** None yet.
+**Attacks.** 28 repairs after hosts were killed under load, with both kinds of fencing and some power cuts, set no sound
+file aside. No lease was damaged in those runs.

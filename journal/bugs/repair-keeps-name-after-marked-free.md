@@ -14,4 +14,5 @@ applied.
 
 **Cost.** Files are set aside that may have lost nothing. The repair reads the region table twice.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone. 28 repairs after hosts were killed under load, with both kinds
+of fencing and some power cuts, set no sound file aside.

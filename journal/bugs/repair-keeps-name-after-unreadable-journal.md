@@ -13,4 +13,5 @@ for an fsynced write.
 
 **Cost.** Files are set aside that may have lost nothing.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone. 28 repairs after hosts were killed under load, with both kinds
+of fencing and some power cuts, set no sound file aside.

@@ -18,4 +18,4 @@ not forget.
 **Cost.** A guest whose lease was rewritten is not resumed, even if no data was lost. The refusal speaks of a host that is no
 longer mounted.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone. The rest was only read.

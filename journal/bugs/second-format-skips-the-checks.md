@@ -17,4 +17,4 @@ gave that has vouched for the LUN. Nor does anything tell a copy of a volume wit
 
 **Cost.** Those formats need `--skip-qualify`, and so a verdict has to be recorded by hand.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone. Both tests fail with the programs of c8361e0.

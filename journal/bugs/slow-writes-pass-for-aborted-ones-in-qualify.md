@@ -15,4 +15,4 @@ victim's write landed over fsynced data (P3).
 **Cost.** On an array with TAS=0 every takeover resets the LUN. A verdict that was recorded earlier stays until `qualify
 --record-in` is run.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone. The rest was only read.

@@ -15,4 +15,4 @@ the format.
 
 **Cost.** Such a format takes the grace and `--max-io-delay` longer.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again with its delay of 120 s, and is gone. The rest was only read.

@@ -16,4 +16,5 @@ repair marks each live slot `fencing` before it waits. Otherwise it reserves the
 
 **Cost.** A write for each dead host. After a repair that has restored the reservation, a mount needs no `--restore-reservation`.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone. Ten repairs over killed hosts with timed fencing each ended well
+at the first try, and the hosts mounted again.

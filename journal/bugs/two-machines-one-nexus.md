@@ -18,4 +18,6 @@ takeover finds no key, and a command does not know its host's name.
 **Cost.** A read of 130 KiB for each kernel path that has a key. A machine whose daemon died cannot mount under another
 `--host` until the old name has been taken over.
 
-**Attacks.** None yet.
+**Attacks.** A clone with another host name is refused. It still mounted, and 6 of 8 fsynced files were overwritten,
+once `atsfs status` or `evict` had run on it. One new fault was found: after an interrupted `atsfs grow` on the device,
+its own machine was refused.

@@ -13,4 +13,4 @@ unflushed writes again, over the older copy.
 
 **Cost.** One read for each resend.
 
-**Attacks.** None yet.
+**Attacks.** Only read, with no find. It was not tried on a real kernel.
