@@ -10,13 +10,16 @@ a file had no lease and a journal was broken, if a lease was older than the reco
 no lease said which was the later.
 
 **Fix.** A journal that no takeover has finished with is applied, as before. In each of the other cases the file is set aside.
-Records that 0.2 has skipped are not found if a later life in that slot has written a journal.
+Records that 0.2 has skipped are not found if a later life in that slot has written a journal. The blocks that they mapped have
+leaked, though, so every file with a damaged lease is set aside if any block has. Records that map no block leave no trace:
+`test_a_file_whose_growth_was_skipped_is_set_aside` is still open.
 
 **Test.** `Repair.HidesNoLossAfterATakeoverHasMetADamagedLease`, `Repair.SetsAsideAFileWhoseRecordsATakeoverHasSkipped`,
+`Repair.SetsAsideAFileWithNoLeaseIfABlockHasLeaked`,
 `Repair.SetsAsideAFileWithNoLeaseIfAJournalIsBroken` and `Repair.SetsAsideAFileWhoseLeaseIsOlderThanItsRecords`. Without the fix
 the file keeps its name. The case of two lives has no test.
 
-**Cost.** A repair reads every slot's journal.
+**Cost.** A repair reads every slot's journal, and the maps once more if a lease is damaged.
 
 **Attacks.** 28 repairs after hosts were killed under load, with both kinds of fencing and some power cuts, set no sound
 file aside. No lease was damaged in those runs.

@@ -48,25 +48,28 @@ Task<Status> HostSession::reread_superblock() {
   }
   volume_.superblock.set_deadlines(superblock->record.deadlines());
   if (const Features seen = superblock->record.features; seen - features_) {
-    CO_TRY(co_await hear_once_durable(seen));
+    CO_ASSIGN(const auto durable, co_await read_once_durable());
+    if (durable) hear_of(seen & durable->features);
   }
   const uint32_t regions = std::min(superblock->record.shape.regions, geometry().max_regions);
   if (regions <= geometry().regions) co_return ok();
   CO_TRY(watch(co_await device_.refresh_info()));
   if (first_sector(geometry().first_block({regions})).value > device_.info().sectors)
     co_return ok();
-  volume_.geometry.regions = std::max(regions, geometry().regions);
+  CO_ASSIGN(const auto durable, co_await read_once_durable());
+  if (durable && durable->shape.regions >= regions) {
+    volume_.geometry.regions = std::max(regions, geometry().regions);
+  }
   co_return ok();
 }
 
-// Without FUA, a compare-and-write can be read before it is safe from a power cut.
-Task<Status> HostSession::hear_once_durable(Features seen) {
+// Without FUA, a compare-and-write can be read before it is safe from a power cut. What was seen
+// before this, and is seen again, will last.
+Task<Result<std::optional<Superblock>>> HostSession::read_once_durable() {
   if (guard("feature_is_durable_before_use")) CO_TRY(co_await barrier(Lane::metadata));
   CO_ASSIGN(Bytes bytes, co_await read_table(superblock_address, 1, Lane::metadata));
-  if (auto again = decode<Superblock>(bytes, geometry(), superblock_address)) {
-    hear_of(seen & again->record.features);
-  }
-  co_return ok();
+  const auto again = decode<Superblock>(bytes, geometry(), superblock_address);
+  co_return again ? std::optional(again->record) : std::nullopt;
 }
 
 Task<Status> HostSession::require_same_volume() {

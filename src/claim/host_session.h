@@ -138,7 +138,7 @@ class HostSession {
   Task<> settle_recovery_writes();
   Task<Status> flush_a_replay();
   Task<> flush_into(std::shared_ptr<std::optional<Status>> outcome);
-  Task<Status> hear_once_durable(Features seen);
+  Task<Result<std::optional<Superblock>>> read_once_durable();
   Task<Status> read_aside(Sector first, Buffers into, Lane lane);
   Task<Status> within_volume(Sector sector, Task<Status> change);
   Task<Status> if_grown_to(Sector sector, Task<Status> change);

@@ -90,7 +90,7 @@ void FileExport::connect(FileDescriptor device, bool is_inherited) {
               .file = options().file,
               .device = std::move(device),
               .is_inherited = is_inherited,
-              .terms = {options().holds, options().wait, options().owner},
+              .terms = {options().holds, options().wait, options().owner, options().image},
               .path = options().path,
               .on_unmounted = [this] { was_unmounted_ = true, on_unmounted_(); }});
 }

@@ -185,7 +185,8 @@ Task<Status> ImageDisk::open() {
   if (hold_ && hold_->volume().is_fenced() && !record_.is_holding()) co_await close();
   if (hold_) co_return ok();
   if (!record_.token || record_.fails_requests()) {
-    CO_ASSIGN(auto opened, co_await ImageHold::open(host_, record_.options.file));
+    CO_ASSIGN(auto opened,
+              co_await ImageHold::open(host_, record_.options.file, record_.options.image));
     if (hold_) {
       co_await opened->close();  // a resume has come meanwhile, and its handle has the lease
     } else {

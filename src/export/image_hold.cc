@@ -1,11 +1,14 @@
 #include "export/image_hold.h"
 
 #include "base/hooks.h"
+#include "guest/set_aside_image.h"
 
 namespace atsfs::vhost {
 
-Task<Result<std::unique_ptr<ImageHold>>> ImageHold::open(Host& host, FileId file) {
+Task<Result<std::unique_ptr<ImageHold>>> ImageHold::open(Host& host, FileId file,
+                                                         std::string exported_as) {
   std::shared_ptr<Volume> volume = host.volume();
+  CO_TRY(co_await refuse_if_set_aside(*volume, file, std::move(exported_as)));
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume->open(file));
   if (const Status admitted = host.locks(file)->check_open_to_writers(); !admitted) {
     (void)co_await handle->close();

@@ -8,7 +8,8 @@ namespace atsfs::vhost {
 
 class ImageHold {
  public:
-  static Task<Result<std::unique_ptr<ImageHold>>> open(Host& host, FileId file);
+  static Task<Result<std::unique_ptr<ImageHold>>> open(Host& host, FileId file,
+                                                       std::string exported_as);
   ImageHold(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle,
             std::shared_ptr<ByteLocks> locks);
   ~ImageHold() { unlock(); }

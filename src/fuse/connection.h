@@ -27,6 +27,7 @@ struct Terms {
   bool holds = false;          // requests wait for a resume, in place of failing at a fence
   Duration wait{};             // of QEMU's locks, for another host to let go
   std::optional<Owner> owner;  // shown as the only user of the file, whoever owns that
+  std::string exported_as;     // the image's path at that time
 };
 
 class Connection {

@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 
 #include "base/hooks.h"
+#include "guest/set_aside_image.h"
 #include "machine/process.h"
 
 namespace atsfs::fuse {
@@ -79,6 +80,9 @@ Task<Result<Opening*>> Request::open(Marks marks, uint32_t rights) const {
   const std::shared_ptr<Volume> present = co_await volume();
   CO_TRY(require_same_lineage(*present));
   CO_TRY(co_await present->check_access(file(), rights, caller()));
+  if (connection.number != the_mount) {
+    CO_TRY(co_await refuse_if_set_aside(*present, file(), connection.terms.exported_as));
+  }
   const auto keeps_the_caps = filesystem.host.activity().meter(file());
   TaskGroup caps(filesystem.host.loop());
   caps.spawn(filesystem.host.cap_watch().learn(file()));

@@ -58,7 +58,9 @@ Task<Status> remove_trial_keys(Trial& trial) {
   }
   // This fails if the table is full, or without APTPL; the next step then tells.
   for (auto persistence : {trial.persistence, scsi::Persistence::none}) {
-    if (co_await trial.judge->register_key(judge_key, persistence)) break;
+    const Status registered = co_await trial.judge->register_key(judge_key, persistence);
+    if (failed_with(registered, Code::busy)) co_return registered;
+    if (registered) break;
   }
   Reply reply = co_await trial.judge->send(
       scsi::reservation_out(scsi::ReservationAction::clear, judge_key, 0));
@@ -120,6 +122,7 @@ Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   CO_ASSIGN(Bytes head, co_await trial.judge->read({{0}, edge}));
   CO_ASSIGN(Bytes tail, co_await trial.judge->read({{trial.traits.sectors - edge}, edge}));
   CO_ASSIGN(Bytes window, co_await trial.judge->read(trial.window));
+  trial.first_sector.assign(head.begin(), head.begin() + sector_bytes);
   // A volume with timed fencing has no keys, even while it is in use.
   const auto volume = decode_superblock(std::span(head).first(sector_bytes), Sector{0});
   if (volume || failed_with(volume, Code::unsupported) ||
@@ -132,9 +135,24 @@ Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   co_return window;
 }
 
+// A stall may have put any time between the survey and now. What cannot be read shows nothing: an
+// unfit array must get its verdict, and a reservation that keeps reads out keeps writes out too.
+Task<Status> require_still_free(Trial& trial) {
+  const auto keys = co_await trial.judge->keys();
+  const auto first_sector = co_await trial.judge->read({{0}, 1});
+  const bool is_taken = (keys && !std::ranges::all_of(*keys, is_trial_key)) ||
+                        (first_sector && *first_sector != trial.first_sector);
+  if (!is_taken || !guard("qualify_spares_a_lun_in_use")) co_return ok();
+  co_return fail(Code::busy, "somebody else has begun to use the LUN, so the test has stopped");
+}
+
 Task<Status> restore(Trial& trial, const Bytes& content) {
   if (!trial.judge->path().is_connected()) CO_TRY(co_await trial.judge->connect());
   Status keys = trial.options.reservations ? co_await remove_trial_keys(trial) : ok();
+  CO_ASSIGN(const Bytes first_sector, co_await trial.judge->read({{0}, 1}));
+  if (first_sector != trial.first_sector) {
+    co_return fail(Code::busy, "somebody else has written to the LUN, so nothing was put back");
+  }
   // Giving a thin array its space back is a courtesy, so it is checked and not trusted.
   if (is_all_zeros(content)) {
     for (const auto& list : plan_unmapping({&trial.window, 1}, trial.traits)) {
@@ -214,6 +232,7 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
   CO_ASSIGN(Bytes content, co_await within_limit(trial, survey(trial, report)));
 
   const char* obstacle = reason_not_to_test(report.occupancy);
+  Status is_free = ok();
   for (const Check& check : checks) {
     if (options.essentials_only && !check.essential) continue;
     if (obstacle || (check.fencing && !options.reservations)) {
@@ -224,10 +243,13 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
       const Instant start = runtime.now();
       report.findings.push_back(co_await run_check(trial, check));
       report.findings.back().took = runtime.now() - start;
+      is_free = co_await within_limit(trial, require_still_free(trial));
+      if (failed_with(is_free, Code::busy)) break;
     }
   }
   if (!obstacle) {
     Status restored = co_await within_limit(trial, restore(trial, content));
+    if (failed_with(is_free, Code::busy)) co_return fail(is_free.error());
     if (!restored)
       report.findings.push_back({"cleanup", Verdict::failed, restored.error().message});
   }

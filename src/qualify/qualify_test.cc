@@ -285,6 +285,38 @@ TEST(Qualify, OnlyReadsALunThatIsInUse) {
   });
 }
 
+// Whichever of its commands is held up meanwhile.
+TEST(Qualify, LeavesAloneAVolumeThatIsMadeWhileItIsStalled) {
+  for (auto operation : {san::Operation::write, san::Operation::reserve_out}) {
+    DeviceRig rig({.bytes = GiB});
+    const uint64_t middle = GiB / sector_bytes / 2;
+    std::optional<san::CommandId> stalled;
+    rig.array.intercept([&](const san::CommandView& command) {
+      if (stalled || command.operation != operation) return san::Treatment{};
+      stalled = command.id;
+      return san::Treatment{san::Effect::hold_in_fabric};
+    });
+    auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+      return std::make_unique<LyingPath>(
+          rig, san::Nexus{fmt::format("iqn:qualify:{}", identity), 1}, Lie());
+    };
+    auto run_it = [](Task<Result<Report>> checks) -> Task<Status> {
+      CO_TRY(co_await checks);
+      co_return ok();
+    };
+    TaskGroup qualifying(rig.world);
+    qualifying.spawn(run_it(qualify(rig.world, make_path, {.essentials_only = true})));
+    ASSERT_TRUE(rig.world.run_until([&] { return stalled.has_value(); }, 1min));
+    rig.join("alpha", rig.key_of(1));
+    const size_t keys = rig.array.reservations().registrations.size();
+    for (uint64_t sector : {uint64_t(0), middle}) rig.array.poke({sector}, Bytes(sector_bytes, 7));
+    rig.array.release(*stalled);
+    EXPECT_TRUE(failed_with(rig.world.run(qualifying.join()), Code::busy));
+    EXPECT_EQ(rig.on_medium(middle), 7);
+    EXPECT_EQ(rig.array.reservations().registrations.size(), keys);
+  }
+}
+
 // With timed fencing it has no keys either.
 TEST(Qualify, OnlyReadsAMountedVolumeWhoseSuperblockIsZeros) {
   DeviceRig rig({.bytes = GiB});

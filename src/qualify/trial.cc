@@ -1,5 +1,7 @@
 #include "qualify/trial.h"
 
+#include <algorithm>
+
 namespace atsfs::qualify {
 namespace {
 
@@ -58,10 +60,17 @@ Task<Status> Initiator::register_key(uint64_t key, scsi::Persistence persistence
     CO_TRY(scsi::to_status(reply, "register a key"));
     if (key == 0) co_return ok();
     CO_ASSIGN(const bool confirmed, co_await has_key(runtime_, *path_, key, persistence));
-    if (confirmed) co_return ok();
+    if (confirmed) co_return co_await yield_to_other_keys(persistence);
     const bool may_yet_work = co_await handover.again();
     if (!may_yet_work) co_return fail(Code::io, "the array accepts a key and does not keep it");
   }
+}
+
+Task<Status> Initiator::yield_to_other_keys(scsi::Persistence persistence) {
+  CO_ASSIGN(const auto found, co_await keys());
+  if (std::ranges::all_of(found, is_trial_key)) co_return ok();
+  CO_TRY(co_await register_key(0, persistence));
+  co_return fail(Code::busy, "somebody else has registered with the LUN");
 }
 
 Task<Status> Initiator::preempt(uint64_t own_key, uint64_t victim_key) {

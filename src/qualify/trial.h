@@ -26,7 +26,8 @@ class Initiator {
   Task<Result<bool>> compare_and_write(Sector sector, SectorBytes expected, SectorBytes desired,
                                        bool force_unit_access);
 
-  // Replaces any key; 0 unregisters.
+  // Replaces any key; 0 unregisters. Code::busy if the LUN turns out to have a key that is no
+  // trial's: ours would let us in under that one's reservation, and is taken back.
   Task<Status> register_key(uint64_t key, scsi::Persistence persistence);
   Task<Result<bool>> still_has_key(uint64_t key, scsi::Persistence persistence) {
     return has_key(runtime_, *path_, key, persistence);
@@ -36,6 +37,8 @@ class Initiator {
   Task<Result<bool>> is_reserved();
 
  private:
+  Task<Status> yield_to_other_keys(scsi::Persistence persistence);
+
   Runtime& runtime_;
   std::unique_ptr<Path> path_;
 };
@@ -51,6 +54,7 @@ struct Trial {
   LunIdentity lun;
   LunTraits traits;
   Extent window;
+  Bytes first_sector;  // as the survey found it
   scsi::Persistence persistence = scsi::Persistence::through_power_loss;
   bool preemption_drains = false;  // it has been shown to, with no reset
 

@@ -14,6 +14,8 @@ namespace atsfs {
 namespace {
 
 constexpr uint32_t records_per_write = 2048;
+constexpr uint64_t closely_searched_sectors = 64 * MiB / sector_bytes;
+constexpr uint64_t close_step_sectors = 64 * KiB / sector_bytes;
 
 // Every host beats at least once a second, and writes its slot again if that has been wiped.
 constexpr Duration time_to_show_itself = 2s;
@@ -125,14 +127,47 @@ Task<Result<OldHosts>> check_overwrite(HostSession& session, const FormatOptions
   co_return hosts;
 }
 
-Task<Status> take_reservation(Device& device, Key key) {
-  Status status = co_await device.register_key(key);
-  if (status) status = co_await device.reserve();
-  if (status) co_return ok();
-  co_return fail(status.error().code,
-                 "this LUN cannot fence a host ({}); use one with SCSI-3 "
-                 "persistent reservations, or accept the risk of --fencing timed",
-                 status.error().message);
+// A format that begins wipes this, and one that ends writes it.
+Task<Result<Bytes>> read_first_sector(HostSession& session) {
+  return session.read_table(superblock_address, 1, Lane::control);
+}
+
+std::unexpected<Error> taken_meanwhile() {
+  return fail(Code::busy,
+              "somebody else has begun to use this LUN since the format looked at it; nothing "
+              "was changed");
+}
+
+Task<Status> require_unchanged(HostSession& session, const Bytes& first_sector) {
+  CO_ASSIGN(const Bytes now, co_await read_first_sector(session));
+  co_return now == first_sector ? ok() : taken_meanwhile();
+}
+
+Status explain_no_fencing(const Status& status) {
+  if (status) return ok();
+  return fail(status.error().code,
+              "this LUN cannot fence a host ({}); use one with SCSI-3 "
+              "persistent reservations, or accept the risk of --fencing timed",
+              status.error().message);
+}
+
+// Any time may have passed since the LUN was judged, and a key lets us in under anybody's
+// reservation. From our own on, another format has to preempt us.
+Task<Status> reserve_as_judged(HostSession& session, const Bytes& first_sector) {
+  CO_ASSIGN(const bool is_reserved, co_await session.device().is_reserved());
+  if (is_reserved) co_return taken_meanwhile();
+  CO_TRY(co_await require_unchanged(session, first_sector));
+  CO_TRY(explain_no_fencing(co_await session.device().reserve()));
+  const Status status = co_await require_unchanged(session, first_sector);
+  if (failed_with(status, Code::busy)) (void)co_await session.device().release();
+  co_return status;
+}
+
+Task<Status> take_reservation(HostSession& session, Key key, const Bytes& first_sector) {
+  CO_TRY(explain_no_fencing(co_await session.device().register_key(key)));
+  const Status status = co_await reserve_as_judged(session, first_sector);
+  if (!status) (void)co_await session.device().unregister_key();
+  co_return status;
 }
 
 // Leaves our key as the only one, so that nothing of an earlier volume's hosts can land.
@@ -243,12 +278,16 @@ Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, Format
     if (is_reserved) co_return remains_of_a_volume();
   }
   // With timed fencing, and on a copy, only the records tell. Tables of any shape begin near the
-  // start, so one sector of each MiB that the new tables would take finds them.
+  // start, so one sector of each MiB that the new tables would take finds them. Those of a small
+  // volume may lie between two such, but each begins at a multiple of 64 KiB.
   CO_ASSIGN(const auto next, plan_volume(runtime, options, device.info().sectors * sector_bytes));
   TaskGroup group(runtime);
-  for (Block block; block < next.geometry.first_data_block; ++block) {
+  group.spawn(refuse_a_record(device, next.geometry.region_table));
+  const uint64_t near_end = std::min(closely_searched_sectors, device.info().sectors);
+  const uint64_t end = std::max(near_end, first_sector(next.geometry.first_data_block).value);
+  for (uint64_t at = 0; at < end; at += at < near_end ? close_step_sectors : block_sectors) {
     co_await group.wait_until_fewer_than(32);
-    group.spawn(refuse_a_record(device, first_sector(block)));
+    group.spawn(refuse_a_record(device, {at}));
   }
   co_return co_await group.join();
 }
@@ -266,12 +305,16 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   HostSession session(runtime, device, volume.value_or(VolumeDescription{}));
   Result<OldHosts> allowed = OldHosts{};
   if (!volume) allowed = fail(volume.error());
+  Result<Bytes> judged = Bytes();
+  if (allowed) judged = co_await read_first_sector(session);
+  if (!judged) allowed = fail(judged.error());
   if (allowed) allowed = co_await check_overwrite(session, options, registered);
   if (!allowed && registered) (void)co_await device.unregister_key();
   CO_TRY(allowed);
   const bool keeps_a_reservation = session.fencing().keeps_a_reservation();
   const bool has_key = registered || keeps_a_reservation;
-  if (has_key && !registered) CO_TRY(co_await take_reservation(device, key));
+  if (has_key && !registered) CO_TRY(co_await take_reservation(session, key, *judged));
+  if (!has_key) CO_TRY(co_await require_unchanged(session, *judged));
   CO_TRY(co_await end_old_volume(session, has_key ? std::optional(key) : std::nullopt, *allowed));
   CO_TRY(co_await write_metadata(session));
   if (registered && !keeps_a_reservation)

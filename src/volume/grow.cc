@@ -19,6 +19,8 @@ Task<Status> add_region(HostSession& session, RegionIndex index) {
 }
 
 Task<Status> raise_regions(HostSession& session, Sector address, uint32_t regions) {
+  // What this rests on may be another grower's work, which was seen and is not yet durable.
+  CO_TRY(co_await session.barrier(Lane::metadata));
   Claim<Superblock> superblock(session, address);
   co_return co_await superblock.load_and_update([&](Superblock& next) {
     if (next.shape.regions >= regions) return Decision::leave;

@@ -135,6 +135,54 @@ TEST(ReformatForTimedFencing, OutlastsTheWritesThatAReservationKeptOut) {
   }
 }
 
+// The parameter is about the volume that is made meanwhile.
+TEST_P(Reformat, SparesAVolumeThatIsMadeWhileItIsStalled) {
+  sim::ClusterOptions options = options_for(GetParam(), false);
+  options.array.reservations = san::Options{}.reservations;
+  sim::SimulatedCluster cluster(options);
+  Device& eraser = cluster.open_device("eraser");
+  if (!GetParam()) {
+    FormatOptions timed = options_for(true, false).format;  // which ends the reservation
+    timed.force = true;
+    must(cluster.run(format_volume(cluster.world(), eraser, timed)));
+  }
+  cluster.array().poke(superblock_address, Bytes(2 * MiB));
+
+  Device& slow = cluster.open_device("slow");
+  const san::Scope registration{.host = "slow", .operations = {san::Operation::reserve_out}};
+  const auto stall = cluster.array().inject({san::Effect::hold_in_fabric, registration});
+  TaskGroup format(cluster.world());
+  format.spawn(format_volume(cluster.world(), slow, options_for(false, false).format));
+  ASSERT_TRUE(cluster.world().run_until([&] { return !cluster.array().held().empty(); }, 1min));
+  options.format.new_lun = true;
+  must(cluster.run(format_volume(cluster.world(), cluster.open_device("quick"), options.format)));
+  SectorBytes made, found;
+  cluster.array().peek(superblock_address, made);
+  const size_t keys = cluster.array().reservations().registrations.size();
+
+  cluster.array().clear(stall);
+  EXPECT_TRUE(failed_with(cluster.run(format.join()), Code::busy));
+  cluster.array().peek(superblock_address, found);
+  EXPECT_TRUE(found == made);
+  EXPECT_EQ(cluster.array().reservations().registrations.size(), keys);
+}
+
+TEST(RemainsOfAVolume, AreFoundHoweverFewItsFiles) {
+  for (uint64_t lun_bytes : {GiB, 100 * GiB}) {
+    for (uint32_t hosts : {0, 2, 3}) {
+      sim::ClusterOptions options = options_for(true, false);
+      options.array.bytes = lun_bytes;
+      options.format.max_files = 2;
+      options.format.max_hosts = hosts;
+      sim::SimulatedCluster cluster(options);
+      cluster.array().poke(superblock_address, Bytes(2 * MiB));
+      const Status status =
+          cluster.run(refuse_remains_of_a_volume(cluster.world(), cluster.open_device("look"), {}));
+      EXPECT_TRUE(failed_with(status, Code::exists)) << lun_bytes << " bytes, " << hosts;
+    }
+  }
+}
+
 TEST_P(Reformat, GoesOnOverDeadHostsThoughTheSuperblockIsZeros) {
   sim::SimulatedCluster cluster(options_for(GetParam(), true));
   cluster.crash(0);

@@ -169,6 +169,39 @@ TEST(Repair, SetsAsideAFileWhoseRecordsATakeoverHasSkipped) {
   EXPECT_THAT(path_of(scene, scene.a), testing::StartsWith("/lost+found/"));
 }
 
+// The journal has been written over since, and only the block that it mapped is left.
+TEST(Repair, SetsAsideAFileWithNoLeaseIfABlockHasLeaked) {
+  Scene scene;
+  scene.unmount_all();
+  scene.garble(scene.geometry().lease(scene.a.index));
+  scene.set_bit(scene.geometry().first_block({scene.geometry().regions - 1}), true);
+  must(scene.repair());
+  expect_fate(scene, {.fate_of_a = Damage::Fate::moved});
+}
+
+TEST(Repair, KeepsWhatAnIntactLeaseKnowsOfThePast) {
+  for (bool loses_data : {false, true}) {
+    Scene scene;
+    scene.unmount_all();
+    const Sector address = scene.geometry().lease(scene.a.index);
+    scene.edit<LeaseRecord>(address, [&](LeaseRecord& lease) {
+      lease.has_root = loses_data;
+      lease.handoffs = 5;
+      lease.last_arrival = 4;
+      lease.last_sharing.count = 3;
+    });
+    const auto before = scene.peek<LeaseRecord>(address);
+    if (loses_data) scene.garble(scene.first_leaf_of(scene.a));
+    must(scene.repair());
+    const auto after = scene.peek<LeaseRecord>(address);
+    EXPECT_TRUE(after.has_root);
+    EXPECT_EQ(after.last_holder != before.last_holder, loses_data);
+    EXPECT_EQ(after.handoffs, before.handoffs);
+    EXPECT_EQ(after.last_arrival, before.last_arrival);
+    EXPECT_EQ(after.last_sharing, before.last_sharing);
+  }
+}
+
 TEST(Repair, SetsAsideAFileWhoseLeaseIsOlderThanItsRecords) {
   Scene scene;
   SectorBytes lease;

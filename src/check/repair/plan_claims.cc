@@ -19,6 +19,14 @@ bool is_from_the_future(const Wreck& wreck, Incarnation owner) {
   return owner.number > number_after_repair(wreck, owner.slot);
 }
 
+// Guests that outlive the repair compare these with what they once saw.
+void keep_counters(const LeaseRecord& old, LeaseRecord& next) {
+  next.reuse_count = old.reuse_count;
+  next.handoffs = old.handoffs;
+  next.last_sharing = old.last_sharing;
+  next.last_arrival = next.earlier_arrival = old.last_arrival;
+}
+
 void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
   const FileIndex index = file.id.index;
   Found<LeaseRecord> old = wreck.catalog.at(index).lease;
@@ -34,6 +42,9 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
              !old->record.damaged && !is_from_the_future(wreck, old->record.writer)) {
     if (old->record.has_root || !file.has_root) return;
     plan.say("record in the lease of {} that it has a root page", file.path);
+    LeaseRecord amended = old->record;
+    amended.has_root = true;
+    return plan.put(Stage::claims, amended, wreck.geometry().lease(index), old);
   } else {
     plan.say("write a new lease for {}", file.path);
   }
@@ -45,6 +56,7 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
   if (!file.is_deleted) {
     lease.last_holder = tag_of_a_repair;
     lease.last_held_in = lease.tenure;
+    if (old && old->record.generation == lease.generation) keep_counters(old->record, lease);
   }
   plan.put(Stage::claims, lease, wreck.geometry().lease(index), old);
 }

@@ -16,7 +16,8 @@ class MapPlanner {
         to_give_up_(to_give_up),
         plan_(plan),
         claimed_(wreck.geometry()),
-        marked_free_(wreck.geometry()) {}
+        marked_free_(wreck.geometry()),
+        marked_used_(wreck.geometry()) {}
 
   Task<Status> run() {
     CO_TRY(co_await find_free_blocks());
@@ -24,6 +25,13 @@ class MapPlanner {
     for (auto& [index, fate] : fates_) files.push_back(&fate);
     IndexedWork work = [&](uint64_t position) { return plan_file(*files[position]); };
     co_return co_await for_each_index(wreck_.reader.runtime(), files.size(), work);
+  }
+
+  // After run(): whether an intact region has a block in use that no map names.
+  bool has_found_a_leak() const {
+    BlockSet leaked = marked_used_;
+    leaked.subtract(claimed_);
+    return leaked.count() > 0;
   }
 
   BlockSet used, contested;
@@ -99,7 +107,8 @@ class MapPlanner {
         region.used.set(geometry.offset_in_region(record.block), record.used_change() > 0);
       }
       for (uint32_t offset = 0; offset < geometry.region_blocks; ++offset) {
-        if (!region.used.test(offset)) marked_free_.insert(geometry.first_block(index) + offset);
+        BlockSet& marked = region.used.test(offset) ? marked_used_ : marked_free_;
+        marked.insert(geometry.first_block(index) + offset);
       }
     };
     co_return co_await wreck_.reader.scan(all_regions(geometry), visit);
@@ -218,7 +227,7 @@ class MapPlanner {
   Fates& fates_;
   const BlockSet& to_give_up_;
   Plan& plan_;
-  BlockSet claimed_, marked_free_;
+  BlockSet claimed_, marked_free_, marked_used_;
 };
 
 }  // namespace
@@ -236,8 +245,16 @@ Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan) {
   Plan unused(wreck.geometry());
   Fates trial_fates = fates;
   MapPlanner trial(wreck, trial_fates, nothing, unused);
-  if (std::ranges::any_of(fates, [](const auto& entry) { return entry.second.gives_up; })) {
+  auto has_no_lease = [&](FileIndex index) { return !wreck.catalog.at(index).lease; };
+  if (std::ranges::any_of(fates, [&](const auto& entry) {
+        return entry.second.gives_up || has_no_lease(entry.first);
+      })) {
     CO_TRY(co_await trial.run());
+  }
+  // A takeover by 0.2 skips the records of a file whose lease is damaged. Once that journal has
+  // been written over, only the blocks that they mapped are left to tell.
+  if (trial.has_found_a_leak()) {
+    for (auto& [index, fate] : fates) fate.lost_data |= has_no_lease(index);
   }
   MapPlanner planner(wreck, fates, trial.contested, plan);
   CO_TRY(co_await planner.run());

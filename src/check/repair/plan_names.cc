@@ -1,10 +1,9 @@
 #include "check/bucket_editor.h"
 #include "check/repair/planners.h"
+#include "layout/set_aside.h"
 
 namespace atsfs::check {
 namespace {
-
-constexpr std::string_view shelter_name = "lost+found";
 
 class NamePlanner {
  public:
@@ -124,7 +123,7 @@ class NamePlanner {
         InodeRecord{.kind = is_directory ? FileKind::directory : FileKind::regular,
                     .linked = true,
                     .ownership = {is_directory ? 0700u : 0600u}});
-    const std::string prefix = fmt::format("{}-", file.id.index);
+    const std::string prefix = set_aside_prefix(file.id.index);
     std::string name = inode.name.starts_with(prefix) ? inode.name
                        : inode.name.empty()           ? prefix + "unnamed"
                                                       : prefix + inode.name.substr(0, 200);
