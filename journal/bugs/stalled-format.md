@@ -9,9 +9,9 @@ overwrote 2 MiB of data, or with `--skip-qualify` the whole volume.
 
 **Fix.** Whenever `qualify` has registered it reads the keys, and takes its own back if one is no trial's. After each check it
 looks at the keys and at sector 0 again, and stops if they have changed; it restores nothing over another's volume. `format` stops
-if, once it has a key, the LUN is reserved, or sector 0 has changed before or after it has reserved it. From then on another
-format has to preempt it.  A volume with timed fencing has no reservation, so nothing can stop a write that was already on its
-way, nor those that follow before the next look.
+if, once it has reserved the LUN, that has a key which it had not at first. Unless `--new-lun` is given, it also stops if sector 0
+has changed. From then on another format has to preempt it. A volume with timed fencing has no reservation, so nothing can stop a
+write that was already on its way, nor those that follow before the next look.
 
 **Test.** `Qualify.LeavesAloneAVolumeThatIsMadeWhileItIsStalled` and `Reformat.SparesAVolumeThatIsMadeWhileItIsStalled`. Without
 the fix the volume is overwritten. What stays open is `test_a_stalled_format_spares_a_volume_with_timed_fencing`.

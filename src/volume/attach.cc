@@ -42,6 +42,10 @@ Task<Result<VolumeDescription>> read_description(Device& device) {
 
 Task<Result<bool>> register_if_reserved(Device& device, Key key) {
   auto keys = co_await device.registered_keys();
+  co_return co_await register_if_reserved(device, key, std::move(keys));
+}
+
+Task<Result<bool>> register_if_reserved(Device& device, Key key, Result<std::vector<Key>> keys) {
   if (failed_with(keys, Code::unsupported)) co_return false;
   CO_TRY(keys);
   CO_ASSIGN(bool reserved, co_await device.is_reserved());

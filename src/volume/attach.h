@@ -12,6 +12,8 @@ Task<Result<VolumeDescription>> read_description(Device& device);
 // Registers `key` if the LUN is reserved by atsfs, and says whether it did. Refuses a LUN that
 // something else has reserved.
 Task<Result<bool>> register_if_reserved(Device& device, Key key);
+// For a caller that has just asked for the LUN's keys.
+Task<Result<bool>> register_if_reserved(Device& device, Key key, Result<std::vector<Key>> keys);
 
 // For a host: the volume, with `key` registered under a standing reservation unless the volume has
 // timed fencing. Nothing is written to the medium.

@@ -127,7 +127,13 @@ Task<Result<OldHosts>> check_overwrite(HostSession& session, const FormatOptions
   co_return hosts;
 }
 
-// A format that begins wipes this, and one that ends writes it.
+// What the LUN was like before it was judged. Any time may have passed since.
+struct FirstLook {
+  std::vector<Key> keys;
+  // Only this shows a volume with timed fencing. None if the LUN is said to have had no hosts.
+  std::optional<Bytes> first_sector;
+};
+
 Task<Result<Bytes>> read_first_sector(HostSession& session) {
   return session.read_table(superblock_address, 1, Lane::control);
 }
@@ -138,9 +144,10 @@ std::unexpected<Error> taken_meanwhile() {
               "was changed");
 }
 
-Task<Status> require_unchanged(HostSession& session, const Bytes& first_sector) {
+Task<Status> require_same_start(HostSession& session, const FirstLook& look) {
+  if (!look.first_sector) co_return ok();
   CO_ASSIGN(const Bytes now, co_await read_first_sector(session));
-  co_return now == first_sector ? ok() : taken_meanwhile();
+  co_return now == look.first_sector ? ok() : taken_meanwhile();
 }
 
 Status explain_no_fencing(const Status& status) {
@@ -151,32 +158,41 @@ Status explain_no_fencing(const Status& status) {
               status.error().message);
 }
 
-// Any time may have passed since the LUN was judged, and a key lets us in under anybody's
-// reservation. From our own on, another format has to preempt us.
-Task<Status> reserve_as_judged(HostSession& session, const Bytes& first_sector) {
-  CO_ASSIGN(const bool is_reserved, co_await session.device().is_reserved());
-  if (is_reserved) co_return taken_meanwhile();
-  CO_TRY(co_await require_unchanged(session, first_sector));
-  CO_TRY(explain_no_fencing(co_await session.device().reserve()));
-  const Status status = co_await require_unchanged(session, first_sector);
-  if (failed_with(status, Code::busy)) (void)co_await session.device().release();
-  co_return status;
-}
-
-Task<Status> take_reservation(HostSession& session, Key key, const Bytes& first_sector) {
-  CO_TRY(explain_no_fencing(co_await session.device().register_key(key)));
-  const Status status = co_await reserve_as_judged(session, first_sector);
-  if (!status) (void)co_await session.device().unregister_key();
-  co_return status;
-}
-
 // Leaves our key as the only one, so that nothing of an earlier volume's hosts can land.
-Task<Status> preempt_others(Device& device, Key key) {
-  CO_ASSIGN(auto keys, co_await device.registered_keys());
+Task<Status> preempt_others(Device& device, Key key, std::vector<Key> keys) {
   std::erase(keys, key);
   for (Key other : keys) CO_TRY(co_await device.preempt(other));
   if (!keys.empty()) CO_TRY(co_await device.reset());  // no slot says which paths they used
   co_return ok();
+}
+
+Task<Status> preempt_others(Device& device, Key key) {
+  CO_ASSIGN(auto keys, co_await device.registered_keys());
+  co_return co_await preempt_others(device, key, std::move(keys));
+}
+
+// Our key lets us in under anybody's reservation, but whoever has made one has left a key.
+Task<Result<std::vector<Key>>> reserve_as_judged(HostSession& session, Key key,
+                                                 const FirstLook& look) {
+  CO_TRY(co_await require_same_start(session, look));
+  CO_TRY(explain_no_fencing(co_await session.device().reserve()));
+  CO_ASSIGN(auto keys, co_await session.device().registered_keys());
+  for (Key other : keys) {
+    if (other != key && std::ranges::count(look.keys, other) == 0) co_return taken_meanwhile();
+  }
+  const Status status = co_await require_same_start(session, look);
+  if (failed_with(status, Code::busy)) (void)co_await session.device().release();
+  CO_TRY(status);
+  co_return keys;
+}
+
+// From then on, another format has to preempt us.
+Task<Status> take_reservation(HostSession& session, Key key, const FirstLook& look) {
+  CO_TRY(explain_no_fencing(co_await session.device().register_key(key)));
+  auto keys = co_await reserve_as_judged(session, key, look);
+  if (keys) co_return co_await preempt_others(session.device(), key, std::move(*keys));
+  (void)co_await session.device().unregister_key();
+  co_return fail(keys.error());
 }
 
 Task<Status> wipe(HostSession& session, Extent extent) {
@@ -187,8 +203,6 @@ Task<Status> wipe(HostSession& session, Extent extent) {
 // The superblocks go first, so that a crash leaves no volume rather than half of one. A host
 // registers before it reads the superblock, so it either finds none or has a key by then.
 Task<Status> end_old_volume(HostSession& session, std::optional<Key> key, const OldHosts& hosts) {
-  // Also beforehand, or a stalled `grow` could write the superblock back.
-  if (key) CO_TRY(co_await preempt_others(session.device(), *key));
   CO_TRY(co_await wipe(session, {superblock_copy_address, page_sectors}));
   CO_TRY(co_await wipe(session, {superblock_address, any_slot_table}));
   if (key) CO_TRY(co_await preempt_others(session.device(), *key));
@@ -294,7 +308,8 @@ Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, Format
 
 Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions options) {
   const Key key = make_key(KeyKind::host, runtime.random());
-  CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
+  const auto keys = co_await device.registered_keys();
+  CO_ASSIGN(bool registered, co_await register_if_reserved(device, key, keys));
   if (options.force && options.drains_on == 0) {
     // A LUN that holds a volume cannot be tested again.
     const auto old = co_await read_description(device);
@@ -305,16 +320,23 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   HostSession session(runtime, device, volume.value_or(VolumeDescription{}));
   Result<OldHosts> allowed = OldHosts{};
   if (!volume) allowed = fail(volume.error());
-  Result<Bytes> judged = Bytes();
-  if (allowed) judged = co_await read_first_sector(session);
-  if (!judged) allowed = fail(judged.error());
+  FirstLook look{keys.value_or(std::vector<Key>())};
+  if (allowed && !registered && !options.new_lun) {
+    CO_ASSIGN(look.first_sector, co_await read_first_sector(session));
+  }
   if (allowed) allowed = co_await check_overwrite(session, options, registered);
   if (!allowed && registered) (void)co_await device.unregister_key();
   CO_TRY(allowed);
   const bool keeps_a_reservation = session.fencing().keeps_a_reservation();
   const bool has_key = registered || keeps_a_reservation;
-  if (has_key && !registered) CO_TRY(co_await take_reservation(session, key, *judged));
-  if (!has_key) CO_TRY(co_await require_unchanged(session, *judged));
+  // Others lose their keys first, or a stalled `grow` could write the superblock back.
+  if (registered) {
+    CO_TRY(co_await preempt_others(device, key));
+  } else if (has_key) {
+    CO_TRY(co_await take_reservation(session, key, look));
+  } else {
+    CO_TRY(co_await require_same_start(session, look));
+  }
   CO_TRY(co_await end_old_volume(session, has_key ? std::optional(key) : std::nullopt, *allowed));
   CO_TRY(co_await write_metadata(session));
   if (registered && !keeps_a_reservation)

@@ -152,7 +152,9 @@ TEST_P(Reformat, SparesAVolumeThatIsMadeWhileItIsStalled) {
   const san::Scope registration{.host = "slow", .operations = {san::Operation::reserve_out}};
   const auto stall = cluster.array().inject({san::Effect::hold_in_fabric, registration});
   TaskGroup format(cluster.world());
-  format.spawn(format_volume(cluster.world(), slow, options_for(false, false).format));
+  FormatOptions late = options_for(false, false).format;
+  late.new_lun = !GetParam();  // so that only the keys can tell
+  format.spawn(format_volume(cluster.world(), slow, late));
   ASSERT_TRUE(cluster.world().run_until([&] { return !cluster.array().held().empty(); }, 1min));
   options.format.new_lun = true;
   must(cluster.run(format_volume(cluster.world(), cluster.open_device("quick"), options.format)));
