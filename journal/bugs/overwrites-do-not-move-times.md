@@ -1,22 +1,25 @@
-# Overwrites do not move a file's times
+# Overwrites did not move a file's times
 
-Broken: that rsync and tar get no wrong answer, that `stat` lags by at most 2 s, and that a restart only delays calls.
-Open. Found by the tester of clients and connectors, by the tester of the operator's tools, and by the tester of the core.
+Broken: that rsync and tar get no wrong answer, that `stat` lags by at most 2 s, and that a restart only delays calls. Fixed, but
+for the case below. Found by the tester of clients and connectors, by the tester of the operator's tools, and by the tester of the core.
 
 **How it showed.** With no fault, a peer saw the time of a tenure's first write for as long as the file was open. After a
-crash or an orderly restart that time stayed for good, unless the guest wrote again; on the writer's host it went
-backwards. `rsync -a` exited with 0 and kept the old contents. Seen once, apart from that: `setxattr` does not move ctime.
+crash or a restart that time stayed for good. `rsync -a` exited with 0 and kept the old contents.
 
-**Cause.** `Content::note_write` keeps the time only in memory. It reaches the root in `Content::publish`, at a close or a
-release, and in the tenure's one `touch` record. `Content::sync` and `Images::checkpoint` ignore it, and no replay, repair
-or adoption advances it.
+**Cause.** The time of a write was only in memory until a close or a release.
 
-**Fix.** None yet. Suggested: have the periodic checkpoint copy a newer `written_at` to the root, which costs a root write
-a second for each busy image. When an `unclean` root is replayed, repaired or adopted, move `written_at` on to now. Beware
-that this alone would undo [times that were set](set-time-is-undone.md).
+**Fix.** Once a second a writer puts it in the inode, which needs no flush, as a checkpoint of the root would. The sweep after a
+takeover, and whoever next holds a dead writer's file, move the time on to now, unless the latest time [was set](set-time-is-undone.md).
+Only the daemon does this (`MountOptions::records_times`); the simulation does not.
 
-**Test.** `test_an_overwrite_moves_the_time_that_a_peer_sees`, which is expected to fail.
+Still open: a write that follows a set time is under that time if its host dies before the next record. To close that, the first
+write after a set would have to wait for the inode, on workers too, and a writer does not hear of a peer's set at all.
+`setxattr` does not move ctime.
 
-**Cost.** None.
+**Test.** `tests/filesystem/test_what_backups_see.py`. Without the fix a peer's time stands still, and stays so after a restart or a crash.
+`test_a_write_just_before_a_crash_moves_a_time_that_was_set` is expected to fail.
+
+**Cost.** A read and a compare-and-write a second for each file that is being written, four at a time on a host. A restart or a
+crash moves the times of open files that had been written, even long before. No change of format.
 
 **Attacks.** None yet.

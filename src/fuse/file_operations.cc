@@ -14,6 +14,17 @@ uint32_t rights_for(int flags) {
   return (reads ? right_to_read : 0) | (writes ? right_to_write : 0);
 }
 
+// A lookup does not read a writer's journal, and an open does. sendfile and copy_file_range end at
+// the kernel's size, without asking.
+Task<> pass_on_growth(Request request, const Handle& handle) {
+  const Node* node = request.filesystem.nodes.find(request.inode);
+  const bool is_viewed = !handle.is_suspended() && !handle.is_leased();
+  if (!request.connection.is_the_mount() || !node || !is_viewed || handle.size() <= node->told)
+    co_return;
+  co_await request.filesystem.size_refresher.pass_on_growth(request.inode,
+                                                            {handle.size(), request.arrived});
+}
+
 Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
   CO_TRY(co_await renew_unused_root(request));
   CO_ASSIGN(Opening* const opening,
@@ -21,6 +32,7 @@ Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
                                   rights_for(info.flags)));
   CO_TRY(co_await request.assign_to_caller(*opening, info.flags));
   co_await request.filesystem.size_refresher.take_back_false_size(request.inode);
+  co_await pass_on_growth(request, *opening->handle);
   if ((info.flags & O_ACCMODE) != O_RDONLY) {
     if (const Status admitted = opening->file.locks->check_open_to_writers(); !admitted) {
       (void)co_await request.filesystem.files.close(*opening);

@@ -134,6 +134,26 @@ Task<Result<Tidied>> Turn::remove_orphan() {
   co_return Tidied::done;
 }
 
+// A writer that died took the time of its last writes with it. This needs no lease, and counts as a
+// time that was set, so that no later sweep does it again.
+Task<Status> move_time_on(ImageContext& context, const FileRecords& records, const RootPage& root) {
+  const InodeRecord& seen = records.inode;
+  const bool is_due = context.records_times && records.is_linked() && root.unclean &&
+                      context.registry.has_ended(records.lease.writer) &&
+                      !seen.has_a_set_time(root.written_at);
+  if (!is_due) co_return ok();
+  Claim<InodeRecord> inode(context.session, context.geometry().inode(root.file.index),
+                           Lane::background);
+  co_return co_await inode.load_and_update([&](InodeRecord& next) {
+    if (next.generation != seen.generation || next.modified != seen.modified)
+      return Decision::leave;
+    next.modified = context.session.runtime().wall_time();
+    next.modified_basis = root.written_at;
+    next.changed = next.modified + 1ns;
+    return Decision::write;
+  });
+}
+
 }  // namespace
 
 Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
@@ -144,6 +164,7 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
     CO_ASSIGN(FileRecords records, co_await read_file(session, image->id()));
     if (records.lease.damaged) co_return Tidied::done;
     CO_ASSIGN(auto root, co_await read_root(session, image->id(), records.lease.has_root));
+    CO_TRY(co_await move_time_on(image->context(), records, root.page));
     // Taking the lease starts the time that a dead holder's successor has.
     const bool awaits_release = records.lease.awaits_release &&
                                 image->context().registry.has_ended(records.lease.writer) &&

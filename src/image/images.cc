@@ -105,6 +105,16 @@ Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, uint
   co_return nullptr;
 }
 
+std::vector<std::shared_ptr<Content>> Images::with_unrecorded_times() const {
+  std::vector<std::shared_ptr<Content>> found;
+  for (const auto& [file, image] : images_) {
+    if (image->is_writer() && image->content() && image->content()->unrecorded_time()) {
+      found.push_back(image->content());
+    }
+  }
+  return found;
+}
+
 Task<Status> Images::checkpoint() {
   std::erase_if(images_, [](const auto& entry) {
     return entry.second.use_count() == 1 && entry.second->holds_nothing();

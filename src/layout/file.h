@@ -125,6 +125,11 @@ struct InodeRecord {
   WallTime modified, modified_basis;
   std::string name;
 
+  // By utimes. A writer that records its latest write here gives `changed` the same time.
+  bool has_a_set_time(WallTime written_at) const {
+    return modified_basis == written_at && modified != changed;
+  }
+
   static void fields(auto& codec, auto& self) {
     codec(self.generation, self.kind, self.linked, self.parent, self.ownership, self.accessed,
           self.changed, self.modified, self.modified_basis, self.name);

@@ -290,10 +290,18 @@ Task<Status> Content::sync() {
   co_return ok();
 }
 
+std::optional<WallTime> Content::unrecorded_time() const {
+  const WallTime time = written_at_.load();
+  if (time == WallTime{} || time == root().written_at || time == time_in_inode_)
+    return std::nullopt;
+  return time;
+}
+
 Task<Status> Content::publish() {
   // Even an overwrite changes the root, so that the checkpoint and its flush are never skipped.
   const bool flush_due = io_.take_flush_due() && guard("release_flushes_every_write");
-  if (flush_due || written_at() > root().written_at) map_->amend_root().written_at = written_at();
+  const std::optional<WallTime> time = unrecorded_time();
+  if (flush_due || time) map_->amend_root().written_at = time.value_or(root().written_at);
   if (!map_->needs_checkpoint()) co_return ok();
   co_return co_await JournalledMap::checkpoint({map_}, Lane::metadata);
 }

@@ -26,7 +26,11 @@ class Content {
   const RootPage& root() const { return map_->root(); }
   uint64_t size() const { return map_->unpublished().size().value_or(root().size); }
   Tenure tenure() const { return map_->tenure(); }
-  WallTime written_at() const { return std::max(root().written_at, written_at_.load()); }
+  // The time of the latest write goes to the root or to the inode, but never to both: a new time in
+  // the root undoes one that has been set in the inode. See names/attributes.h.
+  std::optional<WallTime> unrecorded_time() const;
+  WallTime time_in_inode() const { return time_in_inode_; }
+  void note_time_in_inode(WallTime time) { time_in_inode_ = time; }
 
   Shortcuts& shortcuts() { return shortcuts_; }
   // What a Shortcut holds in place of a lock for each request.
@@ -110,6 +114,7 @@ class Content {
   RangeLock ranges_;
   Semaphore touching_;
   std::atomic<WallTime> written_at_;
+  WallTime time_in_inode_;
   uint64_t waiting_for_blocks_ = 0;
   bool touched_ = false, is_marked_as_changed_, scrub_due_;
 };

@@ -27,7 +27,8 @@ struct ImageContext : LeaseContext {
   Neighbours through_workers{session.runtime(), std::max<size_t>(session.device().workers(), 1)};
   std::deque<Neighbours> on_workers = neighbours_on_workers(session.device());
   Semaphore reading_ahead{session.runtime()};
-  Lineage lineage;  // known once it has joined
+  Lineage lineage;             // known once it has joined
+  bool records_times = false;  // see names/attributes.h
   uint64_t first_writes = 0, blocks_freed = 0;
 };
 

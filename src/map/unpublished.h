@@ -21,6 +21,7 @@ class Unpublished {
   // It has given a block at some time, and nothing from mapped_end() on.
   bool has_mapped() const { return mapped_end_ != LogicalBlock{}; }
   LogicalBlock mapped_end() const { return mapped_end_; }
+  size_t live_blocks() const { return blocks_.size(); }  // the disk's map may have some of them
   // Or logical_end.
   LogicalBlock next_mapped(LogicalBlock first) const;
 

@@ -6,6 +6,10 @@
 namespace atsfs {
 namespace {
 
+constexpr Duration recording_period = 1s;
+constexpr Duration writer_poll_interval = 20ms;
+constexpr size_t parallel_records = 4;
+
 Error no_such_xattr() { return {Code::no_attribute, "no such attribute"}; }
 
 Error outcome_is_unknown() {
@@ -36,32 +40,93 @@ Task<Status> check_access(HostSession& session, FileId file, uint32_t rights, Ca
 FileAttributes::FileAttributes(ImageContext& context, Images& images)
     : context_(context), session_(context.session), images_(images) {}
 
+void FileAttributes::start() {
+  if (context_.records_times) session_.background().spawn(keep_recording_times());
+}
+
+Task<> FileAttributes::keep_recording_times() {
+  while (co_await session_.sleep(recording_period) && !context_.closing) {
+    TaskGroup group(session_.runtime());
+    for (auto& content : images_.with_unrecorded_times()) {
+      co_await group.wait_until_fewer_than(parallel_records);
+      group.spawn(record_time(std::move(content)));
+    }
+    (void)co_await group.join();  // the next round tries again, and so does a close
+  }
+}
+
+Task<Status> FileAttributes::record_time(std::shared_ptr<Content> content) {
+  const FileId file = content->root().file;
+  const WallTime recorded = content->time_in_inode();
+  std::optional<WallTime> time;
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index), Lane::background);
+  CO_TRY(co_await inode.load_and_update([&](InodeRecord& next) {
+    const bool is_named = next.generation == file.generation && next.linked;
+    time = is_named ? content->unrecorded_time() : std::nullopt;
+    if (!time) return Decision::leave;
+    next.modified = *time;
+    next.modified_basis = content->root().written_at;
+    const bool has_changed_since =
+        *time < next.changed && next.changed <= session_.runtime().wall_time();
+    if (!has_changed_since) next.changed = *time;
+    return Decision::write;
+  }));
+  // Unless a time has been set meanwhile, which stands for later writes too.
+  if (time && content->time_in_inode() == recorded) content->note_time_in_inode(*time);
+  co_return ok();
+}
+
+// Or that record would pass for a later write. No two hosts' clocks can be compared.
+Task<Status> FileAttributes::outwait_unrecorded_time(FileId file, FileRecords& records) {
+  const Instant deadline = session_.runtime().now() + 2 * recording_period;
+  const auto has_foreign_writer = [&lease = records.lease, this] {
+    return lease.writer && lease.writer != session_.self() && !lease.background &&
+           !context_.registry.has_ended(lease.writer);
+  };
+  while (context_.records_times && has_foreign_writer() && session_.runtime().now() < deadline) {
+    CO_TRY(co_await session_.sleep(writer_poll_interval));
+    CO_ASSIGN(records, co_await read_file(session_, file));
+  }
+  co_return ok();
+}
+
+// tar takes a file with no blocks for one hole, and reads none of it.
+void FileAttributes::Extents::add(const Unpublished& changes) {
+  size = changes.size().value_or(size);
+  allocated_bytes = std::max<uint64_t>(allocated_bytes, changes.live_blocks() * block_bytes);
+}
+
 Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileKind kind,
                                                               bool has_root) {
   if (kind == FileKind::directory) co_return Extents{};
-  auto summary = [](const RootPage& root, WallTime written_at) {
-    return Extents{root.size, root.live_blocks * block_bytes, written_at};
+  auto summary = [](const RootPage& root) {
+    return Extents{root.size, root.live_blocks * block_bytes, root.written_at};
   };
   if (auto image = images_.find(file)) {
-    if (auto pass = image->try_read()) co_return summary((*pass)->root(), (*pass)->written_at());
+    if (auto pass = image->try_read()) {
+      Extents known = summary((*pass)->root());
+      known.unrecorded_time = (*pass)->unrecorded_time();
+      known.time_in_inode = (*pass)->time_in_inode();
+      co_return known;
+    }
     // Wait out a release, or the disk could be behind what this host has already answered.
     if (image->is_writer()) CO_TRY(co_await image->publish());
   }
   CO_ASSIGN(const auto root, co_await read_root(session_, file, has_root));
   // A root that the index's next file has written reads as blank.
   if (root.page.write_count == 0) CO_TRY(co_await read_file(session_, file));
-  co_return summary(root.page, root.page.written_at);
+  co_return summary(root.page);
 }
 
 // QEMU asks for the size before it locks an image, and never again. If its lock takes the writer
 // over, it must already have the size that the replay will give, or it reads zeros past the old
 // end. So a file that is open here has the size in its writer's journal. Ask before reading the
 // root.
-Task<Result<std::optional<uint64_t>>> FileAttributes::unpublished_size(FileId file) {
+Task<Result<Unpublished>> FileAttributes::unpublished(FileId file) {
   const std::shared_ptr<Image> image = images_.find(file);
   const bool is_open_without_lease =
       image && !image->try_read() && guard("open_file_has_its_writers_size");
-  if (!is_open_without_lease) co_return std::nullopt;
+  if (!is_open_without_lease) co_return Unpublished{};
   CO_ASSIGN(const FileRecords records, co_await read_file(session_, file));
   PeerJournal journal(session_, context_.registry, file.index, records.lease);
   std::optional<PeerJournal::Records> found;
@@ -70,7 +135,7 @@ Task<Result<std::optional<uint64_t>>> FileAttributes::unpublished_size(FileId fi
   }
   Unpublished changes;
   if (found) changes.add(*found);
-  co_return changes.size();
+  co_return changes;
 }
 
 Task<Result<FileAttributes::Extents>> FileAttributes::extents_if_sound(FileId file, FileKind kind) {
@@ -80,6 +145,12 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents_if_sound(FileId fi
 
 Attributes FileAttributes::combine(FileId file, const InodeRecord& inode, Extents known) {
   const bool written_since = known.written_at != inode.modified_basis;
+  WallTime modified = written_since ? known.written_at : inode.modified;
+  // The inode may have been read just before this host recorded that.
+  const bool is_behind = std::max(inode.changed, known.written_at) < known.time_in_inode;
+  if (is_behind) modified = known.time_in_inode;
+  const WallTime latest_write =
+      known.unrecorded_time.value_or(std::max(known.written_at, known.time_in_inode));
   return {.id = file,
           .kind = inode.kind,
           .linked = inode.linked,
@@ -87,14 +158,14 @@ Attributes FileAttributes::combine(FileId file, const InodeRecord& inode, Extent
           .size = known.size,
           .allocated_bytes = known.allocated_bytes,
           .accessed = inode.accessed,
-          .modified = written_since ? known.written_at : inode.modified,
-          .changed = std::max(inode.changed, known.written_at)};
+          .modified = known.unrecorded_time.value_or(modified),
+          .changed = std::max(inode.changed, latest_write)};
 }
 
 Task<Result<Attributes>> FileAttributes::describe(FileId file, InodeRecord inode) {
-  const auto newer_size = co_await unpublished_size(file);
+  const auto newer = co_await unpublished(file);
   CO_ASSIGN(Extents known, co_await extents_if_sound(file, inode.kind));
-  if (newer_size) known.size = newer_size->value_or(known.size);
+  if (newer) known.add(*newer);
   co_return combine(file, inode, known);
 }
 
@@ -113,9 +184,9 @@ Task<Result<Attributes>> FileAttributes::get(FileId file) {
   CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
   if (records.lease.damaged) co_return fail(map_is_incomplete());
   CO_TRY(co_await require_sound_slot(records.lease.writer));
-  CO_ASSIGN(const auto newer_size, co_await unpublished_size(file));
+  CO_ASSIGN(const Unpublished newer, co_await unpublished(file));
   CO_ASSIGN(Extents known, co_await extents(file, records.inode.kind, records.lease.has_root));
-  known.size = newer_size.value_or(known.size);
+  known.add(newer);
   co_return combine(file, records.inode, known);
 }
 
@@ -123,11 +194,17 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
                                                 CommitNote* note, Caller caller) {
   CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
   Extents known;
+  std::shared_ptr<Content> written_here;
   if (changes.modified) {
+    CO_TRY(co_await outwait_unrecorded_time(file, records));
     CO_ASSIGN(known, co_await extents_if_sound(file, records.inode.kind));
+    if (auto image = images_.find(file); image && image->is_writer() && image->try_read()) {
+      written_here = image->content();
+    }
   }
+  std::optional<WallTime> replaced_time;
   Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index));
-  CO_TRY(co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
+  const Status status = co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
     if (next.generation != file.generation) return fail(file_is_gone());
     TRY(caller.check_change(next.ownership, next.kind, changes));
     next.ownership = {changes.mode.value_or(next.ownership.mode) & 07777,
@@ -136,12 +213,19 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
     next.accessed = changes.accessed.value_or(next.accessed);
     if (changes.modified) {
       next.modified = *changes.modified;
-      next.modified_basis = known.written_at;
+      next.modified_basis = written_here ? written_here->root().written_at : known.written_at;
+    }
+    // At once, or a close or a record that came meanwhile would undo the change.
+    if (const auto time = written_here ? written_here->unrecorded_time() : std::nullopt) {
+      replaced_time = replaced_time.value_or(written_here->time_in_inode());
+      written_here->note_time_in_inode(*time);
     }
     next.changed = session_.runtime().wall_time();
     note_attempt(note, {.file = file, .receipt = inode.receipt_of(next)});
     return Decision::write;
-  }));
+  });
+  if (!status && replaced_time) written_here->note_time_in_inode(*replaced_time);
+  CO_TRY(status);
   note_win(note);
   co_return co_await describe(file, inode.record());
 }

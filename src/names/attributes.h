@@ -1,5 +1,13 @@
 // Owners, modes, times and extended attributes. None of them needs the lease, because libvirt
 // changes them from the host that does not hold the image.
+//
+// A file's time of modification is its root's, unless the inode has one that is based on that.
+// With ImageContext::records_times:
+// - Once a second, a writer puts the time of its latest write in the inode. Unlike a checkpoint,
+//   that flushes nothing.
+// - A time that is set stands for every earlier write. A peer first waits for the writer's record.
+// - Whoever next holds the file of a writer that died counts that as a write, unless the latest
+//   time was set.
 #pragma once
 
 #include "base/caller.h"
@@ -14,6 +22,8 @@ Task<Status> check_access(HostSession& session, FileId file, uint32_t rights, Ca
 class FileAttributes {
  public:
   FileAttributes(ImageContext& context, Images& images);
+
+  void start();
 
   // Code::damaged if the file's size cannot be known.
   Task<Result<Attributes>> get(FileId file);
@@ -32,12 +42,21 @@ class FileAttributes {
  private:
   struct Extents {
     uint64_t size = 0, allocated_bytes = 0;
-    WallTime written_at;
+    WallTime written_at;  // the root's
+    // On the writer's host: see Content.
+    std::optional<WallTime> unrecorded_time;
+    WallTime time_in_inode;
+
+    void add(const Unpublished& changes);
   };
+
+  Task<> keep_recording_times();
+  Task<Status> record_time(std::shared_ptr<Content> content);
+  Task<Status> outwait_unrecorded_time(FileId file, FileRecords& records);
 
   Task<Result<Extents>> extents(FileId file, FileKind kind, bool has_root);
   Task<Result<Extents>> extents_if_sound(FileId file, FileKind kind);
-  Task<Result<std::optional<uint64_t>>> unpublished_size(FileId file);
+  Task<Result<Unpublished>> unpublished(FileId file);
   Task<Status> require_sound_slot(Incarnation writer);
   static Attributes combine(FileId file, const InodeRecord& inode, Extents known);
   Task<Result<std::vector<Xattr>>> read_xattrs(FileId file, Sector first, uint32_t sectors);

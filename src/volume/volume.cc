@@ -42,7 +42,9 @@ struct Volume::Parts {
              [this](Incarnation from, Incarnation to) { return adoption.pass_claims(from, to); }}),
         pool(session, registry, heartbeat, regions, options.pool_blocks, options.reserve_bytes),
         context{{session, registry, heartbeat}, journal, pool, map_cache(options, device)},
-        adoption(context, images, locks, directories, options.inherited_files) {}
+        adoption(context, images, locks, directories, options.inherited_files) {
+    context.records_times = options.records_times;
+  }
 
   std::shared_ptr<Image> image_for(const Token& token);
   Task<Status> join(HostIdentity identity);
@@ -140,6 +142,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   parts.images.start();
   parts.tidier.start();
   parts.locks.start();
+  parts.attributes.start();
   parts.checkpointer.start();
   parts.session.background().spawn(parts.watch_superblock());
   co_return volume;

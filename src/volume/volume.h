@@ -37,6 +37,9 @@ struct MountOptions {
   std::optional<uint64_t> reserve_bytes = 0;  // to zero ahead for all hosts; nothing chooses
   // The operator has confirmed that no host kept running while the array had no reservation.
   bool restore_reservation = false;
+  // Peers see the time of a write while its file is open, and a crash does not hide it. That takes
+  // a compare-and-write a second for each busy file.
+  bool records_times = false;
   // Only a test plays another version.
   std::string version = version_of_this_program();
   Features known_features = Features::of_this_program();

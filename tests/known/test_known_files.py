@@ -43,40 +43,18 @@ def test_an_append_by_a_program_named_like_qemu_keeps_a_peers_data(cast):
         expect(peek(peer.mount / name, 512) == b"P", "the peer's append is overwritten")
 
 
-@known_issue("overwrites do not move a file's times on the LUN")
-@pytest.mark.parametrize("event", ["nothing", "restart", "crash"])
-def test_an_overwrite_moves_the_time_that_a_peer_sees(cast, event):
+@known_issue("a crash moves on no time that was set, and a write's is recorded only once a second")
+def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast):
     lab = cast.lab()
     host, peer = lab.hosts
-    writer = cast.holder(host.mount / "image").do(SAVE.format("A"))
-    time.sleep(LAG_SECONDS + 1)
-    before = (peer.mount / "image").stat().st_mtime_ns
+    writer = cast.holder(host.mount / "file").do(SAVE.format("A")).do("os.utime(f, (1000, 1000))")
+    inode = lab.json("inspect", lab.url, "inode", "/file")["records"][0]["sector"]
+    lab.san.fault("stall", where="fabric", host=host.name, op="compare_and_write", sectors=f"{inode}+1")
     writer.do(SAVE.format("B"))
-    if event == "restart":
-        host.kill_daemon(RESTART).start()
-        writer.do("os.close(f)")
-    elif event == "crash":
-        host.kill()
-        lab.atsfs("evict", peer.mount, host.name)
+    host.kill()
+    lab.atsfs("evict", peer.mount, host.name)
     time.sleep(LAG_SECONDS + 1)
-    assert peek(peer.mount / "image") == b"B"
-    expect((peer.mount / "image").stat().st_mtime_ns != before, "rsync would skip the file")
-
-
-@known_issue("a time that is set while a writer has the file open is undone")
-@pytest.mark.parametrize("setter", ["the writer, before a restart", "a peer"])
-def test_a_time_that_was_set_stays(cast, setter):
-    host, peer = cast.lab().hosts
-    writer = cast.holder(host.mount / "file").do(SAVE.format("A")).do(SAVE.format("B"))
-    time.sleep(LAG_SECONDS + 1)
-    if setter == "a peer":
-        os.utime(peer.mount / "file", (1000, 1000))
-    else:
-        writer.do("os.utime(f, (1000, 1000))")
-        host.kill_daemon(RESTART).start()
-    writer.do("os.close(f)")
-    time.sleep(LAG_SECONDS)
-    expect((peer.mount / "file").stat().st_mtime == 1000, "it has the time of the write")
+    expect((peer.mount / "file").stat().st_mtime != 1000, "rsync would skip the file")
 
 
 @known_issue("a file grows before its data is there")
