@@ -12,7 +12,7 @@ brought down. Its truncate after a failed write went back to that size, and we t
 did the same.
 
 **Fix.** The false size stays, since without it a fenced host answers "end of file". It is taken back at a resume and at an open:
-a child makes the kernel ask, and looks at what it has kept. On the mount the child finds the inode by a name that is too long for
+a child makes the kernel ask, and looks at what it has kept. On the mount the child finds the inode by a secret name that is too long for
 any file. That can fail, as when busy reads make the kernel drop every answer, and a write may have been placed before it. So
 safety rests on two other rules, for any inode whose size may have been too great. The kernel is told the size before a write
 beyond it is answered. And a truncate that could be the kernel's own is asked for again. An append at the false end gets its
@@ -25,10 +25,11 @@ without the fix, `test_a_resume_takes_the_false_size_back` gets `EFBIG`, and so 
 such calls against a model.
 
 **Cost.** A child for each resumed file, for which the resume waits up to 2 s. After a resume or a peer's shrink, each growing
-write through that inode costs a notice, until the file is truncated through it. An `ftruncate` that takes back such growth gets
-`EINTR` once. The saved state has a new version.
+write through that inode costs a notice, until the file is truncated through it. A resumed program's `ftruncate` that takes back
+such growth [can get `EINTR`](truncate-after-a-fence.md). The saved state has a new version.
 
 **Attacks.** A guest with four busy disks had its true sizes after a resume, on the mount and on held exports, and 24 seeds of the
 model passed. The fix itself had three defects. The name that finds an inode let a guest with a virtiofs share open any file in use.
 A write's notice could land after a truncate, so that the next append left a gap. And the `EINTR` failed a resumed QEMU's `commit`,
 and a new program's `truncate` after a fence with no resume.
+Each has its own file: [the name](long-name.md), [the notice](late-notice.md) and [the truncates](truncate-after-a-fence.md).

@@ -19,9 +19,10 @@ The kernel still judges first. So on a busy image it can refuse, by the old mode
 with ext4's. Without the guard `daemon_judges_rights` the former owner's calls succeed.
 
 **Cost.** For a user other than root, one more read of the LUN for each step of a path, open and truncate, and one or two for an unlink or a
-rename. A caller that the daemon cannot see in `/proc`, as from outside its PID namespace, has only its user and primary group.
+rename. A caller that the daemon cannot see in `/proc`, as from outside its PID namespace, [has no capabilities](lost-groups.md).
 
 **Attacks.** No way was found to gain a right. An ordinary user's tar, rsync, git, SQLite and `qemu-img` did as on a local
 filesystem, and libvirt's 16 tests passed. Three things that had worked were refused: a supplementary group's open, with the daemon
 in a PID namespace; its `access` in a set-user-id program; and an `ftruncate` of a set-user-id file through a passed descriptor,
 which was made all the same.
+All three are fixed: see [the groups](lost-groups.md) and [the truncate](set-id-truncate.md).

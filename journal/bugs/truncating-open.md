@@ -18,3 +18,5 @@ fix.
 **Attacks.** Four programs on two hosts emptied and rewrote files 5,600 times, in part across 45 kills of the daemon, and each read
 back what it wrote. With those kills, 4 of about 1,150 first writes to a file that both hosts wanted got `EBUSY`, and none at
 c8361e0, probably because a restart forgets to whom the lease was to pass. A fenced program was not resumed after such an open.
+Who has opened a file is now saved, and `test_an_open_that_truncates_keeps_the_lease_across_a_restart` fails if it is not. The daemon
+no longer sees `O_TRUNC`, so the test that compares its judging with ext4's now asks ext4 for the same two steps.

@@ -30,8 +30,10 @@ const Privileges& Caller::privileges() const {
   return *privileges_;
 }
 
-bool Caller::is_in(uint32_t group) const {
-  return group == group_ || std::ranges::count(privileges().groups, group) > 0;
+std::optional<bool> Caller::is_in(uint32_t group) const {
+  if (group == group_) return true;
+  if (!privileges().groups) return std::nullopt;
+  return std::ranges::count(*privileges().groups, group) > 0;
 }
 
 bool Caller::has(int capability, const Ownership& file) const {
@@ -50,7 +52,8 @@ Status Caller::check_access(const Ownership& file, FileKind kind, uint32_t right
   const bool owner_may = allows(6), group_may = allows(3), others_may = allows(0);
   if (user_ == file.user) {
     if (owner_may) return ok();
-  } else if (group_may != others_may && is_in(file.group) ? group_may : others_may) {
+  } else if (group_may == others_may ? others_may
+                                     : is_in(file.group).value_or(group_may) == group_may) {
     return ok();
   }
   const bool only_looks =
@@ -65,7 +68,7 @@ Status Caller::check_change(const Ownership& file, FileKind kind,
   if (changes.user || changes.group) {
     const uint32_t group = changes.group.value_or(file.group);
     const bool stays_its_own = user_ == file.user && changes.user.value_or(user_) == user_ &&
-                               (group == file.group || is_in(group));
+                               (group == file.group || is_in(group).value_or(true));
     if (!stays_its_own && !has(CAP_CHOWN, file)) return fail(not_the_owner());
   }
   const bool changes_times = changes.accessed || changes.modified;

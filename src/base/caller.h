@@ -22,7 +22,9 @@ struct Privileges {
     uint64_t first = 0, count = 0;
   };
 
-  std::vector<uint32_t> groups;
+  // Nothing if they cannot be found out. The kernel's verdict then stands if any group could be
+  // right.
+  std::optional<std::vector<uint32_t>> groups;
   uint64_t capabilities = 0;
   // Of its user namespace. Capabilities count only for the files of these.
   std::vector<Ids> mapped_users, mapped_groups;
@@ -45,7 +47,7 @@ class Caller {
 
  private:
   const Privileges& privileges() const;
-  bool is_in(uint32_t group) const;
+  std::optional<bool> is_in(uint32_t group) const;
   bool has(int capability, const Ownership& file) const;
   Status check_owns(const Ownership& file) const;
 

@@ -1,4 +1,5 @@
 // Sizes, owners, times and extended attributes.
+#include <linux/capability.h>
 #include <sys/statvfs.h>
 #include <sys/xattr.h>
 
@@ -16,14 +17,20 @@ namespace {
 Opening* just_opened(Request request) {
   Opening* latest = nullptr;
   for (Opening* opening : request.filesystem.files.openings_on(request.inode, request.file())) {
-    if (opening->opener && opening->opener == request.header.pid)
-      opening->opener = 0, latest = opening;
+    if (opening->marks.opener && opening->marks.opener == request.header.pid) latest = opening;
   }
   return latest;
 }
 
+void forget_opens(Request request) {
+  while (Opening* const opening = just_opened(request)) {
+    opening->marks.opener = 0;
+    request.filesystem.files.keep(*opening);
+  }
+}
+
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
-  just_opened(request);
+  forget_opens(request);
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));
@@ -65,6 +72,7 @@ Task<> pass_lease_to_opener(Request request) {
   Opening* const opening = just_opened(request);
   const bool must_keep_it = opening && guard("truncating_open_keeps_the_lease");
   if (must_keep_it) (void)co_await opening->handle->prepare_change();  // else its first write asks
+  forget_opens(request);
 }
 
 Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
@@ -76,6 +84,17 @@ Task<Status> truncate(Request request, uint64_t size, uint64_t file_handle) {
   if (truncated && size == 0) co_await pass_lease_to_opener(request);
   Status closed = co_await request.filesystem.files.close(*opening);
   co_return truncated ? closed : truncated;
+}
+
+// The kernel clears set-id bits in the name of whoever truncates, and that caller has shown its
+// right to write already, perhaps by a descriptor that is older than the mode.
+Caller as_a_writer(Request request) {
+  return {request.header.uid, request.header.gid, [] {
+            const Privileges::Ids all{0, UINT32_MAX};
+            return Privileges{.capabilities = 1 << CAP_DAC_OVERRIDE,
+                              .mapped_users = {all},
+                              .mapped_groups = {all}};
+          }};
 }
 
 Task<Status> set_attributes(Request request, fuse_ino_t inode, struct stat values, int which,
@@ -93,9 +112,11 @@ Task<Status> set_attributes(Request request, fuse_ino_t inode, struct stat value
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
   if (is_done) co_return co_await get_attributes(request, inode, {});
-  CO_ASSIGN(Attributes attributes,
-            co_await volume->change_attributes(request.file(), changes, &request.note.commit,
-                                               request.caller()));
+  const Caller caller =
+      which & FUSE_SET_ATTR_SIZE && info.fh ? as_a_writer(request) : request.caller();
+  if (which & FUSE_SET_ATTR_SIZE) co_await request.filesystem.size_refresher.wait_for_notice(inode);
+  CO_ASSIGN(Attributes attributes, co_await volume->change_attributes(
+                                       request.file(), changes, &request.note.commit, caller));
   co_return request.reply_attributes(attributes);
 }
 

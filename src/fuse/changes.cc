@@ -149,6 +149,16 @@ Task<Status> truncate_and_renew(Request request, Opening& opening, uint64_t size
   co_return ok();
 }
 
+// The kernel undoes a write through the write's descriptor, to the size that it had when the write
+// began. QEMU passes no bad pointers, so none of its writes fails unless we fail it.
+bool may_undo_to_a_lagging_size(const Filesystem& filesystem, const Opening& opening,
+                                uint64_t size) {
+  const Node& node = *filesystem.nodes.find(opening.node());
+  if (!node.may_lag() || size < *node.saved.lags_from) return false;
+  if (opening.at_open.lags_begun == node.lags_begun && size < opening.at_open.sure) return false;
+  return !filesystem.files.is_qemus(opening) || node.saved.has_failed_a_write;
+}
+
 // An append that was placed by the false size gets the error of its handle, or another try. What
 // comes back to the same place was meant so.
 Task<Status> check_for_false_end(Filesystem& filesystem, Opening& opening, Change change) {
@@ -229,7 +239,20 @@ Task<> pass_on_write(Filesystem& filesystem, Opening& opening, uint64_t end) {
   ++opening.file.awaited_notices;
   co_await filesystem.size_refresher.raise(opening.node(), size, Answers::are_dropped);
   --opening.file.awaited_notices;
-  node.bounds->sure = std::max(node.bounds->sure.load(), std::min(size, node.saved.size));
+}
+
+// The undoing of one that a fence has failed will fail too.
+void note_failed_write(Filesystem& filesystem, const Opening& opening) {
+  if (!opening.handle->is_suspended()) filesystem.nodes.note_failed_write(opening.node());
+}
+
+Task<> limit_lag(Filesystem& filesystem, Opening& opening) {
+  Node& node = filesystem.nodes.at(opening.node());
+  if (!node.may_lag() || !node.is_current()) co_return;
+  if (filesystem.files.openings_on(opening.node(), node.saved.file).size() == 1)
+    co_return filesystem.nodes.end_lag(opening.node());
+  co_await pass_on_write(filesystem, opening, node.saved.size);
+  opening.at_open = {node.bounds->sure, node.lags_begun};
 }
 
 Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size) {
@@ -239,7 +262,7 @@ Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size)
   const uint64_t true_size = opening.handle->size();
   Node& node = filesystem.nodes.at(opening.node());
   const bool may_be_the_kernels = size <= node.saved.most && size != true_size;
-  const bool may_lag_there = node.may_lag() && size >= *node.saved.lags_from;
+  const bool may_lag_there = may_undo_to_a_lagging_size(filesystem, opening, size);
   const bool is_doubted = !is_trusted || may_lag_there;
   if (is_doubted && may_be_the_kernels && !has_come_back(node, {size})) {
     co_return co_await refuse(filesystem, opening, {size});

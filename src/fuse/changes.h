@@ -33,6 +33,11 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
                            bool may_append);
 // Before the answer to any write that has succeeded. It costs nothing unless the node may lag.
 Task<> pass_on_write(Filesystem& filesystem, Opening& opening, uint64_t end);
+// Before it is answered.
+void note_failed_write(Filesystem& filesystem, const Opening& opening);
+// At an open for writing, so that a new descriptor's truncates are not doubted for what went
+// before.
+Task<> limit_lag(Filesystem& filesystem, Opening& opening);
 // Neither of these is made again by the next daemon, for others may have written since.
 Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size);
 // For truncate(2) and O_TRUNC, which the kernel never makes of its own accord.

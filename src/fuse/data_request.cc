@@ -108,6 +108,7 @@ class MountRequest final : public FrontEnd {
     co_await drop_changed_pages(filesystem_, opening(), request_.range());
     if (status) co_await pass_on_write(filesystem_, opening(), request_.offset + request_.bytes);
     if (status) co_return false;
+    note_failed_write(filesystem_, opening());
     report(status.error());
     co_return co_await connection_.hold(opening(), request_.buffer.note);
   }
@@ -169,6 +170,7 @@ class MountRequest final : public FrontEnd {
     if (!opening.file.pages->is_empty()) co_await drop_changed_pages(filesystem_, opening, changed);
     if (status) co_await pass_on_write(filesystem_, opening, request_.offset + request_.bytes);
     if (status && request_.is_synchronous()) status = co_await opening.handle->sync();
+    if (!status) note_failed_write(filesystem_, opening);
     co_return status;
   }
 
@@ -263,6 +265,7 @@ Task<> serve_on_core(Connection& connection, KeptRequests::Kept kept, DataReques
   }
   const Status status = co_await opening.disk.submit(the_core, ours.guest_request, ours);
   if (ours.is_read()) co_return;  // it has been answered
+  if (!status && ours.is_write()) note_failed_write(connection.filesystem, opening);
   if (!status) co_return request.answer_error(connection.device(), status.error().code);
   if (ours.is_write() && waits_for_caps(connection, opening.disk)) {
     co_return co_await answer_under_a_cap(connection, std::move(kept));

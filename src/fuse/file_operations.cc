@@ -39,7 +39,9 @@ Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
       co_return admitted;
     }
     opening->handle->open_for_writing();
-    opening->opener = request.header.pid;
+    opening->marks.opener = request.header.pid;
+    request.filesystem.files.keep(*opening);
+    co_await limit_lag(request.filesystem, *opening);
   }
   co_return co_await request.reply_opened(*opening);
 }

@@ -189,6 +189,8 @@ class FuseService final : public Service {
             "user {} has too many requests waiting, so more are refused; raise --waiting-memory",
             request->header.uid)};
     filesystem_->failures.report(excess, filesystem_->nodes.file_of(request->header.nodeid));
+    if (request->header.opcode == FUSE_WRITE && filesystem_->nodes.find(request->header.nodeid))
+      filesystem_->nodes.note_failed_write(request->header.nodeid);
     connection_->fail_unserved(request, to_errno(excess.code));
   }
 

@@ -56,10 +56,8 @@ Task<Result<OpenedFile>> create_file(Request request, Volume& volume, FileId dir
 
 Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
   auto volume = co_await request.volume();
-  // Only for our own user, since it passes by every directory.
-  const std::optional<uint64_t> node =
-      request.user() == geteuid() ? node_named(name) : std::nullopt;
-  if (node && request.filesystem.nodes.find(*node) && connection_of(*node) == the_mount) {
+  const std::optional<uint64_t> node = request.filesystem.size_refresher.node_named(name);
+  if (node && parent == FUSE_ROOT_ID && request.user() == geteuid()) {
     CO_ASSIGN(Attributes found,
               co_await volume->attributes(request.filesystem.nodes.file_of(*node)));
     co_return request.reply_node(*node, found);

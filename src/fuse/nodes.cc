@@ -118,6 +118,7 @@ void Nodes::renew(uint64_t id, uint64_t size) {
 }
 
 void Nodes::begin_lag(Node& node) {
+  ++node.lags_begun;
   node.saved.lags_from = std::min(node.saved.lags_from.value_or(UINT64_MAX), node.saved.size);
   node.bounds->sure = std::min(node.bounds->sure.load(), node.saved.size);
 }
@@ -126,8 +127,19 @@ void Nodes::end_lag(uint64_t id) {
   Node& node = nodes_.at(id);
   if (node.saved.has_a_false_size) return;  // its notice may land at any time
   node.saved.lags_from.reset();
+  node.saved.has_failed_a_write = false;
   node.bounds->sure = UINT64_MAX;
   save(id);
+}
+
+void Nodes::note_sure(uint64_t id, uint64_t size) {
+  Node& node = nodes_.at(id);
+  node.bounds->sure = std::max(node.bounds->sure.load(), std::min(size, node.saved.size));
+}
+
+void Nodes::note_failed_write(uint64_t id) {
+  Node& node = nodes_.at(id);
+  if (node.may_lag() && !std::exchange(node.saved.has_failed_a_write, true)) save(id);
 }
 
 void Nodes::set_false_size(uint64_t id, bool may_have_one) {

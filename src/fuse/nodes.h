@@ -24,6 +24,7 @@
 // - A truncate that could be the kernel's own, to a size that may be wrong, cuts nothing.
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -58,6 +59,7 @@ struct Node {
     std::optional<WriteMark> checked_in;  // while the file has this mark, no peer has changed it
     std::optional<uint64_t> lags_from;    // if it may lag: the least size at which it could stay
     bool has_a_false_size = false;        // or may have
+    bool has_failed_a_write = false;      // while it may lag
     bool is_current = false;
     bool was_cached = false;  // some time: the next daemon must sweep it
   } saved;
@@ -67,10 +69,11 @@ struct Node {
   // write, a notice or another answer has overtaken.
   uint64_t heard = 0;
   // These three are for changes.h.
-  std::set<uint64_t> unjudged;             // requests to write
-  std::map<Change, uint64_t> interrupted;  // each with the file's size at the time
-  std::optional<uint64_t> next_piece;      // where the write that was last refused would go on
-  std::weak_ptr<void> asker;               // a child that makes the kernel ask for the size
+  std::set<uint64_t> unjudged;                 // requests to write
+  std::map<Change, uint64_t> interrupted;      // each with the file's size at the time
+  std::optional<uint64_t> next_piece;          // where the write that was last refused would go on
+  std::weak_ptr<std::filesystem::path> asker;  // of a child that makes the kernel ask for the size
+  uint64_t lags_begun = 0;
   std::shared_ptr<SizeBounds> bounds = std::make_shared<SizeBounds>();  // for the workers too
 
   bool is_current() const { return saved.is_current; }
@@ -109,6 +112,10 @@ class Nodes {
 
   // The kernel is sure to have the true size, and has sent all that it placed by a greater one.
   void end_lag(uint64_t id);
+  // The kernel has at least `size`, and will take no answer that is older.
+  void note_sure(uint64_t id, uint64_t size);
+  // Before the kernel hears of it, and may undo it by a truncate.
+  void note_failed_write(uint64_t id);
   void set_false_size(uint64_t id, bool may_have_one);
 
   // Before the kernel's size is raised to what this returns: the most that it may have, but not

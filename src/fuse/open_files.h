@@ -37,6 +37,7 @@ struct Marks {
   bool flushed = false;         // a descriptor of it was closed, so its RELEASE may be on the way
   bool is_given_up = false;     // no resume is to be waited for
   uint32_t user = 0;            // who opened it
+  uint32_t opener = 0;  // the thread that has opened it to write, and may still be in that call
   // What its last seek to the end was told, until one of QEMU's locks has vouched for that.
   std::optional<uint64_t> sought_end;
 };
@@ -53,7 +54,9 @@ struct Opening {
   uint64_t published_changes = 0;
   bool closing = false;
   bool closes_a_lease = false;
-  uint32_t opener = 0;     // the thread that has opened it to write, if this daemon has seen that
+  struct {
+    uint64_t sure = 0, lags_begun = 0;
+  } at_open{};             // its node's, if this daemon has seen that
   SharedOpening shared{};  // as the other threads have it
   MountPins::Pin pin{};    // if it is an export's, which umount cannot see
 

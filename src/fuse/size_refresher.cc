@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <charconv>
+#include <random>
 
 #include "base/hooks.h"
 #include "machine/child_call.h"
@@ -35,16 +36,14 @@ int ask_until_at_most(const char* path, FileId file, uint64_t size) {
   return EAGAIN;
 }
 
-std::string name_of(uint64_t node) { return fmt::format("{:0{}}", node, max_name_bytes + 1); }
+std::string secret_name_for(uint64_t node) {
+  std::random_device random;
+  std::string name = fmt::format("{}-", node);
+  while (name.size() <= max_name_bytes) name += fmt::format("{:08x}", random());
+  return name;
+}
 
 }  // namespace
-
-std::optional<uint64_t> node_named(std::string_view name) {
-  uint64_t node = 0;
-  if (name.size() <= max_name_bytes) return std::nullopt;
-  std::from_chars(name.data(), name.data() + name.size(), node);
-  return name == name_of(node) ? std::optional(node) : std::nullopt;
-}
 
 std::optional<SeenSize> leased_size(const OpenFile* file) {
   if (!file) return std::nullopt;
@@ -160,12 +159,21 @@ Task<bool> SizeRefresher::lower(uint64_t id, uint64_t size, Duration patience) {
   const auto connection = connections_.find(connection_of(id));
   if (stopping_ || !nodes_.find(id) || connection == connections_.end()) co_return false;
   const auto path = std::make_shared<std::filesystem::path>(connection->second->path);
-  if (connection->second->is_the_mount()) *path /= name_of(id);
+  if (connection->second->is_the_mount()) *path /= secret_name_for(id);
   nodes_.at(id).asker = path;
   const int error = co_await ask_a_child(core, patience, [=, file = nodes_.file_of(id)] {
     return ask_until_at_most(path->c_str(), file, size);
   });
   co_return error == 0;
+}
+
+std::optional<uint64_t> SizeRefresher::node_named(std::string_view name) const {
+  if (name.size() <= max_name_bytes) return std::nullopt;
+  uint64_t id = 0;
+  std::from_chars(name.data(), name.data() + name.size(), id);
+  const Node* node = nodes_.find(id);
+  const auto path = node && connection_of(id) == the_mount ? node->asker.lock() : nullptr;
+  return path && path->filename().native() == name ? std::optional(id) : std::nullopt;
 }
 
 Task<> SizeRefresher::pass_on_growth(uint64_t id, const SeenSize& seen) {
@@ -196,11 +204,19 @@ Task<bool> SizeRefresher::raise(uint64_t node, uint64_t size, Answers answers) {
   auto turn = co_await raising_.acquire();
   const auto connection = connections_.find(connection_of(node));
   if (stopping_ || !nodes_.find(node) || connection == connections_.end()) co_return false;
+  if (size != past_every_read) {
+    // A current node's own write may have moved the end, and not have ended yet.
+    const std::optional<SeenSize> seen = leased_size(files_.find(nodes_.file_of(node)));
+    const uint64_t own = seen && nodes_.at(node).is_current() ? seen->bytes : 0;
+    size = std::min(size, std::max(own, nodes_.at(node).saved.most));
+    if (size == 0) co_return true;
+  }
   nodes_.at(node).told = nodes_.at(node).heard = size;
   ATSFS_ASSERT(!being_raised_);
   being_raised_ = node;
   co_await connection->second->raise_size(node, size, answers);
   being_raised_.reset();
+  if (answers == Answers::are_dropped && nodes_.find(node)) nodes_.note_sure(node, size);
   co_return true;
 }
 

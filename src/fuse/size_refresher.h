@@ -18,9 +18,6 @@ namespace atsfs::fuse {
 
 inline constexpr uint64_t past_every_read = max_file_bytes + 1;
 
-// The name by which that child finds a node on the mount is too long for any file.
-std::optional<uint64_t> node_named(std::string_view name);
-
 // Nothing unless this host has a lease on it.
 std::optional<SeenSize> leased_size(const OpenFile* file);
 
@@ -42,11 +39,15 @@ class SizeRefresher {
   // Before an answer to fstat, which the kernel may show to its caller and yet not keep.
   Task<> pass_on_growth(uint64_t node, const SeenSize& seen);
   // Only for a node that is old or may lag, or to a size at which nothing can be written.
-  // False if no notice was sent, as when the daemon is stopping.
+  // False if no notice can be sent, as when the daemon is stopping. Less is told if the node has
+  // been truncated while the notice waited for its turn.
   Task<bool> raise(uint64_t node, uint64_t size, Answers answers = Answers::stand);
   // Whether the kernel was seen to have no more than `size`, which must not be below the true one.
   Task<bool> lower(uint64_t node, uint64_t size, Duration patience);
-  // If that fails, each refresh tries again.
+  // The name by which that child finds a node on the mount passes by every directory. So it is a
+  // secret, lasts only as long as the child, and is too long for any file.
+  std::optional<uint64_t> node_named(std::string_view name) const;
+  // If lowering fails, each refresh tries again.
   Task<> take_back_false_size(uint64_t node);
 
  private:

@@ -97,7 +97,7 @@ Process process_of(pid_t thread) {
 }
 
 Privileges privileges_of(pid_t thread, uid_t user) {
-  Privileges found;
+  Privileges found{.groups = std::vector<uint32_t>()};
   std::optional<uid_t> acts_as;
   std::ifstream status(fmt::format("/proc/{}/status", thread));
   for (std::string line; std::getline(status, line);) {
@@ -105,10 +105,11 @@ Privileges privileges_of(pid_t thread, uid_t user) {
     std::string key;
     words >> key;
     if (key == "CapEff:") words >> std::hex >> found.capabilities;
-    for (uint32_t id; key == "Groups:" && words >> id;) found.groups.push_back(id);
+    for (uint32_t id; key == "Groups:" && words >> id;) found.groups->push_back(id);
     for (uint32_t id; key == "Uid:" && words >> id;) acts_as = id;  // the last is for files
   }
-  if (acts_as != user) return {};
+  if (acts_as.value_or(0) == 0 && user != 0) return {};
+  if (acts_as != user) found.capabilities = 0;
   if (found.capabilities == 0) return found;
   found.mapped_users = mapped_ids(thread, "uid_map");
   found.mapped_groups = mapped_ids(thread, "gid_map");

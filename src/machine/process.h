@@ -31,7 +31,8 @@ ucred peer_credentials(int socket);
 // Of any of its threads. All that are hidden from us, in another PID namespace, count as one.
 // The daemon may ask only about a thread that waits for its answer, and so cannot exec or end.
 Process process_of(pid_t thread);
-// Likewise of a thread that waits. None if it is hidden, or acts as another user than `user`.
+// Likewise of a thread that waits. Unknown if it is hidden, or is root's and acts for `user`, as
+// nfsd does.
 Privileges privileges_of(pid_t thread, uid_t user);
 // For any other process, which can withhold the answer for as long as it likes.
 std::future<Process> ask_about(pid_t id);

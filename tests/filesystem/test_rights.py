@@ -2,12 +2,15 @@
 
 import os
 import random
+import subprocess
 
 import pytest
 from test_against_ext4 import ext4  # noqa: F401
 from test_restart import new_lab, start_program  # noqa: F401
 
+from known_issues import expect, known_issue
 from mounted import NOBODY
+from processes import wait_until
 
 TENANT, STAFF = 54321, 777
 CAPABILITIES = {"chown": 0, "dac_override": 1, "dac_read_search": 2, "fowner": 3}
@@ -62,13 +65,16 @@ def test_the_daemon_alone_judges_as_ext4_does(ext4, new_lab, start_program, priv
     if privilege == "a user namespace":
         caller.do("libc.unshare(0x10000000)")
     calls = [call for call in CALLS if "chown" not in call or privilege != "a user namespace"]
+    # The daemon is asked for an open, and then for a truncate. Only the kernel knows that they are one call.
+    in_two_steps = "os.close(os.open('d/file', os.O_RDONLY)) or os.truncate('d/file', 0)"
+    asked = calls, [in_two_steps if "O_TRUNC" in call else call for call in calls]
     seen = set()
     for seed in range(12):
         outcomes = []
         for which, root in enumerate([host.mount, ext4]):
             make_scene(root / f"{seed}", f"{privilege} {seed}")
             caller.do(f"os.chdir(roots[{which}]); os.chdir('{seed}')")
-            outcomes.append(caller.ask(f"{{call: outcome(call) for call in {calls}}}"))
+            outcomes.append(dict(zip(calls, caller.ask(f"[outcome(call) for call in {asked[which]}]"))))
         assert outcomes[0] == outcomes[1], seed
         seen |= set(outcomes[0].values())
     assert seen == {None, "EACCES", "EPERM"} or privilege in CAPABILITIES
@@ -136,3 +142,59 @@ def test_a_writer_still_truncates_a_file_with_a_set_user_id_bit(new_lab, start_p
     path.chmod(0o4666)
     start_program(host).do(BECOME_NOBODY).do("keep_only(0); os.truncate('file', 1)")
     assert (path.stat().st_size, path.stat().st_mode & 0o7777) == (1, 0o666)
+
+
+def test_a_descriptor_truncates_a_set_user_id_file_whatever_its_mode(new_lab, start_program):
+    host = new_lab().hosts[0]
+    (path := host.mount / "file").write_text("text")
+    path.chmod(0o4644)
+    start_program(host).do("f = os.open('file', os.O_RDWR)").do(BECOME_NOBODY).do("keep_only(0); os.ftruncate(f, 1)")
+    assert (path.stat().st_size, path.stat().st_mode & 0o7777) == (1, 0o644)
+
+
+def make_staffs_image(host):
+    (directory := host.mount / "d").mkdir()
+    (directory / "image").touch()
+    for path, mode in (directory, 0o770), (directory / "image", 0o660):
+        os.chown(path, 0, STAFF)
+        path.chmod(mode)
+    return directory / "image"
+
+
+@pytest.fixture
+def hidden_from_the_daemon(new_lab):
+    """Gives an image on a host whose daemon has a PID namespace of its own."""
+    host = new_lab().hosts[0]
+    image = make_staffs_image(host)
+    host.stop()
+    daemon = subprocess.Popen(["unshare", "--pid", "--fork", "--kill-child", host.program, "mount", host.url, host.mount,
+                               "--host", host.name, "--run-directory", host.run_directory, "--metrics", "off"])
+    try:
+        wait_until(image.exists, "the mount")
+        yield host, image
+    finally:
+        daemon.kill()
+        daemon.wait()
+
+
+def test_the_groups_of_a_hidden_caller_count(hidden_from_the_daemon, start_program):
+    host, image = hidden_from_the_daemon
+    caller = start_program(host).do(BECOME_NOBODY).do("keep_only(0)")
+    assert caller.ask("open('d/image', 'r+').close()") is None
+    os.chown(image, 0, TENANT)
+    assert caller.ask("open('d/image', 'r+').close()") == "EACCES"
+
+
+@known_issue("the daemon cannot find out the capabilities of a caller that it cannot see")
+def test_the_capabilities_of_a_hidden_caller_count(hidden_from_the_daemon, start_program):
+    host, image = hidden_from_the_daemon
+    image.chmod(0o600)
+    caller = start_program(host).do(BECOME_NOBODY).do(f"keep_only({1 << CAPABILITIES['dac_override']})")
+    expect(caller.ask("open('d/image').close()") is None, "EACCES")
+
+
+def test_the_groups_count_when_a_program_of_roots_asks_for_its_real_user(new_lab, start_program):
+    host = new_lab().hosts[0]
+    make_staffs_image(host)
+    caller = start_program(host).do(f"os.setgroups([{STAFF}]); os.setgid({NOBODY}); os.setresuid({NOBODY}, 0, 0)")
+    assert caller.ask("os.access('d/image', os.W_OK)") is True

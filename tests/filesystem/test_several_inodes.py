@@ -15,7 +15,7 @@ import pytest
 from floods import READ, WRITE, Requests
 from kernels import OldestKernel
 from test_guests_sizes import Qemu, create_image
-from test_restart import start_program  # noqa: F401
+from test_restart import restart_while_held, start_program  # noqa: F401
 
 from known_issues import expect, known_issue
 from mounted import KiB, MiB, doomed, fails_with, opened, run, succeeds
@@ -208,16 +208,76 @@ def test_a_stat_hides_no_write_of_a_resumed_guest(make_lab, exported):
         assert qemu.answer() == ""
 
 
-def append_after_a_slow_seek(scene):
-    """The seek's notice stands behind another file's, which waits for a page."""
+def test_no_name_leads_to_an_inode_but_its_own(make_scene):
+    """A resume has just found the file by a name of another kind."""
+    scene = make_scene()
+    (share := scene.host.mount / "share").mkdir()
+    with doomed(scene.mount) as file:
+        scene.fence(file)
+        scene.resume()
+        for node in range(2**63, 2**63 + 200, 2):
+            for path in share / f"{node:0256}", scene.host.mount / f"{node:0256}", scene.host.mount / f"{node}-".ljust(260, "0"):
+                with fails_with(errno.ENAMETOOLONG):
+                    path.stat()
+
+
+def test_a_new_program_truncates_a_file_that_was_open_at_a_fence(make_scene):
+    scene = make_scene()
+    with doomed(scene.mount, os.O_RDONLY) as file:
+        scene.fence(file)
+    with opened(scene.mount, APPEND) as log:
+        os.write(log, b"BBBB")
+    run("truncate", "-s", 10, scene.mount)
+    assert scene.theirs.read_bytes() == b"AAAAAAAABB"
+
+
+@pytest.mark.parametrize("grow", [lambda log: os.write(log, bytes(4)), lambda log: os.posix_fallocate(log, 0, 12)],
+                         ids=["write", "fallocate"])
+def test_a_new_program_truncates_a_resumed_file(make_scene, grow):
+    scene = make_scene()
+    with doomed(scene.mount, APPEND) as log:
+        scene.fence(log)
+        scene.resume()
+        grow(log)
+        run("truncate", "-s", 10, scene.mount)
+    assert scene.theirs.read_bytes() == b"AAAAAAAA" + bytes(2)
+
+
+def test_a_resumed_guest_shrinks_its_image(make_scene):
+    scene = make_scene()
+    path = create_image(scene.lab)
+    with opened(path, os.O_RDONLY) as watcher, Qemu(path, "--nocache --aio=native", "on") as qemu:
+        assert qemu.write(0) == ""
+        qemu.process.stdin.write(b"flush\n")
+        assert qemu.answer() == ""
+        scene.fence(watcher)
+        scene.resume()
+        assert [qemu.write(cluster) for cluster in range(1, 40)] == [""] * 39
+        before = path.stat().st_size
+        qemu.process.stdin.write(b"truncate 1M\n")
+        assert qemu.answer() == "" and path.stat().st_size < before
+
+
+@known_issue("after a resume, a program's own truncate looks like the kernel's")
+def test_a_resumed_program_takes_back_its_own_growth(make_scene):
+    scene = make_scene()
+    with doomed(scene.mount, APPEND) as log:
+        scene.fence(log)
+        scene.resume()
+        os.write(log, b"BBBB")
+        expect(ctypes.CDLL(None).ftruncate(log, ctypes.c_long(10)) == 0, "EINTR")
+
+
+@contextlib.contextmanager
+def behind_a_notice(scene):
+    """Each notice stands behind another file's, which waits for a page."""
     def a_notice_is_held_up():
         time.sleep(0.05)
         threads = Path(f"/proc/{scene.host.pid}/task").glob("*/stat")
         return any(thread.read_text().rsplit(")")[1].split()[0] == "D" for thread in threads)
 
     (scene.peer.mount / "other").write_bytes(b"AAAAAAAA")
-    with (opened(scene.host.mount / "other") as other, opened(scene.export, APPEND) as first,
-          opened(scene.mount, APPEND) as second, ThreadPoolExecutor(1) as thread):
+    with opened(scene.host.mount / "other") as other:
         os.pread(other, 8, 0)
         stall = scene.stall_a_read(scene.data)
         try:
@@ -225,11 +285,35 @@ def append_after_a_slow_seek(scene):
             scene.lab.san.wait_until_held()
             os.truncate(scene.peer.mount / "other", 16)
             wait_until(lambda: all(a_notice_is_held_up() for _ in range(10)), "the notice")
+            yield
+        finally:
+            scene.lab.san.clear(stall)
+
+
+def test_a_late_notice_does_not_undo_a_truncate(make_scene):
+    scene = make_scene()
+    with doomed(scene.mount, os.O_RDWR | os.O_DIRECT) as file:
+        os.pwrite(file, b"A", 0)
+        os.fsync(file)
+        scene.fence(file)
+        scene.resume()
+        os.posix_fallocate(file, 0, MiB)
+        requests = Requests(1, 4 * KiB)
+        with behind_a_notice(scene):
+            requests.submit(WRITE, file, 4 * KiB)
+            wait_until(lambda: os.pread(file, 1, 4 * KiB) == b"f", "the write")
+            os.ftruncate(file, 0)
+        assert requests.outcomes() == {4 * KiB: 1}
+        os.pwritev(file, [b"B"], 0, os.RWF_APPEND)
+    assert scene.theirs.read_bytes() == b"B"
+
+
+def append_after_a_slow_seek(scene):
+    with opened(scene.export, APPEND) as first, opened(scene.mount, APPEND) as second, ThreadPoolExecutor(1) as thread:
+        with behind_a_notice(scene):
             os.write(second, b"B")
             seek = begin(thread, os.lseek, first, 0, os.SEEK_END)
             os.write(second, b"C")
-        finally:
-            scene.lab.san.clear(stall)
         seek.result()
         os.write(first, b"D")
     return scene.theirs.read_bytes()[8:]
@@ -293,6 +377,19 @@ def test_an_open_that_truncates_keeps_the_lease_and_a_truncate_does_not(make_sce
     with opened(scene.mount, os.O_WRONLY):
         os.truncate(scene.mount, 0)
         wait_until(lambda: succeeds(lambda: scene.theirs.write_bytes(b"B")), "the lease")
+
+
+def test_an_open_that_truncates_keeps_the_lease_across_a_restart(make_scene, start_program):
+    scene = make_scene()
+    writer = start_program(scene.host)
+    lease = scene.lab.json("inspect", scene.lab.url, "lease", "/file")["records"][0]["sector"]
+    stall = scene.lab.san.fault("stall", host=scene.host.name, op="compare_and_write", sectors=f"{lease}+1", count=1)
+    writer.begin("f = os.open('file', os.O_WRONLY | os.O_TRUNC)")
+    scene.lab.san.wait_until_held()
+    restart_while_held(scene.lab, scene.host, stall)
+    assert writer.answer() is None
+    with opened(scene.theirs) as theirs, fails_with(errno.EBUSY):
+        os.write(theirs, b"B")
 
 
 def test_without_its_guard_a_peer_slips_in_after_an_open_that_truncates(make_scene):

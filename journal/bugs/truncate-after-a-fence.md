@@ -1,0 +1,24 @@
+# Truncates failed with EINTR after a fence
+
+Broken: that a resumed guest notices nothing, and that new programs work after a rejoin. Fixed for those, and open for the
+descriptors of other resumed programs. Found by the tester of the fixes to sizes and rights.
+
+**How it showed.** A resumed QEMU could neither commit an overlay nor shrink a disk. `truncate -s` failed on a file that had been
+open at a fence long before.
+
+**Cause.** An inode that had had [a false size](false-size-after-a-resume.md) stayed in doubt until it was truncated, and each
+truncate that cut off later growth was taken for the kernel's undoing of a failed write.
+
+**Fix.** The doubt ends at an open for writing if the inode has no other opening. Otherwise that opening's truncates are trusted
+below the size that the kernel was sure to have at the open, since an undoing comes through the descriptor of its write. QEMU's
+are trusted unless we have failed a write through that inode, since it passes no bad pointers. Another program's write can fail
+without our hearing of it. To trust all below the size that the kernel has now would be wrong: a notice can land between the start
+of such a write and its undoing. So that case is a known issue.
+
+**Test.** In `tests/filesystem/test_several_inodes.py`, `test_a_resumed_guest_shrinks_its_image`,
+`test_a_new_program_truncates_a_resumed_file` and `test_a_new_program_truncates_a_file_that_was_open_at_a_fence` get `EINTR`
+without the fix.
+
+**Cost.** At most one notice, at an open of a resumed file. A program that passes for QEMU is believed to pass no bad pointers.
+
+**Attacks.** None yet.
