@@ -4,6 +4,7 @@ import re
 
 import pytest
 from campaign import CORES, run_campaign
+from known_issues import expect, known_issue
 from simulator import BROKEN_PROMISE, ROOT, attempt, program, rare_paths_of, run
 
 pytestmark = pytest.mark.compute
@@ -74,6 +75,13 @@ def test_scenario(name):
     mutations = (ROOT / "tests/simulation/mutations.toml").read_text()
     counts = re.findall(rf"scenario {name} --count (\d+)", mutations)
     run("scenario", name, "--count", max([3, *map(int, counts)]))
+
+
+@known_issue("a host can spend all the time between others' resets in logging in")
+def test_a_dead_port_is_given_up_between_the_resets_of_others_in_every_seed():
+    result = attempt("scenario", "a_dead_port_is_given_up_between_the_resets_of_others", "--count", 40)
+    expect("still waiting for the dead port" not in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
 def test_the_same_checker_catches_timed_fencing_beyond_its_delay():
