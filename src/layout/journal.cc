@@ -45,11 +45,12 @@ JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& 
     auto page = decode_journal_page(copies[copy], geometry, owner, sequence);
     if (!page || *page) return {std::move(page), copy};
   }
+  // Zeros show nothing: an array that has lost a page gives them too.
   auto is_unwritten = [&](std::span<const uint8_t> bytes) {
     if (bytes.empty()) return false;
     const auto older = verify_envelope(bytes, JournalPage::magic, JournalPage::title,
                                        geometry.volume_id, geometry.journal(owner.slot, sequence));
-    return older || is_all_zeros(bytes);
+    return older || (is_all_zeros(bytes) && !guard("zeros_show_no_end"));
   };
   const bool is_unknown = copies[0].empty() || copies[1].empty();
   return {.page = std::nullopt,

@@ -108,6 +108,13 @@ struct Wreck : Stage {
         [](Life&, const auto&) { return san::Treatment{}; });
     wait_until([&] { return !tripwire.is_armed(); }, "the replay has got that far");
   }
+  // As in a ring that has been used before.
+  void put_older_page(Sequence sequence, int copy) {
+    Bytes bytes(page_bytes);
+    const Incarnation earlier{victim.slot, victim.number - 1};
+    encode(JournalPage{}, geometry, page(sequence, 0), {sequence.value, earlier}, bytes);
+    cluster.array().poke(page(sequence, copy), bytes);
+  }
   void make_unreadable(Sector first) {
     faults.fail_commands({medium_error, {{}, {}, {read}, {{first.value, 1}}}});
   }
@@ -156,13 +163,38 @@ SCENARIO(a_misread_page_is_not_the_end_of_a_journal) {
 SCENARIO(one_copy_of_a_journal_is_enough_for_a_takeover) {
   for (int copy : {0, 1}) {
     Wreck stage(seed);
-    stage.make_unreadable(stage.page(stage.journals_end(), copy));
+    const Sequence end = stage.journals_end();
+    stage.put_older_page(end, 1 - copy);
+    stage.make_unreadable(stage.page(end, copy));
     const Result<SharedFile> early = stage.cluster.run(stage.client(1).open(in_root("image")));
     const bool was_read = early && stage.cluster.run((*early)->verify());
     if (early) stage.must((*early)->close());
     stage.wait_for_recovery(stage.life(0));
     require(was_read, "P10", "a reader needed both copies of the journal");
     stage.finish();
+  }
+}
+
+// The last page is wiped in one copy, and the other cannot be read for a while.
+SCENARIO(a_wiped_copy_is_not_the_end_of_a_journal) {
+  for (const bool has_a_reader : {false, true}) {
+    for (int copy : {0, 1}) {
+      Wreck stage(seed);
+      Sequence last = stage.journals_end();
+      --last.value;
+      stage.cluster.array().poke(stage.page(last, 1 - copy), Bytes(page_bytes));
+      stage.make_unreadable(stage.page(last, copy));
+      if (has_a_reader) {
+        const Result<SharedFile> early = stage.cluster.run(stage.client(1).open(in_root("image")));
+        if (early) (void)stage.cluster.run((*early)->verify());  // an error, but no zeros
+        if (early) stage.must((*early)->close());
+      }
+      stage.cluster.run_for(5 * stage.window());
+      stage.faults.heal();
+      stage.wait_for_recovery(stage.life(0));
+      stage.must(stage.open(1, "image").verify(), "P1");
+      stage.finish();
+    }
   }
 }
 
@@ -173,7 +205,7 @@ SCENARIO(half_a_replay_needs_the_page_that_it_applied) {
   const Geometry& geometry = stage.geometry;
   Sequence last = stage.journals_end();
   --last.value;
-  stage.cluster.array().poke(stage.page(last, 1), Bytes(page_bytes));
+  stage.put_older_page(last, 1);
   stage.faults.fail_commands(
       {medium_error,
        {"h1", {}, {compare_and_write}, {{geometry.region_table.value, geometry.regions}}}});
