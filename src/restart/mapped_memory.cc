@@ -15,7 +15,7 @@ namespace atsfs {
 
 Result<std::unique_ptr<MappedMemory>> MappedMemory::open(const std::filesystem::path& path,
                                                          uint64_t bytes,
-                                                         std::shared_ptr<uint64_t> witness) {
+                                                         Witnesses witnesses) {
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   // An earlier version's may be larger, and what it has left there is laid out by that size.
   bytes = std::max<off_t>(off_t(header_bytes + bytes), lseek(file.number(), 0, SEEK_END));
@@ -26,27 +26,33 @@ Result<std::unique_ptr<MappedMemory>> MappedMemory::open(const std::filesystem::
   }
   if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot use {}", path.native());
   std::unique_ptr<MappedMemory> memory(
-      new MappedMemory(std::move(file), {static_cast<uint8_t*>(start), bytes}, std::move(witness)));
+      new MappedMemory(std::move(file), {static_cast<uint8_t*>(start), bytes}, std::move(witnesses)));
   memory->wipe_unless_latest(path);
   return memory;
 }
 
+void MappedMemory::tell_witnesses(uint64_t count) {
+  store_in_order(*witnesses_.kept, count);
+  if (witnesses_.spare) store_in_order(*witnesses_.spare, count);
+}
+
 void MappedMemory::wipe_unless_latest(const std::filesystem::path& path) {
-  const bool is_stale = changes() - *witness_ > 1 && guard("older_run_directory_is_not_used");
-  if (!is_stale) return store_in_order(*witness_, changes());
+  const uint64_t seen = *witnesses_.kept;
+  const bool is_stale = changes() - seen > 1 && guard("older_run_directory_is_not_used");
+  if (!is_stale) return tell_witnesses(changes());
   if (changes() != 0) {
     spdlog::warn("{} may be an older copy, so its writes are not sent again and no guest goes on",
                  path.native());
   }
-  store_in_order(*witness_, *witness_ + 2);  // beyond every copy, even the latest
+  tell_witnesses(seen + 2);  // beyond every copy, even the latest
   std::ranges::fill(bytes().first(always_backed_bytes), 0);
   shrink();
-  store_in_order(changes(), *witness_);
+  store_in_order(changes(), seen + 2);
 }
 
 void MappedMemory::note_change() {
   store_in_order(changes(), changes() + 1);
-  store_in_order(*witness_, *witness_ + 1);
+  tell_witnesses(*witnesses_.kept + 1);
 }
 
 MappedMemory::~MappedMemory() { munmap(mapping_.data(), mapping_.size()); }

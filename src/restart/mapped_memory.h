@@ -4,6 +4,8 @@
 // A file can be restored from a backup or a snapshot, and its writes would then undo later ones. So
 // its first page counts its changes, and so does a *witness*, which is in no file. The file counts
 // first, so after a kill it is level with the witness or one ahead. Any other file is wiped.
+//
+// The keeper holds the witness. A *spare* follows it, for a daemon that finds no keeper.
 #pragma once
 
 #include <filesystem>
@@ -17,10 +19,14 @@ namespace atsfs {
 
 class MappedMemory final : public LastingMemory {
  public:
+  struct Witnesses {
+    std::shared_ptr<uint64_t> kept, spare;
+  };
+
   // The caller holds the HostLock of the file's directory.
   static Result<std::unique_ptr<MappedMemory>> open(const std::filesystem::path& path,
                                                     uint64_t bytes,
-                                                    std::shared_ptr<uint64_t> witness);
+                                                    Witnesses witnesses);
   ~MappedMemory() override;
 
   std::span<uint8_t> bytes() override { return mapping_.subspan(header_bytes); }
@@ -31,14 +37,15 @@ class MappedMemory final : public LastingMemory {
  private:
   static constexpr uint64_t header_bytes = 4096;
 
-  MappedMemory(FileDescriptor file, std::span<uint8_t> mapping, std::shared_ptr<uint64_t> witness)
-      : file_(std::move(file)), mapping_(mapping), witness_(std::move(witness)) {}
+  MappedMemory(FileDescriptor file, std::span<uint8_t> mapping, Witnesses witnesses)
+      : file_(std::move(file)), mapping_(mapping), witnesses_(std::move(witnesses)) {}
   uint64_t& changes() const { return *reinterpret_cast<uint64_t*>(mapping_.data()); }
+  void tell_witnesses(uint64_t count);
   void wipe_unless_latest(const std::filesystem::path& path);
 
   FileDescriptor file_;
   std::span<uint8_t> mapping_;
-  std::shared_ptr<uint64_t> witness_;
+  Witnesses witnesses_;
   uint64_t backed_ = always_backed_bytes;
 };
 

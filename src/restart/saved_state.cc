@@ -1,8 +1,10 @@
 #include "restart/saved_state.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/random.h>
 
 #include "base/hooks.h"
+#include "restart/memory_file.h"
 
 namespace atsfs {
 namespace {
@@ -20,6 +22,27 @@ bool must_drop_files(const HostLock& lock) {
          guard("state_of_another_version_is_dropped");
 }
 
+// Front ends own their descriptors by a hash.
+constexpr StoredFdId witness_id{0, 1};
+
+// The spare can be removed, used up or out of our namespace, so it has a say only with no keeper.
+Result<MappedMemory::Witnesses> find_witnesses(HostLock& lock, FdStore& keeper) {
+  const Result<std::shared_ptr<uint64_t>> spare = lock.attach_witness();
+  if (!spare) spdlog::warn("{}; guests outlast only a restart", spare.error().message);
+  const auto closer = std::make_shared<BackgroundCloser>();
+  std::shared_ptr<MemoryFile> file =
+      MemoryFile::inherit(keeper.claim(witness_id, closer), sizeof(uint64_t)).value_or(nullptr);
+  if (!file || !guard("keeper_holds_the_witness")) {
+    ASSIGN(file, MemoryFile::create("atsfs-witness", sizeof(uint64_t)));
+    uint64_t& word = file->memory().as<uint64_t>();
+    ATSFS_ASSERT(getrandom(&word, sizeof word, 0) == sizeof word);
+    if (spare) word = **spare;
+    ASSIGN(FileDescriptor copy, file->copy_of_descriptor());
+    keeper.put(witness_id, std::move(copy), closer);
+  }
+  return MappedMemory::Witnesses{{file, &file->memory().as<uint64_t>()}, spare.value_or(nullptr)};
+}
+
 }  // namespace
 
 Status check_saved_state_version(uint64_t version, const std::filesystem::path& mountpoint) {
@@ -35,9 +58,9 @@ Result<std::unique_ptr<SavedState>> SavedState::open(EventLoop& loop, const fs::
                                                      uint64_t unflushed_bytes) {
   std::unique_ptr<SavedState> state(new SavedState(loop, run_directory, std::move(inherited)));
   TRY(state->drop_files_of_another_version(lock));
-  ASSIGN(std::shared_ptr<uint64_t> witness, lock.attach_witness());
+  ASSIGN(MappedMemory::Witnesses witnesses, find_witnesses(lock, state->descriptors_));
   ASSIGN(state->unflushed_writes_,
-         MappedMemory::open(run_directory / unflushed_file, unflushed_bytes, std::move(witness)));
+         MappedMemory::open(run_directory / unflushed_file, unflushed_bytes, std::move(witnesses)));
   return state;
 }
 
