@@ -6,12 +6,12 @@ Broken: P1, and that a file which may have lost data never keeps its name. Fixed
 
 **Cause.** The replay skipped that file, and a repair reads no journal of a slot that says `recovered`.
 
-**Fix.** The takeover [fails](misread-in-takeover.md), so the journal is still there for the repair, which applies it.
+**Fix.** At first the takeover [failed](misread-in-takeover.md), and left the journal to a repair. Now it [applies the records without the lease](one-damaged-record-ends-every-guest.md).
 
-**Test.** `DamagedTakeover.LeavesTheJournalToARepair`. If the replay goes past damage, the slot says `recovered` and the data is gone.
+**Test.** `DamagedTakeover.GoesOnAndKeepsTheData`. If the replay skips that file, the data is gone.
 
-**Cost.** Availability. If a lease, a map or a region is damaged, and a host dies or restarts with changes for it in its journal, all of that host's images wait for a repair,
+**Cost.** Availability. If a map is destroyed, and a host dies or restarts with changes for it in its journal, all of that host's images wait for a repair,
 for which every host must unmount.
 
-**Attacks.** After a dead host's lease, region or root was destroyed, a repair kept all 40 fsynced writes each time. But the fix is a new bug: with one damaged lease or region, an orderly
+**Attacks.** After a dead host's lease, region or root was destroyed, a repair kept all 40 fsynced writes each time. But the first fix was a new bug: with one damaged lease or region, an orderly
 restart never ends, and the guests of sound images lose their files. At c8361e0 they go on at once. If the host dies, a peer's write to a sound image gets EBUSY after 72 s.

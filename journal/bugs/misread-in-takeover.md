@@ -7,7 +7,7 @@ Broken: P2 and P1. Fixed. Found by the review of c8361e0.
 **Cause.** The replay counted damage as success, since a repair would see to it. Zeros, or a record from elsewhere, were not even read again, and nor was the journal. A region's release
 likewise took damage for success, with its bitmap unwritten.
 
-**Fix.** A replay fails at any damage, and the takeover is tried again. It no longer marks a lease as `damaged` and goes on, since a misread of a map lost records that way too.
+**Fix.** A replay fails at any damage that it [cannot prove](one-damaged-record-ends-every-guest.md), and the takeover is tried again. It no longer marks a lease as `damaged` and goes on, since a misread of a map lost records that way too.
 A record that does not belong in its sector is read three times, and so is the page that ends the journal, over 3 ms. If both of its copies read as zeros for all that
 time, it still passes for the end. A release writes the bitmap first, in a CAW of its own that may write over damage, and so carries no news itself.
 

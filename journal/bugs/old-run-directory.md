@@ -19,8 +19,8 @@ against its lease on the LUN. A snapshot of a whole machine with its memory take
 
 **Test.** `tests/filesystem/test_old_run_directory.py`. Without the guard `older_run_directory_is_not_used`, the peer reads the old bytes.
 
-**Cost.** Two stores for each logged write. One segment for each run directory, without which a mount is refused. A daemon that restarts in
-another IPC namespace cannot carry its guests on. The saved state has a new version.
+**Cost.** Two stores for each logged write, and one segment for each run directory. The keeper [now holds the witness](witness-dies-with-the-daemon.md).
+The saved state has a new version.
 
 **Attacks.** The first case is gone. In 469 kills under load, with power cuts, no directory was wiped in error and no write was lost. But an orderly restart, with the keeper alive, ends every guest if the
 segment was marked for removal (as by `ipcrm -a` or `kernel.shm_rmid_forced`), although `atsfs restart --check` passes. And any user who takes all 4,096 segments keeps the first mount from starting.

@@ -10,6 +10,7 @@ Broken: P2 and P1. Fixed. Found by the review of c8361e0.
 the slot says `left` only if, with nothing more to be written, the journal's tail is at its end. Otherwise the unmount fails, and a takeover replays the journal.
 
 **Test.** `an_unmount_overtakes_the_freeing_of_a_file`. Without the guard `unmount_ends_all_changes` the slot refuses to leave, and the volume stays consistent.
+The guard `unmount_forgets_no_record` takes out the whole fix, and `an_unmount_while_many_files_are_being_freed` then breaks P2.
 
 **Cost.** Frees that were under way are left to a peer's sweep.
 

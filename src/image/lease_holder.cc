@@ -387,7 +387,8 @@ Task<Status> LeaseHolder::reload_lease() {
 
 // An unmount passes over a lease that is being taken or renewed, so nothing may change under it.
 Status LeaseHolder::check_not_closing() const {
-  return context_.closing && guard("unmount_ends_all_changes") ? fail(being_unmounted()) : ok();
+  const bool refuses = guard("unmount_ends_all_changes") && guard("unmount_forgets_no_record");
+  return context_.closing && refuses ? fail(being_unmounted()) : ok();
 }
 
 Status LeaseHolder::check_tenure(Tenure tenure) const {

@@ -14,8 +14,7 @@
 namespace atsfs {
 
 Result<std::unique_ptr<MappedMemory>> MappedMemory::open(const std::filesystem::path& path,
-                                                         uint64_t bytes,
-                                                         Witnesses witnesses) {
+                                                         uint64_t bytes, Witnesses witnesses) {
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   // An earlier version's may be larger, and what it has left there is laid out by that size.
   bytes = std::max<off_t>(off_t(header_bytes + bytes), lseek(file.number(), 0, SEEK_END));
@@ -25,8 +24,8 @@ Result<std::unique_ptr<MappedMemory>> MappedMemory::open(const std::filesystem::
     start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.number(), 0);
   }
   if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot use {}", path.native());
-  std::unique_ptr<MappedMemory> memory(
-      new MappedMemory(std::move(file), {static_cast<uint8_t*>(start), bytes}, std::move(witnesses)));
+  std::unique_ptr<MappedMemory> memory(new MappedMemory(
+      std::move(file), {static_cast<uint8_t*>(start), bytes}, std::move(witnesses)));
   memory->wipe_unless_latest(path);
   return memory;
 }

@@ -25,8 +25,7 @@ class MappedMemory final : public LastingMemory {
 
   // The caller holds the HostLock of the file's directory.
   static Result<std::unique_ptr<MappedMemory>> open(const std::filesystem::path& path,
-                                                    uint64_t bytes,
-                                                    Witnesses witnesses);
+                                                    uint64_t bytes, Witnesses witnesses);
   ~MappedMemory() override;
 
   std::span<uint8_t> bytes() override { return mapping_.subspan(header_bytes); }

@@ -1,5 +1,7 @@
 #include "volume/replay.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/hooks.h"
 #include "layout/file.h"
 #include "layout/region.h"
@@ -56,10 +58,33 @@ bool still_holds(Incarnation victim, Incarnation owner, Tenure recorded, Tenure 
   return owner == victim && is_same_tenure;
 }
 
+// False if the record is really destroyed. No misread can fool a compare-and-write, and one that
+// wins leaves the damage there for good.
+template <typename R>
+Task<Result<bool>> load_unless_destroyed(HostSession& session, Claim<R>& claim) {
+  const Status loaded = co_await claim.load();
+  if (loaded) co_return true;
+  if (!failed_with(loaded, Code::damaged)) CO_TRY(loaded);
+  if (!guard("damage_is_proved")) co_return false;
+  SectorBytes bytes;
+  CO_TRY(co_await session.read(claim.address(), bytes, claim.lane()));
+  if (!failed_with(decode<R>(bytes, session.geometry(), claim.address()), Code::damaged)) {
+    CO_TRY(loaded);
+  }
+  CO_ASSIGN(const bool is_there,
+            co_await session.compare_and_write(claim.address(), bytes, bytes, claim.lane()));
+  if (!is_there) CO_TRY(loaded);
+  spdlog::error("{}", loaded.error().message);
+  co_return false;
+}
+
 Task<Status> replay_region(HostSession& session, Incarnation victim, RegionIndex index,
                            const Records& records) {
   Claim<RegionRecord> region(session, session.geometry().region(index), Lane::recovery);
-  co_return co_await region.load_and_update([&](RegionRecord& next) {
+  CO_ASSIGN(const bool is_intact, co_await load_unless_destroyed(session, region));
+  // Nobody takes a destroyed region, and a repair rebuilds it from the maps.
+  if (!is_intact) co_return ok();
+  co_return co_await region.update([&](RegionRecord& next) {
     for (const auto& [sequence, record] : records) {
       if (!still_holds(victim, next.owner, record.region_tenure, next.tenure)) {
         reached("replay_skipped_released_region");
@@ -71,21 +96,28 @@ Task<Status> replay_region(HostSession& session, Incarnation victim, RegionIndex
   });
 }
 
-Task<Status> replay_map(HostSession& session, Incarnation victim, FileIndex index,
-                        const LeaseRecord& lease, const Records& records) {
-  ATSFS_ASSERT(lease.in_use && !records.empty());
+// Unless the victim is known to hold the file, its map may only be found to lack nothing.
+enum class Holder { the_victim, unknown };
+
+Task<Status> replay_map(HostSession& session, Incarnation victim, const ChosenPage<RootPage>& root,
+                        Tenure tenure, const Records& records, Holder holder) {
+  ATSFS_ASSERT(!records.empty());
   ATSFS_ASSERT(std::ranges::is_sorted(records, {}, &SequencedRecord::sequence));
-  const Tenure tenure = lease.tenure;
-  CO_ASSIGN(auto root,
-            co_await read_root(session, {index, lease.generation}, lease.has_root, Lane::recovery));
   MapCache cache(0);
   BlockMap map(session, cache, root);
+  std::map<LogicalBlock, std::vector<MapEntry>> pages_before;
   for (const auto& [sequence, record] : records) {
     if (BlockMap::changes_entries(record)) {
       if (!map.has_page(record.logical)) {
         co_return fail(Code::damaged, "the journal names a map page that does not exist");
       }
       CO_TRY(co_await map.load(record.logical, Lane::recovery));
+      if (holder == Holder::unknown) {
+        const LogicalBlock first =
+            is_direct(record.logical) ? LogicalBlock{} : first_logical(leaf_of(record.logical));
+        const std::span<const MapEntry> entries = map.entries(first);
+        pages_before.try_emplace(first, entries.begin(), entries.end());
+      }
     }
     const bool in_root = root.page.applied_tenure == tenure &&
                          sequence < root.page.applied_sequence && guard("replay_counts_once");
@@ -101,6 +133,12 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, FileIndex inde
       co_return fail(Code::damaged, "the journal changes a map page and also frees it");
     }
   }
+  for (const auto& [first, entries] : pages_before) {
+    if (!std::ranges::equal(entries, map.entries(first))) {
+      co_return fail(Code::damaged, "a map lacks records, and its lease is destroyed");
+    }
+  }
+  if (holder == Holder::unknown) co_return ok();
   Sequence end = records.back().sequence + 1;
   if (root.page.applied_tenure == tenure) end = std::max(end, root.page.applied_sequence);
   std::function<Sequence()> applied = [end] { return end; };
@@ -111,10 +149,39 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, FileIndex inde
   co_return co_await write_pages(session, pages, Lane::recovery, progress);
 }
 
+// A tenure ends only once both copies of the root page reflect all of its records. So a copy that
+// lacks one shows that the victim still holds the file, and a later tenure that it does not.
+Task<Status> replay_with_no_lease(HostSession& session, Incarnation victim, FileIndex index,
+                                  Records records) {
+  const Geometry& geometry = session.geometry();
+  const Tenure tenure = records.back().record.file_tenure;
+  std::erase_if(records, [&](const auto& entry) { return entry.record.file_tenure != tenure; });
+  Claim<InodeRecord> inode(session, geometry.inode(index), Lane::recovery);
+  CO_TRY(co_await inode.load());
+  const FileId file{index, inode->generation};
+  const PageAddress address = root_address(geometry, index);
+  CO_ASSIGN(const auto copies, co_await PageCopies::read(session, address, 1, Lane::recovery));
+  CO_ASSIGN(const auto root, copies.choose<RootPage>(0, geometry, file));
+  if (root.version == 0) {
+    co_return fail(Code::damaged, "file {} has neither a lease nor a root page", index);
+  }
+  if (root.page.applied_tenure > tenure) co_return ok();
+  auto lacks_a_record = [&](int copy) {
+    const auto one = choose_copy<RootPage>({copies.copy(copy, 0), {}}, geometry, address, file);
+    return one && one->version != 0 &&
+           (one->page.applied_tenure < tenure ||
+            one->page.applied_sequence <= records.back().sequence);
+  };
+  const bool is_held = lacks_a_record(0) || lacks_a_record(1);
+  co_return co_await replay_map(session, victim, root, tenure, records,
+                                is_held ? Holder::the_victim : Holder::unknown);
+}
+
 Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex index,
                          Records records) {
   Claim<LeaseRecord> lease(session, session.geometry().lease(index), Lane::recovery);
-  CO_TRY(co_await lease.load());
+  CO_ASSIGN(const bool is_intact, co_await load_unless_destroyed(session, lease));
+  if (!is_intact) co_return co_await replay_with_no_lease(session, victim, index, records);
   if (std::erase_if(records, [&](const SequencedRecord& entry) {
         return !lease->in_use ||
                !still_holds(victim, lease->writer, entry.record.file_tenure, lease->tenure);
@@ -123,7 +190,9 @@ Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex ind
   }
   if (records.empty()) co_return ok();
 
-  CO_TRY(co_await replay_map(session, victim, index, lease.record(), records));
+  CO_ASSIGN(const auto root, co_await read_root(session, {index, lease->generation},
+                                                lease->has_root, Lane::recovery));
+  CO_TRY(co_await replay_map(session, victim, root, lease->tenure, records, Holder::the_victim));
   co_return co_await lease.update([](LeaseRecord& next) {
     return std::exchange(next.has_root, true) ? Decision::leave : Decision::write;
   });

@@ -103,7 +103,8 @@ Task<Status> Volume::Parts::give_everything_back() {
   CO_TRY(co_await checkpointer.checkpoint());
   const bool leaves_a_sweep = sweeper.is_unfinished() && guard("unfinished_sweep_is_handed_on");
   heartbeat.bulletin().tidying = leaves_a_sweep || !context.tidy_queue.is_idle();
-  co_return co_await membership.leave([this] { return journal.is_checkpointed(); });
+  co_return co_await membership.leave(
+      [this] { return journal.is_checkpointed() || !guard("unmount_forgets_no_record"); });
 }
 
 Volume::Volume(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}

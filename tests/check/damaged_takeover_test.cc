@@ -1,4 +1,4 @@
-// A takeover that cannot apply a record does not end, so the repair still finds the journal.
+// A takeover goes past a destroyed lease or region, and gives up no record for it.
 #include <gmock/gmock.h>
 
 #include "tests/check/scene.h"
@@ -6,30 +6,73 @@
 namespace atsfs::check {
 namespace {
 
-TEST(DamagedTakeover, LeavesTheJournalToARepair) {
+using testing::IsEmpty;
+
+SlotState state_after_a_crash(Scene& scene, Sector destroyed, uint64_t sectors = 1) {
+  const Sector slot = scene.geometry().slot(scene.volume(0).incarnation().slot);
+  scene.crash(0);
+  scene.garble(destroyed, sectors);
+  scene.run_for(1min);
+  return scene.peek<SlotRecord>(slot).state;
+}
+
+void repair_and_mount(Scene& scene) {
+  (void)scene.unmount(1);
+  must(scene.repair());
+  EXPECT_THAT(scene.problems(), IsEmpty());
+  must(scene.mount(1));
+}
+
+TEST(DamagedTakeover, GoesOnAndKeepsTheData) {
   for (const bool is_the_lease : {true, false}) {
     Scene scene;
     const Geometry& geometry = scene.geometry();
-    const Sector slot = geometry.slot(scene.volume(0).incarnation().slot);
     auto handle = must(scene.run(scene.volume(0).open(scene.a)));
     scene.write(*handle, 0);
     scene.run_for(3s);
-    scene.write(*handle, 2);
-    scene.crash(0);
-    if (is_the_lease) {
-      scene.garble(geometry.lease(scene.a.index));
-    } else {
-      scene.garble(geometry.region_table, geometry.regions);
-    }
-    scene.run_for(1min);
-    EXPECT_EQ(scene.peek<SlotRecord>(slot).state, SlotState::fencing);
+    for (uint32_t mebibyte : {2, 301}) scene.write(*handle, mebibyte);
+    EXPECT_EQ(is_the_lease ? state_after_a_crash(scene, geometry.lease(scene.a.index))
+                           : state_after_a_crash(scene, geometry.region_table, geometry.regions),
+              SlotState::recovered);
+    EXPECT_TRUE(scene.has_all_data(1, "/b.raw"));
 
-    (void)scene.unmount(1);
-    must(scene.repair());
-    EXPECT_THAT(scene.problems(), testing::IsEmpty());
-    must(scene.mount(1));
-    EXPECT_TRUE(scene.has_data(1, "/a.raw", 2));
+    repair_and_mount(scene);
+    for (uint32_t mebibyte : {2, 301}) EXPECT_TRUE(scene.has_data(1, "/a.raw", mebibyte));
   }
+}
+
+TEST(DamagedTakeover, WritesNoMapThatTheVictimHadReleased) {
+  Scene scene;
+  auto handle = must(scene.run(scene.volume(0).open(scene.a)));
+  scene.write(*handle, 301);
+  must(scene.run(handle->close()));
+  const PageAddress root = scene.root_of(scene.a);
+  Bytes before(page_bytes), after(page_bytes);
+  scene.array().peek(root.copies[0], before);
+  EXPECT_EQ(state_after_a_crash(scene, scene.geometry().lease(scene.a.index)),
+            SlotState::recovered);
+  scene.array().peek(root.copies[0], after);
+  EXPECT_EQ(before, after);
+
+  repair_and_mount(scene);
+  EXPECT_TRUE(scene.has_data(1, "/a.raw", 301));
+}
+
+// As after a checkpoint whose root is ahead of a leaf. A peer might hold the file by now.
+TEST(DamagedTakeover, LeavesTheJournalToARepairIfNothingShowsTheHolder) {
+  Scene scene;
+  auto handle = must(scene.run(scene.volume(0).open(scene.a)));
+  scene.write(*handle, 0);
+  scene.run_for(3s);
+  scene.write(*handle, 301);
+  scene.edit<RootPage>(scene.root_of(scene.a), [](RootPage& root) {
+    root.applied_sequence = root.applied_sequence + 10;
+    ++root.live_blocks;
+  });
+  EXPECT_EQ(state_after_a_crash(scene, scene.geometry().lease(scene.a.index)), SlotState::fencing);
+
+  repair_and_mount(scene);
+  EXPECT_TRUE(scene.has_data(1, "/a.raw", 301));
 }
 
 }  // namespace

@@ -1,10 +1,20 @@
 """A run directory that is put back from a copy undoes no write, however new the copy is."""
 
+import sys
+
 import pytest
 from test_restart import new_lab, start_program  # noqa: F401
 
-from lab_host import remove_witness
+from lab_host import RESTART, remove_witness
 from processes import wait_until
+
+WITHOUT_SEGMENTS = """#!{python}
+import ctypes, os, sys
+libc, CLONE_NEWIPC = ctypes.CDLL(None), 0x08000000
+assert libc.unshare(CLONE_NEWIPC) == 0
+while libc.shmget(0, 1, 0o400) >= 0: pass
+os.execv({program!r}, [{program!r}, *sys.argv[1:]])
+"""
 
 
 def open_with_an_unflushed_write(host, program):
@@ -29,7 +39,7 @@ def test_old_writes_are_not_sent_over_a_peers(new_lab, start_program, keeper, wi
     assert holder.ask("os.pread(f, 1, 0)") == (b"O" if without_guard else b"N")
 
 
-@pytest.mark.parametrize("harm", [None, "an older copy", "no witness"])
+@pytest.mark.parametrize("harm", [None, "an older copy", "no spare witness"])
 def test_no_fsync_vouches_for_a_write_that_was_not_sent_again(new_lab, start_program, harm):
     lab = new_lab(san_options={"no_login_attention": True})
     host = lab.hosts[0]
@@ -43,12 +53,51 @@ def test_no_fsync_vouches_for_a_write_that_was_not_sent_again(new_lab, start_pro
     elif harm:
         remove_witness(host.run_directory)
     host.start()
-    assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == ("ENOTCONN" if harm else b"N")
-    assert ("may be an older copy" in host.log_text()) == bool(harm)
+    is_old = harm == "an older copy"
+    assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == ("ENOTCONN" if is_old else b"N")
+    assert ("may be an older copy" in host.log_text()) == is_old
 
     # It is a host like any other from then on.
     writer = open_with_an_unflushed_write(host, start_program(host))
     host.kill_daemon()
     lab.san.fault("power-cut", lose="everything")
     host.start()
+    assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == b"O"
+
+
+@pytest.mark.parametrize("without_guard", [None, "keeper_holds_the_witness"])
+def test_restarts_need_no_system_v_memory(new_lab, start_program, without_guard):
+    host, = new_lab(without_guard=without_guard).hosts
+    writer = open_with_an_unflushed_write(host, start_program(host))
+    for _ in range(2):
+        remove_witness(host.run_directory)
+        host.kill_daemon(RESTART).start()
+    assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == ("ENOTCONN" if without_guard else b"O")
+
+
+@pytest.mark.parametrize("has_a_spare", [True, False])
+def test_with_no_keeper_only_the_spare_vouches_for_the_run_directory(new_lab, start_program, has_a_spare):
+    host, = new_lab().hosts
+    remove_witness(host.run_directory)
+    host.kill_daemon(RESTART).start()  # which makes another
+    open_with_an_unflushed_write(host, start_program(host))
+    host.kill()
+    if not has_a_spare:
+        remove_witness(host.run_directory)
+    host.start()
+    assert ("may be an older copy" in host.log_text()) != has_a_spare
+
+
+def test_a_host_that_can_make_no_system_v_memory_mounts_and_restarts(new_lab, start_program):
+    lab = new_lab()
+    host, = lab.hosts
+    host.stop()
+    remove_witness(host.run_directory)
+    wrapper = lab.directory / "without-segments"
+    wrapper.write_text(WITHOUT_SEGMENTS.format(python=sys.executable, program=str(host.program)))
+    wrapper.chmod(0o755)
+    host.program = str(wrapper)
+    writer = open_with_an_unflushed_write(host.start(), start_program(host))
+    assert "cannot make System V" in host.log_text()
+    host.kill_daemon(RESTART).start()
     assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == b"O"

@@ -11,11 +11,12 @@ from cast import abort_mount, comes_true, create, fence, name_successor, outcome
 from libvirt_host import LibvirtHost
 
 from known_issues import expect, known_issue
-from lab_host import RESTART, Host, device_number
-from mounted import MiB, run
+from lab_host import RESTART, Host, device_number, remove_witness
+from mounted import MiB, data_ranges, opened, run
 from processes import wait_until
 
 SAVE = "os.pwrite(f, b'A' * 4096, 0); os.fsync(f)"
+FIRST_JOURNAL = 2056  # the sector
 
 SLOW_CLOCK = """
 #include <dlfcn.h>
@@ -107,6 +108,57 @@ def test_a_restart_outlasts_a_damaged_first_sector(cast):
     if lab.atsfs("restart", "--check", host.mount, check=False).returncode == 0:
         host.kill_daemon(RESTART)
         expect(outlives_a_restart(host, guest), "the check passed, and the guest has lost its disk")
+
+
+@known_issue("with no keeper, only System V memory shows that the run directory is the latest")
+def test_a_stop_and_a_start_need_no_system_v_memory(cast):
+    host, = cast.lab(hosts=1).hosts
+    (host.mount / "image").write_bytes(b"A")
+    host.stop()
+    remove_witness(host.run_directory)
+    expect("no guest goes on" not in host.start().log_text(), "the run directory was not believed")
+
+
+def destroy_root_page(lab, sector):
+    """The array's files are striped, but both copies state that address. Returns how many there were."""
+    copies = 0
+    for stripes in (lab.san.directory / "lun").iterdir():
+        with opened(stripes) as file:
+            for start, end in data_ranges(file):
+                for offset in range(start, end, 4096):
+                    envelope = os.pread(file, 48, offset)
+                    if b"RMAP" in envelope and struct.pack("<Q", sector) in envelope:
+                        os.pwrite(file, b"Z" * 4096, offset)
+                        copies += 1
+    return copies
+
+
+@known_issue("a replay stops at a map that it cannot read")
+def test_a_destroyed_map_does_not_keep_a_daemon_from_restarting(cast):
+    lab = cast.lab(hosts=1, cache="protected", mount_options=["--restart-wait", "5s"])
+    host, = lab.hosts
+    guest, grower = (cast.holder(host.mount / name).do(SAVE) for name in ("image", "other"))
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    root = lab.json("inspect", lab.url, "root", "/other")["records"][0]["sector"]
+    stall = lab.san.fault("stall", op="write", sectors=f"{root}+1")  # so that no checkpoint mends it
+    grower.do("os.pwrite(f, b'B', MiB); os.fsync(f)")
+    host.kill_daemon()
+    lab.san.fault("drop", host=host.name)
+    lab.san.clear(stall)
+    time.sleep(1)
+    assert destroy_root_page(lab, root) == 2
+    expect(outlives_a_restart(host, guest), "the guest of a sound image has lost its disk")
+
+
+@known_issue("zeros in one copy of a journal do not show its end")
+def test_one_copy_of_a_new_journal_is_enough_for_a_takeover(cast):
+    lab = cast.lab(hosts=0, stale_window="3s")
+    host, peer = lab.add_host(), lab.add_host()
+    cast.holder(host.mount / "image").do(SAVE)
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    lab.san.fault("medium-error", op="read", sectors=f"{FIRST_JOURNAL}+2040")
+    host.kill()
+    expect(comes_true(lambda: peer.counters()["takeovers"], 20), "the host is not taken over")
 
 
 @known_issue("a child that drops pages keeps the mount's connection open")

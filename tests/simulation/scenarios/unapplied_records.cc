@@ -1,5 +1,6 @@
 // An unmount, a release and a takeover each let go of journal records. All must have been applied.
 #include "layout/file.h"
+#include "layout/journal.h"
 #include "layout/pages.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/stage.h"
@@ -56,6 +57,48 @@ SCENARIO(an_unmount_overtakes_the_freeing_of_a_file) {
     stage.finish({});
     if (!*left) report_broken("progress", "the unmount failed: " + left->error().message);
   }
+}
+
+Task<Status> make_file(Volume& volume, std::string name, uint64_t blocks) {
+  CO_ASSIGN(OpenedFile made, co_await volume.create(root_directory, name, {}));
+  Bytes bytes(sector_bytes, 0x81);
+  const iovec piece = as_iovec(bytes);
+  for (uint64_t block = 0; block < blocks; ++block) {
+    CO_TRY(co_await made.handle->write(block * block_bytes, {&piece, 1}));
+  }
+  co_return co_await made.handle->close();
+}
+
+Task<Status> make_and_delete_files(Runtime& runtime, Volume& volume) {
+  for (const bool deletes : {false, true}) {
+    TaskGroup group(runtime);
+    for (uint64_t file = 0; file < 200; ++file) {
+      co_await group.wait_until_fewer_than(64);
+      const std::string name = fmt::format("f{}", file);
+      group.spawn(deletes ? volume.unlink(root_directory, name)
+                          : make_file(volume, name, 1 + file % 3));
+    }
+    CO_TRY(co_await group.join());
+  }
+  co_return ok();
+}
+
+// No fault at all. About one seed in 70 has a free overtake the last checkpoint.
+SCENARIO(an_unmount_while_many_files_are_being_freed) {
+  Dice dice(seed);
+  ClusterOptions options = small_cluster(seed, 1);
+  options.format.stale_window = 15s;
+  options.format.max_files = 512;
+  options.format.region_bytes = dice.pick({1, 4, 64}) * block_bytes;
+  options.array.volatile_cache = dice.one_in(2);
+  if (dice.one_in(2)) options.array.write_same = san::WriteSame::no_unmap_bit;
+  options.array.service_delay = {100us, dice.spread(30ms, 100ms)};
+  options.mount.pool_blocks = 8;
+  fit_array(options, 2048 / (options.format.region_bytes / block_bytes));
+  Stage stage(options);
+  stage.must(make_and_delete_files(stage.life(0).runtime(), stage.cluster.volume(0)));
+  require(stage.cluster.unmount(0).has_value(), "progress", "the unmount failed");
+  require_consistent(stage.cluster);
 }
 
 // The record is garbage just as a full region is given back with news for its bitmap.

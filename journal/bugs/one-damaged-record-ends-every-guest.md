@@ -1,0 +1,18 @@
+# One destroyed lease or region kept a daemon from restarting
+
+Broken: P5, that damage fails only the files that it concerns, and that a restart only delays calls. Fixed for a region and, but for rare cases, a lease; open for a map. Found by the tester of the fixes to takeovers.
+
+**How it showed.** With one bad sector an orderly restart never ended, and the guests of sound images lost their files. After a death, those images gave EBUSY.
+
+**Cause.** Since [an earlier fix](damaged-lease-drops-journal.md), a replay failed at any damage.
+
+**Fix.** A CAW of the bytes over themselves tells damage from a misread. A destroyed region is passed over, since nobody takes it and a repair rebuilds it from the maps.
+A file with a destroyed lease is still replayed, so its data is kept. A tenure ends only once both copies of the root reflect it, so a copy that lacks a record shows that
+the victim holds the file. If neither does, a peer may hold it: nothing is written, and the replay succeeds only if no leaf lacks a record.
+
+**Test.** `DamagedTakeover.*`; without the fix the slot stays at `fencing`. Without the guard `damage_is_proved`, `a_replay_skips_no_record_that_it_misreads` leaves blocks marked free.
+
+**Cost.** A read and a CAW for each destroyed record. A destroyed map, or a lease whose holder nothing shows, still waits for a repair:
+`test_a_destroyed_map_does_not_keep_a_daemon_from_restarting`.
+
+**Attacks.** None yet.
