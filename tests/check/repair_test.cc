@@ -141,7 +141,7 @@ TEST(Repair, SetsAsideAFileWithNoLeaseIfAJournalIsBroken) {
   EXPECT_THAT(path_of(scene, scene.a), testing::StartsWith("/lost+found/"));
 }
 
-// A takeover cannot tell whose the records are, and must leave them for the repair.
+// The takeover applies the records without it.
 TEST(Repair, HidesNoLossAfterATakeoverHasMetADamagedLease) {
   Scene scene;
   auto handle = must(scene.run(scene.volume(0).open(scene.a)));
@@ -151,11 +151,9 @@ TEST(Repair, HidesNoLossAfterATakeoverHasMetADamagedLease) {
   scene.garble(scene.geometry().lease(scene.a.index));
   scene.run_for(1min);
   scene.crash(1);
-  const Sector slot = scene.geometry().slot(scene.volume(0).incarnation().slot);
-  const bool was_skipped = scene.peek<SlotRecord>(slot).is_reusable();
   must(scene.repair());
-  expect_fate(scene, {.fate_of_a = was_skipped ? Damage::Fate::moved : Damage::Fate::kept});
-  if (!was_skipped) expect_journal_applied(scene, "/a.raw");
+  expect_fate(scene, {.fate_of_a = Damage::Fate::kept});
+  expect_journal_applied(scene, "/a.raw");
 }
 
 // As atsfs 0.2 does, for a damaged lease.
