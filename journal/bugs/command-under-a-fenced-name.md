@@ -23,3 +23,4 @@ socket has three new commands.
 
 **Attacks.** The three first cases are gone. One new fault was found: with only `NAME` admitted, `check` and `ls` of a
 copy with the same serial number read the mounted original through its daemon, and called a damaged copy consistent.
+That is [mended](check-answers-for-another-lun.md).

@@ -17,3 +17,4 @@ and wrote.
 
 **Attacks.** The first case is gone. With one serial number on both LUNs, `qualify` and `format` each still overwrote a
 MiB of the mounted volume, since only the first URL is asked whether it is free.
+That is [mended](two-luns-with-one-serial-number.md).

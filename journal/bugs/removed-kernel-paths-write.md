@@ -9,8 +9,8 @@ and its first copy landed over a later one that had been fsynced.
 nexus, although an array that registers by name gives the key to any session.
 
 **Fix.** The loss is recorded wherever paths can come and go. An inherited key proves nothing: the LUN is reset. On an
-array that registers by name, no command can stop a write that is still in the fabric under a key that is in use, so it
-remains an assumption that a removed path has none.
+array that registers by name, no command can stop a write that is still in the fabric under a key that is in use, so that
+remains [open](removed-paths-write-in-the-fabric.md).
 
 **Test.** `RemovedPath.TheOnlyOnesWriteIsEndedToo` and `RemovedPath.AnotherNexusThatInheritsItsKeyHasEndedNothing`, each
 with its guard off.

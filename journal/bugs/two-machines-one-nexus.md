@@ -10,7 +10,7 @@ landed under the clone's key.
 **Fix.** A kernel path that has a key can read. So before it registers, a daemon reads the slots, finds out which key the
 path has, and refuses if that is a mounted host's of another name. To refuse afterwards would hide the mistake from the
 next attempt. Still open: a twin with the same host name looks just like a reboot, one that comes after the original's
-takeover finds no key, and a command does not know its host's name.
+takeover finds no key, and a command that writes does not know its host's name.
 
 **Test.** `test_a_machine_that_the_array_takes_for_another_host_does_not_register` sees the keys change without the fix.
 `test_nor_does_one_that_has_that_hosts_name` shows what is open.
@@ -21,3 +21,4 @@ takeover finds no key, and a command does not know its host's name.
 **Attacks.** A clone with another host name is refused. It still mounted, and 6 of 8 fsynced files were overwritten,
 once `atsfs status` or `evict` had run on it. One new fault was found: after an interrupted `atsfs grow` on the device,
 its own machine was refused.
+[`status`](status-lets-a-twin-mount.md) and [`grow`](interrupted-command-blocks-the-mount.md) are mended; `evict` is open.

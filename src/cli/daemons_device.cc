@@ -1,10 +1,16 @@
 #include "cli/daemons_device.h"
 
+#include <set>
+#include <sstream>
+
 #include "daemon/lun_commands.h"
+#include "device/iscsi/address.h"
 #include "device/scsi/path.h"
 
 namespace atsfs::cli {
 namespace {
+
+constexpr Duration patience = 5s;
 
 std::unexpected<Error> only_reads() {
   return fail(Code::denied, "a command can only read through the daemon");
@@ -15,7 +21,6 @@ class DaemonsDevice final : public Device {
   explicit DaemonsDevice(std::string mountpoint) : mountpoint_(std::move(mountpoint)) {}
 
   Status ask_info() {
-    constexpr Duration patience = 5s;
     ASSIGN(const Json answer, call_daemon(mountpoint_, {{"command", "lun"}}, patience));
     ASSIGN(info_, decode_device_info(answer));
     return ok();
@@ -93,9 +98,30 @@ class DaemonsDevice final : public Device {
   DeviceInfo info_;
 };
 
+Result<std::set<std::pair<uint64_t, int>>> places_of(const std::string& urls) {
+  std::set<std::pair<uint64_t, int>> places;
+  std::istringstream text(urls);
+  for (std::string url; std::getline(text, url, ',');) {
+    ASSIGN(const IscsiLogin login, parse_iscsi_url(url));
+    places.emplace(portal_id(login), login.lun);
+  }
+  return places;
+}
+
 }  // namespace
 
-Result<std::unique_ptr<Device>> open_through_daemon(const std::string& mountpoint) {
+Result<std::unique_ptr<Device>> open_through_daemon(const std::string& url,
+                                                    const std::string& mountpoint) {
+  ASSIGN(const Json state, call_daemon(mountpoint, {{"command", "state"}}, patience));
+  ASSIGN(const std::string daemons_url, field<std::string>(state, "url"));
+  ASSIGN(const auto daemons, places_of(daemons_url));
+  ASSIGN(const auto wanted, places_of(url));
+  if (!std::ranges::includes(daemons, wanted)) {
+    return fail(Code::busy,
+                "no initiator name is free, and the daemon of {} has other URLs, so this may be a "
+                "copy of its LUN; give that mountpoint, or use a machine with no mount",
+                mountpoint);
+  }
   auto device = std::make_unique<DaemonsDevice>(mountpoint);
   TRY(device->ask_info());
   return device;

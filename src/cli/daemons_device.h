@@ -9,6 +9,8 @@
 
 namespace atsfs::cli {
 
-Result<std::unique_ptr<Device>> open_through_daemon(const std::string& mountpoint);
+// Fails unless the daemon has every path of `url`: a copy of its LUN may have the same identity.
+Result<std::unique_ptr<Device>> open_through_daemon(const std::string& url,
+                                                    const std::string& mountpoint);
 
 }  // namespace atsfs::cli

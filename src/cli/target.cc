@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "cli/daemons_device.h"
+#include "daemon/key_owners.h"
 #include "daemon/rejoiner.h"
 #include "machine/mount_table.h"
 #include "volume/attach.h"
@@ -100,14 +101,25 @@ Result<int> observe(const std::string& url, const ObserverWork& work) {
   EventLoop loop;
   OpenOptions options = options_for(url);
   options.read_only = true;
-  options.ask_daemon = open_through_daemon;
-  return loop.run(open_and_run(loop, options, std::bind_front(register_and_run, std::cref(work))));
+  options.ask_daemon = std::bind_front(open_through_daemon, url);
+  options.device.key_owners = key_owners_for("");
+  bool has_begun = false;
+  const ObserverWork noted = [&](Runtime& runtime, Device& device) {
+    has_begun = true;
+    return work(runtime, device);
+  };
+  const ObserverWork registered = std::bind_front(register_and_run, std::cref(noted));
+  const Result<int> result = loop.run(open_and_run(loop, options, registered));
+  if (has_begun || !is_kernel_device(url) || !failed_with(result, Code::invalid)) return result;
+  // The paths have a mounted host's key. That may be another machine's, and is the only sign of it.
+  options.device.borrows_key = true;
+  return loop.run(open_and_run(loop, options, registered));
 }
 
 Result<int> as_member(const std::string& url, const MemberWork& work) {
   EventLoop loop;
   uint64_t identity = loop.random() | 1;
-  std::string name = fmt::format("atsfs-tool-{:06x}", identity >> 40);
+  std::string name = fmt::format("{}{:06x}", commands_name_prefix, identity >> 40);
   // It logs in as an observer, so as not to disturb the paths of a daemon on this machine.
   Rejoiner rejoiner(loop, options_for(url),
                     {.host_name = name, .machine_id = identity, .version = version_and_commit()},

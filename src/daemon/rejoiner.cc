@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
-#include "layout/slot.h"
+#include "daemon/key_owners.h"
 
 namespace atsfs {
 namespace {
@@ -18,12 +18,6 @@ bool may_go_on_with(const Volume& next, const Volume& last) {
          !guard("rejoin_needs_the_same_history");
 }
 
-std::map<Key, std::string> names_by_key(std::span<const uint8_t> table) {
-  std::map<Key, std::string> names;
-  for (const SlotRecord& slot : mounted_slots(table)) names[Key{slot.key}] = slot.name;
-  return names;
-}
-
 }  // namespace
 
 Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role)
@@ -35,8 +29,7 @@ Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyK
   device_options_.host_name = mount_options_.host_name;
   device_options_.machine_id = mount_options_.machine_id;
   if (role == KeyKind::host) {
-    device_options_.device.key_owners = {
-        mount_options_.host_name, {{any_slot_table}, most_slots}, names_by_key};
+    device_options_.device.key_owners = key_owners_for(mount_options_.host_name);
   }
 }
 

@@ -191,10 +191,10 @@ TEST(RemovedPath, TheSameNexusInheritsItsKey) {
   expect_guarded("path_keeps_a_key_of_its_host", [] { return outlasts_the_loss_of_all_paths(1); });
 }
 
-bool outlasts_the_loss_of_its_only_path(san::Options options) {
+bool outlasts_the_loss_of_its_only_path(san::Options options, Effect place = Effect::hold_inside) {
   OneName rig(options);
   Device& host = **rig.mount({{1}});
-  const auto write = rig.strand_a_write(host, 1, Effect::hold_inside);
+  const auto write = rig.strand_a_write(host, 1, place);
   rig.pull_out(1);
   rig.plug_in({1, 2});
   rig.world.run_for(5s);
@@ -211,6 +211,12 @@ TEST(RemovedPath, AnotherNexusThatInheritsItsKeyHasEndedNothing) {
   expect_guarded("inherited_key_proves_nothing", [] {
     return outlasts_the_loss_of_its_only_path({.reservations = Reservations::by_initiator});
   });
+}
+
+// A known issue, so this expects the failure. Whoever mends it turns the expectation round.
+TEST(RemovedPath, ItsWriteInTheFabricStillLandsUnderAnInheritedKey) {
+  EXPECT_FALSE(outlasts_the_loss_of_its_only_path({.reservations = Reservations::by_initiator},
+                                                  Effect::hold_in_fabric));
 }
 
 TEST(KernelPath, DoesNotReplaceTheKeyOfAHostWithAnotherName) {

@@ -1,5 +1,6 @@
 #include "device/open.h"
 
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -12,6 +13,7 @@
 #include "device/iscsi/name_lock.h"
 #include "device/kernel/kernel_paths.h"
 #include "device/scsi/lun_traits.h"
+#include "device/scsi/sessions.h"
 
 namespace atsfs {
 namespace {
@@ -126,8 +128,7 @@ Result<Paths> make_commands_paths(EventLoop& loop, OpenOptions options) {
 }
 
 // One for each URL, and more until there are `count`, through the same portals in turn.
-Result<Paths> make_sessions(EventLoop& loop, const OpenOptions& options, const Identity& identity,
-                            size_t count) {
+Result<std::vector<IscsiLogin>> plan_sessions(const OpenOptions& options, size_t count) {
   std::vector<IscsiLogin> logins;
   for (const std::string& url : urls_of(options)) {
     ASSIGN(logins.emplace_back(), parse_iscsi_url(url));
@@ -135,6 +136,12 @@ Result<Paths> make_sessions(EventLoop& loop, const OpenOptions& options, const I
   for (size_t next = 0; !logins.empty() && logins.size() < count; ++next) {
     logins.push_back(IscsiLogin(logins[next]));
   }
+  return logins;
+}
+
+Result<Paths> make_sessions(EventLoop& loop, const OpenOptions& options, const Identity& identity,
+                            size_t count) {
+  ASSIGN(const std::vector<IscsiLogin> logins, plan_sessions(options, count));
   std::vector<size_t> seats(logins.size());
   std::iota(seats.begin(), seats.end(), 0);
   if (identity.lock) {
@@ -230,6 +237,42 @@ Result<std::unique_ptr<Device>> ask_daemon(const OpenOptions& options, const std
   return fail(Code::not_ready, "this machine's daemon is starting or stopping; try again");
 }
 
+// What is inside the array under a key that has gone is the business of a takeover.
+Task<Status> outlast_unless_keyless(EventLoop& loop, Path& path) {
+  for (HandoverWait handover(loop);;) {
+    const Status status = co_await outlast_old_sessions(loop, path);
+    if (!failed_with(status, Code::denied)) co_return status;
+    const bool may_yet_have_one = co_await handover.again();
+    if (!may_yet_have_one) co_return ok();
+  }
+}
+
+// The login ends what the seat's last session had in the fabric, and the rest is outlasted.
+Task<> free_seat(EventLoop& loop, NameLock& lock, IscsiLogin last) {
+  IscsiPath path(loop, last);
+  const TimerId timer = loop.schedule(2 * login_limit, [&] { path.disconnect(); });
+  Status status = co_await path.connect();
+  if (status) status = co_await outlast_unless_keyless(loop, path);
+  loop.cancel(timer);
+  if (status) co_return lock.unbind(last.seat);
+  spdlog::warn(
+      "{} may have writes on their way to {}, so it is used at no other portal: {}. Let the array "
+      "admit a further NAME:pathN, or stop the daemon and remove {} once none can arrive",
+      last.initiator, path.name(), status.error().message, lock.file());
+}
+
+// The array may admit no more names than there are sessions.
+Task<Status> free_misplaced_seats(EventLoop& loop, const OpenOptions& options, NameLock& lock) {
+  CO_ASSIGN(const auto sessions, plan_sessions(options, options.sessions));
+  CO_ASSIGN(const std::string secret, read_secret(options.chap_secret_file));
+  TaskGroup freeing(loop);
+  for (IscsiLogin& last : lock.misplaced(sessions)) {
+    last.chap_secret = secret;
+    freeing.spawn(free_seat(loop, lock, last));
+  }
+  co_return co_await freeing.join();
+}
+
 Result<Sessions> iscsi_sessions(EventLoop& loop, const OpenOptions& options,
                                 const Identity& identity) {
   Sessions sessions;
@@ -311,6 +354,9 @@ Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions o
           options.initiator_name + (identity.has_observers_name ? ":observer" : "");
       CO_ASSIGN(identity.lock, co_await wait_for_name(loop, options, name, sighting.lun));
       if (!identity.lock) co_return ask_daemon(options, sighting.lun);
+      if (options.role == KeyKind::host) {
+        CO_TRY(co_await free_misplaced_seats(loop, options, *identity.lock));
+      }
     }
     CO_ASSIGN(sessions, iscsi_sessions(loop, options, identity));
   }

@@ -80,6 +80,37 @@ Task<Result<Occupancy>> occupancy_by_keys(Trial& trial) {
   co_return Occupancy::free;
 }
 
+// What tells two LUNs apart that have one serial number. Where there are keys, whether a path may
+// read says nothing. A port on standby shows only keys.
+struct Look {
+  std::vector<uint64_t> keys;
+  std::optional<Bytes> start;
+
+  bool is_like(const Look& other) const {
+    return keys == other.keys && (!start || !other.start || start == other.start);
+  }
+};
+
+Task<Look> look_at(Initiator& initiator) {
+  Look look;
+  if (auto keys = co_await initiator.keys()) look.keys = std::move(*keys);
+  std::ranges::sort(look.keys);
+  if (!look.keys.empty()) co_return look;
+  if (auto start = co_await initiator.read({{0}, any_slot_table})) look.start = std::move(*start);
+  co_return look;
+}
+
+// Somebody may be changing the LUN, so a difference counts only if it lasts.
+Task<bool> look_alike(Initiator& one, Initiator& other) {
+  constexpr int max_looks = 8;
+  for (int looks = 0; looks < max_looks; ++looks) {
+    const Look first = co_await look_at(one);
+    const Look second = co_await look_at(other);
+    if (first.is_like(second)) co_return true;
+  }
+  co_return false;
+}
+
 // A path that does not answer now could be any LUN later, so that is a failure too.
 Task<Status> identify(Trial& trial) {
   CO_ASSIGN(trial.judge, co_await trial.log_in(0));
@@ -89,11 +120,21 @@ Task<Status> identify(Trial& trial) {
     // Not identity 1, which may have the name of a host that is using the LUN.
     CO_ASSIGN(Initiator * other, co_await trial.log_in(paths + index));
     const auto lun = co_await read_identity(trial.runtime, other->path());
+    const std::string name = other->path().name();
+    if (!lun) co_return fail(lun.error().code, "{}: {}", name, lun.error().message);
+    if (!lun->is_same_lun(trial.lun)) {
+      co_return fail(Code::invalid, "{} leads to {}, and not to {}; give only paths to one LUN",
+                     name, lun->description, trial.lun.description);
+    }
+    const bool are_alike = co_await look_alike(*trial.judge, *other);
+    if (!are_alike) {
+      co_return fail(Code::invalid,
+                     "{} and {} show one serial number, but different keys or data; give only "
+                     "paths to one LUN",
+                     trial.judge->path().name(), name);
+    }
+    if (!other->path().is_connected()) co_return fail(Code::not_ready, "{} has hung up", name);
     other->path().disconnect();
-    if (!lun) co_return fail(lun.error().code, "{}: {}", other->path().name(), lun.error().message);
-    if (lun->is_same_lun(trial.lun)) continue;
-    co_return fail(Code::invalid, "{} leads to {}, and not to {}; give only paths to one LUN",
-                   other->path().name(), lun->description, trial.lun.description);
   }
   co_return ok();
 }

@@ -3,15 +3,19 @@ src/device/iscsi/name_lock.h has the rule."""
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
+from relay import Relay
 
 from known_issues import expect, known_issue
 from lab import Host
 from processes import program, wait_until
+from san import San
 
 NAME, OTHER = "iqn.2027-01.com.example:h0", "iqn.2027-01.com.example:h1"
 NAMED = ["--initiator-name", NAME]
@@ -138,6 +142,17 @@ def test_a_command_that_can_have_no_name_asks_the_daemon_or_refuses(make_lab):
     assert not actions & {"register", "register_and_ignore"} and host.counters()["fences"] == 0
 
 
+def test_the_daemon_does_not_answer_for_another_lun_with_its_serial_number(make_lab, tmp_path):
+    admitted = [f"--admit={NAME}"]
+    lab = make_lab(hosts=1, size="16G", format_options=NAMED, mount_options=NAMED,
+                   san_options={"arguments": admitted})
+    (tmp_path / "blank").mkdir()
+    shutil.copy(lab.san.directory / "lun.json", tmp_path / "blank")
+    with San(tmp_path / "blank", size="16G", arguments=admitted) as blank:
+        check = lab.atsfs("check", blank.url, *NAMED, check=False)
+    assert check.returncode != 0 and "may be a copy of its LUN" in check.stderr
+
+
 def lets_a_late_write_in_by_another_portal(make_lab, options, end):
     """With no `end` the second portal is added, and the host rejoins. Otherwise they are swapped."""
     lab = make_lab(hosts=0, cache="protected", grace="60s", stale_window="60s",
@@ -180,6 +195,28 @@ def test_nor_does_a_given_name_after_a_reboot(make_lab):
            "a fenced host's write landed")
 
 
+@known_issue("which portal group an address led to is forgotten between two lives")
+def test_nor_does_a_name_move_with_its_address(make_lab):
+    lab = make_lab(hosts=0, cache="protected", grace="60s", stale_window="60s",
+                   san_options={"portals": 2, "reservations": "port"})
+    first, second = (urlsplit(url).port for url in lab.san.urls)
+    with contextlib.closing(Relay(first)) as relay:
+        url = lab.san.urls[0].replace(f":{first}/", f":{relay.port}/")
+        host = Host("h0", url, lab.directory / "h0", ["--sessions", "1", "--workers", "0", *NAMED])
+        lab.hosts.append(host)
+        host.start()
+        peer = lab.add_host()
+        with writes_in_the_fabric(lab, host):
+            host.pause()
+            lab.san.fault("cut-off", host="h0", portal=1)
+            lab.atsfs("evict", peer.mount, "h0")
+            host.kill()
+            relay.array_port = second
+            host.start()
+            host.pause()
+            expect(not late_writes(lab), "a fenced host's write landed")
+
+
 def test_after_an_unmount_the_same_names_do_for_another_portal(make_lab):
     names = [NAME, f"{NAME}:path2", f"{NAME}:observer", f"{NAME}:observer:path2"]
     lab = make_lab(hosts=0, format_options=NAMED, san_options={
@@ -190,3 +227,25 @@ def test_after_an_unmount_the_same_names_do_for_another_portal(make_lab):
         host.start()
         wait_until(lambda: host.state()["paths"][0]["sessions"] == 2, "both sessions")
         host.stop()
+
+
+@pytest.mark.parametrize("portals", [[1], [0, 1]], ids=["changed", "added"])
+def test_so_they_do_after_a_restart(make_lab, portals):
+    names = [NAME, f"{NAME}:path2", f"{NAME}:observer", f"{NAME}:observer:path2"]
+    lab = make_lab(hosts=0, format_options=NAMED, san_options={
+        "portals": 2, "reservations": "name", "arguments": [f"--admit={name}" for name in names]})
+    host = Host("h0", lab.san.urls[0], lab.directory / "h0", ["--sessions", "2", *NAMED])
+    lab.hosts.append(host)
+    host.start()
+    wait_until(lambda: host.state()["paths"][0]["sessions"] == 2, "both sessions")
+    with subprocess.Popen(["dd", f"of={host.mount}/image", "bs=1", "conv=fsync"],
+                          stdin=subprocess.PIPE, bufsize=0) as writer:
+        writer.stdin.write(b"a")
+        wait_until(lambda: [image.stat().st_size for image in host.mount.glob("image")] == [1], "its write")
+        host.url = ",".join(lab.san.urls[portal] for portal in portals)
+        host.kill_daemon(signal.SIGUSR2)
+        host.start()
+        writer.stdin.write(b"b")
+    assert writer.returncode == 0 and (host.mount / "image").read_text() == "ab"
+    wait_until(lambda: [path["usable"] for path in host.state()["paths"]] == [True] * len(portals),
+               "every path")

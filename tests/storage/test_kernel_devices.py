@@ -174,7 +174,15 @@ def test_a_restart_resets_the_lun_if_an_observer_took_the_old_key(mounted):
     lab.add_host()  # whose key lets the observer remove its own
     host.run("echo kept > /mnt/file && sync /mnt/file")
     host.kill()
+
+    def old_keys_left():
+        return {key["key"] for key in lab.san.status()["registrations"] if key["host"] == NAME} & old_keys
+
+    old_keys = keys_so_far(lab)
     host.json("hosts", MAP)
+    assert old_keys_left()
+    assert host.attempt(f"atsfs format {MAP} --force --skip-qualify")[0] == 1
+    assert not old_keys_left()
     start = end_of_audit(lab)
     assert host.start()
     assert any(event.get("op") == "management" for event in events_since(lab, start))
@@ -376,7 +384,32 @@ def test_a_write_that_the_target_failed_is_ended_before_it_is_sent_again(mounted
     assert any(event.get("op") == "management" for event in events[:events.index(again)])
 
 
-def mounts_beside_its_frozen_twin(lab, twin, directory, name):
+def test_so_is_one_whose_daemon_was_killed_before_it_could_see_that(mounted):
+    lab, host = mounted()
+    stall = lab.san.fault("stall", host=NAME, op="write", count=1, where="inside")
+    host.run(f"{DD} if=/dev/urandom of=/mnt/disk oflag=direct conv=notrunc,fsync 2> /dev/null &")
+    lab.san.wait_until_held()
+    host.run("kill -KILL $daemon")
+    lab.san.clear(stall)
+    host.run("wait $daemon; true")
+    start = end_of_audit(lab)
+    host.start()
+    wait_until(lambda: any(event.get("op") == "management" for event in events_since(lab, start)), "a reset")
+
+
+def test_a_machine_mounts_after_its_command_was_killed(make_lab, boot):
+    lab = make_lab(hosts=0, size="16G", grace="60s", stale_window="60s", san_options={"portals": 2})
+    host = boot(lab.san.urls)
+    lab.san.fault("stall", host=NAME, op="flush")
+    host.run(f"atsfs grow {MAP} >> /tmp/tools 2>&1 & tool=$!")
+    wait_until(lambda: "atsfs-tool" in lab.atsfs("hosts", lab.url).stdout, "its slot", 120)
+    host.run("kill -KILL $tool")
+    lab.san.clear()
+    host.attempt("wait $tool")
+    assert host.start(or_until='grep -q "joined in slot" /tmp/log')
+
+
+def mounts_beside_its_frozen_twin(lab, twin, directory, name, first="true"):
     """Both guests have one iSCSI name, and open-iscsi gives them the same ISIDs."""
     twin.guest.qmp("stop")
     directory.mkdir()
@@ -387,6 +420,7 @@ def mounts_beside_its_frozen_twin(lab, twin, directory, name):
             host.log_in(url)
         host.make_map()
         keys = {key["key"] for key in lab.san.status()["registrations"]}
+        host.run(f"{first} >> /tmp/tools 2>&1")
         host.run(f"atsfs mount {MAP} /mnt --host {name} --metrics off >> /tmp/log 2>&1 & daemon=$!")
 
         def has_registered():
@@ -398,6 +432,16 @@ def mounts_beside_its_frozen_twin(lab, twin, directory, name):
 
 def test_a_machine_that_the_array_takes_for_another_host_does_not_register(mounted, tmp_path):
     assert not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", "second")
+
+
+def test_nor_does_a_command_that_only_reads(mounted, tmp_path):
+    assert not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", "second", f"atsfs ls {MAP}")
+
+
+@known_issue("a command that writes cannot tell a clone from its own machine after a reboot")
+def test_nor_does_a_command_that_writes(mounted, tmp_path):
+    expect(not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", "second", f"atsfs evict {MAP} {NAME}"),
+           "its key admits the other machine's writes")
 
 
 @known_issue("a clone with the same host name too looks like a reboot")

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import sys
 from pathlib import Path
 
@@ -73,6 +74,21 @@ def test_urls_of_two_luns_are_refused_before_anything_is_changed(tmp_path, comma
             result = atsfs(*command, ",".join(urls))
             assert result.returncode == 1 and "give only paths to one LUN" in result.stderr
             assert changes(one) == changes(other) == 0
+
+
+@pytest.mark.parametrize("command", [["qualify"], ["format"], ["format", "--skip-qualify"]], ids=" ".join)
+@pytest.mark.parametrize("fencing", [[], ["--fencing", "timed", "--max-io-delay", "1s", "--new-lun"]],
+                         ids=["keys", "no keys"])
+def test_so_are_those_of_two_luns_with_one_serial_number(tmp_path, command, fencing):
+    with San(tmp_path / "used", size="1G") as used:
+        succeed("format", used.url, "--skip-qualify", *fencing)
+        before = changes(used)
+        (tmp_path / "blank").mkdir()
+        shutil.copy(used.directory / "lun.json", tmp_path / "blank")
+        with San(tmp_path / "blank", size="1G") as blank:
+            result = atsfs(*command, f"{blank.url},{used.url}")
+            assert result.returncode == 1 and "give only paths to one LUN" in result.stderr
+            assert (changes(blank), changes(used)) == (0, before)
 
 
 @pytest.mark.parametrize("fencing", [[], ["--fencing", "timed", "--max-io-delay", "1s", "--new-lun"]],

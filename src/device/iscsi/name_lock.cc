@@ -99,23 +99,47 @@ bool NameLock::has_dealt_every_bound_portal() const {
   });
 }
 
+std::vector<IscsiLogin> NameLock::misplaced(const std::vector<IscsiLogin>& sessions) const {
+  auto text = [](const Text& kept) {
+    return std::string(kept.begin(), std::ranges::find(kept, 0));
+  };
+  std::vector<IscsiLogin> logins;
+  for (size_t seat = 0; seat < std::min(sessions.size(), max_seats); ++seat) {
+    const Binding& binding = bindings_[seat];
+    if (binding.portal == 0 || binding.portal == portal_id(sessions[seat])) continue;
+    logins.push_back({.portal = text(binding.address),
+                      .target = text(binding.target),
+                      .lun = int(binding.lun),
+                      .initiator = text(binding.initiator),
+                      .session_id = binding.session_id,
+                      .seat = seat,
+                      .chap_user = text(binding.chap_user)});
+  }
+  return logins;
+}
+
 std::optional<uint64_t> NameLock::bound_session_id(size_t seat) const {
   if (bindings_.at(seat).portal == 0) return std::nullopt;
   return bindings_[seat].session_id;
 }
 
 Status NameLock::bind(size_t seat, const IscsiLogin& login) {
-  bindings_.at(seat) = {portal_id(login), login.session_id};
-  return save();
+  Binding& binding = bindings_.at(seat) = {portal_id(login), login.session_id, login.lun};
+  login.portal.copy(binding.address.data(), sizeof(Text));
+  login.target.copy(binding.target.data(), sizeof(Text));
+  login.initiator.copy(binding.initiator.data(), sizeof(Text));
+  login.chap_user.copy(binding.chap_user.data(), sizeof(Text));
+  return save(seat);
 }
 
 void NameLock::unbind(size_t seat) {
   bindings_.at(seat) = {};
-  (void)save();  // to stay bound is safe
+  (void)save(seat);  // to stay bound is safe
 }
 
-Status NameLock::save() const {
-  if (pwrite(file_.number(), &bindings_, sizeof bindings_, 0) == sizeof bindings_) return ok();
+Status NameLock::save(size_t seat) const {
+  constexpr ssize_t bytes = sizeof(Binding);
+  if (pwrite(file_.number(), &bindings_[seat], bytes, off_t(seat) * bytes) == bytes) return ok();
   return fail_with_errno(Code::io, "cannot write {}", path_);
 }
 

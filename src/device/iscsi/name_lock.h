@@ -36,6 +36,11 @@ class NameLock {
   Result<size_t> deal_another(const IscsiLogin& session, size_t place);
   bool has_dealt_every_bound_portal() const;
 
+  // The last login of each seat that is bound to another portal than that of its place in the list.
+  // It lacks the CHAP secret.
+  std::vector<IscsiLogin> misplaced(const std::vector<IscsiLogin>& sessions) const;
+  const std::string& file() const { return path_; }
+
   std::optional<uint64_t> bound_session_id(size_t seat) const;
   Status bind(size_t seat, const IscsiLogin& login);
   void unbind(size_t seat);
@@ -43,11 +48,14 @@ class NameLock {
  private:
   static constexpr size_t max_seats = 64;
 
+  using Text = std::array<char, 256>;
   struct Binding {
     uint64_t portal = 0, session_id = 0;
+    int64_t lun = 0;
+    Text address{}, target{}, initiator{}, chap_user{};
   };
 
-  Status save() const;
+  Status save(size_t seat) const;
 
   std::string path_;
   FileDescriptor file_;  // the bindings, and then the mountpoint

@@ -62,12 +62,14 @@ Task<Status> KernelPath::connect() {
   uint64_t attempt = attempt_;
   CO_TRY(co_await wait_until_drained(attempt, [this] { return lock_->try_to_take(); }));
   CO_ASSIGN(std::shared_ptr<OpenDisk> opening, co_await open(attempt));
-  if (opening->bsg && guard("ring_command_holds_a_lock")) {
+  const bool awaits_rings = !opening->bsg || guard("ring_command_holds_a_lock");
+  if (opening->bsg && awaits_rings) {
     CO_TRY(co_await wait_until_drained(attempt,
                                        [&] { return lock_->try_to_take_node(opening->bsg); }));
   }
   opening_ = opening;
-  if (lock_ && lock_->is_reset_owed()) {
+  // A reset ends nothing that the kernel has yet to send.
+  if (lock_ && lock_->is_reset_owed() && awaits_rings) {
     CO_TRY(co_await end_failed_changes(opening));
     if (attempt != attempt_) co_return no_answer();
   }

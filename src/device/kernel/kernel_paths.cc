@@ -68,7 +68,7 @@ Result<Sessions> kernel_sessions(EventLoop& loop, const std::string& device_file
   ASSIGN(const auto disks, find_kernel_disks(device_file));
   Sessions sessions;
   for (const KernelDisk& disk : disks) {
-    if (may_borrow && PathLock(disk.address).try_to_take() == false) {
+    if (may_borrow && (options.borrows_key || PathLock(disk.address).try_to_take() == false)) {
       sessions.paths.push_back(std::make_unique<KernelPath>(loop, disk, nullptr));
     }
   }

@@ -17,6 +17,7 @@ class KernelSession::Call final : public Ring::Errand, public std::enable_shared
 
   // Only SG_IO can put a command at the head of the kernel's queue.
   void start() {
+    if (is_change_ && disk->lock) disk->lock->note_change_sent();
     if (scsi::is_urgent(command)) return send_by(disk->urgent);
     if (!try_ring()) send_by(disk->ordinary);
   }
@@ -69,7 +70,10 @@ class KernelSession::Call final : public Ring::Errand, public std::enable_shared
 
   void finish(const EventLoop* running) {
     // Also if nobody waits for it any more.
-    if (is_change_ && disk->lock && request.is_left_running()) disk->lock->note_reset_owed();
+    if (is_change_ && disk->lock) {
+      if (request.is_left_running()) disk->lock->note_reset_owed();
+      disk->lock->note_change_back();
+    }
     disk.reset();
     session_->finish(*this, running);
   }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <cstring>
@@ -35,7 +36,23 @@ Result<bool> PathLock::try_to_take() {
     descriptor_ =
         FileDescriptor(open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   }
-  return try_to_lock(descriptor_, file_.native());
+  ASSIGN(const bool is_ours, try_to_lock(descriptor_, file_.native()));
+  if (is_ours && !mapping_) TRY(map_marks());
+  return is_ours;
+}
+
+Status PathLock::map_marks() {
+  const int file = descriptor_.number();
+  errno = posix_fallocate(file, 0, sizeof(Marks));
+  if (errno != 0) return fail_with_errno(Code::io, "cannot write {}", file_.native());
+  void* const place = mmap(nullptr, sizeof(Marks), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (place == MAP_FAILED) return fail_with_errno(Code::io, "cannot map {}", file_.native());
+  mapping_ = {place, [](void* mapped) { munmap(mapped, sizeof(Marks)); }};
+  Marks* const marks = static_cast<Marks*>(place);
+  if (marks->changes_in_kernel != 0) marks->is_reset_owed = true;
+  marks->changes_in_kernel = 0;
+  marks_ = marks;
+  return ok();
 }
 
 Result<bool> PathLock::try_to_take_node(FileDescriptor& bsg) {
@@ -44,20 +61,10 @@ Result<bool> PathLock::try_to_take_node(FileDescriptor& bsg) {
   return try_to_lock(bsg, "the disk's bsg node");
 }
 
-// By the file's size, which takes no space.
-void PathLock::note_reset_owed() {
-  is_reset_owed_ = true;
-  std::ignore = ftruncate(descriptor_.number(), 1);
-}
-
-void PathLock::note_reset_done() {
-  is_reset_owed_ = false;
-  std::ignore = ftruncate(descriptor_.number(), 0);
-}
-
-bool PathLock::is_reset_owed() const {
-  struct stat status;
-  return is_reset_owed_ || (fstat(descriptor_.number(), &status) == 0 && status.st_size > 0);
-}
+void PathLock::note_change_sent() { ++marks_.load()->changes_in_kernel; }
+void PathLock::note_change_back() { --marks_.load()->changes_in_kernel; }
+void PathLock::note_reset_owed() { marks_.load()->is_reset_owed = true; }
+void PathLock::note_reset_done() { marks_.load()->is_reset_owed = false; }
+bool PathLock::is_reset_owed() const { return marks_.load()->is_reset_owed; }
 
 }  // namespace atsfs

@@ -11,6 +11,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <memory>
 #include <string>
 
 #include "base/file_descriptor.h"
@@ -27,16 +28,27 @@ class PathLock {
   // The same for the second lock. `bsg` becomes a descriptor that holds it.
   Result<bool> try_to_take_node(FileDescriptor& bsg);
 
-  // A change may be running that no login will end. The lock's file remembers that for the next
-  // holder. Any thread may call these.
+  // A change may be running that no login will end: the target has failed it, or its sender died
+  // before it could see how it ended. The lock's file remembers that for the next holder. Any
+  // thread may call these.
+  void note_change_sent();
+  void note_change_back();
   void note_reset_owed();
   void note_reset_done();
   bool is_reset_owed() const;
 
  private:
+  struct Marks {
+    std::atomic<uint32_t> changes_in_kernel, is_reset_owed;
+  };
+
+  Status map_marks();
+
   std::filesystem::path file_;
   FileDescriptor descriptor_, node_;
-  std::atomic<bool> is_reset_owed_ = false;  // in case the file cannot be changed
+  Marks unshared_{};
+  std::shared_ptr<void> mapping_;
+  std::atomic<Marks*> marks_ = &unshared_;  // in the file, once the lock is ours
 };
 
 }  // namespace atsfs

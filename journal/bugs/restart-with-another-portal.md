@@ -1,0 +1,21 @@
+# A restart with another portal ended every guest
+
+A fault of [a fix](name-moves-to-another-portal.md). Fixed. Found by the tester of the fixes to sessions and the
+operator's tools.
+
+**How it showed.** With `--initiator-name`, on an array that admits only the names in use, a restart with another URL
+could not log in, and one with an added URL left that path down.
+
+**Cause.** Only an unmount freed a name. After a restart all were bound to the old portal, and the new one got a further
+`NAME:pathN`.
+
+**Fix.** The lock's file keeps each seat's whole login. A daemon that wants a seat for another portal first logs in with
+that, outlasts the old session, and frees the seat. If the old portal is dead the name stays bound, since nothing shows
+its writes to be dead, and the log names the file.
+
+**Test.** `test_so_they_do_after_a_restart`. Without the fix the daemon does not mount, or the added path stays down.
+
+**Cost.** A login for each seat that moves, and 3 s if its key has gone. While a bound portal is silent, each join waits
+5 to 10 s for it.
+
+**Attacks.** None yet.

@@ -1,0 +1,17 @@
+# `qualify` and `format` overwrote a second LUN with the same serial number
+
+P1 was broken. Fixed. Found by the tester of the fixes to sessions and the operator's tools.
+
+**How it showed.** `atsfs qualify EMPTY,OTHER` overwrote a MiB of the volume that was mounted from OTHER.
+
+**Cause.** [The URLs were compared](qualify-writes-to-the-lun-of-its-second-url.md) by INQUIRY alone.
+
+**Fix.** Every path must also show the same keys, or if there are none the same first 64 KiB. Two LUNs that are alike in
+all of that, such as two blank ones with one serial number, still pass this comparison.
+
+**Test.** `test_so_are_those_of_two_luns_with_one_serial_number`, also for `--skip-qualify`. Without the fix nothing is
+refused.
+
+**Cost.** Four more commands for each further path.
+
+**Attacks.** None yet.
