@@ -90,6 +90,7 @@ def test_a_write_that_was_lost_on_a_port_that_is_now_on_standby_is_sent_again(ca
     lab = cast.lab(hosts=0, san_options={"portals": 2, "alua": "announced"})
     standby = lab.san.fault("standby", portal=2)
     guest = cast.holder(lab.add_host().mount / "image").do(SAVE.format("A"))
+    time.sleep(3)  # for the checkpoint, so that the write which is held is the guest's
     stall = lab.san.fault("stall", op="write", where="inside")
     guest.begin(SAVE.format("B"))
     lab.san.wait_until_held()
