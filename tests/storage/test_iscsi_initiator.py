@@ -59,7 +59,7 @@ def test_chap_on_tgt(tmp_path):
         said = {name: atsfs("ls", url, "--chap-secret-file", tmp_path / name).stderr
                 for name in ("right", "wrong")}
     assert "authentication failed" in said["wrong"]
-    assert "the array rejects the command" in said["right"]  # it is in, and tgt has no APTPL
+    assert "holds no atsfs volume" in said["right"]  # so it is in, and has read
 
 
 def test_tgts_redirection_is_followed(tmp_path):
