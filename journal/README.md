@@ -140,3 +140,4 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The third independent check](reviews/third-check.md)
 - [The fourth independent check](reviews/final-check.md)
 - [The independent check with workers](reviews/check-with-workers.md)
+- [The promises, checked in January 2027](reviews/promise-check-2027-01.md)
