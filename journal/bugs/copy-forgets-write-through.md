@@ -16,4 +16,5 @@ fix the last write is lost.
 **Cost.** A new value in the used ring's flags. An older daemon takes it for a ring that another server has settled, so it serves the
 guest, but cannot tell the target of one stop from that of a later one. A guest that an older daemon saved has no such mark.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again with a Linux guest, and is gone. The test fails with the programs of c8361e0. A
+migration between an older daemon and a newer was not tried.

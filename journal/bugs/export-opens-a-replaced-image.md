@@ -14,4 +14,5 @@ started on the export got the old file. Its flushes succeeded, and all was lost 
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** The first case is gone, for a file and for a socket. A file export still refused after a restart of the daemon, with
+the reader alive.

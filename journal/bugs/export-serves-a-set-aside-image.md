@@ -18,4 +18,5 @@ Without the fix both are served.
 **Cost.** An open through an export takes one more read for each part of the image's path. `atsfs exports` shows nothing until a
 guest has tried, and for a file only the log does.
 
-**Attacks.** None yet.
+**Attacks.** The first case is gone. 14,503 opens of an export all succeeded while its image or that one's directory was renamed
+3,346 times.

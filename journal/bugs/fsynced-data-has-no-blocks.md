@@ -13,4 +13,5 @@ nothing and exited with 0.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Both first cases were run again, and tar stored the data. `stat` by name still gives no blocks while the writer is
+stalled, as it gives an old size.

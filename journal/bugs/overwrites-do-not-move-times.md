@@ -22,4 +22,6 @@ write after a set would have to wait for the inode, on workers too, and a writer
 **Cost.** A read and a compare-and-write a second for each file that is being written, four at a time on a host. A restart or a
 crash moves the times of open files that had been written, even long before. No change of format.
 
-**Attacks.** None yet.
+**Attacks.** A last write moved the time after an eviction, a restart, an unmount, a new mount of the dead host, and a check with
+`--repair`. One find: a `chown`, `chmod` or rename passes for a set time, so the open case follows those too, even in a planned
+restart.

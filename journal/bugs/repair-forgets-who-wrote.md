@@ -16,4 +16,4 @@ tenure is an old one, and the counters are 0.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and the old guest is refused. The test of the lease fails with its fix taken out.

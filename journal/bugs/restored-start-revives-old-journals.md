@@ -14,4 +14,4 @@ applied. The documents ask for a copy of sector 0 alone.
 
 **Cost.** A repair reads every slot's journal.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and none of the 40 writes was lost. Nothing else was tried.

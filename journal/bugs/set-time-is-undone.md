@@ -17,4 +17,5 @@ writer is stalled for longer, its record still comes last.
 
 **Cost.** `utimes` takes up to 2 s while another host holds the file for writing.
 
-**Attacks.** None yet.
+**Attacks.** 524 files were written and given times in eight orders, from both hosts, before and after the close. Each ended with
+the right time on both. A peer's `utimes`, `chown` and rename of a busy file succeeded across a kill of its daemon.

@@ -18,4 +18,5 @@ the fix the volume is overwritten. What stays open is `test_a_stalled_format_spa
 
 **Cost.** A few more small commands. A foreign key that appears during `qualify` ends it with an error.
 
-**Attacks.** None yet.
+**Attacks.** The first case is gone, and both tests fail with the fix taken out. Plain and forced formats still work with both
+kinds of fencing, and from timed fencing to reservations.

@@ -14,4 +14,5 @@ flushes, the next daemon served it write-back, and a power cut lost what it had 
 
 **Cost.** If the daemon dies just after the answer, that guest is served write-through until it switches again.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again with a Linux guest, which now sees the cache and keeps its fsyncs. The test fails with
+the fix taken out.

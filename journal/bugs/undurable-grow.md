@@ -16,4 +16,5 @@ flushes have no test.
 
 **Cost.** For each grow, one flush and one read on each host, and two more flushes on the grower.
 
-**Attacks.** None yet.
+**Attacks.** In the first case the peer's `grow` now waits for the stalled flush. After the power cut it succeeded, and none of
+500 blocks was lost. The test fails with the fix taken out.
