@@ -155,10 +155,15 @@ Task<Status> HostSession::within_volume(Sector sector, Task<Status> change) {
   return sector < geometry().end() ? std::move(change) : if_grown_to(sector, std::move(change));
 }
 
-// A map can name a block past the end that we know: rightly, if a peer has grown the volume.
 Task<Status> HostSession::if_grown_to(Sector sector, Task<Status> change) {
-  CO_TRY(co_await reread_superblock());
-  if (sector < geometry().end()) co_return co_await change;
+  CO_TRY(co_await require_within_volume(sector));
+  co_return co_await change;
+}
+
+// A map can name a block past the end that we know: rightly, if a peer has grown the volume.
+Task<Status> HostSession::require_within_volume(Sector sector) {
+  if (sector >= geometry().end()) CO_TRY(co_await reread_superblock());
+  if (sector < geometry().end()) co_return ok();
   co_return fail(Code::damaged,
                  "a map names sector {}, past the end of the volume; run 'atsfs check'", sector);
 }

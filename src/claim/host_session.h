@@ -91,6 +91,8 @@ class HostSession {
   Task<Status> barrier(Lane lane);
   Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
                                        const SectorBytes& desired, Lane lane);
+  // For a sector that a map names. write() and zero() see to this themselves.
+  Task<Status> require_within_volume(Sector sector);
 
   // Reads as much as can be read. The rest is marked: see is_unreadable.
   Task<Result<Bytes>> read_table(Sector first, uint64_t sectors, Lane lane);

@@ -133,7 +133,8 @@ class Device {
   virtual Status add_path(std::unique_ptr<Path> path) = 0;
   virtual Task<Status> refresh_info() = 0;  // after the LUN was enlarged
 
-  // Whole sectors, any number of them, at any alignment in memory.
+  // Whole sectors, any number of them, at any alignment in memory. A change to whole 4 KiB is sent,
+  // and sent again, in commands for whole 4 KiB, unless a later change has covered part of one.
   virtual Task<Status> read(Sector first, Buffers into, Route route) = 0;
   virtual Task<Status> write(Sector first, Buffers from, Route route, Label label = {}) = 0;
   // Like a write of zeros, by the cheapest means that this LUN can be trusted with.

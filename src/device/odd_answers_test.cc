@@ -150,6 +150,22 @@ TEST(Reconfiguring, ACacheThatIsSwitchedOnInSilenceIsFoundWithinASecond) {
   });
 }
 
+TEST(Reconfiguring, AFailedFlushOfANewCacheIsFinalAfterAGuestsCompareAndWrite) {
+  expect_guarded("patch_counts_as_unlogged", [] {
+    DeviceRig rig({.volatile_cache = false});
+    Device& device = rig.join("alpha", alpha_key);
+    const SectorBytes before{}, after{1};
+    EXPECT_EQ(rig.world.run(device.compare_and_write({5}, before, after, Lane::data)), true);
+    rig.array.reconfigure(cache_on(true));
+    SectorBytes any;
+    const iovec piece = as_iovec(any);
+    EXPECT_TRUE(rig.world.run(device.read({5}, {&piece, 1}, Lane::data)));  // for the notice
+    rig.world.run_for(10ms);
+    rig.array.inject({Effect::medium_error, {.operations = {san::Operation::flush}}, {}, 1});
+    return failed_with(rig.world.run(device.flush(Lane::data)), Code::fenced);
+  });
+}
+
 // A port that has no page on its cache.
 class TersePath final : public Path {
  public:

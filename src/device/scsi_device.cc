@@ -268,6 +268,10 @@ Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorByte
                                         lane, Order::any));
     bool won = !scsi::is_miscompare(reply);
     if (won) CO_TRY(scsi::to_status(reply, "compare and write"));
+    // A guest's data, which a cache that we have yet to hear of may hold.
+    if (lane == Lane::data && !info().volatile_cache && guard("patch_counts_as_unlogged")) {
+      ++unlogged_;
+    }
     const bool needs_flush =
         !forced && info().volatile_cache && guard("claim_without_fua_is_flushed");
     if (!needs_flush) co_return won;

@@ -1,10 +1,21 @@
 #include "map/block_io.h"
 
+#include "base/hooks.h"
+
 namespace atsfs {
 namespace {
 
 // A smaller one costs the core less to send than to pass to a worker and get back.
 constexpr uint64_t least_bytes_for_a_worker = 32 * KiB;
+// Of the host's, so that one image whose commands are stuck holds up no other.
+constexpr uint32_t max_patches_per_image = max_patches_per_host / 2;
+constexpr int max_comparisons = 8;
+
+// The whole pages of a range. What comes before them and after them lies within one page each.
+std::pair<uint64_t, uint64_t> whole_pages_of(uint64_t begin, uint64_t end) {
+  const uint64_t middle = std::min(round_up(begin, page_bytes), end);
+  return {middle, std::max(round_down(end, page_bytes), middle)};
+}
 
 bool fits_in_its_block(uint64_t offset, uint64_t length) {
   return offset % block_bytes + length <= block_bytes;
@@ -16,7 +27,9 @@ BlockIo::BlockIo(ImageContext& context, FileIndex file)
     : session_(context.session),
       label_(label_of(file)),
       share_(context.neighbours, file),
-      workers_share_(context.through_workers, file) {}
+      workers_share_(context.through_workers, file),
+      patching_(session_.runtime(), max_patches_per_image),
+      hosts_patching_(context.patching) {}
 
 ThreadId BlockIo::carrier_of(uint64_t offset, uint64_t length) const {
   const bool is_worth_it =
@@ -41,60 +54,117 @@ Task<Status> BlockIo::read(Block block, uint64_t offset, Buffers into) {
 }
 
 Task<Status> BlockIo::write(Block block, uint64_t offset, Buffers from) {
-  const Sector first = sector_of(block, offset);
-  const uint64_t length = total_bytes(from);
+  const uint64_t length = total_bytes(from), end = offset + length;
   ATSFS_ASSERT(fits_in_its_block(offset, length));
+  if (is_whole_pages(offset, length)) co_return co_await write_pages(block, offset, from);
+  const auto [middle, tail] = whole_pages_of(offset, end);
+  for (auto [at, to] : {std::pair(offset, middle), std::pair(middle, tail), std::pair(tail, end)}) {
+    if (at == to) continue;
+    const std::vector<iovec> part = slice(from, at - offset, to - at);
+    auto writing = is_whole_pages(at, to - at) ? write_pages(block, at, part)
+                                               : write_part_of_page(block, at, part);
+    CO_TRY(co_await writing);
+  }
+  co_return ok();
+}
+
+Task<Status> BlockIo::write_pages(Block block, uint64_t offset, Buffers from) {
+  const uint64_t length = total_bytes(from);
+  ATSFS_ASSERT(is_whole_pages(offset, length));
   const ThreadId carrier = carrier_of(offset, length);
   auto turn = co_await share_of(carrier).take(length);
-  Status status;
-  if (is_whole_sectors(offset, length)) {
-    status = co_await session_.write(first, from, {Lane::data, carrier}, label_);
-  } else {
-    status = co_await write_part_of_sectors(first, offset % sector_bytes, from);
-  }
+  Status status =
+      co_await session_.write(sector_of(block, offset), from, {Lane::data, carrier}, label_);
   flush_due_ = true;
+  failed_changes_ += !status;
   co_return status;
 }
 
-Task<Status> BlockIo::write_part_of_sectors(Sector first, uint64_t head, Buffers from) {
-  const uint64_t length = total_bytes(from);
-  Bytes sectors(round_up(head + length, sector_bytes));
-  const uint64_t last = sectors.size() / sector_bytes - 1;
-  if (head != 0 || last == 0) {
-    CO_TRY(co_await session_.read(first, std::span(sectors).first(sector_bytes), Lane::data));
+Task<Status> BlockIo::write_part_of_page(Block block, uint64_t offset, Buffers from) {
+  Bytes bytes(total_bytes(from));
+  ATSFS_ASSERT(offset % page_bytes + bytes.size() <= page_bytes);
+  gather(from, bytes);
+  const Sector first = sector_of(block, offset);
+  CO_TRY(co_await session_.require_within_volume(first));
+  CO_TRY(co_await flush_failed_changes());
+  auto permit = co_await patching_.acquire();
+  auto hosts_permit = co_await hosts_patching_.acquire();
+  auto turn = co_await share_.take(bytes.size());
+
+  uint64_t head = offset % sector_bytes;
+  Bytes sectors(round_up(head + bytes.size(), sector_bytes));
+  CO_TRY(co_await session_.read(first, sectors, Lane::data));
+  std::span<const uint8_t> rest = bytes;
+  for (uint64_t index = 0; !rest.empty(); ++index, head = 0) {
+    const auto part = rest.first(std::min(rest.size(), sector_bytes - head));
+    SectorBytes found;
+    std::ranges::copy(sector_at(sectors, index), found.begin());
+    const Status status = co_await patch_sector(first + index, found, head, part);
+    flush_due_ = true;
+    CO_TRY(status);
+    rest = rest.subspan(part.size());
   }
-  if (last > 0 && (head + length) % sector_bytes != 0) {
-    CO_TRY(co_await session_.read(first + last, std::span(sectors).last(sector_bytes), Lane::data));
+  co_return ok();
+}
+
+// Only a comparison that wins ends this, even if the sector seems to have the bytes already. So a
+// misread is never written back, and never passes for the write. After a lost reply the next
+// comparison changes nothing, and so wins however often it is sent.
+Task<Status> BlockIo::patch_sector(Sector sector, SectorBytes found, uint64_t head,
+                                   std::span<const uint8_t> bytes) {
+  for (int comparison = 0; comparison < max_comparisons; ++comparison) {
+    SectorBytes desired = found;
+    std::ranges::copy(bytes, desired.begin() + head);
+    if (!guard("part_of_a_page_is_compared")) {
+      co_return co_await session_.write(sector, desired, Lane::data, label_);
+    }
+    CO_ASSIGN(const bool won,
+              co_await session_.compare_and_write(sector, found, desired, Lane::data));
+    if (won || !guard("patch_ends_only_by_winning")) co_return ok();
+    reached("patch_miscompared");
+    CO_TRY(co_await session_.read(sector, found, Lane::data));
   }
-  gather(from, std::span(sectors).subspan(head, length));
-  co_return co_await session_.write(first, sectors, Lane::data, label_);
+  co_return fail(Code::io, "sector {} is never as it was just read; check the array", sector);
+}
+
+// The device flushes the writes that it has acknowledged before a compare-and-write. One that has
+// failed may be in the array's cache too, where a power cut would make it ruin its page.
+Task<Status> BlockIo::flush_failed_changes() {
+  const uint64_t failed = failed_changes_;
+  if (failed == failed_and_flushed_ || !guard("patch_flushes_failed_writes")) co_return ok();
+  CO_TRY(co_await session_.barrier(Lane::data));
+  failed_and_flushed_ = std::max(failed_and_flushed_, failed);
+  co_return ok();
 }
 
 Task<Status> BlockIo::zero(Block block, uint64_t begin, uint64_t end) {
   ATSFS_ASSERT(begin < end && fits_in_its_block(begin, end - begin));
-  const uint64_t middle = std::min(round_up(begin, sector_bytes), end);
-  const uint64_t tail = std::max(round_down(end, sector_bytes), middle);
-  static constexpr SectorBytes zeros{};
+  const auto [middle, tail] = whole_pages_of(begin, end);
+  static constexpr std::array<uint8_t, page_bytes> zeros{};
   for (auto [from, to] : {std::pair(begin, middle), std::pair(tail, end)}) {
     const iovec edge = as_iovec(std::span(zeros).first(to - from));
-    if (from < to) CO_TRY(co_await write(block, from, {&edge, 1}));
+    if (from < to) CO_TRY(co_await write_part_of_page(block, from, {&edge, 1}));
   }
   if (middle == tail) co_return ok();
   const Extent extent{sector_of(block, middle), (tail - middle) / sector_bytes};
-  co_return co_await zero_sectors({&extent, 1});
+  co_return co_await zero_pages({&extent, 1});
 }
 
 Task<Status> BlockIo::zero(std::span<const Block> blocks) {
   if (blocks.empty()) co_return ok();
   std::vector<Extent> extents;
   for (Block block : blocks) extents.push_back({first_sector(block), block_sectors});
-  co_return co_await zero_sectors(extents);
+  co_return co_await zero_pages(extents);
 }
 
-Task<Status> BlockIo::zero_sectors(std::span<const Extent> extents) {
+Task<Status> BlockIo::zero_pages(std::span<const Extent> extents) {
+  for (const Extent& extent : extents) {
+    ATSFS_ASSERT((extent.first.value | extent.sectors) % page_sectors == 0);
+  }
   auto turn = co_await share_.take(0);
   Status status = co_await session_.zero(extents, Lane::data, label_);
   flush_due_ = true;
+  failed_changes_ += !status;
   co_return status;
 }
 

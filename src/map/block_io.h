@@ -1,7 +1,13 @@
-// One image's commands to its data blocks: any bytes within a block, as whole sectors.
+// One image's commands to its data blocks: any bytes within a block.
 //
-// Offsets are the file's; only their part within a block counts. The caller has locked the sectors,
+// Offsets are the file's; only their part within a block counts. The caller has locked the pages,
 // exclusively if it changes part of one.
+//
+// Invariants:
+// - A plain write or zeroing covers whole pages. One that is cut off can ruin every physical sector
+//   that it touches, and must not take bytes with it that nobody asked to change.
+// - Part of a page is changed by compare-and-write, a sector at a time, which harms no neighbour.
+//   No earlier write of that page is then left in the array's cache, or can be sent again.
 #pragma once
 
 #include "map/context.h"
@@ -10,6 +16,10 @@ namespace atsfs {
 
 inline bool is_whole_sectors(uint64_t offset, uint64_t length) {
   return (offset | length) % sector_bytes == 0;
+}
+
+inline bool is_whole_pages(uint64_t offset, uint64_t length) {
+  return (offset | length) % page_bytes == 0;
 }
 
 inline Sector sector_of(Block block, uint64_t offset) {
@@ -39,13 +49,21 @@ class BlockIo {
  private:
   ThreadId carrier_of(uint64_t offset, uint64_t length) const;
   FairShare& share_of(ThreadId carrier) { return carrier == the_core ? share_ : workers_share_; }
-  Task<Status> write_part_of_sectors(Sector first, uint64_t head, Buffers from);
-  Task<Status> zero_sectors(std::span<const Extent> extents);
+  Task<Status> write_pages(Block block, uint64_t offset, Buffers from);
+  Task<Status> write_part_of_page(Block block, uint64_t offset, Buffers from);
+  // Puts `bytes` at `head` in a sector that was last seen to hold `found`.
+  Task<Status> patch_sector(Sector sector, SectorBytes found, uint64_t head,
+                            std::span<const uint8_t> bytes);
+  Task<Status> flush_failed_changes();
+  Task<Status> zero_pages(std::span<const Extent> extents);
 
   HostSession& session_;
   const Label label_;
   FairShare share_, workers_share_;
+  Semaphore patching_;
+  Semaphore& hosts_patching_;
   ThreadId thread_;
+  uint64_t failed_changes_ = 0, failed_and_flushed_ = 0;
   bool flush_due_ = false;
 };
 

@@ -144,9 +144,9 @@ Task<Status> Content::retry_while_starved(LogicalBlock logical, Starved& starved
 
 Task<Status> Content::write_what_fits(uint64_t offset, Buffers from, Starved& starved) {
   const uint64_t length = total_bytes(from);
-  const uint64_t begin = round_down(offset, sector_bytes);
-  const uint64_t end = round_up(offset + length, sector_bytes);
-  const bool shares = is_whole_sectors(offset, length) || !guard("partial_sector_is_exclusive");
+  const uint64_t begin = round_down(offset, page_bytes);
+  const uint64_t end = round_up(offset + length, page_bytes);
+  const bool shares = is_whole_pages(offset, length) || !guard("partial_page_is_exclusive");
   auto locking = shares ? ranges_.shared(begin, end) : ranges_.exclusive(begin, end);
   auto ticket = co_await locking;
   CO_TRY(check_extension(offset + length));

@@ -121,8 +121,8 @@ Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end) {
         partial ? logical + 1
                 : std::min({logical + blocks_per_zeroing, page_end(logical), block_at(end)});
     const uint64_t step_end = std::min(end, offset_of(stop));
-    auto ticket = co_await ranges_.exclusive(round_down(begin, sector_bytes),
-                                             round_up(step_end, sector_bytes));
+    auto ticket =
+        co_await ranges_.exclusive(round_down(begin, page_bytes), round_up(step_end, page_bytes));
     if (partial) {
       CO_TRY(co_await zero_part_of_block(begin, step_end));
     } else {
@@ -139,7 +139,7 @@ Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end) {
   co_return ok();
 }
 
-// The caller has the sectors locked.
+// The caller has the pages locked.
 Task<Status> Content::zero_part_of_block(uint64_t begin, uint64_t end) {
   if (begin >= end) co_return ok();
   CO_TRY(co_await map_->load(block_at(begin)));

@@ -18,6 +18,10 @@ inline std::deque<Neighbours> neighbours_on_workers(Device& device) {
   return each;
 }
 
+// Writes to part of a page that a host has under way, each with one command in flight. An array may
+// run its compare-and-writes one at a time, and heartbeats and claims are among them.
+inline constexpr uint32_t max_patches_per_host = 8;
+
 struct ImageContext : LeaseContext {
   Journal& journal;
   Pool& pool;
@@ -27,6 +31,7 @@ struct ImageContext : LeaseContext {
   Neighbours through_workers{session.runtime(), std::max<size_t>(session.device().workers(), 1)};
   std::deque<Neighbours> on_workers = neighbours_on_workers(session.device());
   Semaphore reading_ahead{session.runtime()};
+  Semaphore patching{session.runtime(), max_patches_per_host};
   Lineage lineage;             // known once it has joined
   bool records_times = false;  // see names/attributes.h
   uint64_t first_writes = 0, blocks_freed = 0;

@@ -87,7 +87,8 @@ Task<Served> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
   const uint64_t length = total_bytes(from), end = offset + length;
   const bool may_write =
       reach_ == Reach::reads_and_writes || !guard("worker_writes_need_the_lease");
-  const Entry entry = may_write && is_plain(offset, length) ? enter(worker) : nullptr;
+  const bool is_whole = is_whole_pages(offset, length) || !guard("worker_writes_whole_pages");
+  const Entry entry = may_write && is_whole && is_plain(offset, length) ? enter(worker) : nullptr;
   if (!entry || !channel(worker).takes_writes(std::min(length, block_bytes))) {
     co_return Served{declined};
   }

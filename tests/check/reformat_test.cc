@@ -86,7 +86,7 @@ TEST_P(Reformat, OutlastsTheWritesOfHostsWhoseSlotsAreZerosToo) {
   for (bool force : {true, false}) {
     sim::SimulatedCluster cluster(options_for(GetParam(), true));
     const auto image = must(cluster.run(cluster.volume(0).create_unnamed({}))).handle;
-    const Bytes data(sector_bytes, 1);
+    const Bytes data(page_bytes, 1);
     const iovec buffer = as_iovec(data);
     must(cluster.run(image->write(0, {&buffer, 1})));
     const san::Scope writes{.host = "h0", .operations = {san::Operation::write}};
@@ -112,7 +112,7 @@ TEST(ReformatForTimedFencing, OutlastsTheWritesThatAReservationKeptOut) {
     before.hosts = 2;
     sim::SimulatedCluster cluster(before);
     const auto image = must(cluster.run(cluster.volume(0).create_unnamed({}))).handle;
-    const Bytes data(sector_bytes, 1);
+    const Bytes data(page_bytes, 1);
     const iovec buffer = as_iovec(data);
     must(cluster.run(image->write(0, {&buffer, 1})));
     const san::Scope writes{.host = "h0", .operations = {san::Operation::write}};

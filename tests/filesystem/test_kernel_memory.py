@@ -241,7 +241,7 @@ def test_a_slow_stat_does_not_give_the_kernel_a_size_from_before_the_lease(lab, 
         os.truncate(file, 8)
         set_lock(other, fcntl.F_RDLCK, 101)
         # The kernel would drop the answer if this ended first.
-        writes = lab.san.fault("stall", host=host.name, op="write", where="reply",
+        writes = lab.san.fault("stall", host=host.name, op="compare_and_write", where="reply",
                                sectors=f"{last_copy + 8}+{2**30}")
         write = threads.submit(call, "write", "uring", 0, "XX")
         lab.san.wait_until_held(3)

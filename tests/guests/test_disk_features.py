@@ -206,7 +206,7 @@ def test_write_through_guest_loses_nothing_without_a_flush_even_after_migrating(
     assert source.run("cat /sys/block/vda/cache_type") == "write back"
     source.run("echo 'write through' >/sys/block/vda/cache_type")
     source.migrate_to(target)
-    target.run("echo precious | dd of=/dev/vda bs=512 conv=sync oflag=direct")
+    target.run("echo precious | dd of=/dev/vda bs=4k conv=sync oflag=direct")
     second.kill()
     fleet.lab.san.fault("power-cut", lose="everything")
     target.kill()
@@ -219,7 +219,7 @@ def test_write_through_outlives_a_restart_in_which_the_array_fails_reads(make_fl
     host, san = fleet.lab.hosts[0], fleet.lab.san
     fleet.create_image(VHOST)
     machine = fleet.wake(host, VHOST)
-    machine.run("echo earlier | dd of=/dev/vda bs=512 conv=sync oflag=direct")
+    machine.run("echo earlier | dd of=/dev/vda bs=4k conv=sync oflag=direct")
     machine.run("echo 'write through' >/sys/block/vda/cache_type")
     notes = fleet.lab.json("inspect", host.mount, "xattrs", "/disk")["records"]
     machine.process.send_signal(signal.SIGSTOP)  # so that it reconnects into the fault
@@ -227,7 +227,7 @@ def test_write_through_outlives_a_restart_in_which_the_array_fails_reads(make_fl
     fault = san.fault("medium-error", host=host.name, op="read",
                       sectors=f"{notes[0]['sector']}+{len(notes)}")
     machine.process.send_signal(signal.SIGCONT)
-    machine.run("echo precious | dd of=/dev/vda bs=512 conv=sync oflag=direct")
+    machine.run("echo precious | dd of=/dev/vda bs=4k conv=sync oflag=direct")
     host.kill()
     san.clear(fault)
     san.fault("power-cut", lose="everything")
@@ -251,9 +251,9 @@ def test_write_through_guest_loses_nothing_beside_a_copy_of_its_disk(make_fleet,
     restored = fleet.launch(host, VHOST, "copy", ["-incoming", f"exec:cat {saved}"])
     restored.wait_for_migration("completed")
     assert restored.run("cat /sys/block/vda/queue/write_cache") == "write through"
-    restored.run("echo earlier | dd of=/dev/vda bs=512 conv=sync,fsync")
+    restored.run("echo earlier | dd of=/dev/vda bs=4k conv=sync,fsync")
     wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
-    restored.run("echo precious | dd of=/dev/vda bs=512 conv=sync,fsync")
+    restored.run("echo precious | dd of=/dev/vda bs=4k conv=sync,fsync")
     host.kill()
     fleet.lab.san.fault("power-cut", lose="everything")
     restored.kill()

@@ -10,7 +10,7 @@ import pytest
 from machines import IO_ERROR, MOUNT, VHOST
 from processes import wait_until
 
-WRITE = "echo unflushed | dd of=/dev/vda bs=512 conv=sync oflag=direct"
+WRITE = "echo unflushed | dd of=/dev/vda bs=4k conv=sync oflag=direct"
 FLUSH = "sync /dev/vda"
 SILENT = {"no_login_attention": True}  # as Linux LIO is
 

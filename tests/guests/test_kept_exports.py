@@ -83,7 +83,7 @@ def test_the_daemon_dies_within_a_hand_over(make_fleet, step):
     source.run(READ)
     source.qmp("stop")  # so that its target needs the note that the hand-over leaves
     source.qmp("cont")
-    source.run("echo before | dd of=/dev/vda bs=512 conv=sync,fsync oflag=direct")
+    source.run("echo before | dd of=/dev/vda bs=4k conv=sync,fsync oflag=direct")
     records = list((source.host.run_directory / "exports").glob("*.json"))
     record, = (path for path in records if json.loads(path.read_text())["socket"] == str(source.socket))
     san = fleet.lab.san

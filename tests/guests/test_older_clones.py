@@ -10,7 +10,7 @@ import pytest
 from machines import VHOST
 from processes import wait_until
 
-WRITE = "echo {} | dd of=/dev/vda bs=512 conv=sync oflag=direct"
+WRITE = "echo {} | dd of=/dev/vda bs=4k conv=sync oflag=direct"
 FLUSH = "sync /dev/vda"
 HEARTBEAT = 1.0
 USES = ["unused", "taken over", "reused"]

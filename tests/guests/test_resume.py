@@ -15,7 +15,7 @@ from processes import wait_until
 
 STOPPING = Disk("drive", stops=True)
 STALE_WINDOW = "3s"
-WRITE = "echo {} | dd of=/dev/vda bs=512 conv=sync oflag=direct"
+WRITE = "echo {} | dd of=/dev/vda bs=4k conv=sync oflag=direct"
 FLUSH = "sync /dev/vda"
 CACHE = "echo '{}' >/sys/block/vda/cache_type"
 

@@ -89,7 +89,7 @@ void Stage::close(CheckedFile& file) {
 
 void Stage::populate(CheckedFile& file, uint64_t first_block, uint64_t blocks) {
   for (uint64_t block = first_block; block < first_block + blocks; ++block) {
-    must(file.write(block * block_bytes, 2 * KiB));
+    must(file.write(block * block_bytes, 2 * page_bytes));
   }
   must(file.sync());
 }

@@ -39,7 +39,7 @@ class Stage {
   CheckedFile& create(size_t host, std::string name);
   CheckedFile& open(size_t host, std::string name);
   void close(CheckedFile& file);
-  // Writes a little into each of so many blocks, and syncs.
+  // Writes two pages into each of so many blocks, and syncs.
   void populate(CheckedFile& file, uint64_t first_block, uint64_t blocks);
 
   // Ends all faults, and runs the calm phase.

@@ -34,6 +34,7 @@ void KnownLun::adopt(LunTraits traits) {
   if (traits.sectors == 0) traits.sectors = traits_.sectors;
   // A cache that has been seen once may hold our writes still.
   if (!traits.write_cache || traits_.write_cache == true) traits.write_cache = traits_.write_cache;
+  if (guard("commands_are_cut_between_pages")) traits.round_limits_to_pages();
   traits_ = traits;
 
   info_.sectors = traits_.sectors;

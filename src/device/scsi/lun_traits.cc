@@ -99,6 +99,15 @@ void LunTraits::apply_caching(std::span<const uint8_t> mode) {
   }
 }
 
+void LunTraits::round_limits_to_pages() {
+  constexpr uint64_t page = 4 * KiB / sector_bytes;
+  if (max_write_same_sectors < page) zeroing = Zeroing::plain_writes;
+  // If it takes less than a page, it rejects every write of metadata too.
+  max_transfer_sectors = std::max(round_down(max_transfer_sectors, page), page);
+  max_write_same_sectors = std::max(round_down(max_write_same_sectors, page), page);
+  max_unmap_sectors = round_down(max_unmap_sectors, page);
+}
+
 bool LunTraits::lower_after_transfer(uint64_t rejected_sectors) {
   const bool can_be_split =
       rejected_sectors * sector_bytes > min_transfer_bytes && guard("rejected_transfer_is_split");

@@ -30,6 +30,8 @@ struct LunIdentity {
 struct LunTraits {
   bool takes_unmap() const { return max_unmap_sectors > 0 && max_unmap_extents > 0; }
   void apply_caching(std::span<const uint8_t> mode);  // what MODE SENSE gave
+  // So that a request for whole physical sectors is not cut within one.
+  void round_limits_to_pages();
   // A LUN need not state its limits, and can change them. So after it has rejected a command, these
   // ask for less. They return false if there is no less to ask for.
   bool lower_after_transfer(uint64_t rejected_sectors);

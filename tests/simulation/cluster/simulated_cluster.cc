@@ -12,6 +12,18 @@ void require_setup(const Status& status, std::string_view step) {
   if (!status) report_broken("progress", fmt::format("{}: {}", step, status.error().message));
 }
 
+// Whenever such a command is cut off, the array may ruin the rest of the physical sector.
+void require_whole_pages(const Life& sender, const san::CommandView& command) {
+  using enum san::Operation;
+  const san::Operation operation = command.operation;
+  if (operation != write && operation != write_same && operation != unmap) return;
+  for (san::SectorRange range : command.ranges) {
+    require((range.first | range.count) % page_sectors == 0, "P1",
+            "a {} of {} for {} sectors at {} covers part of a physical sector", name_of(operation),
+            sender.fate.name, range.count, range.first);
+  }
+}
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(ClusterOptions options)
@@ -41,6 +53,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
   array_.audit([this](const san::AuditEvent& event) { observe(event); });
   array_.intercept([this](const san::CommandView& command) {
     Life* sender = sender_of(command.session, command.nexus);
+    if (sender) require_whole_pages(*sender, command);
     return sender && intercept ? intercept(*sender, command) : san::Treatment{};
   });
   format();

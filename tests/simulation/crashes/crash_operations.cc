@@ -22,7 +22,8 @@ void settle(Stage& stage) { stage.cluster.run_for(stage.window()); }
 
 Task<Status> grow(CheckedFile& file, uint64_t first_block, uint64_t blocks) {
   for (uint64_t block = first_block; block < first_block + blocks; ++block) {
-    CO_TRY(co_await file.write(block * block_bytes + 100, 2 * KiB));
+    // Part of one page, and all of the next.
+    CO_TRY(co_await file.write(block * block_bytes + page_bytes - 100, 100 + page_bytes));
   }
   co_return co_await file.sync();
 }

@@ -38,8 +38,8 @@ class HostWithFiles : public Stage {
     CheckedFile& locker = create(home, "locked");
     must(lock(home, locker.handle(), table));
     cluster.run_for(2s);
-    must(image.write(5 * block_bytes, 2 * KiB));
-    must(unlinked.write(block_bytes, KiB));
+    must(image.write(5 * block_bytes, 2 * page_bytes));
+    must(unlinked.write(block_bytes, page_bytes));
 
     written = image.id();
     read = must(cluster.volume(home).lookup(root_directory, "base")).id;
@@ -88,7 +88,7 @@ class HostWithFiles : public Stage {
     cluster.run(volume.end_adoption());
     for (const SharedFile& file : {image, unlinked}) {
       must(file->verify(), "P1");
-      must(file->write(7 * block_bytes, KiB));
+      must(file->write(7 * block_bytes, page_bytes));
     }
     require(image->handle().write_mark() == mark, "P4",
             "a migration's target would take a restart for another writer");
@@ -236,7 +236,7 @@ SCENARIO(a_restart_with_every_slot_taken_keeps_only_what_is_open) {
   stage.kill();
   stage.mount(home);
   stage.cluster.run_for(stage.window() / 4);
-  stage.must(stage.open(peer, "forgotten").write(0, KiB), "P5");
+  stage.must(stage.open(peer, "forgotten").write(0, page_bytes), "P5");
   stage.carry_on();
   stage.end();
 }
@@ -317,7 +317,8 @@ SCENARIO(what_nobody_reopens_is_given_back) {
   stage.table->drop_opening({1});
   stage.mount(home);
   stage.cluster.run(stage.cluster.volume(home).end_adoption());
-  for (const char* name : {"image", "base"}) stage.must(stage.open(peer, name).write(0, KiB), "P5");
+  for (const char* name : {"image", "base"})
+    stage.must(stage.open(peer, name).write(0, page_bytes), "P5");
   require(stage.must(
               stage.lock(peer, stage.open(peer, "locked").handle(), std::make_shared<ByteLocks>())),
           "lock release", "a lock that nobody holds outlived a restart");
@@ -330,10 +331,10 @@ SCENARIO(an_adopted_lease_can_be_handed_off_before_the_adoption_ends) {
   stage.kill();
   stage.mount(home);
   CheckedFile& wanted = stage.open(peer, "image");
-  require(failed_with(stage.cluster.run(wanted.write(0, KiB)), Code::busy), "P4",
+  require(failed_with(stage.cluster.run(wanted.write(0, page_bytes)), Code::busy), "P4",
           "an adopted lease was not held");
   stage.must(stage.client(home).handoff(stage.written, "h1", HandoffMode::release));
-  stage.must(wanted.write(0, KiB), "P4");
+  stage.must(wanted.write(0, page_bytes), "P4");
   stage.must(wanted.verify(), "P1");
   stage.referee.check_carried(dead, stage.life(home), stage.written);
   stage.end();
@@ -348,7 +349,7 @@ SCENARIO(nothing_is_adopted_once_a_write_may_be_lost) {
   require(!volume.adopted(stage.written).writer && !volume.adopted(stage.locked).locks &&
               stage.table->size() == 0,
           "P1", "a guest was to go on although its writes may be lost");
-  stage.must(stage.open(peer, "image").write(0, KiB), "P5");
+  stage.must(stage.open(peer, "image").write(0, page_bytes), "P5");
   stage.end();
 }
 

@@ -48,7 +48,7 @@ SCENARIO(a_host_replaces_its_stuck_connections_within_the_grace) {
                       {.effect = san::Effect::hold_connection,
                        .scope = {.newest_session = stage.cluster.array().newest_session()},
                        .duration = 40s});
-  const auto& written = stage.begin(image.write(block_bytes, KiB));
+  const auto& written = stage.begin(image.write(block_bytes, page_bytes));
   require(longest_silence(stage, 1, 20s) < default_grace * 2 / 3 && written && *written, "progress",
           "a stuck connection was kept");
   stage.finish();

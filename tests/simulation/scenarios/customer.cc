@@ -18,8 +18,8 @@ void stall_with_writes_queued(uint64_t seed, bool rejoins_first) {
   stage.populate(old_handle, 0, 2);
 
   stage.faults.stall(victim, seed % 2 ? hold_inside : hold_in_fabric, 90s);
-  const auto& overwrite = stage.begin(old_handle.write(0, 2 * KiB));
-  const auto& first_write = stage.begin(old_handle.write(2 * block_bytes, 2 * KiB));
+  const auto& overwrite = stage.begin(old_handle.write(0, 2 * page_bytes));
+  const auto& first_write = stage.begin(old_handle.write(2 * block_bytes, 2 * page_bytes));
   stage.wait_for_recovery(victim);
   CheckedFile& image = stage.open(1, "image");
   stage.populate(image, 0, 60);
@@ -47,7 +47,7 @@ SCENARIO(all_hosts_stall_and_nobody_is_evicted) {
                                   {.host = stage.cluster.machine(host).name},
                                   102s - host * 4s});
   }
-  const auto& written = stage.begin(image.write(0, KiB));
+  const auto& written = stage.begin(image.write(0, page_bytes));
   stage.cluster.run_for(2min);
   require(written && *written, "P8", "a write failed in a stall of all hosts");
   stage.finish();
@@ -55,7 +55,7 @@ SCENARIO(all_hosts_stall_and_nobody_is_evicted) {
 
 Task<Status> grow(CheckedFile& image, uint64_t blocks) {
   for (uint64_t block = 0; block < blocks; ++block) {
-    CO_TRY(co_await image.write(block * block_bytes, KiB));
+    CO_TRY(co_await image.write(block * block_bytes, page_bytes));
     CO_TRY(co_await image.sync());
   }
   co_return ok();

@@ -29,7 +29,7 @@ SCENARIO(a_host_that_nobody_needs_outlives_90_seconds) {
     stage.shift_phase();
     stage.populate(image, 0, 1);
     stage.faults.hinder(stage.victim, {.effect = effect, .duration = 90s});
-    const auto& written = stage.begin(image.write(block_bytes, KiB));
+    const auto& written = stage.begin(image.write(block_bytes, page_bytes));
     const auto& read = stage.begin(stage.open(1, "image").read(0, KiB));
 
     stage.cluster.run_for(30s);
@@ -78,9 +78,9 @@ SCENARIO(a_silent_writer_holds_up_no_read) {
     stage.populate(held, 3, 1);
     stage.cluster.run_for(2s);
     const uint64_t offset = (change == first_write ? 2 : change == discard ? 1 : 3) * block_bytes;
-    if (change == first_write) stage.must(held.write(offset, KiB));
+    if (change == first_write) stage.must(held.write(offset, page_bytes));
     if (change == discard) stage.must(held.zero(offset, block_bytes, ZeroMode::punch, true));
-    if (change == growth) stage.must(held.write(offset, 8 * KiB));
+    if (change == growth) stage.must(held.write(offset, 8 * page_bytes));
     if (change == shrinking) stage.must(held.truncate(offset + KiB));
     stage.must(held.sync());
     const uint64_t size = held.handle().size();
@@ -93,7 +93,7 @@ SCENARIO(a_silent_writer_holds_up_no_read) {
                 stage.must(stage.client(1).lookup(in_root("image"))).size == size,
             "P1", "the size before the lock is not the one that was fsynced");
     stage.must(image.read(0, 4 * KiB));
-    stage.must(image.read(offset, change == growth ? 4 * KiB : 2 * KiB));
+    stage.must(image.read(offset, (change == growth ? 4 : 2) * page_bytes));
     stage.must(image.seek_data(block_bytes));
     stage.must(image.seek_hole(block_bytes));
     require(stage.now() < asked + 1s, "P5", "a read waited for the window");
@@ -109,12 +109,12 @@ SCENARIO(a_request_refused_before_the_grace_leaves_no_need) {
   stage.shift_phase();
   stage.faults.stall(stage.victim, hold_in_fabric, 90s);
   stage.cluster.run_for(9s);
-  require(!stage.cluster.run(stage.open(1, "image").write(0, KiB)) &&
+  require(!stage.cluster.run(stage.open(1, "image").write(0, page_bytes)) &&
               !stage.cluster.run(rival.lock(whole_file)),
           "P4", "a request was granted in the grace");
   stage.cluster.run_for(90s);
   require(!stage.victim.fate.deposed.has_come(), "P8", "a refused request took a host over");
-  stage.must(image.write(0, KiB));
+  stage.must(image.write(0, page_bytes));
   stage.finish();
 }
 
@@ -136,7 +136,8 @@ SCENARIO(whoever_needs_an_image_has_it_after_the_grace) {
       worst = std::max(worst, stage.require_served(asked, [&] {
         if (need == qemus_lock) return image.set_access(Access::exclusive);
         if (need == truncate) return image.truncate(KiB);
-        return need == unlink ? stage.client(1).unlink(in_root("image")) : image.write(0, KiB);
+        return need == unlink ? stage.client(1).unlink(in_root("image"))
+                              : image.write(0, page_bytes);
       }));
       stage.finish();
     }
@@ -288,9 +289,10 @@ SCENARIO(a_need_evicts_nobody_after_a_stall_of_all) {
         {hold_in_fabric, {.host = stage.cluster.machine(host).name}, host ? 90s : 104s});
   }
   for (const Duration end = stage.now() + 110s; stage.now() < end;) {
-    require(!stage.cluster.run(wanted.write(0, KiB)), "P8", "a stall of all cost a host its image");
+    require(!stage.cluster.run(wanted.write(0, page_bytes)), "P8",
+            "a stall of all cost a host its image");
   }
-  stage.must(image.write(0, KiB), "P8");
+  stage.must(image.write(0, page_bytes), "P8");
   stage.finish();
 }
 

@@ -21,7 +21,8 @@ ClusterOptions slowly_zeroing(uint64_t seed, Duration per_mib) {
 void soil_and_mount(Stage& stage) {
   const Geometry& geometry = stage.cluster.geometry();
   for (uint32_t block = 0; block < geometry.data_blocks(); ++block) {
-    stage.cluster.array().poke(first_sector(geometry.first_data_block + block), Bytes(KiB, 0xEE));
+    stage.cluster.array().poke(first_sector(geometry.first_data_block + block),
+                               Bytes(3 * page_bytes, 0xEE));
   }
   for (size_t host : {0, 1}) stage.mount(host);
 }
@@ -40,7 +41,7 @@ SCENARIO(a_late_zeroing_wipes_nothing) {
       });
   std::vector<const std::optional<Status>*> outcomes;
   for (uint64_t block = 0; block < 48; ++block) {
-    outcomes.push_back(&stage.begin(image.write(block * block_bytes + sector_bytes, KiB)));
+    outcomes.push_back(&stage.begin(image.write(block * block_bytes + page_bytes, page_bytes)));
   }
   for (const auto* outcome : outcomes) {
     stage.wait_until([&] { return outcome->has_value(); }, "every write has a block");

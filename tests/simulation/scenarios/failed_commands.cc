@@ -39,7 +39,7 @@ SCENARIO(half_a_zeroing_does_not_outlive_the_region) {
     stage.must(full.zero(block * block_bytes, block_bytes, ZeroMode::punch, true));
   }
   stage.cluster.run_for(stage.window());
-  must_fail(stage, full.write(0, KiB));
+  must_fail(stage, full.write(0, page_bytes));
 
   stage.populate(image, 0, 2);
   reconnect(stage, stage.life(0));
@@ -49,16 +49,24 @@ SCENARIO(half_a_zeroing_does_not_outlive_the_region) {
 }
 
 SCENARIO(half_a_scrub_does_not_outlive_the_lease) {
-  Stage stage(small_cluster(seed, 2));
+  ClusterOptions options = small_cluster(seed, 2);
+  options.array.write_same_limit = 256 * KiB;
+  Stage stage(options);
   CheckedFile& first = stage.create(0, "image");
   stage.populate(first, 0, 1);
-  stage.faults.fail_commands(
-      {medium_error, {.operations = {Operation::unmap, Operation::write_same}}});
+  stage.referee.note_failing_commands();
+  stage.cluster.intercept = [](Life&, const san::CommandView& command) {
+    const bool zeroes =
+        command.operation == Operation::unmap || command.operation == Operation::write_same;
+    const bool fails = zeroes && command.ranges.front().first % block_sectors != page_sectors;
+    return fails ? san::Treatment{medium_error} : san::Treatment{};
+  };
   must_fail(stage, first.truncate(100));
   stage.close(first);
   CheckedFile& second = stage.open(1, "image");
-  must_fail(stage, second.write(0, KiB));
+  must_fail(stage, second.write(0, page_bytes));
   stage.close(second);
+  stage.cluster.intercept = nullptr;
   stage.faults.heal();
 
   CheckedFile& third = stage.open(0, "image");
@@ -148,7 +156,7 @@ SCENARIO(a_lease_won_unawares_is_given_back) {
     hide_next_claim(stage, {stage.cluster.geometry().lease(image.id().index).value, 1});
     must_fail(stage, image.set_access(access));
     stop_hiding(stage);
-    stage.must(stage.open(1, "image").write(0, KiB));
+    stage.must(stage.open(1, "image").write(0, page_bytes));
     stage.finish();
   }
 }
@@ -178,7 +186,7 @@ SCENARIO(a_lease_won_behind_a_miscompare_is_given_back) {
   stage.wait_until([&] { return locked.has_value(); }, "the lock has returned");
   require(!*locked, "progress", "the fault missed its request");
   stop_hiding(stage);
-  stage.must(stage.open(1, "image").write(0, KiB));
+  stage.must(stage.open(1, "image").write(0, page_bytes));
   stage.finish();
 }
 
@@ -190,7 +198,7 @@ SCENARIO(a_reader_made_unawares_by_a_release_is_given_back) {
   must_fail(stage, image.set_access(Access::shared));
   must_fail(stage, image.set_access(Access::none));
   stop_hiding(stage);
-  stage.must(stage.open(1, "image").write(0, KiB));
+  stage.must(stage.open(1, "image").write(0, page_bytes));
   stage.finish();
 }
 

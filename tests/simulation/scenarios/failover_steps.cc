@@ -73,7 +73,7 @@ class Outage {
     for (uint64_t step = 0; status && !is_over_; ++step) {
       const Duration began = world().elapsed();
       status = co_await images[step % images_per_host]->write(
-          step / images_per_host / 2 * block_bytes, sector_bytes);
+          step / images_per_host / 2 * block_bytes, page_bytes);
       if (host >= victims_) latencies_.push_back(world().elapsed() - began);
       co_await world().sleep(between_writes);
     }
@@ -89,7 +89,7 @@ class Outage {
       Status status = co_await image->set_access(Access::exclusive);
       while (failed_with(status, Code::busy))
         status = co_await image->set_access(Access::exclusive);
-      if (status) status = co_await image->write(0, sector_bytes);
+      if (status) status = co_await image->write(0, page_bytes);
       if (status) status = co_await image->sync();
       restarted_ += status.has_value();
       CO_TRY(co_await image->close());

@@ -18,7 +18,7 @@ void hold_a_write(Stage& stage, size_t host, CheckedFile& image, san::Effect pla
   stage.tripwire.arm(is_guest_write, 0, [&](Life& life, const san::CommandView& command) {
     return stage.faults.hold(life, command.id, place, 1h);
   });
-  stage.begin(image.write(0, KiB));
+  stage.begin(image.write(0, page_bytes));
   stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the write is held");
   stage.cluster.run_for(1ms);
 }
@@ -38,7 +38,7 @@ SCENARIO(a_late_copy_never_lands_after_its_retry) {
     if (holds_it) stage.faults.hinder(stage.life(0), {cut_off, {.portal = portal}, 5s});
   }
   stage.cluster.run_for(4s);
-  stage.begin(image.write(0, KiB));
+  stage.begin(image.write(0, page_bytes));
   stage.cluster.run_for(500ms);
   stage.finish();
 }

@@ -30,7 +30,7 @@ void require_third_is_kept_out(Stage& stage) {
 
 void require_third_gets_it_by(Stage& stage, Duration time) {
   stage.cluster.run_for(time - stage.cluster.world().elapsed());
-  stage.must(stage.open(third, "image").write(0, KiB), "P5");
+  stage.must(stage.open(third, "image").write(0, page_bytes), "P5");
 }
 
 SCENARIO(a_name_outlives_the_takeover_of_its_source) {

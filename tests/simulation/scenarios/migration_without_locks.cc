@@ -28,7 +28,7 @@ void name(Stage& stage, size_t on, const CheckedFile& image, const char* success
 }
 
 void require_refused(Stage& stage, CheckedFile& image, const char* whose) {
-  require(!stage.cluster.run(image.write(0, KiB)), "P4", "{} write was not refused", whose);
+  require(!stage.cluster.run(image.write(0, page_bytes)), "P4", "{} write was not refused", whose);
 }
 
 // Prints the longest first write of a target.
@@ -46,7 +46,7 @@ SCENARIO(a_guest_with_no_locks_migrates_there_and_back) {
     stage.must(target.verify());
 
     const Duration asked = stage.now();
-    stage.must(target.write(0, KiB), "migration");
+    stage.must(target.write(0, page_bytes), "migration");
     worst = std::max(worst, stage.now() - asked);
     require_refused(stage, *source, "a source's");
     source = &target;
@@ -65,7 +65,7 @@ SCENARIO(only_a_named_hosts_new_handle_makes_a_source_let_go) {
   stage.populate(source, 0, 1);
   auto require_source_stays = [&](CheckedFile& other, const char* whose) {
     require_refused(stage, other, whose);
-    stage.must(source.write(0, KiB), "P4");
+    stage.must(source.write(0, page_bytes), "P4");
   };
 
   require_source_stays(target, "an unnamed host's");
@@ -86,7 +86,7 @@ SCENARIO(a_source_that_has_let_go_stays_out_though_its_target_dies) {
   Silence stage(seed, 2);
   CheckedFile& source = start_guest(stage);
   name(stage, 0, source, "h1");
-  stage.begin(start_qemu(stage, 1).write(0, KiB));
+  stage.begin(start_qemu(stage, 1).write(0, page_bytes));
   stage.wait_until([&] { return source.handle().token().has_let_go; }, "the source lets go");
   stage.faults.crash(stage.life(1));
   stage.cluster.run_for(40s);
@@ -102,7 +102,7 @@ SCENARIO(a_source_that_has_released_goes_on_if_its_migration_fails) {
   name(stage, 1, first, "h1");
   stage.close(first);
   require_refused(stage, start_qemu(stage, 0), "a stranger's");
-  stage.must(again.write(0, KiB), "migration");
+  stage.must(again.write(0, page_bytes), "migration");
   stage.finish();
 }
 
@@ -118,7 +118,7 @@ SCENARIO(a_target_outwaits_a_source_that_has_stalled_or_died) {
     name(stage, 1, source, "h1");
     CheckedFile& target = start_qemu(stage, 1);
     stage.must(target.verify());
-    stage.must(target.write(0, KiB), "migration");
+    stage.must(target.write(0, page_bytes), "migration");
     require(stage.now() < began + (dies ? default_grace + 3s : 11s), "migration",
             "it took too long");
     require(stage.victim.fate.deposed.has_come() == dies, "P8", "a short stall cost a host");
@@ -136,7 +136,7 @@ SCENARIO(a_target_outwaits_a_source_that_is_slow_to_let_go) {
       stage.victim,
       {.effect = hold_reply, .scope = {.operations = {san::Operation::write}}, .duration = 4s});
   const Duration began = stage.now();
-  stage.must(target.write(0, KiB), "migration");
+  stage.must(target.write(0, page_bytes), "migration");
   require(stage.now() > began + 3s, "progress", "the fault missed the release");
   stage.finish();
 }
@@ -152,13 +152,14 @@ SCENARIO(a_guest_that_is_started_elsewhere_waits_only_for_a_silent_host) {
     stage.cluster.run_for(1s);
     CheckedFile& image = start_qemu(stage, 1);
     if (dies) {
-      stage.must(image.write(0, KiB), "restart");
+      stage.must(image.write(0, page_bytes), "restart");
       require(stage.now() < stage.grace_ends() + 1s, "P5", "it waited for longer than the grace");
     } else {
       require_refused(stage, image, "a second guest's");
-      stage.must(old.write(0, KiB), "P8");
+      stage.must(old.write(0, page_bytes), "P8");
       std::vector<const std::optional<Status>*> writes;
-      for (int count = 0; count < 32; ++count) writes.push_back(&stage.begin(image.write(0, KiB)));
+      for (int count = 0; count < 32; ++count)
+        writes.push_back(&stage.begin(image.write(0, page_bytes)));
       stage.cluster.run_for(2500ms);
       for (const auto* write : writes) require(*write && !**write, "P4", "a refusal is overdue");
     }
@@ -168,7 +169,7 @@ SCENARIO(a_guest_that_is_started_elsewhere_waits_only_for_a_silent_host) {
 
 // Each write makes the file longer, and so takes a record.
 Task<Status> keep_appending(CheckedFile& file, const bool& is_over) {
-  while (!is_over) CO_TRY(co_await file.write(file.handle().size(), sector_bytes));
+  while (!is_over) CO_TRY(co_await file.write(file.handle().size(), page_bytes));
   co_return ok();
 }
 
@@ -207,11 +208,11 @@ SCENARIO(a_guest_may_first_write_to_a_disk_while_it_migrates) {
     CheckedFile& target = start_qemu(stage, 1);
     require_refused(stage, start_qemu(stage, 2), "a third host's");
     stage.cluster.run_for(copying);
-    stage.must(source.write(0, KiB), "migration");
+    stage.must(source.write(0, page_bytes), "migration");
     stage.must(source.sync());
     stage.cluster.run_for(copying);
     stage.must(target.read(0, KiB));
-    stage.must(target.write(0, KiB), "migration");
+    stage.must(target.write(0, page_bytes), "migration");
     require_refused(stage, source, "a source's");
     stage.finish();
   }
@@ -229,7 +230,7 @@ SCENARIO(a_source_that_never_wrote_stays_out_once_its_target_has) {
     if (comes_back) {
       name(stage, 1, source, "h0");
       require_refused(stage, source, "on a named host, an old source's");
-      stage.must(target.write(0, KiB), "P4");
+      stage.must(target.write(0, page_bytes), "P4");
       stage.populate(start_qemu(stage, 0), 0, 1);
     }
     stage.close(target);
@@ -250,7 +251,7 @@ SCENARIO(a_disk_is_first_written_in_its_second_migration) {
   CheckedFile& third = start_qemu(stage, 2);
   stage.populate(second, 0, 1);
   stage.cluster.run_for(3s);
-  stage.must(third.write(0, KiB), "migration");
+  stage.must(third.write(0, page_bytes), "migration");
   stage.close(third);
   require_refused(stage, first, "the first source's");
   stage.finish();
@@ -265,9 +266,9 @@ SCENARIO(a_forgotten_name_lapses_but_a_long_migration_ends_well) {
   stage.cluster.run_for(2min);
   CheckedFile& stranger = start_qemu(stage, 1);
   require_refused(stage, stranger, "long after the name, a stranger's");
-  stage.must(source.write(0, KiB), "P4");
+  stage.must(source.write(0, page_bytes), "P4");
   stage.close(stranger);
-  stage.must(target.write(0, KiB), "migration");
+  stage.must(target.write(0, page_bytes), "migration");
   stage.finish();
 }
 
@@ -292,7 +293,7 @@ SCENARIO(a_writable_handle_notices_that_a_tidier_now_writes) {
   });
   stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the tidier has the lease");
   CheckedFile& reader = start_qemu(stage, 1);
-  stage.must(writer.write(20 * block_bytes, KiB));
+  stage.must(writer.write(20 * block_bytes, page_bytes));
   stage.must(writer.sync());
   stage.must(reader.read(20 * block_bytes, KiB));
   stage.finish();
@@ -311,7 +312,7 @@ SCENARIO(a_block_that_only_a_lost_record_mapped_is_not_read) {
   CheckedFile &image = stage.create(0, "image"), &other = stage.create(2, "other");
   stage.must(image.truncate(block_bytes));
   stage.cluster.run_for(2500ms);
-  stage.must(image.write(0, KiB));
+  stage.must(image.write(0, page_bytes));
   stage.faults.crash(stage.life(0));
   CheckedFile& reader = stage.open(1, "image");
   stage.faults.power_cut({.loss = san::PowerCut::Loss::everything});
@@ -340,7 +341,7 @@ SCENARIO(a_journal_that_is_misread_leads_into_no_reused_block) {
     stage.must(image.truncate(block_bytes));
     stage.populate(other, 0, stage.cluster.geometry().data_blocks() - 1);
     stage.cluster.run_for(2s + phase);
-    stage.must(image.write(0, KiB));
+    stage.must(image.write(0, page_bytes));
     const Geometry& geometry = stage.cluster.geometry();
     for (int copy : {0, 1}) {
       const san::SectorRange ring{
@@ -351,7 +352,7 @@ SCENARIO(a_journal_that_is_misread_leads_into_no_reused_block) {
                                   .count = 1});
     }
     stage.must(image.zero(0, block_bytes, ZeroMode::punch, true));
-    stage.must(other.write(100 * block_bytes, KiB));
+    stage.must(other.write(100 * block_bytes, page_bytes));
     const auto reader = stage.cluster.run(stage.client(1).open(image.id()));
     if (reader) (void)stage.cluster.run((*reader)->read(0, KiB));
     if (reader) (void)stage.cluster.run((*reader)->close());

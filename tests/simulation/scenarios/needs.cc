@@ -31,7 +31,7 @@ SCENARIO(whoever_is_short_of_space_gets_a_dead_hosts_open_orphan) {
     const uint64_t blocks = stage.cluster.geometry().data_blocks();
     stage.populate(filler, 0, blocks - 8);
     stage.cluster.run_for(5s);
-    const Request grow = [&] { return filler.write((blocks - 8) * block_bytes, KiB); };
+    const Request grow = [&] { return filler.write((blocks - 8) * block_bytes, page_bytes); };
     require(failed_with(stage.cluster.run(grow()), Code::no_space), "P7", "the volume is not full");
     stage.crash();
     stage.require_served(asked, grow, 3s);  // a sweep and the freeing follow the takeover
@@ -58,7 +58,7 @@ SCENARIO(a_reservation_that_does_not_fit_is_no_need) {
     require(failed_with(reserved, Code::no_space) && stage.now() < asked + 1s, "P7",
             "a hopeless request was not refused at once");
   }
-  stage.must(guest.write(0, KiB), "P8");
+  stage.must(guest.write(0, page_bytes), "P8");
   stage.finish({});
 }
 
@@ -206,9 +206,10 @@ SCENARIO(a_stall_of_all_gives_a_whole_new_grace) {
   stage.cluster.run_for(10s);
   stage.faults.stall(stage.life(1), hold_in_fabric, 30s);
   for (const Duration end = stage.now() + 50s; stage.now() < end;) {
-    require(!stage.cluster.run(wanted.write(0, KiB)), "P8", "a stall of all cost a host its image");
+    require(!stage.cluster.run(wanted.write(0, page_bytes)), "P8",
+            "a stall of all cost a host its image");
   }
-  stage.must(image.write(0, KiB), "P8");
+  stage.must(image.write(0, page_bytes), "P8");
   stage.finish();
 }
 

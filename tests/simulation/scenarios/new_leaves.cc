@@ -20,7 +20,7 @@ SCENARIO(a_new_leaf_or_map_block_costs_no_round_trip) {
   for (uint64_t block : {in_a_leaf, in_next_leaf, in_next_group, in_last_stretch}) {
     stage.cluster.run_for(stage.window());
     const Duration began = stage.cluster.world().elapsed();
-    stage.must(image.write(block * block_bytes, KiB));
+    stage.must(image.write(block * block_bytes, page_bytes));
     const Duration took = stage.cluster.world().elapsed() - began;
     require(took < round_trip * 3 / 2, "progress", "a first write at MiB {} took {}", block,
             format_duration(took));
@@ -59,14 +59,15 @@ SCENARIO(a_full_volume_leaves_half_a_pair_of_map_blocks) {
   CheckedFile& image = stage.create(0, "image");
   const uint64_t blocks = stage.cluster.geometry().data_blocks();
   stage.populate(image, 0, blocks - 1);
-  require(failed_with(stage.cluster.run(image.write(in_a_leaf * block_bytes, KiB)), Code::no_space),
+  require(failed_with(stage.cluster.run(image.write(in_a_leaf * block_bytes, page_bytes)),
+                      Code::no_space),
           "P7", "a write that needs three blocks was not refused with one free");
   stage.must(image.publish());
   require(require_consistent(stage.cluster).blocks.in_maps == 1, "progress", "there is no half");
   stage.must(image.read(in_a_leaf * block_bytes, KiB));
   if (seed % 2 == 0) {
     stage.must(image.zero(0, 2 * block_bytes, ZeroMode::punch, true), "P7");
-    stage.must(image.write(in_a_leaf * block_bytes, KiB), "P7");
+    stage.must(image.write(in_a_leaf * block_bytes, page_bytes), "P7");
   }
   stage.finish();
 }

@@ -23,7 +23,7 @@ SCENARIO(a_heartbeat_that_fails_on_a_new_path_waits_for_no_resend) {
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
   stage.cluster.run_for(stage.window());
-  stage.must(image.write(0, KiB));
+  stage.must(image.write(0, page_bytes));
 
   const Sector slot = stage.cluster.geometry().slot(life.volume().incarnation().slot);
   stage.faults.fail_commands({fail_late,

@@ -20,12 +20,13 @@ SCENARIO(a_block_is_durably_zero_before_it_is_mapped) {
   Stage stage(options);
   const Geometry& geometry = stage.cluster.geometry();
   for (uint32_t block = 0; block < geometry.data_blocks(); ++block) {
-    stage.cluster.array().poke(first_sector(geometry.first_data_block + block), Bytes(KiB, 0xEE));
+    stage.cluster.array().poke(first_sector(geometry.first_data_block + block),
+                               Bytes(3 * page_bytes, 0xEE));
   }
   for (size_t host : {0, 1}) stage.mount(host);
   CheckedFile& image = stage.create(0, "image");
   for (uint64_t block = 0; block < 20; ++block) {
-    stage.must(image.write(block * block_bytes + KiB, sector_bytes));
+    stage.must(image.write(block * block_bytes + page_bytes, page_bytes));
   }
   // The journal survives, and nothing else does.
   Bytes journals((geometry.region_table - geometry.journal_area) * sector_bytes);
@@ -115,7 +116,7 @@ SCENARIO(a_close_flushes_an_overwrite) {
   stage.must(keeper.set_access(Access::exclusive));
   stage.must(source.publish());
   stage.faults.jump_clock(stage.life(0), 0s, -1h);
-  stage.must(source.write(0, KiB));
+  stage.must(source.write(0, page_bytes));
   stage.close(source);
   die_in_a_power_cut(stage, 0, everything);
   stage.finish();
@@ -126,9 +127,9 @@ SCENARIO(an_old_handle_learns_of_a_writer_that_died) {
   CheckedFile& source = stage.create(0, "image");
   stage.populate(source, 0, 1);
   stage.must(stage.client(0).handoff(source.id(), "h1", HandoffMode::release));
-  stage.must(stage.open(1, "image").write(0, KiB));
+  stage.must(stage.open(1, "image").write(0, page_bytes));
   die_in_a_power_cut(stage, 1, everything);
-  std::ignore = stage.cluster.run(source.write(0, KiB));
+  std::ignore = stage.cluster.run(source.write(0, page_bytes));
   stage.finish();
 }
 
@@ -136,7 +137,7 @@ SCENARIO(no_third_host_slips_into_a_handoff) {
   Stage stage(small_cluster(seed, 3));
   CheckedFile& source = stage.create(0, "image");
   stage.must(stage.client(0).handoff(source.id(), "h1", HandoffMode::release));
-  Status slipped = stage.cluster.run(stage.open(2, "image").write(0, KiB));
+  Status slipped = stage.cluster.run(stage.open(2, "image").write(0, page_bytes));
   require(failed_with(slipped, Code::busy), "P4", "a third host took an image that was handed off");
   stage.populate(stage.open(1, "image"), 0, 1);
   stage.finish();
@@ -145,7 +146,7 @@ SCENARIO(no_third_host_slips_into_a_handoff) {
 SCENARIO(a_writer_keeps_a_second_one_out) {
   Stage stage(small_cluster(seed, 2));
   stage.populate(stage.create(0, "image"), 0, 1);
-  std::ignore = stage.cluster.run(stage.open(1, "image").write(0, KiB));
+  std::ignore = stage.cluster.run(stage.open(1, "image").write(0, page_bytes));
   stage.finish();
 }
 
@@ -153,7 +154,7 @@ SCENARIO(readers_keep_a_writer_out) {
   Stage stage(small_cluster(seed, 3));
   stage.close(stage.create(0, "base"));
   for (size_t host : {0, 1}) stage.must(stage.open(host, "base").set_access(Access::shared));
-  std::ignore = stage.cluster.run(stage.open(2, "base").write(0, KiB));
+  std::ignore = stage.cluster.run(stage.open(2, "base").write(0, page_bytes));
   stage.finish();
 }
 
@@ -191,7 +192,7 @@ SCENARIO(a_full_volume_waits_for_a_dead_hosts_delete) {
   stage.populate(old, 0, stage.cluster.geometry().data_blocks());
   stage.must(stage.client(1).unlink(in_root("old")));
   stage.faults.crash(stage.life(1));
-  stage.must(stage.create(0, "new").write(0, KiB), "P7");
+  stage.must(stage.create(0, "new").write(0, page_bytes), "P7");
   stage.finish();
 }
 
@@ -220,7 +221,7 @@ SCENARIO(every_recoverer_sees_the_same_journal) {
   Stage stage(small_cluster(seed, 3));
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
-  stage.must(image.write(block_bytes, KiB));
+  stage.must(image.write(block_bytes, page_bytes));
   stage.faults.crash(stage.life(0));
   const Geometry& geometry = stage.cluster.geometry();
   auto replays_a_region = [&](Life&, const san::CommandView& command) {
@@ -246,7 +247,7 @@ SCENARIO(a_release_does_not_hold_up_the_free_that_it_waits_for) {
   stage.populate(image, 0, blocks);
   stage.cluster.run_for(stage.window());
   stage.must(image.zero(0, block_bytes, ZeroMode::punch, true));
-  const std::optional<Status>& write = stage.begin(image.write(blocks * block_bytes, KiB));
+  const std::optional<Status>& write = stage.begin(image.write(blocks * block_bytes, page_bytes));
   stage.cluster.run_for(1ms);
   stage.begin(image.set_access(Access::none));
   stage.cluster.run_for(stage.window());

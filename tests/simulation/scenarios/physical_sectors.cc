@@ -44,7 +44,7 @@ SCENARIO(garbage_under_every_journal_write_costs_nothing_acknowledged) {
       return san::Treatment{hold_inside};
     };
     for (uint64_t block = synced; block < synced + 20; ++block) {
-      stage.begin(image.write(block * block_bytes, KiB));
+      stage.begin(image.write(block * block_bytes, page_bytes));
       stage.cluster.run_for(100us);
     }
     require(in_flight.size() >= 16, "progress", "only {} writes overlapped", in_flight.size());

@@ -91,7 +91,7 @@ SCENARIO(race_unlink_with_unmount) {
 // On a full volume, so that `other` gets the very block that `image` gives up.
 Task<Status> move_block(CheckedFile& image, CheckedFile& other) {
   CO_TRY(co_await image.zero(0, block_bytes, ZeroMode::punch, true));
-  co_return co_await other.write(100 * block_bytes, 2 * KiB);
+  co_return co_await other.write(100 * block_bytes, 2 * page_bytes);
 }
 
 std::pair<CheckedFile&, CheckedFile&> fill_with_two_images(Stage& stage, size_t host) {
@@ -122,7 +122,7 @@ SCENARIO(race_a_quick_reader_with_the_reuse_of_its_block) {
 SCENARIO(race_a_write_with_the_reuse_of_its_block) {
   hold_at_every_command(seed, [](Stage& stage) {
     auto [image, other] = fill_with_two_images(stage, 0);
-    return Race{image.write(0, KiB), move_block(image, other)};
+    return Race{image.write(0, page_bytes), move_block(image, other)};
   });
 }
 
@@ -136,7 +136,7 @@ SCENARIO(race_a_free_with_a_write_to_its_block) {
   hold_at_every_command(seed, [](Stage& stage) {
     CheckedFile& image = stage.create(0, "image");
     stage.populate(image, 0, 2);
-    return Race{discard_and_wait_for_the_free(stage, image), image.write(KiB / 2, KiB / 2)};
+    return Race{discard_and_wait_for_the_free(stage, image), image.write(page_bytes, page_bytes)};
   });
 }
 

@@ -46,7 +46,7 @@ SCENARIO(a_path_whose_preemption_is_in_doubt_is_reset) {
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
   stage.faults.hinder(life, {hold_inside, {.operations = {write}}, 10s, 1});
-  const std::optional<Status>& written = stage.begin(image.write(0, KiB));
+  const std::optional<Status>& written = stage.begin(image.write(0, page_bytes));
   stage.wait_until([&] { return !stage.cluster.array().held().empty(); }, "the write is held");
   const uint16_t portal = stage.cluster.array().held().front().nexus.portal;
   stage.faults.hinder(life, {lose_reply, {.operations = {reserve_out}}, 10s, 1});

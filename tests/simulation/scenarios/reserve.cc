@@ -27,7 +27,8 @@ void mount_in_order(Stage& stage) {
 void soil_and_mount(Stage& stage) {
   const Geometry& geometry = stage.cluster.geometry();
   for (uint32_t block = 0; block < geometry.data_blocks(); ++block) {
-    stage.cluster.array().poke(first_sector(geometry.first_data_block + block), Bytes(KiB, 0xEE));
+    stage.cluster.array().poke(first_sector(geometry.first_data_block + block),
+                               Bytes(3 * page_bytes, 0xEE));
   }
   mount_in_order(stage);
 }
@@ -122,7 +123,7 @@ SCENARIO(forty_hosts_find_the_reserve_in_a_few_reads) {
   std::vector<const std::optional<Status>*> outcomes;
   for (CheckedFile* image : images) {
     for (uint64_t block = 0; block < region_blocks + 8; ++block) {
-      outcomes.push_back(&stage.begin(image->write(block * block_bytes, KiB)));
+      outcomes.push_back(&stage.begin(image->write(block * block_bytes, page_bytes)));
     }
   }
   for (const auto* outcome : outcomes) {
@@ -284,7 +285,7 @@ SCENARIO(the_filler_waits_out_a_burst) {
     for (const Duration end = stage.cluster.world().elapsed() + time;
          stage.cluster.world().elapsed() < end; block += 4) {
       for (uint64_t step = 0; step < 4; ++step) {
-        stage.begin(image.write((block + step) * block_bytes, sector_bytes));
+        stage.begin(image.write((block + step) * block_bytes, page_bytes));
       }
       stage.cluster.run_for(1ms);
     }

@@ -22,7 +22,8 @@ class BusyCluster : public Stage {
     }
     cluster.run_for(2s);
     for (CheckedFile* image : images_) {
-      for (uint64_t place = 0; place < depth; ++place) begin(keep_writing(*image, place * KiB));
+      for (uint64_t place = 0; place < depth; ++place)
+        begin(keep_writing(*image, place * page_bytes));
     }
     calm_writes_ = writes_in(2s);
   }
@@ -66,7 +67,7 @@ class BusyCluster : public Stage {
   }
 
   Task<Status> keep_writing(CheckedFile& image, uint64_t offset) {
-    for (; !is_over_; ++writes_) CO_TRY(co_await image.write(offset, KiB));
+    for (; !is_over_; ++writes_) CO_TRY(co_await image.write(offset, page_bytes));
     co_return ok();
   }
 

@@ -23,10 +23,10 @@ Lineage kill_with_unflushed_writes(Stage& stage) {
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 2);
   stage.cluster.run_for(2s);
-  stage.must(image.write(0, 2 * KiB));
-  stage.must(image.write(KiB, 512));
-  stage.must(image.zero(block_bytes, KiB, ZeroMode::punch, true));
-  stage.must(image.write(5 * block_bytes, 2 * KiB));
+  stage.must(image.write(0, 2 * page_bytes));
+  stage.must(image.write(page_bytes, page_bytes));
+  stage.must(image.zero(block_bytes, page_bytes, ZeroMode::punch, true));
+  stage.must(image.write(5 * block_bytes, 2 * page_bytes));
   stage.faults.crash(stage.life(0));
   return stage.cluster.volume(0).lineage();
 }
@@ -255,7 +255,7 @@ SCENARIO(an_orderly_restart_outlasts_the_reuse_of_its_slot) {
   options.mount_all = false;
   Stage stage(options);
   stage.mount(0);
-  stage.must(stage.create(0, "image").write(0, KiB));
+  stage.must(stage.create(0, "image").write(0, page_bytes));
   const Lineage lineage = stage.cluster.volume(0).lineage();
   const SlotIndex slot = stage.cluster.volume(0).incarnation().slot;
   stage.must(stage.life(0).unmount());
@@ -278,7 +278,7 @@ SCENARIO(a_host_stops_when_the_lun_goes_back_in_time) {
     stage.cluster.array().peek(slot, earlier);
     stage.populate(image, 0, 1);
     stage.cluster.run_for(2s + stage.window() / 16);
-    stage.must(image.write(0, KiB));
+    stage.must(image.write(0, page_bytes));
 
     stage.referee.note_doomed(stage.life(0));
     stage.cluster.array().poke(slot, earlier);

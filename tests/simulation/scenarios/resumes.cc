@@ -45,7 +45,7 @@ class Story : public Stage {
   void require_resumed(Guest& guest) {
     const auto refusal = cluster.run(guest.wake(life(0)));
     if (refusal) report_broken("resume", "a guest was refused: " + refusal->error.message);
-    must(guest.disk(0).write(0, 512));
+    must(guest.disk(0).write(0, page_bytes));
     must(guest.disk(0).sync());
   }
   void require_refused(Guest& guest, std::string_view reason) {
@@ -71,17 +71,17 @@ SCENARIO(a_guest_resumes_beside_one_that_was_started_elsewhere) {
   Story story(seed);
   Guest &moved = story.start_guest("moved"), &neighbour = story.start_guest("neighbour");
   for (Guest* guest : {&moved, &neighbour}) {
-    story.must(guest->disk(0).write(0, 2 * KiB));
-    story.must(guest->disk(0).write(4 * block_bytes, 2 * KiB));
+    story.must(guest->disk(0).write(0, 2 * page_bytes));
+    story.must(guest->disk(0).write(4 * block_bytes, 2 * page_bytes));
   }
   story.cut_off();
   story.await_takeover();
   CheckedFile& elsewhere = story.open(1, "moved");
-  story.must(elsewhere.write(0, 2 * KiB));
+  story.must(elsewhere.write(0, 2 * page_bytes));
   story.rejoin();
   story.require_refused(moved, "h1 has held");
   story.require_resumed(neighbour);
-  story.must(elsewhere.write(0, 512), "P4");
+  story.must(elsewhere.write(0, page_bytes), "P4");
   story.take_over_and_rejoin();
   story.require_resumed(neighbour);
   story.end();
@@ -167,7 +167,7 @@ SCENARIO(a_source_that_opens_its_image_again_is_still_superseded) {
   story.must(source.set_access(Access::exclusive));
   story.must(source.set_access(Access::none));
   CheckedFile& target = story.open(1, "image");
-  story.must(target.write(0, 512));
+  story.must(target.write(0, page_bytes));
   story.close(target);
   Handle& again = story.open(0, "image").handle();
   require(again.reopen(source.handle()).has_value(), "progress", "it could not be opened again");
@@ -231,7 +231,7 @@ SCENARIO(a_guest_is_refused_if_its_own_host_has_written) {
   Story story(seed);
   Guest& guest = story.start_guest("image");
   story.take_over_and_rejoin();
-  story.must(story.open(0, "image").write(0, 512));
+  story.must(story.open(0, "image").write(0, page_bytes));
   story.take_over_and_rejoin();
   const auto refusal = story.cluster.run(guest.wake(story.life(0)));
   require(refusal.has_value(), "P4", "a guest went on over another process's write");
@@ -246,7 +246,7 @@ SCENARIO(a_reader_does_not_carry_on_over_a_write) {
   story.must(guest.attach(story.client(0), in_root("base"), Access::shared));
   story.must(story.life(0).unmount());
   CheckedFile& base = story.open(1, "base");
-  story.must(base.write(0, 512));
+  story.must(base.write(0, page_bytes));
   story.close(base);
   story.mount(0);
   story.require_refused(guest, "h1 has held");
@@ -267,7 +267,7 @@ SCENARIO(a_rival_that_comes_during_a_resume_is_noticed) {
       },
       0,
       [&](Life& life, const san::CommandView& command) {
-        story.faults.later(1us, [&] { written = &story.begin(rival.write(0, 512)); });
+        story.faults.later(1us, [&] { written = &story.begin(rival.write(0, page_bytes)); });
         story.faults.later(100ms, [&] { story.begin(rival.set_access(Access::exclusive)); });
         story.faults.later(200ms, [&] { story.begin(rival.set_access(Access::none)); });
         return story.faults.hold(life, command.id, hold_in_fabric, 500ms);
@@ -289,7 +289,7 @@ SCENARIO(a_guest_whose_lock_ended_is_refused) {
 
 void lose_a_write(Story& story, uint64_t offset) {
   Guest &idle = story.start_guest("idle"), &busy = story.start_guest("busy");
-  story.must(busy.disk(0).write(offset, 2 * KiB));
+  story.must(busy.disk(0).write(offset, 2 * page_bytes));
   story.cut_off();
   story.lose_the_cache();
   story.await_takeover();
@@ -334,7 +334,7 @@ bool is_flush(Life&, const san::CommandView& command) {
 SCENARIO(writes_that_are_compared_stay_on_the_lun) {
   Story story(seed);
   Guest& guest = story.start_guest("image");
-  story.must(guest.disk(0).write(0, 2 * KiB));
+  story.must(guest.disk(0).write(0, 2 * page_bytes));
   rejoin_during_the_takeover(story, is_flush);
   story.mount(0);
   story.lose_the_cache();
@@ -343,7 +343,7 @@ SCENARIO(writes_that_are_compared_stay_on_the_lun) {
 }
 
 // Returns where it went.
-Sector write_a_sector(Story& story, Guest& guest, uint64_t offset) {
+Sector write_a_page(Story& story, Guest& guest, uint64_t offset) {
   Sector data;
   story.tripwire.arm(
       [&](Life&, const san::CommandView& command) {
@@ -354,7 +354,7 @@ Sector write_a_sector(Story& story, Guest& guest, uint64_t offset) {
         data = {command.ranges.front().first};
         return san::Treatment{};
       });
-  story.must(guest.disk(0).write(offset, 512));
+  story.must(guest.disk(0).write(offset, page_bytes));
   return data;
 }
 
@@ -362,7 +362,7 @@ Sector write_a_sector(Story& story, Guest& guest, uint64_t offset) {
 SCENARIO(a_map_that_is_not_yet_replayed_excuses_nothing) {
   Story story(seed);
   Guest& guest = story.start_guest("image");
-  const Sector data = write_a_sector(story, guest, 4 * block_bytes);
+  const Sector data = write_a_page(story, guest, 4 * block_bytes);
   rejoin_during_the_takeover(story, is_flush);
   story.life(0).fate.saw_power_cut = true;
   story.cluster.array().poke(data, SectorBytes{});
@@ -381,7 +381,7 @@ SCENARIO(a_guest_resumes_after_tidying_and_the_reuse_of_its_slot) {
   story.mount(0);
   story.mount(1);
   Guest &trimming = story.start_guest("trimming"), &growing = story.start_guest("growing");
-  story.must(trimming.disk(0).write(block_bytes, 2 * KiB));
+  story.must(trimming.disk(0).write(block_bytes, 2 * page_bytes));
   story.must(trimming.disk(0).zero(block_bytes, block_bytes, ZeroMode::punch, true));
   story.cut_off();
   story.await_takeover();
@@ -391,7 +391,7 @@ SCENARIO(a_guest_resumes_after_tidying_and_the_reuse_of_its_slot) {
   story.require_resumed(trimming);
   story.require_resumed(growing);
 
-  story.must(growing.disk(0).write(4 * block_bytes, 2 * KiB));
+  story.must(growing.disk(0).write(4 * block_bytes, 2 * page_bytes));
   const SlotIndex slot = story.cluster.volume(0).incarnation().slot;
   story.cut_off();
   story.await_takeover();
@@ -417,7 +417,7 @@ SCENARIO(a_joiner_leaves_a_suspended_guest_its_proof) {
   story.mount(1);
   Guest& guest = story.start_guest("image");
   story.must(guest.disk(0).zero(block_bytes, block_bytes, ZeroMode::punch, true));
-  story.must(guest.disk(0).write(4 * block_bytes, 2 * KiB));
+  story.must(guest.disk(0).write(4 * block_bytes, 2 * page_bytes));
   story.cut_off();
   story.await_takeover();
   story.cluster.run_for(5s);
@@ -435,9 +435,9 @@ SCENARIO(a_joiner_leaves_a_suspended_guest_its_proof) {
 SCENARIO(a_write_that_landed_as_it_failed_is_no_loss) {
   Story story(seed);
   Guest& guest = story.start_guest("image");
-  story.must(guest.disk(0).write(0, 2 * KiB));
+  story.must(guest.disk(0).write(0, 2 * page_bytes));
   story.faults.stall(story.life(0), hold_reply, 4 * story.window());
-  const std::optional<Status>& second = story.begin(guest.disk(0).write(0, KiB));
+  const std::optional<Status>& second = story.begin(guest.disk(0).write(0, page_bytes));
   story.cluster.run_for(1ms);
   story.faults.drop_connections(story.life(0), std::nullopt);
   story.await_takeover();
@@ -449,7 +449,7 @@ SCENARIO(a_write_that_landed_as_it_failed_is_no_loss) {
 
 Guest& guest_whose_sync_failed(Story& story) {
   Guest& guest = story.start_guest("image");
-  story.must(guest.disk(0).write(0, 2 * KiB));
+  story.must(guest.disk(0).write(0, 2 * page_bytes));
   story.fail_flushes();
   require(!story.cluster.run(guest.disk(0).sync()), "progress", "the sync did not fail");
   return guest;
@@ -468,7 +468,7 @@ SCENARIO(no_comparison_makes_up_for_a_failed_flush) {
 SCENARIO(no_comparison_makes_up_for_a_flush_that_failed_in_the_next_life) {
   Story story(seed);
   Guest& guest = story.start_guest("image");
-  story.must(guest.disk(0).write(0, 2 * KiB));
+  story.must(guest.disk(0).write(0, 2 * page_bytes));
   story.faults.crash(story.life(0));
   story.await_takeover();
   story.fail_flushes();
@@ -484,7 +484,7 @@ SCENARIO(a_flush_that_failed_for_a_peer_hides_no_loss) {
   for (const bool is_dropped : {false, true}) {
     Story story(seed);
     Guest& guest = story.start_guest("image");
-    const Sector data = write_a_sector(story, guest, 4 * KiB);
+    const Sector data = write_a_page(story, guest, 4 * page_bytes);
     story.faults.crash(story.life(0));
     story.faults.fail_commands({medium_error, {"h1", {}, {Operation::flush}}});
     story.wait_until([&] { return story.life(1).is_over(); }, "the peer's flush fails");
@@ -506,7 +506,7 @@ SCENARIO(writes_that_are_sent_again_make_up_for_a_failed_flush) {
   story.lose_the_cache();
   story.rejoin();
   story.require_resumed(guest);
-  story.must(guest.disk(0).write(0, 2 * KiB));
+  story.must(guest.disk(0).write(0, 2 * page_bytes));
   story.take_over_and_rejoin();
   story.require_resumed(guest);
   story.end();
@@ -519,7 +519,7 @@ SCENARIO(nothing_makes_up_for_a_failed_flush_of_a_new_cache) {
   Story story(options);
   Guest& guest = story.start_guest("image");
   story.faults.reconfigure({true, MiB, MiB, /*notice=*/false});
-  const Sector data = write_a_sector(story, guest, 4 * KiB);
+  const Sector data = write_a_page(story, guest, 4 * page_bytes);
   story.fail_flushes();
   story.wait_until([&] { return story.life(0).is_over(); }, "the flush fails");
   story.life(0).fate.saw_power_cut = true;
@@ -534,7 +534,7 @@ SCENARIO(a_reader_that_got_its_lease_during_an_unmount_carries_on) {
   Story story(seed);
   CheckedFile& base = story.create(1, "base");
   const Sector lease = story.cluster.geometry().lease(base.id().index);
-  story.must(base.write(0, 512));
+  story.must(base.write(0, page_bytes));
   story.close(base);
   Guest& guest = story.start_guest("overlay");
   story.tripwire.arm(

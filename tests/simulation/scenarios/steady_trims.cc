@@ -21,7 +21,7 @@ struct Churn {
       if (!open) {
         CO_ASSIGN(open, co_await client.open(file));
       }
-      CO_TRY(co_await open->write(0, KiB));
+      CO_TRY(co_await open->write(0, page_bytes));
       const uint64_t blocks = is_first ? 1 + trimmed_blocks : 1;
       CO_TRY(co_await open->zero(0, blocks * block_bytes, ZeroMode::punch, true));
       if (reopens) {

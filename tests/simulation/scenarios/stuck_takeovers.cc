@@ -142,7 +142,7 @@ SCENARIO(the_only_survivor_gets_past_a_stuck_resend) {
   outage.on_first_step([&](Life& recoverer) {
     const auto hold =
         stage.cluster.array().inject({hold_in_fabric, {.operations = {reserve_out, flush}}});
-    stage.must(outage.guests[0]->write(0, KiB));
+    stage.must(outage.guests[0]->write(0, page_bytes));
     stage.faults.hinder(recoverer, {hold_in_fabric, {.operations = {write}}, 1h, 1});
     stage.faults.drop_connections(recoverer, 1);
     stage.cluster.array().clear(hold);

@@ -35,7 +35,7 @@ SCENARIO(an_ignored_unmap_shows_nothing_of_a_freed_block) {
     fill_and_free(stage);
     CheckedFile& next = stage.create(1, "next");
     for (uint64_t block = 0; block < stage.cluster.geometry().data_blocks(); ++block) {
-      stage.must(next.write((block + 1) * block_bytes - KiB, KiB));
+      stage.must(next.write((block + 1) * block_bytes - page_bytes, page_bytes));
     }
     stage.must(next.verify());
     stage.finish({});
@@ -70,8 +70,8 @@ SCENARIO(an_array_with_room_again_refuses_nothing) {
                                     geometry.region_table - geometry.journal_area};
     stage.faults.fail_commands({san::Effect::no_space, {.sectors = journals}, full_for});
     const Duration room_at = stage.cluster.world().elapsed() + full_for;
-    require(failed_with(stage.cluster.run(image.write(block_bytes, KiB)), Code::no_space), "P7",
-            "a full array did not give ENOSPC");
+    require(failed_with(stage.cluster.run(image.write(block_bytes, page_bytes)), Code::no_space),
+            "P7", "a full array did not give ENOSPC");
     stage.cluster.run_for(room_at + 1ms - stage.cluster.world().elapsed());
 
     const auto& overwrite = stage.begin(image.write(0, 100));

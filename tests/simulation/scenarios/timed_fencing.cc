@@ -36,8 +36,8 @@ void write_late(uint64_t seed, Duration delay) {
     if (!is_data) return san::Treatment{};
     return stage.faults.hold(life, command.id, san::Effect::hold_inside, delay);
   };
-  for (uint64_t sector = 0; sector < 400 && !victim.fate.recovered.has_come(); ++sector) {
-    stage.begin(image.write(sector % 4 * sector_bytes, sector_bytes));
+  for (uint64_t page = 0; page < 400 && !victim.fate.recovered.has_come(); ++page) {
+    stage.begin(image.write(page % 2 * page_bytes, page_bytes));
     stage.cluster.run_for(500ms);
   }
   stage.wait_for_recovery(victim);
@@ -57,7 +57,7 @@ SCENARIO(timed_fencing_holds_through_a_long_cut_off) {
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
   stage.cluster.run_for(2s);
-  stage.must(image.write(0, KiB));
+  stage.must(image.write(0, page_bytes));
   stage.faults.hinder(victim, {.effect = san::Effect::cut_off, .duration = 4 * declared_delay});
   stage.wait_for_recovery(victim);
   stage.populate(stage.open(1, "image"), 0, 1);
@@ -76,7 +76,7 @@ SCENARIO(timed_fencing_holds_while_the_array_is_busy) {
   stage.faults.hinder(
       victim,
       {san::Effect::busy, {.operations = {san::Operation::compare_and_write}}, 4 * declared_delay});
-  stage.begin(image.write(0, KiB));
+  stage.begin(image.write(0, page_bytes));
   stage.wait_for_recovery(victim);
   stage.cluster.run_for(4 * declared_delay);
   stage.finish();
@@ -89,7 +89,7 @@ SCENARIO(timed_fencing_holds_when_a_resend_is_delayed) {
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
   stage.cluster.run_for(2s);
-  stage.must(image.write(0, KiB));
+  stage.must(image.write(0, page_bytes));
   stage.faults.hinder(victim, {.effect = san::Effect::cut_off, .duration = declared_delay});
   stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
     if (&life != &victim || command.operation != san::Operation::write) return san::Treatment{};
@@ -122,7 +122,7 @@ SCENARIO(timed_fencing_discards_a_late_read) {
   Life& victim = stage.life(0);
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
-  stage.must(image.write(0, KiB));
+  stage.must(image.write(0, page_bytes));
   stage.must(image.sync());
   stage.faults.hinder(victim, {.effect = san::Effect::cut_off, .duration = 4 * declared_delay});
   stage.faults.hinder(

@@ -50,7 +50,8 @@ SCENARIO(a_path_that_its_host_has_buried_is_no_reason_for_a_reset) {
   stage.populate(image, 0, 1);
   stage.faults.hinder(stage.life(0),
                       {hold_in_fabric, {.portal = 2, .operations = {san::Operation::write}}, 1min});
-  for (int writes = 0; writes < 4; ++writes) stage.begin(image.write(writes * KiB, KiB));
+  for (int writes = 0; writes < 4; ++writes)
+    stage.begin(image.write(writes * page_bytes, page_bytes));
   stage.wait_until([&] { return !stage.cluster.array().held().empty(); }, "a write is held");
   stage.faults.hinder(stage.life(0), {cut_off, {.portal = 2}, 1min});
   stage.cluster.run_for(3s);

@@ -56,7 +56,7 @@ class Story : public Stage {
           held_at = {command.ranges.front().first};
           return faults.hold(host, command.id, place, duration);
         });
-    const std::optional<Status>& written = begin(image.write(0, KiB));
+    const std::optional<Status>& written = begin(image.write(0, page_bytes));
     wait_until([&] { return !tripwire.is_armed(); }, "the worker has sent its write");
     cluster.run_for(1ms);
     return written;
@@ -89,7 +89,7 @@ SCENARIO(a_workers_write_never_lands_after_its_retry) {
   const auto& first = story.hold_write(hold_in_fabric, 900ms);
   story.cut_off_worker();
   story.wait_for(first);
-  story.must(story.image.write(0, KiB));
+  story.must(story.image.write(0, page_bytes));
   story.cluster.run_for(2s);
   story.must(story.image.read(0, KiB));
   story.finish();
@@ -105,7 +105,7 @@ SCENARIO(a_workers_forgotten_command_is_sent_again) {
 SCENARIO(a_workers_write_outlasts_the_loss_of_the_cache) {
   Story story(with_a_cache(seed));
   story.move_to(worker, story.image);
-  story.must(story.image.write(0, KiB));
+  story.must(story.image.write(0, page_bytes));
   story.faults.power_cut(lose_everything);
   story.must(story.image.sync());
   story.must(story.image.read(0, KiB));
@@ -139,9 +139,9 @@ SCENARIO(no_resend_undoes_a_workers_write) {
   for (int path = 0; path < 2; ++path) story.begin(story.image.read(0, KiB));
   story.cluster.run_for(20ms);
   require(!story.cluster.array().held().empty(), "progress", "no path is coming up");
-  story.must(story.image.write(0, KiB));
+  story.must(story.image.write(0, page_bytes));
   story.image.use_thread(worker);
-  story.must(story.image.write(0, KiB));
+  story.must(story.image.write(0, page_bytes));
   story.cluster.run_for(2s);
   story.must(story.image.read(0, KiB));
   story.finish();
@@ -152,7 +152,7 @@ SCENARIO(a_worker_reads_nothing_until_lost_writes_are_back) {
   options.format.stale_window = 15s;
   Story story(options);
   story.move_to(worker, story.image);
-  story.must(story.image.write(0, KiB));
+  story.must(story.image.write(0, page_bytes));
   story.faults.hinder(story.host, {hold_in_fabric, {.operations = {Operation::write}}, 1500ms});
   story.faults.power_cut(lose_everything);
   story.begin(story.image.read(0, KiB));  // which finds the session gone
@@ -168,7 +168,7 @@ SCENARIO(a_workers_new_session_reads_nothing_that_was_lost) {
   options.format.stale_window = 15s;
   Story story(options);
   story.move_to(worker, story.image);
-  story.must(story.image.write(0, KiB));
+  story.must(story.image.write(0, page_bytes));
   const san::FaultId refusal = story.cluster.array().inject(
       {.effect = cut_off, .scope = {.portal = story.host.portal_of(worker)}});
   story.must(story.image.read(0, KiB));
@@ -190,13 +190,13 @@ SCENARIO(a_worker_believes_no_reply_behind_a_notice) {
                        written = {command.ranges.front().first};
                        return san::Treatment{};
                      });
-  story.must(story.image.write(4 * KiB, sector_bytes));
+  story.must(story.image.write(4 * page_bytes, page_bytes));
   story.host.runtime().set_crossing_time([] { return 50ms; });
   story.cluster.array().poke(written, SectorBytes{});
   story.faults.meddle(san::Management::reset);
   story.begin(story.image.read(0, KiB));
   story.cluster.run_for(10ms);
-  story.must(story.image.read(4 * KiB, sector_bytes));
+  story.must(story.image.read(4 * page_bytes, sector_bytes));
   story.host.runtime().set_crossing_time(nullptr);
   story.finish();
 }
@@ -245,7 +245,7 @@ SCENARIO(the_core_believes_no_reply_behind_a_workers_notice) {
                      });
   story.cluster.array().poke(story.held_at, SectorBytes{});
   story.faults.meddle(san::Management::reset);
-  story.begin(story.image.read(4 * KiB, KiB));
+  story.begin(story.image.read(4 * page_bytes, KiB));
   story.cluster.run_for(10ms);
   story.image.use_thread(the_core);
   story.must(story.image.read(0, KiB));
@@ -271,8 +271,8 @@ SCENARIO(a_workers_write_waits_for_the_mapping) {
                       {hold_in_fabric,
                        {.operations = {Operation::write}, .sectors = story.faults.metadata_area()},
                        1h});
-  for (uint64_t offset : {hole, hole + KiB}) {
-    story.begin(story.image.write(offset, KiB));
+  for (uint64_t offset : {hole, hole + page_bytes}) {
+    story.begin(story.image.write(offset, page_bytes));
     story.cluster.run_for(50ms);
   }
   story.begin(story.image.sync());
@@ -287,7 +287,7 @@ SCENARIO(a_reader_writes_nothing_through_a_worker) {
   story.must(story.image.set_access(Access::shared));
   story.must(story.open(1, "image").set_access(Access::shared));
   story.move_to(worker, story.image);
-  story.wait_for(story.begin(story.image.write(0, KiB)));
+  story.wait_for(story.begin(story.image.write(0, page_bytes)));
   story.finish();
 }
 
@@ -327,7 +327,7 @@ SCENARIO(a_lease_is_not_released_under_a_workers_write) {
 SCENARIO(a_workers_write_that_may_have_landed_is_not_refused) {
   Story story(with_workers(seed));
   story.must(story.image.set_access(Access::none));
-  story.must(story.image.write(0, KiB));
+  story.must(story.image.write(0, page_bytes));
   story.move_to(worker, story.image);
   const auto& written = story.hold_write(hold_reply, 1h);
   story.begin(story.client(0).handoff(story.image.id(), "h1", HandoffMode::release));
@@ -341,7 +341,7 @@ SCENARIO(a_workers_write_that_may_have_landed_is_not_refused) {
 SCENARIO(a_workers_write_that_the_core_cannot_finish_is_not_refused) {
   Story story(with_workers(seed));
   story.must(story.image.set_access(Access::none));
-  story.must(story.image.write(0, KiB));
+  story.must(story.image.write(0, page_bytes));
   story.move_to(worker, story.image);
   story.referee.note_failing_commands();
   const auto& written = story.hold_write(hold_reply, 1h);
@@ -394,7 +394,7 @@ SCENARIO(a_worker_changes_nothing_until_the_slot_names_its_path) {
   story.cluster.array().clear(outage);
   story.wait_until([&] { return story.host.device().paths()[0].sessions == 2; }, "it is back");
   story.must(story.image.read(0, KiB));  // which brings a Shortcut back
-  story.begin(story.image.write(0, KiB));
+  story.begin(story.image.write(0, page_bytes));
   story.cluster.run_for(20ms);
   die_while_burying_a_write(story, 1s);
 }

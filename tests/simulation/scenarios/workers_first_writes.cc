@@ -41,7 +41,7 @@ class Growth : public Stage {
   void switch_the_cache_on() { faults.reconfigure({true, MiB, MiB, /*notice=*/false}); }
 
   const std::optional<Status>& begin_first_write() {
-    const std::optional<Status>& written = begin(image.write(hole, KiB));
+    const std::optional<Status>& written = begin(image.write(hole, page_bytes));
     cluster.run_for(100ms);
     return written;
   }

@@ -34,7 +34,7 @@ void hold_next_record(Stage& stage, uint64_t skip) {
 // Begins a first write, and keeps its journal record from the array.
 void hold_a_record(Stage& stage, CheckedFile& image, uint64_t offset) {
   hold_next_record(stage, 0);
-  stage.begin(image.write(offset, KiB));
+  stage.begin(image.write(offset, page_bytes));
   stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the record is held");
 }
 
@@ -66,8 +66,8 @@ SCENARIO(a_wait_for_space_holds_up_no_other_request) {
     stage.faults.crash(stage.life(1));  // with the last free regions
     const uint64_t offset = grow_until_waiting(stage, [&](uint64_t at) {
       if (growth == Growth::reserve) return image.reserve(at, KiB, true);
-      if (growth == Growth::across_blocks) return image.write(at - KiB, 2 * KiB);
-      return image.write(at, growth == Growth::aligned ? KiB : 100);
+      if (growth == Growth::across_blocks) return image.write(at - page_bytes, 2 * page_bytes);
+      return image.write(at, growth == Growth::aligned ? page_bytes : 100);
     });
     const auto& punched = stage.begin(image.zero(offset, block_bytes, ZeroMode::punch, true));
     const auto& read = stage.begin(image.read(offset - KiB, 2 * KiB));
@@ -85,7 +85,7 @@ SCENARIO(a_release_that_waits_for_space_holds_up_no_read) {
   CheckedFile& image = stage.create(0, "image");
   stage.cluster.run_for(stage.window());
   stage.faults.crash(stage.life(1));
-  grow_until_waiting(stage, [&](uint64_t at) { return image.write(at, KiB); });
+  grow_until_waiting(stage, [&](uint64_t at) { return image.write(at, page_bytes); });
   image.note_handoff();
   const auto& released =
       stage.begin(stage.life(0).volume().handoff(image.id(), "h1", HandoffMode::release));
@@ -118,7 +118,7 @@ SCENARIO(a_refused_write_holds_up_no_read) {
       stage.begin(stage.life(0).volume().handoff(image.id(), "h1", HandoffMode::release));
   std::vector<const std::optional<Status>*> writes, reads;
   while (!released) {
-    writes.push_back(&stage.begin(image.write(KiB, KiB)));
+    writes.push_back(&stage.begin(image.write(page_bytes, page_bytes)));
     reads.push_back(&stage.begin(image.read(0, KiB)));
     stage.cluster.run_for(200us);
   }
@@ -137,8 +137,8 @@ SCENARIO(no_sync_vouches_for_a_lost_cache) {
   CheckedFile& image = stage.create(0, "image");
   CheckedFile& second_handle = stage.open(0, "image");
   stage.populate(image, 0, 1);
-  stage.must(image.write(0, KiB));
-  stage.must(image.write(block_bytes, KiB));
+  stage.must(image.write(0, page_bytes));
+  stage.must(image.write(block_bytes, page_bytes));
   stage.faults.power_cut({everything});
   stage.must(image.read(0, KiB));
   stage.must(second_handle.sync());
@@ -175,7 +175,7 @@ SCENARIO(a_failed_sync_stays_failed) {
   Stage stage(small_cluster(seed, 2));
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
-  stage.must(image.write(0, KiB));
+  stage.must(image.write(0, page_bytes));
   stage.faults.fail_commands({medium_error, {"h0", {}, {san::Operation::flush}}});
   require(!stage.cluster.run(image.sync()), "P1", "a sync succeeded with no flush");
   stage.faults.heal();
@@ -191,7 +191,7 @@ SCENARIO(a_gap_in_the_journal_hides_nothing_acknowledged) {
   hold_a_record(stage, image, 300 * block_bytes);
   for (uint64_t block : {301, 1}) {
     stage.cluster.run_for(1ms);
-    stage.begin(image.write(block * block_bytes, KiB));
+    stage.begin(image.write(block * block_bytes, page_bytes));
   }
   stage.begin(image.sync());
   die(stage, 0);
@@ -227,7 +227,7 @@ SCENARIO(a_second_write_waits_for_the_mapping) {
   stage.populate(image, 0, 1);
   hold_a_record(stage, image, block_bytes);
   stage.cluster.run_for(1ms);
-  stage.begin(image.write(block_bytes + KiB, KiB));
+  stage.begin(image.write(block_bytes + page_bytes, page_bytes));
   die(stage, 0);
   stage.finish();
 }
@@ -263,7 +263,7 @@ SCENARIO(a_full_thin_array_costs_only_time) {
   stage.populate(image, 0, 1);
   Sector data = first_sector(stage.cluster.geometry().first_data_block);
   stage.faults.fail_commands({no_space, {.sectors = {{data.value, UINT64_MAX / 2}}}});
-  Status refused = stage.cluster.run(image.write(block_bytes, KiB));
+  Status refused = stage.cluster.run(image.write(block_bytes, page_bytes));
   require(failed_with(refused, Code::no_space), "P7", "a full array did not give ENOSPC");
   stage.cluster.run_for(2 * stage.window());
   stage.faults.heal();

@@ -14,8 +14,8 @@ Task<Status> Guest::attach(Client& client, Place place, Access access) {
     }
   }
   CO_TRY(file);
-  const Status held =
-      co_await (access == Access::none ? (*file)->write(0, 512) : (*file)->set_access(access));
+  const Status held = co_await (access == Access::none ? (*file)->write(0, page_bytes)
+                                                       : (*file)->set_access(access));
   if (!held || life().has_crashed()) {
     (void)co_await (*file)->close();
     co_return held ? fail(Code::fenced, "crashed") : held;

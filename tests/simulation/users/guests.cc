@@ -76,7 +76,8 @@ Task<Status> Guests::make_request(CheckedFile& file) {
   if (file.access() == Access::shared || choice < 2) return file.read(offset, length);
   if (choice == 2) return file.sync();
   if (choice == 3) return file.zero(block, block_bytes, ZeroMode::punch, true);
-  return file.write(offset, length);
+  // Only whole pages stay in the array's cache.
+  return choice < 8 ? file.write(block, page_bytes) : file.write(offset, length);
 }
 
 }  // namespace atsfs::sim

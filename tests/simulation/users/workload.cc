@@ -142,16 +142,16 @@ Task<> Workload::make_request(HostUsers& host) {
   }
 }
 
-// What workers serve, beside some other request: whole sectors, again and again in one place,
+// What workers serve, beside some other request: whole pages, again and again in one place,
 // which may be where two blocks meet.
 Task<> Workload::keep_busy(OpenFile& open) {
-  const uint64_t place = dice_.one_in(6) ? (some_block() + 1) * block_bytes - sector_bytes
-                                         : round_down(some_offset(open), sector_bytes);
+  const uint64_t place = dice_.one_in(6) ? (some_block() + 1) * block_bytes - page_bytes
+                                         : round_down(some_offset(open), page_bytes);
   const bool only_reads = open.file->access() == Access::shared || dice_.one_in(4);
   Status status;
   for (uint64_t count = dice_.between(2, 6); count > 0 && status; --count) {
-    const uint64_t offset = place + dice_.below(2) * sector_bytes, choice = dice_.below(8);
-    const uint64_t length = dice_.one_in(24) ? 32 * KiB : dice_.between(1, 3) * sector_bytes;
+    const uint64_t offset = place + dice_.below(2) * page_bytes, choice = dice_.below(8);
+    const uint64_t length = dice_.one_in(24) ? 32 * KiB : dice_.between(1, 2) * page_bytes;
     if (only_reads || choice < 3) {
       status = co_await open.file->read(offset, length);
     } else {
@@ -191,8 +191,10 @@ Task<Status> Workload::read(HostUsers&, OpenFile& open) {
 
 Task<Status> Workload::write(HostUsers& host, OpenFile& open) {
   if (options_.whole_blocks && dice_.one_in(12)) return write_whole_blocks(host, open);
-  uint64_t offset = some_offset(open);
-  return open.file->write(offset, some_length());
+  const uint64_t offset = some_offset(open), length = some_length();
+  if (dice_.one_in(2)) return open.file->write(offset, length);
+  // Only whole pages stay in the array's cache.
+  return open.file->write(round_down(offset, page_bytes), round_up(length, page_bytes));
 }
 
 // Small writes beside them use up the pool, and race them for their holes.
