@@ -6,6 +6,7 @@ import re
 from processes import ROOT
 
 SECTION = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+ENTRIES = re.findall(r"^- .*", SECTION, re.MULTILINE)
 
 
 def defined_in(directory):
@@ -20,6 +21,10 @@ def is_marked(test):
 def test_the_readme_names_exactly_the_tests_that_are_expected_to_fail():
     marked = {test.name for test in defined_in("tests") if is_marked(test)}
     assert set(re.findall(r"`(test_\w+)`", SECTION)) == marked
+
+
+def test_each_entry_names_a_test_or_says_why_it_has_none():
+    assert [entry for entry in ENTRIES if not re.search(r"Tests?: `|`test_\w+`|No test: \w", entry)] == []
 
 
 def test_the_test_of_a_mended_bug_leaves_the_known_ones():
