@@ -17,5 +17,5 @@ Without the fix it exits with 0.
 
 **Attacks.** The hook was run by hand, beside the older one. The first fix refused two migrations that it should allow: of a domain whose
 disk is on another filesystem where root may not look, and of one on a file export that its metadata does not list. Both are mended.
-An export's path stands for the name that its image had at the export. After a rename a healthy guest is refused, and if another
-file has taken that name, the answer is that file's.
+An export's path stands for the name that its image had at the export. If another file had taken that name, the answer
+was that file's. That is mended: after a rename the command refuses, and says why.

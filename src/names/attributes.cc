@@ -144,7 +144,9 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents_if_sound(FileId fi
 }
 
 Attributes FileAttributes::combine(FileId file, const InodeRecord& inode, Extents known) {
-  const bool written_since = known.written_at != inode.modified_basis;
+  // A peer can find the inode ahead of a root page that has never been written.
+  const bool written_since =
+      known.written_at != inode.modified_basis && known.written_at != WallTime{};
   WallTime modified = written_since ? known.written_at : inode.modified;
   // The inode may have been read just before this host recorded that.
   const bool is_behind = std::max(inode.changed, known.written_at) < known.time_in_inode;

@@ -124,6 +124,9 @@ def test_can_migrate_takes_an_export_for_its_image(make_lab):
     with opened(file) as guest:
         os.write(guest, b"held")
         assert json.loads(lab.atsfs("can-migrate", file, "--json").stdout)["host"] == host.name
+        (host.mount / "image").rename(host.mount / "renamed")
+        (host.mount / "image").touch()
+        assert "renamed" in lab.atsfs("can-migrate", file, check=False).stderr
 
 
 def test_a_real_glusterfs_is_not_taken_for_a_volume(tmp_path):

@@ -111,3 +111,11 @@ def test_sendfile_copies_all_that_a_stalled_writer_fsynced_before_the_open(scene
         while os.sendfile(copy.fileno(), file, None, 8 * MiB):
             pass
     assert (tmp_path / "copy").read_bytes() == b"a" * MiB + b"b" * MiB
+
+
+def test_a_peer_sees_the_time_that_a_new_file_was_given(here, there):
+    for number in range(10):  # a checkpoint may come in between
+        with opened(here / str(number)) as file:
+            os.write(file, b"new")
+            os.utime(file, (1000, 1000))
+            assert (there / str(number)).stat().st_mtime == 1000

@@ -44,17 +44,19 @@ def test_an_append_by_a_program_named_like_qemu_keeps_a_peers_data(cast):
 
 
 @known_issue("a crash moves on no time that was set, and a write's is recorded only once a second")
-def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast):
+@pytest.mark.parametrize("change", ["os.utime(f, (1000, 1000))", "time.sleep(3); os.fchmod(f, 0o600)"])
+def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast, change):
     lab = cast.lab()
     host, peer = lab.hosts
-    writer = cast.holder(host.mount / "file").do(SAVE.format("A")).do("os.utime(f, (1000, 1000))")
+    writer = cast.holder(host.mount / "file").do(SAVE.format("A")).do(change)
+    before = (peer.mount / "file").stat().st_mtime_ns
     inode = lab.json("inspect", lab.url, "inode", "/file")["records"][0]["sector"]
     lab.san.fault("stall", where="fabric", host=host.name, op="compare_and_write", sectors=f"{inode}+1")
     writer.do(SAVE.format("B"))
     host.kill()
     lab.atsfs("evict", peer.mount, host.name)
     time.sleep(LAG_SECONDS + 1)
-    expect((peer.mount / "file").stat().st_mtime != 1000, "rsync would skip the file")
+    expect((peer.mount / "file").stat().st_mtime_ns != before, "rsync would skip the file")
 
 
 @known_issue("a file grows before its data is there")

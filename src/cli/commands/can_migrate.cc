@@ -52,7 +52,10 @@ Result<bool> is_on_a_volume(std::string& image) {
   }
   const MountRow row = mount_holding(path);
   if (row.kind != MountRow::Kind::file) return row.kind == MountRow::Kind::volume;
+  ASSIGN(const uint64_t exported, file_at(path));
   image = row.entry.source.substr(file_mount_prefix.size());
+  if (file_at(image) != exported)
+    return fail(Code::invalid, "it has been renamed since it was exported; give its new path");
   TRY(find_mount(image));
   return true;
 }
