@@ -133,6 +133,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The fault tests that changed with the two deadlines, the keeper and resuming](reviews/reviews-of-changed-tests.md)
 - [The tests that changed with stale reads, QEMU's seek, `atsfs cp` and replayed requests](reviews/changed-tests-guests.md)
 - [The tests that changed with unmount, replay, the red seeds and the run directory](reviews/changed-tests-space.md)
+- [The tests that changed with a journal's end, the keeper's witness and destroyed leases](reviews/changed-tests-replay.md)
 - [The tests that changed with the kernel's sizes and callers' rights](reviews/changed-tests-sizes.md)
 - [The tests that changed with iSCSI names, kernel paths, `qualify`, `format` and the repair](reviews/changed-tests-names.md)
 - [The tests that changed with files' times, a guest's write cache and exports of replaced images](reviews/changed-tests-times.md)

@@ -15,4 +15,6 @@ the victim holds the file. If neither does, a peer may hold it: nothing is writt
 **Cost.** A read and a CAW for each destroyed record. A destroyed map, or a lease whose holder nothing shows, still waits for a repair:
 `test_a_destroyed_map_does_not_keep_a_daemon_from_restarting`.
 
-**Attacks.** None yet.
+**Attacks.** A destroyed lease or region, then a restart or a death, after growth, a discard, a truncate, a close, a delete, a reused index or a peer's writes: 27 of 30 runs went on
+and kept every fsynced write. Two stuck at a file with no checkpoint, and one at an inode, which is the lease's neighbour, so **damage to a whole physical sector still stops a restart**.
+**One old copy of the root makes the replay write a live peer's map.** With that write delayed, 10 of 10 fsynced writes were gone from a file that the repair set aside. c8361e0 keeps them.

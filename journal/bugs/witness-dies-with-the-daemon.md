@@ -13,4 +13,6 @@ Broken: that a restart only delays calls. Fixed, while there is a keeper. Found 
 **Cost.** One more store for each logged write, and one descriptor. With neither keeper nor spare, the latest directory cannot be told from an older copy, and is not believed:
 `test_a_stop_and_a_start_need_no_system_v_memory`.
 
-**Attacks.** None yet.
+**Attacks.** A writer outlasted 40 restarts and kills, with the spare removed in half, the keeper killed in 8, and 14 more kills during a start. An old copy undid no write, with or without
+keeper and spare. A spare that was left behind in another IPC namespace did vouch for a copy of its own age, but a peer's later write stayed.
+A daemon that started just after `ipcrm` often attached the removed segment, which the last daemon's child still held, and so made no new spare.
