@@ -16,4 +16,5 @@ for a blank LUN.
 
 **Cost.** Where no name is free, a command is refused on a portal that the daemon does not use.
 
-**Attacks.** None yet.
+**Attacks.** The case that first showed it is now refused. Reading the comparison of URLs found no way round it, and no
+other was tried.

@@ -15,4 +15,5 @@ any owes a reset.
 **Cost.** Two atomic additions for each change. A daemon that ends with a change in the kernel, even in an orderly
 restart, costs a reset for each such path.
 
-**Attacks.** None yet.
+**Attacks.** The case that first showed it: the reset ended the old write before it was sent again, 5 times of 5. The
+reset is also left out without the guard `ring_command_holds_a_lock`; see [the verdict](../reviews/changed-tests-portals.md).

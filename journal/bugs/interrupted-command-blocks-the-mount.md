@@ -14,4 +14,5 @@ tools.
 
 **Cost.** A twin is not noticed while all that the other machine runs is a command.
 
-**Attacks.** None yet.
+**Attacks.** After an interrupted command its machine mounted at the first attempt, and the twin of a mounted host was
+still refused. Nothing was found.

@@ -14,4 +14,5 @@ fix.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** The case that first showed it now appends at 0. About 55,000 random calls on 1,116 resumed files, half of them beside a
+loop of `stat`, agreed with a model. They included appends, truncates and asynchronous writes that fail.

@@ -15,4 +15,5 @@ fix.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** The virtiofs guest and the lookup that first showed it no longer reach the image. Reading found no way to learn
+the name or to use it later.

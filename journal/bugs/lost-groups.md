@@ -17,4 +17,5 @@ does not do the same for capabilities, which would allow anything.
 **Cost.** For such a caller only the kernel judges membership of a file's group, by what may be an old mode or group. That is a
 known issue.
 
-**Attacks.** None yet.
+**Attacks.** The group counted with the daemon in a PID namespace, in `access` and through overlayfs. A hidden caller's open,
+truncate, `utime` and `chown` were judged rightly under 12 pairs of mode and group. A race with a `chmod` was not tried.

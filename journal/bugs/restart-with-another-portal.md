@@ -18,4 +18,6 @@ its writes to be dead, and the log names the file.
 **Cost.** A login for each seat that moves, and 3 s if its key has gone. While a bound portal is silent, each join waits
 5 to 10 s for it.
 
-**Attacks.** None yet.
+**Attacks.** With the old portal alive, a restart with fewer or swapped URLs took 1 s, and no held write landed in 8 kinds
+of move. With the first of two portals dead or on standby, a restart without it could not mount in 100 tries, although
+the other had two admitted names: those go to the extra sessions.

@@ -14,4 +14,5 @@ without the fix.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** The case that first showed it now succeeds. By reading, the right that it lends clears set-id bits and sets the times to
+now, and changes no owner or other bit.

@@ -18,4 +18,5 @@ refuse it would keep `evict` and `check --repair` from every host after a power 
 **Cost.** A read of 130 KiB for each path that has a key. On a machine whose daemon has died, such a command fails if
 that host is taken over meanwhile, and must be repeated.
 
-**Attacks.** None yet.
+**Attacks.** On a clone of a frozen host with writes in its kernel, `status` gave its answer and the mount was then
+refused. A takeover during such a command was not tried.

@@ -21,4 +21,6 @@ without the fix.
 
 **Cost.** At most one notice, at an open of a resumed file. A program that passes for QEMU is believed to pass no bad pointers.
 
-**Attacks.** None yet.
+**Attacks.** A resumed QEMU committed an overlay and shrank a disk. About 15,000 writes with bad pointers, through resumed and new
+descriptors, cut nothing off. But while a reader from before a fence stays open, resumed or not, a new program's `ftruncate` of its
+own growth still gets `EINTR`.

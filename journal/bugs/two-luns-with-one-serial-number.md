@@ -14,4 +14,5 @@ refused.
 
 **Cost.** Four more commands for each further path.
 
-**Attacks.** None yet.
+**Attacks.** A second LUN with data from sector 0 was refused. One whose data began at 64 KiB, as that of btrfs does, was
+not: `qualify` overwrote 32 MiB of it, 2 times of 2, although it refuses that LUN alone.
