@@ -18,3 +18,4 @@ the victim holds the file. If neither does, a peer may hold it: nothing is writt
 **Attacks.** A destroyed lease or region, then a restart or a death, after growth, a discard, a truncate, a close, a delete, a reused index or a peer's writes: 27 of 30 runs went on
 and kept every fsynced write. Two stuck at a file with no checkpoint, and one at an inode, which is the lease's neighbour, so **damage to a whole physical sector still stops a restart**.
 **One old copy of the root makes the replay write a live peer's map.** With that write delayed, 10 of 10 fsynced writes were gone from a file that the repair set aside. c8361e0 keeps them.
+That is mended: only the newer copy now shows who holds the file. `DamagedTakeover.NorOneWhoseRootHasAStaleCopy` fails without that.

@@ -21,3 +21,4 @@ its writes to be dead, and the log names the file.
 **Attacks.** With the old portal alive, a restart with fewer or swapped URLs took 1 s, and no held write landed in 8 kinds
 of move. With the first of two portals dead or on standby, a restart without it could not mount in 100 tries, although
 the other had two admitted names: those go to the extra sessions.
+That is mended: a portal's first session now gets its seat first. `test_a_restart_can_drop_a_first_portal_that_is_dead` fails without that.

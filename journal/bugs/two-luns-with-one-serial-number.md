@@ -16,3 +16,4 @@ refused.
 
 **Attacks.** A second LUN with data from sector 0 was refused. One whose data began at 64 KiB, as that of btrfs does, was
 not: `qualify` overwrote 32 MiB of it, 2 times of 2, although it refuses that LUN alone.
+That case is open: `test_qualify_spares_a_second_lun_whose_data_begins_later`.

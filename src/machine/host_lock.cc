@@ -26,11 +26,11 @@ struct Witness {
   uint64_t machine_id, word;
 };
 
-// Null unless we made the segment. After a reboot its id may be anybody's.
+// Null unless we made the segment, and it is to stay. After a reboot its id may be anybody's.
 std::shared_ptr<Witness> attach(int segment) {
   shmid_ds status;
   if (shmctl(segment, IPC_STAT, &status) != 0 || status.shm_perm.cuid != geteuid() ||
-      status.shm_segsz != sizeof(Witness)) {
+      status.shm_segsz != sizeof(Witness) || (status.shm_perm.mode & SHM_DEST)) {
     return nullptr;
   }
   void* const place = shmat(segment, nullptr, 0);

@@ -149,8 +149,9 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, const ChosenPa
   co_return co_await write_pages(session, pages, Lane::recovery, progress);
 }
 
-// A tenure ends only once both copies of the root page reflect all of its records. So a copy that
-// lacks one shows that the victim still holds the file, and a later tenure that it does not.
+// A tenure ends only once the root page reflects all of its records. So if the newer copy lacks one
+// the victim still holds the file, and if it has a later tenure it does not. The older shows
+// nothing, since the array may have lost a write of it.
 Task<Status> replay_with_no_lease(HostSession& session, Incarnation victim, FileIndex index,
                                   Records records) {
   const Geometry& geometry = session.geometry();
@@ -166,13 +167,8 @@ Task<Status> replay_with_no_lease(HostSession& session, Incarnation victim, File
     co_return fail(Code::damaged, "file {} has neither a lease nor a root page", index);
   }
   if (root.page.applied_tenure > tenure) co_return ok();
-  auto lacks_a_record = [&](int copy) {
-    const auto one = choose_copy<RootPage>({copies.copy(copy, 0), {}}, geometry, address, file);
-    return one && one->version != 0 &&
-           (one->page.applied_tenure < tenure ||
-            one->page.applied_sequence <= records.back().sequence);
-  };
-  const bool is_held = lacks_a_record(0) || lacks_a_record(1);
+  const bool is_held =
+      root.page.applied_tenure < tenure || root.page.applied_sequence <= records.back().sequence;
   co_return co_await replay_map(session, victim, root, tenure, records,
                                 is_held ? Holder::the_victim : Holder::unknown);
 }

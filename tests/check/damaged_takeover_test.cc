@@ -58,6 +58,23 @@ TEST(DamagedTakeover, WritesNoMapThatTheVictimHadReleased) {
   EXPECT_TRUE(scene.has_data(1, "/a.raw", 301));
 }
 
+TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopy) {
+  Scene scene;
+  auto handle = must(scene.run(scene.volume(0).open(scene.a)));
+  scene.write(*handle, 0);
+  scene.run_for(3s);
+  const PageAddress root = scene.root_of(scene.a);
+  Bytes stale(page_bytes), after(page_bytes);
+  scene.array().peek(root.copies[0], stale);
+  scene.write(*handle, 301);
+  must(scene.run(handle->close()));
+  scene.array().poke(root.copies[0], stale);
+  EXPECT_EQ(state_after_a_crash(scene, scene.geometry().lease(scene.a.index)),
+            SlotState::recovered);
+  scene.array().peek(root.copies[0], after);
+  EXPECT_TRUE(stale == after);
+}
+
 // As after a checkpoint whose root is ahead of a leaf. A peer might hold the file by now.
 TEST(DamagedTakeover, LeavesTheJournalToARepairIfNothingShowsTheHolder) {
   Scene scene;

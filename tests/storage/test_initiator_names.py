@@ -229,6 +229,20 @@ def test_after_an_unmount_the_same_names_do_for_another_portal(make_lab):
         host.stop()
 
 
+def test_a_restart_can_drop_a_first_portal_that_is_dead(make_lab):
+    names = [NAME, *(f"{NAME}:{end}" for end in ("path2", "path3", "path4", "observer", "observer:path2"))]
+    lab = make_lab(hosts=0, format_options=NAMED, grace="60s", stale_window="60s", san_options={
+        "portals": 2, "reservations": "name", "arguments": [f"--admit={name}" for name in names]})
+    host = Host("h0", ",".join(lab.san.urls), lab.directory / "h0", ["--sessions", "4", *NAMED])
+    lab.hosts.append(host)
+    host.start()
+    wait_until(lambda: sum(path["sessions"] for path in host.state()["paths"]) == 4, "every session")
+    lab.san.fault("cut-off", portal=1)
+    host.url = lab.san.urls[1]
+    host.kill_daemon(signal.SIGUSR2).start()
+    (host.mount / "image").write_text("served")
+
+
 @pytest.mark.parametrize("portals", [[1], [0, 1]], ids=["changed", "added"])
 def test_so_they_do_after_a_restart(make_lab, portals):
     names = [NAME, f"{NAME}:path2", f"{NAME}:observer", f"{NAME}:observer:path2"]

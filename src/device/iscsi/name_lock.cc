@@ -9,6 +9,7 @@
 #include <climits>
 #include <cstring>
 #include <map>
+#include <set>
 
 namespace atsfs {
 namespace {
@@ -61,8 +62,12 @@ std::optional<std::string> NameLock::mountpoint_of_holder(const std::string& nam
 
 Result<std::vector<size_t>> NameLock::deal(const std::vector<IscsiLogin>& sessions) {
   dealt_.reset();
+  // A portal's first session is the one that must log in, so no later one keeps a seat from it.
+  std::set<uint64_t> short_of_a_seat;
   for (size_t place = 0; place < std::min(sessions.size(), max_seats); ++place) {
-    dealt_[place] = bindings_[place].portal == portal_id(sessions[place]);
+    const uint64_t portal = portal_id(sessions[place]), bound = bindings_[place].portal;
+    if (bound != 0 && bound != portal) short_of_a_seat.insert(portal);
+    dealt_[place] = bound == portal && !short_of_a_seat.contains(portal);
   }
   const std::bitset<max_seats> keeps_its_place = dealt_;
   std::vector<size_t> seats;
