@@ -69,7 +69,8 @@ Task<Result<bool>> MemoryDevice::compare_and_write(Sector sector, const SectorBy
   SectorBytes now;
   lun_.read(sector, now);
   if (now != expected) co_return false;
-  if (on_change) on_change({sector, 1}, desired);
+  // A replay proves a record destroyed by writing those very bytes over themselves.
+  if (on_change && desired != now) on_change({sector, 1}, desired);
   lun_.write(sector, desired);
   co_return true;
 }
