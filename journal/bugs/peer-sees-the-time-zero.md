@@ -13,4 +13,5 @@ its blank time passed for a later write.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** 120 new files were written, and some then given a mode, a time or a further write. A peer saw no time of 0, and the right
+one after each close. Before the fix it saw a wrong one in 59.

@@ -43,4 +43,6 @@ shortcuts. Through the mount, with an array that answers in 200 us, on a busy ma
 
 More compare-and-writes are more chances of [SCST's deadlock](../../docs/storage.md#scsts-deadlock). That was not measured.
 
-**Attacks.** None yet.
+**Attacks.** On a socket, 960 ragged writes and zeroings under tears, lost replies and power cuts, and 18 deaths in the middle of one,
+spoilt nothing; c8361e0 fails most such rounds. Nor did ten kinds of error, or a held comparison whose connection was dropped.
+One more cost: a write of one sector fails if that sector cannot be read. See [the review](../reviews/changed-tests-torn.md).
