@@ -19,3 +19,5 @@ the victim holds the file. If neither does, a peer may hold it: nothing is writt
 and kept every fsynced write. Two stuck at a file with no checkpoint, and one at an inode, which is the lease's neighbour, so **damage to a whole physical sector still stops a restart**.
 **One old copy of the root makes the replay write a live peer's map.** With that write delayed, 10 of 10 fsynced writes were gone from a file that the repair set aside. c8361e0 keeps them.
 That is mended: only the newer copy now shows who holds the file. `DamagedTakeover.NorOneWhoseRootHasAStaleCopy` fails without that.
+With either copy old and the lease destroyed, 3 of 3 runs now kept all 10 writes. **If both are old, or one is old and the other destroyed, the replay still writes a live peer's map:**
+with that write delayed, 4 of 4 runs lost all 10, from a file that the repair set aside. c8361e0 keeps them. It takes three damaged records of one file.

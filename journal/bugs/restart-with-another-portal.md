@@ -22,3 +22,5 @@ its writes to be dead, and the log names the file.
 of move. With the first of two portals dead or on standby, a restart without it could not mount in 100 tries, although
 the other had two admitted names: those go to the extra sessions.
 That is mended: a portal's first session now gets its seat first. `test_a_restart_can_drop_a_first_portal_that_is_dead` fails without that.
+With the first portal cut off or on standby, or the second cut off, a restart without it then served an open file in 1 s.
+So that the seats were dealt again, 21 more restarts and kills kept, restored, swapped or dropped a URL: each mounted within 0.3 s.

@@ -21,3 +21,12 @@ are still red as P5. No test has an old copy of a root beside a live peer, which
 ## Promises
 
 None became weaker. docs/repair.md has lost its exception, and docs/operations.md its conditions for a restart. What still falls short is among the known issues.
+
+## The fuzzers' check of where a write goes
+
+`MemoryDevice` no longer shows `require_right_place` a compare-and-write that leaves its sector as it was. Someone who did not write that judged it.
+
+**The old check was wrong.** It demanded a sound record in every command to a table, but a replay proves a record destroyed by writing its bytes over themselves, which can spoil nothing.
+
+**The new one is as strict about what the LUN holds.** Every write, every zeroing and every compare-and-write that changes a byte is judged as before, and the test is against the sector's real content.
+Only the place of a command that changes nothing goes unjudged. Both new inputs, `destroyed-record-is-proved`, pass; that the old check refuses them was seen by reading only.
