@@ -58,7 +58,7 @@ TEST(DamagedTakeover, WritesNoMapThatTheVictimHadReleased) {
   EXPECT_TRUE(scene.has_data(1, "/a.raw", 301));
 }
 
-TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopy) {
+void expect_no_write_to_a_released_map(int stale_copies) {
   Scene scene;
   auto handle = must(scene.run(scene.volume(0).open(scene.a)));
   scene.write(*handle, 0);
@@ -68,12 +68,17 @@ TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopy) {
   scene.array().peek(root.copies[0], stale);
   scene.write(*handle, 301);
   must(scene.run(handle->close()));
-  scene.array().poke(root.copies[0], stale);
+  for (int copy = 0; copy < stale_copies; ++copy) scene.array().poke(root.copies[copy], stale);
   EXPECT_EQ(state_after_a_crash(scene, scene.geometry().lease(scene.a.index)),
             SlotState::recovered);
   scene.array().peek(root.copies[0], after);
-  EXPECT_TRUE(stale == after);
+  EXPECT_TRUE(stale == after) << "the replay wrote the map";
 }
+
+TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopy) { expect_no_write_to_a_released_map(1); }
+
+// A known issue. test_open_repair_issues.py runs it, and expects it to fail.
+TEST(DamagedTakeover, DISABLED_NorOneWhoseRootHasTwo) { expect_no_write_to_a_released_map(2); }
 
 // As after a checkpoint whose root is ahead of a leaf. A peer might hold the file by now.
 TEST(DamagedTakeover, LeavesTheJournalToARepairIfNothingShowsTheHolder) {

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 from known_issues import expect, known_issue
-from processes import program
+from processes import ROOT, program
 from san import San
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
@@ -90,3 +90,11 @@ def test_a_wiped_volume_of_two_files_and_odd_journals_is_not_formatted(tmp_path)
             for sector in range(0, 4096, 8):
                 stranger.write(sector, bytes(4096), fua=True)
         expect(atsfs("format", san.url, *TIMED).returncode != 0, "it was destroyed with no --force")
+
+
+@known_issue("with no lease, old copies of the root page pass for a sign that the dead host holds the file")
+def test_a_replay_leaves_a_released_map_alone_though_both_copies_of_its_root_are_old():
+    done = subprocess.run([ROOT / "build/tests/atsfs_check_scene_test", "--gtest_also_run_disabled_tests",
+                           "--gtest_filter=DamagedTakeover.*RootHasTwo"], capture_output=True, text=True)
+    expect("the replay wrote the map" not in done.stdout, "a peer may have held the file")
+    assert "[  PASSED  ] 1 test." in done.stdout
