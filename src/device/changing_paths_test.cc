@@ -169,6 +169,15 @@ TEST(RemovedPath, CostsNoResetIfItHasLostNothing) {
   EXPECT_EQ(host.info().resets_noticed, 0);
 }
 
+TEST(RemovedPath, LosesItsKeyThoughTheArrayTurnsThePreemptionAway) {
+  OneName rig;
+  (void)rig.mount({{1}, {2}});
+  rig.array.inject(
+      {.effect = Effect::notice, .scope = {"alpha", 2, {Operation::reserve_out}}, .count = 1});
+  rig.pull_out(1);
+  EXPECT_EQ(rig.keys(), 1);
+}
+
 bool outlasts_the_loss_of_all_paths(uint64_t next_isid, Effect place = Effect::hold_in_fabric) {
   OneName rig;
   Device& host = **rig.mount({{1}, {2}});

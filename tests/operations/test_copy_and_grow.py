@@ -114,8 +114,8 @@ def opening_in_the_commit(lab, tmp_path):
     image.write_text("old")
     (tmp_path / "backup").write_text("new")
     lab.atsfs("export", image, "--file", file)
-    inode = lab.json("inspect", image.parent, "inode", "/image")["records"][0]["sector"]
-    stall = lab.san.fault("stall", op="compare_and_write", sectors=f"{inode}+1")
+    names = lab.json("inspect", image.parent, "bucket", "/")["records"][0]["sector"]
+    stall = lab.san.fault("stall", op="compare_and_write", sectors=f"{names}+1")
     with subprocess.Popen([lab.hosts[0].program, "cp", "--force", tmp_path / "backup", image]) as copier:
         try:
             lab.san.wait_until_held()

@@ -138,12 +138,11 @@ void PathSet::part_with(Link& gone) {
   gone.note_dead_through(gone.session());
   if (gone.key.is_established()) {
     // Until another path has a key, this one is the witness that the host is not fenced.
-    Link* const helper = choose_helper(gone);
-    if (!helper) return;
+    if (!choose_helper(gone)) return;
     gone.key.lose();
     auto has_key = [](const Link* link) { return link->key.is_established(); };
     if (std::ranges::none_of(shared_keys_.sharers_of(gone), has_key)) {
-      tasks_.spawn(remove_idle_key(gone, registration_.key_of(gone), *helper));
+      tasks_.spawn(remove_idle_key(gone, registration_.key_of(gone)));
     }
   }
   if (!gone.can_be_vacated()) return;
@@ -153,12 +152,28 @@ void PathSet::part_with(Link& gone) {
   links_.changed().notify_all();
 }
 
-// There is nothing to abort, and so no call for a reset. A key that stays does no harm.
-Task<> PathSet::remove_idle_key(Link& gone, uint64_t key, Link& helper) {
-  if (!helper.is_usable()) co_return;
-  ++gone.key.preemptions_in_doubt;  // which a new path on the same nexus inherits
-  co_await links_.execute(helper, scsi::reservation_out(scsi::ReservationAction::preempt,
-                                                        registration_.key_of(helper), key));
+// There is nothing to abort, and so no call for a reset. A key that stays only takes up room. The
+// notice of a reset, as for a path that went at the same time, can take the command's place.
+Task<> PathSet::remove_idle_key(Link& gone, uint64_t key) {
+  constexpr int max_attempts = 5;
+  auto has_it = [&](const Link& link) {
+    return link.state() != Link::State::vacant && registration_.key_of(link) == key;
+  };
+  for (int attempt = 0; attempt < max_attempts; ++attempt) {
+    if (attempt > 0) {
+      co_await links_.pause(pause_between_preemptions);
+      const bool is_still_idle = !links_.have_ended() && registration_.key_of(gone) == key &&
+                                 std::ranges::none_of(links_.all(), has_it);
+      if (!is_still_idle) co_return;
+    }
+    Link* const helper = choose_helper(gone);
+    if (!helper || !helper->is_usable()) continue;
+    ++gone.key.preemptions_in_doubt;  // which a new path on the same nexus inherits
+    const Reply reply =
+        co_await links_.execute(*helper, scsi::reservation_out(scsi::ReservationAction::preempt,
+                                                               registration_.key_of(*helper), key));
+    if (reply.outcome == Outcome::good || reply.outcome == Outcome::reservation_conflict) co_return;
+  }
 }
 
 bool PathSet::may_carry_changes(const Link& link) const {

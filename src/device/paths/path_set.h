@@ -62,7 +62,7 @@ class PathSet {
  private:
   Task<> follow_source();
   void part_with(Link& gone);
-  Task<> remove_idle_key(Link& gone, uint64_t key, Link& helper);
+  Task<> remove_idle_key(Link& gone, uint64_t key);
   void offer_to_workers(Link& link);
   bool is_for(ThreadId worker, const Link& link);
   bool may_carry_changes(const Link& link) const;
