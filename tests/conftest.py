@@ -9,13 +9,17 @@ import contextlib
 import os
 import re
 import shutil
+import sys
 import tempfile
 import threading
 from pathlib import Path
 
 import pytest
 
+sys.path += [str(Path(__file__).resolve().parent / name) for name in ("filesystem", "guests", "storage", "known")]
+
 import lanes
+from cast import Cast
 from lab import Lab, scratch_parent
 
 # Hosts zero ahead, as shipped, unless a file of tests counts the array's commands or its space, or
@@ -85,6 +89,13 @@ def make_lab():
     """make_lab(**arguments of Lab) starts a lab that ends with the test."""
     with lab_maker() as make:
         yield make
+
+
+@pytest.fixture
+def cast(make_lab, tmp_path_factory, request):
+    shared = tmp_path_factory.getbasetemp()
+    with Cast(make_lab, shared.parent if hasattr(request.config, "workerinput") else shared) as cast:
+        yield cast
 
 
 @pytest.fixture(scope="module")

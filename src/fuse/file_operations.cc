@@ -26,11 +26,12 @@ Task<> pass_on_growth(Request request, const Handle& handle) {
 }
 
 Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
+  const Program program = co_await request.identify_caller(info.flags);
   CO_TRY(co_await renew_unused_root(request));
   CO_ASSIGN(Opening* const opening,
             co_await request.open({.is_synchronous = bool(info.flags & O_DSYNC)},
                                   rights_for(info.flags)));
-  CO_TRY(co_await request.assign_to_caller(*opening, info.flags));
+  CO_TRY(co_await request.assign_to_caller(*opening, program, info.flags));
   co_await request.filesystem.size_refresher.take_back_false_size(request.inode);
   co_await pass_on_growth(request, *opening->handle);
   if ((info.flags & O_ACCMODE) != O_RDONLY) {

@@ -303,7 +303,11 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
   }
   // It may be under another name, or have been given the descriptor.
   if (lock.is_qemus() && lock.range == qemu_reads) {
-    CO_TRY(filesystem.files.assign(opening, process_of(lock.process), true));
+    const Process process = process_of(lock.process);
+    Program program = opening.program();
+    if (process != opening.handle->token().process)
+      program = co_await request.identify_caller(O_RDWR);
+    CO_TRY(filesystem.files.assign(opening, process, program, true));
   }
   UserQuota::Charges running(quota);
   running.add(lock.user, wait ? Kind::lock : kind);

@@ -75,10 +75,11 @@ void forget(fuse_req_t raw, fuse_ino_t inode, uint64_t lookups) {
 
 Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t mode,
                     fuse_file_info info) {
+  const Program program = co_await request.identify_caller(info.flags);
   auto volume = co_await request.volume();
   if (Opening* inherited = request.filesystem.files.find_opening({request.id})) {
     if ((info.flags & O_ACCMODE) != O_RDONLY) inherited->handle->open_for_writing();
-    CO_TRY(co_await request.assign_to_caller(*inherited, info.flags));
+    CO_TRY(co_await request.assign_to_caller(*inherited, program, info.flags));
     const Result<Attributes> made = co_await volume->attributes(inherited->handle->id());
     if (made) co_return co_await request.reply_opened(*inherited, &*made);
     (void)co_await request.filesystem.files.close(*inherited);
@@ -100,7 +101,7 @@ Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t
   if ((info.flags & O_ACCMODE) != O_RDONLY) opening.handle->open_for_writing();
   if (name != no_name)
     request.filesystem.failures.remember(created->attributes.id, file_id(parent), name);
-  CO_TRY(co_await request.assign_to_caller(opening, info.flags));
+  CO_TRY(co_await request.assign_to_caller(opening, program, info.flags));
   co_return co_await request.reply_opened(opening, &created->attributes);
 }
 

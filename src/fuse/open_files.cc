@@ -121,8 +121,9 @@ Opening* OpenFiles::find_latest(Process process, FileId file, const Opening* exc
   return nullptr;
 }
 
-Status OpenFiles::assign(Opening& opening, Process process, bool is_guest) {
+Status OpenFiles::assign(Opening& opening, Process process, Program program, bool is_guest) {
   Handle& handle = *opening.handle;
+  handle.set_program(program);
   if (handle.token().process != process && guest_files_.has(process, handle.id())) {
     const Opening* earlier = find_latest(process, handle.id(), &opening);
     if (!earlier) return fail(Code::io, "process {} cannot open it: {}", process.id, lost_disk);
@@ -144,7 +145,7 @@ Task<Status> OpenFiles::note_backing_files(const Opening& opened, bool is_for_wr
     return latest == &opened ? is_for_writing
                              : latest && latest->handle->token().is_open_for_writing;
   });
-  if (written == 0 || only_read.empty() || is_qemu_img(guest)) co_return ok();
+  if (written == 0 || only_read.empty() || opened.program() == Program::qemu_img) co_return ok();
   for (FileId file : only_read) {
     const Opening* latest = find_latest(guest, file, nullptr);
     if (!latest || latest->handle->is_suspended()) continue;

@@ -6,7 +6,7 @@
 //
 // An ordinary program starts afresh with each opening. A guest does not, for its memory holds what
 // it has read, and QEMU opens its disks again when it pleases. A process is a guest if it is QEMU,
-// locks as QEMU does, or has an export.
+// by its executable or its name, locks as QEMU does, or has an export.
 #pragma once
 
 #include <list>
@@ -63,6 +63,7 @@ struct Opening {
   Access access() const { return handle->token().access; }  // what its locks have obtained
   std::shared_ptr<FileLocks> cluster_locks() const;
   bool may_be_resumed() const;
+  Program program() const { return handle->token().program; }
   OpeningId id() const { return number; }
   uint64_t node() const { return marks.node; }
 };
@@ -103,7 +104,7 @@ class OpenFiles {
                Marks marks);
   // Before anything is done through a new opening, and again if it has been passed on to a guest.
   // Fails if `process` is a guest that has the file suspended, or has closed or lost it so.
-  Status assign(Opening& opening, Process process, bool is_guest);
+  Status assign(Opening& opening, Process process, Program program, bool is_guest);
   // After a guest's open. Once it can write one file, any that it only reads may be beneath that.
   // A migration's target, until it takes over, and a backup write none.
   Task<Status> note_backing_files(const Opening& opened, bool is_for_writing);

@@ -107,12 +107,19 @@ Caller Request::caller() const {
   return {header.uid, header.gid, std::bind_front(privileges_of, pid_t(header.pid), header.uid)};
 }
 
+Task<Program> Request::identify_caller(int flags) const {
+  if ((flags & O_ACCMODE) == O_WRONLY) co_return Program::unknown;
+  const auto thread = pid_t(header.pid);
+  co_return co_await filesystem.programs.identify(process_of(thread), thread, header.uid);
+}
+
 // What a guest cannot read is its log, and no disk.
-Task<Status> Request::assign_to_caller(Opening& opening, int flags) const {
+Task<Status> Request::assign_to_caller(Opening& opening, Program program, int flags) const {
   const Process caller = process_of(pid_t(header.pid));
-  const bool is_guests_disk = (flags & O_ACCMODE) != O_WRONLY &&
-                              (is_qemu(caller) || filesystem.host.is_exported_to(caller));
-  Status assigned = filesystem.files.assign(opening, caller, is_guests_disk);
+  const bool is_guests_disk =
+      (flags & O_ACCMODE) != O_WRONLY &&
+      (is_part_of_qemu(program) || is_qemu(caller) || filesystem.host.is_exported_to(caller));
+  Status assigned = filesystem.files.assign(opening, caller, program, is_guests_disk);
   if (assigned && is_guests_disk)
     assigned = co_await filesystem.files.note_backing_files(opening, (flags & O_ACCMODE) == O_RDWR);
   if (!assigned) (void)co_await filesystem.files.close(opening);

@@ -21,6 +21,7 @@
 #include "fuse/nodes.h"
 #include "fuse/open_files.h"
 #include "fuse/size_refresher.h"
+#include "machine/programs.h"
 #include "restart/page_expiry.h"
 
 namespace atsfs::fuse {
@@ -52,6 +53,7 @@ struct Filesystem {
   SizeRefresher size_refresher{host, files, nodes, notices, connections};
   FailureLog failures;
   Listings listings;
+  Programs programs{host.loop()};
 };
 
 class Request {
@@ -78,8 +80,10 @@ class Request {
   // This request's own opening of its file, which an earlier daemon may have made. What is done
   // through it keeps its lease across a restart and fails after a takeover, so it can be repeated.
   Task<Result<Opening*>> open(Marks marks, uint32_t rights) const;
+  // For an open with those flags. One that cannot read is no disk's, and its caller stays unknown.
+  Task<Program> identify_caller(int flags) const;
   // For an opening that the kernel is to have. If that fails, the opening has been closed.
-  Task<Status> assign_to_caller(Opening& opening, int flags) const;
+  Task<Status> assign_to_caller(Opening& opening, Program program, int flags) const;
   uint32_t user() const { return fuse_req_ctx(raw)->uid; }
   Caller caller() const;  // only until the answer
   // Whether an earlier daemon has made the change that this asks for. If not, it may be made now.

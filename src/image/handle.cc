@@ -147,6 +147,10 @@ void Handle::set_process(Process process) {
   user_->amend([&](Token& next) { next.process = process; });
 }
 
+void Handle::set_program(Program program) {
+  user_->amend([&](Token& next) { next.program = program; });
+}
+
 void Handle::give_to_a_guest() {
   user_->amend([](Token& next) { next.is_guests = true; });
 }

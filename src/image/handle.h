@@ -110,6 +110,7 @@ class Handle {
   // readers. Code::stale if it has no name.
   Status check_is_named() const;
   void set_process(Process process);
+  void set_program(Program program);
   // If it is open for writing, its reads then fail as its changes do once the disk has moved on.
   void give_to_a_guest();
   // Its reads then see every write that was fsynced before they began, on any host, as those of a

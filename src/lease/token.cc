@@ -189,6 +189,7 @@ Token having_left(Token token, const Finding& disk) {
 
 Token having_reopened(Token token, const Token& earlier) {
   if (!guard("reopened_disk_remembers")) return token;
+  if (token.program == Program::unknown) token.program = earlier.program;
   token.opened_during = earlier.opened_during;
   token.handoffs_at_open = earlier.handoffs_at_open;
   token.is_too_late = earlier.is_too_late;
@@ -217,7 +218,8 @@ std::optional<Token> load_token(const SavedToken& saved) {
   Decoder decoder(bytes);
   decoder(token);
   const bool is_known = is_all_zeros(decoder.rest()) && token.stage <= Stage::superseded &&
-                        token.access <= Access::exclusive;
+                        token.access <= Access::exclusive &&
+                        token.program <= Program::incoming_guest;
   return is_known ? std::optional(token) : std::nullopt;
 }
 

@@ -17,6 +17,7 @@
 #include "base/result.h"
 #include "cluster/lineage.h"
 #include "layout/file.h"
+#include "lease/program.h"
 
 namespace atsfs {
 
@@ -45,6 +46,7 @@ struct Process {
 struct Token {
   FileId file;
   Process process;  // if the front end knows
+  Program program = Program::unknown;
   Lineage lineage;
   Tenure opened_during;  // of the writer, on any host, that held the file then; 0 if none did
 
@@ -91,6 +93,7 @@ struct Token {
           self.seen_at_hand_over, self.answers_are_flushed);
     codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
     codec(self.is_guests);
+    codec(self.program);
   }
 };
 

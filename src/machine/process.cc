@@ -157,7 +157,7 @@ Task<bool> is_ending(Runtime& runtime, Process process) {
   co_return co_await ask_a_child(runtime, 1s, look) == 1;
 }
 
-static std::string name_of(Process process) {
+std::string name_of(Process process) {
   std::string name;
   std::getline(std::ifstream(fmt::format("/proc/{}/comm", process.id)), name);
   return name;
@@ -167,8 +167,6 @@ bool is_qemu(Process process) {
   const std::string name = name_of(process);
   return name.starts_with("qemu") || name == "kvm";
 }
-
-bool is_qemu_img(Process process) { return name_of(process) == "qemu-img"; }
 
 Status end_process(Process process) {
   // First, so that the signal cannot reach a later process with the same id.

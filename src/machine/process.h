@@ -41,9 +41,9 @@ std::future<Process> ask_about(pid_t id);
 bool is_alive(Process process);
 // It has ended, or would if it did not wait for some request. A child finds that out.
 Task<bool> is_ending(Runtime& runtime, Process process);
-// By its name, which is all that shows a QEMU that takes no locks. Proxmox calls it "kvm".
+std::string name_of(Process process);
+// By its name, which is a sign and no proof (machine/programs.h). Proxmox calls it "kvm".
 bool is_qemu(Process process);
-bool is_qemu_img(Process process);  // which runs no guest
 // With SIGKILL. It is no error if the process has ended already. Never for the daemon.
 Status end_process(Process process);
 

@@ -613,7 +613,7 @@ def test_the_daemon_looks_into_no_caller(make_lab, tmp_path):
     kernel, file = ThisKernel(lab.hosts[0]), lab.hosts[1].mount / "file"
     file.write_bytes(b"AAAAAAAA")
     trace = tmp_path / "trace"
-    words = ["strace", "-f", "-o", trace, "-e", "trace=%file,process_vm_readv", "-p", str(kernel.host.pid)]
+    words = ["strace", "-f", "-o", trace, "-e", "trace=%file,process_vm_readv,vfork", "-p", str(kernel.host.pid)]
     with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as tracer:
         try:
             assert "attached" in tracer.stderr.readline()
@@ -624,8 +624,11 @@ def test_the_daemon_looks_into_no_caller(make_lab, tmp_path):
         finally:
             tracer.terminate()
     assert "process_vm_readv" not in trace.read_text()
-    looked_at = set(re.findall(r'"/proc/\d+/([^"]*)"', trace.read_text()))
+    children = set(re.findall(r"vfork.* = (\d+)$", trace.read_text(), re.MULTILINE))
+    looks = re.findall(r'^(\d+) .*"/proc/\d+/([^"]*)"', trace.read_text(), re.MULTILINE)
+    looked_at = {entry for thread, entry in looks if thread not in children}
     assert looked_at and looked_at <= {"comm", "task"}  # neither takes a lock that a user can hold
+    assert {entry for thread, entry in looks if thread in children} <= {"exe"}
 
 
 def test_appenders_on_two_hosts_lose_nothing_while_others_ask_for_the_size(lab, file):

@@ -202,13 +202,3 @@ def test_a_migration_outlasts_slow_flushes(cast):
     lab.san.fault("slow", op="flush", delay="2500ms")
     source.migrates_to(target)
     expect(comes_true(lambda: "running" in (source.status(), target.status()), 5), "the guest runs nowhere")
-
-
-@known_issue("a guest with no locks is known by its program's name alone")
-def test_a_renamed_source_cannot_read_its_targets_blocks(cast):
-    lab = cast.lab()
-    here, there = images(lab)
-    source = writing(cast.qemu([*blockdev(here, locking="off"), "-name", "vm,process=vm100"]))
-    lab.atsfs("handoff", there, "--here", "--name-only")
-    writing(cast.qemu(blockdev(there, locking="off")), "B")
-    expect(not source.reads("B", MiB), "the source read what its target wrote")
