@@ -10,6 +10,7 @@
 
 #include "base/hooks.h"
 #include "base/units.h"
+#include "cli/report.h"
 
 namespace atsfs::cli {
 namespace {
@@ -40,7 +41,11 @@ class DaemonLog::Outlet final : public spdlog::sinks::base_sink<spdlog::details:
                                            dropped - std::exchange(reported_, dropped));
       sink->log({line.time, {}, line.logger_name, spdlog::level::warn, text});
     }
-    sink->log(line);
+    // A line may quote a name that a user has chosen.
+    const std::string text = printable({line.payload.begin(), line.payload.end()});
+    spdlog::details::log_msg plain = line;
+    plain.payload = text;
+    sink->log(plain);
   }
   void flush_() override {}
 

@@ -1,0 +1,17 @@
+# The libvirt hook destroyed a healthy domain
+
+Broken: a domain is ended only if another host has taken its disk. Fixed. Found by the review of c8361e0.
+
+**How it showed.** Another program had the domain's image open, and had lost a file of its own. The hook resumed the domain, and
+then destroyed it.
+
+**Cause.** It applied the answer about any process to the domain.
+
+**Fix.** It heeds only what is said of the domain's own process.
+
+**Test.** In `tests/filesystem/test_hostile_tenants.py`, `test_the_hook_does_not_destroy_a_domain_for_a_strangers_loss` sees
+`virsh destroy` without the fix.
+
+**Cost.** libvirt and the daemon must share a PID namespace for the hook to resume a domain.
+
+**Attacks.** None yet.
