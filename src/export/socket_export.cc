@@ -25,13 +25,13 @@ SocketExport::SocketExport(Host& host, ExportRecord record)
 Task<Status> SocketExport::start(Origin origin) {
   if (const Status listening = listen(); !listening) {
     if (!disk_.record().is_connected()) co_return listening;
-    spdlog::warn(
-        "{}: only a guest that is still connected can use it: {}. SocketExport it anew later",
-        disk_.name(), listening.error().message);
+    spdlog::warn("{}: only a guest that is still connected can use it: {}. Export it anew later",
+                 disk_.name(), listening.error().message);
   }
   if (origin == Origin::earlier_daemon) {
+    const bool was_connected = disk_.record().is_connected();
     co_await disk_.restore();
-    co_await inherit_session();
+    co_await inherit_session(was_connected);
   } else {
     CO_TRY(co_await disk_.create());
   }
@@ -60,15 +60,20 @@ Task<std::optional<Process>> SocketExport::peer_of(const Descriptor& socket) {
   peer_ = ask_about(peer_credentials(socket.number()).pid);
   const Instant deadline = loop_.now() + longest_wait_for_a_peer;
   while (is_owed() && loop_.now() < deadline) co_await loop_.sleep(200us);
-  co_return is_owed() ? std::nullopt : std::optional(peer_.get());
+  if (is_owed()) co_return std::nullopt;
+  const Process peer = peer_.get();
+  co_return has_peer_ended(socket.number()) ? Process() : peer;
 }
 
 // If that fails, QEMU is disconnected and comes back by itself, as when the keeper has died too.
-Task<> SocketExport::inherit_session() {
+Task<> SocketExport::inherit_session(bool was_connected) {
   Descriptor socket;
   auto kept = KeptConnection::inherit(fd_store_, owner_, listener_.closer(), socket);
   if (kept) {
-    const std::optional<Process> guest = co_await peer_of(socket);
+    // The record knows better than the socket, whose process may have ended and left its id.
+    std::optional<Process> guest;
+    if (disk_.record().is_connected()) guest = disk_.record().guest;
+    if (!was_connected) guest = co_await peer_of(socket);
     // Its end may have come after another guest's turn, of which that keeper never heard.
     if (guest && socket.is_open_to_peer())
       co_return visit_.spawn(serve(std::move(socket), std::move(*kept), *guest));

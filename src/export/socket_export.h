@@ -23,7 +23,7 @@ class SocketExport final : public Export {
   bool has_guest();
   Status listen();
   Task<std::optional<Process>> peer_of(const Descriptor& socket);
-  Task<> inherit_session();
+  Task<> inherit_session(bool was_connected);
   Task<> accept_guests();
   Task<> admit(Descriptor socket, Process guest);
   Task<> serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest);

@@ -87,6 +87,17 @@ ucred peer_credentials(int socket) {
   return peer;
 }
 
+bool has_peer_ended(int socket) {
+  constexpr int peers_pidfd = 77;  // SO_PEERPIDFD
+  int number = -1;
+  socklen_t size = sizeof number;
+  if (getsockopt(socket, SOL_SOCKET, peers_pidfd, &number, &size) != 0)
+    return errno == ESRCH || errno == EINVAL;
+  const FileDescriptor pidfd(number);
+  pollfd has_ended{number, POLLIN};
+  return poll(&has_ended, 1, 0) > 0;
+}
+
 Process process_of(pid_t thread) {
   pid_t id = thread;
   FileDescriptor pidfd = open_pidfd(id);

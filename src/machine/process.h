@@ -28,6 +28,8 @@ struct Owner {
 
 // Who connected to a Unix socket. If the kernel does not say, process 0 of a user that nobody is.
 ucred peer_credentials(int socket);
+// Then the id above may be another's by now. Before Linux 6.5 nobody can tell, and this is false.
+bool has_peer_ended(int socket);
 // Of any of its threads. All that are hidden from us, in another PID namespace, count as one.
 // The daemon may ask only about a thread that waits for its answer, and so cannot exec or end.
 Process process_of(pid_t thread);

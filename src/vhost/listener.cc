@@ -14,6 +14,7 @@ namespace atsfs::vhost {
 namespace {
 
 constexpr int backlog = 8;
+constexpr size_t max_name_bytes = 82;  // what an address has left after path_of() a directory
 constexpr Duration pause_after_failure = 100ms;  // such as being short of descriptors
 constexpr Duration fd_proxy_interval = 20ms;
 constexpr int max_looks_at_fd_proxy = 250;  // one that was killed may never hang up
@@ -22,9 +23,60 @@ Descriptor make_socket() {
   return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
 }
 
-bool is_abandoned(const sockaddr_un& address) {
-  struct stat status;
-  if (lstat(address.sun_path, &status) != 0 || !S_ISSOCK(status.st_mode)) return false;
+// As a path, for the calls that take no descriptor.
+std::string path_of(const Descriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.number());
+}
+
+std::optional<sockaddr_un> address_of(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof address.sun_path) return std::nullopt;
+  path.copy(address.sun_path, sizeof address.sun_path);
+  return address;
+}
+
+// If that is a symbolic link, the link itself.
+Descriptor open_entry(int directory, const std::filesystem::path& name, struct stat& status) {
+  Descriptor entry(openat(directory, name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  return entry && fstat(entry.number(), &status) == 0 ? std::move(entry) : Descriptor();
+}
+
+bool is_ours(const struct stat& status) { return status.st_uid == 0 || status.st_uid == geteuid(); }
+
+Result<Descriptor> open_directory(int start, const std::filesystem::path& path, int& links_left) {
+  Descriptor here;
+  for (const std::filesystem::path& name : path / ".") {
+    const int parent = here ? here.number() : start;
+    struct stat status;
+    Descriptor next = open_entry(parent, name, status);
+    if (!next) return fail_with_errno(Code::io, "cannot find {}", path.native());
+    if (S_ISLNK(status.st_mode)) {
+      std::array<char, PATH_MAX> target{};
+      if (!is_ours(status) || links_left-- == 0 ||
+          readlinkat(next.number(), "", target.data(), target.size() - 1) < 0) {
+        return fail(Code::denied, "{} has a link that is not root's, or a loop. Give the real path",
+                    path.native());
+      }
+      ASSIGN(next, open_directory(parent, target.data(), links_left));
+    }
+    here = std::move(next);
+  }
+  return here;
+}
+
+Result<Descriptor> open_directory_of(const std::filesystem::path& path) {
+  int links_left = 16;
+  return open_directory(AT_FDCWD, path.parent_path(), links_left);
+}
+
+Descriptor find_socket(const Descriptor& directory, const std::filesystem::path& name,
+                       struct stat& status) {
+  Descriptor entry = open_entry(directory.number(), name, status);
+  return entry && S_ISSOCK(status.st_mode) ? std::move(entry) : Descriptor();
+}
+
+bool is_abandoned(const Descriptor& file) {
+  const sockaddr_un address = *address_of(path_of(file));
   Descriptor probe = make_socket();
   shutdown(probe.number(), SHUT_RD);  // or a stranger who listens there could send us descriptors
   return connect(probe.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) !=
@@ -35,23 +87,33 @@ bool is_abandoned(const sockaddr_un& address) {
 }  // namespace
 
 Status Listener::listen(const std::filesystem::path& path, std::optional<Owner> owner) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  if (path.native().size() >= sizeof address.sun_path) {
-    return fail(Code::name_too_long, "the path of a socket may have {} bytes; choose a shorter one",
-                sizeof address.sun_path - 1);
+  const std::filesystem::path name = path.filename();
+  if (!address_of(path) || name.native().size() > max_name_bytes) {
+    return fail(Code::name_too_long,
+                "the path of a socket may have {} bytes, and its name {}; choose a shorter one",
+                sizeof sockaddr_un::sun_path - 1, max_name_bytes);
   }
-  path.native().copy(address.sun_path, sizeof address.sun_path);
-  if (is_abandoned(address)) unlink(path.c_str());
+  ASSIGN(directory_, open_directory_of(path));
+  struct stat status;
+  if (const Descriptor old = find_socket(directory_, name, status); old && is_abandoned(old))
+    unlinkat(directory_.number(), name.c_str(), 0);
 
   Descriptor socket = make_socket();
+  const sockaddr_un address = *address_of(path_of(directory_) / name);
   // Linux gives the socket's mode to the file that bind() makes.
   if (fchmod(socket.number(), S_IRUSR | S_IWUSR) != 0 ||
-      bind(socket.number(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+      bind(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
     return fail_with_errno(Code::io, "cannot make the socket {}", path.native());
   }
   path_ = path;
-  if (owner && lchown(path.c_str(), owner->user, owner->group) != 0) {
-    return fail_with_errno(Code::io, "cannot change the owner of {}", path.native());
+  if (owner) {
+    const Descriptor made = find_socket(directory_, name, status);
+    if (!made || !is_ours(status) || status.st_nlink != 1) {
+      return fail(Code::denied, "{} was replaced as it was made. Choose a path under /run",
+                  path.native());
+    }
+    if (fchownat(made.number(), "", owner->user, owner->group, AT_EMPTY_PATH) != 0)
+      return fail_with_errno(Code::io, "cannot change the owner of {}", path.native());
   }
   if (::listen(socket.number(), backlog) != 0)
     return fail_with_errno(Code::io, "cannot listen on a socket");
@@ -59,9 +121,10 @@ Status Listener::listen(const std::filesystem::path& path, std::optional<Owner> 
 }
 
 bool Listener::inherit(const std::filesystem::path& path, Descriptor socket) {
-  std::error_code ignored;
   if (!socket) return false;
-  if (!socket.is_open_to_peer() || !is_socket(path, ignored)) {
+  directory_ = open_directory_of(path).value_or(Descriptor());
+  struct stat status;
+  if (!socket.is_open_to_peer() || !find_socket(directory_, path.filename(), status)) {
     hang_up(std::move(socket));
     return false;
   }
@@ -124,7 +187,9 @@ void Listener::release_escort() {
 
 void Listener::close() {
   if (socket_.is_open()) hang_up(Descriptor(socket_.release(), closer_));
-  if (!path_.empty()) unlink(std::exchange(path_, {}).c_str());
+  if (!path_.empty()) unlinkat(directory_.number(), path_.filename().c_str(), 0);
+  path_.clear();
+  directory_ = {};
 }
 
 }  // namespace atsfs::vhost

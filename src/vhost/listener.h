@@ -1,4 +1,7 @@
 // A listening Unix socket that only its owner can connect to, from the moment that it exists.
+//
+// Its directory may be a stranger's, who can replace any name there at any time. So no link is
+// followed but root's and our own, and whatever has been examined is used by its descriptor.
 #pragma once
 
 #include <filesystem>
@@ -36,6 +39,7 @@ class Listener {
   EventLoop& loop_;
   asio::posix::stream_descriptor socket_;
   std::filesystem::path path_;
+  Descriptor directory_;                      // of that path
   std::shared_ptr<BackgroundCloser> closer_;  // for all that its callers bring
   Descriptor escort_;  // the channel of the fd proxy's job that holds the latest connection
 };
