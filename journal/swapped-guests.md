@@ -1,7 +1,7 @@
 # Guest memory that is swapped out
 
 **Result.** On a host with swap, only workers touch a guest's memory, and its data is copied there, so a page that does not come
-back stops no heartbeat. A host with no swap serves its guests as before, and pays nothing. This holds.
+back stops no heartbeat. A host with no swap was at first spared that. It [no longer is](bugs/punched-ring.md).
 
 ## The problem
 

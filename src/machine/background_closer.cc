@@ -15,7 +15,7 @@ namespace atsfs {
 namespace {
 
 // The weight bounds the descriptors and the address space that one stranger can keep in use.
-constexpr size_t full_weight = 64, bytes_per_weight = 128 * GiB;
+constexpr size_t full_weight = 64, bytes_per_weight = 16 * GiB;
 // Every thread of ours that maps memory waits for a munmap, so none may be long.
 constexpr size_t unmap_step_bytes = 128 * MiB;
 // Things come in bursts, and neither a thread nor a wake-up for each is worth its price.
@@ -44,8 +44,9 @@ void BackgroundCloser::close(int descriptor) {
   add({[descriptor] { ::close(descriptor); }, 1});
 }
 
-void BackgroundCloser::unmap(void* start, size_t bytes, size_t page_bytes) {
-  const auto in_steps = [=] {
+void BackgroundCloser::unmap(void* start, size_t bytes, size_t page_bytes,
+                             std::shared_ptr<const void> kept) {
+  const auto in_steps = [=, kept = std::move(kept)] {
     const size_t step = round_up(unmap_step_bytes, page_bytes);
     for (size_t done = 0; done < bytes; done += step) {
       munmap(static_cast<char*>(start) + done, std::min(step, bytes - done));

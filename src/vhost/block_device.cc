@@ -1,7 +1,6 @@
 #include "vhost/block_device.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/sysinfo.h>
 
 #include "base/hooks.h"
 
@@ -32,18 +31,13 @@ std::optional<Operation> operation_of(Kind kind) {
   }
 }
 
-bool host_has_swap() {
-  struct sysinfo host{};
-  return sysinfo(&host) != 0 || host.totalswap > 0;
-}
-
 }  // namespace
 
 BlockDevice::BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool)
-    : loop(event_loop), disk(served), workers(pool), may_be_swapped_(workers && host_has_swap()) {}
+    : loop(event_loop), disk(served), workers(pool) {}
 
 ThreadId BlockDevice::choose_station() {
-  const bool needs_one = may_be_swapped_ && guard("core_touches_nothing_swappable");
+  const bool needs_one = workers && guard("core_touches_nothing_of_a_guests");
   return needs_one ? workers->next_in_turn() : the_core;
 }
 
@@ -54,10 +48,6 @@ EventLoop& BlockDevice::loop_of(ThreadId thread) const {
 DiskShape BlockDevice::shape_on(ThreadId thread) const {
   if (thread == the_core) return {disk.size(), disk.is_read_only()};
   return {size_.load(std::memory_order_relaxed), is_read_only_};
-}
-
-bool BlockDevice::may_lend_memory() const {
-  return (memory.is_stable() || !guard("unsealed_memory_is_copied")) && !may_be_swapped_;
 }
 
 void BlockDevice::set_phase(Phase phase) {

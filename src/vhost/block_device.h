@@ -19,11 +19,11 @@ class BlockDevice final : private FrontEnd {
     leaving,   // the daemon is stopping: a request that fails is left for the next daemon
   };
 
-  // With no pool, its queues stay on the core.
+  // With no pool, which is for tests, its queues stay on the core.
   BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool);
 
-  // Touching a page that is swapped out blocks, and the core has the heartbeat to keep. So on a
-  // host with swap this names a worker, and only that one may touch the guest's memory for a queue.
+  // A guest's page can block whoever touches it, and so can its eventfd. The core has the heartbeat
+  // to keep, so this names a worker, and only that one may touch either for a queue.
   ThreadId choose_station();
 
   void learn_size() { size_ = disk.size(); }
@@ -36,9 +36,6 @@ class BlockDevice final : private FrontEnd {
   DiskShape shape_on(ThreadId thread) const;
   EventLoop& loop_of(ThreadId thread) const;
   ImageQueue& image_queue() const { return guest_disk_.queue(); }
-  // Whether the array's connection, which all guests share, may meet this guest's pages. It must
-  // never meet one that has vanished or is swapped out.
-  bool may_lend_memory() const;
 
   void set_phase(Phase phase);
   Phase phase() const { return phase_; }
@@ -66,7 +63,6 @@ class BlockDevice final : private FrontEnd {
 
   GuestDisk& guest_disk_ = disk.guest_disk();
   const bool is_read_only_ = disk.is_read_only();
-  const bool may_be_swapped_;
   std::atomic<uint64_t> size_ = 0;  // for workers
   std::atomic<Phase> phase_ = Phase::running;
   Signal phase_changed_{loop};

@@ -165,6 +165,9 @@ Task<Result<Connection::Reply>> Connection::handle(Message& message) {
     case Verb::set_ring_kick:
       CO_TRY(co_await start_ring(message));
       co_return Reply();
+    case Verb::set_ring_call:
+      CO_TRY(co_await set_call(message));
+      co_return Reply();
     case Verb::get_ring_base:
       co_return co_await stop_ring(message.as<RingNumber>().ring);
     case Verb::set_config:
@@ -231,19 +234,22 @@ Status Connection::configure_ring(Message& message) {
     case Verb::set_ring_enable:
       ring->set_enabled(number != 0);
       return ok();
-    case Verb::set_ring_call: {
-      Descriptor call;
-      if (!(index & ring_has_no_descriptor)) {
-        ASSIGN(call, take_descriptor(message, &Descriptor::is_event));
-      }
-      ring->set_call(std::move(call));
-      return ok();
-    }
     case Verb::set_ring_error:  // QEMU would only log it, as we do
       return ok();
     default:
       return fail(Code::unsupported, "message {} was not offered", uint32_t(message.header.verb));
   }
+}
+
+Task<Status> Connection::set_call(Message& message) {
+  const uint32_t index = message.as<RingNumber>().ring;
+  CO_ASSIGN(Queue * ring, queue(index & ring_index_mask));
+  Descriptor call;
+  if (!(index & ring_has_no_descriptor)) {
+    CO_ASSIGN(call, take_descriptor(message, &Descriptor::is_event));
+  }
+  co_await ring->set_call(std::move(call));
+  co_return ok();
 }
 
 Result<Queue*> Connection::queue(uint32_t index) {

@@ -37,6 +37,7 @@ class Connection {
   Task<Result<Reply>> handle(Message& message);
   Result<Reply> handle_at_once(Message& message);
   Status configure_ring(Message& message);
+  Task<Status> set_call(Message& message);
   Result<Queue*> queue(uint32_t index);
   std::vector<Queue*> started_queues();
 

@@ -99,6 +99,11 @@ bool Descriptor::signal() const {
   return watchdog.write(number_, 1) > 0;
 }
 
+bool Descriptor::is_full() const {
+  pollfd event{number_, POLLOUT};
+  return poll(&event, 1, 0) == 0;
+}
+
 void clear_event(int descriptor) {
   uint64_t count;
   iovec into{&count, sizeof count};

@@ -42,6 +42,7 @@ class Descriptor {
 
   // For an eventfd. False, within a tenth of a second, if the front end has jammed its counter.
   bool signal() const;
+  bool is_full() const;
 
  private:
   int number_ = -1;

@@ -1,5 +1,7 @@
 #include "vhost/guest_memory.h"
 
+#include <sys/sysinfo.h>
+
 #include <algorithm>
 #include <atomic>
 
@@ -8,9 +10,16 @@
 namespace atsfs::vhost {
 namespace {
 
-// So that one guest cannot use up the daemon's address space.
-constexpr uint64_t max_mapped_bytes = 8 * TiB;
 constexpr uint64_t max_log_bytes = 8 * GiB;
+
+// So that one QEMU with many disks leaves address space for other guests. Twice what the host has,
+// since a guest may have room for memory that is plugged in later.
+uint64_t most_shared_bytes() {
+  constexpr uint64_t on_any_host = 8 * TiB;
+  struct sysinfo host{};
+  if (sysinfo(&host) != 0) return on_any_host;
+  return std::min(2 * (host.totalram + host.totalswap) * host.mem_unit, on_any_host);
+}
 
 }  // namespace
 
@@ -20,17 +29,19 @@ Status GuestMemory::set_table(const MemoryTable& table, std::span<const Descript
                 files.size());
   }
   std::vector<Region> regions;
-  uint64_t room = max_mapped_bytes;
+  const uint64_t most = most_shared_bytes();
+  uint64_t room = most;
   for (const RegionDescription& region : std::span(table.regions).first(table.count)) {
     if (region.bytes > room || region.file_offset > room - region.bytes) {
-      return fail(Code::too_large, "a guest may share {} of memory", format_size(max_mapped_bytes));
+      return fail(Code::too_large,
+                  "a guest may share {} of memory on this host; give a larger one a file",
+                  format_size(most));
     }
     room -= region.file_offset + region.bytes;
     ASSIGN(auto mapping, Mapping::map(files[regions.size()], {region.bytes, region.file_offset}));
     regions.push_back({region, std::move(mapping)});
   }
   regions_ = std::move(regions);
-  stable_ = std::ranges::all_of(regions_, [](auto& region) { return region.mapping->is_stable(); });
   return ok();
 }
 
@@ -81,8 +92,8 @@ void GuestMemory::mark(GuestRange range) const {
   if (!must_be_logged) return;
   std::span log = log_->bytes();
   uint64_t last = (range.address + range.bytes - 1) / log_page_bytes;
-  for (uint64_t page = range.address / log_page_bytes; page <= last && page / 8 < log.size();
-       ++page) {
+  for (uint64_t page = range.address / log_page_bytes;
+       page <= last && page / 8 < log.size() && !log_->is_lost(); ++page) {
     std::atomic_ref(log[page / 8]).fetch_or(1 << page % 8);
   }
 }

@@ -18,7 +18,6 @@ class GuestMemory {
  public:
   // Every pointer into the old table dies. On failure, nothing changes.
   Status set_table(const MemoryTable& table, std::span<const Descriptor> files);
-  bool is_stable() const { return stable_; }
   bool is_lost() const;
 
   // Adds the pieces of `range`, which may cross regions. False if any of it is not RAM.
@@ -47,7 +46,6 @@ class GuestMemory {
   void mark(GuestRange range) const;
 
   std::vector<Region> regions_;
-  bool stable_ = true;
   std::unique_ptr<Mapping> log_;
   bool logging_ = false;
 };

@@ -1,10 +1,8 @@
 #include "vhost/mapping.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -20,22 +18,22 @@ namespace {
 std::mutex mappings_mutex;
 std::vector<Mapping*> mappings;
 struct sigaction earlier_action;
-
-// Huge pages can be punched out of a sealed file, with none left to replace them.
-bool cannot_fault(const Descriptor& file) {
-  struct statfs filesystem;
-  return fcntl(file.number(), F_GET_SEALS) & F_SEAL_SHRINK &&
-         fstatfs(file.number(), &filesystem) == 0 && filesystem.f_type == TMPFS_MAGIC;
-}
+std::atomic<uint64_t> mapped_bytes = 0;
 
 }  // namespace
+
+Result<AddressSpace> take_address_space(uint64_t bytes) {
+  AddressSpace space(nullptr, [bytes](const void*) { mapped_bytes -= bytes; });
+  if ((mapped_bytes += bytes) <= address_space_for_guests) return space;
+  return fail(Code::too_large, "a host's exports may share {} of memory in all; give some a file",
+              format_size(address_space_for_guests));
+}
 
 Result<std::unique_ptr<Mapping>> Mapping::map(const Descriptor& file, FileWindow window) {
   if (!file.is_memory()) {
     return fail(Code::unsupported,
                 "guest memory must be on tmpfs or hugetlbfs; use memory-backend-memfd,share=on");
   }
-  bool stable = cannot_fault(file);  // before the size is read, or it could shrink in between
   struct stat status;
   if (fstat(file.number(), &status) != 0)
     return fail_with_errno(Code::io, "cannot examine a memory file");
@@ -47,22 +45,24 @@ Result<std::unique_ptr<Mapping>> Mapping::map(const Descriptor& file, FileWindow
   Descriptor kept(fcntl(file.number(), F_DUPFD_CLOEXEC, 0), file.closer());
   if (!kept) return fail_with_errno(Code::io, "cannot keep a memory file");
   uint64_t length = round_up(window.offset + window.bytes, status.st_blksize);
+  ASSIGN(AddressSpace space, take_address_space(length));
   void* start =
       mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, file.number(), 0);
   if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot map a memory file");
   madvise(start, length, MADV_DONTDUMP);
   munlock(start, length);  // only our own memory must stay in RAM
-  return std::unique_ptr<Mapping>(new Mapping(
-      std::move(kept), {static_cast<uint8_t*>(start), length}, status.st_blksize, window, stable));
+  return std::unique_ptr<Mapping>(new Mapping(std::move(kept),
+                                              {static_cast<uint8_t*>(start), length},
+                                              status.st_blksize, window, std::move(space)));
 }
 
 Mapping::Mapping(Descriptor file, std::span<uint8_t> whole, size_t page_bytes, FileWindow window,
-                 bool stable)
+                 AddressSpace space)
     : file_(std::move(file)),
       page_bytes_(page_bytes),
       whole_(whole),
       window_(window),
-      stable_(stable) {
+      space_(std::move(space)) {
   ATSFS_ASSERT(window.offset + window.bytes <= whole.size());
   static std::once_flag installed;
   std::call_once(installed, [] {
@@ -81,7 +81,7 @@ Mapping::~Mapping() {
     ATSFS_ASSERT(std::erase(mappings, this) == 1);
   }
   if (file_.closer()) {
-    file_.closer()->unmap(whole_.data(), whole_.size(), page_bytes_);
+    file_.closer()->unmap(whole_.data(), whole_.size(), page_bytes_, std::move(space_));
   } else {
     munmap(whole_.data(), whole_.size());
   }
@@ -95,6 +95,7 @@ void Mapping::on_bus_error(int signal, siginfo_t* information, void*) {
     mapping->lost_ = true;
     if (mmap(whole.data(), whole.size(), PROT_READ | PROT_WRITE,
              MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0) != MAP_FAILED) {
+      madvise(whole.data(), whole.size(), MADV_NOHUGEPAGE);
       return;
     }
   }

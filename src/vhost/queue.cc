@@ -21,41 +21,34 @@ void give_back(std::unique_ptr<Chain> chain) {
   if (spare_chains.size() < max_spare_chains) spare_chains.push_back(std::move(chain));
 }
 
-Task<> copy_in_turns(Runtime& runtime, bool from_guest, Buffers guests, uint64_t start,
-                     std::span<uint8_t> ours) {
+// False if the guest's memory has been lost. Each page that we then touch is one more of our own.
+Task<bool> copy_in_turns(Runtime& runtime, const GuestMemory& memory, bool from_guest,
+                         Buffers guests, uint64_t start, std::span<uint8_t> ours) {
   for (uint64_t done = 0; done < ours.size(); done += bytes_copied_in_a_turn) {
     if (done > 0) co_await runtime.yield();
+    if (memory.is_lost()) break;
     const auto part = ours.subspan(done, std::min(bytes_copied_in_a_turn, ours.size() - done));
     const auto pieces = slice(guests, start + done, part.size());
     from_guest ? gather(pieces, part) : scatter(part, pieces);
   }
+  co_return !memory.is_lost();
 }
 
 }  // namespace
 
-Queue::~Queue() {
-  if (device_.workers) device_.workers->remove(*this);
-}
-
-void Queue::move_to(ThreadId thread) {
-  if (destination_ == thread || (thread != the_core && (is_kept_at_home_ || !is_watched_))) return;
-  destination_ = thread;
-  calls_.spawn(call_away(thread_));
-}
-
-// If it has left `thread` meanwhile, it is awake, and looks at its destination before it rests.
-Task<> Queue::call_away(ThreadId thread) {
-  EventLoop& there = device_.loop_of(thread);
-  if (thread != the_core) co_await there.enter();
-  if (thread_ == thread) wake();
-  lane_on(thread).wake();
-  if (thread != the_core) co_await device_.loop.enter();
+// If it has left that thread meanwhile, it is awake, and looks at its destination before it rests.
+Task<> Queue::call_home(ThreadId from) {
+  EventLoop& there = device_.loop_of(from);
+  if (from != the_core) co_await there.enter();
+  if (thread_ == from) wake();
+  lane_on(from).wake();
+  if (from != the_core) co_await device_.loop.enter();
   device_.changed.notify_all();
 }
 
 Task<> Queue::keep_at_home() {
   is_kept_at_home_ = true;
-  move_to(the_core);
+  if (destination_.exchange(the_core) != the_core) calls_.spawn(call_home(thread_));
   while (thread_ != the_core) co_await came_home_.wait();
   co_await calls_.wait_until_fewer_than(1);
 }
@@ -67,7 +60,7 @@ void Queue::let_go() {
 
 Task<> Queue::travel_to(ThreadId thread) {
   ATSFS_ASSERT(thread != thread_);
-  ATSFS_ASSERT(station_ == the_core || thread == the_core || thread == station_);
+  ATSFS_ASSERT(thread == the_core || thread == station_);
   reached("queue_moved");
   if (thread_ == the_core) {
     device_.learn_size();
@@ -89,10 +82,10 @@ Status Queue::set_kick(Descriptor kick) {
   return adopt(kick_, std::move(kick));
 }
 
-void Queue::set_call(Descriptor call) {
+Task<> Queue::set_call(Descriptor call) {
   ATSFS_ASSERT(thread_ == the_core);
   call_ = std::move(call);
-  if (is_started()) interrupt();
+  if (is_started()) co_await interrupt_from_home();
 }
 
 void Queue::set_addresses(const RingAddresses& addresses) {
@@ -110,6 +103,7 @@ void Queue::set_enabled(bool enabled) {
 Task<Status> Queue::attach() {
   CO_ASSIGN(ring_, Ring::attach(device_.memory, setup));
   mark_at_start_ = read_mark(device_.memory, setup);
+  interrupt();  // an earlier daemon may have died between an answer and its interrupt
   co_return ok();
 }
 
@@ -118,7 +112,6 @@ Task<Status> Queue::start() {
   CO_TRY(co_await run_on(device_.loop_of(station_), device_.loop, [this] { return attach(); }));
   is_started_ = true;
   stopping_ = is_marked_running_ = false;
-  interrupt();  // an earlier daemon may have died between an answer and its interrupt
   tasks_.spawn(watch_ring());
   co_return ok();
 }
@@ -243,15 +236,15 @@ Result<bool> Queue::take_batch() {
   ImageQueue::Lane& lane = lane_on(here);
   for (uint32_t left = pace_.next_batch();
        left > 0 && !lane.is_turn_over() && lane.may_start(debt()); --left) {
+    if (device_.memory.is_lost()) return fail(Code::invalid, "its QEMU has shrunk its memory");
     ASSIGN(bool taken, ring_->take(next_spare_chain()));
     if (!taken) return true;
     std::unique_ptr<Chain> chain = std::move(spare_chains.back());
     spare_chains.pop_back();
     BlockRequest request = parse_request(*chain, device_.shape_on(here));
     const bool needs_copy =
-        (request.fills_data() || request.moves_data()) && !device_.may_lend_memory();
+        (request.fills_data() || request.moves_data()) && guard("guests_data_is_copied");
     const auto running = lane.note_start(request.weight(), needs_copy ? request.bytes : 0);
-    if (device_.workers) device_.workers->note_request(*this, here, request.weight());
     if (request.moves_data()) lane.charge(debt_, request.bytes);
     if (request.kind == BlockRequest::Kind::zero) lane.charge(debt_, 0);
     tasks_.spawn(serve(std::move(chain), request, running));
@@ -298,14 +291,14 @@ Task<BlockDevice::Answer> Queue::execute_on_a_copy(const BlockRequest& request,
     const iovec ours = as_iovec(copy);
     BlockRequest piece = request;
     piece.offset += done, piece.bytes = copy.size(), piece.data = {&ours, 1};
-    if (!request.fills_data()) {
-      co_await copy_in_turns(device_.loop_of(here), true, request.data, done, copy);
-      if (device_.memory.is_lost()) co_return VIRTIO_BLK_S_IOERR;
-    }
+    auto copy_it = [&](bool from_guest) {
+      return copy_in_turns(device_.loop_of(here), device_.memory, from_guest, request.data, done,
+                           copy);
+    };
+    if (!request.fills_data() && !co_await copy_it(true)) co_return VIRTIO_BLK_S_IOERR;
     const BlockDevice::Answer answer = co_await device_.execute(piece, here);
     if (answer != VIRTIO_BLK_S_OK) co_return answer;
-    if (request.fills_data())
-      co_await copy_in_turns(device_.loop_of(here), false, request.data, done, copy);
+    if (request.fills_data() && !co_await copy_it(false)) co_return VIRTIO_BLK_S_IOERR;
   }
   co_return VIRTIO_BLK_S_OK;
 }
@@ -318,8 +311,16 @@ void Queue::interrupt_if_wanted() {
   if (ring_->wants_interrupt()) interrupt();
 }
 
+// No honest QEMU's counter is ever full. One that was emptied just before each write was given up
+// could hold this thread, and so other guests, for as long as it liked.
 void Queue::interrupt() {
-  if (call_ && !device_.jammed && !call_.signal()) device_.jammed = true;
+  if (call_ && !device_.jammed && (call_.is_full() || !call_.signal())) device_.jammed = true;
+}
+
+Task<> Queue::interrupt_from_home() {
+  if (station_ != the_core) co_await device_.loop_of(station_).enter();
+  interrupt();
+  if (station_ != the_core) co_await device_.loop.enter();
 }
 
 }  // namespace atsfs::vhost

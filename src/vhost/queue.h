@@ -1,4 +1,4 @@
-// Runs the requests of one ring, on the core or on a worker. A guest that keeps its ring full gets
+// Runs the requests of one ring, on a worker: its *station*. A guest that keeps its ring full gets
 // one batch for each turn of that thread's loop, like everybody else.
 //
 // Invariants:
@@ -6,7 +6,8 @@
 //   ends on the thread where it began, and then follows the queue to give its answer. So a move
 //   waits for no request.
 // - While it is away, nothing changes that it reads of the BlockDevice: see keep_at_home().
-// - A queue whose station is a worker touches the guest's memory only there. At home it is parked.
+// - It touches the guest's memory and eventfds only at its station. At home it is parked.
+// - The array's connection, which all guests share, meets only copies of a guest's data.
 #pragma once
 
 #include <atomic>
@@ -19,13 +20,9 @@
 
 namespace atsfs::vhost {
 
-class Queue final : public WorkerPool::Queue {
+class Queue {
  public:
   explicit Queue(BlockDevice& device) : device_(device), station_(device.choose_station()) {}
-  ~Queue();
-
-  void move_to(ThreadId thread) override;  // it declines while it is kept at home
-  ThreadId destination() const override { return destination_; }
 
   // Brings it to the core until let_go(). Everything below is only for a queue that is kept so.
   Task<> keep_at_home();
@@ -35,7 +32,7 @@ class Queue final : public WorkerPool::Queue {
   RingSetup setup;
 
   Status set_kick(Descriptor kick);  // while stopped
-  void set_call(Descriptor call);
+  Task<> set_call(Descriptor call);
   void set_addresses(const RingAddresses& addresses);
   void set_enabled(bool enabled);
 
@@ -65,7 +62,7 @@ class Queue final : public WorkerPool::Queue {
   ImageQueue::Debt debt() const;
   Task<> wait_for_request();
   Task<> travel_to(ThreadId thread);
-  Task<> call_away(ThreadId thread);
+  Task<> call_home(ThreadId from);
   Result<bool> take_batch();
   Task<> serve(std::unique_ptr<Chain> chain, BlockRequest request,
                ImageQueue::Lane::Running running);
@@ -74,9 +71,10 @@ class Queue final : public WorkerPool::Queue {
   void wake();
   void interrupt_if_wanted();
   void interrupt();
+  Task<> interrupt_from_home();
 
   BlockDevice& device_;
-  const ThreadId station_;  // where it is unless the pool moves it
+  const ThreadId station_;
   std::atomic<ThreadId> thread_, destination_;
 
   // The core's.

@@ -17,6 +17,7 @@ UNIT_TESTS = {
     "guest_is_rationed": ("*DoNotKeepTheThread", "most_in_a_turn"),
     "guest_requests_are_bounded": ("*BoundsWhatOneGuestHasRunning", "disk_.running"),
     "guest_writes_are_logged": ("*LogsEveryPageThatItWrites", "client.is_logged(place)"),
+    "guests_data_is_copied": ("*NeverSeesMemoryThatCanVanish", "copied == ssize_t(piece.iov_len)"),
     "half_answered_request_is_not_repeated": ("InflightTable.*", "table->recover(shown, 8)"),
     "inflight_requests_are_recovered": ("*NextSessionRepeats*", "wait_for_successes(3)"),
     "paused_guest_keeps_lease": ("*OnlyAStopWithTheDirtyLogOn*", "disk_.claimed"),
@@ -24,12 +25,11 @@ UNIT_TESTS = {
     "request_is_within_disk": ("*RefusesRequestsOutsideTheDisk", "offset <= size()"),
     "shrunk_memory_is_replaced": ("*SurvivesMemoryThatShrinks*", "SIGBUS"),
     "unanswered_request_unsettles_ring": ("*RingsAreSettledOnly*", "state_at_claim()"),
-    "unsealed_memory_is_copied": ("*NeverSeesMemoryThatCanVanish", "copied == ssize_t(piece.iov_len)"),
     "write_through_is_synced": ("*SyncsEachWrite*", "syncs()"),
 }
 
 GUEST_TESTS = {
-    "core_touches_nothing_swappable": "test_hung_swap and protected",
+    "core_touches_nothing_of_a_guests": "test_hung_swap and protected",
     "cut_off_settling_is_finished": "test_the_daemon_dies_within_a_hand_over and flushed",
     "export_checks_history": "test_an_idle_export_does_not_attach",
     "exports_are_adopted": "test_a_peer_that_keeps_asking",
