@@ -8,6 +8,7 @@
 #include <asio/ip/tcp.hpp>
 #include <charconv>
 
+#include "base/semaphore.h"
 #include "daemon/readings.h"
 #include "machine/request_server.h"
 
@@ -87,10 +88,41 @@ Families snapshot(Daemon& daemon) {
   return families;
 }
 
-Task<std::string> answer(Daemon* daemon, std::string request) {
+// Anybody may scrape, and what a snapshot costs grows with what users have open. So those who wait
+// share the next one, and snapshots take a bounded part of the core's time.
+class Snapshots {
+ public:
+  explicit Snapshots(Daemon& daemon) : daemon_(daemon) {}
+
+  // Of a moment after the call.
+  Task<std::string> text() {
+    EventLoop& loop = daemon_.loop();
+    const uint64_t too_old = taken_;
+    auto permit = co_await taking_.acquire();
+    if (taken_ != too_old) co_return text_;
+    co_await loop.sleep(std::max(rested_ - loop.now(), 0ns));
+    const Instant began = loop.now();
+    text_ = prometheus::TextSerializer().Serialize(snapshot(daemon_));
+    ++taken_;
+    rested_ = loop.now() + std::min(rest_for_each_moment * (loop.now() - began), longest_rest);
+    co_return text_;
+  }
+
+ private:
+  static constexpr int rest_for_each_moment = 9;
+  static constexpr Duration longest_rest = 2s;  // the daemon may have been stopped in the middle
+
+  Daemon& daemon_;
+  Semaphore taking_{daemon_.loop()};
+  std::string text_;
+  uint64_t taken_ = 0;
+  Instant rested_;
+};
+
+Task<std::string> answer(Snapshots* snapshots, std::string request) {
   const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
-  std::string body = found ? prometheus::TextSerializer().Serialize(snapshot(*daemon))
-                           : "There is only GET /metrics.\n";
+  std::string body = "There is only GET /metrics.\n";
+  if (found) body = co_await snapshots->text();
   co_return fmt::format(
       "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
       "Connection: close\r\n\r\n{}",
@@ -117,7 +149,7 @@ class MetricsService final : public Service {
   MetricsService(Daemon& daemon, std::string address)
       : daemon_(daemon),
         address_(std::move(address)),
-        server_(daemon.loop(), {"\r\n\r\n", std::bind_front(answer, &daemon)}) {}
+        server_(daemon.loop(), {"\r\n\r\n", std::bind_front(answer, &snapshots_)}) {}
 
   Task<Status> start() override {
     CO_ASSIGN(asio::ip::tcp::endpoint endpoint, parse_address(address_));
@@ -146,6 +178,7 @@ class MetricsService final : public Service {
 
   Daemon& daemon_;
   std::string address_;
+  Snapshots snapshots_{daemon_};
   RequestServer server_;
 };
 

@@ -28,7 +28,8 @@ void Backlog::set_bound(uint64_t bytes) {
 bool Backlog::is_over_its_share(Party party) const {
   const auto [requests, bytes] = accounts_.at(party);
   const bool has_little = requests <= requests_of_any_user && bytes <= bytes_of_any_user;
-  if (party.kind == Party::Kind::user && has_little) return false;
+  const bool is_a_user = party.kind == Party::Kind::user || party.kind == Party::Kind::users_calls;
+  if (is_a_user && has_little) return false;
   return is_too_much(bytes, all_.bytes, bound_) ||
          is_too_much(requests, all_.requests, bound_on_requests);
 }

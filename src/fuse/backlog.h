@@ -24,7 +24,7 @@ namespace atsfs::fuse {
 
 // Whom a request is counted against.
 struct Party {
-  enum class Kind : uint8_t { opening, file, user };
+  enum class Kind : uint8_t { opening, file, user, users_calls };  // the last moves no data
 
   Kind kind;
   uint64_t number;

@@ -92,13 +92,11 @@ bool Connection::may_inherit(const KeptRequests::Kept& request) const {
   if (++request->note.inheritances <= max_inheritances) return true;
   spdlog::error("{} daemons have died over a request of type {}, so it fails", max_inheritances,
                 request->header.opcode);
-  fail_unserved(request, EIO);
   return false;
 }
 
-void Connection::fail_unserved(const KeptRequests::Kept& request, int error) const {
-  const fuse_out_header failure{sizeof failure, -error, request->header.unique};
-  std::ignore = ::write(device_, &failure, sizeof failure);
+Task<> Connection::fail_unserved(Runtime& here, KeptRequests::Kept request, int error) const {
+  co_await filesystem.answers.send(here, device_, request->header, error);
 }
 
 Task<> Connection::serve(KeptRequests::Kept request, ThreadId reader) {

@@ -43,11 +43,12 @@ class Connection {
   Status open(const std::string& where, std::string mount_options = "");
   // Before the first request. False if no earlier daemon was greeted.
   bool recall_greeting();
-  // False if too many daemons have died over it. Then it has been failed.
+  // False if too many daemons have died over it. Then it is to be failed with EIO.
   bool may_inherit(const KeptRequests::Kept& request) const;
   // Until it has been answered. `reader` is the thread that has read it.
   Task<> serve(KeptRequests::Kept request, ThreadId reader);
-  void fail_unserved(const KeptRequests::Kept& request, int error) const;  // from any thread
+  // From any thread, whose loop is `here`.
+  Task<> fail_unserved(Runtime& here, KeptRequests::Kept request, int error) const;
 
   // Returns at once unless the file has caps.
   Task<> wait_for_cap(Opening& opening, uint64_t bytes) const;

@@ -9,25 +9,11 @@
 namespace atsfs::fuse {
 namespace {
 
-// A smaller answer costs the core less to give than to pass to a worker.
-constexpr uint64_t least_bytes_for_a_worker = 32 * KiB;
 constexpr int most_reads = 8;  // for one answer, of a file that keeps growing
 
 template <typename Body>
 const Body& body_of(const KeptRequests::Buffer& buffer) {
   return *reinterpret_cast<const Body*>(buffer.body);
-}
-
-// It fails only if the mount has been aborted, and then nobody waits for it.
-void send(int device, uint64_t request, int error, std::span<const uint8_t> body) {
-  fuse_out_header header{uint32_t(sizeof header + body.size()), -error, request};
-  const iovec parts[] = {{&header, sizeof header},
-                         {const_cast<uint8_t*>(body.data()), body.size()}};
-  std::ignore = writev(device, parts, std::size(parts));
-}
-
-Task<> answer_with(int device, const DataRequest& request, std::span<const uint8_t> bytes) {
-  co_return request.answer(device, bytes);
 }
 
 // The kernel takes a short answer for the end of the file, and fills the page with zeros. So such
@@ -144,12 +130,9 @@ class MountRequest final : public FrontEnd {
   }
 
   Task<> answer_read(const Status& status) {
-    const int device = connection_.device();
-    if (!status) co_return request_.answer_error(device, status.error().code);
-    const std::span<const uint8_t> bytes(memory_.data(), guest_request.bytes);
-    if (bytes.size() < least_bytes_for_a_worker) co_return request_.answer(device, bytes);
-    co_await run_on(filesystem_.host.workers().loop(guest_request.origin), filesystem_.host.loop(),
-                    [&] { return answer_with(device, request_, bytes); });
+    EventLoop& core = filesystem_.host.loop();
+    if (!status) co_return co_await request_.answer_error(connection_, core, status.error().code);
+    co_await request_.answer(connection_, core, {memory_.data(), guest_request.bytes});
   }
 
   Task<Status> write() {
@@ -196,9 +179,10 @@ Task<> answer_under_a_cap(Connection& connection, KeptRequests::Kept kept) {
   const DataRequest request = *DataRequest::parse(*kept);
   Opening& opening = connection.filesystem.files.at(request.opening);
   co_await connection.wait_for_cap(opening, request.bytes);
+  EventLoop& core = connection.filesystem.host.loop();
   if (opening.handle->is_suspended())
-    co_return request.answer_error(connection.device(), Code::fenced);
-  request.answer(connection.device());
+    co_return co_await request.answer_error(connection, core, Code::fenced);
+  co_await request.answer(connection, core);
 }
 
 }  // namespace
@@ -241,14 +225,17 @@ bool DataRequest::is_synchronous() const { return flags & O_DSYNC; }
 
 iovec DataRequest::data() const { return {buffer.body + sizeof(fuse_write_in), bytes}; }
 
-void DataRequest::answer(int device, std::span<const uint8_t> bytes_read) const {
+Task<> DataRequest::answer(Connection& connection, Runtime& here,
+                           std::span<const uint8_t> bytes_read) const {
   const fuse_write_out written{.size = bytes};
   const std::span count(reinterpret_cast<const uint8_t*>(&written), sizeof written);
-  send(device, buffer.header.unique, 0, operation == Operation::write ? count : bytes_read);
+  co_await connection.filesystem.answers.send(here, connection.device(), buffer.header, 0,
+                                              operation == Operation::write ? count : bytes_read);
 }
 
-void DataRequest::answer_error(int device, Code code) const {
-  send(device, buffer.header.unique, to_errno(code), {});
+Task<> DataRequest::answer_error(Connection& connection, Runtime& here, Code code) const {
+  co_await connection.filesystem.answers.send(here, connection.device(), buffer.header,
+                                              to_errno(code));
 }
 
 // Under a cap a read waits before it has a buffer, and the Backlog sets it aside.
@@ -266,11 +253,12 @@ Task<> serve_on_core(Connection& connection, KeptRequests::Kept kept, DataReques
   const Status status = co_await opening.disk.submit(the_core, ours.guest_request, ours);
   if (ours.is_read()) co_return;  // it has been answered
   if (!status && ours.is_write()) note_failed_write(connection.filesystem, opening);
-  if (!status) co_return request.answer_error(connection.device(), status.error().code);
+  EventLoop& core = connection.filesystem.host.loop();
+  if (!status) co_return co_await request.answer_error(connection, core, status.error().code);
   if (ours.is_write() && waits_for_caps(connection, opening.disk)) {
     co_return co_await answer_under_a_cap(connection, std::move(kept));
   }
-  request.answer(connection.device());
+  co_await request.answer(connection, core);
 }
 
 Task<> serve_on_worker(Connection& connection, KeptRequests::Kept kept, DataRequest request,
@@ -298,10 +286,10 @@ Task<> serve_on_worker(Connection& connection, KeptRequests::Kept kept, DataRequ
       if (is_resumed) co_return co_await run_on(core, here, on_the_core);
     }
   }
-  if (!status) co_return request.answer_error(connection.device(), status.error().code);
+  if (!status) co_return co_await request.answer_error(connection, here, status.error().code);
   if (stayed_here && connection.is_the_mount())
     workers.note_mount_request(worker, request.bytes, ours.guest_request.took);
-  request.answer(connection.device(), {memory.data(), memory.size()});
+  co_await request.answer(connection, here, {memory.data(), memory.size()});
 }
 
 }  // namespace atsfs::fuse

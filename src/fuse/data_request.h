@@ -25,9 +25,10 @@ struct DataRequest {
   ByteRange range() const { return {offset, offset + std::max(bytes, 1U) - 1}; }
   iovec data() const;  // of a write
 
-  // Each request gets one of these, once.
-  void answer(int device, std::span<const uint8_t> bytes_read = {}) const;
-  void answer_error(int device, Code code) const;
+  // Each request gets one of these, once. `here` is the caller's loop.
+  Task<> answer(Connection& connection, Runtime& here,
+                std::span<const uint8_t> bytes_read = {}) const;
+  Task<> answer_error(Connection& connection, Runtime& here, Code code) const;
 
   KeptRequests::Buffer& buffer;
   Operation operation;

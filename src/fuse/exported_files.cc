@@ -1,8 +1,10 @@
 #include "fuse/exported_files.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "fuse/request.h"
+#include "machine/background_closer.h"
 
 namespace atsfs::fuse {
 
@@ -36,7 +38,10 @@ Task<> ExportedFiles::remove(ConnectionNumber number) {
   if (!served_.contains(number)) co_return;
   co_await served_.at(number).connection->stop();
   co_await forget(number);
+  // The last close fails the reads that we have not taken, which can wait as any answer can.
+  const int last = fcntl(served_.at(number).connection->device(), F_DUPFD_CLOEXEC, 0);
   served_.erase(number);
+  if (last >= 0) std::make_shared<BackgroundCloser>()->close(last);
 }
 
 // The node goes last, since it is how the next daemon would find the rest.

@@ -112,7 +112,11 @@ Task<> FileConnection::read_requests(std::vector<KeptRequests::Kept> inherited) 
   ++desk().connections;
   for (KeptRequests::Kept& request : inherited) {
     const auto turn = co_await queue_.lane(the_core).take_turn();
-    if (may_inherit(request)) begin(std::move(request), queue_.lane(the_core));
+    if (may_inherit(request)) {
+      begin(std::move(request), queue_.lane(the_core));
+    } else {
+      refuse(std::move(request), EIO);
+    }
   }
   int error = 0;
   while (!must_end_ && (error == 0 || error == EAGAIN)) {
@@ -169,7 +173,7 @@ int FileConnection::read_batch(Lane& lane) {
     const bool is_beyond_its_room = !lane.may_start({}) && DataRequest::parse(*landed);
     KeptRequests::Kept kept = requests.keep(here, {Party::Kind::file, number.value});
     if (is_beyond_its_room) {
-      fail_unserved(kept, EINTR);
+      refuse(std::move(kept), EINTR);
     } else {
       begin(std::move(kept), lane);
     }
@@ -182,8 +186,9 @@ void FileConnection::begin(KeptRequests::Kept kept, Lane& lane) {
   if (header.opcode == FUSE_FORGET || header.opcode == FUSE_BATCH_FORGET) return;
   header.nodeid = Nodes::root_of(number);
   const std::optional<DataRequest> data = DataRequest::parse(*kept);
-  if (data && data->fills_cache) return fail_unserved(kept, EOPNOTSUPP);
-  if (waits_for_a_lock(*kept) && lock_waits_ >= max_lock_waits) return fail_unserved(kept, ENOLCK);
+  if (data && data->fills_cache) return refuse(std::move(kept), EOPNOTSUPP);
+  if (waits_for_a_lock(*kept) && lock_waits_ >= max_lock_waits)
+    return refuse(std::move(kept), ENOLCK);
 
   std::optional<Lane::Running> room;
   const uint64_t bytes = data ? data->bytes : 0;
@@ -196,6 +201,16 @@ void FileConnection::begin(KeptRequests::Kept kept, Lane& lane) {
   filesystem.host.workers().note_request(*this, thread_, bytes + kernels_part_in_bytes);
   ++running_;
   desk().serving.spawn(run(std::move(kept), room));
+}
+
+void FileConnection::refuse(KeptRequests::Kept kept, int error) {
+  ++running_;
+  desk().serving.spawn(run_refusal(std::move(kept), error));
+}
+
+Task<> FileConnection::run_refusal(KeptRequests::Kept kept, int error) {
+  co_await fail_unserved(desk().loop, std::move(kept), error);
+  --running_;
 }
 
 Task<> FileConnection::run(KeptRequests::Kept kept, std::optional<Lane::Running> room) {

@@ -65,6 +65,8 @@ class FileConnection final : public Connection, WorkerPool::Queue {
   bool may_read(const Lane& lane) const;
   int read_batch(Lane& lane);
   void begin(KeptRequests::Kept kept, Lane& lane);
+  void refuse(KeptRequests::Kept kept, int error);
+  Task<> run_refusal(KeptRequests::Kept kept, int error);
   Task<> run(KeptRequests::Kept kept, std::optional<Lane::Running> room);
   Task<> watch_held_guests();
 

@@ -148,7 +148,11 @@ class FuseService final : public Service {
       spdlog::info("going on with {} open files and {} requests", filesystem_->files.ids().size(),
                    requests.size());
     for (KeptRequests::Kept& request : requests) {
-      if (connection_->may_inherit(request)) dispatch(std::move(request), the_core);
+      if (connection_->may_inherit(request)) {
+        dispatch(std::move(request), the_core);
+      } else {
+        requests_.spawn(connection_->fail_unserved(host_.loop(), std::move(request), EIO));
+      }
     }
   }
 
@@ -177,12 +181,12 @@ class FuseService final : public Service {
     KeptRequests::Kept& request = arrival.request;
     if (request.get_deleter().is_over_its_share &&
         may_refuse(filesystem_->files, request->header)) {
-      return refuse(request);
+      return refuse(std::move(request));
     }
     dispatch(std::move(request), arrival.reader);
   }
 
-  void refuse(const KeptRequests::Kept& request) {
+  void refuse(KeptRequests::Kept request) {
     const Error excess{
         Code::not_ready,
         fmt::format(
@@ -191,7 +195,8 @@ class FuseService final : public Service {
     filesystem_->failures.report(excess, filesystem_->nodes.file_of(request->header.nodeid));
     if (request->header.opcode == FUSE_WRITE && filesystem_->nodes.find(request->header.nodeid))
       filesystem_->nodes.note_failed_write(request->header.nodeid);
-    connection_->fail_unserved(request, to_errno(excess.code));
+    requests_.spawn(
+        connection_->fail_unserved(host_.loop(), std::move(request), to_errno(excess.code)));
   }
 
   void dispatch(KeptRequests::Kept request, ThreadId reader) {

@@ -38,15 +38,23 @@ std::set<FileId> GuestFiles::files_of(Process guest) const {
   return found == files_.end() ? std::set<FileId>{} : found->second;
 }
 
-Status GuestFiles::add(Process guest, FileId file) {
+Status GuestFiles::add(Process guest, FileId file, uint32_t user, OpeningId opening) {
+  if (const auto known = origins_.find({guest, file}); known != origins_.end())
+    known->second.opening = opening;
   if (guest.id == 0 || has(guest, file)) return ok();
   forget_ended_guests();
+  if (user != 0 && entries_by_user_[user] >= max_entries_of_a_user) {
+    return fail(Code::no_space, "the guests of user {} have {} disks in all; end some", user,
+                max_entries_of_a_user);
+  }
   std::set<FileId>& files = files_[guest];
   if (files.size() >= max_files_of_a_guest) {
     return fail(Code::no_space, "a guest can have {} disks, and process {} has them; end it",
                 max_files_of_a_guest, guest.id);
   }
   files.insert(file);
+  origins_[{guest, file}] = {user, opening};
+  ++entries_by_user_[user];
   if (const Status saved = records_.save(name_of(guest, file), ""); !saved) {
     spdlog::error("the next daemon will not know process {} for a guest: {}", guest.id,
                   saved.error().message);
@@ -54,9 +62,21 @@ Status GuestFiles::add(Process guest, FileId file) {
   return ok();
 }
 
+std::optional<OpeningId> GuestFiles::opening_of(Process guest, FileId file) const {
+  const auto found = origins_.find({guest, file});
+  return found == origins_.end() ? std::nullopt : std::optional(found->second.opening);
+}
+
+void GuestFiles::erase(Process guest, FileId file) {
+  records_.erase(name_of(guest, file));
+  const auto origin = origins_.extract({guest, file});
+  if (origin && --entries_by_user_.at(origin.mapped().user) == 0)
+    entries_by_user_.erase(origin.mapped().user);
+}
+
 void GuestFiles::remove(Process guest, FileId file) {
   if (!has(guest, file)) return;
-  records_.erase(name_of(guest, file));
+  erase(guest, file);
   files_.at(guest).erase(file);
   if (files_.at(guest).empty()) files_.erase(guest);
 }
@@ -72,7 +92,7 @@ void GuestFiles::forget_ended_guests(size_t looks) {
     if (next == files_.end()) next = files_.begin();
     last_looked_at_ = next->first;
     if (is_alive(next->first)) continue;
-    for (FileId file : next->second) records_.erase(name_of(next->first, file));
+    for (FileId file : next->second) erase(next->first, file);
     files_.erase(next);
   }
 }

@@ -307,7 +307,7 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
     Program program = opening.program();
     if (process != opening.handle->token().process)
       program = co_await request.identify_caller(O_RDWR);
-    CO_TRY(filesystem.files.assign(opening, process, program, true));
+    CO_TRY(filesystem.files.assign(opening, process, program, lock.user, true));
   }
   UserQuota::Charges running(quota);
   running.add(lock.user, wait ? Kind::lock : kind);

@@ -121,7 +121,8 @@ Opening* OpenFiles::find_latest(Process process, FileId file, const Opening* exc
   return nullptr;
 }
 
-Status OpenFiles::assign(Opening& opening, Process process, Program program, bool is_guest) {
+Status OpenFiles::assign(Opening& opening, Process process, Program program, uint32_t user,
+                         bool is_guest) {
   Handle& handle = *opening.handle;
   handle.set_program(program);
   if (handle.token().process != process && guest_files_.has(process, handle.id())) {
@@ -132,7 +133,7 @@ Status OpenFiles::assign(Opening& opening, Process process, Program program, boo
     }
   }
   handle.set_process(process);
-  if (is_guest) TRY(guest_files_.add(process, handle.id()));
+  if (is_guest) TRY(guest_files_.add(process, handle.id(), user, opening.id()));
   if (is_guests(opening)) handle.give_to_a_guest();
   return ok();
 }
@@ -326,6 +327,12 @@ void OpenFiles::note_fence() {
   }
 }
 
+// Also if another process has locked through it since, and so counts as having it.
+bool OpenFiles::shares_a_live_opening(Process guest, FileId file) {
+  const Opening* opening = find_opening(guest_files_.opening_of(guest, file).value_or(OpeningId{}));
+  return opening && !opening->handle->is_suspended() && !opening->handle->user().is_superseded();
+}
+
 void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
                                    std::function<Task<>(uint64_t)> settle) {
   for (auto& [id, file] : files_) {
@@ -353,7 +360,7 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
   };
   for (const auto& [guest, files] : guest_files_.of_living_guests()) {
     for (FileId file : files) {
-      if (find_latest(guest, file)) continue;
+      if (shares_a_live_opening(guest, file) || find_latest(guest, file)) continue;
       disks.push_back({.process = guest, .file = file, .is_suspended = false, .attach = refuse});
     }
   }

@@ -104,7 +104,7 @@ class OpenFiles {
                Marks marks);
   // Before anything is done through a new opening, and again if it has been passed on to a guest.
   // Fails if `process` is a guest that has the file suspended, or has closed or lost it so.
-  Status assign(Opening& opening, Process process, Program program, bool is_guest);
+  Status assign(Opening& opening, Process process, Program program, uint32_t user, bool is_guest);
   // After a guest's open. Once it can write one file, any that it only reads may be beneath that.
   // A migration's target, until it takes over, and a backup write none.
   Task<Status> note_backing_files(const Opening& opened, bool is_for_writing);
@@ -156,6 +156,7 @@ class OpenFiles {
 
   void update_shared(Opening& opening, SharedOpening shared);
   Opening* find_latest(Process process, FileId file, const Opening* except = nullptr);
+  bool shares_a_live_opening(Process guest, FileId file);
   void keep_locks(FileId file);
   Task<> wake(Opening& opening);
 

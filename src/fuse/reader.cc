@@ -19,12 +19,13 @@ bool waits_in_line(const DataRequest& request) {
   return request.operation == Operation::read && depth_of(request.bytes) > 1;
 }
 
-// One user may run every guest, so a guest's disk counts by itself. So do root's files.
+// One user may run every guest, so a guest's disk counts by itself. So do root's files. And one
+// guest's flood of reads must not fail another's opens and discards.
 Party party_of(const fuse_in_header& header, const std::optional<DataRequest>& data,
                const SharedOpening& opening) {
   const Party user{Party::Kind::user, header.uid}, file{Party::Kind::file, header.nodeid};
-  if (!data || data->operation == Operation::sync) return user;
-  if (opening.is_guests_disk) return file;
+  if (data && opening.is_guests_disk) return file;
+  if (!data || data->operation == Operation::sync) return {Party::Kind::users_calls, header.uid};
   if (header.uid != 0) return user;
   if (data->operation == Operation::write) return file;
   return {Party::Kind::opening, data->opening.value};

@@ -119,7 +119,7 @@ Task<Status> Request::assign_to_caller(Opening& opening, Program program, int fl
   const bool is_guests_disk =
       (flags & O_ACCMODE) != O_WRONLY &&
       (is_part_of_qemu(program) || is_qemu(caller) || filesystem.host.is_exported_to(caller));
-  Status assigned = filesystem.files.assign(opening, caller, program, is_guests_disk);
+  Status assigned = filesystem.files.assign(opening, caller, program, user(), is_guests_disk);
   if (assigned && is_guests_disk)
     assigned = co_await filesystem.files.note_backing_files(opening, (flags & O_ACCMODE) == O_RDWR);
   if (!assigned) (void)co_await filesystem.files.close(opening);

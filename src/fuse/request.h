@@ -20,6 +20,7 @@
 #include "fuse/listings.h"
 #include "fuse/nodes.h"
 #include "fuse/open_files.h"
+#include "fuse/read_answers.h"
 #include "fuse/size_refresher.h"
 #include "machine/programs.h"
 #include "restart/page_expiry.h"
@@ -54,6 +55,7 @@ struct Filesystem {
   FailureLog failures;
   Listings listings;
   Programs programs{host.loop()};
+  ReadAnswers answers;  // for any thread
 };
 
 class Request {
