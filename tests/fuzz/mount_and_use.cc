@@ -50,6 +50,28 @@ void require_right_place(const Geometry& geometry, Extent extent, std::span<cons
   }
 }
 
+Bytes fields_of(const Superblock& superblock) {
+  Bytes bytes(sector_bytes);
+  Encoder{bytes}(superblock);
+  return bytes;
+}
+
+// A joiner stops a retiming, and strikes out a proposal that it does not know. Nothing else of the
+// superblock is a mount's to change.
+void require_only_an_objection(const Lun& lun, std::span<const uint8_t> bytes) {
+  ATSFS_ASSERT(bytes.size() == sector_bytes);
+  SectorBytes old;
+  lun.read(superblock_address, old);
+  const auto before = decode_superblock(old, superblock_address);
+  const auto after = decode_superblock(bytes, superblock_address);
+  ATSFS_ASSERT(before && after && before->geometry.volume_id == after->geometry.volume_id);
+  Superblock expected = before->superblock;
+  expected.is_retiming = false;
+  if (expected.proposed - Features::of_this_program()) expected.proposed = {};
+  ATSFS_ASSERT(fields_of(expected) != fields_of(before->superblock));
+  ATSFS_ASSERT(fields_of(expected) == fields_of(after->superblock));
+}
+
 Task<> use_handle(Handle& handle) {
   Bytes data(sector_bytes + 1, 0xF0);
   const iovec buffer = as_iovec(data);
@@ -123,6 +145,7 @@ void mount_and_use(Lun& lun) {
   }
   device.on_change = [&](Extent extent, std::span<const uint8_t> data) {
     ATSFS_ASSERT(volume);
+    if (extent.first == superblock_address) return require_only_an_objection(lun, data);
     require_right_place(volume->geometry, extent, data);
   };
   world.run(live(world, device), hang);
