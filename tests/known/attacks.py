@@ -1,21 +1,29 @@
 """What a hostile user or QEMU does, in a Program. Each goes on until its process is killed."""
 
+import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
+import re
 import select
+import signal
+import socket
 import struct
 import threading
 import time
+from pathlib import Path
 
 from floods import Requests
-from front_end import BUFFER, READ, SET_VRING_CALL, FrontEnd
+from front_end import BUFFER, GET_FEATURES, READ, SET_VRING_CALL, FrontEnd
 from hung_mount import FILE, FORGET, GETATTR, INIT, INTERRUPT, LOOKUP, OPEN, ROOT
-from mounted import KEEP_SIZE, PUNCH_HOLE, MiB, fallocate
+from mounted import KEEP_SIZE, PUNCH_HOLE, QEMU_WRITES, MiB, fallocate, set_lock
+from processes import wait_until
 
 FULL = 2**64 - 2
 FUSE_READ, BATCH_FORGET, NOTIFY_STORE, KEEP_CACHE, READ_PARTS = 15, 42, 4, 2, 7
+SET_DUMPABLE, SO_PEERPIDFD, CLONE3 = 4, 77, 435
 _libc = ctypes.CDLL(None)
 
 
@@ -111,24 +119,64 @@ def serve_two_pages(device):
         os.write(device, struct.pack("IiQ", 16 + len(answer), error, number) + answer)
 
 
-def read_into_a_locked_page(directory, path):
-    """Any user can make such a mount, with fusermount3."""
+def keep_a_page_locked(directory, user):
+    """Becomes that user, who could have made the same mount with fusermount3."""
     device = os.open("/dev/fuse", os.O_RDWR)
-    options = f"fd={device},rootmode=40000,user_id=0,group_id=0"
+    options = f"fd={device},rootmode=40000,user_id={user},group_id={user}"
     assert _libc.mount(b"own", directory.encode(), b"fuse", 0, options.encode()) == 0
+    os.setgroups([])
+    os.setgid(user)
+    os.setuid(user)
     in_child(serve_two_pages, device)
+    pages = mmap.mmap(os.open(f"{directory}/file", os.O_RDWR), 8192)
+    pages[0] = 1
+    # This notice locks the first page, and then faults on the second.
+    notice = struct.pack("IiQQQII", 41, NOTIFY_STORE, 0, FILE, 0, 1, 0)
+    thread = threading.Thread(target=os.writev, args=(device, [notice, memoryview(pages)[4096:4097]]))
+    thread.start()
+    _libc.prctl(SET_DUMPABLE, 1)
+    wchan = Path(f"/proc/self/task/{thread.native_id}/wchan")
+    wait_until(lambda: re.search("folio_wait|fuse_|request_wait", wchan.read_text()), "the page to be locked")
+    return pages
 
-    def attack():
-        pages = mmap.mmap(os.open(f"{directory}/file", os.O_RDWR), 8192)
-        pages[0] = 1
-        # This notice locks the first page, and then faults on the second.
-        notice = struct.pack("IiQQQII", 41, NOTIFY_STORE, 0, FILE, 0, 1, 0)
-        threading.Thread(target=os.writev, args=(device, [notice, memoryview(pages)[4096:4097]])).start()
-        time.sleep(0.5)
-        Requests(1, 4096)._submit(READ, os.open(path, os.O_RDONLY | os.O_DIRECT), address_of(pages), 4096, 0)
-        time.sleep(600)
 
-    in_child(attack)
+def read_into(pages, path):
+    Requests(1, 4096)._submit(READ, os.open(path, os.O_RDONLY | os.O_DIRECT), address_of(pages), 4096, 0)
+
+
+def hold_read_buffers(pages, paths):
+    """The first reads take up the user's threads. Each file counts as a guest's disk."""
+    requests, files = Requests(128, MiB), [os.open(path, os.O_RDWR | os.O_DIRECT) for path in paths]
+    for file in files:
+        set_lock(file, fcntl.F_RDLCK, QEMU_WRITES)
+    for _ in range(16):
+        requests._submit(READ, files[0], address_of(pages), 4096, 0)
+    for file in [files[0]] * 12 + files[1:]:
+        requests.submit(READ, file, 0)
+        time.sleep(0.1)  # or the later files would be served first
+    return requests
+
+
+def knows_peers_pidfd():
+    with contextlib.suppress(OSError):
+        return socket.socketpair()[0].getsockopt(socket.SOL_SOCKET, SO_PEERPIDFD) >= 0
+
+
+def connect_from_a_child(connection, path):
+    wait, done = os.pipe()
+    child = in_child(lambda: (connection.connect(path), os.write(done, b"x"), time.sleep(600)))
+    os.read(wait, 1)
+    return child
+
+
+def start_process_with_id(wanted):
+    """Only root can choose, but anybody can fork until the id comes round. It may have done so."""
+    ids = ctypes.c_int(wanted)
+    arguments = struct.pack("10Q", 0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(ids), 1)
+    libc = ctypes.PyDLL(None)
+    if libc.syscall(CLONE3, arguments, ctypes.c_size_t(len(arguments))) == 0:
+        libc.sleep(600)
+        libc._exit(0)
 
 
 def flood_with_reads(path):
