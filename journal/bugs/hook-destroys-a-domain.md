@@ -7,11 +7,12 @@ then destroyed it.
 
 **Cause.** It applied the answer about any process to the domain.
 
-**Fix.** It heeds only what is said of the domain's own process.
+**Fix.** It heeds only what is said of the domain's own process. That is known by its birth, and not its id, which a
+first fix tried: libvirt may run in a PID namespace.
 
 **Test.** In `tests/filesystem/test_hostile_tenants.py`, `test_the_hook_does_not_destroy_a_domain_for_a_strangers_loss` sees
 `virsh destroy` without the fix.
 
-**Cost.** libvirt and the daemon must share a PID namespace for the hook to resume a domain.
+**Cost.** Before Linux 6.9, the hook ends a domain only if libvirt and the daemon share a PID namespace.
 
 **Attacks.** None yet.

@@ -59,6 +59,7 @@ Result<int> run(const Options& options) {
     OrderedJson rows = OrderedJson::array();
     for (const Json& guest : guests) {
       rows.push_back({{"process", guest["process"]},
+                      {"birth", guest.value("birth", uint64_t(0))},
                       {"state", guest["state"]},
                       {"taken", guest.value("taken", false)},
                       {"files", guest["files"]},
