@@ -151,7 +151,7 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, const ChosenPa
 
 // A tenure ends only once the root page reflects all of its records. So if the newer copy lacks one
 // the victim still holds the file, and if it has a later tenure it does not. The older shows
-// nothing, since the array may have lost a write of it.
+// nothing, since the array may have lost a write of it, and beside a spoilt copy it may be either.
 Task<Status> replay_with_no_lease(HostSession& session, Incarnation victim, FileIndex index,
                                   Records records) {
   const Geometry& geometry = session.geometry();
@@ -167,10 +167,16 @@ Task<Status> replay_with_no_lease(HostSession& session, Incarnation victim, File
     co_return fail(Code::damaged, "file {} has neither a lease nor a root page", index);
   }
   if (root.page.applied_tenure > tenure) co_return ok();
-  const bool is_held =
+  auto is_intact = [&](int copy) {
+    return choose_copy<RootPage>({copies.copy(copy, 0), {}}, geometry, address, file).has_value();
+  };
+  const bool lacks_a_record =
       root.page.applied_tenure < tenure || root.page.applied_sequence <= records.back().sequence;
+  if (lacks_a_record && !(is_intact(0) && is_intact(1))) {
+    co_return fail(Code::damaged, "file {} has no lease, and one copy of its root page", index);
+  }
   co_return co_await replay_map(session, victim, root, tenure, records,
-                                is_held ? Holder::the_victim : Holder::unknown);
+                                lacks_a_record ? Holder::the_victim : Holder::unknown);
 }
 
 Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex index,

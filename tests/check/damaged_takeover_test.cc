@@ -77,6 +77,23 @@ void expect_no_write_to_a_released_map(int stale_copies) {
 
 TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopy) { expect_no_write_to_a_released_map(1); }
 
+TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopyAndASpoiltOne) {
+  Scene scene;
+  auto handle = must(scene.run(scene.volume(0).open(scene.a)));
+  scene.write(*handle, 0);
+  scene.run_for(3s);
+  const PageAddress root = scene.root_of(scene.a);
+  Bytes stale(page_bytes), after(page_bytes);
+  scene.array().peek(root.copies[0], stale);
+  scene.write(*handle, 301);
+  must(scene.run(handle->close()));
+  scene.array().poke(root.copies[0], stale);
+  scene.array().poke(root.copies[1], Bytes(page_bytes, 0xA5));
+  EXPECT_EQ(state_after_a_crash(scene, scene.geometry().lease(scene.a.index)), SlotState::fencing);
+  scene.array().peek(root.copies[0], after);
+  EXPECT_TRUE(stale == after) << "the replay wrote the map";
+}
+
 // A known issue. test_open_repair_issues.py runs it, and expects it to fail.
 TEST(DamagedTakeover, DISABLED_NorOneWhoseRootHasTwo) { expect_no_write_to_a_released_map(2); }
 
