@@ -114,7 +114,9 @@ Task<Status> Pool::wait_for_block(Duration deadline) {
   Status status;
   while (status && !source()) {
     status = waiters_.verdict_since(arrival);
-    if (status && (heartbeat_.healthy_time() > deadline || closed_)) {
+    // To wait for the array's zeroing is to wait for a command, which has no deadline.
+    const Duration limit = std::max(deadline, was_zeroing_at_ + session_.patience());
+    if (status && (heartbeat_.healthy_time() > limit || closed_)) {
       reached("gave_up_waiting_for_space");
       status = fail(Code::not_ready,
                     "other hosts hold the free space, or are still freeing it; "
@@ -158,6 +160,9 @@ Task<> Pool::run() {
     depth_.decay(heartbeat_.healthy_time());
     take_stock();
     tend_regions();
+    if (zeroer_.is_running() && !zeroer_.is_failing() && guard("write_outwaits_zeroing")) {
+      was_zeroing_at_ = heartbeat_.healthy_time();
+    }
     heartbeat_.bulletin().held_blocks = stock_.held;
     if (waiters_.count > 0 && source()) waiters_.news.notify_all();
     claimer_.top_up(stock_.held, depth_.blocks());

@@ -68,6 +68,7 @@ class Pool {
   Zeroer zeroer_;
   Stock stock_;
   RegionPointer current_;
+  Duration was_zeroing_at_{};  // in healthy time
   bool closed_ = false;
   uint64_t waits_ = 0;
 };

@@ -31,6 +31,7 @@ Task<> Zeroer::zero(RegionPointer region) {
   const Waiters::Inquiry inquiry = waiters_.begin_inquiry();
   const Instant began = session_.runtime().now();
   Status zeroed = co_await region->zero(blocks);
+  is_failing_ = !zeroed;
   if (zeroed) {
     blocks_zeroed_ += blocks;
     const Duration took = session_.runtime().now() - began;

@@ -18,6 +18,7 @@ class Zeroer {
   void note_taken() { throttle_.note_taken(); }
 
   bool is_running() const { return running_ > 0; }
+  bool is_failing() const { return is_failing_; }  // the last batch that ended did
   uint64_t blocks_zeroed() const { return blocks_zeroed_; }
   const ZeroingPace& pace() const { return pace_; }
 
@@ -30,6 +31,7 @@ class Zeroer {
   Throttle throttle_;
   ZeroingPace pace_;
   uint32_t running_ = 0;
+  bool is_failing_ = false;
   uint64_t blocks_coming_ = 0, blocks_zeroed_ = 0;
 };
 

@@ -53,6 +53,26 @@ SCENARIO(a_late_zeroing_wipes_nothing) {
   stage.finish();
 }
 
+// For longer than a write would wait for another host's space, while heartbeats go on.
+SCENARIO(a_first_write_outwaits_a_stall_of_zeroing) {
+  Stage stage(slowly_zeroing(seed, 1ms));
+  soil_and_mount(stage);
+  CheckedFile& image = stage.create(0, "image");
+  stage.faults.hinder(stage.life(0),
+                      {san::Effect::hold_inside, {.operations = {Operation::write_same}}, 90s});
+  std::vector<const std::optional<Status>*> outcomes;
+  for (uint64_t block = 0; block < 48; ++block) {
+    outcomes.push_back(&stage.begin(image.write(block * block_bytes + page_bytes, page_bytes)));
+  }
+  stage.cluster.run_for(90s);
+  for (const auto* outcome : outcomes) {
+    stage.wait_until([&] { return outcome->has_value(); }, "every write has a block");
+    require((*outcome)->has_value(), "P7", "a write failed for want of a zeroed block");
+  }
+  stage.must(image.verify());
+  stage.finish();
+}
+
 // The pool's first batch is still on its way, and will be for most of a second.
 CheckedFile& create_while_dry(Stage& stage) {
   soil_and_mount(stage);

@@ -1,0 +1,16 @@
+# First writes got EAGAIN on an empty volume while zeroing was slow
+
+Broken: P7, P8. Fixed. Found by the review of c8361e0.
+
+**How it showed.** With WRITE SAME stalled for 90 s, or slower than a storm of first writes, those failed after 75 s with "other hosts hold the free space".
+
+**Cause.** The deadline of a wait for space ran whatever the wait was for.
+
+**Fix.** It runs from the last moment at which the host was zeroing, unless its zeroings fail.
+
+**Test.** The scenario `a_first_write_outwaits_a_stall_of_zeroing`, which breaks P7 without the guard `write_outwaits_zeroing`. It replaces a test of 80 s on
+real processes.
+
+**Cost.** A write waits for a stuck WRITE SAME as for any command. On a full volume EAGAIN comes 75 s after the last zeroing, not after the write began.
+
+**Attacks.** None yet.
