@@ -133,7 +133,9 @@ std::optional<std::string> Login::negotiate(std::string_view key, std::string_vi
   if (key == "HeaderDigest" || key == "DataDigest") {
     bool& digest = key == "HeaderDigest" ? negotiated_.header_digest : negotiated_.data_digest;
     const bool wanted = key == "HeaderDigest" ? manner_.header_digest : manner_.data_digest;
-    digest = list_contains(offer, "CRC32C") && (wanted || !list_contains(offer, "None"));
+    const bool is_preferred = manner_.allows_digests && offer.starts_with("CRC32C");
+    digest =
+        list_contains(offer, "CRC32C") && (wanted || is_preferred || !list_contains(offer, "None"));
     return digest ? "CRC32C" : list_contains(offer, "None") ? "None" : "Reject";
   }
   if (key == "InitialR2T") {

@@ -20,6 +20,7 @@ struct TargetConfig {
   std::vector<std::string> admitted;  // initiator names; if there are none, any is
   Strangers strangers = Strangers::refuse;
   std::optional<Credentials> initiator_credentials, target_credentials;
+  bool allows_digests = false;
   bool varied_manner = false;  // each connection draws a Manner of its own
 };
 

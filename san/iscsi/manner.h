@@ -23,6 +23,7 @@ struct Manner {
   uint32_t command_window = max_command_window;
   uint32_t first_status_number = 0;
   bool header_digest = false, data_digest = false;  // if the initiator offers them
+  bool allows_digests = false;                      // and so takes the initiator's first choice
   bool pings = false;                               // before every so many replies
   // Its answers to a login come in two PDUs, and it makes an offer that must be answered.
   bool wordy_login = false;

@@ -116,9 +116,10 @@ void Target::start_worker(FileDescriptor socket, uint16_t portal) {
         std::stop_callback on_stop(stop, rouse);
         ThreadTimers timers;
         {
-          Connection connection(
-              array_, config_, portal, rouse,
-              config_.varied_manner ? Manner::drawn(std::random_device()()) : Manner{});
+          Connection connection(array_, config_, portal, rouse,
+                                config_.varied_manner
+                                    ? Manner::drawn(std::random_device()())
+                                    : Manner{.allows_digests = config_.allows_digests});
           converse(connection, socket.number(), worker.wake.number(), timers, stop);
         }
         socket = FileDescriptor();

@@ -103,8 +103,8 @@ std::optional<uint32_t> parse_number(std::string_view value) {
 
 const Keys& our_offers() {
   static const Keys offers{
-      {"HeaderDigest", "None,CRC32C"},
-      {"DataDigest", "None,CRC32C"},
+      {"HeaderDigest", "CRC32C,None"},
+      {"DataDigest", "CRC32C,None"},
       {"ImmediateData", "Yes"},
       {"InitialR2T", "No"},
       {"FirstBurstLength", std::to_string(burst_bytes)},

@@ -1,0 +1,18 @@
+# A bit that was flipped on the way was returned as it was
+
+A wrong answer, outside the faults that the brief names. Fixed where the target allows digests. Found by the review of c8361e0.
+
+**How it showed.** A relay changed one byte of a read's data, and the guest got it.
+
+**Cause.** We offered `None` before `CRC32C`, and a target takes the first that it allows.
+
+**Fix.** CRC32C comes first. Nothing can be done for a target that allows no digests, short of checksums in the format, and a kernel device's are its
+initiator's.
+
+**Test.** `test_a_bit_that_is_flipped_on_the_way_is_not_returned`. Our SAN allowed no digest unless it insisted; with `--allow-digests` it takes the first
+choice, as LIO does. The relay now flips once, since a session whose every answer is spoilt gives none.
+
+**Cost.** Where the target allows digests, each write is copied, no read goes straight to its buffer, and both ends compute a checksum. Turn them off at the
+array to have the old speed.
+
+**Attacks.** None yet.
