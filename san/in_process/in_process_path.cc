@@ -141,7 +141,7 @@ Task<Status> InProcessPath::connect_within(Duration limit) {
   auto dropped = [weak] {
     if (auto self = weak.lock()) self->close();
   };
-  array_.login(nexus_, logged_in, dropped);
+  if (!hangs_in_login_) array_.login(nexus_, logged_in, dropped);
   if (!connection->session && !connection->closed) co_await connection->login_ended.wait_for(limit);
   if (is_connected()) co_return ok();
   disconnect();

@@ -21,6 +21,8 @@ class InProcessPath : public Path {
   void crash();
   // As when the kernel removes a disk: it never connects again, and what was sent lives on.
   void remove();
+  // From now on, a portal of that number takes its connections and answers nothing.
+  void hang_logins_at(uint16_t portal) { hangs_in_login_ |= nexus_.portal == portal; }
   void ban() { is_banned_ = true; }  // the array does not admit its name
 
   // Aborts from now on at any use by the wrong thread: all is the host's own but for a shared
@@ -30,7 +32,7 @@ class InProcessPath : public Path {
 
   std::string name() const override;
   Task<Status> connect() override { return connect_within(login_limit); }
-  Task<Status> connect_in_a_queue() override { return connect_within(limit_of_a_queued_login); }
+  Task<Status> connect_within(Duration limit) override;
   void disconnect() override;
   bool is_connected() const override;
   bool is_gone() const override { return is_gone_; }
@@ -45,7 +47,6 @@ class InProcessPath : public Path {
   struct Call;
 
   void assert_own_thread() const { ATSFS_ASSERT(crashed_ || is_running_(runtime_)); }
-  Task<Status> connect_within(Duration limit);
 
   Runtime& runtime_;
   Array& array_;
@@ -54,6 +55,7 @@ class InProcessPath : public Path {
   std::shared_ptr<Connection> connection_;
   IsRunning is_running_ = [](const Runtime&) { return true; };
   bool crashed_ = false, is_removed_ = false, is_gone_ = false, is_banned_ = false;
+  bool hangs_in_login_ = false;
 };
 
 // The paths of `host`, through portals 1 to `count`. The same name gives the same identities.

@@ -4,7 +4,6 @@ import re
 
 import pytest
 from campaign import CORES, run_campaign
-from known_issues import expect, known_issue
 from simulator import BROKEN_PROMISE, ROOT, attempt, program, rare_paths_of, run
 
 pytestmark = pytest.mark.compute
@@ -77,11 +76,8 @@ def test_scenario(name):
     run("scenario", name, "--count", max([3, *map(int, counts)]))
 
 
-@known_issue("a host can spend all the time between others' resets in logging in")
 def test_a_dead_port_is_given_up_between_the_resets_of_others_in_every_seed():
-    result = attempt("scenario", "a_dead_port_is_given_up_between_the_resets_of_others", "--count", 40)
-    expect("still waiting for the dead port" not in result.stderr, result.stderr)
-    assert result.returncode == 0, result.stderr
+    run("scenario", "a_dead_port_is_given_up_between_the_resets_of_others", "--count", 40)
 
 
 def test_the_same_checker_catches_timed_fencing_beyond_its_delay():

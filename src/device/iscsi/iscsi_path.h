@@ -32,7 +32,7 @@ class IscsiPath final : public Path {
 
   std::string name() const override;
   Task<Status> connect() override { return connect_within(login_limit); }
-  Task<Status> connect_in_a_queue() override { return connect_within(limit_of_a_queued_login); }
+  Task<Status> connect_within(Duration limit) override;
   void disconnect() override;
   bool is_connected() const override;
   Naming naming() const override { return login_->naming; }
@@ -44,7 +44,6 @@ class IscsiPath final : public Path {
   std::shared_ptr<SharedSession> share_with(Runtime& worker) override;  // an EventLoop
 
  private:
-  Task<Status> connect_within(Duration limit);
   Task<Status> log_in(Duration limit);
   Task<Status> choose_name();
   Task<Status> try_name(const IscsiLogin& login, uint64_t disconnections);

@@ -102,6 +102,7 @@ void Link::take_in(std::unique_ptr<Path> path) {
   if (guard("new_path_may_share_any_key")) key.is_number_proven = false;
   port = {};
   conduct = {};
+  login_patience = login_limit;
 }
 
 bool Link::was_refused() const {

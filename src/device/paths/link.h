@@ -162,6 +162,7 @@ class Link {
   // A change may still be on its way to the array, and only the lack of a key would stop it.
   bool may_have_strays() const;
   LoginNumber reset_in() const { return reset_in_; }  // the last session that a reset has ended
+  bool follows_a_reset() const { return !is_dead(reset_in_); }
   void note_reset_in(LoginNumber session);
 
   PathKey key;
@@ -170,6 +171,7 @@ class Link {
   Traffic traffic;
   OwnReset own_reset;
   WorkersUse sharing;
+  Duration login_patience = login_limit;
 
  private:
   std::unique_ptr<Path> path_;

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration open_limit = 10s;
 constexpr Duration first_retry = 20ms, slowest_retry = 500ms;
-constexpr Duration slowest_retry_of_new_extra = 1min;
+constexpr Duration slowest_retry_of_new_extra = 1min, longest_rest = 20s;
 // An array may refuse a session by hanging up, or by silence, while its port serves another.
 constexpr uint32_t snubs_for_a_refusal = 10;
 
@@ -76,6 +76,8 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     LoginNumber before = link.session();
     const bool is_new_extra = links_.is_extra(link) && link.key.registrations() == 0;
     const Outset outset{links_.is_any_usable(), links_.outages(), lun_.info().resets_noticed};
+    const Instant began = runtime_.now();
+    const bool was_connected = link.path().is_connected();
     link.begin_attempt();
     Status status = co_await bring_up(link);
     if (status) status = co_await check_rollback_mark(link);
@@ -96,6 +98,8 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     }
 
     const bool is_news = !failed_with(link.last_attempt(), status.error().code);
+    const Duration took = runtime_.now() - began;
+    const bool could_not_log_in = !was_connected && link.session() == before;
     link.fail_attempt(status.error());
     if (is_to_blame(outset)) link.blame();
     links_.changed().notify_all();
@@ -115,8 +119,19 @@ Task<> LinkKeeper::keep_usable(Link& link) {
         (registration_.is_complete() || !registration_.key())) {
       spdlog::warn("path {} stays down: {}", link.path().name(), status.error().message);
     }
+    if (could_not_log_in) co_await give_way(link, took);
     co_await links_.pause(pause);
     pause = std::min(2 * pause, is_new_extra ? slowest_retry_of_new_extra : slowest_retry);
+  }
+}
+
+// A login that was slow to fail may have had a place in the array's queue of logins, where every
+// host's good paths wait too. An outage excuses the link, and so ends its rest.
+Task<> LinkKeeper::give_way(Link& link, Duration took) {
+  const Instant until = runtime_.now() + std::min(8 * took, longest_rest);
+  while (link.has_failed() && link.is_wanted() && !link.is_gone() && !links_.have_ended() &&
+         runtime_.now() < until && guard("failed_path_gives_way")) {
+    co_await links_.changed().wait_for(until - runtime_.now());
   }
 }
 
@@ -165,10 +180,20 @@ Task<Status> LinkKeeper::end_old_sessions(Link& link) {
   co_return ok();
 }
 
+// A login that is given up may keep its place in the array's queue, where all hosts are after a
+// reset or an outage. But one that the array has forgotten is only cured by the next.
 Task<Status> LinkKeeper::log_in(Link& link) {
-  const bool follows_a_reset = !link.is_dead(link.reset_in()) && guard("login_keeps_its_place");
-  Task<Status> login = follows_a_reset ? link.path().connect_in_a_queue() : link.path().connect();
-  CO_TRY(co_await std::move(login));
+  const bool is_in_a_queue = link.follows_a_reset() && guard("login_keeps_its_place");
+  const Duration limit = is_in_a_queue ? limit_of_a_queued_login : link.login_patience;
+  const Instant began = runtime_.now();
+  const Status login = co_await link.path().connect_within(limit);
+  if (const Duration took = runtime_.now() - began; took < limit) {
+    links_.note_login_time(took);
+  } else if (guard("logins_patience_grows")) {
+    link.login_patience = std::min(4 * limit, limit_of_a_queued_login);
+  }
+  CO_TRY(login);
+  link.login_patience = login_limit;
   link.note_login(links_.tick());
   links_.changed().notify_all();
 

@@ -28,6 +28,7 @@ class LinkKeeper {
     uint64_t outages, resets;
   };
 
+  Task<> give_way(Link& link, Duration took);
   bool is_to_blame(const Outset& outset);
   Task<Status> bring_up(Link& link);
   void do_without(Link& link);

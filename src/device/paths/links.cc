@@ -102,9 +102,10 @@ bool Links::is_among_best(const Link& link) const {
 
 // The least loaded of the best sessions that answer; equals take turns. One for each path is enough
 // for the core, and lets it send many commands in one system call.
-Link* Links::choose(Standing needed) {
+Link* Links::choose(Standing needed, const Link* avoided) {
   auto load = [&](const Link& link) {
     return std::tuple(link.traffic.silent_ticks, link.rank(),
+                      avoided && path_of(link) == path_of(*avoided),
                       link.sharing.loan && link.sharing.loan->is_in_use(), is_extra(link),
                       link.traffic.outstanding + link.traffic.waiting);
   };

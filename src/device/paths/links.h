@@ -42,7 +42,8 @@ class Links {
   Link& add(std::unique_ptr<Path> path);  // in the first vacant link, or else in a new one
 
   bool is_among_best(const Link& link) const;  // by rank, and of some use
-  Link* choose(Standing needed = Standing::established);
+  // Not on the path of `avoided`, if another is as good.
+  Link* choose(Standing needed = Standing::established, const Link* avoided = nullptr);
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
@@ -53,6 +54,9 @@ class Links {
   bool is_any_usable() const;
   // How often the last usable session has been lost, other than to a reset.
   uint64_t outages() const { return outages_; }
+  // How long the array took to accept or refuse the last login.
+  Duration login_time() const { return login_time_; }
+  void note_login_time(Duration took) { login_time_ = took; }
 
   void suspect_lost_cache();
   void note_reset(Link& link, LoginNumber session);  // by anyone, and heard of there
@@ -92,6 +96,7 @@ class Links {
   std::deque<Window> windows_{max_paths};
   size_t next_link_ = 0;
   uint64_t tick_ = 1, outages_ = 0;
+  Duration login_time_{};
   std::optional<Error> ended_;
   Signal changed_{runtime_}, ending_{runtime_};
 };

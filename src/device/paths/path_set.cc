@@ -244,15 +244,17 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
   command.is_control = lane == Lane::control && guard("control_read_is_urgent");
   const uint64_t recalls = recalls_;
   uint32_t failures = 0;
+  const Link* last = nullptr;  // which gave no result
   for (uint32_t attempt = 0;; ++attempt) {
     if (is_recalled(lane, recalls)) co_return fail(recalled());
     Link* link = nullptr;
-    while (must_hold(command, lane) || !(link = links_.choose(announcement_.needed_for(command)))) {
+    while (must_hold(command, lane) ||
+           !(link = links_.choose(announcement_.needed_for(command), last))) {
       CO_TRY(links_.check_not_ended());
       co_await links_.changed().wait();
     }
     Runtime* worker = nullptr;
-    if (route.via != the_core) {
+    if (route.via != the_core && !last) {
       Link& workers_link = is_for(route.via, *link) ? *link : links_.of(route.via);
       if (may_carry_changes(workers_link))
         link = &workers_link, worker = workers_[route.via.value - 1];
@@ -285,6 +287,7 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
     const bool is_cut_short = scsi::is_cut_short(command, reply);
     scsi::Remedy remedy = is_cut_short ? scsi::Remedy::retry : scsi::remedy_for(reply);
     if (remedy == scsi::Remedy::none) co_return reply;
+    last = link;
     if (may_still_land(command, reply)) {
       reached("command_lost");
       if (guard("resend_waits_for_old_copy")) co_await wait_until_dead(*link, session);
@@ -381,9 +384,11 @@ Duration PathSet::head_start_of_login(const Link& link, LoginNumber lost,
 }
 
 // A slow login is no failure: a reset makes every host's slow, and ending a session can take a
-// reset. Without a reservation, losing its key would not stop a command that is still on its way.
+// reset. A session on a port that is not active can read nothing, and so prove nothing, for years.
+// Without a reservation, losing its key would not stop a command that is still on its way.
 bool PathSet::may_preempt(const Link& link) const {
-  const bool has_failed = link.has_failed() || !guard("slow_login_is_no_failure");
+  const bool is_closed = link.is_parked() && guard("parked_path_is_preempted");
+  const bool has_failed = link.has_failed() || is_closed || !guard("slow_login_is_no_failure");
   return has_failed && registration_.key() && registration_.has_seen_reservation();
 }
 

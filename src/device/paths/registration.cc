@@ -43,7 +43,12 @@ Task<Status> Registration::register_key(Key key) {
   auto refused = [&](const Link& link) {
     return link.attempts() != attempts[link.index()] && link.was_refused();
   };
-  while (!links_.have_ended() && !links_.choose() && std::ranges::none_of(links_.all(), refused)) {
+  auto is_trying = [&](const Link& link) {
+    return link.is_wanted() && !link.is_parked() && link.attempts() == attempts[link.index()];
+  };
+  while (!links_.have_ended() && !links_.choose() &&
+         (std::ranges::none_of(links_.all(), refused) ||
+          std::ranges::any_of(links_.all(), is_trying))) {
     co_await links_.changed().wait();
   }
   co_await links_.wait_for_stragglers(attempts);

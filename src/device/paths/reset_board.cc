@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration between_looks = 200ms;
 // Of an unchanged board: for more hosts to ask, and for a leader to finish.
-constexpr uint32_t looks_for_company = 2, looks_for_a_leader = 25;
+constexpr uint32_t least_looks_for_company = 2, looks_for_a_leader = 25;
 constexpr uint32_t max_looks = 150, max_tries_to_tell = 16;
 
 struct Entry {
@@ -42,6 +42,10 @@ std::optional<Entry> decode(const SectorBytes& bytes) {
 Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot) {
   if (!sector_ || !guard("hosts_share_a_reset")) co_return co_await resetter_.reset();
   std::optional<uint64_t> too_early;  // the number that was there first
+  // Where logins are slow, hosts come to the board a login apart.
+  const Duration gap =
+      guard("company_may_be_a_login_behind") ? std::min<Duration>(links_.login_time(), 1s) : 0s;
+  const uint32_t looks_for_company = least_looks_for_company + uint32_t(gap / between_looks);
   SectorBytes last{}, mine{};
   uint32_t unchanged = 0;
   bool has_asked = false;

@@ -41,11 +41,13 @@ class StallWatch {
     uint64_t usable_since_tick = 0;
     std::optional<uint64_t> lost_at_tick;  // until that has been judged
     Trouble reported = Trouble::none;
-    LoginNumber session;  // which has been coming up
+    uint32_t ticks_of_a_lagging_login = 0;  // in which another session answered
+    LoginNumber session;                    // which has been coming up
     uint64_t coming_up_since_tick = 0;
     bool has_cut_a_login_short = false;  // since it was last up
   };
 
+  void watch_login(Link& link);
   void watch_coming_up(Link& link);
   bool is_stuck(Link& link, bool is_silent);
   uint64_t age_of_oldest_command(Link& link) const;  // in ticks

@@ -75,8 +75,9 @@ class Path {
 
   // Drops any present session and logs in. It gives up within seconds if the array is silent.
   virtual Task<Status> connect() = 0;
-  // The same, when every host is logging in: it waits for a target that has taken the connection.
-  virtual Task<Status> connect_in_a_queue() { return connect(); }
+  // The same, when every host may be logging in: it waits so long for a target that has taken the
+  // connection.
+  virtual Task<Status> connect_within(Duration /*limit*/) { return connect(); }
   // Makes a waiting connect() fail, and every waiting and later command return Outcome::lost,
   // through the run queue. Once they have returned, the path may be destroyed.
   virtual void disconnect() = 0;

@@ -116,6 +116,10 @@ void Life::stop(std::string reason) {
   if (volume_ && !std::exchange(is_stopping_, true)) stopping_.spawn(volume_->stop(reason));
 }
 
+void Life::hang_logins_at(uint16_t portal) {
+  for (san::InProcessPath* path : paths_) path->hang_logins_at(portal);
+}
+
 void Life::crash() {
   if (is_over_ || std::exchange(has_crashed_, true)) return;
   trace("{} crashes", fate.name);

@@ -208,6 +208,42 @@ SCENARIO(a_failover_of_the_array_is_no_reason_for_a_reset) {
   stage.require_quiet(0, 1s);
 }
 
+SCENARIO(a_write_that_is_lost_on_a_port_that_comes_back_on_standby_is_sent_again) {
+  BusyCluster stage(seed, 6, 0s);
+  stage.faults.power_cut({.outage = 2s});
+  stage.cluster.array().inject({standby, {.portal = 2}, 1h});
+  stage.referee.note_all_stalled(10s);
+  stage.require_quiet(2, 10s);
+}
+
+// A path that is far behind its host's other one in the queue passes for failed, at a reset.
+SCENARIO(all_hosts_get_back_in_after_a_power_cut_however_long_the_queue) {
+  for (auto [hosts, queue] : {std::pair(12, 12s), {48, 18s}}) {
+    BusyCluster stage(seed, hosts, queue);
+    stage.faults.power_cut({.outage = 1s});
+    stage.referee.note_outage(4 * queue);
+    stage.require_quiet(3, 4 * queue);
+  }
+}
+
+SCENARIO(a_port_that_answers_no_login_after_a_power_cut_is_soon_given_up) {
+  BusyCluster stage(seed, 6, 0s);
+  stage.faults.power_cut({.outage = 1s});
+  for (size_t host = 0; host < 6; ++host) stage.life(host).hang_logins_at(2);
+  stage.referee.note_outage(12s);
+  stage.require_quiet(3, 12s);  // their clocks tick up to a second apart, and the board waits 0.4 s
+}
+
+SCENARIO(retries_at_a_dead_port_leave_room_in_the_queue_of_logins) {
+  constexpr size_t hosts = 12;
+  BusyCluster stage(seed, hosts, 12s);
+  for (size_t host = 0; host < hosts; ++host) {
+    stage.faults.hinder(stage.life(host), {cut_off, {.portal = 2}, 1h});
+  }
+  stage.referee.note_all_stalled(16s);
+  stage.require_quiet(1, 16s);
+}
+
 SCENARIO(a_path_that_fails_just_after_a_reset_is_given_up_in_the_end) {
   BusyCluster stage(seed, 3, 3s);
   stage.faults.meddle(san::Management::reset);

@@ -1,0 +1,15 @@
+# A command never left a port that refused it
+
+Broken: P8. Fixed. Found by the review of c8361e0.
+
+**How it showed.** One of two ports answered BUSY, or ABORTED COMMAND. A busy guest's large write waited for as long as that lasted, or got EIO.
+
+**Cause.** Each retry of a worker's command was pinned to that worker's session.
+
+**Fix.** Only the first attempt is. A retry, the core's too, takes another path if one is as good.
+
+**Test.** `test_a_workers_command_leaves_a_port_that_refuses_it` hangs without it.
+
+**Cost.** Retries run on the core.
+
+**Attacks.** None yet.
